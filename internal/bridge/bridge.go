@@ -100,8 +100,8 @@ type Bridge struct {
 	packer   *packer
 	warner   warner
 	vitals   *vitals
-	reads    atomic.Int32 // of blocks from the source, under way
-	cramped  atomic.Int32 // readers of the backfill that wait for memory
+	reads    atomic.Int32             // of blocks from the source, under way
+	cramped  [priorities]atomic.Int32 // readers that wait for memory
 	// These are nil without partners.
 	shuffler *shuffler
 	depot    *depot

@@ -6,13 +6,13 @@ import "github.com/larchain/tracewell/internal/replica/placement"
 // pace, and to outrun it would leave ever more blocks short of their copies.
 const laggardsOneIn = 3
 
-// press takes whether more of the backfill waits for the memory that unsettled lots take.
-func (pl *planner) press(pressed bool) { pl.pressed = pressed }
+// press takes whether more blocks wait for the memory that a priority's unsettled lots take.
+func (pl *planner) press(pr priority, pressed bool) { pl.pressed[pr] = pressed }
 
 // markLaggards finds the few slow peers whose lots keep a backfill from going on. Other hosts then stand in for them.
 // They have half as long again as the last wave took to be stored, since machines differ.
 func (pl *planner) markLaggards() {
-	if !pl.pressed || pl.now.Sub(pl.storedAt[backfill]) < max(minPatience, pl.storedAt[backfill].Sub(pl.fedAt))/2 {
+	if !pl.pressed[backfill] || pl.now.Sub(pl.storedAt[backfill]) < max(minPatience, pl.storedAt[backfill].Sub(pl.fedAt))/2 {
 		return
 	}
 	var atWork []*peer

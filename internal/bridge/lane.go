@@ -97,15 +97,13 @@ func (l *lane) publish(ctx context.Context, blocks iter.Seq[uint64], wanted func
 	return l.send(ctx, w)
 }
 
-// reserve takes memory for some items, and lets the placer know while a backfill has to wait for it.
+// reserve takes memory for some items, and lets the placer know while they have to wait for it.
 func (b *Bridge) reserve(ctx context.Context, memory *semaphore.Weighted, weight int64, p priority) error {
 	if memory.TryAcquire(weight) {
 		return nil
 	}
-	if p == backfill {
-		b.cramped.Add(1)
-		defer b.cramped.Add(-1)
-	}
+	b.cramped[p].Add(1)
+	defer b.cramped[p].Add(-1)
 	return memory.Acquire(ctx, weight)
 }
 

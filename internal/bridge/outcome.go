@@ -145,6 +145,9 @@ func (pl *planner) conclude(o outcome, now time.Time) {
 // judge moves a peer to the standing that an outcome shows.
 func (pl *planner) judge(o outcome) {
 	p := o.peer
+	if p.standing == slow {
+		p.standing = working
+	}
 	switch {
 	case o.answer == withdrawn:
 	case o.answer == tooBusy, o.answer == silent && p.strikes == 0:
@@ -211,7 +214,7 @@ func (pl *planner) excuse(waiting map[netip.AddrPort]bool) {
 func (pl *planner) markLate() {
 	for _, o := range pl.offers {
 		if p := o.peer; p.standing == working && !o.overruns.IsZero() && pl.now.After(o.overruns) {
-			p.standing = down // so one that drips holds up no more than one that stalls
+			p.standing = slow // others stand in, so one that drips holds up no more than one that stalls
 			pl.replan(p)
 		}
 		if o.long() && pl.now.Sub(o.began) > o.sending { // its peer is slow, and leaves the uplink free for the next copy
@@ -244,7 +247,9 @@ func (pl *planner) markOverdue() {
 	for _, p := range pl.behind {
 		switch waited := pl.now.Sub(p.behind); {
 		case waited >= placement.BridgeWait && p.standing == working:
-			p.standing = down
+			if p.standing = down; p.toils() {
+				p.standing = slow
+			}
 			pl.replan(p)
 		case waited >= pl.patience()+longestPause && !p.overdue:
 			p.overdue = true

@@ -28,12 +28,14 @@ type host struct {
 }
 
 // A standing is what a peer's last offers showed. Only a working peer is counted
-// on. The others are offered one lot as a trial whenever they have rested.
+// on. Those that have failed are offered one lot as a trial whenever they have rested.
 type standing uint8
 
 const (
 	// working takes what it is offered, though perhaps not at once.
 	working standing = iota
+	// slow has an offer open that has overrun, and is working again once that ends. Only a lot that no other host will take waits for it.
+	slow
 	// full had no room for some of it. It is still offered the shards of its radius, for which it may have kept some.
 	full
 	// down did not answer, stalled, stayed busy, or could not be called by a stranger.
@@ -97,6 +99,9 @@ type peer struct {
 
 // prompt reports whether the peer is likely to sign soon.
 func (p *peer) prompt() bool { return p.standing == working && p.late == 0 && !p.overdue }
+
+// takesOffers reports whether the peer is expected to take its share, however slowly.
+func (p *peer) takesOffers() bool { return p.standing == working || p.standing == slow }
 
 func (p *peer) lags(now time.Time) bool { return now.Before(p.lagsUntil) }
 

@@ -68,7 +68,9 @@ func (p *placer) run(ctx context.Context) error {
 			waiting := p.endpoint.Waiting()
 			line.observe(len(waiting) > 0, p.endpoint.Stats().Sent, time.Now())
 			pl.excuse(waiting)
-			pl.press(p.cramped.Load() > 0)
+			for pr := range priorities {
+				pl.press(pr, p.cramped[pr].Load() > 0)
+			}
 			pl.tick(time.Now())
 			p.report(pl.shortage())
 		case <-ctx.Done():

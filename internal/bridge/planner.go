@@ -54,8 +54,8 @@ type planner struct {
 	// unstored counts each priority's lots that lack a quorum, and storedAt is when one last got it, or the first of them came.
 	unstored [priorities]int
 	storedAt [priorities]time.Time
-	// pressed says that more of the backfill waits for the memory that unsettled lots take.
-	pressed bool
+	// pressed says that more blocks wait for the memory that a priority's unsettled lots take.
+	pressed [priorities]bool
 	// fedAt is when the backfill's last lot came.
 	fedAt time.Time
 
@@ -156,7 +156,7 @@ type prospect struct {
 	soon, eventually hostSet
 	// awaited says that some have yet to sign, and hope that a peer which failed may recover.
 	awaited, hope bool
-	// lagging says that a laggard will take it in time.
+	// lagging says that a laggard, or another slow peer that is not counted on, will take it in time.
 	lagging bool
 }
 
@@ -166,7 +166,7 @@ type prospect struct {
 func (s *prospect) count(l *lot, p *peer, now time.Time) {
 	switch lags := l.priority == backfill && p.lags(now); {
 	case lags && l.stored:
-		s.lagging = s.lagging || p.standing == working && !l.crowded(p)
+		s.lagging = s.lagging || p.takesOffers() && !l.crowded(p)
 	case l.crowded(p):
 		s.awaited = s.awaited || p.prompt()
 	case !lags && (p.prompt() || l.priority == backfill && p.keepsUp()):
@@ -176,6 +176,7 @@ func (s *prospect) count(l *lot, p *peer, now time.Time) {
 		s.eventually, s.awaited = s.eventually.with(p.host.prefix), true
 	default:
 		s.hope = s.hope || p.standing == working || p.mayRecover()
+		s.lagging = s.lagging || p.standing == slow || p.standing == working && p.toils()
 	}
 }
 
@@ -211,7 +212,7 @@ func (pl *planner) plan(l *lot) {
 	case s.awaited && (l.resort != crowdsAsked || pl.now.Sub(l.short) < placement.BridgeWait):
 	case l.holders() >= item.Copies:
 		pl.settle(l)
-	case s.lagging:
+	case s.lagging && l.stored && l.priority == backfill: // it is in that peer's queue
 	default:
 		pl.handleShortage(l, &s)
 	}
@@ -259,7 +260,7 @@ func (pl *planner) worthOffering(l *lot, p *peer, inQueue bool) bool {
 	if l.priority == urgent && !l.stored && !l.short.IsZero() && p.toils() {
 		return true
 	}
-	if p.standing == working {
+	if p.takesOffers() {
 		return p.prompt() || l.priority == backfill
 	}
 	return !pl.now.Before(p.restUntil) && (inQueue || p.idle())
@@ -267,11 +268,13 @@ func (pl *planner) worthOffering(l *lot, p *peer, inQueue bool) bool {
 
 // handleShortage deals with a lot that has under eight copies that count, and no working peer left.
 // Short of a quorum, it turns to crowds, and then waits for more peers, or for one to pass its trial.
+// A new block that is stored waits for slow peers, unless a newer one needs its memory.
 func (pl *planner) handleShortage(l *lot, s *prospect) {
 	if l.short.IsZero() {
 		l.short = pl.now
 	}
-	if !s.hope || pl.now.Sub(l.short) >= grace {
+	awaitsSlow := s.lagging && l.stored && !pl.pressed[l.priority]
+	if !awaitsSlow && (!s.hope || pl.now.Sub(l.short) >= grace) {
 		if l.stored {
 			pl.settle(l)
 			return

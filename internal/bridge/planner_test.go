@@ -40,6 +40,8 @@ type model struct {
 	lots     []*lot
 	// onStored, if not nil, sees each lot as it is stored.
 	onStored func(*lot)
+	// pressed is what the planner is told of its lanes.
+	pressed [priorities]bool
 }
 
 func newModel(seed uint64) *model {
@@ -81,6 +83,7 @@ func (m *model) run(t *testing.T, size int) (r modelRun) {
 		trace    = fnv.New64()
 		nextTick = now.Add(firstRest)
 	)
+	pl.pressed = m.pressed
 	pl.meet(newDirectory(m.contacts, size), now)
 	pl.add(m.lots, now)
 	for left := len(m.lots); left > 0; {

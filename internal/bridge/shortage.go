@@ -23,7 +23,7 @@ func (pl *planner) shortage() shortage {
 	l := pl.starved[0]
 	coming := func(p *peer) bool {
 		stage := l.stage(p)
-		return stage == sound || stage != declined && (p.standing == working || p.toils())
+		return stage == sound || stage != declined && (p.takesOffers() || p.toils())
 	}
 	if pl.hasQuorumOf(coming) {
 		return pl.slowness()
@@ -54,7 +54,7 @@ func (pl *planner) hasQuorumOf(kind func(*peer) bool) bool {
 // slowness tells of lots that peers are found for, but that do not get there, and of blocks that wait behind unsettled ones.
 func (pl *planner) slowness() shortage {
 	for pr, waiting := range pl.unstored {
-		if waited := pl.now.Sub(pl.storedAt[pr]); waited >= slowAfter && (waiting > 0 || priority(pr) == backfill && pl.pressed && pl.busy()) {
+		if waited := pl.now.Sub(pl.storedAt[pr]); waited >= slowAfter && (waiting > 0 || priority(pr) == backfill && pl.pressed[pr] && pl.busy()) {
 			return shortage{Slow, fmt.Sprintf("items wait, and none of them has reached %d hosts in %v; this bridge's uplink is slow, or the peers are slow or busy",
 				item.Quorum, waited.Round(time.Second))}
 		}

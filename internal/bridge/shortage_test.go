@@ -13,7 +13,7 @@ func (m *model) statesWhileWaiting(pressed bool, span time.Duration) (states []S
 	pl, now := newPlanner(history.ByAddress, m.random), time.Unix(1e9, 0)
 	pl.meet(newDirectory(m.contacts, len(m.contacts)), now)
 	pl.add(m.lots, now)
-	pl.press(pressed)
+	pl.press(backfill, pressed)
 	for end := now.Add(span); now.Before(end); now = now.Add(firstRest) {
 		for _, o := range pl.take(wideBudget(4 << 20)).offers {
 			c := m.conducts[o.peer.ID]
