@@ -122,7 +122,11 @@ func (b *Bridge) check(ctx context.Context, from transport.Contact, rec *item.Re
 		b.warner.warn("cannot make a spot check", "item", rec.Key, "err", err)
 		return unreachable
 	}
+	pass := passed
 	if err = spot.Check(ctx, b.stranger, from); audit.Delivered(err) {
+		if err != nil {
+			pass = shed
+		}
 		err = b.checkSpeed(ctx, from, rec, onStep)
 	}
 	switch {
@@ -130,7 +134,7 @@ func (b *Bridge) check(ctx context.Context, from transport.Contact, rec *item.Re
 		if onStep(lostDials); b.dialers.Check(ctx, b.endpoint, from) != nil { // the peer may have called this host, so they try it from others
 			return unreachable
 		}
-		return passed
+		return pass
 	case errors.Is(err, audit.ErrRefuted):
 		return refuted
 	}

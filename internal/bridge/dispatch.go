@@ -182,7 +182,7 @@ func (pl *planner) open(p *peer, pr priority, uplinkFree bool) {
 		l.move(p, offered)
 	}
 	p.queues[pr] = slices.DeleteFunc(p.queues[pr], func(l *lot) bool { return l.stage(p) == offered })
-	if o.check <= p.proof && pl.random.IntN(checkOneIn) > 0 {
+	if o.check <= p.proof && !p.aloof && pl.random.IntN(checkOneIn) > 0 {
 		o.check = noProof
 	}
 	if o.sending = time.Duration(size) * time.Second / slowLine; o.load.direct > size/2 {

@@ -42,7 +42,7 @@ type lot struct {
 	resort          resort
 }
 
-// A resort is how far a lot has turned to crowds, for want of a quorum of other hosts.
+// A resort is how far a lot has turned to crowds and aloof peers, for want of a quorum of other hosts.
 // Nothing tells a crowd's honest peers from its owner's, so all are offered the lot before any counts.
 type resort uint8
 
@@ -58,7 +58,7 @@ func (l *lot) crowded(p *peer) bool {
 }
 
 // counts reports whether a placing has a receipt that counts.
-func (l *lot) counts(at placing) bool { return at.stage == sound && !l.crowded(at.peer) }
+func (l *lot) counts(at placing) bool { return at.stage == sound && !l.discounts(at.peer) }
 
 // awaitsCore reports whether a peer in the core has yet to sign, and is about to. The first
 // five to answer may all be of a crowd that is not seen, but such a crowd is not all of the core.

@@ -57,6 +57,8 @@ type layout struct {
 	onOffer func(ctx context.Context, peer int) (transport.Response, bool)
 	// unreadable, if not nil, says whether all peers break off reads just now.
 	unreadable func() bool
+	// shedding is how many of the last peers tell every client that they are busy.
+	shedding int
 }
 
 // A network is an archive and real peers.
@@ -139,13 +141,16 @@ func (n *network) startPeer(i int) {
 		},
 	})
 	actor.SetLying(true)
-	if n.unreadable != nil {
+	if sheds := i >= n.layout.peers-n.shedding; sheds || n.unreadable != nil {
 		conduct := cfg.Wrap
 		cfg.Wrap = func(honest transport.Handler) transport.Handler {
 			rest := conduct(honest)
 			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
-				if bytes.HasPrefix(req.Body, []byte{byte(wire.TypeRead)}) && n.unreadable() {
+				if bytes.HasPrefix(req.Body, []byte{byte(wire.TypeRead)}) && n.unreadable != nil && n.unreadable() {
 					return transport.Response{}
+				}
+				if q, err := wire.DecodeRead(req.Body); err == nil && sheds && !q.Upkeep {
+					return transport.Response{Body: wire.Answer{Status: wire.StatusBusy}.Encode()}
 				}
 				return rest.Serve(ctx, req)
 			})

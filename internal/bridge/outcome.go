@@ -32,6 +32,8 @@ type verdict uint8
 
 const (
 	unchecked verdict = iota
+	// shed has passed, but only as upkeep, after it had turned a client's read away.
+	shed
 	passed
 	// unreachable did not answer a stranger at all.
 	unreachable
@@ -168,8 +170,9 @@ func (pl *planner) judge(o outcome) {
 			p.restUntil = pl.now.Add(longestRest)
 		}
 	default:
-		if o.verdict == passed {
+		if o.verdict != unchecked {
 			p.proof = max(p.proof, o.shown)
+			pl.noteShedding(o)
 		}
 		if p.proof == bundleProof {
 			p.doubts = 0

@@ -70,6 +70,8 @@ type peer struct {
 
 	standing standing
 	proof    proof
+	// sheds says that it turned a client away at its last spot check, and aloof that most others did not.
+	sheds, aloof bool
 	// signs says that it has answered an offer with a receipt.
 	signs bool
 	// pace is the most bytes a second at which it has taken an offer, since it was last slow over one.

@@ -132,6 +132,7 @@ func (pl *planner) tick(now time.Time) {
 	pl.markLate()
 	pl.markOverdue()
 	pl.markLaggards()
+	pl.markAloof()
 	n := min(len(pl.parked), 1+retrySteps/max(len(pl.listing), 1))
 	lots := pl.parked[:n:n]
 	pl.parked = pl.parked[n:]
@@ -166,8 +167,8 @@ type prospect struct {
 func (s *prospect) count(l *lot, p *peer, now time.Time) {
 	switch lags := l.priority == backfill && p.lags(now); {
 	case lags && l.stored:
-		s.lagging = s.lagging || p.takesOffers() && !l.crowded(p)
-	case l.crowded(p):
+		s.lagging = s.lagging || p.takesOffers() && !l.discounts(p)
+	case l.discounts(p):
 		s.awaited = s.awaited || p.prompt()
 	case !lags && (p.prompt() || l.priority == backfill && p.keepsUp()):
 		s.soon = s.soon.with(p.host.prefix)

@@ -74,7 +74,7 @@ func (s Span) String() string {
 // passed an audit count in it.
 type Census struct {
 	// Peers counts those that answered, Hosts their hosts, and Failing those
-	// that did not prove what they claim, or that strangers cannot reach.
+	// that did not prove what they claim, that turn clients away, or that strangers cannot reach.
 	Peers   int `json:"peers"`
 	Hosts   int `json:"hosts"`
 	Failing int `json:"failing_peers"`
@@ -116,7 +116,9 @@ type member struct {
 	spare   int64
 	sound   bool
 	unheard bool
-	vitals  *Vitals // nil if it gave none
+	// sheds says that it is sound, but has served only upkeep. It shows that blocks exist, and is no copy of them.
+	sheds  bool
+	vitals *Vitals // nil if it gave none
 }
 
 // An inquiry is one census while it is being taken.
@@ -143,6 +145,7 @@ func (t *Taker) Take(ctx context.Context, again ...uint64) (*Census, error) {
 	probes.Go(func() { q.line.watch(ctx, live) })
 	members := make([]member, len(live))
 	each(len(live), func(i int) { members[i] = q.question(ctx, live[i], size) })
+	q.weighShedding(ctx, members, size)
 	c := q.count(ctx, members, size, again)
 	if err := context.Cause(ctx); err != nil {
 		return nil, err
@@ -211,8 +214,11 @@ func (t inquiry) question(ctx context.Context, c transport.Contact, size uint64)
 		if err == nil {
 			m.claims, m.spare, err = summary.Claims, summary.Spare, t.audit(ctx, m.remote, summary.Audited(), size)
 		}
+		if m.sheds = errors.Is(err, audit.ErrShed); m.sheds {
+			err = nil
+		}
 		// False mirrors must not hide a loss, nor cost the peer its true copies.
-		if err == nil && t.audit(ctx, m.remote, summary.Mirrors(), size) != nil {
+		if err == nil && !audit.Delivered(t.audit(ctx, m.remote, summary.Mirrors(), size)) {
 			m.claims = slices.DeleteFunc(m.claims, holdings.Claim.IsMirror)
 		}
 		m.unheard = errors.Is(err, transport.ErrTimeout) || errors.Is(err, transport.ErrBusy) || summary == nil && audit.IsLate(err)
@@ -237,13 +243,7 @@ func (t inquiry) summary(ctx context.Context, remote holdings.Remote, below uint
 func (t inquiry) audit(ctx context.Context, remote holdings.Remote, claims []holdings.Claim, size uint64) error {
 	a := audit.Draw(claims, size)
 	a.Parts, a.Patient = audit.HeadAndOnePart, true
-	return t.line.ask(ctx, func() error {
-		// One look cannot tell an overload from a pretence of one.
-		if err := a.Run(ctx, t.fetcher, remote); !audit.Delivered(err) {
-			return err
-		}
-		return nil
-	})
+	return t.line.ask(ctx, func() error { return a.Run(ctx, t.fetcher, remote) })
 }
 
 // disowns reports whether a peer says that strangers cannot reach it at the address

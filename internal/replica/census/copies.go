@@ -21,7 +21,7 @@ func (t *Taker) wholeCopies(members []member, copies []copyOf, point uint64) (co
 	hosts, owners := map[netip.Prefix]bool{}, map[netip.Prefix]bool{}
 	var sizes []int64
 	for _, c := range copies {
-		if !c.isWhole(bundles, locators) {
+		if c.unserved || !c.isWhole(bundles, locators) {
 			continue
 		}
 		owner := t.table.Host(c.remote.Peer)
@@ -51,7 +51,9 @@ func (c copyOf) isWhole(bundles, locators int) bool {
 }
 
 // wouldTake reports whether holders give the member a place for a shard of some size.
-func (m member) wouldTake(size int64) bool { return m.sound && len(m.claims) > 0 && m.spare > size }
+func (m member) wouldTake(size int64) bool {
+	return m.sound && !m.sheds && len(m.claims) > 0 && m.spare > size
+}
 
 // distancesFrom returns those of the peers round a point, as far out as all of a small network would lie.
 func (t *Taker) distancesFrom(point uint64) []uint64 {

@@ -21,6 +21,8 @@ type copyOf struct {
 	mirror bool
 	// surplus says that it is not kept current.
 	surplus bool
+	// unserved says that clients cannot get it.
+	unserved bool
 }
 
 // count works out a census from what the members have proved.
@@ -39,9 +41,12 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 			}
 			continue
 		}
+		if m.sheds {
+			c.Failing++
+		}
 		for _, claim := range m.claims {
 			if c.Loading = c.Loading || claim.Filling; claim.Contents.Count() > 0 {
-				shards[claim.Shard] = append(shards[claim.Shard], copyOf{m.remote, claim.Contents, claim.Mirror, claim.Surplus})
+				shards[claim.Shard] = append(shards[claim.Shard], copyOf{m.remote, claim.Contents, claim.Mirror, claim.Surplus, m.sheds})
 			}
 		}
 	}
