@@ -11,6 +11,7 @@ import (
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -130,4 +131,17 @@ func TestEachOfAPartnersSignersIsChecked(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The five are sound peers, but the owner has chosen them, and so they may all be its own.
+func TestAPartnerCannotPassOverTheCore(t *testing.T) {
+	simulate(t, layout{peers: 24, blocks: 6}, func(t *testing.T, n *network) {
+		n.lyingOwner(bridgeAddr(2), []int{0, 1, 2, 3, 4})
+		r := n.share(1, 2)[0]
+		for block := range uint64(n.blocks) {
+			r.until(t, block+1, 30*time.Second)
+		}
+		r.stop()
+		n.wantWithin(r.receipts, routing.Radius(len(n.peers), item.Quorum))
+	})
 }

@@ -70,6 +70,10 @@ func (d *depot) run(ctx context.Context) error {
 		case lots := <-d.arrivals:
 			before := w.size
 			for _, l := range lots {
+				if l.voucher != nil { // that is of these records alone
+					w.lots, w.size = append(w.lots, l), w.size+l.size
+					continue
+				}
 				for i, rec := range l.records {
 					w.add(rec, l.tickets[i])
 				}

@@ -28,6 +28,8 @@ type lot struct {
 	priority priority
 	// direct says that the bridge sends every copy itself.
 	direct bool
+	// voucher is nil unless a partner has placed it.
+	voucher *voucher
 	// vetting is the one field that those who deliver it may change.
 	vetting vetting
 
@@ -60,13 +62,15 @@ func (l *lot) crowded(p *peer) bool {
 // counts reports whether a placing has a receipt that counts.
 func (l *lot) counts(at placing) bool { return at.stage == sound && !l.discounts(at.peer) }
 
+func (l *lot) inCore(p *peer) bool { return uint64(p.ID)^l.point <= l.region.core && !l.crowded(p) }
+
 // awaitsCore reports whether a peer in the core has yet to sign, and is about to. The first
 // five to answer may all be of a crowd that is not seen, but such a crowd is not all of the core.
 func (l *lot) awaitsCore(now time.Time) bool {
 	return l.resort == crowdsPassed && slices.ContainsFunc(l.placings, func(at placing) bool {
 		p := at.peer
-		soon := (at.stage == queued || at.stage == offered) && p.prompt() && p.behind.IsZero() && !p.lags(now)
-		return soon && uint64(p.ID)^l.point <= l.region.core && !l.crowded(p)
+		soon := at.pending() && p.prompt() && p.behind.IsZero() && !p.lags(now)
+		return soon && l.inCore(p)
 	})
 }
 
@@ -82,6 +86,8 @@ type placing struct {
 	// lapses is the peer's count when it signed. Its next failed spot check voids the receipt.
 	lapses int
 }
+
+func (at placing) pending() bool { return at.stage == queued || at.stage == offered }
 
 type stage uint8
 
@@ -150,14 +156,16 @@ func (l *lot) holders() int {
 	return len(set)
 }
 
-// receipts yields those that make the lot stored, and a spare if it has one. A partner may not
-// know every signer, and would then offer the item to all its hosts again.
+// receipts yields those that make the lot stored, which are its core's and a quorum, and a spare if it has one.
+// A partner may not know every signer, and would then offer the item to all its hosts again.
 func (l *lot) receipts(yield func(*admit.Cutter) bool) {
-	set := make(hostSet, 0, item.Quorum+1)
-	for _, at := range l.placings {
-		if l.counts(at) && !at.void() && !set.has(at.peer.host.prefix) && len(set) <= item.Quorum {
-			if set = set.with(at.peer.host.prefix); !yield(at.batch) {
-				return
+	set := make(hostSet, 0, 2*item.Copies)
+	for _, spares := range []bool{false, true} {
+		for _, at := range l.placings {
+			if l.counts(at) && !at.void() && !set.has(at.peer.host.prefix) && (l.inCore(at.peer) || spares && len(set) <= item.Quorum) {
+				if set = set.with(at.peer.host.prefix); !yield(at.batch) {
+					return
+				}
 			}
 		}
 	}

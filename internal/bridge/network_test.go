@@ -388,7 +388,11 @@ func (n *network) wantNearest(receipts hostsByKey) {
 
 // wantRadius checks that every item is on all the hosts within its radius.
 func (n *network) wantRadius(copies hostsByKey) {
-	sharding, radius := item.Sharding(n.root.ShardBits), routing.Radius(len(n.peers), item.Copies)
+	n.wantWithin(copies, routing.Radius(len(n.peers), item.Copies))
+}
+
+func (n *network) wantWithin(copies hostsByKey, radius uint64) {
+	sharding := item.Sharding(n.root.ShardBits)
 	for key, hosts := range copies {
 		for _, c := range n.contacts() {
 			if sharding.Point(sharding.Of(key))^uint64(c.ID) <= radius && !hosts[c.Addr.Addr()] {

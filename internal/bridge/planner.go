@@ -189,6 +189,10 @@ func (pl *planner) plan(l *lot) {
 	if l.region.of != pl.directory {
 		l.region = pl.directory.region(l.point, nearShells)
 	}
+	if l.voucher != nil {
+		pl.planVouched(l)
+		return
+	}
 	var room [2][2 * item.Copies]netip.Prefix
 	s := prospect{soon: room[0][:0], eventually: room[1][:0]}
 	l.placings = slices.DeleteFunc(l.placings, placing.void)
@@ -292,7 +296,7 @@ func (pl *planner) handleShortage(l *lot, s *prospect) {
 }
 
 func (pl *planner) storeIfDue(l *lot) {
-	if !l.stored && l.holders() >= item.Quorum && !l.awaitsCore(pl.now) {
+	if !l.stored && (l.voucher != nil || l.holders() >= item.Quorum) && !l.awaitsCore(pl.now) {
 		pl.store(l)
 	}
 }

@@ -33,27 +33,49 @@ func (s *shuffler) audit(ctx context.Context, p *parcel, receipts []admit.Receip
 			signed[key] = append(slices.Grow(signed[key], max(item.Quorum+1-len(signed[key]), 0)), r.Holder)
 		}
 	}
-	stored, left = s.cover(d, p.lots, signed)
-	failed := s.failing(ctx, signed, stored)
-	if len(failed) == 0 {
-		return stored, left
+	covered, left := s.cover(d, p.lots, signed)
+	if failed := s.failing(ctx, signed, covered); len(failed) > 0 {
+		for key, holders := range signed {
+			signed[key] = slices.DeleteFunc(holders, func(c transport.Contact) bool { return slices.Contains(failed, c) })
+		}
+		covered, left = s.cover(d, p.lots, signed)
 	}
-	for key, holders := range signed {
-		signed[key] = slices.DeleteFunc(holders, func(c transport.Contact) bool { return slices.Contains(failed, c) })
+	for _, l := range covered {
+		if hosts, all := s.coreSigners(l, signed); all {
+			stored = append(stored, l)
+		} else {
+			l.voucher, left = &voucher{tried: hosts}, append(left, l)
+		}
 	}
-	return s.cover(d, p.lots, signed)
+	return stored, left
+}
+
+// coreSigners returns the hosts in a covered lot's core that have signed for all of it, and whether those are all that it has.
+func (s *shuffler) coreSigners(l *lot, signed signers) (hosts hostSet, all bool) {
+	all = true
+	for i := range l.region.coreOf(l.point) {
+		host := s.table.Host(l.region.of.contacts[i])
+		if slices.ContainsFunc(l.records, func(r *item.Record) bool {
+			return !slices.ContainsFunc(signed[r.Key], func(c transport.Contact) bool { return s.table.Host(c) == host })
+		}) {
+			all = false
+		} else {
+			hosts = hosts.with(host)
+		}
+	}
+	return hosts, all
 }
 
 // cover sorts lots by whether each record has a quorum. It strikes out the signers that this bridge would not have chosen.
 func (s *shuffler) cover(d *directory, lots []*lot, signed signers) (stored, left []*lot) {
 	var hosts hostSet
 	for _, l := range lots {
-		region := d.region(l.point, nearShells)
+		l.region = d.region(l.point, nearShells)
 		if slices.ContainsFunc(l.records, func(r *item.Record) bool {
 			hosts = hosts[:0]
 			signed[r.Key] = slices.DeleteFunc(signed[r.Key], func(c transport.Contact) bool {
 				distance := uint64(c.ID) ^ l.point
-				if distance > region.horizon || region.crowds.Has(distance) {
+				if distance > l.region.horizon || l.region.crowds.Has(distance) {
 					return true
 				}
 				hosts = hosts.with(s.table.Host(c))

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// maxReceipts bounds the reply to a handover: six receipts for each key of a batch, each with a whole path.
-	maxReceipts = 6 * MaxKeys * 600
+	// maxReceipts bounds the reply to a handover: eight receipts for each key of a batch, each with a whole path.
+	maxReceipts = 8 * MaxKeys * 600
 	// maxParcels bounds those of one sender that a receiver has yet to answer. A sender has no more unless they are small.
 	maxParcels = 1024
 	// A receiver recalls a sender up to so many times, [prefaceTimeout] apart, and keeps its answer for as long.
