@@ -125,7 +125,7 @@ func (pl *planner) claimTurn(p *peer, pr priority) bool {
 	switch w := &p.host.window; {
 	case p.open[pr] >= offersPerPeer, p.open[pr] > 0 && (p.proof == noProof || p.late > 0):
 		return false
-	case p.standing == working && pl.now.Before(p.restUntil):
+	case p.takesOffers() && pl.now.Before(p.restUntil):
 	case pr == urgent, w.hasRoom(pl.now):
 		return true
 	case !w.paused():

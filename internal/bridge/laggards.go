@@ -17,7 +17,7 @@ func (pl *planner) markLaggards() {
 	}
 	var atWork []*peer
 	for _, p := range pl.listing {
-		if p.open[backfill]+len(p.queues[backfill]) > 0 && p.standing == working {
+		if !p.idleAt(backfill) && p.standing == working {
 			atWork = append(atWork, p)
 		}
 	}

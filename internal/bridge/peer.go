@@ -123,8 +123,8 @@ func (p *peer) needsOver(limit time.Duration, size int) bool {
 	return p.pace > 0 && float64(size) > p.pace*limit.Seconds()
 }
 
-// toils reports whether the peer is late with an offer, and has not failed one since its last receipt.
-func (p *peer) toils() bool { return p.late > 0 && p.strikes == 0 }
+// toils reports whether the peer is late with an offer, and is still expected to take it.
+func (p *peer) toils() bool { return p.late > 0 && p.takesOffers() }
 
 // keepsUp reports whether a backfill can count on the peer for a quorum. One that has
 // signed before is given longer, since standing in for it only adds to a general load.
@@ -144,9 +144,9 @@ func (p *peer) queued(pr priority) iter.Seq[*lot] {
 	}
 }
 
-func (p *peer) idle() bool {
-	return p.open == [priorities]int{} && len(p.queues[urgent])+len(p.queues[backfill]) == 0
-}
+func (p *peer) idle() bool { return p.idleAt(urgent) && p.idleAt(backfill) }
+
+func (p *peer) idleAt(pr priority) bool { return p.open[pr]+len(p.queues[pr]) == 0 }
 
 // mayRecover reports whether a peer that has failed is worth a short wait, if there is no other.
 func (p *peer) mayRecover() bool { return p.standing != working && p.strikes <= 2 }

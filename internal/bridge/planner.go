@@ -177,7 +177,7 @@ func (s *prospect) count(l *lot, p *peer, now time.Time) {
 		s.eventually, s.awaited = s.eventually.with(p.host.prefix), true
 	default:
 		s.hope = s.hope || p.standing == working || p.mayRecover()
-		s.lagging = s.lagging || p.standing == slow || p.standing == working && p.toils()
+		s.lagging = s.lagging || p.standing == slow || p.toils()
 	}
 }
 
@@ -261,6 +261,7 @@ func (pl *planner) choose(l *lot, s *prospect) bool {
 
 // worthOffering reports whether a peer is counted on, or due a trial. A new block that has run out
 // of others also goes to those that are slow over an offer, so that a long item holds it up nowhere.
+// For the same reason each priority has trials of its own.
 func (pl *planner) worthOffering(l *lot, p *peer, inQueue bool) bool {
 	if l.priority == urgent && !l.stored && !l.short.IsZero() && p.toils() {
 		return true
@@ -268,7 +269,7 @@ func (pl *planner) worthOffering(l *lot, p *peer, inQueue bool) bool {
 	if p.takesOffers() {
 		return p.prompt() || l.priority == backfill
 	}
-	return !pl.now.Before(p.restUntil) && (inQueue || p.idle())
+	return !pl.now.Before(p.restUntil) && (inQueue || p.idleAt(l.priority))
 }
 
 // handleShortage deals with a lot that has under eight copies that count, and no working peer left.

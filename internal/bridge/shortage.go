@@ -23,7 +23,7 @@ func (pl *planner) shortage() shortage {
 	l := pl.starved[0]
 	coming := func(p *peer) bool {
 		stage := l.stage(p)
-		return stage == sound || stage != declined && (p.takesOffers() || p.toils())
+		return stage == sound || stage != declined && (p.takesOffers() || slices.Contains(pl.awaitingUplink[l.priority], p))
 	}
 	if pl.hasQuorumOf(coming) {
 		return pl.slowness()

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -43,5 +44,62 @@ func TestSlowPeersKeepNoNewBlockWaitingForMemory(t *testing.T) {
 	m.pressed[urgent] = true
 	if r := m.run(t, len(m.contacts)); r.settled > r.stored+2*grace {
 		t.Errorf("%+v", r)
+	}
+}
+
+// On a full uplink every peer is long over a large block, and fails to fetch some small ones meanwhile.
+func TestPeersThatMissedABlockBehindALongOneAreOfferedTheNext(t *testing.T) {
+	for _, misses := range []int{1, 3} {
+		m := newModel(1)
+		for i := range item.Copies {
+			m.addPeer(m.random.Uint64(), i, honestly)
+		}
+		m.addLot(0, backfill)
+		m.addLot(0, urgent)
+		long, small := m.lots[0], m.lots[1]
+		long.size, small.direct = 2_400_000, true
+		pl, began, missed := newPlanner(history.ByAddress, m.random), time.Unix(1e9, 0), map[*peer]int{}
+		pl.meet(newDirectory(m.contacts, item.Copies), began)
+		for since := time.Duration(0); since < 3*time.Minute; since += firstRest {
+			now := began.Add(since)
+			if l := map[time.Duration]*lot{0: long, time.Minute: small}[since]; l != nil {
+				pl.add([]*lot{l}, now)
+			}
+			for _, o := range pl.take(wideBudget(4 << 20)).offers {
+				if o.priority == backfill {
+					continue
+				}
+				out := outcome{offer: o, held: []bool{true}, verdict: passed, shown: bundleProof}
+				if missed[o.peer]++; missed[o.peer] <= misses {
+					out = outcome{offer: o, answer: silent}
+				}
+				pl.conclude(out, now)
+			}
+			pl.tick(now)
+		}
+		if state := pl.shortage().state; !small.stored || state != Slow {
+			t.Errorf("after %d misses, the small block is stored: %v; the state is %q", misses, small.stored, state)
+		}
+	}
+}
+
+func TestPeersWhoseTrialsWaitForTheUplinkAreNotCalledAbsent(t *testing.T) {
+	m := newModel(1)
+	for i := range item.Copies {
+		m.addPeer(m.random.Uint64(), i, honestly)
+	}
+	m.addLot(0, backfill)
+	pl, now := newPlanner(history.ByAddress, m.random), time.Unix(1e9, 0)
+	pl.meet(newDirectory(m.contacts, item.Copies), now)
+	for _, p := range pl.listing {
+		p.standing, p.strikes = down, 2
+	}
+	pl.add(m.lots, now)
+	for end := now.Add(2 * slowAfter); now.Before(end); now = now.Add(firstRest) {
+		pl.take(wideBudget(0))
+		pl.tick(now)
+	}
+	if s := pl.shortage(); s.state != Slow {
+		t.Errorf("it says %+v", s)
 	}
 }
