@@ -10,7 +10,7 @@
 | --- | --- |
 | a proof | has not passed, so no copy goes |
 | repair | counts for 5 minutes, and for longer only while most others do the same or the auditor has a queue |
-| a bridge, and `status` | counts, since one look cannot tell an overload from a pretence |
+| a bridge, and `status` | [counts only while most others do the same](bug-always-busy-counts-as-a-copy.md) |
 
 The mark also kept a cache from passing. A proof still has every item shown from the disk. An audit can now be answered from a cache, which is no more than relaying could do.
 

@@ -1,8 +1,14 @@
-# A backfill settles without peers that are too slow for an offer
+# Blocks were settled without peers that were too slow for an offer
 
 **Found by** a tester, which was a model, on real processes. Of 7 sound peers, two had 1 Mbit/s. `bridge --to` ended after 62 s with 50 MB settled, of which those two had 3 MB each. Every block was stored on five.
 
-**Cause,** by reading. A peer whose offer overruns is down, as a dripper is, and a stored block waits for no peer that is down.
-Before [a backfill went on past slow peers](bug-one-slow-peer-stops-a-backfill.md), the bridge was still waiting after 150 s. That fix was kept, since its fault could stop a whole backfill, and repair fills these gaps.
+**Cause.** A peer whose offer overran was *down*, like one that is absent, and a stored block waits for no such peer. It showed once [a backfill went on past slow peers](bug-one-slow-peer-stops-a-backfill.md).
+New blocks had the same fault in another place: they gave a late peer 10 s, whether or not it was taking data.
 
-**Open.** Waiting for peers that lag but still work mended the case at 2 Mbit/s. Nothing more was tried. The test is `blackbox/cases/operator/settled_on_five.py`. It showed the fault in three runs. In a fourth the bridge did wait, and the script ended with no verdict after 420 s.
+**Fix.** Such a peer is *slow* until that offer ends. Other hosts stand in for it as before, but a lot that cannot reach eight without it waits. A new block waits only until a newer one needs its memory.
+
+**Cost.** With under 8 fast hosts, a backfill keeps to the pace of the slowest peer that still takes its offers. A liar can make that about 2.5 KB/s. It cannot hold up new blocks.
+The script's load takes over 10 minutes, where its lines need 7: after 3, the slow peers' own repair begins to fetch the same blocks.
+
+**Tests.** `TestALotIsNotSettledWithoutSlowPeersThatNobodyCanStandInFor` and `TestSlowPeersKeepNoNewBlockWaitingForMemory`, in `internal/bridge`, and `blackbox/cases/operator/settled_on_five.py`.
+That script waited 420 s for the bridge, which is about what the bare bytes need. So a bridge that did right got no verdict. It now waits 1,000 s, and judges as before.

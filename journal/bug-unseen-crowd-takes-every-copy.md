@@ -34,7 +34,7 @@ An item is stored when the slowest prompt peer of about six has signed, and a si
 the copy keeps it at those too. Each further peer's worth of core divides the risk by 2.7 and costs up to a copy, and none makes it zero. Nor can any rule keep a shard on honest peers that have no room for it.
 `TestALooseCrowdNeverHidesInEveryPlace` still fails, at 1 point of 2,000.
 
-A crowd whose honest neighbours are all late or busy can still be a bridge's five, until those have signed. So can one whose receipts a lying partner brings, until repair has copied the item.
+A crowd whose honest neighbours are all late or busy can still be a bridge's five, until those have signed. A partner's receipts [get the same check](bug-partner-chooses-the-signers.md).
 
 **Tests.** `TestAnUnseenCrowdIsNotLeftWithEveryCopy` and `TestNobodyRetiresOnTheProofOfAnUnseenCrowdAlone` in `internal/replica/repair/sim`, `TestAnUnseenCrowdsReceiptsAloneStoreNothing` in `internal/bridge`,
 and `core_test.go` in `internal/replica/placement`, which gives the figures.
