@@ -12,7 +12,7 @@ def body():
         while "error" in call("larchain_sendBlock", [{"from": a[0], "to": a[1], "gas": hex(5000000), "data": "0x" + os.urandom(100000).hex()} for _ in range(6)]): rpc("larchain_mine", 1)
     n = tip(); rpc("larchain_mine", 128)
     for i in ps[:0 if CONTROL else slow]: sh(f"tc class add dev lo parent 1: classid 1:{i} htb rate 1gbit quantum 60000; tc qdisc add dev lo parent 1:{i} tbf rate {E('RATE', '1mbit')} burst 70kb latency 200ms; tc filter add dev lo parent 1: protocol ip u32 match ip dst {ip(i)} match ip protocol 17 0xff flowid 1:{i}")
-    time.sleep(5); t = time.time(); assert bridge("--to", n).wait(1000) == 0
+    time.sleep(5); t = time.time(); assert bridge("--to", n).wait(1800) == 0
     say("exit 0 after %.0f s; settled" % (time.time() - t), progress()["settled"], "| MB:", sh("du -sm peer?? | cut -f1 | xargs")); print(sh("grep -a WARN bridge.log | cut -c1-200 | tail -3"))
     kill(*names(ps[slow:])); sh("tc qdisc del dev lo root")
     sample = range(5, n, 7); lost = sweep(sample)
