@@ -8,4 +8,4 @@
 
 **Cost.** Dead peers cost a census 4.5 s, and not 3.
 
-**Left.** With another network's root file, `status` says only that no peer answered.
+**Left.** With another network's root file, `status` said only that no peer answered. That is [fixed since](bug-status-counts-a-released-network.md).

@@ -57,6 +57,9 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	} else {
 		err = c.printCensus(ctx, taker)
 	}
+	if errors.Is(err, census.ErrOtherNetwork) {
+		return fmt.Errorf("%w: check that %s is the right root file, or name a peer of its network with --bootstrap", err, c.Root)
+	}
 	if errors.Is(err, census.ErrNoPeers) {
 		return fmt.Errorf("%w: check that the network is up, and the bootstrap addresses in %s, or name a peer with --bootstrap", err, c.Root)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/occupant"
 	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -61,7 +62,7 @@ func Open(root *history.Root, stateDir string, bootstrap ...string) (*Client, er
 	// proof is taken to another pin only once the two are shown to be of one history.
 	f := &folder{
 		own: subfolder(stateDir, root.Marshal()), pin: subfolder(stateDir, append([]byte(root.Network()), root.Anchor().Marshal()...)),
-		chain: subfolder(stateDir, []byte(root.Network())), bootstrap: joining.Bootstrap, network: root.Mark(), pinned: root.Anchor(), patience: requestPatience,
+		chain: subfolder(stateDir, []byte(root.Network())), bootstrap: joining.Bootstrap, root: root, pinned: root.Anchor(), patience: requestPatience,
 	}
 	opening, cancel := context.WithTimeout(context.Background(), openPatience)
 	defer cancel()
@@ -103,7 +104,7 @@ func Open(root *history.Root, stateDir string, bootstrap ...string) (*Client, er
 func (c *Client) Join(ctx context.Context) {
 	const peers = 32
 	if c.folder != nil {
-		table, native := c.fetcher.Table(), routing.Native{Caller: c.fetcher, Network: c.folder.network}
+		table, native := c.fetcher.Table(), logsync.Native(c.fetcher, c.folder.root)
 		if bug := panics.Catch(func() error {
 			table.Merge(wire.Slice{}, routing.Lookup(ctx, native, table, c.folder.bootstrap, mathrand.Uint64(), peers))
 			return nil
@@ -116,8 +117,8 @@ func (c *Client) Join(ctx context.Context) {
 
 // A folder keeps a fetcher's state.
 type folder struct {
-	pinned  history.Anchor // the root file's
-	network history.Mark
+	pinned history.Anchor // the root file's
+	root   *history.Root
 
 	// own is for one root file, pin for all those with its checkpoint, and chain for all those of its network.
 	own, pin, chain dir

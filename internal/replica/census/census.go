@@ -23,6 +23,8 @@ import (
 var (
 	// ErrNoPeers means that no peer answered.
 	ErrNoPeers = errors.New("no peer answered")
+	// ErrOtherNetwork means that only peers of another network answered. It is also an [ErrNoPeers].
+	ErrOtherNetwork = fmt.Errorf("apart from those of another network, %w", ErrNoPeers)
 	// ErrUnclear means that too little came through to tell a loss from a sound network.
 	ErrUnclear = errors.New("cannot tell how the network stands")
 )
@@ -129,6 +131,9 @@ type inquiry struct {
 
 // Take questions and audits every peer that it can find. Its sample of heads begins with some blocks: an earlier census's Incomplete.
 func (t *Taker) Take(ctx context.Context, again ...uint64) (*Census, error) {
+	if err := t.orient(ctx); err != nil {
+		return nil, err
+	}
 	live := t.everyone(ctx)
 	if len(live) == 0 {
 		return nil, errors.Join(ErrNoPeers, ctx.Err())
@@ -169,9 +174,6 @@ func each(n int, do func(i int)) {
 
 // everyone returns the peers that answer, among all that any of them knows of.
 func (t *Taker) everyone(ctx context.Context) []transport.Contact {
-	if !t.orient(ctx) {
-		return nil
-	}
 	var mu sync.Mutex
 	var live []transport.Contact
 	c := t.newCrawl(func(transport.Contact) bool { return true }, func(c transport.Contact) {

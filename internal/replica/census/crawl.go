@@ -2,10 +2,12 @@ package census
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -23,11 +25,11 @@ const (
 )
 
 // orient fills the table, starting from the bootstrap entries and from some
-// peers that the Taker has found before. It reports whether any peer answered.
-func (t *Taker) orient(ctx context.Context) bool {
+// peers that the Taker has found before. It gives an [ErrNoPeers] unless one of this network answered.
+func (t *Taker) orient(ctx context.Context) error {
 	var (
-		answered, more atomic.Bool
-		hellos         sync.WaitGroup
+		answered, foreign, more atomic.Bool
+		hellos                  sync.WaitGroup
 	)
 	// Once somebody has answered, names are waited for only briefly.
 	unguided, guided := context.WithCancel(ctx)
@@ -35,7 +37,9 @@ func (t *Taker) orient(ctx context.Context) bool {
 	greet := func(entries []transport.Contact) {
 		hellos.Go(func() {
 			each(len(entries), func(i int) {
-				if _, others, ok := t.hello(ctx, entries[i], wire.MaxNearest); ok {
+				if _, others, err := t.hello(ctx, entries[i], wire.MaxNearest); errors.Is(err, routing.ErrForeign) {
+					foreign.Store(true)
+				} else if err == nil {
 					t.table.Merge(wire.Slice{}, others)
 					answered.Store(true)
 					time.AfterFunc(routing.ShortWait, guided)
@@ -53,30 +57,36 @@ func (t *Taker) orient(ctx context.Context) bool {
 	if more.Load() {
 		t.table.Survey(ctx, t.native(), t.root.Bootstrap, nil)
 	}
-	return answered.Load()
+	switch {
+	case answered.Load():
+		return nil
+	case foreign.Load():
+		return errors.Join(ErrOtherNetwork, ctx.Err())
+	}
+	return errors.Join(ErrNoPeers, ctx.Err())
 }
 
 // native returns the caller through which all peers are found.
 func (t *Taker) native() routing.Caller {
-	return routing.Native{Caller: t.endpoint, Network: t.root.Mark()}
+	return logsync.Native(t.endpoint, t.root)
 }
 
 // hello asks a peer for n of its neighbours, and notes in the table whether it lives.
-func (t *Taker) hello(ctx context.Context, to transport.Contact, n int) (from transport.Contact, others []transport.Contact, ok bool) {
+func (t *Taker) hello(ctx context.Context, to transport.Contact, n int) (from transport.Contact, others []transport.Contact, err error) {
 	call, cancel := context.WithTimeout(ctx, helloTimeout*3/2) // a third round trip tells its network
 	defer cancel()
-	from, others, err := routing.AskNearest(call, t.native(), to, uint64(to.ID), n)
+	from, others, err = routing.AskNearest(call, t.native(), to, uint64(to.ID), n)
 	if err != nil {
 		t.table.Remove(to)
-		return from, nil, false
+		return from, nil, err
 	}
 	// A bootstrap entry may be a peer's second address. It is listed at the one that it vouches for.
 	if to.ID == 0 && t.reachAt(ctx, from) == wire.Elsewhere {
 		named, _ := routing.AskSlice(call, t.native(), from, wire.SliceOf(uint64(from.ID), 64))
-		return from, append(others, routing.Contacts(named)...), true
+		return from, append(others, routing.Contacts(named)...), nil
 	}
 	t.table.Add(from)
-	return from, others, true
+	return from, others, nil
 }
 
 // A crawl finds live peers by asking each for others. It has no rounds, so
@@ -116,8 +126,8 @@ func (c *crawl) try(ctx context.Context, contacts ...transport.Contact) {
 
 func (c *crawl) visit(ctx context.Context, to transport.Contact) {
 	c.hellos <- struct{}{}
-	from, others, ok := c.t.hello(ctx, to, askedNearest)
-	if <-c.hellos; !ok {
+	from, others, err := c.t.hello(ctx, to, askedNearest)
+	if <-c.hellos; err != nil {
 		return
 	}
 	for _, other := range others {

@@ -2,7 +2,6 @@ package census
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -25,8 +24,8 @@ const (
 // just now, nearest first. It asks every peer in the region around the item,
 // however many they are, and every one that a keeper points to.
 func (t *Taker) Holders(ctx context.Context, key item.Key) ([]transport.Contact, error) {
-	if !t.orient(ctx) {
-		return nil, errors.Join(ErrNoPeers, ctx.Err())
+	if err := t.orient(ctx); err != nil {
+		return nil, err
 	}
 	shard := t.sharding.Of(key)
 	point, radius := t.sharding.Point(shard), t.table.Radius(holderReach)
