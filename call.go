@@ -46,7 +46,7 @@ type Call struct {
 	Function *Decoded
 	Returns  []Arg
 	Reason   *Decoded
-	// Origin marks a failure that began here. One with the same output as its last call failed with has no mark.
+	// Origin marks a failure that began here. One with the same output as a failure below it has no mark.
 	Origin bool
 	// RolledBack marks a call that succeeded, and that a failure above it then undid.
 	RolledBack bool

@@ -4,31 +4,59 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/holiman/uint256"
-
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
 
-// FailsLikeLastCall reports whether a frame reverted with the same output as its last call failed with.
+// FailsLikeACall reports whether a frame reverted with the output of a failure below it, that no other failure lies above.
 // That alone shows no cause: the frame may have caught that failure, and then failed for a reason of its own.
-func (f *Frame) FailsLikeLastCall() bool {
-	if len(f.Calls) == 0 || f.Error != vm.ErrReverted.Error() {
-		return false
-	}
-	last := f.Calls[len(f.Calls)-1]
-	return last.Error != "" && bytes.Equal(last.Output, f.Output)
+func (f *Frame) FailsLikeACall() bool { return f.failsLikeAny(f.Calls) }
+
+func (f *Frame) failsLikeAny(calls []*Frame) bool {
+	return slices.ContainsFunc(calls, func(c *Frame) bool { return f.failsLike(c) || c.Error == "" && f.failsLikeAny(c.Calls) })
 }
 
-// markPassedUp finds, among all of a transaction's frames in the order in which they began, those that revert with the
-// memory to which they copied their last call's failure. That is how compilers pass on a failure that is not caught.
+func (f *Frame) failsLikeLastCall() bool {
+	return len(f.Calls) > 0 && f.failsLike(f.Calls[len(f.Calls)-1])
+}
+
+func (f *Frame) failsLike(call *Frame) bool {
+	return f.Error == vm.ErrReverted.Error() && call.Error != "" && bytes.Equal(call.Output, f.Output)
+}
+
+// A span is a part of a frame's memory.
+type span struct{ at, size uint64 }
+
+func (s span) overlaps(t span) bool { return max(s.at, t.at) < min(s.at+s.size, t.at+t.size) }
+
+// operand returns the word that lies depth below the top of a step's stack, as a place or a size in memory.
+func operand(s *vm.Step, depth int) uint64 { return s.Stack[len(s.Stack)-1-depth].Uint64() }
+
+// written returns the memory that a step other than a call writes to.
+func written(s *vm.Step) span {
+	switch s.Op {
+	case vm.MSTORE:
+		return span{operand(s, 0), 32}
+	case vm.MSTORE8:
+		return span{operand(s, 0), 1}
+	case vm.CALLDATACOPY, vm.CODECOPY, vm.RETURNDATACOPY, vm.MCOPY:
+		return span{operand(s, 0), operand(s, 2)}
+	case vm.EXTCODECOPY:
+		return span{operand(s, 1), operand(s, 3)}
+	default:
+		return span{}
+	}
+}
+
+// markPassedUp finds, among all of a transaction's frames in the order in which they began, those that revert with a
+// whole and untouched copy of their last call's failure. That is how compilers pass on a failure that is not caught.
 func markPassedUp(x *vm.Execution, frames []*Frame, tick func(work, bytes int) error) error {
-	if !slices.ContainsFunc(frames, (*Frame).FailsLikeLastCall) {
+	if !slices.ContainsFunc(frames, (*Frame).failsLikeLastCall) {
 		return nil
 	}
 	var (
 		open []*Frame
-		// copied is where the running frame has put return data since its last call, if it has.
-		copied    uint256.Int
+		// copied is where the running frame has its last call's return data, if it has.
+		copied    span
 		hasCopied bool
 	)
 	return x.Rerun(vm.Hooks{
@@ -42,13 +70,13 @@ func markPassedUp(x *vm.Execution, frames []*Frame, tick func(work, bytes int) e
 			return nil
 		},
 		Step: func(s *vm.Step) error {
-			switch f, top := open[len(open)-1], len(s.Stack)-1; {
-			case top < 0:
-			case s.Op == vm.RETURNDATACOPY:
-				copied, hasCopied = s.Stack[top], true
+			switch f := open[len(open)-1]; {
+			case s.Err != nil:
+			case s.Op == vm.RETURNDATACOPY && written(s).size == uint64(len(s.ReturnData)):
+				copied, hasCopied = written(s), true
 			case s.Op == vm.REVERT:
-				f.PassedUp = hasCopied && copied == s.Stack[top] && f.FailsLikeLastCall()
-			case s.Op == vm.SLOAD || s.Op == vm.SSTORE:
+				f.PassedUp = hasCopied && copied.at == operand(s, 0) && f.failsLikeLastCall()
+			case s.Op == vm.SLOAD || s.Op == vm.SSTORE || copied.overlaps(written(s)):
 				hasCopied = false // it has gone on with other work
 			}
 			return nil

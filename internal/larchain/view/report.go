@@ -81,7 +81,7 @@ type Call struct {
 	// Reason is the output of a revert, decoded.
 	Reason *abi.Decoded `json:"reason,omitempty"`
 	// Origin marks a failure that began here, and PassedUp one that came from the last call below.
-	// A failure has neither if it looks like that call's, and the steps do not show that it is.
+	// A failure has neither if it looks like one below it, and the steps do not show that it is.
 	Origin   bool `json:"origin,omitempty"`
 	PassedUp bool `json:"passedUp,omitempty"`
 	// RolledBack marks a call that succeeded, and that a failure above it then undid.
@@ -143,7 +143,7 @@ func describe(f *tracer.Frame, path string, rolledBack bool, names *abi.Dictiona
 		d.Args[len(d.Args)-1].Name = "tokenId"
 	}
 	if f.Error != "" {
-		c.Reason, c.Origin, c.PassedUp = names.Error(f.Output), !f.FailsLikeLastCall(), f.PassedUp
+		c.Reason, c.Origin, c.PassedUp = names.Error(f.Output), !f.FailsLikeACall(), f.PassedUp
 		if c.Reason != nil && len(c.Reason.Args) == 1 && bytes.HasPrefix(f.Output, panicID[:4]) {
 			c.Reason.Args[0].Value += " (" + f.RevertReason + ")"
 		}

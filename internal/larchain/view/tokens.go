@@ -111,8 +111,8 @@ func coinsKept(f *tracer.Frame) *big.Int {
 //
 // Many contracts that are no token have a Deposit or a Withdrawal, and some wrapped coins emit a Transfer beside each. So
 // one that a Transfer of the same call repeats is dropped. The others count if they match the coins that their call kept, and
-// no Transfer that mints, or that burns, could stand for them. If not they are doubtful, or no token's if nothing of that contract counts.
-// Wallets and banks match their coins too, so that makes a token only of a contract whose code can emit a Transfer.
+// no Transfer that mints, or that burns, could stand for them. If not they are doubtful.
+// They are a token's only if its code can emit a Transfer, which that of wallets and banks cannot.
 func movements(root *tracer.Frame, canTransfer func(larchain.Address) bool) (all []movement) {
 	type supply struct {
 		token larchain.Address
@@ -158,7 +158,7 @@ func movements(root *tracer.Frame, canTransfer func(larchain.Address) bool) (all
 				continue
 			}
 			m.doubtful = unbacked[m.call].Sign() != 0 || supplied[supply{m.token, m.from == nobody}]
-			isToken[m.token] = isToken[m.token] || !m.doubtful && canTransfer(m.code)
+			isToken[m.token] = isToken[m.token] || canTransfer(m.code)
 		}
 		kept = append(kept, m)
 	}

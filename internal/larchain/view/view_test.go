@@ -137,6 +137,28 @@ Net changes
 	}
 }
 
+func TestNoOriginIsClaimedThatTheStepsDoNotShow(t *testing.T) {
+	overflow := revertWith("Panic(uint256)", vmtest.Word(0x11))
+	copyAll, revert := asm(36, 0, 0, vm.RETURNDATACOPY), asm(36, 0, vm.REVERT)
+	handBack := asm(call(b, 0), copyAll, 36, 0, vm.RETURN)
+	for name, code := range map[string][]byte{
+		"caught as Solidity catches a Panic": asm(call(b, 0), 4, 0, 0, vm.RETURNDATACOPY, 32, 4, 0, vm.RETURNDATACOPY, overflow),
+		"copied, and written over":           asm(call(b, 0), copyAll, overflow),
+		"copied in part over its own":        asm(overflow[:len(overflow)-len(revert)], call(b, 0), 4, 0, 0, vm.RETURNDATACOPY, revert),
+		"passed up after another call":       asm(call(b, 0), copyAll, call(user, 0), revert),
+		"handed back by a call that caught":  asm(call(c, 0), passUp),
+	} {
+		tx, err := Explain(t.Context(), run(t, code, overflow, handBack).Executions()[0], names)
+		if err != nil || tx.Root.Reason == nil || tx.Root.PassedUp || tx.Root.Origin {
+			t.Errorf("%s: got %+v, %v", name, tx.Root, err)
+		}
+	}
+	beside := asm(call(b, 0), 36, 0, 64, vm.RETURNDATACOPY, 36, 32, vm.MSTORE, 0, 100, vm.MSTORE, 36, 64, vm.REVERT)
+	if tx, err := Explain(t.Context(), run(t, beside, overflow).Executions()[0], names); err != nil || !tx.Root.PassedUp {
+		t.Errorf("with writes beside the copy, got %+v, %v", tx.Root, err)
+	}
+}
+
 func TestDepthCountsEveryLevel(t *testing.T) {
 	var out strings.Builder
 	r := run(t, call(b, 0), asm(call(c, 0), call(c, 0)), transferEvent(b, c, 1))
@@ -227,7 +249,8 @@ func TestASumOfTokensIsRightOrUnknown(t *testing.T) {
 		"deposit":                     {deposit, "+5"},
 		"deposit, then withdrawal":    {asm(deposit, withdraw), "+3"},
 		"deposit that also mints":     {asm(deposit, transferEvent(nobody, user, 5)), "+5"},
-		"deposit of something else":   {event(depositTopic, 9), ""},
+		"deposit of something else":   {event(depositTopic, 9), "?"},
+		"withdrawal with a fee":       {asm(call(user, 1), event(withdrawalTopic, 2)), "?"},
 		"deposit that is then spent":  {asm(deposit, transferEvent(user, b, 1)), "+4"},
 		"deposit, then a burn":        {asm(deposit, transferEvent(user, nobody, 1)), "+4"},
 		"deposit, and another's burn": {asm(deposit, transferEvent(b, nobody, 1)), "+5"},
