@@ -102,7 +102,7 @@ func (c Claim) Compare(ctx context.Context, r *query.Result, t *tracer.Tracer) (
 	if r.Index == query.WholeBlock {
 		compare = blockRule(compare)
 	}
-	return c.compare(&text, compare, t.Omits(r.Executions()))
+	return c.compare(r, &text, compare, t.Omits(r.Executions()))
 }
 
 // CompareByShape is [Claim.Compare] under the tracer and options that give a trace of the claim's shape, which it names.
@@ -112,7 +112,7 @@ func (c Claim) CompareByShape(ctx context.Context, r *query.Result) (label strin
 		if err := tracer.WriteParity(ctx, &text, r.Block.Header.Hash(), r.Executions()); err != nil {
 			return "", Report{}, err
 		}
-		report, err := c.compare(&text, flatFrames, nil)
+		report, err := c.compare(r, &text, flatFrames, nil)
 		if r.Index == query.WholeBlock {
 			return "trace_block", report, err
 		}
@@ -131,8 +131,8 @@ func (c Claim) CompareByShape(ctx context.Context, r *query.Result) (label strin
 	return label, report, err
 }
 
-// compare compares the claim with a verified trace, from which the tracer has left out what omitted names.
-func (c Claim) compare(text *boundedBuffer, compare rule, omitted []string) (Report, error) {
+// compare compares the claim with a result's trace, from which the tracer has left out what omitted names.
+func (c Claim) compare(r *query.Result, text *boundedBuffer, compare rule, omitted []string) (Report, error) {
 	var d *Difference
 	w := &walk{map[string]bool{}, map[string]bool{}}
 	if !c.is(text.Buffer.Bytes()) {
@@ -143,7 +143,11 @@ func (c Claim) compare(text *boundedBuffer, compare rule, omitted []string) (Rep
 		d = compare(w, "", verified, c.trace)
 	}
 	if d == nil && c.envelope != nil {
-		d = w.members("the response", object{}, c.envelope, nil)
+		verified := object{}
+		if c.envelope["blockHash"] != nil { // as in a line from "tracewell trace --out"
+			verified["blockHash"] = r.Block.Header.Hash().String()
+		}
+		d = w.members("the response", verified, c.envelope, []member{optional("blockHash", exact(data))})
 	}
 	if d != nil {
 		return Report{Difference: d}, nil

@@ -95,6 +95,19 @@ func TestSpellingIsSetAside(t *testing.T) {
 	}
 }
 
+func TestALineOfABatchIsComparedWithItsBlock(t *testing.T) {
+	r := sample(t, 0, 1)
+	line := func(block any) string {
+		return fmt.Sprintf(`{"target":"1:0","tracer":"callTracer","block":1,"blockHash":"%v","index":0,"result":%s}`, block, trace(t, r, "callTracer", ""))
+	}
+	if d := first(t, r, line(r.Block.Header.Hash())); d != nil {
+		t.Errorf("a true line differs: %+v", d)
+	}
+	if first(t, r, line(vmtest.Word(1))) == nil {
+		t.Error("a line of another block passes")
+	}
+}
+
 func TestEveryChangedDigitIsFound(t *testing.T) {
 	r := sample(t, query.WholeBlock, 1)
 	digit := regexp.MustCompile(`[0-9a-f]"[,}\]]|[0-9][,}\]]`)
