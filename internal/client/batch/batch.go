@@ -20,8 +20,8 @@ const (
 	// lookAhead is how many times Parallel may wait behind one slow target.
 	// By default that is 8 s of a 50 Mbit/s line, and twice what the largest blocks take.
 	lookAhead = 4
-	// giveUpAfter targets in a row that are unavailable mean that the network is.
-	giveUpAfter = 6
+	// doubtAfter targets in a row that are unavailable raise the question whether any peer answers.
+	doubtAfter = 6
 )
 
 // A Job says how to trace each target of a list.
@@ -88,13 +88,25 @@ func (j Job) Run(ctx context.Context, list List, w io.Writer) error {
 		} else {
 			unavailable = 0
 		}
-		hopeless := unavailable == giveUpAfter || errors.Is(f.err, query.ConflictingCheckpoints) || list.rising && errors.Is(f.err, query.TooRecent)
+		if unavailable == doubtAfter {
+			if unavailable = 0; !j.peersAnswer(ctx) {
+				return fmt.Errorf("%w; the run ends here, since no peer answers", f.err)
+			}
+		}
+		hopeless := errors.Is(f.err, query.ConflictingCheckpoints) || list.rising && errors.Is(f.err, query.TooRecent)
 		if f.err != nil && !refused || hopeless {
 			return f.err
 		}
 		j.Report(f.target, refusal)
 	}
 	return nil
+}
+
+func (j Job) peersAnswer(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
+	defer cancel()
+	_, err := j.Backend.Newest(ctx)
+	return err == nil
 }
 
 // lineStart returns how a target's line begins.

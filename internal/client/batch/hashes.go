@@ -47,8 +47,10 @@ func parseHashes(text string) ([]query.Target, error) {
 			continue
 		}
 		if len(l.targets) == 0 {
-			if separator, column, ok := headings(line); ok {
-				return l.withColumn(table(withoutComments(lines[i+1:]), separator), column, i+1)
+			if separator, columns := headings(line); len(columns) > 1 {
+				return nil, fmt.Errorf("line %d: several columns are headed as hashes; rename all but the right one", i+1)
+			} else if len(columns) == 1 {
+				return l.withColumn(sheet{separator, columns[0]}, lines[i+1:], i+1)
 			}
 		}
 		if err := l.add(line, i+1, len(l.targets) > 0 || remains.MatchString(line)); err != nil {
@@ -80,7 +82,8 @@ func (l *hashList) add(text string, line int, required bool) error {
 }
 
 // withColumn reads the rows of a spreadsheet, which start after some lines.
-func (l *hashList) withColumn(rows *csv.Reader, column, after int) ([]query.Target, error) {
+func (l *hashList) withColumn(s sheet, lines []string, after int) ([]query.Target, error) {
+	rows := table(s.withoutComments(lines), s.separator)
 	for {
 		row, err := rows.Read()
 		if errors.Is(err, io.EOF) {
@@ -92,11 +95,10 @@ func (l *hashList) withColumn(rows *csv.Reader, column, after int) ([]query.Targ
 			continue
 		}
 		line, _ := rows.FieldPos(0)
-		cell := ""
-		if column < len(row) {
-			cell = row[column]
+		if slices.ContainsFunc(row, s.swallowsRow) {
+			return nil, fmt.Errorf("line %d: a quotation mark there makes one cell of the rows below; remove it", after+line)
 		}
-		if err := l.add(cell, after+line, true); err != nil {
+		if err := l.add(s.cell(row), after+line, true); err != nil {
 			return nil, err
 		}
 	}
@@ -118,16 +120,43 @@ func isComment(line string) bool {
 	if found, _ := hashesIn(first); first == "" || len(found) > 0 {
 		return true
 	}
-	_, _, heads := headings(line)
-	return !heads && !remains.MatchString(line)
+	_, columns := headings(line)
+	return len(columns) == 0 && !remains.MatchString(line)
+}
+
+// A sheet is the layout of a spreadsheet that has a column of hashes.
+type sheet struct {
+	separator rune
+	column    int
+}
+
+func (s sheet) cell(row []string) string {
+	if s.column < len(row) {
+		return row[s.column]
+	}
+	return ""
+}
+
+// isRow reports whether a line has a hash in the column, that no comment's mark begins.
+func (s sheet) isRow(line string) bool {
+	row, _ := table(line, s.separator).Read()
+	found, _ := hashesIn(s.cell(row))
+	return len(found) > 0 && !isComment(s.cell(row))
+}
+
+// swallowsRow reports whether a cell of several lines has a row among its later ones.
+func (s sheet) swallowsRow(cell string) bool {
+	return slices.ContainsFunc(strings.Split(cell, "\n")[1:], func(line string) bool {
+		return strings.ContainsRune(line, s.separator) && s.isRow(line)
+	})
 }
 
 // withoutComments joins a spreadsheet's lines, with empty ones in place of comments.
-func withoutComments(lines []string) string {
+func (s sheet) withoutComments(lines []string) string {
 	var text strings.Builder
 	quotes := 0 // odd within a cell of several lines
 	for _, line := range lines {
-		if quotes%2 == 1 || !isComment(line) {
+		if quotes%2 == 1 || !isComment(line) || s.isRow(line) {
 			text.WriteString(line)
 			quotes += strings.Count(line, `"`)
 		}
@@ -186,16 +215,23 @@ func words(text string) []string {
 	return strings.FieldsFunc(text, func(r rune) bool { return !inWord(r) })
 }
 
-// headings reports whether a line heads a spreadsheet that has a column of hashes.
-func headings(line string) (separator rune, column int, ok bool) {
+// headings returns the columns of hashes, if a line heads a spreadsheet that has any. A line with a hash heads none.
+func headings(line string) (separator rune, columns []int) {
+	if slices.ContainsFunc(words(line), func(word string) bool { return len(word) >= nearlyAHash && remains.MatchString(word) }) {
+		return 0, nil
+	}
 	for _, separator := range ",;\t|" {
-		if row, _ := table(line, separator).Read(); len(row) > 1 {
-			if column = slices.IndexFunc(row, hashHeading.MatchString); column >= 0 {
-				return separator, column, true
+		row, _ := table(line, separator).Read()
+		for i, cell := range row {
+			if len(row) > 1 && hashHeading.MatchString(cell) {
+				columns = append(columns, i)
 			}
 		}
+		if len(columns) > 0 {
+			return separator, columns
+		}
 	}
-	return 0, 0, false
+	return 0, nil
 }
 
 func table(text string, separator rune) *csv.Reader {

@@ -33,6 +33,8 @@ var lists = []string{
 	"#,block hash,hash\n#1,<C>,<A>\n#2,<C>,<B>\n",
 	"#1002;<A>\n#note, to self\n#1003;<B>\n",
 	"note,hash\n\"one\n# two\",<A>\n,<B>\n",
+	"ticket,hash\n# 2,<A>\n//server/a.pdf,<B>\n# later, perhaps\n",
+	"hash,note\n<A>,x\n# <C>,done\n// <C>,done\n<B>,y\n",
 	"<A>,<from>,0x5208,0xa9059cbb<bare>\n<B>\n",
 }
 
@@ -59,13 +61,17 @@ func TestBadListsNameTheLine(t *testing.T) {
 		"0xaf6d12ab…90cdef\n<A>":    "line 1 has no hash",
 		"<half> 00000000000000000000000000000002\n<A>": "line 1 has no hash",
 		"https://explorer.example/tx/<half>\n<A>":      "line 1 has no hash",
-		"7.69E+76\n<A>":              "line 1 has no hash",
-		"hash,note\n<A>,\n#N/A,gone": "line 3 has no hash",
-		"note,hash\n#1,<short>":      "line 2: ",
-		`["<A>","0x1234"]`:           "line 1: 0x1234 is too short",
-		"<A>, <half>":                "may be part of a hash",
-		"<A>, 0xaf6d…90cd":           "may be part of a hash",
-		"<A>, <B><C>":                "line 1: ",
+		"7.69E+76\n<A>":                        "line 1 has no hash",
+		"hash,note\n<A>,\n#N/A,gone":           "line 3 has no hash",
+		"note,hash\n#1,<short>":                "line 2: ",
+		`["<A>","0x1234"]`:                     "line 1: 0x1234 is too short",
+		"<A>, <half>":                          "may be part of a hash",
+		"<A>, 0xaf6d…90cd":                     "may be part of a hash",
+		"Tx Hash 1,Tx Hash 2\n<A>,<B>":         "line 1: several columns",
+		"hash,tx_hash\n<A>,<B>":                "line 1: several columns",
+		"hash,<A>,<B>\n<C>":                    "line 1: it has several hashes",
+		"hash\tnote\n<A>\t\"\n<B>\t\"\n<C>\tx": "line 2: a quotation mark",
+		"<A>, <B><C>":                          "line 1: ",
 	} {
 		if _, err := parseHashes(spell(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %s", text, err, want)

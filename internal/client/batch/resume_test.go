@@ -159,9 +159,26 @@ func TestRefusedTargetIsReportedAndLaterAdded(t *testing.T) {
 	}
 }
 
+func TestALostBlockEndsNoList(t *testing.T) {
+	job, _ := newJob(t, "callTracer")
+	job.Backend = gapped{job.Backend, 2, 2}
+	targets := append(slices.Repeat([]query.Target{query.ByBlock(2)}, 20), query.ByBlock(3))
+	var lines bytes.Buffer
+	if err := job.Run(t.Context(), List{Targets: slices.Values(targets)}, &lines); err != nil || !strings.HasPrefix(lines.String(), `{"target":"3",`) {
+		t.Errorf("got %v after %.100q", err, lines.String())
+	}
+}
+
+// A deserted backend has no peer left that answers.
+type deserted struct{ query.Backend }
+
+func (deserted) Newest(context.Context) (uint64, error) {
+	return 0, query.Refuse(query.Unavailable, "no peer answered")
+}
+
 func TestDeadNetworkEndsALongRange(t *testing.T) {
 	job, _ := newJob(t, "callTracer")
-	job.Backend = gapped{job.Backend, 2, 1 << 40}
+	job.Backend = deserted{gapped{job.Backend, 2, 1 << 40}}
 	list, _, err := ParseRange("1..1000000000000")
 	must(t, err)
 	var lines bytes.Buffer
