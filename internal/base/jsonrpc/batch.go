@@ -31,7 +31,6 @@ type batch struct {
 // An entry is an outcome that waits for its turn.
 type entry struct {
 	outcome
-	inWindow bool
 	// held is what a long result that waits outside the window adds to the batch's encoded bytes.
 	held int64
 	// dropped says that its result was too large to keep.
@@ -40,9 +39,9 @@ type entry struct {
 
 func (r *runner) runBatch(ctx context.Context, calls []call, out *response) {
 	b := &batch{runner: r, window: make(chan struct{}, r.Window), running: semaphore.NewWeighted(int64(r.Window))}
-	entries := make([]chan entry, len(calls))
+	entries, places := make([]chan entry, len(calls)), make([]*place, len(calls))
 	for i := range entries {
-		entries[i] = make(chan entry, 1)
+		entries[i], places[i] = make(chan entry, 1), &place{batch: b, due: make(chan struct{})}
 	}
 	var workers panics.Group
 	defer workers.Wait()
@@ -65,22 +64,23 @@ func (r *runner) runBatch(ctx context.Context, calls []call, out *response) {
 				return
 			}
 			workers.Go(func() {
-				defer b.running.Release(1)
+				defer places[i].stop()
 				defer close(entries[i])
-				entries[i] <- b.park(encoding, i, r.call(ctx, c))
+				entries[i] <- b.park(encoding, i, places[i], places[i].call(ctx, c))
 			})
 		}
 	})
 	crowded := false // by other requests
 	for i, c := range calls {
 		b.turn.Store(int64(i))
+		close(places[i].due)
 		e, ok := <-entries[i]
 		if !ok {
 			return // Wait has the panic
 		}
 		if !out.full() && (e.dropped || errors.Is(e.err, budget.ErrBusy) && len(calls) > 1 && !crowded && ctx.Err() == nil) {
 			_ = b.running.Acquire(writing, int64(r.Window)) // writing ends only after this loop
-			e.outcome = r.call(ctx, c)
+			e.outcome = r.call(ctx, c, nil)
 			crowded = errors.Is(e.err, budget.ErrBusy)
 			out.add(e.outcome)
 			b.running.Release(int64(r.Window))
@@ -88,9 +88,7 @@ func (r *runner) runBatch(ctx context.Context, calls []call, out *response) {
 			out.add(e.outcome)
 		}
 		b.encoded.Add(-e.held)
-		if e.inWindow {
-			<-b.window
-		}
+		places[i].leaveWindow()
 		if out.full() {
 			cancel()
 			endEncoding()
@@ -99,9 +97,9 @@ func (r *runner) runBatch(ctx context.Context, calls []call, out *response) {
 }
 
 // park makes an outcome as small as it can be until its turn.
-func (b *batch) park(ctx context.Context, index int, o outcome) entry {
+func (b *batch) park(ctx context.Context, index int, p *place, o outcome) entry {
 	if o.err == nil && o.id != nil && b.turn.Load() == int64(index) {
-		return entry{outcome: o, inWindow: true}
+		return entry{outcome: o}
 	}
 	_, keeper := budget.Fork(ctx)
 	text := &earlyText{batch: b, task: keeper}
@@ -115,20 +113,20 @@ func (b *batch) park(ctx context.Context, index int, o outcome) entry {
 			o.task.Exempt()
 		}
 		if o.err = nil; o.task.Size() <= mostKept || b.turn.Load() == int64(index) {
-			return b.keep(o)
+			return b.keep(p, o)
 		}
 		text = &earlyText{overflowed: true}
 	}
 	o.task.End()
-	<-b.window
+	p.leaveWindow()
 	return entry{outcome: outcome{o.id, keeper, Stream(text.writeTo), o.err}, dropped: text.overflowed}
 }
 
 // keep lets a result wait as it is. It leaves the window, unless the batch holds a whole response already.
-func (b *batch) keep(o outcome) entry {
+func (b *batch) keep(p *place, o outcome) entry {
 	e := entry{outcome: o, held: int64(max(o.task.Size(), holdBack))}
-	if e.inWindow = b.encoded.Add(e.held) > maxBatchResponse; !e.inWindow {
-		<-b.window
+	if b.encoded.Add(e.held) <= maxBatchResponse {
+		p.leaveWindow()
 	}
 	return e
 }

@@ -20,8 +20,10 @@ type runner struct {
 	stuck atomic.Bool
 }
 
-func (r *runner) call(ctx context.Context, c call) outcome {
+// call runs a method. Aside, which may be nil, is what [budget.Task.StepAside] does for it.
+func (r *runner) call(ctx context.Context, c call, aside func() (back func())) outcome {
 	ctx, task := budget.Fork(ctx)
+	task.OnAside(aside)
 	o := outcome{id: c.ID, task: task, err: c.err}
 	switch method := r.Methods[c.Method]; {
 	case o.err != nil:

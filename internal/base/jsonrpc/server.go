@@ -101,7 +101,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		run.runBatch(ctx, calls, out)
 	} else {
 		for _, c := range calls {
-			out.add(run.call(ctx, c))
+			out.add(run.call(ctx, c, nil))
 		}
 	}
 	out.close()

@@ -51,6 +51,46 @@ func TestEntryThatHangsFailsNoOtherOfItsBatch(t *testing.T) {
 	})
 }
 
+func TestManyEntriesOfABlockThatHangsFailNoOther(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		h := gateway.New(gateway.Config{Backend: query.Cached(hangingBackend{p.Archive, 1})})
+		calls := append(slices.Repeat([]string{blockCall(1)}, 500), blockCall(2), blockCall(3))
+		got, want := askBatch(t, h, calls), askBatch(t, p.full, calls[500:])
+		for i, answer := range got {
+			if i < 500 && answer.String() != "unavailable" || i >= 500 && answer.String() != want[i-500].String() {
+				t.Fatalf("entry %d is %.100s", i, answer)
+			}
+		}
+	})
+}
+
+func blockCall(number int) string {
+	return fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":"eth_getBlockByNumber","params":["%#x",true]}`, number)
+}
+
+// A lateBackend takes 3 s for block 1.
+type lateBackend struct{ query.Backend }
+
+func (b lateBackend) Replay(ctx context.Context, number uint64, txs int) (*query.Block, error) {
+	if number == 1 {
+		time.Sleep(3 * time.Second)
+	}
+	return b.Backend.Replay(ctx, number, txs)
+}
+
+func TestEntriesThatWaitedAsideAreAnswered(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		h := gateway.New(gateway.Config{Backend: query.Cached(lateBackend{p.Archive})})
+		calls := slices.Repeat([]string{blockCall(1), blockCall(1), blockCall(2)}, 100)
+		want := askBatch(t, p.full, calls)
+		for i, answer := range askBatch(t, h, calls) {
+			if answer.Error != nil || answer.String() != want[i].String() {
+				t.Fatalf("entry %d is %.100s", i, answer)
+			}
+		}
+	})
+}
+
 // A bulkyBackend gives blocks that take 60 MB each, of which a gateway can hold two.
 type bulkyBackend struct{ query.Backend }
 

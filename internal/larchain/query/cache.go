@@ -44,6 +44,8 @@ type entry struct {
 	changed chan struct{} // closed, and replaced, when a flight lands or has enough for a waiter
 	// long says that the whole block has been too slow for a caller who needed less.
 	long bool
+	// stalled is the first caller to have become overdue while nothing of the block had come, until something does or a flight lands.
+	stalled *waiter
 	// marks has a bit set for each of the block's transactions, so a request by hash looks at few blocks' lists.
 	marks [64]uint64
 }
@@ -98,10 +100,17 @@ func (c *cache) Replay(ctx context.Context, number uint64, txs int) (*Block, err
 	w := &waiter{ctx: ctx, deadline: deadlineOf(ctx), txs: txs, task: task}
 	overdue := time.NewTimer(Patience(ctx))
 	defer overdue.Stop()
+	var back func()
 	for {
 		block, changed, err := c.step(number, w)
 		if changed == nil {
+			if back != nil {
+				back()
+			}
 			return block, err
+		}
+		if back == nil && c.stalledBehindAnother(number, w) {
+			back = budget.From(ctx).StepAside()
 		}
 		select {
 		case <-changed:
@@ -115,6 +124,19 @@ func (c *cache) Replay(ctx context.Context, number uint64, txs int) (*Block, err
 			c.giveUp(w)
 		}
 	}
+}
+
+// stalledBehindAnother reports whether w waits for a block of which nothing comes, and is not the first to.
+func (c *cache) stalledBehindAnother(number uint64, w *waiter) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e := c.use(number)
+	if slices.ContainsFunc(e.flights, func(f *flight) bool { return f.progress.Ran > 0 }) {
+		e.stalled = nil
+	} else if e.stalled == nil && w.overdue {
+		e.stalled = w
+	}
+	return e.stalled != nil && e.stalled != w
 }
 
 // giveUp waits for the verdict of w's flight, if nobody else wants that to go on.
@@ -253,7 +275,7 @@ func (c *cache) start(e *entry, w *waiter, txs int, get func(context.Context) (*
 func (c *cache) land(e *entry, f *flight, block *Block, size int, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	f.block, f.err = block, err
+	f.block, f.err, e.stalled = block, err, nil
 	for _, w := range f.waiters {
 		if block != nil && block.has(w.txs) {
 			budget.From(w.ctx).Pin(block, size)
