@@ -70,8 +70,8 @@ func markPassedUp(x *vm.Execution, frames []*Frame, tick func(work, bytes int) e
 			return nil
 		},
 		Step: func(s *vm.Step) error {
-			switch f := open[len(open)-1]; {
-			case s.Err != nil:
+			switch f, runs := open[len(open)-1], s.Err == nil; {
+			case !runs:
 			case s.Op == vm.RETURNDATACOPY && written(s).size == uint64(len(s.ReturnData)):
 				copied, hasCopied = written(s), true
 			case s.Op == vm.REVERT:
