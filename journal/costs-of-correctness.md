@@ -27,7 +27,28 @@ The medians are 9% and 14% higher again, and inside the earlier range. The cause
 
 ## Reading
 
-At `95b649f9`, simulated, since six runs on real processes did not fit. Each run had about 3,700 warm and 690 first requests, so the p99s are noisy.
+At `bd2f2e6`, on real processes. It is the reference workload, shortened to fit: 500 peers, a fifth of them liars, and 100% churn an hour.
+
+    tracewell lab generate --out w --seed 7301 --blocks 600 --clients 5000 --rate 250 --duration 60s
+    tracewell lab run w --out o     # with load_settle_s 100 and settle_s 10 in w/scenario.json
+
+| | the release | fixed |
+| --- | --- | --- |
+| warm p50, ms, of 8,553 requests | 161, 160, 160 | 198, 204, 200 |
+| of which the wait for the first byte | 4, 4, 3 | 45, 45, 45 |
+| warm p99 | 492, 437, 450 | 588, 580, 587 |
+| a first request, p50 | 262, 261, 264 | 310, 317, 308 |
+| its p99 | 692, 597, 623 | 743, 725, 693 |
+| KB that a client sends | 53, 53, 52 | 6, 6, 6 |
+| upkeep, kbit/s a peer | 156, 173, 152 | 221, 221, 217 |
+| a peer's CPU, % of a core | 1.39, 1.39, 1.44 | 1.68, 1.78, 1.70 |
+| the worst peer's memory, MB | 45, 43, 42 | 48, 46, 46 |
+| the fewest copies of an item at the end | 5, 5, 5 | 6, 6, 6 |
+
+Neither gave a wrong answer, refused a stored transaction or lost a block. The median is 25% slower, and the p99 30%. The median's loss is all in the first byte, which fits one more round trip to each new holder.
+The fixed runs were 70 s shorter, so their traffic met a younger network, in which many liars were not yet marked as failing. That may be part of the p99 and of the upkeep.
+
+An earlier timing, at `95b649f9`, was simulated. Each run had about 3,700 warm and 690 first requests, so the p99s are noisy.
 
     tracewell lab generate --out w --seed 41 --peers 200 --blocks 200 --head-start 10s --settle 0s --clients 1500 --rate 100 --duration 60s
     go run ./workloads/simulate -workload $PWD/w
@@ -42,4 +63,4 @@ At `95b649f9`, simulated, since six runs on real processes did not fit. Each run
 | processor time of the whole run, s | 266, 177, 197 | 209, 187, 190 |
 
 No stored transaction was refused. The median is 18% slower, and misses the design's 160 ms. The likely cause, which was not isolated, is that no padding goes to an address that has never answered: each new holder costs a round trip.
-These clients made about four requests each. Older ones, which have met their holders, were not timed. Reads were not timed again after the later fixes.
+These clients made about four requests each. Older ones, which have met their holders, were not timed.
