@@ -182,7 +182,7 @@ func (p *Peer) run(cfg Config) {
 	mux := &wire.Mux{}
 	mux.Handle(p.member, membership.Types...)
 	mux.Handle(p.reads, serve.Types...)
-	vitals := census.NewReporter(p.log, p.folder, p.store.Free)
+	vitals := census.NewReporter(p.log, p.folder, p.service.Room)
 	mux.Handle(vitals, census.TypeVitals)
 	mux.Handle(keeper, pointer.Types...)
 	mux.Handle(syncer, logsync.Types...)

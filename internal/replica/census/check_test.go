@@ -187,3 +187,26 @@ func FuzzDecodeVitals(f *testing.F) {
 		}
 	})
 }
+
+// Each peer has megabytes free, but under the share of its capacity that it keeps so.
+func TestCheckFailsOnAFullNetworkOfLargePeers(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const capacity = 150 << 20
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: item.Quorum, ShardBits: 2, Blocks: 4, Configure: func(_ *peertest.Node, cfg *peer.Config) {
+			cfg.Capacity = capacity
+		}})
+		expectProblems(t, newTaker(t, n), "with room")
+		node := n.Nodes[0]
+		ballast := make([]byte, node.Peer.Stats().Store.Free-capacity*3/100)
+		n.Kill(node)
+		if err := disk.Replace(node.Disk, "ballast", ballast); err != nil {
+			t.Fatal(err)
+		}
+		n.Start(node)
+		time.Sleep(20 * time.Second)
+		if got := kinds(t, newTaker(t, n), limits); !slices.Contains(got, "full") {
+			t.Errorf("with %d bytes free, the problems are %v", node.Peer.Stats().Store.Free, got)
+		}
+	})
+}

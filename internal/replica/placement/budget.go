@@ -36,6 +36,11 @@ func (n Need) headroom(capacity int64) int64 {
 	return capacity / 100 * percent
 }
 
+// Room returns how much of a peer's free room its shards may grow into. Past that it yields some, and refuses their items.
+func Room(free, capacity int64) int64 {
+	return max(free-Need{Duty: Chosen, Taken: true}.headroom(capacity), 0)
+}
+
 // Fit returns the needs that a peer answers for, given the room that all its
 // shards may share, and the size of the largest further shard that it would
 // take if chosen. A peer that runs short yields its farthest shards whole: a

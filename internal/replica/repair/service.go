@@ -17,6 +17,7 @@ import (
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/placement"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
 	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/store"
@@ -232,6 +233,17 @@ func (sv *Service) Takes(shard item.Shard) bool {
 		sv.Changed()
 	}
 	return takes
+}
+
+// Room returns the bytes of bridges' items that this peer will take before it refuses some.
+func (sv *Service) Room() int64 {
+	stats := sv.store.Stats()
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	if sv.retiring {
+		return 0
+	}
+	return placement.Room(stats.Free, stats.Capacity)
 }
 
 // promise notes that a bridge may get a receipt for a shard. It runs with sv.mu held.
