@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/logsync"
@@ -176,13 +177,16 @@ func each(n int, do func(i int)) {
 func (t *Taker) everyone(ctx context.Context) []transport.Contact {
 	var mu sync.Mutex
 	var live []transport.Contact
+	began, slow := time.Now(), false
 	c := t.newCrawl(func(transport.Contact) bool { return true }, func(c transport.Contact) {
 		mu.Lock()
 		defer mu.Unlock()
-		live = append(live, c)
+		live, slow = append(live, c), time.Since(began) > helloTimeout/2
 	})
 	c.try(ctx, t.table.In(wire.Slice{})...)
-	c.tasks.Wait()
+	if c.tasks.Wait(); slow {
+		c.retry(ctx)
+	}
 	return live
 }
 

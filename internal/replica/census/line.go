@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -37,6 +38,8 @@ type line struct {
 	endpoint *transport.Endpoint
 	// slots has [parallel] of them. A question that holds all is alone.
 	slots *semaphore.Weighted
+	// asking counts the questions under way.
+	asking atomic.Int32
 	// giveUp ends the census.
 	giveUp context.CancelCauseFunc
 
@@ -62,12 +65,17 @@ func newLine(endpoint *transport.Endpoint, giveUp context.CancelCauseFunc) *line
 func (l *line) watch(ctx context.Context, peers []transport.Contact) {
 	var pings sync.WaitGroup
 	defer pings.Wait()
-	for beat.Sleep(ctx, probeEvery) == nil {
+	for received := l.endpoint.Stats().Received; beat.Sleep(ctx, probeEvery) == nil; {
+		// A short queue drops replies, and delays no ping. With few questions, or a lower speed, that may be only a slow peer's.
+		came := l.endpoint.Stats().Received - received
+		speed := max(l.now().speed, l.endpoint.Downlink())
+		loaded := l.asking.Load() > narrowing && speed > audit.LeastSpeed/4 && float64(came) > probeEvery.Seconds()*float64(speed)/2
+		received += came
 		var answered, roomy sync.Once
 		for range probedPeers {
 			pings.Go(func() {
 				if wait, err := l.ping(ctx, peers[rand.IntN(len(peers))]); err == nil {
-					room := wait < longQueue && !l.endpoint.DownlinkFull()
+					room := wait < longQueue && !loaded && !l.endpoint.DownlinkFull()
 					if answered.Do(func() { l.noteAnswer(room) }); room {
 						roomy.Do(l.noteRoom)
 					}
@@ -125,7 +133,9 @@ func (l *line) ask(ctx context.Context, question func() error) error {
 			return err
 		}
 		before, began := l.now(), time.Now()
+		l.asking.Add(1)
 		err = question()
+		l.asking.Add(-1)
 		after, took := l.now(), time.Since(began)
 		lacked := func(had time.Duration) bool { return took-had > max(took/4, 2*probeEvery) }
 		doubtful := unfinished(err) && lacked(after.clear-before.clear)

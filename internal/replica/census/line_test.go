@@ -173,3 +173,22 @@ func TestACensusIsTakenAcrossALongRoundTrip(t *testing.T) {
 		expectWhole(t, takerOn(t, n, n.Socket()), "1.2 s away", 0, 2*time.Minute)
 	})
 }
+
+func TestACensusOnACongestedLineIsWholeOrSaysThatItCannotTell(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const peers = 80
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: peers, ShardBits: 3, Blocks: 8})
+		for down, queue := range map[netsim.Rate]time.Duration{64_000: 3 * time.Second, 600_000: 50 * time.Millisecond} {
+			c, err := takerBehind(t, n, down, queue).Take(t.Context())
+			if err != nil {
+				t.Logf("at %v: %v", down, err)
+				if !errors.Is(err, census.ErrUnclear) && !errors.Is(err, census.ErrNoPeers) {
+					t.Fail()
+				}
+			} else if t.Logf("at %v: %d peers, %d failing, scarce shards %v", down, c.Peers, c.Failing, c.Scarce); c.Peers-c.Failing < peers*9/10 || len(c.Scarce) > 0 {
+				t.Fail()
+			}
+		}
+	})
+}
