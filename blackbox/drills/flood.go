@@ -53,7 +53,6 @@ func Flood(ctx context.Context, c drive.Setup) error {
 		}
 		readers = append(readers, reader)
 	}
-	// A batch may give up in an overload, so some have ended.
 	signal := func(s syscall.Signal) (reached int) {
 		for _, reader := range readers {
 			if reader.Signal(s) == nil {
@@ -64,7 +63,7 @@ func Flood(ctx context.Context, c drive.Setup) error {
 	}
 	drive.Sleep(ctx, 2*calm)
 	paused := signal(syscall.SIGSTOP)
-	n.expect("many greedy readers are paused amid their transfers", paused >= greedy/3, paused)
+	n.expect("all greedy readers are paused amid their transfers", paused == greedy, paused)
 	n.overloaded(from)
 	drive.Sleep(ctx, calm) // Readers that have stopped must keep nobody out.
 
