@@ -33,14 +33,14 @@ func (a api) account(field func(query.Account) any) jsonrpc.Method {
 			return nil, err
 		}
 		account, err := query.AccountAfter(ctx, a.backend, block, who)
-		if who == (address{}) && errors.Is(err, query.Unsupported) {
+		if who == (address{}) && (errors.Is(err, query.Unsupported) || errors.Is(err, query.ErrNextToCome)) {
 			if !a.emptyMiner {
 				return nil, query.Refuse(query.Unsupported,
 					"no witness proves the zero address at block %d; if Foundry reads it as the miner, add /foundry to this gateway's URL", block)
 			}
 			err = nil
 		}
-		return field(account), err
+		return field(account), stateError(err, tag, block)
 	}
 }
 
@@ -57,5 +57,14 @@ func (a api) storage(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return query.SlotAfter(ctx, a.backend, block, who, slot.Word())
+	value, err := query.SlotAfter(ctx, a.backend, block, who, slot.Word())
+	return value, stateError(err, tag, block)
+}
+
+// stateError tells nobody to wait for the block after "latest", since the word will have moved on by then.
+func stateError(err error, tag BlockTag, block uint64) error {
+	if errors.Is(err, query.ErrNextToCome) && tag.number == nil && tag.hash == nil {
+		return query.Refuse(query.Unsupported, "no witness proves this at the newest block, %d: %v; ask a full node", block, query.ErrNextToCome)
+	}
+	return err
 }

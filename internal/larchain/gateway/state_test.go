@@ -3,8 +3,10 @@ package gateway_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -75,6 +77,7 @@ func TestOnlyFoundrysPathDeclaresTheMinerEmpty(t *testing.T) {
 		miner := fmt.Sprintf(`"%v"`, larchain.Address{})
 		for call, want := range map[string]string{
 			`eth_getBalance ` + miner + `,"0x4"`: `"0x0"`, `eth_getCode ` + miner + `,"0x4"`: `"0x"`,
+			`eth_getBalance ` + miner + `,"0x14"`: `"0x0"`, `eth_getBalance ` + miner + `,"latest"`: `"0x0"`,
 			`eth_getBalance NOBODY,"0x4"`: "unsupported", `eth_getStorageAt ` + miner + `,"0x0","0x4"`: "unsupported",
 		} {
 			if got, plain := ask(t, foundry, p.fill(call)).String(), ask(t, p.light, p.fill(call)).String(); got != want || plain != "unsupported" {
@@ -139,6 +142,24 @@ func TestStateDoesNotWaitForANextBlockThatNeverComes(t *testing.T) {
 			if got, want := ask(t, h, call), ask(t, p.Archive.Handler(), call); got.Error != nil || got.String() != want.String() || time.Since(start) > within {
 				t.Errorf("%s: got %v after %v, want %v", call, got, time.Since(start), want)
 			}
+		}
+	})
+}
+
+func TestStateThatTheNextBlockMayYetProveIsTooRecent(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		newest := p.Archive.Final()
+		own := p.reads(t, newest)
+		read := slices.DeleteFunc(p.reads(t, newest+1), func(read string) bool { return slices.Contains(own, read) })[0]
+		call := fmt.Sprintf(read, newest)
+		for call, want := range map[string]string{call: "too_recent", strings.Replace(read, "%#x", "latest", 1): "unsupported"} {
+			if got := ask(t, p.light, call); got.String() != want || strings.Contains(got.Error.Message, "nor the next") {
+				t.Errorf("%s: got %v, want %s", call, got.Error, want)
+			}
+		}
+		must(t, errors.Join(p.Archive.Mine(1), p.Publish()))
+		if got, want := ask(t, p.light, call), ask(t, p.Archive.Handler(), call); got.Error != nil || got.String() != want.String() {
+			t.Errorf("a block later: got %.100s, want %.100s", got, want)
 		}
 	})
 }

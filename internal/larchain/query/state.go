@@ -16,6 +16,9 @@ import (
 // The state after a block is known wherever the next block read it, and wherever
 // that block itself did. Nothing else is in a witness.
 
+// ErrNextToCome goes with a [TooRecent] refusal of state that only the block after the newest could prove.
+var ErrNextToCome = errors.New("that block did not touch it, and no checkpoint covers the next")
+
 // An Account is an account with its code.
 type Account struct {
 	larchain.Account
@@ -105,7 +108,9 @@ func stateAfter[T any](ctx context.Context, b Backend, block uint64, key larchai
 		return <-early, nil
 	case own.touched || own.err != nil:
 		return own.value, own.err
-	case next.err != nil && !errors.Is(next.err, TooRecent) && !errors.Is(next.err, ErrUnknown):
+	case errors.Is(next.err, TooRecent):
+		return zero, errors.Join(Refuse(TooRecent, "no witness proves %v at block %d yet: %v", key, block, ErrNextToCome), ErrNextToCome)
+	case next.err != nil && !errors.Is(next.err, ErrUnknown):
 		return zero, next.err
 	}
 	return zero, Refuse(Unsupported, "no witness proves %v at block %d: neither that block nor the next touched it; ask a full node", key, block)
