@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/larchain/tracewell/internal/base/jsonrpc"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/query"
 )
@@ -66,6 +67,18 @@ func (t *BlockTag) UnmarshalJSON(value []byte) error {
 	}
 	*t = BlockTag{hash: object.BlockHash}
 	return nil
+}
+
+// hashFirst returns a method whose first argument, if it is a string, must be a hash. A [BlockTag] reads the start of one as a number.
+func hashFirst(method jsonrpc.Method) jsonrpc.Method {
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		if len(p) > 0 && p[0][0] == '"' {
+			if err := p[:1].Read(1, new(larchain.Hash)); err != nil {
+				return nil, err
+			}
+		}
+		return method(ctx, p)
+	}
 }
 
 // String names the block as go-ethereum's errors do.

@@ -23,12 +23,12 @@ func (a api) readMethods() jsonrpc.Methods {
 		"eth_getLogs":              a.logs,
 
 		"eth_getBlockByNumber":                    orNull(a.block),
-		"eth_getBlockByHash":                      orNull(a.block),
+		"eth_getBlockByHash":                      hashFirst(orNull(a.block)),
 		"eth_getBlockTransactionCountByNumber":    orNull(a.transactionCount),
-		"eth_getBlockTransactionCountByHash":      orNull(a.transactionCount),
+		"eth_getBlockTransactionCountByHash":      hashFirst(orNull(a.transactionCount)),
 		"eth_getBlockReceipts":                    orNull(a.blockReceipts),
 		"eth_getTransactionByBlockNumberAndIndex": orNull(a.transactionAt),
-		"eth_getTransactionByBlockHashAndIndex":   orNull(a.transactionAt),
+		"eth_getTransactionByBlockHashAndIndex":   hashFirst(orNull(a.transactionAt)),
 		"eth_getTransactionByHash":                orNull(byTransactionHash(a, transactionOf)),
 		"eth_getTransactionReceipt":               orNull(byTransactionHash(a, receiptOf)),
 	}

@@ -18,7 +18,7 @@ func (a api) traceMethods() jsonrpc.Methods {
 	return jsonrpc.Methods{
 		"debug_traceTransaction":   tracing(a.traceableTransaction),
 		"debug_traceBlockByNumber": tracing(a.traceableBlock),
-		"debug_traceBlockByHash":   tracing(a.traceableBlock),
+		"debug_traceBlockByHash":   hashFirst(tracing(a.traceableBlock)),
 		"trace_transaction":        orNull(parity(a.transaction)),
 		"trace_block":              orNull(parity(a.wholeBlock)),
 	}
