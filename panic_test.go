@@ -21,7 +21,7 @@ func (faultyBackend) Replay(_ context.Context, number uint64, _ int) (*query.Blo
 }
 
 func TestBugIsARefusalAndNoPanic(t *testing.T) {
-	c := &Client{backend: query.Cached(faultyBackend{})}
+	c := &Client{open: t.Context(), backend: query.Cached(faultyBackend{})}
 	_, fetching := c.TraceAt(t.Context(), 1, 0)
 	_, again := c.TraceAt(t.Context(), 1, 0)
 	c.backend = faultyBackend{}

@@ -78,7 +78,8 @@ type Tracer struct {
 }
 
 // WriteJSON streams the result of debug_traceTransaction, or for a block of
-// debug_traceBlockByNumber. A refusal comes before any output.
+// debug_traceBlockByNumber. A refusal comes before any output. If ctx ends or w fails,
+// that error is returned as it is, and the JSON is left unfinished.
 func (t *Trace) WriteJSON(ctx context.Context, w io.Writer, with Tracer) error {
 	config, err := json.Marshal(with.Config)
 	if err != nil {

@@ -12,9 +12,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/panics"
+	"github.com/larchain/tracewell/internal/base/textfile"
 	"github.com/larchain/tracewell/internal/client/light"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
@@ -59,6 +61,8 @@ type Config struct {
 type Client struct {
 	light   *light.Client
 	backend query.Backend
+	open    context.Context // until Close
+	cancel  context.CancelFunc
 }
 
 // Open reads the root file and opens a UDP socket. It does not wait for the network.
@@ -71,7 +75,8 @@ func Open(c Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{client, query.Cached(client)}, nil
+	open, cancel := context.WithCancel(context.Background())
+	return &Client{client, query.Cached(client), open, cancel}, nil
 }
 
 func (c Config) root() (*history.Root, error) {
@@ -85,10 +90,16 @@ func (c Config) root() (*history.Root, error) {
 }
 
 // Close saves what the client has learnt, and closes its socket. Its traces stay usable.
-func (c *Client) Close() error { return panics.Catch(c.light.Close) }
+// Requests in progress, and later ones, fail with an error that matches [context.Canceled].
+func (c *Client) Close() error {
+	c.cancel()
+	return panics.Catch(c.light.Close)
+}
+
+var errClosed = fmt.Errorf("the client is closed: %w", context.Canceled)
 
 // Trace fetches, verifies and replays the transaction that has a hash, or the
-// whole block that has it. The error is a [*Refusal], unless ctx was cancelled.
+// whole block that has it. The error is a [*Refusal], unless ctx was cancelled or the client closed.
 func (c *Client) Trace(ctx context.Context, hash Hash) (*Trace, error) {
 	return c.trace(ctx, query.ByHash(hash))
 }
@@ -107,16 +118,27 @@ func (c *Client) TraceBlock(ctx context.Context, block uint64) (*Trace, error) {
 }
 
 func (c *Client) trace(ctx context.Context, target query.Target) (*Trace, error) {
-	ctx, cancel := limited(ctx)
-	defer cancel()
-	return confined(func() (*Trace, error) { return newTrace(query.Find(ctx, c.backend, target)) })
+	return request(ctx, c, func(ctx context.Context) (*Trace, error) { return newTrace(query.Find(ctx, c.backend, target)) })
 }
 
 // Newest returns the number of the newest block that a checkpoint covers.
 func (c *Client) Newest(ctx context.Context) (uint64, error) {
+	return request(ctx, c, c.light.Newest)
+}
+
+// request calls ask with a context that has a deadline, and that ends when the client is closed.
+func request[T any](ctx context.Context, c *Client, ask func(context.Context) (T, error)) (zero T, err error) {
+	if c.open.Err() != nil {
+		return zero, errClosed
+	}
 	ctx, cancel := limited(ctx)
 	defer cancel()
-	return confined(func() (uint64, error) { return c.light.Newest(ctx) })
+	defer context.AfterFunc(c.open, cancel)()
+	result, err := confined(func() (T, error) { return ask(ctx) })
+	if err != nil && c.open.Err() != nil {
+		return zero, errClosed
+	}
+	return result, err
 }
 
 func limited(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -139,5 +161,9 @@ func (c Config) Verify(file []byte) (*Trace, error) {
 	if err != nil {
 		return nil, err
 	}
-	return confined(func() (*Trace, error) { return newTrace(light.Verify(root, evidence.FromText(bytes.Clone(file)))) })
+	own, err := textfile.Decode(bytes.NewReader(file), "the evidence", evidence.MaxTextSize)
+	if err != nil {
+		return nil, query.Refuse(ErrInvalidProof, "%v", err)
+	}
+	return confined(func() (*Trace, error) { return newTrace(light.Verify(root, evidence.FromText(own))) })
 }

@@ -2,10 +2,17 @@ package tracewell_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"math/big"
+	"net"
+	"strings"
+	"sync"
 	"testing"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
 
 	"github.com/larchain/tracewell"
 )
@@ -99,5 +106,49 @@ func TestCallsAreDecodedAndChangesAddUp(t *testing.T) {
 	}
 	if coins.Sign() != 0 || !seen["token"] || !seen["wage"] || !seen["error"] || !seen["Transfer"] {
 		t.Errorf("%v coins were made; seen: %v", coins, seen)
+	}
+}
+
+func TestAnABIAndEvidenceMayHaveAByteOrderMark(t *testing.T) {
+	trace, err := open(t).TraceAt(t.Context(), 4, 1)
+	check(err)
+	file, err := trace.Evidence()
+	check(err)
+	response, err := json.Marshal(map[string]any{"result": file})
+	check(err)
+	for _, form := range []encoding.Encoding{unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)} {
+		saved := func(text []byte) []byte {
+			text, err := form.NewEncoder().Bytes(text)
+			check(err)
+			return text
+		}
+		if _, err := trace.Transactions(saved([]byte(`["function a(uint x)"]`))); err != nil {
+			t.Errorf("an ABI in %v: %v", form, err)
+		}
+		if _, err := tracewell.Verify("root.json", saved(response)); err != nil {
+			t.Errorf("evidence in %v: %v", form, err)
+		}
+	}
+}
+
+func TestClosingAClientEndsItsRequests(t *testing.T) {
+	silent, err := net.ListenPacket("udp", "127.0.0.1:0")
+	check(err)
+	defer silent.Close()
+	root := network.Archive.Root(network.Root.ShardBits, network.Root.Hosts, []string{silent.LocalAddr().String()})
+	client, err := tracewell.Open(tracewell.Config{RootJSON: root.Marshal(), State: t.TempDir()})
+	check(err)
+	var closing sync.WaitGroup
+	closing.Go(func() {
+		_, _, err := silent.ReadFrom(make([]byte, 2000))
+		check(errors.Join(err, client.Close()))
+	})
+	_, during := client.TraceBlock(t.Context(), 4)
+	closing.Wait()
+	_, after := client.Newest(t.Context())
+	for _, err := range []error{during, after} {
+		if !errors.Is(err, context.Canceled) || !strings.Contains(err.Error(), "closed") {
+			t.Errorf("got %v", err)
+		}
 	}
 }

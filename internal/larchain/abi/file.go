@@ -58,6 +58,10 @@ func (d *Dictionary) loadFile(path string) error {
 // compilers, frameworks and explorers write them; or what solc --abi prints; or
 // signatures, one a line.
 func (d *Dictionary) Add(text []byte) error {
+	text, err := textfile.Decode(bytes.NewReader(text), "the ABI", maxFileSize)
+	if err != nil {
+		return err
+	}
 	lines := textfile.Lines(string(text))
 	for i, line := range lines {
 		if remark.MatchString(line) {
@@ -65,7 +69,6 @@ func (d *Dictionary) Add(text []byte) error {
 		}
 	}
 	var f finder
-	var err error
 	if rest := strings.Join(lines, "\n"); startsJSON.MatchString(rest) && !bytes.Contains(text, []byte(solcHeading)) {
 		err = f.inJSON([]byte(rest))
 	} else {
