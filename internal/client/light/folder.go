@@ -134,6 +134,7 @@ type folder struct {
 
 	mu          sync.Mutex // for the rest. It is never held while the disk is used.
 	bansVersion uint64     // as saved
+	checkpoint  uint64     // its size, as saved
 	routes      struct {   // as saved
 		version uint64
 		peers   int
@@ -148,6 +149,7 @@ type folder struct {
 // load takes in whatever is sound. The rest is written afresh on saving.
 func (f *folder) load(into *fetch.Fetcher) {
 	f.loadCheckpoint(into)
+	f.noteCheckpoint(into.Anchor())
 	// Other processes move bans from each of these folders to the next.
 	unmoved := loadBans(f.own, fetch.ThisRoot, into) // where version 1 of the bans was kept
 	loadBans(f.pin, fetch.ThisRoot, into)

@@ -8,6 +8,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/larchain/query"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 // A disk can stall for any time, and nothing interrupts it. So the folder is
@@ -114,7 +115,7 @@ func (f *folder) keep(from *fetch.Fetcher) *job {
 
 func (f *folder) startSaving(from *fetch.Fetcher) *job {
 	_, newBans := f.newBans(from)
-	news := newBans || f.newRoutes(from)
+	news := newBans || f.newRoutes(from) || f.newCheckpoint(from.Anchor())
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.more = f.more || news; news && !f.closed && f.saving == nil {
@@ -127,6 +128,10 @@ func (f *folder) startSaving(from *fetch.Fetcher) *job {
 				if _ = f.saveBans(from); f.newRoutes(from) {
 					f.noteRoutes(from.Table())
 					_ = f.saveRoutes(from)
+				}
+				if newest := from.Anchor(); f.newCheckpoint(newest) {
+					f.noteCheckpoint(newest)
+					_ = f.saveCheckpoint(from)
 				}
 			}
 			return nil
@@ -151,6 +156,19 @@ func (f *folder) newRoutes(from *fetch.Fetcher) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return t.Version() != f.routes.version && (2*t.Len() > 3*f.routes.peers || time.Since(f.routes.at) > routesFresh)
+}
+
+// newCheckpoint reports whether a checkpoint is past the saved one.
+func (f *folder) newCheckpoint(a history.Anchor) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return a.Size() > f.checkpoint
+}
+
+func (f *folder) noteCheckpoint(a history.Anchor) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.checkpoint = a.Size()
 }
 
 // close saves everything, for the last time.

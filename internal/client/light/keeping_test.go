@@ -108,3 +108,19 @@ func TestAnotherPinsBansHoldUpNeitherOpenNorARefusal(t *testing.T) {
 		t.Errorf("got %v after %v", err, took)
 	}
 }
+
+func TestAClientThatIsKilledKeepsItsCheckpoint(t *testing.T) {
+	n, dir := onLoopback(t), t.TempDir()
+	killed := open(t, n, dir)
+	defer killed.Close()
+	for range 2 {
+		must(t, errors.Join(n.Archive.Mine(2), n.Publish()))
+		newest, err := killed.Newest(t.Context())
+		must(t, err)
+		next := open(t, n, dir)
+		kept := next.Fetcher().Anchor().Size() - 1
+		if must(t, next.Close()); kept != newest || newest != n.Archive.Final() {
+			t.Errorf("block %d was the newest, and after a restart block %d is", newest, kept)
+		}
+	}
+}
