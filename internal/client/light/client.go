@@ -86,8 +86,7 @@ func (c *Client) Locate(ctx context.Context, hash larchain.Hash) (query.Position
 	defer c.serve(ctx)()
 	result, err := c.fetcher.Get(ctx, fetch.Want{Key: item.LocatorKey(hash), Onward: true})
 	if errors.Is(err, fetch.ErrNotFound) && !errors.Is(err, context.Canceled) {
-		return query.Position{}, query.Refuse(query.NotFound,
-			"the peers do not know %v; a new transaction can be traced once 128 blocks have followed it", hash)
+		return query.Position{}, query.Refuse(query.NotFound, "the peers do not know %v; a new transaction can be traced %s", hash, c.whenCovered())
 	} else if err != nil {
 		return query.Position{}, refusal(err, "the position of %v", hash)
 	}
@@ -195,7 +194,7 @@ func (c *Client) getUncovered(ctx context.Context, want fetch.Want) (fetch.Resul
 		return result, unknown
 	case unknown == nil && number > newest:
 		return result, query.Refuse(query.TooRecent,
-			"the newest checkpoint ends at block %d; block %d can be traced once 128 blocks have followed it", newest, number)
+			"the newest checkpoint ends at block %d; block %d can be traced %s", newest, number, c.whenCovered())
 	case unknown == nil && ctx.Err() == nil:
 		return c.getCovered(ctx, want)
 	}

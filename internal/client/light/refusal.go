@@ -21,6 +21,14 @@ func refusal(err error, format string, args ...any) error {
 	return query.Refuse(reasonFor(err), "%s: %s", fmt.Sprintf(format, args...), why)
 }
 
+// whenCovered says what it takes for a block past the client's checkpoint to be traced.
+func (c *Client) whenCovered() string {
+	if c.fetcher.Anchor().Advances() {
+		return "once 128 blocks have followed it"
+	}
+	return "only with a newer root file, since this one has no attesters"
+}
+
 func reasonFor(err error) query.Reason {
 	switch {
 	case errors.Is(err, history.ErrConflict):
