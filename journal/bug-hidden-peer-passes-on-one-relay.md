@@ -11,3 +11,6 @@ A peer that has really called every host of its network still passes.
 **Test.** `TestSilentRelaysPutAPassOffButNotForEver`, in `internal/overlay/reach`.
 
 **Cost.** In a network with no strangers, each known peer that is dead delays a start by a round, under 3 s, and all of them by 11 rounds at most.
+
+**Tried later.** From a peer's machine, `status` counts a hidden peer that has passed. A census that also asked dialers was run about 470 times. No hidden peer passed its own check in any, so that showed nothing, and it was not kept.
+It could hardly help: the dialers are the very hosts that such a peer has called.

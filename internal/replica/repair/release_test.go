@@ -2,6 +2,8 @@ package repair_test
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"net/netip"
 	"slices"
 	"strings"
@@ -356,6 +358,45 @@ func TestALastHolderDoesNotRetireWithDataThatItCannotRead(t *testing.T) {
 				}
 				mustWait(t, last, 5*time.Minute, planner.Unread)
 				last.Disk.SetFault(nil)
+				mustRetire(t, n, last, 5*time.Minute, n.Keys(), item.Quorum)
+			})
+		})
+	}
+}
+
+func TestALastHolderDoesNotRetireOverFilesThatWereAway(t *testing.T) {
+	for name, hasRoll := range map[string]bool{"still away": true, "back, and on no roll": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				n := peertest.New(t, peertest.Options{Seed: 54, Peers: 6, Blocks: 16, ShardBits: 2})
+				time.Sleep(time.Minute)
+				last := n.Nodes[0]
+				closed := last.Peer.Close()
+				last.Peer = nil
+				n.Kill(n.Nodes[1:]...)
+				backup := last.Disk.Clone()
+				files, err := disk.List(backup)
+				maps.DeleteFunc(files, func(name string, _ int64) bool {
+					return !strings.HasPrefix(name, "bundles") && (hasRoll || !strings.HasPrefix(name, "roll"))
+				})
+				for name := range files {
+					err = errors.Join(err, last.Disk.Remove(name))
+				}
+				for _, node := range n.Nodes[1:] {
+					node.Disk = disktest.NewMem()
+				}
+				n.Start(n.Nodes...)
+				if time.Sleep(time.Minute); hasRoll {
+					mustWait(t, last, 5*time.Minute, planner.FileAway)
+				}
+				for name := range files {
+					data, unread := disk.ReadFile(backup, name)
+					err = errors.Join(err, unread, last.Disk.WriteAt(name, data, 0))
+				}
+				if err := errors.Join(closed, err); err != nil {
+					t.Fatal(err)
+				}
 				mustRetire(t, n, last, 5*time.Minute, n.Keys(), item.Quorum)
 			})
 		})

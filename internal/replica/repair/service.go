@@ -352,12 +352,13 @@ func (sv *Service) retire(grain item.Grain, shown []planner.Proved) error {
 	sv.mu.Lock()
 	writers := len(sv.writers) // no more can begin
 	sv.mu.Unlock()
+	_ = sv.store.Tidy() // lists any file that has just been put back. A faulty disk is a reason to retire.
 	version := sv.store.Version()
 	held, complete := takeStock(sv.store.At(grain), nil, everything)
 	same := func(h planner.Holding, p planner.Proved) bool {
 		return h.Shard == p.Shard && !h.Unknown && h.All.Plus(h.Unread).Same(p.Contents)
 	}
-	if writers > 0 || !complete || !slices.EqualFunc(held, shown, same) || version != sv.store.Version() {
+	if writers > 0 || !complete || sv.store.Awaited() != "" || !slices.EqualFunc(held, shown, same) || version != sv.store.Version() {
 		return store.ErrChanged
 	}
 	sv.endRetirement()

@@ -109,6 +109,13 @@ func (q *Quota) Used() int64 {
 	return q.used
 }
 
+// Notice charges for a file that another program has put in the folder, even past the capacity.
+func (q *Quota) Notice(name string, size int64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.charge(name, Cost(size))
+}
+
 // Waive refuses no write until end is called. It is for finishing writes that
 // were admitted under an earlier capacity, before anything else writes.
 func (q *Quota) Waive() (end func()) {

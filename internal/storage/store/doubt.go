@@ -128,7 +128,7 @@ func (s *Store) omissions() (n Omissions) {
 	}
 	n.SetAside = len(aside)
 	if n.Unread == 0 { // or the bundles may be among those
-		n.Awaited = s.firstAwaited()
+		n.Awaited = s.Awaited()
 	}
 	return n
 }

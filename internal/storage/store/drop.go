@@ -32,7 +32,7 @@ func (s *Store) DropProved(p Proof) error {
 			var listed Summary
 			for _, shard := range shards {
 				id := tableOf(itemKinds[i], shard)
-				if err := s.review(id); err != nil {
+				if err := errors.Join(s.takeBack(s.table(id)), s.review(id)); err != nil {
 					return err
 				}
 				listed.merge(s.lookIn(id).total)

@@ -62,10 +62,10 @@ func (s *Store) recover() error {
 }
 
 // checkFolder learns how much room the device has, and whether the folder is
-// still there with all its data. It forgets what is not.
+// still there with all its data. It forgets what is not, and lists what has come back.
 func (s *Store) checkFolder() error {
 	_, probeErr := s.quota.Probe()
-	short, err := s.shortTables()
+	short, long, err := s.misfits()
 	if err != nil {
 		err = cmp.Or(probeErr, err)
 	}
@@ -84,29 +84,35 @@ func (s *Store) checkFolder() error {
 		saved = maps.Collect(musters(s.savedRoll))
 	}
 	for _, id := range short {
-		had := bundlesIn(s.table(id))
+		had := s.table(id).muster()
 		s.damaged.Add(1)
 		if err = cmp.Or(err, s.relist(id)); id.kind() == item.Bundle {
-			s.await(id.shard(), muster{bundles: max(had, saved[id.shard()].bundles, 1)})
+			s.await(id.shard(), cmp.Or(had.and(saved[id.shard()]), muster{bundles: 1, blocks: All}))
 		}
 		lostBlobs = lostBlobs || id.kind() == blobKind
 	}
-	if lostBlobs {
+	if err = cmp.Or(err, s.takeBackAll(long)); lostBlobs {
 		err = cmp.Or(err, s.strandBundles())
 	}
 	return cmp.Or(probeErr, err)
 }
 
-// shortTables returns, in order, those whose files have gone or been cut. The caller is the writer.
-func (s *Store) shortTables() (short []tableID, err error) {
+// misfits returns, in order, the tables whose files have gone or been cut, and those whose files are longer. The caller is the writer.
+func (s *Store) misfits() (short, long []tableID, err error) {
 	var whole []tableID
 	err = s.fs.Walk(func(name string, size int64) {
 		if !strings.HasSuffix(name, ".data") {
 			return
 		}
 		// Only the writer changes the catalog, so it needs no lock.
-		if id, ok := tableNamed(name); ok && name == s.file(id, "data") && size >= s.tables.gist(id).end {
-			whole = append(whole, id)
+		if id, ok := tableNamed(name); ok && name == s.file(id, "data") {
+			end := s.tables.gist(id).end
+			if size >= end {
+				whole = append(whole, id)
+			}
+			if size > end {
+				long = append(long, id)
+			}
 		}
 	})
 	slices.Sort(whole)
@@ -115,7 +121,8 @@ func (s *Store) shortTables() (short []tableID, err error) {
 			short = append(short, g.id)
 		}
 	}
-	return short, err
+	slices.Sort(long)
+	return short, long, err
 }
 
 // strandBundles sets aside every bundle that lacks a blob.

@@ -189,9 +189,13 @@ func (s *Store) commit(b *batch) error {
 	}
 	runs, direct := b.runs(s.minDirect)
 	for _, r := range runs {
+		t := s.table(r.frames[0].table)
+		if err := s.mayAppend(t); err != nil {
+			return err
+		}
 		// A frame may replace one that was forgotten. No restart must find both.
-		if id := r.frames[0].table; s.table(id).stale {
-			if err := s.reindex(id); err != nil {
+		if t.stale {
+			if err := s.reindex(t.id); err != nil {
 				return err
 			}
 		}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -18,10 +19,23 @@ import (
 // awaitedFor is how long a file that has gone may take to come back.
 const awaitedFor = 30 * 24 * time.Hour
 
-// A muster is how many bundles a shard has had, and since when it has fewer, if it does.
+// A muster is how many bundles a shard has had, among which blocks, and since when it has fewer there, if it does.
 type muster struct {
 	bundles    int
+	blocks     Range
 	shortSince time.Time
+}
+
+// and returns the least that a shard has had, by two musters.
+func (m muster) and(o muster) muster {
+	if m.bundles == 0 || o.bundles == 0 {
+		return cmp.Or(m, o)
+	}
+	both := muster{m.bundles + o.bundles, Range{min(m.blocks.From, o.blocks.From), max(m.blocks.To, o.blocks.To)}, m.shortSince}
+	if m.blocks.overlaps(o.blocks) {
+		both.bundles = max(m.bundles, o.bundles)
+	}
+	return both
 }
 
 type roll map[item.Shard]muster
@@ -32,7 +46,7 @@ func appendMuster(b []byte, step item.Shard, m muster) []byte {
 	if !m.shortSince.IsZero() {
 		since = uint64(m.shortSince.Unix())
 	}
-	return appendUvarints(b, uint64(step), uint64(m.bundles), since)
+	return appendUvarints(b, uint64(step), uint64(m.bundles), m.blocks.From, m.blocks.To-m.blocks.From, since)
 }
 
 // musters yields the lines of the roll's file.
@@ -41,7 +55,8 @@ func musters(b []byte) iter.Seq2[item.Shard, muster] {
 		shard := item.Shard(0)
 		for in := codec.NewReader(b); in.Len() > 0 && in.Err() == nil; {
 			shard += item.Shard(in.Uvarint())
-			m := muster{bundles: int(in.Uvarint())}
+			m := muster{bundles: int(in.Uvarint()), blocks: Range{From: in.Uvarint()}}
+			m.blocks.To = m.blocks.From + in.Uvarint()
 			if since := in.Uvarint(); since != 0 {
 				m.shortSince = time.Unix(int64(since), 0)
 			}
@@ -52,17 +67,33 @@ func musters(b []byte) iter.Seq2[item.Shard, muster] {
 	}
 }
 
-func (f *folder) rollFile() string { return "roll." + f.tag }
+func (f *folder) rollFile() string { return "roll.v2-" + f.tag }
 
-// bundlesIn counts the bundles of a table, listed or not.
-func bundlesIn(t *table) int {
-	n := t.total.Count
+// muster counts the bundles of a table, listed or not. It is zero if there are none.
+func (t *table) muster() (m muster) {
+	if t.total.Count > 0 {
+		m = muster{bundles: t.total.Count, blocks: t.span()}
+	}
 	for _, o := range t.omitted {
 		if o.cause < replaced {
-			n++
+			m = muster{bundles: m.bundles + 1, blocks: m.and(muster{bundles: 1, blocks: Range{o.block, o.block + 1}}).blocks}
 		}
 	}
-	return n
+	return m
+}
+
+// passes reports whether a table surely has as many bundles as a muster, among its blocks. Others make up for none.
+func (t *table) passes(m muster) bool {
+	if t.total.Count+len(t.omitted) < m.bundles {
+		return false
+	}
+	sum, err := t.summary(m.blocks)
+	for _, o := range t.omitted {
+		if o.cause < replaced && m.blocks.contains(o.block) {
+			sum.Count++
+		}
+	}
+	return err == nil && sum.Count >= m.bundles
 }
 
 // callRoll finds the shards that have fewer bundles than when the roll was saved, unless that has been done.
@@ -87,8 +118,8 @@ func (s *Store) callRoll() error {
 	return nil
 }
 
-// firstAwaited returns the name of a file that falls short of the roll, if there is one.
-func (s *Store) firstAwaited() string {
+// Awaited returns the name of a file that falls short of the roll, if there is one.
+func (s *Store) Awaited() string {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if len(s.awaited) == 0 {
@@ -102,37 +133,23 @@ func (s *Store) await(shard item.Shard, m muster) {
 	if m.shortSince.IsZero() {
 		m.shortSince = time.Now()
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if m.bundles > max(s.awaited[shard].bundles, bundlesIn(s.tableLocked(tableOf(item.Bundle, shard)))) {
+	if m = m.and(s.awaited[shard]); !s.lookIn(tableOf(item.Bundle, shard)).passes(m) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
 		s.awaited[shard] = m
 	}
 }
 
 // stopAwaiting forgets the shards whose bundles are back, or have been away for too long.
 func (s *Store) stopAwaiting() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	maps.DeleteFunc(s.awaited, func(shard item.Shard, m muster) bool {
-		return bundlesIn(s.tableLocked(tableOf(item.Bundle, shard))) >= m.bundles || time.Since(m.shortSince) > awaitedFor
-	})
-}
-
-// takeBack lists the files that have been put back while the store was open.
-func (s *Store) takeBack() error {
-	for shard := range s.awaited {
-		t := s.table(tableOf(item.Bundle, shard))
-		size, err := s.sizeOf(t.dataFile)
-		if err == nil && size > t.end {
-			if err = s.settle(); err == nil {
-				err = s.relist(t.id)
-			}
-		}
-		if err != nil {
-			return err
+	for shard, m := range s.awaited {
+		if time.Since(m.shortSince) > awaitedFor || s.lookIn(tableOf(item.Bundle, shard)).passes(m) {
+			s.mu.Lock()
+			delete(s.awaited, shard)
+			s.mu.Unlock()
+			s.version.Add(1)
 		}
 	}
-	return nil
 }
 
 // saveRoll writes the roll if it has changed, without the shards that are struck.
@@ -170,8 +187,9 @@ func (s *Store) musterOf(shard item.Shard) muster {
 	id := tableOf(item.Bundle, shard)
 	if m, ok := s.awaited[shard]; ok {
 		return m
-	} else if t := s.troubled[id]; t != nil {
-		return muster{bundles: bundlesIn(t)}
 	}
-	return muster{bundles: s.tables.gist(id).total.Count}
+	if g := s.tables.gist(id); g.blocks != All { // It is packed, and so omits nothing.
+		return muster{bundles: g.total.Count, blocks: g.blocks}
+	}
+	return s.lookIn(id).muster()
 }

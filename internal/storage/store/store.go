@@ -73,6 +73,8 @@ type Store struct {
 	rollDue   time.Time
 	// struck has the shards that a drop takes off the roll, until that has been tried.
 	struck []item.Shard
+	// grewAt has when files were last found to have been added to by another program.
+	grewAt map[tableID]time.Time
 
 	scrubbing sync.Mutex
 	scrubbed  scrubCursor
@@ -125,7 +127,6 @@ func (s *Store) change(do func() error) error {
 	defer s.writeIndexes()
 	defer s.revive()
 	defer s.endStretch()
-	defer s.stopAwaiting()
 	return do()
 }
 

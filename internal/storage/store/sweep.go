@@ -29,6 +29,7 @@ func (s *Store) sweepIfDue() error {
 	switch s.heldBy = nil; {
 	case errors.Is(err, errHeldBack):
 		s.heldBy = new(s.omissions())
+	case errors.Is(err, errArriving): // The next Tidy tries again.
 	case err != nil:
 		return err
 	default:
@@ -43,12 +44,15 @@ func (s *Store) sweep() error {
 	if err != nil {
 		return err
 	}
-	// A file may have gone since the folder was last checked. Other faults may well be cured by a sweep.
+	// A file may have gone or come since the folder was last checked. Other faults may well be cured by a sweep.
 	if _ = s.checkFolder(); s.unlisted() != nil {
 		return s.unlisted()
 	}
-	if s.callRoll() != nil || s.firstAwaited() != "" {
+	if s.callRoll() != nil || s.Awaited() != "" {
 		return errHeldBack
+	}
+	if len(s.grewAt) > 0 {
+		return errArriving
 	}
 	var heldBack error
 	for shard, ids := range used {

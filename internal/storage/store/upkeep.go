@@ -55,7 +55,8 @@ func (s *Store) Tidy() error {
 		s.adopt()
 		_ = s.callRoll() // holds back a sweep until it works
 		defer s.saveRoll()
-		if err := cmp.Or(s.takeBack(), s.reviewDue(), s.sweepIfDue()); err != nil || !quiet || s.journal.length.Load() <= batchSize {
+		defer s.stopAwaiting()
+		if err := cmp.Or(s.reviewDue(), s.sweepIfDue()); err != nil || !quiet || s.journal.length.Load() <= batchSize {
 			return err
 		}
 		return s.settle()

@@ -87,6 +87,8 @@ type Local struct {
 	// Full says that a write has found no room since the last plan, and Faulty
 	// that the disk takes no writes for another reason.
 	Full, Faulty bool
+	// FileAway says that a data file has gone, and may come back.
+	FileAway bool
 	// Downlink is the least that its line is known to carry, in bytes a second, or zero.
 	Downlink int
 	// Strained says that the peer's own line or machine has a queue, so that a

@@ -50,7 +50,7 @@ func (p *Planner) planRetirement() {
 			p.start(&Farewell{q.Contact, q})
 		}
 	}
-	switch left := slices.ContainsFunc(p.shards, (*shard).left); {
+	switch left := p.local.FileAway || slices.ContainsFunc(p.shards, (*shard).left); {
 	case left && r.release != nil:
 		p.stop(r.release)
 		r.release = nil
@@ -91,6 +91,7 @@ const (
 	TooFewHosts
 	Silence
 	Unread
+	FileAway
 )
 
 // String says what is the matter, for the peer's operator.
@@ -102,6 +103,8 @@ func (o Obstacle) String() string {
 		Silence: "too few of the network's hosts answer, so a line may be down. Check the network, or have more peers join. " +
 			"Hosts that have gone for good are forgotten after a day",
 		Unread: "the folder has data that this peer cannot read, and that others have not shown. Check the disk, and the files' owner and mode",
+		FileAway: "a data file is missing or has lost blocks, and may have last copies. If you have it, put it back; the log names it. " +
+			"If it is gone for good, stop the peer, remove the file roll.* from its folder, and start it again",
 	}[o]
 }
 
@@ -109,6 +112,9 @@ func (o Obstacle) String() string {
 func (p *Planner) obstacle() (worst Obstacle) {
 	if !p.local.Retiring || p.wakeAt(p.retirement.since.Add(urgentPatience)) {
 		return 0
+	}
+	if p.local.FileAway {
+		return FileAway
 	}
 	for _, s := range p.shards {
 		o := Copying

@@ -1,0 +1,116 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/storage/disk"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
+)
+
+// takeOut removes the files whose names have a prefix. It returns what puts back the first 1/part of each that has data.
+func takeOut(t *testing.T, mem *disktest.Mem, prefix string) (putBack func(part int)) {
+	t.Helper()
+	names, err := disk.List(mem)
+	must(t, err)
+	away := map[string][]byte{}
+	for name := range names {
+		if strings.HasPrefix(name, prefix) {
+			away[name], err = disk.ReadFile(mem, name)
+			must(t, errors.Join(err, mem.Remove(name)))
+		}
+	}
+	return func(part int) {
+		for name, data := range away {
+			if strings.HasSuffix(name, ".data") {
+				must(t, errors.Join(mem.WriteAt(name, data[:len(data)/part], 0), mem.SyncDir()))
+			}
+		}
+	}
+}
+
+func TestNothingIsWrittenOverAFileThatIsPutBack(t *testing.T) {
+	m := newMaker(63)
+	old, fresh := m.blocks(0, 32, 5000, 2), m.blocks(32, 64, 5000, 2)
+	for _, kind := range kindNames {
+		for _, tidied := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				mem := filled(t, old, true)
+				putBack := takeOut(t, mem, kind)
+				s := open(t, mem, roomy)
+				// A slow copy goes on from where it was, over whatever has been added.
+				for _, part := range []int{2, 1} {
+					if putBack(part); tidied {
+						must(t, s.Tidy())
+					}
+					if s.Put(fresh) == nil {
+						t.Errorf("items are confirmed in files of %s that are still being copied", kind)
+					}
+					time.Sleep(time.Minute)
+				}
+				must(t, s.Tidy())
+				time.Sleep(time.Minute)
+				must(t, s.Put(fresh))
+				holdsExactly(t, s, slices.Concat(old, fresh))
+				holdsExactly(t, open(t, mem.PowerLoss(nil), roomy), slices.Concat(old, fresh))
+			})
+		}
+	}
+}
+
+// A folder of the second release has no roll.
+func TestFilesThatNoRollNamesAreNeitherDroppedNorSwept(t *testing.T) {
+	items := newMaker(64).blocks(0, 32, 5000, 2)
+	mem := filled(t, items, true)
+	takeOut(t, mem, "roll")
+	putBack := takeOut(t, mem, "bundles-000003")
+	for _, dropsIt := range []bool{true, false} {
+		s := open(t, mem, roomy)
+		locators, used := s.lookIn(tableOf(itemKinds[1], awayShard)).total, s.Stats().Used
+		if putBack(1); !dropsIt {
+			must(t, s.Drop(allButAway...))
+			holdsExactly(t, s, outside(items, allButAway...))
+		} else if err := s.DropProved(Proof{Shard: awayShard, Locators: locators}); !errors.Is(err, ErrChanged) || s.Stats().Used < used+20_000 {
+			t.Fatalf("a proof without the bundles gives %v, and they take %d bytes", err, s.Stats().Used-used)
+		}
+		takeOut(t, mem, "bundles-000003")
+	}
+}
+
+func TestOtherBlocksEndNoWaitForAFile(t *testing.T) {
+	m := newMaker(65)
+	old := m.blocks(100, 132, 5000, 2)
+	mem := filled(t, old, true)
+	takeOut(t, mem, "bundles")
+	for _, from := range []uint64{200, 0} {
+		s := open(t, mem, roomy)
+		must(t, errors.Join(s.Put(m.blocks(from, from+100, 500, 0)), s.Tidy(), s.Close()))
+		if s.Stats().Awaited == "" {
+			t.Fatalf("the blocks from %d have ended the wait", from)
+		}
+	}
+	s := open(t, mem, roomy)
+	if must(t, errors.Join(s.Put(old), s.Tidy())); s.Stats().Awaited != "" {
+		t.Error("its own blocks have not")
+	}
+}
+
+func TestAFileWhoseNameIsTakenComesBackAsSalvage(t *testing.T) {
+	m := newMaker(66)
+	old, fresh := m.blocks(0, 32, 5000, 2), m.blocks(32, 64, 5000, 2)
+	mem := filled(t, old, true)
+	s := open(t, mem, roomy)
+	data, err := disk.ReadFile(mem, s.table(tableOf(itemKinds[0], awayShard)).dataFile)
+	must(t, err)
+	moveAway(t, s, mem)
+	s = open(t, mem, roomy)
+	must(t, errors.Join(s.Put(fresh), s.Close(), disk.Replace(mem, s.salvageFile("1"), data)))
+	s = open(t, mem, roomy)
+	if holdsExactly(t, s, slices.Concat(old, fresh)); s.Awaited() != "" {
+		t.Error("the file is still awaited")
+	}
+}
