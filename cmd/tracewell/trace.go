@@ -122,21 +122,27 @@ func (c *traceCmd) many(ctx context.Context, backend query.Backend, out *output)
 	}
 	bar := progress.Start(stderr, "Traced", c.list.Len)
 	var (
-		traced, refused int64
-		reason          query.Reason
+		traced, refused, late int64
+		reason                query.Reason
 	)
-	job.Report = func(t query.Target, refusal *query.Refusal) {
-		if refusal != nil {
-			refused, reason = refused+1, refusal.Reason
-			bar.Println(fmt.Sprintf("%v: %v", t, refusal))
-		} else {
+	job.Report = func(t query.Target, err error) {
+		if err == nil {
 			traced++
 			bar.Set(traced)
+			return
+		}
+		bar.Println(fmt.Sprintf("%v: %v", t, err))
+		if refusal, ok := errors.AsType[*query.Refusal](err); ok {
+			refused, reason = refused+1, refusal.Reason
+		} else {
+			late++
 		}
 	}
 	err = errors.Join(job.Run(ctx, c.list, lines), lines.Close())
 	bar.Stop()
-	if err == nil && refused > 0 {
+	if err == nil && late > 0 {
+		err = fmt.Errorf("%d of %d targets have no line, %d of them for the tracer's timeout", refused+late, c.list.Len, late)
+	} else if err == nil && refused > 0 {
 		err = query.Refuse(reason, "%d of %d targets have no line", refused, c.list.Len)
 	}
 	if err != nil && c.Out != "" {

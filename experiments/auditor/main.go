@@ -127,7 +127,7 @@ func read(t *testing.T, client *light.Client) int64 {
 	must(t, err)
 	list, _, err := batch.ParseRange(fmt.Sprint("1..", blocks))
 	must(t, err)
-	must(t, batch.Job{Backend: client, Tracer: with, Parallel: 64, Timeout: timeout, Report: func(_ query.Target, r *query.Refusal) {
+	must(t, batch.Job{Backend: client, Tracer: with, Parallel: 64, Timeout: timeout, Report: func(_ query.Target, r error) {
 		if r == nil {
 			answered.Add(1)
 		}

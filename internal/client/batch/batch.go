@@ -37,8 +37,8 @@ type Job struct {
 	Timeout time.Duration
 	// Done holds the targets to skip.
 	Done map[query.Target]bool
-	// Report hears of each target in order, with its refusal if it got no line.
-	Report func(query.Target, *query.Refusal)
+	// Report hears of each target in order, with its refusal or [tracer.ErrTimeout] if it got no line.
+	Report func(query.Target, error)
 }
 
 type fetched struct {
@@ -82,7 +82,7 @@ func (j Job) Run(ctx context.Context, list List, w io.Writer) error {
 			f.err = j.writeLine(ctx, out, f)
 			slots.release(f.result.Block)
 		}
-		refusal, refused := errors.AsType[*query.Refusal](f.err)
+		_, refused := errors.AsType[*query.Refusal](f.err)
 		if errors.Is(f.err, query.Unavailable) {
 			unavailable++
 		} else {
@@ -94,10 +94,10 @@ func (j Job) Run(ctx context.Context, list List, w io.Writer) error {
 			}
 		}
 		hopeless := errors.Is(f.err, query.ConflictingCheckpoints) || list.rising && errors.Is(f.err, query.TooRecent)
-		if f.err != nil && !refused || hopeless {
+		if f.err != nil && !refused && !errors.Is(f.err, tracer.ErrTimeout) || hopeless {
 			return f.err
 		}
-		j.Report(f.target, refusal)
+		j.Report(f.target, f.err)
 	}
 	return nil
 }

@@ -45,7 +45,7 @@ func TestAuditorFillsTheLine(t *testing.T) {
 			bytes := now.ReceivedBytes - was.ReceivedBytes + netsim.HeaderBytes*(now.ReceivedPackets-was.ReceivedPackets)
 			full = float64(8*bytes) / span.Seconds() / float64(line)
 		})
-		job := Job{Backend: client, Tracer: with, Parallel: 64, Timeout: 10 * time.Second, Report: func(target query.Target, r *query.Refusal) {
+		job := Job{Backend: client, Tracer: with, Parallel: 64, Timeout: 10 * time.Second, Report: func(target query.Target, r error) {
 			if r != nil {
 				t.Errorf("%v: %v", target, r)
 			}

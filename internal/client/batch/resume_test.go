@@ -35,7 +35,7 @@ func newJob(t testing.TB, name string) (Job, List) {
 	must(t, err)
 	list, _, err := ParseRange("1..6")
 	must(t, err)
-	return Job{Backend: a, Tracer: with, Label: name, Parallel: 2, Timeout: time.Minute, Report: func(query.Target, *query.Refusal) {}}, list
+	return Job{Backend: a, Tracer: with, Label: name, Parallel: 2, Timeout: time.Minute, Report: func(query.Target, error) {}}, list
 }
 
 func resume(t *testing.T, job Job, list List, path string) []byte {
@@ -144,7 +144,7 @@ func TestRefusedTargetIsReportedAndLaterAdded(t *testing.T) {
 	var refused []query.Target
 	first := job
 	first.Backend = gapped{job.Backend, 3, 3}
-	first.Report = func(t query.Target, r *query.Refusal) {
+	first.Report = func(t query.Target, r error) {
 		if r != nil {
 			refused = append(refused, t)
 		}
@@ -156,6 +156,23 @@ func TestRefusedTargetIsReportedAndLaterAdded(t *testing.T) {
 	added, kept := bytes.CutPrefix(resume(t, job, list, path), before)
 	if !kept || !bytes.HasPrefix(added, []byte(`{"target":"3",`)) || bytes.Count(added, []byte("\n")) != 1 {
 		t.Errorf("resuming added %.100s", added)
+	}
+}
+
+func TestATracersTimeoutEndsNoList(t *testing.T) {
+	job, list := newJob(t, "callTracer")
+	var err error
+	job.Tracer, err = tracer.New("callTracer", []byte(`{"timeout":"1ns"}`))
+	must(t, err)
+	var lines bytes.Buffer
+	var late int64
+	job.Report = func(_ query.Target, err error) {
+		if errors.Is(err, tracer.ErrTimeout) {
+			late++
+		}
+	}
+	if err := job.Run(t.Context(), list, &lines); err != nil || late != list.Len || lines.Len() > 0 {
+		t.Errorf("got %v after %d timeouts and %.100q", err, late, lines.String())
 	}
 }
 
@@ -209,7 +226,7 @@ func TestOnlyAFullLineEarnsASecondTry(t *testing.T) {
 			must(t, err)
 			with, err := tracer.New("noopTracer", nil)
 			must(t, err)
-			job, start := Job{Tracer: with, Parallel: 4, Timeout: time.Minute, Report: func(query.Target, *query.Refusal) {}}, time.Now()
+			job, start := Job{Tracer: with, Parallel: 4, Timeout: time.Minute, Report: func(query.Target, error) {}}, time.Now()
 			job.Backend = timedBackend{takes: func(block uint64) time.Duration {
 				if block == 1 {
 					return time.Hour

@@ -64,7 +64,7 @@ func TestAStalledReaderStopsTheFetching(t *testing.T) {
 			t.Fatal(err)
 		}
 		backend := &largeBlocks{}
-		job := Job{Backend: backend, Tracer: calls, Parallel: 64, Timeout: time.Minute, Report: func(query.Target, *query.Refusal) {}}
+		job := Job{Backend: backend, Tracer: calls, Parallel: 64, Timeout: time.Minute, Report: func(query.Target, error) {}}
 		r, w := io.Pipe()
 		go func() { w.CloseWithError(job.Run(t.Context(), List{Targets: slices.Values(targets)}, w)) }()
 		time.Sleep(time.Hour)
