@@ -16,12 +16,15 @@ import (
 // failure can still take the answer's place.
 const holdBack = 1 << 20
 
+var errFull = Errorf(CodeResponseTooLarge, "response too large")
+
 // A response writes the answers to one HTTP request.
 type response struct {
 	ctx      context.Context // without the deadline
 	out      *sender
 	describe func(error) error
 	batch    bool
+	effects  bool // calls may have some
 	answers  int
 	held     []byte // written but not sent
 	sent     int
@@ -29,7 +32,7 @@ type response struct {
 	// task pays for the answer in progress, and has paid for so much of held.
 	task      *budget.Task
 	paid      int
-	committed bool // some of that answer has been sent
+	committed bool // the budget can no longer refuse that answer
 }
 
 func (r *response) size() int { return r.sent + len(r.held) }
@@ -79,7 +82,7 @@ func (r *response) add(o outcome) {
 		return
 	}
 	if r.full() {
-		o.err = Errorf(CodeResponseTooLarge, "response too large")
+		o.err = errFull
 	}
 	if r.batch {
 		r.held = append(r.held, "[,"[min(r.answers, 1)])
@@ -87,16 +90,19 @@ func (r *response) add(o outcome) {
 	r.answers++
 	r.held = append(append(r.held, `{"jsonrpc":"2.0","id":`...), o.id...)
 	r.task, r.paid, r.committed = o.task, sendSize, false
-	mark := len(r.held)
+	mark, sent := len(r.held), r.sent
 	if o.err == nil {
 		r.held = append(r.held, `,"result":`...)
+		// A caller who is refused will ask again. A result that is no stream is in memory already.
+		_, streams := o.result.(Stream)
+		r.committed = r.effects && !streams
 		o.err = panics.Catch(func() error { return Encode(budget.With(r.ctx, o.task), r, o.result) })
 	}
 	if o.err != nil {
 		object := &Error{Code: CodeServer, Message: o.err.Error()}
 		errors.As(r.describe(o.err), &object)
 		text, err := json.Marshal(object)
-		if r.committed || err != nil {
+		if r.sent > sent || err != nil {
 			panic(http.ErrAbortHandler)
 		}
 		r.held = append(append(r.held[:mark], `,"error":`...), text...)

@@ -92,7 +92,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Add("Vary", "Accept-Encoding")
 	out := &response{
-		ctx: open, batch: batch, describe: s.describe,
+		ctx: open, batch: batch, effects: s.Window <= 1, describe: s.describe,
 		out: &sender{w: w, request: task, compress: acceptsGzip(r.Header.Get("Accept-Encoding"))},
 	}
 	defer out.out.watch(r, hungUp)()
@@ -101,6 +101,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		run.runBatch(ctx, calls, out)
 	} else {
 		for _, c := range calls {
+			if out.full() && c.ID != nil {
+				c.err = errFull
+			}
 			out.add(run.call(ctx, c, nil))
 		}
 	}
