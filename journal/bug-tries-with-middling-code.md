@@ -49,6 +49,6 @@ Letting a fetch run on after its caller's deadline was not built. One abandoned 
 The field is new: a peer of an earlier release resets such a read, so a part that is too long for one try without its code needs one newer holder, which may take many tries to be chosen.
 Blocks that take over 16 MiB together, and are tried in turns, can still push each other out.
 
-**Left.** A tester (a model) found that two callers who retry one block out of step fetch it twice over: 69 to 79 s for 3.8 MB at 1 Mbit/s, where one caller takes 41. A try begins while the last is still running for the other caller, and their remnants are never merged. It ends, and the answers are right. No fix has been tried. `TestTheTriesOfTwoStaggeredCallersAddUp` is expected to fail.
+Tries of [two callers out of step](bug-callers-out-of-step.md) needed a fix of their own.
 
 **Tests.** Those of `internal/overlay/fetch/tries_test.go`.

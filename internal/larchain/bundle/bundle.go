@@ -38,7 +38,7 @@ type Verifier struct {
 	// Task, if not nil, pays for the cores and the memory of the checks, but not for the parts. If it
 	// is refused, a check fails with its error, which blames no sender.
 	Task *budget.Task
-	// Passed, if not nil, is given all that is verified after each transaction.
+	// Passed, if not nil, is given all that is verified after the head, and after each transaction.
 	Passed func(history.Proven, Block)
 }
 

@@ -76,12 +76,16 @@ func (v Verifier) openBundle(header history.Proven, part item.Part) (item.Check,
 			return nil, err
 		}
 	}
-	return &bundleCheck{head: h, proven: header, Verifier: v, verified: Block{
+	c := &bundleCheck{head: h, proven: header, Verifier: v, verified: Block{
 		header:   h.header,
 		parent:   h.parent,
 		txHashes: h.txHashes,
 		parts:    append(make([]item.Part, 0, 1+count), part),
-	}}, nil
+	}}
+	if v.Passed != nil {
+		v.Passed(header, c.verified)
+	}
+	return c, nil
 }
 
 func (c *bundleCheck) Parts() int { return 1 + len(c.head.txHashes) }

@@ -163,3 +163,19 @@ func TestStateLeavesTheLineToANextBlockThatIsComing(t *testing.T) {
 		}
 	})
 }
+
+func TestLateCallersNeitherDoubleNorProlongAFetch(t *testing.T) {
+	onLine(t, func(t *testing.T, line *lineBackend, ask asker) {
+		line.reports = true
+		var callers sync.WaitGroup
+		for range 40 {
+			callers.Go(func() { _, _ = ask(requestTime, hugeBlock, AllTransactions) })
+			if time.Sleep(time.Second); line.running.Load() != 1 {
+				t.Errorf("%d fetches are running", line.running.Load())
+			}
+		}
+		if callers.Wait(); line.calls.Load() < 3 {
+			t.Errorf("%d fetches have lasted 40 s", line.calls.Load())
+		}
+	})
+}

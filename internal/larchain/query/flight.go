@@ -18,7 +18,7 @@ type flight struct {
 	txs int
 	// aside marks one that was started for a caller who could not wait for a larger one.
 	aside bool
-	// closes is its first caller's deadline. Nobody joins it later, or a hopeless search could be kept up for ever.
+	// closes is its first caller's deadline. Nobody who comes later prolongs it, or a hopeless search could be kept up for ever.
 	closes  time.Time
 	task    *budget.Task
 	waiters []*waiter // by deadline. Thousands may wait for one block
@@ -41,6 +41,8 @@ type waiter struct {
 	// task pays for a flight while this waiter is the one that will stay longest.
 	task   *budget.Task
 	flight *flight
+	// rides says that it has boarded its flight after that closed, and so does not keep it going.
+	rides bool
 	// started is the last flight that it has started.
 	started *flight
 	// overdue says that it has waited long enough for more than it needs.
@@ -112,9 +114,10 @@ func (f *flight) abandon(why error) {
 	}
 }
 
-// open reports whether a caller may wait for the flight.
+// open reports whether a caller may wait for the flight. One that has closed is still worth it if the block
+// has begun to come: a second would share its line, whereas the next goes on from what it has got.
 func (f *flight) open(w *waiter) bool {
-	return f.Err() == nil && (w.flight == f || time.Now().Before(f.closes))
+	return f.Err() == nil && (w.flight == f || time.Now().Before(f.closes) || f.progress.Of > 0)
 }
 
 // board makes w wait for f, which may be nil, and for no other flight.
@@ -124,6 +127,7 @@ func (w *waiter) board(f *flight) {
 		return
 	}
 	if w.flight = f; f != nil {
+		w.rides = !time.Now().Before(f.closes)
 		i := sort.Search(len(f.waiters), func(i int) bool { return f.waiters[i].deadline.After(w.deadline) })
 		f.waiters = slices.Insert(f.waiters, i, w)
 		f.settle(nil)
@@ -145,6 +149,9 @@ func (f *flight) settle(why error) {
 		return
 	}
 	for _, w := range slices.Backward(f.waiters) {
+		if w.rides {
+			continue
+		}
 		if why = w.err(); why == nil {
 			return
 		}
