@@ -1,6 +1,6 @@
 # A few very slow peers make a bridge take its own line for slow
 
-**Open.**
+**Open,** and rarer than it was.
 
 **Found by** me, a model, in simulation, while fixing [the case of one slow peer](bug-one-slow-peer-stops-a-backfill.md).
 
@@ -11,6 +11,17 @@ A slow peer loses most of each first flight of 192 pieces, and tells of that at 
 The slow waves then give laggards more time, too.
 
 **What was tried.** Laggards, and a limit on what a slow source is asked for, made no difference to this. [A window that fits the line](bug-long-block-on-slow-lines.md) ended the losses after a first flight. With its first form, the pace still fell to 1 Mbit/s.
+
+**What helped.** An endpoint keeps for 30 s the speed at which whole replies have arrived, if that is 8 Mbit/s or more. Up to that speed, a backfill's losses are the callers' own: `TestSlowPeersOfABackfillLeaveThePaceForFastOnes`.
+So a line that really slows is overfilled for up to 30 s. To let only heavy losers off still left the pace falling to a third.
+
+| | runs over 2 minutes | pauses over 20 s |
+| --- | --- | --- |
+| at first | 2 of 4 | 1 |
+| once [slow peers kept their share](bug-settled-without-slow-peers.md) | 4 of 5 | 4 |
+| with this | 1 of 12 | 1, of 42 s |
+
+That last run was not traced.
 
 **What might work.** Count only the losses of pieces that were sent since the last cut, as the slow lane does. That changes how every peer meets an overload, so it needs those measurements again.
 

@@ -94,6 +94,7 @@ type sender struct {
 	link      uplink
 	scavenger scavenger
 	lane      slowLane
+	delivery  delivery
 	sent      int // pieces of all transfers
 	// free is when the link will have sent all that it was given, and
 	// backgroundFree is when a background reply may next be given to it.
@@ -136,7 +137,7 @@ func (s *sender) report(caller netip.Addr, t *transfer, f feedback, now time.Tim
 		return
 	}
 	t.sample = sample{}
-	if s.lane.arrived(f.speed, now); !m.heldBack {
+	if s.lane.arrived(f.speed, now); !m.heldBack && !s.delivery.blamesCaller(t, 2*f.speed, now) {
 		// Repeats stretch a sample, and pieces that overflowed a queue did not keep up.
 		s.link.report(f.speed, t.repeated*8 < t.sent && timeFor(m.pieces*dataPayload, f.speed)*7/8 < m.end.Sub(m.start))
 	}
@@ -261,7 +262,9 @@ func (s *server) pull(id transferID, r *codec.Reader, now time.Time) []byte {
 				t.repeats = slices.Insert(t.repeats, i, seq)
 				if seq != last || f.latest != noPiece { // after silence a caller asks for its last piece, which may be only late
 					t.repeated++
-					s.sender.link.repeated(c.asker.host.Addr(), t.repeated)
+					if !s.sender.delivery.blamesCaller(t, s.sender.link.pace(), now) {
+						s.sender.link.repeated(c.asker.host.Addr(), t.repeated)
+					}
 					s.sender.lane.repeated(c.asker.host, t, seq, &s.sender.link, now)
 				}
 			}

@@ -105,7 +105,9 @@ func (s *server) handle(t packetType, id transferID, r *codec.Reader, size int, 
 		answer = s.pull(id, r, now)
 	case typeDone:
 		if c != nil {
-			s.feedback(c, decodeFeedback(r), now)
+			if s.feedback(c, decodeFeedback(r), now) {
+				s.sender.delivery.ended(c.transfer, s.sender.sent, now)
+			}
 			if c.transfer == nil { // its caller has been repeating the ask
 				s.past.Put(id, outcome{over: true})
 			}

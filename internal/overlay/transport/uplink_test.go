@@ -1,11 +1,13 @@
 package transport_test
 
 import (
+	"context"
 	"fmt"
 	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/larchain/tracewell/internal/lab/netsim"
@@ -95,6 +97,43 @@ func TestSlowCallersDoNotSlowAPeerUnderItsLeastPace(t *testing.T) {
 		_, kbit := keepReading(t, callers[3:], 100_000, 5*time.Second)
 		after, _ := server.Load()
 		if t.Logf("a fast caller got %.0f kbit/s, and the peer's estimate went from %d to %d", kbit, before/125, after/125); kbit < 500 || after < 1_000_000/8 {
+			t.Fail()
+		}
+	})
+}
+
+func TestSlowPeersOfABackfillLeaveThePaceForFastOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		thin := netsim.Access{Down: 3 * netsim.Mbit / 10, Queue: 100 * time.Millisecond}
+		lines := uplinkOf(30_000, 100*time.Millisecond)
+		lines[callerAddr(0)], lines[callerAddr(1)], lines[callerAddr(2)] = thin, thin, thin
+		n := netsim.New(ownLines{link(100, netsim.Path{Delay: 2 * time.Millisecond}), lines}, 1)
+		start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+			return transport.Response{Body: serveContent(ctx, req).Body, Class: transport.Backfill}
+		})}, nil)
+		var callers []*transport.Endpoint
+		for i := range 6 {
+			callers = append(callers, start(t, n, callerAddr(i), transport.Config{}, nil))
+		}
+		pull := func(callers []*transport.Endpoint, batches int) time.Duration {
+			var tasks sync.WaitGroup
+			began := time.Now()
+			for _, caller := range callers {
+				tasks.Go(func() {
+					for range batches {
+						if _, err := caller.Do(t.Context(), transport.Contact{Addr: serverAddr}, transport.Ask{Body: sized(300_000), Expect: 300_000, Class: transport.Backfill}); err != nil {
+							t.Error(err)
+						}
+					}
+				})
+			}
+			tasks.Wait()
+			return time.Since(began)
+		}
+		before := pull(callers[3:], 12)
+		pull(callers[:3], 2)
+		after := pull(callers[3:], 12)
+		if t.Logf("the fast ones took %v, and after the slow ones %v", before, after); after > before*7/5 {
 			t.Fail()
 		}
 	})
