@@ -8,7 +8,7 @@ New blocks had the same fault in another place: they gave a late peer 10 s, whet
 **Fix.** Such a peer is *slow* until that offer ends. Other hosts stand in for it as before, but a lot that cannot reach eight without it waits. A new block waits only until a newer one needs its memory.
 
 **Cost.** With under 8 fast hosts, a backfill keeps to the pace of the slowest peer that still takes its offers. A liar can make that about 2.5 KB/s. It cannot hold up new blocks.
-The script's load took 988 s in one run and over 1,000 in two, where its lines need 400: after 3 minutes, the slow peers' own repair begins to fetch the same blocks.
+The script's load took 903 to 988 s in three runs, and over 1,000 in two that were stopped then, where its lines need 400: after 3 minutes, the slow peers' own repair begins to fetch the same blocks.
 
 **Tests.** `TestALotIsNotSettledWithoutSlowPeersThatNobodyCanStandInFor` and `TestSlowPeersKeepNoNewBlockWaitingForMemory`, in `internal/bridge`, and `blackbox/cases/operator/settled_on_five.py`.
 That script waited 420 s for the bridge, which is about what the bare bytes need. So a bridge that did right got no verdict. It now waits 1,800 s, and judges as before.
