@@ -150,6 +150,9 @@ func (pl *planner) open(p *peer, pr priority, uplinkFree bool) {
 		room = firstBatch
 	}
 	for l := range p.queued(pr) {
+		if l.putsOff(p, pl.now) {
+			continue
+		}
 		source, wait := pl.source(l, p, sources)
 		if more = more || wait; wait {
 			continue
@@ -197,7 +200,11 @@ func (pl *planner) open(p *peer, pr priority, uplinkFree bool) {
 	p.open[pr]++
 	pl.book(o, +1)
 	pl.offers, pl.out.offers = append(pl.offers, o), append(pl.out.offers, o)
-	pl.list(p, pr)
+	if pl.list(p, pr); o.long() {
+		for _, at := range o.lots[0].placings { // it may have put them off
+			pl.list(at.peer, pr)
+		}
+	}
 }
 
 // source picks a holder from which a peer can get a lot. With none, the bridge

@@ -67,11 +67,19 @@ func (l *lot) inCore(p *peer) bool { return uint64(p.ID)^l.point <= l.region.cor
 // awaitsCore reports whether a peer in the core has yet to sign, and is about to. The first
 // five to answer may all be of a crowd that is not seen, but such a crowd is not all of the core.
 func (l *lot) awaitsCore(now time.Time) bool {
-	return l.resort == crowdsPassed && slices.ContainsFunc(l.placings, func(at placing) bool {
-		p := at.peer
-		soon := at.pending() && p.prompt() && p.behind.IsZero() && !p.lags(now)
-		return soon && l.inCore(p)
-	})
+	return slices.ContainsFunc(l.placings, func(at placing) bool { return l.awaits(at, now) })
+}
+
+func (l *lot) awaits(at placing, now time.Time) bool {
+	p := at.peer
+	soon := at.pending() && p.prompt() && p.behind.IsZero() && !p.lags(now)
+	return soon && l.resort == crowdsPassed && l.inCore(p)
+}
+
+// putsOff reports whether a long lot must be offered to its core before a peer. Each copy takes the bridge's own line.
+func (l *lot) putsOff(p *peer, now time.Time) bool {
+	return l.size > admit.BatchBytes && !l.stored && !l.inCore(p) &&
+		slices.ContainsFunc(l.placings, func(at placing) bool { return at.stage == queued && l.awaits(at, now) })
 }
 
 // fansOut reports whether the lot is sent to one peer, from which the others get it.

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -101,5 +102,29 @@ func TestPeersWhoseTrialsWaitForTheUplinkAreNotCalledAbsent(t *testing.T) {
 	}
 	if s := pl.shortage(); s.state != Slow {
 		t.Errorf("it says %+v", s)
+	}
+}
+
+func TestALongBlockGoesToItsCoreFirst(t *testing.T) {
+	const peers = 12
+	for seed := range uint64(20) {
+		m := newModel(seed)
+		for i := range uint64(peers) {
+			m.addPeer(i*(math.MaxUint64/peers)+1<<50, int(i), honestly)
+		}
+		m.addLot(0, backfill)
+		l, pl, now := m.lots[0], newPlanner(history.ByAddress, m.random), time.Unix(1e9, 0)
+		l.size = 2_400_000
+		pl.meet(newDirectory(m.contacts, peers), now)
+		for pl.add(m.lots, now); !l.stored; {
+			offers := pl.take(wideBudget(1)).offers
+			if len(offers) != 1 {
+				t.Fatalf("seed %d: %d offers, on an uplink that has room for one", seed, len(offers))
+			}
+			pl.conclude(outcome{offer: offers[0], held: []bool{true}, verdict: passed, shown: bundleProof}, now)
+		}
+		if l.holders() != peers/2 {
+			t.Errorf("seed %d: it was stored after %d copies", seed, l.holders())
+		}
 	}
 }
