@@ -188,7 +188,9 @@ func (j *Proof) finish(p *Planner, r Result) bool {
 		if t := s.candidate(q); v.Outcome == Done || v.Outcome == Shed && q.servedAt != 0 && p.now.Sub(q.servedAt) < recordLife/2 {
 			t.testimony = &testimony{shown: j.Held.Contents, shownAt: j.began}
 		} else if t.owed = v.Owed; p.blame(t, v.Outcome) {
-			failed = append(failed, t)
+			if failed = append(failed, t); v.Outcome == Lacking && !s.redundant {
+				t.failingSince = p.now // tallies only suggest that it has a part's items, and it may still be copying
+			}
 		}
 	}
 	for _, t := range failed {

@@ -84,6 +84,7 @@ func (p *Planner) allot() {
 		fits[need.Shard] = true
 	}
 	for _, s := range p.shards {
+		s.unfit = p.isNeeded(s) && !fits[s.id] && !p.local.Faulty || s.unfit && s.state == Dropping
 		switch s.standsIn = !fits[s.id] && p.mustStandIn(s); {
 		case s.standsIn:
 			p.own(s)
@@ -106,6 +107,17 @@ func (p *Planner) allot() {
 // hasRoomFor reports whether a partner whose copies count could take a shard of this size.
 func (p *Planner) hasRoomFor(s *shard, q *partner) bool {
 	return q.liveness == live && p.believed(q) && q.record.Sound() && !q.hidden && q.summary.Spare > s.size
+}
+
+// hostsWithRoom counts the hosts that have places, and those that the walk passed over although they have room.
+// Those run out of time because they see eight nearer owners, and take the shard once they do not.
+func (p *Planner) hostsWithRoom(s *shard, placed hostSet) int {
+	for _, t := range s.candidates {
+		if t.met == p.round && p.hasRoomFor(s, t.partner) {
+			placed.add(t.host)
+		}
+	}
+	return placed.len
 }
 
 // isRoomLeft reports whether any holder of a shard could take another like it.

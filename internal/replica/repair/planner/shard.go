@@ -54,6 +54,8 @@ type shard struct {
 	mirror
 	// standsIn says that it is Owned only for the sake of others' proofs.
 	standsIn bool
+	// unfit says that the last plan had no room for it. That outlasts the state Yielded, which a proof ends.
+	unfit bool
 	// behind says that a partner may have items that this peer lacks.
 	behind bool
 	// uncountedAt is when a place was last held by a peer whose copy did not count.
@@ -82,7 +84,7 @@ type assessment struct {
 
 	// places are the other peers on which the shard belongs, nearest first.
 	places []*candidate
-	// homeless says that the walk ran out of peers: too few hosts have the shard, or room for it.
+	// homeless says that too few hosts have the shard, or room for it.
 	homeless bool
 	duty     placement.Duty
 	// redundant says that enough of those own whole, audited copies for this one to go.
@@ -126,6 +128,9 @@ func (s *shard) distance(q *partner) uint64 { return s.point ^ uint64(q.ID) }
 func (s *shard) taken() bool                { return s.state == Owned && !s.standsIn }
 func (s *shard) inCore(t *candidate) bool   { return s.distance(t.partner) <= s.near.core }
 func (s *shard) scarce() bool               { return s.likely < item.Quorum }
+
+// givesUpPlace reports whether another host is to have this peer's place.
+func (s *shard) givesUpPlace() bool { return s.state == Yielded || s.unfit || s.standsIn }
 
 // urgent reports whether a shard is scarce for a reason that only repair will mend.
 func (s *shard) urgent() bool { return s.scarce() && !s.bridgePlaces }

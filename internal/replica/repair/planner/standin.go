@@ -59,8 +59,9 @@ func (p *Planner) isOutlasted(s *shard, surplus part) bool {
 }
 
 // mustStandIn reports whether this peer's part of a shard has to stay in any case, and a full partner's could go if it were owned.
+// It would keep a place from a host with room, so it does that only where there are too few of those.
 func (p *Planner) mustStandIn(s *shard) bool {
-	if s.held.Settled.Count() == 0 || s.state == Dropping || s.state == Mirror || s.redundant || p.local.leaving() || p.local.Faulty {
+	if !s.homeless || s.held.Settled.Count() == 0 || s.state == Dropping || s.state == Mirror || s.redundant || p.local.leaving() || p.local.Faulty {
 		return false
 	}
 	ours := p.ownPart(s)

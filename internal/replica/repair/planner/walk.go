@@ -49,7 +49,7 @@ func (p *Planner) walk(s *shard) {
 			continue
 		}
 		if c == p.Self {
-			if placed = !w.hosts.has(p.host) && w.wants(); s.state != Yielded && !s.standsIn && !p.local.leaving() {
+			if placed = !w.hosts.has(p.host) && w.wants(); !s.givesUpPlace() && !p.local.leaving() {
 				w.hosts.add(p.host)
 			}
 		} else if q := p.partner(c); !w.hosts.has(q.host) && !p.passesFromMemory(s, q, &w) {
@@ -61,8 +61,9 @@ func (p *Planner) walk(s *shard) {
 	} else if s.bridgePlaces { // a bridge gives these what the owners are slow to take, so their deaths matter
 		p.lookAhead(s, max(i, min(len(s.near.inRadius)+1, placement.MaxInRadius)), item.Quorum-1)
 	}
-	s.homeless = w.hosts.len < w.want
-	if p.ask(s, s.near.inRadius, 0); s.homeless {
+	ranOut := w.hosts.len < w.want
+	s.homeless = ranOut && p.hostsWithRoom(s, w.hosts) < w.want
+	if p.ask(s, s.near.inRadius, 0); ranOut {
 		p.ask(s, s.near.crowded, maxPassed)
 	}
 	for _, t := range s.candidates {

@@ -78,3 +78,25 @@ func TestAPeerOffersOnlyRoomThatItWillGive(t *testing.T) {
 		}
 	})
 }
+
+// The chain outgrows the small disks, which fill with parts, while eight hosts have room for all of it.
+func TestSmallPeersComeToRestSoonAfterTheLastWrite(t *testing.T) {
+	each(t, 4, options{peers: item.Copies, shardBits: 5, bundleSize: 80_000}, func(t *testing.T, w *world) {
+		joinSmall := func(peers int) {
+			for range peers {
+				s := w.draw()
+				s.capacity = 11e6 + w.random.Int64N(10e6)
+				w.join(s)
+			}
+		}
+		joinSmall(14)
+		w.run(time.Minute)
+		w.after(70*time.Second, func() { joinSmall(3) })
+		w.growTo(20, time.Second/3, func() {})
+		w.run(repairTime)
+		dropped, pulled := w.dropped, w.pulled
+		if w.run(2 * repairTime); w.dropped != dropped || w.pulled != pulled {
+			t.Errorf("%d more shards were dropped, and %d MB pulled", w.dropped-dropped, (w.pulled-pulled)/1e6)
+		}
+	})
+}
