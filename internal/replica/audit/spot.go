@@ -80,11 +80,15 @@ func (s Spot) ask(ctx context.Context, e *transport.Endpoint, peer transport.Con
 	if q.read.Upkeep = upkeep; !upkeep {
 		q.read.Describe = q.read.To
 	}
-	for {
-		reply, err := e.Do(ctx, peer, transport.Ask{Body: q.read.Encode(), Class: transport.Urgent, Disguised: !upkeep, Limit: s.limit})
-		if err != nil && ctx.Err() != nil {
+	for expect := 0; ; {
+		reply, err := e.Do(ctx, peer, transport.Ask{Body: q.read.Encode(), Class: transport.Urgent, Disguised: !upkeep, Expect: expect, Limit: s.limit})
+		switch {
+		case err != nil && ctx.Err() != nil:
 			return ErrTooSlow
-		} else if err != nil {
+		case errors.Is(err, transport.ErrBusy) && !upkeep && expect == 0:
+			expect = 1 // on a full link, an ask that expects a long reply is turned away unread, and so never has a turn
+			continue
+		case err != nil:
 			return err
 		}
 		_, parts, _ := wire.CutAnswer(reply.Body) // a malformed one has none

@@ -68,6 +68,7 @@ type Server struct {
 	network  history.Mark
 	cache    *cache
 	demand   *demand
+	turns    *turns
 	reading  chan struct{} // has a value for each bundle in hand
 
 	mu      sync.Mutex
@@ -81,7 +82,7 @@ type Server struct {
 
 // New returns a server. Close it after the endpoint.
 func New(cfg Config) *Server {
-	s := &Server{cfg: cfg, sharding: item.Sharding(cfg.Root.ShardBits), network: cfg.Root.Mark(), cache: newCache(), demand: newDemand()}
+	s := &Server{cfg: cfg, sharding: item.Sharding(cfg.Root.ShardBits), network: cfg.Root.Mark(), cache: newCache(), demand: newDemand(), turns: newTurns()}
 	s.reading, s.rings = make(chan struct{}, parallelReads), recent.New[item.Key, []*recruit](mostSpread)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s
@@ -258,7 +259,7 @@ func (s *Server) admit(q wire.Read, req transport.Request, sizes []int, proofSiz
 		a.Contacts = s.spread(wire.Keep{Key: q.Key, Parts: max(q.To, q.Describe)}, load.wanted)
 	}
 	// A short reply skips the queue, so only its own item's share of the link can rule it out.
-	if short && load.served*linkShare > req.Speed && !q.ForCache || !short && req.Wait > shedWait {
+	if short && load.served*linkShare > req.Speed && !q.ForCache || !short && !s.turns.admits(req, cost) {
 		a.Status, a.Offer = wire.StatusBusy, wire.Offer{}
 		s.demand.refund(q.Key, cost)
 	}
