@@ -23,9 +23,6 @@ func TestAWithheldItemCostsFewListingsEarlyOn(t *testing.T) {
 	}
 }
 
-// This load always lasts long enough to pass for a backfill.
-func TestANewcomerJustAfterALongLoadIsFilledInAMinute(t *testing.T) { joinAfterALongBlock(t, 1800, 0) }
-
 // About one run in 20 fails, and each takes long.
 func TestARestartOfEveryPeerMovesNoMirror(t *testing.T) {
 	for range 6 {

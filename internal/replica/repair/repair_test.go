@@ -214,8 +214,13 @@ func TestAnItemThatNobodySendsHoldsUpNoOther(t *testing.T) {
 
 func TestAPullGoesOnInsideABlock(t *testing.T) {
 	t.Parallel()
-	// So long a load may pass for a backfill, and holders leave newcomers to the bridge while one may be under way.
 	joinAfterALongBlock(t, 1200, 2*time.Minute)
+}
+
+// This load always lasts long enough to pass for a backfill.
+func TestANewcomerJustAfterALongLoadIsFilledInAMinute(t *testing.T) {
+	t.Parallel()
+	joinAfterALongBlock(t, 1800, 0)
 }
 
 // Each shard has over three replies' worth of the one block's locators.

@@ -31,6 +31,12 @@ func (b *backfill) inherits(t *candidate) bool {
 	return b.firstLossAt != 0 && t.placed && t.placedAt >= b.firstLossAt
 }
 
+// cameTooLate reports whether a partner has gained its place since the shard's last write, and gets nothing else from
+// a bridge either. The load may be over, and in any case no bridge will send it what has been stored.
+func (s *shard) cameTooLate(t *candidate) bool {
+	return t.placed && t.placedAt > s.grewAt && t.claim == nil && !t.filling
+}
+
 // observeBackfill works out whether bridges are filling this peer's shards. They may be skipping this peer
 // because it is slow, so it also believes a majority of its fellow owners. Otherwise it would
 // take every shard for scarce, and set off repair that competes with the bridges.

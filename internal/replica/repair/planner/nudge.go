@@ -103,7 +103,11 @@ func (p *Planner) planNudges() {
 				t.nextNudge = p.now
 			}
 			due := t.nextNudge
-			if t.nudges == 0 && s.leftToBridge && !s.inherits(t) {
+			switch {
+			case t.nudges > 0, !s.leftToBridge, s.inherits(t):
+			case s.cameTooLate(t) && !p.busy:
+				due = due.Add(urgentPatience)
+			default:
 				// Owners do not watch a holder of surplus. Once they know of it, they can pull from it after a death.
 				if due = max(due, t.gapSince).Add(p.bridgeLag()); s.state != Owned && t.owns() && p.now.Sub(t.nudgedAt) >= lease {
 					p.beginNudge(t.partner)

@@ -38,6 +38,8 @@ type shard struct {
 	point uint64
 	state State
 	held  Holding
+	// grewAt is when that last gained an item.
+	grewAt Time
 	// since is when this peer took an interest. That lasts until consideredUntil even if it has nothing.
 	since, consideredUntil Time
 	// inviter is the last partner that nudged this peer about it, which counts until invitedUntil.
@@ -163,10 +165,16 @@ func (p *Planner) shard(id item.Shard) *shard {
 // observeShards brings in what this peer and its partners hold, and forgets what no longer matters.
 func (p *Planner) observeShards() {
 	for _, s := range p.shards {
-		s.held = Holding{}
+		if p.local.Holding(s.id) == nil {
+			s.held = Holding{}
+		}
 	}
 	for _, h := range p.local.Held {
-		p.shard(h.Shard).held = h
+		s := p.shard(h.Shard)
+		if h.All.Count() > s.held.All.Count() {
+			s.grewAt = p.now
+		}
+		s.held = h
 	}
 	p.observeMirrors()
 	p.shards = slices.DeleteFunc(p.shards, func(s *shard) bool {
