@@ -21,7 +21,7 @@ The proof is the same: 8 hosts that own the shard show every item of the copy th
 
 `TestSurplusGivesItsRoomToShardsThatAreShort`, `TestFullPeersMakeWayForAShardThatAllWithRoomHold` and `TestAPeerOffersOnlyRoomThatItWillGive` failed before on 3 seeds of 4, 4 of 4 and 2 of 2.
 The first now has 8 copies of everything on 48 seeds of 48, in 73 s on average and 137 at most.
-The second has them on 32 of 32, but fails on seed 31, where one more shard was dropped over 15 minutes later. That was not traced.
+The second has them on 32 of 32, but fails on seed 31, where one more shard was dropped over 15 minutes later. It passes since [a later fix](bug-full-peers-never-rest.md).
 
 The drill then passed, with 8 copies after 86 s. A run before that broke off with no verdict, at a load of 900: a restarted peer was not serving within 2 minutes.
 Of 60 new simulated days none lost an item. One failed, since a partition left only 7 honest hosts with room on the side that is counted.
