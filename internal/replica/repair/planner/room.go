@@ -18,8 +18,8 @@ const blobShare = 4
 // shortBy returns the bytes that must go, if what is under way will add so many.
 func (l *Local) shortBy(growth int64) int64 {
 	short := l.Capacity/100*freePercent - l.Free + growth
-	if l.Faulty { // which has no free room, and would gain none
-		return 0
+	if l.Faulty { // which would gain no room, and need only get within its capacity
+		return max(-l.Free+min(growth, 0), 0)
 	} else if l.Full {
 		return max(short, 1)
 	}

@@ -308,7 +308,7 @@ func (n *node) plan() {
 	}
 	local := planner.Local{Addr: n.Addr, Below: horizon, Downlink: downlink, Held: n.held, Backfill: n.arrivals.Backfill(), Capacity: n.capacity, Damaged: n.damaged, Full: n.full, Faulty: n.faulty, Retiring: n.retiring, Strained: n.strained}
 	local.SetRescues(n.uplink.Rescues(), func(t time.Time) planner.Time { return planner.Start.Add(t.Sub(w.epoch)) })
-	if !n.faulty {
+	if !n.faulty || n.used > n.capacity {
 		local.Free = n.capacity - n.used
 	}
 	ready := n.planner.Plan(w.clock(), local)

@@ -100,3 +100,15 @@ func TestSmallPeersComeToRestSoonAfterTheLastWrite(t *testing.T) {
 		}
 	})
 }
+
+// Its disk takes no writes because another program has filled it.
+func TestAFaultyPeerOverItsCapacityShrinks(t *testing.T) {
+	each(t, 2, options{peers: 16, shardBits: 4, bundleSize: 170_000}, func(t *testing.T, w *world) {
+		n := w.any()
+		n.faulty, n.capacity = true, n.used/2
+		n.restart(time.Second)
+		if w.run(repairTime); n.used > n.capacity || n.used < n.capacity/2 {
+			t.Errorf("it uses %d bytes, and offers %d", n.used, n.capacity)
+		}
+	})
+}
