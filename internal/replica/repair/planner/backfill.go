@@ -4,14 +4,15 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
 // While a bridge fills a shard, its holders' tallies differ by whatever the slowest has yet to
 // be sent, which can be minutes of writes. Most shards then look scarce, and none is: the bridge
-// counts an item as stored only at five copies. So only deaths are taken as signs of danger.
+// counts an item as stored only at five copies. So only losses are taken as signs of danger: a death, or a claim that shrinks.
 
-// dangerousLosses is how many hosts around a shard must fall silent before an item may be left with under four copies.
+// dangerousLosses is how many hosts around a shard must be lost before an item may be left with under four copies.
 const dangerousLosses = 2
 
 // A backfill is how a shard stands with the bridges that write old items, as of the present plan.
@@ -26,9 +27,39 @@ type backfill struct {
 	firstLossAt Time
 }
 
-// inherits reports whether a partner has its place through a death that a bridge cannot make good.
+// arrears are why a partner may lack items of a shard that no bridge will write again.
+type arrears struct {
+	// claimed is its last claim, if that was an owner's. It last claimed less than such a one at shrankAt.
+	claimed  holdings.Contents
+	shrankAt Time
+	// inArrears says that it is to be brought up to date now.
+	inArrears bool
+}
+
+func (a *arrears) noteClaim(now Time, c *holdings.Claim) {
+	if c.Contents.Fewer(a.claimed) {
+		a.shrankAt = now
+	}
+	if a.claimed = c.Contents; c.Surplus { // which may be dropped
+		a.claimed = holdings.Contents{}
+	}
+}
+
+// inherits reports whether a partner has a place that a bridge cannot make good, as when it has that through a death.
 func (b *backfill) inherits(t *candidate) bool {
-	return b.firstLossAt != 0 && t.placed && t.placedAt >= b.firstLossAt
+	return t.placed && (t.inArrears || b.firstLossAt != 0 && t.placedAt >= b.firstLossAt)
+}
+
+// isJustBack reports whether this peer has lately restarted. It has seen none of the losses while it was away, and may have a last copy.
+func (p *Planner) isJustBack() bool {
+	return p.restarted && !p.busy && p.wakeAt(p.startedAt.Add(placement.BridgeWait))
+}
+
+// isLatecomerDue reports whether a partner has gained its place in a shard that had been stored
+// already, and it is time to give it the old items. It is left to the bridge first, like any gap.
+func (p *Planner) isLatecomerDue(s *shard, t *candidate) bool {
+	due := t.placedAt.Add(p.bridgeLag())
+	return t.placedAt > s.since.Add(usualPatience) && p.now >= due && p.now < due.Add(placement.BridgeWait)
 }
 
 // cameTooLate reports whether a partner has gained its place since the shard's last write, and gets nothing else from
@@ -71,8 +102,13 @@ func (p *Planner) observeBackfill() {
 func (p *Planner) weighBackfill(s *shard) {
 	s.backfill = backfill{filling: s.held.Filling}
 	loading := p.loading || s.held.Filling
+	justBack := loading && p.isJustBack()
 	var lost hostSet
 	for _, t := range s.candidates {
+		shrank := loading && p.wakeAt(t.shrankAt.Add(placement.BridgeWait))
+		if t.inArrears = shrank || justBack || loading && p.isLatecomerDue(s, t); shrank {
+			lost.add(t.host)
+		}
 		s.filling = s.filling || t.claim != nil && t.claim.Filling && t.record.Sound()
 		// A peer that never gave a summary may be a liar's invention. But a recruit meets the holders only once they are dead.
 		if loading && t.liveness == silent && (t.summary != nil || s.invitedUntil > p.now) && p.wakeAt(t.since.Add(placement.BridgeWait)) {
@@ -81,7 +117,7 @@ func (p *Planner) weighBackfill(s *shard) {
 			}
 		}
 	}
-	s.leftToBridge = loading && lost.len < dangerousLosses
+	s.leftToBridge = loading && lost.len < dangerousLosses && !justBack
 	s.bridgePlaces = s.leftToBridge || loading && s.awaited == 0
 	if !s.leftToBridge && (loading || s.copies < item.Quorum) {
 		for _, t := range s.candidates {

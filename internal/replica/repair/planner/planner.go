@@ -195,8 +195,8 @@ type Planner struct {
 	settledPeers         int
 	// faultyAt is when its disk last became faulty.
 	faultyAt Time
-	// refilled says that it has begun to copy a shard since its start.
-	refilled bool
+	// restarted says that it had items at its start, and refilled that it has begun to copy a shard since.
+	restarted, refilled bool
 	// These are the times of the last plans in which a shard that it owns was filling, in
 	// which that was so here or at most of its fellow owners, and in which it was strained.
 	filledAt, loadedAt, strainedAt Time
@@ -260,7 +260,7 @@ func (p *Planner) begin(now Time, local Local) {
 	if p.round++; p.round == 1 {
 		p.extent.known, p.extent.retired = p.hostsOf(p.Hosts), p.hostsOf(p.Retired)
 		if p.auditPace.calmSince, p.startedAt = now, now; len(local.Held) > 0 {
-			p.settledAt = now.Add(usualPatience)
+			p.restarted, p.settledAt = true, now.Add(usualPatience)
 		}
 	}
 	if local.Faulty && !p.local.Faulty {

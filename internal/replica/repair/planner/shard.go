@@ -118,6 +118,7 @@ type candidate struct {
 	// waitingSince is since when it has been expected to get a whole copy, or zero.
 	waitingSince Time
 
+	arrears
 	nudging
 	source
 	// testimony is nil until a proof has asked it, as it is for most.
@@ -202,6 +203,7 @@ func (p *Planner) observeShards() {
 			default:
 				t := s.candidate(q)
 				t.claim, t.current = c, !q.summary.Newer || q.below == p.local.Below
+				t.noteClaim(p.now, c)
 				t.has = q.baselines[len(q.baselines)-len(claims)].Plus(p.local.Backfill[s.id])
 				if gap := t.has.Minus(s.held.Settled); !gap.Same(t.gap) {
 					t.gap, t.gapSince = gap, p.now
