@@ -18,3 +18,6 @@ The one after it was quiet from 125 s on, but for 3 drops at about 270 s.
 
 **Tests.** `TestSmallPeersComeToRestSoonAfterTheLastWrite` failed on its 4 seeds before. It passes on 47 of 48: on seed 41 one part is dropped late, and nothing is pulled.
 The two tests of full disks pass on 48 seeds each, with seed 31, and have 8 copies in 133 s at most.
+
+**A check that was wrong.** With the changed decisions, the simulated day of seed 2 met a partition that left eight honest hosts on the counted side. One was full, and could drop nothing without eight others.
+The check wanted an eighth copy on it. It now excuses a host in just that case, as the guarantee does.

@@ -164,8 +164,16 @@ func (w *world) everyHostHas(shard item.Shard) bool {
 			held[n.host] |= n.has(shard)
 		}
 	}
+	serving := map[netip.Addr]bool{}
+	for _, n := range w.nodes {
+		if n.up && !n.apart && n.behaviour.serves() {
+			serving[n.host] = true
+		}
+	}
 	return !slices.ContainsFunc(w.nodes, func(n *node) bool {
-		return n.counts(shard) && n.behaviour != squat && r.published&^r.unreachable&^held[n.host] != 0
+		lacking := r.published &^ r.unreachable &^ held[n.host]
+		stuck := w.bytes(lacking) > n.capacity-n.used && len(serving) <= item.Copies // it needs eight others to drop anything
+		return n.counts(shard) && n.behaviour != squat && lacking != 0 && !stuck
 	})
 }
 
