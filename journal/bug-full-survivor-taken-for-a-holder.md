@@ -12,6 +12,6 @@ Pings do not say who holds which shard, and only an owner has its partners' summ
 **Cost.** Where no peer offers mirrors, an unknown hash is `unavailable` for up to a day if 8 of its 15 nearest hosts went together.
 
 **What is left.** Eight full survivors that are all nearer than the last holder still hide the loss. So does a newcomer with room, once it has settled. A far peer notices a death only within 3 minutes.
-`TestManyFullSurvivorsHideNoLostHolders` and `TestASettledNewcomerHidesNoLostHolders` show the first two, and are expected to fail. The full peers must hold other shards: one that holds nothing is not sound, and hides nothing.
+`TestManyFullSurvivorsHideNoLostHolders` and `TestASettledNewcomerHidesNoLostHolders` show the first two, which are [since fixed](bug-outage-hidden.md). The full peers must hold other shards: one that holds nothing is not sound, and hides nothing.
 
 **Test.** `TestAFullPeerThatSurvivesIsNotTakenForAHolder`.

@@ -8,6 +8,6 @@
 
 **Cost.** An unknown hash in such a shard is `unavailable` for up to a day. So it is after 8 neighbours have retired at once.
 
-**What is left.** A peer that joins afterwards never knew the holders, and a survivor that restarts forgets them. I first counted the silent of the address book too, but it has no times: after a restart, a month of churn would look like one outage.
+**What is left.** A peer that joined afterwards never knew the holders, and a survivor that restarted forgot them, until [a later fix](bug-outage-hidden.md). I first counted the silent of the address book too, but it has no times: after a restart, a month of churn would look like one outage.
 
 **Test.** `TestSurvivorsDenyNothingWhoseHoldersAreAllDown`.

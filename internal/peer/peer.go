@@ -155,6 +155,7 @@ func (p *Peer) run(cfg Config) {
 		},
 		Network: cfg.Root.Mark(),
 		Place:   cfg.Measured.Place,
+		Past:    loadPast(p.folder),
 		Uplink:  p.endpoint.LineSpeed,
 		Status:  func() []byte { return p.service.Status() },
 	})
@@ -209,6 +210,7 @@ func (p *Peer) run(cfg Config) {
 	p.tasks.Go(func() { p.watchForTwins(ctx) })
 	p.tasks.Go(func() { addressbook.Keep(ctx, p.folder, p.addresses, p.logger) })
 	p.tasks.Go(func() { p.keepMeasured(ctx, cfg.Measured) })
+	p.tasks.Go(func() { p.keepPast(ctx) })
 	p.tasks.Go(func() { vitals.Run(ctx) })
 	holder := pointer.Holder{ID: p.contact.ID, Addr: p.reachableAddr, Sharding: p.sharding, Table: p.table, Store: repair.Findable{Service: p.service}}
 	p.tasks.Go(func() { holder.Announce(ctx, p.endpoint) })
@@ -216,7 +218,13 @@ func (p *Peer) run(cfg Config) {
 
 // caughtUp reports whether the peer can deny an item that it has failed to serve.
 func (p *Peer) caughtUp(key item.Key) bool {
-	return p.log.Pinned() && p.member.CaughtUp() && !p.member.LostHolders(p.sharding.Point(p.sharding.Of(key))) && p.service.CaughtUp(key) && !p.store.Has(key)
+	return p.log.Pinned() && p.member.CaughtUp() && p.holdersLive(p.sharding.Of(key)) && p.service.CaughtUp(key) && !p.store.Has(key)
+}
+
+// holdersLive reports whether some holder of a shard has outlived every outage that the peer knows of.
+func (p *Peer) holdersLive(shard item.Shard) bool {
+	fate := p.member.Holders(p.sharding.Point(shard))
+	return fate == membership.Kept || fate == membership.KeptIfHere && p.service.HasEveryBundle(shard)
 }
 
 // reachableAddr returns where strangers can call the peer, or the zero address.

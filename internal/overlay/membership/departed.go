@@ -1,14 +1,15 @@
 package membership
 
 import (
+	"cmp"
 	"maps"
-	"math"
 	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -18,63 +19,141 @@ const (
 	// A peer that has fallen silent is remembered for mourning, among the latest maxDeparted. That is a day's churn of two home slices.
 	mourning    = 24 * time.Hour
 	maxDeparted = 256
+	// A peer that came less than settling before the holders went may have copied nothing from them.
+	settling = time.Minute
 )
 
-// departures holds when each peer fell silent, until it answers again. It outlasts the peer's place in the table.
-type departures map[transport.Contact]time.Time
+// departures holds the stay of each peer that has fallen silent, until it answers again. It outlasts the peer's place in the table.
+type departures map[transport.ID]wire.Stay
 
-func (d departures) add(c transport.Contact) {
-	if len(d) == maxDeparted {
-		delete(d, slices.MinFunc(slices.Collect(maps.Keys(d)), func(a, b transport.Contact) int { return d[a].Compare(d[b]) }))
+func byGone(a, b wire.Stay) int { return a.Gone.Compare(b.Gone) }
+
+func (d departures) add(s wire.Stay) {
+	if d[s.ID] = s; len(d) > maxDeparted {
+		delete(d, slices.MinFunc(slices.Collect(maps.Values(d)), byGone).ID)
 	}
-	d[c] = time.Now()
 }
 
-// LostHolders reports whether all who should hold the keys at a point have fallen silent together, as far
-// as this peer knew them. Those who are left then lack the items whether they are stored or not.
-func (m *Member) LostHolders(point uint64) bool {
+// outages returns the runs of departures that are long enough, and close enough in time, to have taken every copy of something.
+func (d departures) outages() (runs [][]wire.Stay) {
+	if len(d) < item.Copies {
+		return nil
+	}
+	maps.DeleteFunc(d, func(_ transport.ID, s wire.Stay) bool { return time.Since(s.Gone) > mourning })
+	gone, end := slices.SortedFunc(maps.Values(d), byGone), 0
+	for i, first := range gone {
+		before := end
+		for end < len(gone) && gone[end].Gone.Sub(first.Gone) < together {
+			end++
+		}
+		if end > before && end-i >= item.Copies {
+			runs = append(runs, gone[i:end])
+		}
+	}
+	return runs
+}
+
+// A Fate is what has become of those who held the keys at a point. Only peers that were there before an
+// outage can have outlived it with a copy: later ones take the holders' places, and have nobody to copy from.
+type Fate uint8
+
+const (
+	// Kept means that a holder has outlived every outage, as far as this peer can tell.
+	Kept Fate = iota
+	// KeptIfHere means that all who outlived one may have been too full to hold the keys. This peer is among
+	// the nearest, so it can tell by its own disk. If none of those has them, they are most of whom a client asks.
+	KeptIfHere
+	// Lost means that the holders fell silent together. Those who are left lack the items whether they are stored or not.
+	Lost
+)
+
+// Holders returns the fate of those who held the keys at a point.
+func (m *Member) Holders(point uint64) (worst Fate) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if len(m.departed) < item.Copies {
-		return false
-	}
-	survivor := m.survivor(point)
-	left := map[netip.Prefix]time.Time{}
-	for c, at := range m.departed {
-		if host := m.table.Host(c); uint64(c.ID)^point < survivor && time.Since(at) < mourning && at.After(left[host]) {
-			left[host] = at
+	for _, run := range m.departed.outages() {
+		if gone := m.nearestHosts(run, point); gone != nil {
+			worst = max(worst, m.fate(gone, point))
 		}
 	}
-	times := slices.SortedFunc(maps.Values(left), time.Time.Compare)
-	for i := item.Copies - 1; i < len(times); i++ {
-		if times[i].Sub(times[i+1-item.Copies]) < together {
-			return true
-		}
-	}
-	return false
+	return worst
 }
 
-// survivor returns the distance from a point within which some live peer holds its keys. A peer that is not
+// stays returns some of those of this peer, the live and the departed. It needs m.mu.
+func (m *Member) stays(wanted func(transport.ID) bool) (found []wire.Stay) {
+	if self := m.table.Self(); wanted(self) {
+		found = append(found, wire.Stay{Entry: hint.Entry{Contact: transport.Contact{ID: self}, Hint: m.own}, Met: m.firstStarted, Heard: time.Now()})
+	}
+	for _, p := range m.peers {
+		if p.standing() == live && wanted(p.ID) {
+			found = append(found, p.stay())
+		}
+	}
+	for id, s := range m.departed {
+		if wanted(id) {
+			found = append(found, s)
+		}
+	}
+	return found
+}
+
+func sortStays(stays []wire.Stay, point uint64) {
+	slices.SortFunc(stays, func(a, b wire.Stay) int { return cmp.Compare(uint64(a.ID)^point, uint64(b.ID)^point) })
+}
+
+// nearestHosts returns the stays nearest to a point, in order, as far as it takes to have a host for each copy; or nil if there are too few.
+func (m *Member) nearestHosts(stays []wire.Stay, point uint64) []wire.Stay {
+	stays = slices.Clone(stays)
+	sortStays(stays, point)
+	hosts := map[netip.Prefix]bool{}
+	for i, s := range stays {
+		if hosts[m.table.Host(s.Contact)] = true; len(hosts) == item.Copies {
+			return stays[:i+1]
+		}
+	}
+	return nil
+}
+
+// fate looks for a holder among the peers that are nearer than the last of some that are gone. A peer that is not
 // sound may hold nothing. Nor may one that offers no room for mirrors, so it takes as many of those as there are copies.
-func (m *Member) survivor(point uint64) uint64 {
-	nearest := uint64(math.MaxUint64)
-	var maybeFull []uint64
-	consider := func(id transport.ID, h hint.Hint) {
-		if distance := uint64(id) ^ point; h.Sound() && h.Mirrors {
-			nearest = min(nearest, distance)
-		} else if h.Sound() && distance < nearest {
-			maybeFull = append(maybeFull, distance)
+func (m *Member) fate(gone []wire.Stay, point uint64) Fate {
+	distance := func(id transport.ID) uint64 { return uint64(id) ^ point }
+	cameBy, stayedUntil := inTime(gone), slices.MaxFunc(gone, byGone).Gone.Add(together)
+	maybeFull, beforeSelf := 0, 0
+	for _, s := range m.stays(func(id transport.ID) bool { return distance(id) < distance(gone[len(gone)-1].ID) }) {
+		if s.Failing = m.table.Hint(s.Contact).Failing; !s.Sound() || s.Met.After(cameBy) || !s.Gone.IsZero() && s.Gone.Before(stayedUntil) {
+			continue
+		}
+		if s.Mirrors {
+			return Kept
+		}
+		if maybeFull++; distance(s.ID) < distance(m.table.Self()) {
+			beforeSelf++
 		}
 	}
-	consider(m.table.Self(), m.own)
-	for c, p := range m.peers {
-		if h := p.said; p.state == live && !p.hidden && uint64(c.ID)^point < nearest {
-			h.Failing = m.table.Hint(c).Failing
-			consider(c.ID, h)
+	switch {
+	case maybeFull < item.Copies:
+		return Lost
+	case beforeSelf < item.Copies:
+		return KeptIfHere
+	}
+	return Kept
+}
+
+// inTime returns when a peer must have come, to have what some had that are gone. Where those were new themselves, half of their time will do.
+func inTime(gone []wire.Stay) time.Time {
+	met, went := gone[0].Met, slices.MinFunc(gone, byGone).Gone
+	for _, s := range gone {
+		if met = earlier(met, s.Met); s.Heard.After(went) { // a far one is missed minutes after it went
+			went = s.Heard
 		}
 	}
-	if slices.Sort(maybeFull); len(maybeFull) >= item.Copies {
-		return min(nearest, maybeFull[item.Copies-1])
+	return went.Add(-min(settling, went.Sub(met)/2))
+}
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
 	}
-	return nearest
+	return a
 }

@@ -3,7 +3,8 @@
 // A [Member] pings the peers near it, and so knows at first hand who lives in its
 // home slice (roster.go, upkeep.go, recall.go). It copies the other slices from their own members
 // (explore.go, vet.go), measures where it is (landmarks.go), and keeps the hints
-// that others copy from it (hints.go, inquiry.go). docs/protocol/routing.md has the rules.
+// that others copy from it (hints.go, inquiry.go). It knows whose holders have all
+// gone (departed.go, past.go). docs/protocol/routing.md has the rules.
 package membership
 
 import (
@@ -32,6 +33,8 @@ type Config struct {
 	Network history.Mark
 	// Place is where the peer is, if that is known at the start.
 	Place hint.Place
+	// Past is what [Member.Past] last returned in an earlier run.
+	Past []wire.Stay
 	// Uplink, if not nil, returns the measured speed of the peer's line, in bytes a second, or zero.
 	Uplink func() int
 	// Status returns what to say in answer to a ping: at most 55 bytes.
@@ -66,13 +69,16 @@ type Member struct {
 	mu sync.Mutex
 	roster
 	hints
+	// firstStarted is when this peer first ran, as far as it knows.
+	firstStarted time.Time
+
 	watched []transport.Contact
 	alarmed time.Time
 	checks  int // under way
 }
 
 // Types lists the requests that a [Member] serves.
-var Types = append([]wire.Type{wire.TypePing, wire.TypeNearest, wire.TypeSlice, wire.TypeKey}, reach.Types...)
+var Types = append([]wire.Type{wire.TypePing, wire.TypeNearest, wire.TypeSlice, wire.TypeKey, wire.TypeStays}, reach.Types...)
 
 // New returns a member that has not yet joined.
 func New(cfg Config) *Member {
@@ -84,13 +90,16 @@ func New(cfg Config) *Member {
 		cfg: cfg, dialers: reach.NewDialers(cfg.Table), changes: signal(), wake: signal(), remeasure: signal(), recopy: signal(),
 		alarms: rate.NewLimiter(rate.Every(alarmEvery), 2),
 		flows:  rate.NewLimiter(newFlows, newFlows),
-		hints:  newHints(cfg), started: time.Now(),
+		hints:  newHints(cfg), started: time.Now(), firstStarted: time.Now(),
 	}
 	m.roster = roster{
 		table: cfg.Table, peers: map[transport.Contact]*peer{}, departed: departures{},
 		changed: func() { beat.Signal(m.changes) }, queued: func() { beat.Signal(m.wake) },
 	}
 	m.checker = reach.NewChecker(cfg.Config, reach.Owner{Changed: m.announce, AnyLive: m.anyLive})
+	for _, s := range cfg.Past {
+		m.remember(s)
+	}
 	return m
 }
 
@@ -211,6 +220,9 @@ func (m *Member) Serve(ctx context.Context, req transport.Request) transport.Res
 	}
 	if id, err := wire.DecodeKeyOf(req.Body); err == nil {
 		return m.keyOf(transport.ID(id))
+	}
+	if len(req.Body) == 1 && wire.Type(req.Body[0]) == wire.TypeStays {
+		return m.tellPast(req)
 	}
 	if len(req.Body) > 0 && slices.Contains(reach.Types, wire.Type(req.Body[0])) {
 		return m.checker.Serve(ctx, req)

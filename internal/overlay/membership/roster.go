@@ -2,6 +2,7 @@ package membership
 
 import (
 	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -46,8 +47,8 @@ const (
 type peer struct {
 	Neighbour
 	state state
-	// heard is when it was last live, and pinged when its last ping ended.
-	heard, pinged time.Time
+	// met and heard are when it was first and last live, and pinged when its last ping ended.
+	met, heard, pinged time.Time
 	// absent is when it stopped being live, or first failed to be.
 	absent time.Time
 	misses int // in a row
@@ -79,6 +80,10 @@ func (p *peer) standing() state {
 		return guest
 	}
 	return p.state
+}
+
+func (p *peer) stay() wire.Stay {
+	return wire.Stay{Entry: hint.Entry{Contact: p.Contact, Hint: p.said}, Met: p.met, Heard: p.heard}
 }
 
 // A roster is the peers that a member pings. It decides who is live, who is
@@ -228,7 +233,9 @@ func (r *roster) markAbsent(p *peer, s state, hopeless bool) {
 	}
 	if p.state == live && !hopeless {
 		r.lost, r.lostAt = append(r.lost[max(0, len(r.lost)+1-maxLost):], p.Contact), p.absent
-		r.departed.add(p.Contact)
+		stay := p.stay()
+		stay.Gone = p.absent
+		r.departed.add(stay)
 	}
 	if p.state = s; hopeless || time.Since(p.absent) >= grace {
 		p.dropped = true
@@ -249,7 +256,8 @@ func (r *roster) markLive(p *peer, a answer) {
 		return
 	}
 	if p.state != live {
-		delete(r.departed, p.Contact)
+		p.met = cmp.Or(r.departed[p.ID].Met, p.met, time.Now())
+		delete(r.departed, p.ID)
 		p.Since, p.hidden, p.checked = time.Now(), false, time.Time{} // dialers may have tried while it was away
 	}
 	if !r.table.Has(p.Contact) {
@@ -282,6 +290,7 @@ func (r *roster) contestID(p *peer, key transport.PublicKey) bool {
 	switch {
 	case old == nil || old.state == unheard:
 	case old.Key == key: // it has moved
+		p.met = old.met
 		r.markAbsent(old, silent, true)
 		return false
 	case old.state != live:

@@ -1,0 +1,22 @@
+# Newcomers, restarts and full peers hid the loss of a key's holders
+
+**Found by** the developer of [an earlier fix](bug-survivors-deny.md), a model, and shown in simulation.
+
+**How it showed.** With all holders down, a stored hash was `not_found`: once a newcomer had settled near it, after the survivors had restarted, when the holders stayed down after a power cut of all peers, or with 11 full peers nearest to it.
+
+**Cause.** A peer judged an outage by who was live now, took any eight sound peers to include a holder, and kept the departures only in memory.
+
+**Fix.** A peer keeps each neighbour's *stay*: when it came, and when it went. Only one whose stay spans the outage can have a copy.
+The stays are on disk, where all count as ended until the peer answers again, and a starting peer asks its neighbours for theirs.
+Where all survivors may be full, each of the nearest eight goes by its own disk, and is unsure unless it has every bundle of the shard. They are most of the 11 that a client needs.
+
+**Tests.** `internal/peer/outage_test.go`. Five failed before the fix. The sixth checks that an unknown hash is still `not_found` after 8 of 32 peers have died with no loss.
+
+**Cost.** A file of a few KB, written when a neighbour comes or goes, and hourly. Up to 32 small calls in a peer's first five minutes.
+An unknown hash can be `unavailable` for a day in more cases: where 8 hosts were replaced within a minute, or went together in a network that offers no mirrors and stores only a part of the chain. Two liars can make newcomers unsure, as two busy peers could already make a hash `unavailable`.
+
+**What was rejected.** Letting only holders deny: they are no majority of a region, and an empty shard has none.
+Going by missing bundles with no outage: a network with a part of the chain, or with full peers nearest to a key, would never say `not_found`. Counting five deaths as an outage does that to a full network under ordinary churn.
+
+**What is left.** The loss of fewer than 8 holders is not noticed (`TestTheLossOfFewerThanEightHoldersIsNoticed`, expected to fail). An outage is forgotten after a day. A peer that offers mirrors is taken to have had room for any shard.
+In each case the [patrol](../docs/protocol/repair.md#losses) makes peers unsure once it has found a locator lost.
