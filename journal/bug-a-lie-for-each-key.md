@@ -20,3 +20,12 @@ The first had searches with no deadline, which outwait any shun that ends. They 
 - **A new client cannot tell who owns an address.** It has only its peers' word, which liars give too. Someone on the path can also simply drop the packets.
 - **A matched ID.** Once its owner has been away and forgotten, two keys have the same claim to it. Any rule for the returning one serves an attacker who arrives second. It takes about 2^50 tries to match some peer.
 - **Junk with colliding references, and then silence.** With no true part to compare, it is just what an honest holder sends when the client's own code collides. A ban would [hit honest holders](bug-ban-for-the-clients-own-code.md). Nothing of it is used, so it is worth as much as silence.
+
+## Why two of the first release's bounds stay out of reach
+
+Both would take a weaker promise to honest peers, so their tests are expected to fail.
+
+- **Eleven lies in three days.** An honest peer must still be asked after three lies from its address, so a liar has four at once. After those it may be left out only for 10 minutes, or for as long as the lies went on, up to a day.
+  That allows lies at 10, 20, 40, 80, 160, 320, 640, 1,280, 2,560 and 4,000 minutes: 14 in all. Dropping the early appeals would save about one, and make an honest heir wait 10 minutes in place of 10 s.
+- **No ping.** The ping goes to a root file's address, which names no key, once a search has found nothing elsewhere. It could be left out when others say that the liar is still there.
+  But those may be its accomplices, and the peer at that address the one honest peer that the client knows.

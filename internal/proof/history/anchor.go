@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -124,6 +125,11 @@ func (a Anchor) open(proof []byte, form byte, known uint64) (*opened, error) {
 // checkpoint. It fails as [Anchor.Verify] does.
 func (a Anchor) Advance(proof []byte) (Anchor, error) {
 	o, err := a.open(proof, formCheckpoint, a.Size())
+	if errors.Is(err, ErrBeyondPin) {
+		if o, malformed := decode(proof, formCheckpoint, a.Size()); malformed == nil && a.cp.agrees(o.lookup) != nil {
+			err = fmt.Errorf("%w: %w", err, ErrOffPin)
+		}
+	}
 	if err != nil {
 		return a, err
 	}

@@ -32,6 +32,8 @@ var (
 	// ErrBeyondPin means that a proof rests on a checkpoint's signatures, and
 	// the root file names no attesters. Its sender has not lied.
 	ErrBeyondPin = errors.New("the root file has no attesters, and its pin does not cover this")
+	// ErrOffPin comes with [ErrBeyondPin] if that checkpoint contradicts the pin. Its sender speaks for another history.
+	ErrOffPin = errors.New("the checkpoint is of another history")
 )
 
 // recentStart returns the first block whose header hash every [Log] of a given
