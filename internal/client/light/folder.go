@@ -61,8 +61,8 @@ func Open(root *history.Root, stateDir string, bootstrap ...string) (*Client, er
 	// would look like liars to a client of the other. A ban for a false history
 	// proof is taken to another pin only once the two are shown to be of one history.
 	f := &folder{
-		own: subfolder(stateDir, root.Marshal()), pin: subfolder(stateDir, append([]byte(root.Network()), root.Anchor().Marshal()...)),
-		chain: subfolder(stateDir, []byte(root.Network())), bootstrap: joining.Bootstrap, root: root, pinned: root.Anchor(), patience: requestPatience,
+		own: subfolder(stateDir, root.Marshal()), banDirs: banDirsOf(stateDir, root),
+		bootstrap: joining.Bootstrap, root: root, pinned: root.Anchor(), patience: requestPatience,
 	}
 	opening, cancel := context.WithTimeout(context.Background(), openPatience)
 	defer cancel()
@@ -120,8 +120,9 @@ type folder struct {
 	pinned history.Anchor // the root file's
 	root   *history.Root
 
-	// own is for one root file, pin for all those with its checkpoint, and chain for all those of its network.
-	own, pin, chain dir
+	// own is for one root file.
+	own dir
+	banDirs
 	// As loaded, the code file was sound, and own had bans.
 	codeSound, unmoved bool
 	bootstrap          []string
@@ -154,6 +155,7 @@ func (f *folder) load(into *fetch.Fetcher) {
 	unmoved := loadBans(f.own, fetch.ThisRoot, into) // where version 1 of the bans was kept
 	loadBans(f.pin, fetch.ThisRoot, into)
 	loadBans(f.chain, fetch.ThisChain, into)
+	f.loadTwinsBans(into)
 	_ = into.LoadRoutes(f.own.read(routesFile))
 	f.noteRoutes(into.Table())
 	f.codeSound = into.LoadBlobs(f.own.read(codeFile)) == nil
@@ -224,7 +226,7 @@ func (f *folder) saveBans(from *fetch.Fetcher) error {
 	if !unsaved {
 		return nil
 	}
-	err := cmp.Or(mergeBans(f.chain, fetch.ThisChain, from), f.savePinnedBans(from))
+	err := cmp.Or(mergeBans(f.chain, fetch.ThisChain, from), f.savePinnedBans(from), f.tellTwins(from))
 	if err == nil {
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -254,7 +256,8 @@ func (f *folder) save(from *fetch.Fetcher) error {
 	f.own.tidy()
 	f.pin.tidy()
 	f.chain.tidy()
-	return cmp.Or(f.saveBans(from), f.saveCheckpoint(from), f.saveRoutes(from), f.saveCode(from))
+	f.twins.tidy()
+	return cmp.Or(f.saveBans(from), f.tellTwins(from), f.saveCheckpoint(from), f.saveRoutes(from), f.saveCode(from))
 }
 
 // saveCode leaves a sound file as it is while it is fresh. It is by far the

@@ -16,6 +16,7 @@ import (
 	"github.com/larchain/tracewell/internal/larchain/query"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 func onLoopback(t *testing.T) *lighttest.Network {
@@ -326,6 +327,43 @@ func TestWithNoAttestersBansPassToEveryPinOfTheHistoryAndNoOther(t *testing.T) {
 		first.Fetcher().Ban(t.Context(), liar, transport.PublicKey{1}, history.ErrInvalid)
 		must(t, first.Close())
 		second, err := light.Unhurried(light.Open(pinAlone(t, c.to), dir))
+		must(t, err)
+		if must(t, second.Close()); second.Fetcher().Banned(liar) != c.passes {
+			t.Errorf("a ban passes %s: %t", name, !c.passes)
+		}
+	}
+}
+
+func TestBansPassBetweenARootFileAndItsPinAlone(t *testing.T) {
+	n := onLoopback(t)
+	full, alone, liar := n.Root, pinAlone(t, n.Root), n.Peers[0].Contact
+	config := lighttest.SmallChain
+	config.Keys = archive.SecretKeys
+	other, err := archive.Open(t.Context(), config)
+	must(t, err)
+	defer other.Close()
+	mistaken := other.Root(full.ShardBits, full.Hosts, full.Bootstrap)
+	if mistaken.Anchor().Hash() != full.Anchor().Hash() || mistaken.Network() == full.Network() {
+		t.Fatal("the two root files should differ in their attesters alone")
+	}
+	for name, c := range map[string]struct {
+		from, to *history.Root
+		lie      error
+		passes   bool
+	}{
+		"for data, to the pin alone":                         {full, alone, item.ErrInvalid, true},
+		"for data, from the pin alone":                       {alone, full, item.ErrInvalid, true},
+		"for a proof, to the pin alone":                      {full, alone, history.ErrInvalid, true},
+		"for a proof, from the pin alone":                    {alone, full, history.ErrInvalid, true},
+		"for a proof, from wrong attesters to the pin alone": {mistaken, alone, history.ErrInvalid, false},
+		"for data, to other attesters":                       {mistaken, full, item.ErrInvalid, false},
+	} {
+		dir := t.TempDir()
+		first, err := light.Unhurried(light.Open(c.from, dir))
+		must(t, err)
+		first.Fetcher().Ban(t.Context(), liar, transport.PublicKey{1}, c.lie)
+		must(t, first.Close())
+		second, err := light.Unhurried(light.Open(c.to, dir))
 		must(t, err)
 		if must(t, second.Close()); second.Fetcher().Banned(liar) != c.passes {
 			t.Errorf("a ban passes %s: %t", name, !c.passes)

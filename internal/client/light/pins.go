@@ -48,6 +48,7 @@ func (f *folder) adoptBans(ctx context.Context, into *fetch.Fetcher) {
 	ctx, cancel := context.WithTimeout(ctx, adoptTime)
 	defer cancel()
 	defer loadBans(f.chain, fetch.ThisChain, into) // Another process may have adopted them first.
+	f.adoptTwinsBans(ctx, into)
 	for _, name := range f.chain.list(pinPrefix) {
 		pin := dir(filepath.Join(filepath.Dir(string(f.chain)), strings.TrimPrefix(name, pinPrefix)))
 		newest, pinned := f.chain.read(name), pin.read(pinFile)
@@ -74,7 +75,7 @@ func oneHistory(ctx context.Context, f *fetch.Fetcher, saved []byte) bool {
 		if err != nil {
 			return false
 		}
-		newest, ok := bothExtended(ctx, f, other)
+		newest, ok := bothExtended(ctx, f, f.Anchor(), other)
 		return ok && (newest.Spans(other) && newest.Spans(f.Anchor()) || oneStartsTheOther(ctx, f, other))
 	}
 	other, err = f.Anchor().Unsigned(saved) // there are no attesters
@@ -99,8 +100,8 @@ func oneStartsTheOther(ctx context.Context, f *fetch.Fetcher, other history.Anch
 	return errors.Join(err, malformed, unproved) == nil && short.EndsIn(last)
 }
 
-// bothExtended returns a signed checkpoint to which some peer advances both another anchor and the client's.
-func bothExtended(ctx context.Context, f *fetch.Fetcher, other history.Anchor) (history.Anchor, bool) {
+// bothExtended returns a signed checkpoint to which some peer advances both of two anchors.
+func bothExtended(ctx context.Context, f *fetch.Fetcher, one, other history.Anchor) (history.Anchor, bool) {
 	var calls panics.Group
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -109,7 +110,7 @@ func bothExtended(ctx context.Context, f *fetch.Fetcher, other history.Anchor) (
 	proved := make(chan *history.Anchor, len(peers))
 	for _, peer := range peers {
 		calls.Go(func() {
-			ours, err := logsync.Newest(ctx, f, peer, f.Anchor())
+			ours, err := logsync.Newest(ctx, f, peer, one)
 			if err != nil {
 				proved <- nil
 			} else if theirs, err := logsync.Newest(ctx, f, peer, other); err != nil || theirs.Hash() != ours.Hash() {
