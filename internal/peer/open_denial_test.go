@@ -2,7 +2,22 @@
 
 package peer_test
 
-import "testing"
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
 
-// Only 5 of 24 hosts have room for the shard, and the loss of so few looks like churn.
-func TestTheLossOfFewerThanEightHoldersIsNoticed(t *testing.T) { loseHoldersPastFullPeers(t, 19, 17) }
+// The survivors are down for that day too, which only saves the test's time.
+func TestAnOutageIsRememberedPastADay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, bundle, locator := shortChain(t)
+		loseHolders(n, bundle, locator)
+		survivors := n.Live()
+		n.Kill(survivors...)
+		time.Sleep(25 * time.Hour)
+		n.Start(survivors...)
+		time.Sleep(2 * time.Minute)
+		staysUnavailable(t, n, locator)
+	})
+}

@@ -56,15 +56,15 @@ func locatorBesideItsBundle(n *peertest.Network, from uint64) (uint64, item.Key)
 
 // The nearest peers have no room for one large shard. They are sound, since they hold their others.
 func TestManyFullSurvivorsHideNoLostHolders(t *testing.T) {
-	for name, c := range map[string]struct{ full, leastLeft int }{"control": {3, 1}, "eleven": {11, item.Copies}} {
+	for name, full := range map[string]int{"control": 3, "eleven": 11} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			loseHoldersPastFullPeers(t, c.full, c.leastLeft)
+			loseHoldersPastFullPeers(t, full)
 		})
 	}
 }
 
-func loseHoldersPastFullPeers(t *testing.T, nearest, leastLeft int) {
+func loseHoldersPastFullPeers(t *testing.T, nearest int) {
 	synctest.Test(t, func(t *testing.T) {
 		const small = 32
 		var full []*peertest.Node
@@ -94,11 +94,15 @@ func loseHoldersPastFullPeers(t *testing.T, nearest, leastLeft int) {
 			n.Start(some...)
 			time.Sleep(90 * time.Second)
 		}
-		loseHolders(n, key) // a full peer that has got a part of the shard may be among them
-		down := func(node *peertest.Node) bool { return node.Peer == nil }
-		if left := len(slices.DeleteFunc(slices.Clone(full), down)); left < leastLeft {
-			t.Fatalf("the set-up has left only %d full peers", left)
+		n.KillHolders(key)
+		enterBy(n, n.Live())
+		for _, node := range full {
+			if node.Peer == nil { // it had got a part of the shard, and comes back without it
+				node.Disk = disktest.NewMem()
+				n.Start(node)
+			}
 		}
+		loseHolders(n)
 		staysUnavailable(t, n, key)
 	})
 }
@@ -178,12 +182,17 @@ func TestNewcomersThatOutnumberTheSurvivorsLearnOfTheOutage(t *testing.T) {
 
 // Nobody offers mirrors, so any survivor may be full.
 func TestAnUnknownHashIsNotFoundAfterAnOutageThatLostNothing(t *testing.T) {
+	t.Run("every fourth", func(t *testing.T) { deniesAfter(t, func(rank int) bool { return rank%4 == 0 }) })
+	t.Run("the nearest five", func(t *testing.T) { deniesAfter(t, func(rank int) bool { return rank < item.Quorum }) })
+}
+
+func deniesAfter(t *testing.T, dies func(rank int) bool) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n := peertest.New(t, peertest.Options{Seed: 3, Peers: 32, Blocks: 32, Configure: peertest.WithoutMirrors})
 		time.Sleep(time.Minute)
 		for i, node := range n.Nearest(item.BundleKey(1)) {
-			if i%4 == 0 {
+			if dies(i) {
 				n.Kill(node)
 			}
 		}
@@ -194,4 +203,10 @@ func TestAnUnknownHashIsNotFoundAfterAnOutageThatLostNothing(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Only 6 of 24 hosts have room for the shard.
+func TestTheLossOfFewerThanEightHoldersIsNoticed(t *testing.T) {
+	t.Parallel()
+	loseHoldersPastFullPeers(t, 18)
 }

@@ -16,6 +16,8 @@ import (
 const (
 	// Holders that fall silent within together of each other may have left repair no time.
 	together = 10 * time.Minute
+	// A stored item may have only a quorum of holders. Churn takes so few too, so they count only if one sweep has missed them all.
+	atOnce = homeSweep + 3*round
 	// A peer that has fallen silent is remembered for mourning, among the latest maxDeparted. That is a day's churn of two home slices.
 	mourning    = 24 * time.Hour
 	maxDeparted = 256
@@ -35,18 +37,25 @@ func (d departures) add(s wire.Stay) {
 }
 
 // outages returns the runs of departures that are long enough, and close enough in time, to have taken every copy of something.
-func (d departures) outages() (runs [][]wire.Stay) {
-	if len(d) < item.Copies {
+func (d departures) outages() [][]wire.Stay {
+	if len(d) < item.Quorum {
 		return nil
 	}
 	maps.DeleteFunc(d, func(_ transport.ID, s wire.Stay) bool { return time.Since(s.Gone) > mourning })
-	gone, end := slices.SortedFunc(maps.Values(d), byGone), 0
+	gone := slices.SortedFunc(maps.Values(d), byGone)
+	few := slices.DeleteFunc(runsOf(gone, item.Quorum, atOnce), func(run []wire.Stay) bool { return len(run) >= item.Copies })
+	return append(runsOf(gone, item.Copies, together), few...)
+}
+
+// runsOf returns the longest runs of stays, which are in order, that have ended within some time.
+func runsOf(gone []wire.Stay, least int, within time.Duration) (runs [][]wire.Stay) {
+	end := 0
 	for i, first := range gone {
 		before := end
-		for end < len(gone) && gone[end].Gone.Sub(first.Gone) < together {
+		for end < len(gone) && gone[end].Gone.Sub(first.Gone) < within {
 			end++
 		}
-		if end > before && end-i >= item.Copies {
+		if end > before && end-i >= least {
 			runs = append(runs, gone[i:end])
 		}
 	}
@@ -72,8 +81,8 @@ func (m *Member) Holders(point uint64) (worst Fate) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, run := range m.departed.outages() {
-		if gone := m.nearestHosts(run, point); gone != nil {
-			worst = max(worst, m.fate(gone, point))
+		if gone, hosts := m.nearestHosts(run, point); hosts >= item.Quorum {
+			worst = max(worst, m.fate(gone, hosts, point))
 		}
 	}
 	return worst
@@ -101,38 +110,41 @@ func sortStays(stays []wire.Stay, point uint64) {
 	slices.SortFunc(stays, func(a, b wire.Stay) int { return cmp.Compare(uint64(a.ID)^point, uint64(b.ID)^point) })
 }
 
-// nearestHosts returns the stays nearest to a point, in order, as far as it takes to have a host for each copy; or nil if there are too few.
-func (m *Member) nearestHosts(stays []wire.Stay, point uint64) []wire.Stay {
+// nearestHosts returns the stays nearest to a point, in order, as far as it takes to have a host for each copy, and how many hosts they have.
+func (m *Member) nearestHosts(stays []wire.Stay, point uint64) ([]wire.Stay, int) {
 	stays = slices.Clone(stays)
 	sortStays(stays, point)
 	hosts := map[netip.Prefix]bool{}
 	for i, s := range stays {
 		if hosts[m.table.Host(s.Contact)] = true; len(hosts) == item.Copies {
-			return stays[:i+1]
+			return stays[:i+1], len(hosts)
 		}
 	}
-	return nil
+	return stays, len(hosts)
 }
 
 // fate looks for a holder among the peers that are nearer than the last of some that are gone. A peer that is not
 // sound may hold nothing. Nor may one that offers no room for mirrors, so it takes as many of those as there are copies.
-func (m *Member) fate(gone []wire.Stay, point uint64) Fate {
+func (m *Member) fate(gone []wire.Stay, hosts int, point uint64) Fate {
 	distance := func(id transport.ID) uint64 { return uint64(id) ^ point }
 	cameBy, stayedUntil := inTime(gone), slices.MaxFunc(gone, byGone).Gone.Add(together)
+	last, self := distance(gone[len(gone)-1].ID), distance(m.table.Self())
 	maybeFull, beforeSelf := 0, 0
-	for _, s := range m.stays(func(id transport.ID) bool { return distance(id) < distance(gone[len(gone)-1].ID) }) {
+	for _, s := range m.stays(func(id transport.ID) bool { return distance(id) < max(last, self) }) {
 		if s.Failing = m.table.Hint(s.Contact).Failing; !s.Sound() || s.Met.After(cameBy) || !s.Gone.IsZero() && s.Gone.Before(stayedUntil) {
 			continue
 		}
-		if s.Mirrors {
-			return Kept
+		if distance(s.ID) < last {
+			if maybeFull++; s.Mirrors {
+				return Kept
+			}
 		}
-		if maybeFull++; distance(s.ID) < distance(m.table.Self()) {
+		if distance(s.ID) < self {
 			beforeSelf++
 		}
 	}
 	switch {
-	case maybeFull < item.Copies:
+	case maybeFull < item.Copies && hosts == item.Copies:
 		return Lost
 	case beforeSelf < item.Copies:
 		return KeptIfHere
