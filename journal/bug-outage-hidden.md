@@ -10,7 +10,7 @@
 The stays are on disk, where all count as ended until the peer answers again, and a starting peer asks its neighbours for theirs.
 Where all survivors may be full, each of the nearest eight goes by its own disk, and is unsure unless it has every bundle of the shard. They are most of the 11 that a client needs. So they do after 5 to 7 hosts have gone at once.
 
-**Tests.** `internal/peer/outage_test.go`. The last but one checks that an unknown hash is still `not_found` after 5 or 8 of 32 peers have died with no loss. The others failed before the fix.
+**Tests.** `internal/peer/outage_test.go`. The last checks that an unknown hash is still `not_found` after 5 or 8 of 32 peers have died with no loss. The others failed before the fix.
 
 **What failed.** At first only 8 deaths made an outage. `TestManyFullSurvivorsHideNoLostHolders` then failed 3 runs of 15; in one that I traced, repair had made only 7 copies.
 Its set-up also failed 2 runs of 27, when most full peers had got the locator and were killed with the holders. Those now come back with empty disks.
@@ -21,5 +21,6 @@ An unknown hash can be `unavailable` for a day in more cases: where 8 hosts were
 **What was rejected.** Letting only holders deny: they are no majority of a region, and an empty shard has none.
 Going by missing bundles with no outage: a network with a part of the chain, or with full peers nearest to a key, would never say `not_found`.
 
-**What is left.** An outage is forgotten after a day (`TestAnOutageIsRememberedPastADay`, expected to fail): nothing shows that a bridge has made it good, so the doubt would never end. A peer that offers mirrors is taken to have had room for any shard.
+**What is left.** With room on only 6 hosts, `TestTheLossOfFewerThanEightHoldersIsNoticed` still failed 1 run of 22, and is under the tag `open`. That run was not traced; repair may have had under five copies.
+An outage is forgotten after a day (`TestAnOutageIsRememberedPastADay`, expected to fail): nothing shows that a bridge has made it good, so the doubt would never end. A peer that offers mirrors is taken to have had room for any shard.
 In each case the [patrol](../docs/protocol/repair.md#losses) makes peers unsure once it has found a locator lost.

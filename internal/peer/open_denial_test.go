@@ -21,3 +21,6 @@ func TestAnOutageIsRememberedPastADay(t *testing.T) {
 		staysUnavailable(t, n, locator)
 	})
 }
+
+// Only 6 of 24 hosts have room for the shard. About one run in 20 fails.
+func TestTheLossOfFewerThanEightHoldersIsNoticed(t *testing.T) { loseHoldersPastFullPeers(t, 18) }

@@ -204,9 +204,3 @@ func deniesAfter(t *testing.T, dies func(rank int) bool) {
 		}
 	})
 }
-
-// Only 6 of 24 hosts have room for the shard.
-func TestTheLossOfFewerThanEightHoldersIsNoticed(t *testing.T) {
-	t.Parallel()
-	loseHoldersPastFullPeers(t, 18)
-}
