@@ -12,8 +12,9 @@ import (
 const TypeStays Type = 0x0a
 
 const (
-	// MaxStays bounds a list of stays, and MaxStaysSize its bytes.
-	MaxStays     = 256
+	// MaxStays bounds a list of stays.
+	MaxStays = 256
+	// MaxStaysSize bounds its bytes.
 	MaxStaysSize = 2 + 48*MaxStays
 	// Any earlier time is sent as oldestStay ago.
 	oldestStay = 48 * time.Hour
@@ -30,7 +31,7 @@ type Stay struct {
 func AppendStays(b []byte, stays []Stay, now time.Time) []byte {
 	b = binary.AppendUvarint(b, uint64(len(stays)))
 	for _, s := range stays {
-		b = s.Hint.Append(appendContact(b, s.Contact))
+		b = s.Append(appendContact(b, s.Contact))
 		for _, at := range [...]time.Time{s.Met, s.Heard, s.Gone} {
 			var age int64
 			if !at.IsZero() {
