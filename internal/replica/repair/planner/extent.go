@@ -66,7 +66,12 @@ func (e *extent) least() int { return min(max(len(e.known), len(e.listed), 1), i
 
 // cutOff reports whether this peer may be on the small side of a partition, or cannot tell which hosts are others.
 func (p *Planner) cutOff() bool {
-	return !p.local.Addr.IsValid() || p.partition.cutOff() || 3*len(p.extent.present) < len(p.extent.known)
+	return !p.local.Addr.IsValid() || p.partition.cutOff() || 3*len(p.extent.present) < len(p.extent.known) || p.isUncounted()
+}
+
+// isUncounted reports whether this peer has lately started with items and no count of hosts, as after an upgrade. Most may not be back yet.
+func (p *Planner) isUncounted() bool {
+	return p.restarted && len(p.Hosts) == 0 && p.wakeAt(p.startedAt.Add(recordLife/2))
 }
 
 // Leaving tells the planner of a [Farewell] that has come from a proved address. The
