@@ -53,3 +53,10 @@ Its last holder, at 100 kbit/s, lived for 89 s with 122 s of that shard to send.
 
 Later changes gave 1905 another day, which loses nothing. `TestDaysThatOnceLostItems` now runs it and the other four of its set, and fails on any loss. That guards those five days as they are, and does not show that the old losses are cured:
 a holder that dies before its line could have sent a shard still loses it.
+
+## With 16 shard bits
+
+`blackbox rescue -public -seed 917725920 -work /dev/shm` was run once more, with a log of every sync. Its slowest shard took 46.9 s, where it had taken over 120. A seed does not fix the keys, and this run had half as many scarce shards.
+
+The 60 peers shared 4 cores, which were never idle. The deaths showed after 8 s, and no shard that was read was stuck. But a sync of 57 items took 7 to 11 s, and three syncs in five of scarce shards were refused.
+Recruits also spent syncs on each other's few items of the backfill, since those pass for whole by the median. Nothing was changed, since runs on such cores differ by more than a change would gain.
