@@ -75,7 +75,7 @@ func (s *Store) mend(d *damage) error {
 	if d.missing == nil {
 		s.damaged.Add(1)
 	}
-	if d.entry == (entry{}) {
+	if d.entry == (entry{}) || d.missing == nil && !d.unreadable && s.table(d.table).hasOtherFrameAt(d.entry) {
 		return s.rebuild(d.table)
 	}
 	t := s.table(d.table).without(d.entry)
@@ -91,6 +91,13 @@ func (s *Store) mend(d *damage) error {
 	s.publish(t)
 	s.version.Add(1)
 	return nil
+}
+
+// hasOtherFrameAt reports whether a sound head lies in an entry's place, and is not its own. Then the index is wrong, and not the file.
+func (t *table) hasOtherFrameAt(e entry) bool {
+	b, err := t.read(t.dataFile, e.off, headSize)
+	h, ok := t.salt.parseHead(b)
+	return err == nil && ok && idOf(h.name) != e.id
 }
 
 // rebuild lists a table's sound frames afresh.

@@ -1,6 +1,10 @@
 package store
 
-import "slices"
+import (
+	"errors"
+	"math"
+	"slices"
+)
 
 // loadTable opens a table's index, and scans the data that follows
 // it. What is not listed then is left to a review.
@@ -13,7 +17,7 @@ func (s *Store) loadTable(id tableID) (*table, error) {
 	if t.end, err = s.sizeOf(t.dataFile); err != nil {
 		return nil, err
 	}
-	if t.index.covered > t.end {
+	if t.index.covered > t.end || t.beliesIndex() {
 		t.index, t.omitted, t.stale = noIndex, nil, true
 		return t, nil
 	}
@@ -42,6 +46,25 @@ func (s *Store) loadTable(id tableID) (*table, error) {
 		}
 	}
 	return t.with(latest, t.end), nil
+}
+
+// beliesIndex reports whether the data file may be another than was indexed, as after a restore over the folder.
+// Two such files may be alike in places, so of the entries on the first page it looks for the two that lie furthest apart.
+func (t *table) beliesIndex() bool {
+	var page []entry
+	err := t.eachIndexed(0, math.MaxUint64, func(e entry) bool {
+		page = append(page, e)
+		return len(page) < pageEntries
+	})
+	if err != nil || len(page) == 0 {
+		return false // Whoever reads a damaged page has it rebuilt.
+	}
+	isWrong := func(e entry) bool {
+		_, err := t.readHead(e)
+		d, damaged := errors.AsType[*damage](err)
+		return damaged && !d.unreadable
+	}
+	return isWrong(slices.MaxFunc(page, byOffset)) || isWrong(slices.MinFunc(page, byOffset))
 }
 
 // sharingID returns the entries that follow the first and have its id.

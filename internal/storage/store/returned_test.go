@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
@@ -70,7 +71,7 @@ func TestFilesThatNoRollNamesAreNeitherDroppedNorSwept(t *testing.T) {
 	putBack := takeOut(t, mem, "bundles-000003")
 	for _, dropsIt := range []bool{true, false} {
 		s := open(t, mem, roomy)
-		locators, used := s.lookIn(tableOf(itemKinds[1], awayShard)).total, s.Stats().Used
+		locators, used := s.lookIn(tableOf(item.Locator, awayShard)).total, s.Stats().Used
 		if putBack(1); !dropsIt {
 			must(t, s.Drop(allButAway...))
 			holdsExactly(t, s, outside(items, allButAway...))
@@ -104,7 +105,7 @@ func TestAFileWhoseNameIsTakenComesBackAsSalvage(t *testing.T) {
 	old, fresh := m.blocks(0, 32, 5000, 2), m.blocks(32, 64, 5000, 2)
 	mem := filled(t, old, true)
 	s := open(t, mem, roomy)
-	data, err := disk.ReadFile(mem, s.table(tableOf(itemKinds[0], awayShard)).dataFile)
+	data, err := disk.ReadFile(mem, s.table(tableOf(item.Bundle, awayShard)).dataFile)
 	must(t, err)
 	moveAway(t, s, mem)
 	s = open(t, mem, roomy)
@@ -113,4 +114,47 @@ func TestAFileWhoseNameIsTakenComesBackAsSalvage(t *testing.T) {
 	if holdsExactly(t, s, slices.Concat(old, fresh)); s.Awaited() != "" {
 		t.Error("the file is still awaited")
 	}
+}
+
+// restoredInPlace returns a folder that has a backup's data files, and the indexes of the files that it had since.
+func restoredInPlace(t *testing.T, items []item.Verified) (mem *disktest.Mem, running *Store) {
+	mem = filled(t, items, false)
+	s := open(t, mem, roomy)
+	must(t, s.Close())
+	restore := takeOut(t, mem, "")
+	restore(1)
+	s = open(t, mem, roomy)
+	again := outside(items, allButAway...)
+	slices.Reverse(again)
+	must(t, errors.Join(s.Drop(0, 1, 2, awayShard), s.Put(again[:len(again)/2]), indexAll(s), s.change(s.settle)))
+	restore(1)
+	return mem, s
+}
+
+func TestAnIndexOfAnotherFileIsNotBelieved(t *testing.T) {
+	items := newMaker(67).blocks(0, 256, 5000, 2)
+	mem, _ := restoredInPlace(t, items)
+	holdsExactly(t, open(t, mem, roomy), items)
+}
+
+// No start has had a look at the indexes.
+func TestASweepKeepsUsedCodeThatAnIndexLeavesOut(t *testing.T) {
+	items := newMaker(68).blocks(0, 256, 5000, 0)
+	mem, s := restoredInPlace(t, items)
+	must(t, s.change(func() error {
+		for shard := range item.Shard(blobTables) {
+			believed := *s.table(tableOf(blobKind, shard))
+			believed.end, _ = s.sizeOf(believed.dataFile)
+			s.publish(&believed)
+		}
+		return nil
+	}))
+	for shard := range awayShard + 1 {
+		takeOut(t, mem, s.table(tableOf(item.Bundle, shard)).dataFile)
+	}
+	before := s.Stats().Blobs.Count
+	if must(t, s.Drop(awayShard, 4)); s.Stats().Blobs.Count >= before {
+		t.Error("nothing was swept")
+	}
+	holdsExactly(t, open(t, mem, roomy), outside(items, 0, 1, 2, awayShard, 4))
 }

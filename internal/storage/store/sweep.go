@@ -56,9 +56,7 @@ func (s *Store) sweep() error {
 	}
 	var heldBack error
 	for shard, ids := range used {
-		id := tableOf(blobKind, item.Shard(shard))
-		_, err := mending(s, func() (struct{}, error) { return struct{}{}, s.compact(s.table(id), ids) })
-		switch {
+		switch err := s.sweepTable(tableOf(blobKind, item.Shard(shard)), ids); {
 		case errors.Is(err, errHeldBack):
 			heldBack = err
 		case errors.Is(err, disk.ErrFull): // With no room to rewrite a file, it waits for the next sweep.
@@ -67,6 +65,22 @@ func (s *Store) sweep() error {
 		}
 	}
 	return heldBack
+}
+
+// errNotListed refuses to rewrite a file of blobs that may have a used one, on the word of its index.
+var errNotListed = errors.New("a blob that is used is not listed")
+
+// sweepTable compacts a table of blobs. If that does not list one that is used, it first searches the whole file.
+func (s *Store) sweepTable(id tableID, used []uint64) error {
+	for searched := false; ; searched = true {
+		_, err := mending(s, func() (struct{}, error) { return struct{}{}, s.compact(s.table(id), used, searched) })
+		if !errors.Is(err, errNotListed) {
+			return err
+		}
+		if err := s.relist(id); err != nil {
+			return err
+		}
+	}
 }
 
 // usedBlobs returns, for each table of blobs, the ids that bundles name, in order. Bundles that are not listed count too.
@@ -105,7 +119,7 @@ func (s *Store) usedBlobs() (used [blobTables][]uint64, err error) {
 }
 
 // compact rewrites a table of blobs with only those that are used, if that frees a sixteenth of it.
-func (s *Store) compact(t *table, used []uint64) error {
+func (s *Store) compact(t *table, used []uint64, searched bool) error {
 	listed, err := t.entries(All)
 	if err != nil {
 		return err
@@ -125,6 +139,8 @@ func (s *Store) compact(t *table, used []uint64) error {
 		return errHeldBack
 	case size >= t.end-t.end/16:
 		return nil
+	case !searched && slices.Contains(kept, false):
+		return errNotListed
 	case size == 0:
 		return s.remove(t)
 	}
