@@ -8,6 +8,9 @@ Found by a tester (a model). The 11 entries after them were refused as "no peer 
 
 **Test.** `TestManyEntriesOfABlockThatHangsFailNoOther`. `TestEntriesThatWaitedAsideAreAnswered` is its control.
 
+**Our mistake.** The first form had no bound. A second tester (a model) paused the peers under 64 batches of 1,000 entries, and the gateway took 1,078 MB.
+Now 1,024 entries of all batches may wait aside, and others keep their places: `TestFewEntriesOfAllBatchesWaitAside`.
+
 **Cost.** None while blocks come. Sixteen different blocks that all hang still fill a batch.
 
 **Not built.** Giving up the place at once would start a search for every hash of the batch beside the block's fetch, which a slow line cannot spare.

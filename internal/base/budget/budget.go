@@ -43,6 +43,8 @@ type Budget struct {
 	timer  *time.Timer // set while a review is due
 	// queuedAt is when a task last had to wait.
 	queuedAt time.Time
+	// steppedAside has the tasks that have done so, until they end.
+	steppedAside map[*Task]bool
 	door
 	cores
 	memory
@@ -51,7 +53,7 @@ type Budget struct {
 // New returns a budget of so many cores and bytes.
 func New(coreCount, bytes int) *Budget {
 	return &Budget{
-		hosts: map[string]*sender{},
+		hosts: map[string]*sender{}, steppedAside: map[*Task]bool{},
 		door:  door{inside: map[*Task]bool{}, inDoor: map[*Task]bool{}},
 		cores: cores{count: coreCount, running: map[*Task]bool{}},
 		memory: memory{

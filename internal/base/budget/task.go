@@ -135,6 +135,7 @@ func (t *Task) end() {
 		}
 	}
 	delete(t.budget.inside, t)
+	delete(t.budget.steppedAside, t)
 	t.budget.release(t)
 	t.budget.retire(t)
 }
@@ -404,27 +405,6 @@ func (t *Task) Spread(n int) error {
 	defer t.lock()()
 	t.forks += max(n-1, 0)
 	return t.take(n * stackSize)
-}
-
-// OnAside says what [Task.StepAside] does.
-func (t *Task) OnAside(aside func() (back func())) {
-	if t != nil {
-		defer t.lock()()
-		t.aside = aside
-	}
-}
-
-// StepAside lets another part of the request have the task's place until back is called, which may wait for a place.
-// A task that has spread keeps its place, since its other forks go on.
-func (t *Task) StepAside() (back func()) {
-	if t != nil {
-		unlock := t.lock()
-		aside, alone := t.aside, t.forks == 0
-		if unlock(); aside != nil && alone {
-			return aside()
-		}
-	}
-	return func() {}
 }
 
 // Give returns bytes that the task has taken.

@@ -8,6 +8,8 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,6 +62,35 @@ func TestManyEntriesOfABlockThatHangsFailNoOther(t *testing.T) {
 			if i < 500 && answer.String() != "unavailable" || i >= 500 && answer.String() != want[i-500].String() {
 				t.Fatalf("entry %d is %.100s", i, answer)
 			}
+		}
+	})
+}
+
+// A countingBackend counts the calls that are under way.
+type countingBackend struct {
+	query.Backend
+	calls *atomic.Int64
+}
+
+func (b countingBackend) Replay(ctx context.Context, number uint64, txs int) (*query.Block, error) {
+	b.calls.Add(1)
+	defer b.calls.Add(-1)
+	return b.Backend.Replay(ctx, number, txs)
+}
+
+func TestFewEntriesOfAllBatchesWaitAside(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		const batches = 8
+		var waiting atomic.Int64
+		h := gateway.New(gateway.Config{Backend: countingBackend{query.Cached(hangingBackend{p.Archive, 1}), &waiting}})
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		for range batches {
+			callers.Go(func() { askBatch(t, h, slices.Repeat([]string{blockCall(1)}, 500)) })
+		}
+		time.Sleep(5 * time.Second)
+		if n := waiting.Load(); n > 1024+16*batches {
+			t.Errorf("%d entries wait", n)
 		}
 	})
 }
