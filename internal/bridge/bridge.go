@@ -85,23 +85,24 @@ func (c *Config) form() admit.Form {
 // A Bridge publishes one range of blocks. Any number may run at once, on the
 // same blocks or others.
 type Bridge struct {
-	cfg      Config
-	sharding item.Sharding
-	journal  *journal
-	log      *history.Log
-	table    *routing.Table
-	syncer   *logsync.Syncer
-	sender   *admit.Sender
-	endpoint *transport.Endpoint
-	stranger *transport.Endpoint
-	dialers  *reach.Dialers
-	backlog  *backlog
-	placer   *placer
-	packer   *packer
-	warner   warner
-	vitals   *vitals
-	reads    atomic.Int32             // of blocks from the source, under way
-	cramped  [priorities]atomic.Int32 // readers that wait for memory
+	cfg       Config
+	sharding  item.Sharding
+	journal   *journal
+	log       *history.Log
+	table     *routing.Table
+	syncer    *logsync.Syncer
+	sender    *admit.Sender
+	endpoint  *transport.Endpoint
+	stranger  *transport.Endpoint
+	dialers   *reach.Dialers
+	backlog   *backlog
+	unsettled *backlog // stored blocks that were let go before a slow peer had them
+	placer    *placer
+	packer    *packer
+	warner    warner
+	vitals    *vitals
+	reads     atomic.Int32             // of blocks from the source, under way
+	cramped   [priorities]atomic.Int32 // readers that wait for memory
 	// These are nil without partners.
 	shuffler *shuffler
 	depot    *depot
@@ -119,7 +120,7 @@ func Open(cfg Config) (*Bridge, error) {
 	}
 	folder := disk.NewTimed(cfg.FS)
 	cfg.FS = folder
-	b := &Bridge{cfg: cfg, sharding: item.Sharding(cfg.Root.ShardBits), backlog: newBacklog(), packer: newPacker(), warner: warner{logger: cfg.Logger}}
+	b := &Bridge{cfg: cfg, sharding: item.Sharding(cfg.Root.ShardBits), backlog: newBacklog(), unsettled: newBacklog(), packer: newPacker(), warner: warner{logger: cfg.Logger}}
 	now := time.Now()
 	b.vitals = &vitals{folder: folder, finalAt: now, storedAt: now, waitingSince: now, failing: map[*sourceFailure]struct{}{}}
 	b.log = historydisk.Open(cfg.Root, cfg.FS)
@@ -238,6 +239,7 @@ func (b *Bridge) Run(ctx context.Context) error {
 			return ctx.Err()
 		}
 		start(b.backfill)
+		start(b.settleLate)
 		if b.cfg.To != 0 {
 			start(func(ctx context.Context) error {
 				err := b.recheck(ctx, settled.within(b.cfg.From, b.cfg.To))
@@ -291,13 +293,26 @@ func (b *Bridge) followTip(ctx context.Context, next uint64, settled Ranges) err
 // backfill publishes the backlog, newest first.
 func (b *Bridge) backfill(ctx context.Context) error {
 	l := newLane(b, backfill)
-	for l.shuffles = b.shuffler != nil; ; {
+	l.shuffles = b.shuffler != nil
+	return l.follow(ctx, b.backlog)
+}
+
+// settleLate offers again the blocks that were let go, at the slow peers' pace, with memory of its own.
+func (b *Bridge) settleLate(ctx context.Context) error {
+	l := newLane(b, backfill)
+	l.patient = true
+	return l.follow(ctx, b.unsettled)
+}
+
+// follow publishes a backlog's blocks until ctx ends.
+func (l *lane) follow(ctx context.Context, blocks *backlog) error {
+	for {
 		select {
-		case <-b.backlog.added:
+		case <-blocks.added:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if err := l.publish(ctx, b.backlog.drain, everything); err != nil {
+		if err := l.publish(ctx, blocks.drain, everything); err != nil {
 			return err
 		}
 	}

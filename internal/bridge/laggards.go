@@ -31,3 +31,13 @@ func (pl *planner) markLaggards() {
 		}
 	}
 }
+
+// awaitSlow keeps a stored lot for the slow peers that nobody can stand in for. But storing
+// never waits for settling: if other blocks need its memory, it is let go, and its block is offered again.
+func (pl *planner) awaitSlow(l *lot) {
+	if l.letGo = pl.pressed[l.priority] && !l.patient; l.letGo {
+		pl.settle(l)
+	} else {
+		pl.park(l)
+	}
+}

@@ -43,6 +43,8 @@ type lane struct {
 	memory *semaphore.Weighted
 	// shuffles says that it shares its lots with the partners.
 	shuffles bool
+	// patient says that its blocks are stored already.
+	patient bool
 }
 
 func newLane(b *Bridge, p priority) *lane {
@@ -77,12 +79,21 @@ func (l *lane) publish(ctx context.Context, blocks iter.Seq[uint64], wanted func
 		}
 		number := next.number
 		w.blocks.add(number)
-		block := newGroup(len(next.records), l.memory,
-			func() { l.journal.record(ctx, entry{stored: number}) },
-			func() { l.journal.record(ctx, entry{settled: number}) })
+		block := newGroup(len(next.records), l.memory, func() {
+			if !l.patient {
+				l.journal.record(ctx, entry{stored: number})
+			}
+		}, nil)
+		block.onSettled = func() {
+			if block.letGo.Load() {
+				l.unsettled.add(Ranges{{number, number}})
+			} else {
+				l.journal.record(ctx, entry{settled: number})
+			}
+		}
 		for _, rec := range next.records {
 			weight := l.weigh(rec)
-			if err := l.reserve(ctx, l.memory, weight, l.priority); err != nil {
+			if err := l.take(ctx, weight); err != nil {
 				return err
 			}
 			w.add(rec, ticket{block, weight})
@@ -95,6 +106,14 @@ func (l *lane) publish(ctx context.Context, blocks iter.Seq[uint64], wanted func
 		}
 	}
 	return l.send(ctx, w)
+}
+
+// take takes some of the lane's memory.
+func (l *lane) take(ctx context.Context, weight int64) error {
+	if l.patient {
+		return l.memory.Acquire(ctx, weight)
+	}
+	return l.reserve(ctx, l.memory, weight, l.priority)
 }
 
 // reserve takes memory for some items, and lets the placer know while they have to wait for it.
@@ -163,12 +182,15 @@ func (w *wave) inOrder() []*lot {
 
 // send hands a wave to the placer, or shares it with the partners.
 func (l *lane) send(ctx context.Context, w *wave) error {
+	for _, lot := range w.lots {
+		lot.patient = l.patient
+	}
 	if l.shuffles {
 		l.shuffler.deal(ctx, w.lots)
 	} else {
 		beat.Send(ctx, l.placer.arrivals, w.inOrder())
 	}
-	if l.shuffler != nil {
+	if l.shuffler != nil && !l.patient {
 		l.shuffler.unsent.strike(w.blocks)
 	}
 	return ctx.Err()

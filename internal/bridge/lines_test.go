@@ -16,6 +16,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // mineLong makes a block of about so many bytes final, and returns its number.
@@ -187,4 +188,20 @@ func TestALongBlockIsStoredOnPeersWithSlowLines(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The blocks are more than a lane has room for, and nobody can stand in for the slow peer.
+func TestStoringWaitsForNoSlowEighthHostAndSettlingDoes(t *testing.T) {
+	const blocks = 420
+	simulate(t, thinLines(layout{peers: item.Copies, blocks: blocks, blockScale: 0.5, shardBits: 4}, 1, 3*netsim.Mbit/10), func(t *testing.T, n *network) {
+		r := n.bridge(bridge.Config{To: blocks})
+		if time.Sleep(90 * time.Second); len(r.stored()) < blocks || r.Progress().Settled.Count(1, blocks) == blocks {
+			t.Fatalf("after 90 s: %+v", r.Progress())
+		}
+		n.sim.SetModel(netsim.Uniform{Path: netsim.Path{Delay: 2 * time.Millisecond}})
+		if err := r.wait(10 * time.Minute); err != nil {
+			t.Fatal(err)
+		}
+		n.wantHosts("receipts", r.receipts, n.all(), item.Copies)
+	})
 }

@@ -28,6 +28,8 @@ type lot struct {
 	priority priority
 	// direct says that the bridge sends every copy itself.
 	direct bool
+	// patient says that no unstored block waits for its memory.
+	patient bool
 	// voucher is nil unless a partner has placed it.
 	voucher *voucher
 	// vetting is the one field that those who deliver it may change.
@@ -35,6 +37,8 @@ type lot struct {
 
 	placings        []placing
 	stored, settled bool
+	// letGo says that it is settled only for the planner: a slow peer still lacks it.
+	letGo bool
 	// misses counts its offers that got no answer.
 	misses int
 	// short is when it ran out of peers to try, and parked says that it waits to be planned again.

@@ -94,6 +94,9 @@ func (p *placer) run(ctx context.Context) error {
 		}
 		for _, l := range do.settled {
 			for _, t := range l.tickets {
+				if l.letGo {
+					t.group.letGo.Store(true)
+				}
 				t.settled()
 			}
 		}

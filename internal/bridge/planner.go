@@ -217,7 +217,8 @@ func (pl *planner) plan(l *lot) {
 	case s.awaited && (l.resort != crowdsAsked || pl.now.Sub(l.short) < placement.BridgeWait):
 	case l.holders() >= item.Copies:
 		pl.settle(l)
-	case s.lagging && l.stored && l.priority == backfill: // it is in that peer's queue
+	case s.lagging && l.stored:
+		pl.awaitSlow(l)
 	default:
 		pl.handleShortage(l, &s)
 	}
@@ -274,13 +275,11 @@ func (pl *planner) worthOffering(l *lot, p *peer, inQueue bool) bool {
 
 // handleShortage deals with a lot that has under eight copies that count, and no working peer left.
 // Short of a quorum, it turns to crowds, and then waits for more peers, or for one to pass its trial.
-// A new block that is stored waits for slow peers, unless a newer one needs its memory.
 func (pl *planner) handleShortage(l *lot, s *prospect) {
 	if l.short.IsZero() {
 		l.short = pl.now
 	}
-	awaitsSlow := s.lagging && l.stored && !pl.pressed[l.priority]
-	if !awaitsSlow && (!s.hope || pl.now.Sub(l.short) >= grace) {
+	if !s.hope || pl.now.Sub(l.short) >= grace {
 		if l.stored {
 			pl.settle(l)
 			return
@@ -291,6 +290,10 @@ func (pl *planner) handleShortage(l *lot, s *prospect) {
 			return
 		}
 	}
+	pl.park(l)
+}
+
+func (pl *planner) park(l *lot) {
 	if !l.parked {
 		l.parked, pl.parked = true, append(pl.parked, l)
 	}

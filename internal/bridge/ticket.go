@@ -12,6 +12,8 @@ import (
 // A group is items that count only together, such as a block's. It is safe for concurrent use.
 type group struct {
 	unstored, unsettled atomic.Int32
+	// letGo says that some item has been let go before it was settled.
+	letGo atomic.Bool
 	// onStored and onSettled are each called once, in that order.
 	onStored, onSettled func()
 	// memory is taken by the weights of its unsettled items.
