@@ -15,3 +15,6 @@ The script's load took 903 to 988 s in three runs, and over 1,000 in two that we
 
 **Tests.** `TestALotIsNotSettledWithoutSlowPeersThatNobodyCanStandInFor` and `TestSlowPeersKeepNoNewBlockWaitingForMemory`, in `internal/bridge`, and `blackbox/cases/operator/settled_on_five.py`.
 That script waited 420 s for the bridge, which is about what the bare bytes need. So a bridge that did right got no verdict. It now waits 1,800 s, and judges as before.
+
+**Open.** On 0.3 Mbit/s with a queue of 100 ms and no download limit, a peer often says that it could not fetch a batch. After two such answers it is down, and blocks are settled without it: 19 simulated runs of 42.
+Each of three that were traced had two batches in hand at once. The test is `TestNothingIsSettledWithoutAPeerWhoseLineOverflows`.

@@ -1,6 +1,7 @@
 package bridge_test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -9,12 +10,15 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -190,18 +194,33 @@ func TestALongBlockIsStoredOnPeersWithSlowLines(t *testing.T) {
 	}
 }
 
-// The blocks are more than a lane has room for, and nobody can stand in for the slow peer.
 func TestStoringWaitsForNoSlowEighthHostAndSettlingDoes(t *testing.T) {
-	const blocks = 420
-	simulate(t, thinLines(layout{peers: item.Copies, blocks: blocks, blockScale: 0.5, shardBits: 4}, 1, 3*netsim.Mbit/10), func(t *testing.T, n *network) {
-		r := n.bridge(bridge.Config{To: blocks})
-		if time.Sleep(90 * time.Second); len(r.stored()) < blocks || r.Progress().Settled.Count(1, blocks) == blocks {
-			t.Fatalf("after 90 s: %+v", r.Progress())
+	var fast atomic.Bool
+	l := eightHosts()
+	l.onOffer = func(ctx context.Context, peer int) (transport.Response, bool) {
+		if peer == l.peers-1 && !fast.Load() {
+			_ = beat.Sleep(ctx, 18*time.Second)
 		}
-		n.sim.SetModel(netsim.Uniform{Path: netsim.Path{Delay: 2 * time.Millisecond}})
-		if err := r.wait(10 * time.Minute); err != nil {
-			t.Fatal(err)
-		}
-		n.wantHosts("receipts", r.receipts, n.all(), item.Copies)
-	})
+		return transport.Response{}, false
+	}
+	simulate(t, l, func(_ *testing.T, n *network) { n.storeAndThenSettle(time.Minute, func() { fast.Store(true) }) })
+}
+
+// eightHosts has more blocks than a lane has room for, and no host that could stand in for another.
+func eightHosts() layout {
+	return layout{peers: item.Copies, blocks: 420, blockScale: 0.5, shardBits: 4}
+}
+
+// storeAndThenSettle wants all blocks stored while a peer is slow, and settled only once it has been sped up.
+func (n *network) storeAndThenSettle(slowFor time.Duration, speedUp func()) {
+	last := uint64(n.blocks)
+	r := n.bridge(bridge.Config{To: last})
+	if time.Sleep(slowFor); len(r.stored()) < n.blocks || r.Progress().Settled.Count(1, last) == last {
+		n.tb.Fatalf("after %v: %+v", slowFor, r.Progress())
+	}
+	speedUp()
+	if err := r.wait(10 * time.Minute); err != nil {
+		n.tb.Fatal(err)
+	}
+	n.wantHosts("receipts", r.receipts, n.all(), item.Copies)
 }

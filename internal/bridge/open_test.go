@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
 )
 
@@ -18,5 +19,12 @@ func TestAFewSlowPeersDoNotStopABackfill(t *testing.T) { backfillPast(t, 3) }
 func TestABackfillFindsEveryPeerTenSecondsAfterAStartAmongMisrouters(t *testing.T) {
 	simulate(t, layout{peers: 96, perHost: 2, blocks: 20, behaviours: slices.Repeat([]workload.Behaviour{workload.Misroute}, 16)}, func(_ *testing.T, n *network) {
 		n.wantNearest(n.load(10 * time.Second).receipts)
+	})
+}
+
+// Nearly half of its runs fail. See journal/bug-settled-without-slow-peers.md.
+func TestNothingIsSettledWithoutAPeerWhoseLineOverflows(t *testing.T) {
+	simulate(t, thinLines(eightHosts(), 1, 3*netsim.Mbit/10), func(_ *testing.T, n *network) {
+		n.storeAndThenSettle(90*time.Second, func() { n.sim.SetModel(netsim.Uniform{Path: netsim.Path{Delay: 2 * time.Millisecond}}) })
 	})
 }
