@@ -328,7 +328,7 @@ func (a *Archive) Cast(ctx context.Context, v history.Vote) (proposed uint64, er
 }
 
 var errStray = errors.New("this chain is new, and an attester has already signed another. Is --data right, and its disk mounted? " +
-	"If that chain is lost, put its root file at --root-out, and start again")
+	"If that chain is lost, put its root file at --root-out, and start again. If it never had one, make new attesters")
 
 // isSigned reports whether a quorum has signed since the start.
 func (a *Archive) isSigned() bool {

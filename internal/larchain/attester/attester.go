@@ -122,8 +122,11 @@ func (a *Attester) round(ctx context.Context, heard bool) error {
 	if proposed < max(a.History.Size(), 1) {
 		return fmt.Errorf("%w: the node has %d final blocks, and this attester has already checked %d", history.ErrBehind, proposed, a.History.Size())
 	}
-	if size := a.History.Size(); !heard && !a.Partial && 0 < size && size < proposed {
-		return nil // the node must first see the last vote, which shows if it has lost the chain that was signed
+	// The node must first see the last vote, which shows if it has lost the chain that was signed.
+	if last := a.lastVote(); !heard && 0 < last.Size && last.Size < proposed {
+		if proposed, err = a.Source.Cast(ctx, last); err != nil {
+			return err
+		}
 	}
 	for a.History.Size() < proposed {
 		if err := a.extend(ctx, proposed); err != nil {
@@ -135,6 +138,17 @@ func (a *Attester) round(ctx context.Context, heard bool) error {
 		a.report(Signing, nil)
 	}
 	return nil
+}
+
+// lastVote returns the vote for the last proposal that was checked to its end. It has no size if none was.
+func (a *Attester) lastVote() history.Vote {
+	switch {
+	case a.LastVote != nil:
+		return *a.LastVote
+	case a.History.Size() == 0:
+		return history.Vote{Attester: a.public()}
+	}
+	return a.History.Sign(larchain.ChainID, a.key)
 }
 
 // extend checks the next blocks side by side, and saves the history that ends with them. If the node
@@ -149,10 +163,13 @@ func (a *Attester) extend(ctx context.Context, proposed uint64) error {
 		return fmt.Errorf("%w: the node gave %d hashes, not %d", item.ErrInvalid, len(hashes), count)
 	}
 	next, links, folders := a.folder, make([]link, count), make([]folder, count)
+	next.LastVote = new(a.lastVote())
 	for i, hash := range hashes {
 		links[i].after = next.Newest
 		next.History, links[i].header = next.History.Extend(hash)
-		next.Newest, next.Partial = hash, next.History.Size() < proposed
+		if next.Newest = hash; next.History.Size() == proposed {
+			next.LastVote = nil
+		}
 		folders[i] = next
 	}
 	checked := 0

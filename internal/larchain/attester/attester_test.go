@@ -389,6 +389,28 @@ func (c cutOff) Items(ctx context.Context, block uint64) ([]item.Item, error) {
 	return c.Source.Items(ctx, block)
 }
 
+func TestANewFolderDoesNotTakeOverFromAnAttesterInMidCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disks, keys := folders(1)
+		c := small(0, keys)
+		c.Dir = t.TempDir()
+		for _, c.Blocks = range []uint64{2, 10} {
+			a := node(t, c)
+			_, stop := start(t, disks[0], cutOff{a, 6})
+			settle()
+			stop()
+			check(a.Close())
+		}
+		c.Dir, c.Blocks = t.TempDir(), 20
+		a := node(t, c)
+		start(t, disks[0], a)
+		settle()
+		if _, err := a.Checkpoint(t.Context()); err == nil {
+			t.Error("the new chain is signed")
+		}
+	})
+}
+
 // Each start proposes more. The one attester that is there signs the first proposal, and may get part of the way to the second.
 func TestANewChainGetsItsQuorumAfterRestarts(t *testing.T) {
 	for _, reached := range []uint64{3, 6} {

@@ -33,8 +33,8 @@ type saved struct {
 	Seal []byte `json:"seal"`
 	// Marked is set if the folder has had a mark. An older one has not.
 	Marked bool `json:"marked,omitempty"`
-	// Partial is set if the history ends short of the size that was proposed, and so has not been signed.
-	Partial bool `json:"partial,omitempty"`
+	// LastVote is set if the history ends short of the size that was proposed, and so has not been signed.
+	LastVote *history.Vote `json:"last_vote,omitempty"`
 }
 
 type folder struct {
