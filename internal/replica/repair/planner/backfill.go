@@ -97,6 +97,23 @@ func (p *Planner) observeBackfill() {
 	if p.loading = p.loadedAt == p.now || p.busy && p.wakeAt(p.loadedAt.Add(recordLife)); p.loading {
 		p.wakeAt(p.now.Add(urgentPatience))
 	}
+	p.doubtFilling()
+}
+
+// doubtFilling asks again those who have said that they are filling, once that has ended here. A load
+// ends for all peers at about the same time, and each would otherwise wait on the old word of the others.
+func (p *Planner) doubtFilling() {
+	if p.filledAt == p.now {
+		return
+	}
+	if p.unfilledAt < p.filledAt {
+		p.unfilledAt = p.now
+	}
+	if p.loading && !p.busy && p.now.Sub(p.unfilledAt) < noticeTime { // after that, pongs tell of it
+		for _, q := range p.partners {
+			q.stale = q.stale || q.filling && q.poll == nil
+		}
+	}
 }
 
 func (p *Planner) weighBackfill(s *shard) {
