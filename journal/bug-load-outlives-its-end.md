@@ -10,4 +10,4 @@ It asked for new ones when a pong showed a change, and no sooner than 10 s after
 
 **Cost.** Up to five more summaries from each partner when a load ends, or passes a peer over. It is one or two when it has ended for all.
 
-**Test.** `TestRepairBeginsAsSoonAsALoadIsOver`, in `internal/replica/repair/sim`, fails on all of its 16 seeds without the fix.
+**Test.** `TestRepairBeginsAsSoonAsALoadIsOver`, in `internal/replica/repair/sim`, fails on all of its 16 seeds without the fix. With it, `small/junk` had 8 copies in 52 runs of 52.

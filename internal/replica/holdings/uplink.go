@@ -72,6 +72,14 @@ type sending struct {
 // counts reports whether its items still pass for one more copy.
 func (s *sending) counts(now time.Time) bool { return now.Sub(s.ends) < sentFor }
 
+// mayBeCounted reports whether a puller has finished, and is likely
+// to be among a later demand's copies, though deaths have kept their count from rising.
+func (u *Uplink) mayBeCounted(now time.Time, s sending, d Demand) bool {
+	return 1 < d.Copies && d.Copies <= s.Copies && !slices.ContainsFunc(u.sent, func(later sending) bool {
+		return later.From == s.From && later.overlaps(d.Pull) && now.Sub(later.ends) <= askingGap
+	})
+}
+
 // rankOf returns a pull's rank, of which lower is better, and whether its puller has begun on the shard.
 func (u *Uplink) rankOf(now time.Time, d Demand) (rank int, begun bool) {
 	copies, sendings := d.Copies, 0
@@ -84,6 +92,8 @@ func (u *Uplink) rankOf(now time.Time, d Demand) (rank int, begun bool) {
 		case !s.repeats(d.Pull):
 		case s.From == d.From:
 			return plentiful + 1, false
+		case u.mayBeCounted(now, s, d):
+			begun = begun || d.Sound
 		case s.Sound || !d.Sound:
 			if sendings++; s.Copies+sendings > copies { // or it has been counted since
 				copies++

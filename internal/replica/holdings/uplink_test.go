@@ -59,6 +59,26 @@ func TestALastHolderSendsEachShardOnceBeforeAnyTwice(t *testing.T) {
 	}
 }
 
+// A shard is sent while its dead holders still count. It then has two copies, of which the puller's is one.
+func TestACopyThatWasSentBeforeDeathsWereKnownCountsOnce(t *testing.T) {
+	demand := func(shard item.Shard, from uint16, copies int) Demand {
+		return Demand{Pull{Shard: shard, Kind: item.Bundle, Blocks: Blocks{{To: 1}}}, netip.AddrPortFrom(netip.IPv6Loopback(), from), copies, true}
+	}
+	for wait, want := range map[time.Duration]bool{2 * time.Second: false, 20 * time.Second: true} {
+		var u Uplink
+		now := time.Unix(1e9, 0)
+		for i, d := range []Demand{demand(0, 1, 4), demand(1, 2, 2)} {
+			if now = now.Add(time.Duration(i) * wait); !u.Admit(now, testSpeed, 0, d) {
+				t.Fatal("an idle line refused a pull")
+			}
+			u.Book(now, testSpeed, d, PullSize)
+		}
+		if got := u.Admit(now.Add(backlog/2), testSpeed, 0, demand(0, 3, 2)); got != want {
+			t.Errorf("after %v, it shares the line with another shard of two copies: %v, want %v", wait, got, want)
+		}
+	}
+}
+
 func TestMirrorsGetOnlyTheLineThatDurableCopiesLeave(t *testing.T) {
 	mirror := &puller{shard: 1, copies: 8, gap: 10 * time.Millisecond, wants: testShard, mirror: true}
 	ofScarce := &puller{shard: 2, copies: item.Quorum - 1, gap: 10 * time.Millisecond, wants: testShard, mirror: true}
