@@ -186,6 +186,24 @@ func TestALostBlockEndsNoList(t *testing.T) {
 	}
 }
 
+func TestARangeGoesOnPastManyLostBlocksWhilePeersAnswer(t *testing.T) {
+	job, _ := newJob(t, "callTracer")
+	const lost = 20 // over three times what raises a doubt
+	job.Backend = gapped{job.Backend, 2, 1 + lost}
+	list, _, err := ParseRange("1..22")
+	must(t, err)
+	refused := 0
+	job.Report = func(_ query.Target, err error) {
+		if errors.Is(err, query.Unavailable) {
+			refused++
+		}
+	}
+	var lines bytes.Buffer
+	if err := job.Run(t.Context(), list, &lines); err != nil || refused != lost || bytes.Count(lines.Bytes(), []byte("\n")) != 2 {
+		t.Errorf("got %v after %d refusals and %d bytes", err, refused, lines.Len())
+	}
+}
+
 // A deserted backend has no peer left that answers.
 type deserted struct{ query.Backend }
 
