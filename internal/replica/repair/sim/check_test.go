@@ -172,7 +172,8 @@ func (w *world) everyHostHas(shard item.Shard) bool {
 	}
 	return !slices.ContainsFunc(w.nodes, func(n *node) bool {
 		lacking := r.published &^ r.unreachable &^ held[n.host]
-		stuck := w.bytes(lacking) > n.capacity-n.used && len(serving) <= item.Copies // it needs eight others to drop anything
+		// It needs eight others to drop anything but a mirror.
+		stuck := w.bytes(lacking) > n.capacity-n.used+n.notice.Counts.MirrorBytes && len(serving) <= item.Copies
 		return n.counts(shard) && n.behaviour != squat && lacking != 0 && !stuck
 	})
 }
