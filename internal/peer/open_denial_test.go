@@ -22,5 +22,8 @@ func TestAnOutageIsRememberedPastADay(t *testing.T) {
 	})
 }
 
-// Only 6 of 24 hosts have room for the shard. About one run in 20 fails.
+// Only 6 of 24 hosts have room for the shard. It seldom fails.
 func TestTheLossOfFewerThanEightHoldersIsNoticed(t *testing.T) { loseHoldersPastFullPeers(t, 18) }
+
+// So few deaths pass for churn.
+func TestTheLossOfFourHoldersIsNoticed(t *testing.T) { loseHoldersPastFullPeers(t, 20) }

@@ -94,7 +94,12 @@ func loseHoldersPastFullPeers(t *testing.T, nearest int) {
 			n.Start(some...)
 			time.Sleep(90 * time.Second)
 		}
-		n.KillHolders(key)
+		// Repair may still be at work. A copy can be on its way, and whoever has the bundle makes the locator again.
+		holds := func(node *peertest.Node) bool { return node.Peer.Has(key) || node.Peer.Has(item.BundleKey(large)) }
+		for ; slices.ContainsFunc(n.Live(), holds); time.Sleep(time.Second) {
+			n.KillHolders(key)
+			n.KillHolders(item.BundleKey(large))
+		}
 		enterBy(n, n.Live())
 		for _, node := range full {
 			if node.Peer == nil { // it had got a part of the shard, and comes back without it
