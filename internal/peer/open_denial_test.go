@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // The survivors are down for that day too, which only saves the test's time.
@@ -27,3 +29,8 @@ func TestTheLossOfFewerThanEightHoldersIsNoticed(t *testing.T) { loseHoldersPast
 
 // So few deaths pass for churn.
 func TestTheLossOfFourHoldersIsNoticed(t *testing.T) { loseHoldersPastFullPeers(t, 20) }
+
+// The survivors cannot tell a block that was never stored from one that went with the five.
+func TestAnUnknownHashIsNotFoundAfterAnOutageOnAPartOfTheChain(t *testing.T) {
+	deniesAfter(t, 32, func(rank int) bool { return rank < item.Quorum })
+}

@@ -187,14 +187,21 @@ func TestNewcomersThatOutnumberTheSurvivorsLearnOfTheOutage(t *testing.T) {
 
 // Nobody offers mirrors, so any survivor may be full.
 func TestAnUnknownHashIsNotFoundAfterAnOutageThatLostNothing(t *testing.T) {
-	t.Run("every fourth", func(t *testing.T) { deniesAfter(t, func(rank int) bool { return rank%4 == 0 }) })
-	t.Run("the nearest five", func(t *testing.T) { deniesAfter(t, func(rank int) bool { return rank < item.Quorum }) })
+	t.Run("every fourth", func(t *testing.T) { deniesAfter(t, 0, func(rank int) bool { return rank%4 == 0 }) })
+	t.Run("the nearest five", func(t *testing.T) { deniesAfter(t, 0, func(rank int) bool { return rank < item.Quorum }) })
 }
 
-func deniesAfter(t *testing.T, dies func(rank int) bool) {
+// deniesAfter kills some peers of a network whose bridge has left out so many blocks before the newest.
+func deniesAfter(t *testing.T, leftOut int, dies func(rank int) bool) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n := peertest.New(t, peertest.Options{Seed: 3, Peers: 32, Blocks: 32, Configure: peertest.WithoutMirrors})
+		if leftOut > 0 {
+			n.Chain.Grow(leftOut + 1)
+			if err := n.Publish(t.Context(), n.Chain.Size()-1, n.Chain.Size()-1); err != nil {
+				t.Fatal(err)
+			}
+		}
 		time.Sleep(time.Minute)
 		for i, node := range n.Nearest(item.BundleKey(1)) {
 			if dies(i) {
