@@ -13,6 +13,10 @@ A verdict with no count or outcome beside it is from reading alone. No drill or 
 | `TestAbandonedFetchesLeaveNothing` | It ignores idle workers | `TestABurstLeavesTwoIdleWorkers` counts them. It passed 60 runs of 60, and fails with their limit removed |
 | `TestLongBodiesShareBoundedRoom` | It counted at 0.4 s, not 1 s | At 1 s it bounds the heap, since refused bodies are read and thrown away. That allows 32 KiB more a connection, for buffers. It passed 60 of 60 |
 | quiet journals, in `blackbox` | It passed with `Tidy` off | `TestAQuietPeerEmptiesItsJournalBetweenScrubs` passed 60 of 60, and fails with `Tidy` off. The documented 1 MiB may still stay |
+| `TestAPullGoesOnInsideABlock` (3b9681a) | The newcomer joins two minutes later | `TestANewcomerJustAfterALongLoadIsFilledInAMinute` has no pause, and half as many locators again, since the old form passed 33 runs of 33. It got no item in a minute until [a fix](bug-late-newcomer.md) |
+| `heavyGateway`, in `TestPausedReadersHoldNobodyUp` | Replays are kept out of the budget, though an archive node pays for them | `TestPausedReadersOfAnArchiveNodeHoldNobodyUp` charges them. It took 1.4 to 2.4 s against 1 in 8 runs of 60, and the eased form failed 2 of 305. It has since left the `open` tag unchanged |
+| `rescue -public` (a80f44f) | Mirrors count as copies, since a folder does not tell them apart | `status` rules them out (7f065ce), as the second review describes |
+| `flood` | Only a third of the greedy readers had to last, since a batch could give up | All must (ff3d9db) |
 
 ## Eased, and the strict form fails
 
@@ -23,9 +27,7 @@ Each strict form is under the `open` tag. The eased one stays, to guard what doe
 | `TestAnAttesterRestoredFromABackupSignsNoSecondHistory` | It restores files, and no longer the whole disk. The guarantees now assume no such rollback | `TestAnAttesterRestoredFromASnapshotSignsNoSecondHistory` | two signed histories |
 | `TestEveryScarceShardIsRescuedInTime` | More time on the four late seeds | `TestHeavyShardsNeedLineTimeOnlyForLastCopies` | 2 to 4 copies at the old limit |
 | `TestTricklersDoNotHoldUpASlowLastHolder` | 5 s more for each trickler | `TestTricklersAddNoTimeToARescue` | 2 seeds of 16 late, one of them still with one copy |
-| `TestAPullGoesOnInsideABlock` (3b9681a) | The newcomer joins two minutes later | `TestANewcomerJustAfterALongLoadIsFilledInAMinute` | no item in a minute. The old form passed 33 runs of 33, so this has half as many locators again |
 | `TestAPeerBehindARouterIsNoCopy` | Peers that think themselves reachable may count | `TestAPeerBehindARouterIsNoCopyEvenFromBesideAPeer` | 3 failures in 626 runs |
-| `heavyGateway`, in `TestPausedReadersHoldNobodyUp` | Replays are kept out of the budget. They used to be free, but an archive node now pays for them | `TestPausedReadersOfAnArchiveNodeHoldNobodyUp` | 1.4 to 2.4 s against 1, in 8 runs of 60. **The eased form fails too**, in 2 of 305 |
 | `TestOtherHostsCannotKeepAHolderFromAClient` | The auditing peers are killed. Its new bound on the long read is stricter | `TestAuditsDoNotSlowAClientOfABusyHolder` | 0.64 s against 0.5, in its third run |
 | `TestNewKeysBuyALiarFewLies` | Its searches got a deadline. The test of a liar that waits allows 16 lies in three days, where the first release allowed 11 | `TestAppealsBuyALiarNoMoreThanElevenLies` | 15 |
 | *liars*, in `blackbox` | One ping to a banned peer is allowed | `TestABannedPeerIsSentNothing` | 65 bytes |
@@ -33,13 +35,6 @@ Each strict form is under the `open` tag. The eased one stays, to guard what doe
 | `TestARestartOfEveryPeerCopiesNothing` | New mirrors are allowed | `TestARestartOfEveryPeerMovesNoMirror` | 19 mirrored items, in 1 run of 23 |
 | `TestAListedSizeBuysNoTime`, `TestASlowHolderOfALongPartIsACopy` | The second tries a census, and replaced a test of repair's audit | `TestAnHonestSlowHolderOfALongPartPassesItsAudit` | the honest holder fails |
 | `TestAnItemThatNobodySendsHoldsUpNoOther` (f899141) | Its check of copies is the same, and it is stricter over ten minutes. But all of those listings may come in the first two | `TestAWithheldItemCostsFewListingsEarlyOn` | 35 against 32, in 1 run of 30 |
-
-## Eased, and not restored
-
-| drill | how | why not |
-| --- | --- | --- |
-| `rescue -public` (a80f44f) | Mirrors count as copies | A folder does not tell them apart. Plain `rescue` keeps no mirrors, and is strict. No drill counts only durable copies at 16 shard bits |
-| `flood` | Only a third of the greedy readers must last | A batch may give up, so the drill would have to start each again. That could not be tried on the two cores at hand |
 
 ## As strict
 
@@ -72,7 +67,7 @@ Each strict form is under the `open` tag. The eased one stays, to guard what doe
 | the tests of `light` on a state folder | They wait for the disk, as the client used to. A stalled folder has its own test |
 
 The strict forms of five more were there already. `TestGuidesCannotStrikeTheSilentFromAFreshTable` and `TestAHostWithNoTokenTakesNoMoreThanItsShareOfPlaces` are ordinary tests.
-`TestLiarsDelayNoPeersReachPastHalfAMinute`, `TestAFewPeersFindARouterInAMinute` and `TestAStoredBlockIsServedAsSoonAsAnOverloadEnds` are expected to fail.
+`TestLiarsDelayNoPeersReachPastHalfAMinute` is expected to fail. So were `TestAFewPeersFindARouterInAMinute` and `TestAStoredBlockIsServedAsSoonAsAnOverloadEnds`, which the second review covers.
 The remaining changes follow a new name, signature or format, or are stricter.
 
 ## A second review, from `d6e02e8` on
@@ -114,3 +109,30 @@ Five more tests left the `open` tag with their limits and loads unchanged: `Test
 Two drills left `open.txt` unchanged, but a pass of either shows little. The seed of `faults -mode half` passed once, and that of `faults -mode tight` had passed twice before its fix too.
 `faults -mode backfill` left it too, though its last run [failed for other reasons](bug-receipts-slow.md), which were not traced.
 A simulated day that once failed is another day after any change to the planner, and may no longer meet its fault.
+
+## A third review, from `6b267fa` on
+
+A third model, which wrote none of the changes, read every hunk that takes a line out of a test, a script or a drill.
+
+### Eased
+
+| test | how it was eased | now |
+| --- | --- | --- |
+| the simulation's checker (473691d) | In a partition it excuses a full host that has under eight others in reach. That is right for durable copies, which it may not drop, and the guarantee asks for hosts with room. But it also excused a host that was full of mirrors | Mirrors count as room. The days still pass |
+| `TestDeadNetworkEndsALongRange` (2b19083) | Its dead network used to name its newest block, and no longer does. So nothing ends a range early while some peer answers, though the second release stopped at six refusals | Not restored: the old form asks for what [the fix](bug-lost-block-ends-a-list.md) removed on purpose. `TestARangeGoesOnPastManyLostBlocksWhilePeersAnswer` has the old backend, and wants each refusal reported and the next block traced |
+| `settled_on_five.py` (5d6ba6e, 4a85864) | It waits 1,800 s for the bridge, not 420. The wait was raised twice, the second time after runs had overrun 1,000 s | Not restored: the bare bytes need 400 s, so hardly any right bridge could meet 420. The verdict is the same, and the old bridge ended in 62 s. But no test minds that the load takes [over twice its lines' time](bug-settled-without-slow-peers.md). Not run |
+
+### As strict
+
+| test | why |
+| --- | --- |
+| `TestManyFullSurvivorsHideNoLostHolders` (c9125b7) | Full peers that die with the holders come back empty, so all 11 are there, where 8 had to be. The review found [a race in its set-up](bug-outage-hidden.md), and mended it. In that form it fails at `bd2f2e6` with a false denial, and its control passes |
+| the planted *a failed proof passes* (7dd95b8) | The same fault, in the changed line. The same test must catch it with the same words |
+| `TestASumOfTokensIsRightOrUnknown` (5fed2c3) | One case wanted no line, which was [the fault](bug-unmatched-withdrawal-vanishes.md), and now wants exactly "unknown". No case that wanted a sum has changed. It fails at `bd2f2e6` |
+| `flood` (ff3d9db) | Stricter: 24 readers must last, not 8. It passed on seed 588264212 |
+| `TestSignedLooksPastAPeerThatHasJustStarted` (f045b49) | The same check, and now a limit of 7 s |
+| a faulty peer's room, in the simulation (758c332) | It is negative over the capacity, as a real peer's is |
+
+Four tests left the `open` tag with their steps and limits unchanged: `TestTheFolderThatAMoveLeavesBehindSignsNoSecondHistory`, `TestTheTriesOfTwoStaggeredCallersAddUp`,
+`TestASettledNewcomerHidesNoLostHolders` and `TestANewcomerJustAfterALongLoadIsFilledInAMinute`. The first passes only because both folders are on one machine, and its twin for two machines is open.
+The remaining changes follow a new signature, or add cases.
