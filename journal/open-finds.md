@@ -14,7 +14,6 @@ The scripts are in `blackbox/cases`.
 - `blackbox routers -seed 852664183` passes on 12 cores, with all 30 retired in 3.5 minutes. On 5 shared cores, where three quarters of all requests were refused, none had retired in 8.
 - With 15% loss on a bridge's line, peers were sent 17 to 35 MB each for a block of 2.4 MB, mostly by other peers.
 - `blackbox faults -public -mode short` passed 10 runs of 16 on shared cores. Four failures were the check's own, and are mended. One refusal was 0.24 s late (seed 383172121), and one run broke off after a peer had restarted 100 s late (448862927).
-- A survivor that restarts forgets that a key's holders fell silent together, and may then deny it.
 - A peer that is upgraded while it is cut off has no count of hosts yet, and may take the network for small.
 - A mass death in a backfill, with `--download-limit` set, took 53 and 63 s to rescue.
 - A pass over 640 blocks for lost locators took 190 s, since each step waits for the blocks that are lost.
@@ -22,26 +21,25 @@ The scripts are in `blackbox/cases`.
 - Behind a router that filters by address alone, a holder in a small network may not notice that its port has been opened.
 - Retiring among 14 peers, half of them of the second release, stalled for 200 s in 1 run of 7, under overload. Drops among such peers have barely been tried.
 - On a slow line, a batch of three receipts of one large block was refused in 1 run of 2, as on the release.
-- A root file with no attesters shares no bans with the full one, and cannot tell another network's denials from its own.
 - An audit of a long part can overflow a line that has just become slower, for about a second, and [slow a client's read](bug-late-pieces-lower-the-uplink.md).
 - Peers that lie with remnants or gleanings of an epoch have not been tried on real processes.
-- A crash between a mark's rename and the overwriting of the old one leaves a hard link that passes for the original. With no root file, a new chain that is already longer than the attesters' is signed as its extension.
-- A folder with no mark gets its word for `--restored` from its time of change, so an old word may clear a second copy of one backup.
-- A block of 2.3 MB on an uplink of 1 Mbit/s made a bridge say `no_peers` among 8 sound ones, in 2 runs of 14.
 - With 16 shard bits, an upgraded last holder among peers of the second release took 95 to 123 s to reach five copies.
 - With 16 shard bits, nearly every locator of a young chain costs a file and an fsync. `Tidy` walks the folder every 10 s while writes wait, which takes 0.4 s for 45,000 files.
-- `status --check --grace 10s` once called blocks lost that were on their way. On a congested line it once passed with 72 of 80 peers.
+- `status --check --grace 10s` once called blocks lost that were on their way.
 - Among misrouters, the members of a sixteenth had not all met 10 s after joining, in 3 networks of 75.
-- A chunked request of over 32 KB reserves 50 MB of a gateway's budget. A long reply to `larchain_sendBlock` could be refused as busy after the block is mined.
-- `TestFullPeersMakeWayForAShardThatAllWithRoomHold` fails on seed 31, which CI does not run: one shard is dropped late.
+- A chunked request of over 32 KB reserves 50 MB of a gateway's budget.
 - `blackbox faults -mode backfill -seed 930293269` failed once on a machine at a load of 600: three peers were slow to exit, and a refusal took 3.9 s.
 - At that load `blackbox crowds -seed 948994101` refused 1 request of 7,067, and in `upgrade -seed 445374904` a bridge stored 2 of 900 new blocks in 4 minutes. The upgrade passed on that seed with more cores.
-- In simulation, 7 full peers within 8 bits of one key made all 24 others hold its shard.
-- A node on a snapshot, beside its only bootstrap peer, still signed a second history when the other peers were 0.6 s away (3 runs of 3; 1 boot of 32 at 0.4 to 0.5 s). Its 2 s for asking them run out, and the near peer's answer counts.
-- `status` counts another network's peers if those run the second release, whose pongs name no network.
 - Of 400 batches of 1,000 entries at once, none was answered in whole, once, on busy cores.
-- Small peers went on dropping and pulling long after the last write: 462 drops in 7 minutes, in two runs with a growing chain and late joiners. It may come from [the fix for full disks](bug-full-disks.md).
-- The last step of `blackbox faults` counts a mirror as a copy, and `flood` needs only a third of its readers to last.
+- The last step of `blackbox faults` counts a mirror as a copy.
+- `blackbox faults -seed 461907468`, on 3 shared cores, had one refusal after 8.6 s.
+- With no attesters, a stored hash past the pin is `too_recent` only when the time runs out, and [another network's shorter chain](bug-pin-alone-takes-any-denial.md) goes unnoticed.
+- A partners' backfill with slow peers once took 194 s to end, against 40. A bridge once said `no_peers` for minutes while half of its 8 peers, at 100 kbit/s, were kept busy by readers.
+- A data file that arrives within one fsync of a write is overwritten. A wrong index that passes both samples is believed until a read meets a wrong entry. A kill between a drop and its sweep may forget the sweep.
+- Data files that are copied over those of a running peer make it refuse nearly everything until a restart, with no advice in `/health`.
+- An audit that the auditor's own congestion delays strikes an honest holder after four excuses.
+- Ten overlapping retirements among other faults did not end in 412 s. There may have been too few hosts with room.
+- `TestSmallPeersComeToRestSoonAfterTheLastWrite` drops one shard late on seed 41, which CI does not run.
 
 ## Tests that fail now and then
 
