@@ -15,15 +15,11 @@ import (
 // Of a faint crowd it takes the holders' own view, which shows in where they have put the shard: on
 // eight hosts beyond the crowd if they see it, and on all of the core that has room if they do not.
 func (t *Taker) wholeCopies(members []member, copies []copyOf, point uint64) (count int, crowded bool) {
-	bundles, locators := reference(copies, 0), reference(copies, 1)
 	distances, radius := t.distancesFrom(point), t.table.Radius(item.Copies)
 	crowds := placement.FindPlainCrowds(distances, t.table.Size())
 	hosts, owners := map[netip.Prefix]bool{}, map[netip.Prefix]bool{}
 	var sizes []int64
-	for _, c := range copies {
-		if c.unserved || !c.isWhole(bundles, locators) {
-			continue
-		}
+	for _, c := range wholeAmong(copies) {
 		owner := t.table.Host(c.remote.Peer)
 		if hosts[owner] = true; crowds.Has(uint64(c.remote.Peer.ID) ^ point) {
 			owner, crowded = netip.Prefix{}, true
@@ -40,6 +36,22 @@ func (t *Taker) wholeCopies(members []member, copies []copyOf, point uint64) (co
 		return len(owners), true
 	}
 	return len(hosts), false
+}
+
+// wholeAmong returns the copies of a shard that count. If nobody owns it, most parts
+// may be stale, and only the fullest have its newest blocks.
+func wholeAmong(copies []copyOf) []copyOf {
+	bundles, locators := reference(copies, 0), reference(copies, 1)
+	if !isOwned(copies) {
+		for _, c := range copies {
+			bundles, locators = max(bundles, c.contents[0].Count), max(locators, c.contents[1].Count)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(copies), func(c copyOf) bool { return c.unserved || !c.isWhole(bundles, locators) })
+}
+
+func isOwned(copies []copyOf) bool {
+	return slices.ContainsFunc(copies, func(c copyOf) bool { return !c.surplus })
 }
 
 // isWhole reports whether a copy counts, of a shard with so many items.

@@ -101,7 +101,7 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 // reference returns how many items of the kth kind a whole copy has. Surplus
 // may be any part of one, so as in repair it counts only if nobody owns the shard.
 func reference(copies []copyOf, k int) int {
-	owned := slices.ContainsFunc(copies, func(c copyOf) bool { return !c.surplus })
+	owned := isOwned(copies)
 	var counts []int
 	for _, c := range copies {
 		if !c.surplus || !owned {
