@@ -86,6 +86,9 @@ func (m *Monitor) judge(s peer.Stats) (State, string) {
 		return DiskFailing, fmt.Sprintf("%v. The peer serves and takes nothing. Start it with that chain's root file, or with another --data.", history.ErrForeign)
 	case s.LogFault != nil:
 		return DiskFailing, fmt.Sprintf("the chain's history cannot be saved (%v), so the peer takes nothing new. Make room on the disk, or raise --capacity.", s.LogFault)
+	case s.Repair.Obstacle != 0 && s.Repair.Obstacle <= planner.TooFewHosts && s.Twin.IsValid():
+		return Retiring, fmt.Sprintf("the peer is waiting to retire, and keeps its data: the peer at %v has the same identity, so others do not heed this one. "+
+			"Stop it, remove the file identity from its folder, start it, and retire it again.", s.Twin)
 	case s.Repair.Obstacle != 0:
 		return Retiring, fmt.Sprintf("the peer is waiting to retire, and keeps its data: %v.", s.Repair.Obstacle)
 	case s.Repair.Retiring && s.Neighbours > 0:
@@ -109,7 +112,7 @@ func (m *Monitor) judge(s peer.Stats) (State, string) {
 		return Joining, "the peer has found others, and is waiting for one that has the chain's history."
 	case s.Repair.LostBlocks > 0:
 		return Serving, "the network has no copy of some blocks. Its operator should run a bridge over them."
-	case scarce(s.Repair.Counts) > s.Repair.Unchecked:
+	case scarce(s.Repair.Counts) > s.Repair.Unchecked, s.Repair.ScarceSurplus > 0:
 		return Serving, fmt.Sprintf("some of this peer's shards are on fewer than %d hosts. Keep it running while others copy them.", item.Quorum)
 	default:
 		return Serving, ""

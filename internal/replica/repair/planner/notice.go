@@ -98,13 +98,15 @@ type Counts struct {
 	// Shards counts those that belong on this peer, or that a retiring one has yet to
 	// hand over. Surplus counts those that it still has although they belong on others.
 	Shards, Surplus int
+	// ScarceSurplus counts the surplus that is known to have under five audited copies, this peer's included.
+	ScarceSurplus int
 	// Mirrors counts the shards that it keeps for speed, in MirrorBytes, and MirrorsDue those that it has yet to fill.
 	Mirrors, MirrorsDue int
 	MirrorBytes         int64
 	// Behind counts the shards of which this peer lacks items that others have.
 	Behind int
 	// FewestCopies is the least number of audited copies, this peer's included,
-	// of any shard that belongs here. It is 0 if there is no such shard. New ones count only if all are.
+	// of any shard in Shards. It is 0 if there is no such shard. New ones count only if all are.
 	FewestCopies int
 	// Copies[n] counts those shards that have n such copies. The last takes all with more.
 	Copies [item.Copies + 1]int
@@ -127,6 +129,11 @@ func (p *Planner) unchecked(t *candidate) bool {
 	return !p.believed(t.partner) || t.whole && !t.record.Sound() && !t.record.Faulted()
 }
 
+// mayHaveMore reports whether a holder of a shard has yet to be heard or audited.
+func (p *Planner) mayHaveMore(s *shard) bool {
+	return p.isNew(s) || slices.ContainsFunc(s.places, p.unchecked)
+}
+
 // isNew reports whether a bridge is still placing a shard's first items, which its other holders have yet to claim.
 // They are above the horizon, unless that has jumped or the bridge is behind. Then they have just come, with no nudge.
 func (p *Planner) isNew(s *shard) bool {
@@ -140,6 +147,11 @@ func (p *Planner) announce() {
 	n := Notice{Grain: p.grain, Shards: make([]Standing, 0, len(p.shards)), Spare: p.ready.Notice.Spare, Accepts: ^uint64(0), Counts: p.counts}
 	c, far, whole := &n.Counts, 0, 0
 	var fewest *shard
+	count := func(s *shard) {
+		if c.Shards++; fewest == nil || cmp.Or(trueFirst(!p.isNew(s), !p.isNew(fewest)), cmp.Compare(s.reported, fewest.reported)) < 0 {
+			fewest, c.FewestCopies = s, s.reported
+		}
+	}
 	n.Mirrors, c.MirrorsDue = p.mirrors.offered, p.mirrors.missing
 	c.Obstacle, n.Hosts, n.Retired = p.obstacle(), p.extent.known.contacts(), p.extent.retired.contacts()
 	n.Placed = len(p.local.Held) > 0 || !p.starting()
@@ -152,17 +164,16 @@ func (p *Planner) announce() {
 		switch {
 		case s.state == Owned:
 			c.Copies[min(s.reported, item.Copies)]++
-			c.Unchecked += int(bit(s.reported < item.Copies && (p.isNew(s) || slices.ContainsFunc(s.places, p.unchecked))))
+			c.Unchecked += int(bit(s.reported < item.Copies && p.mayHaveMore(s)))
 			whole += int(bit(s.mostHere))
-			if c.Shards++; fewest == nil || cmp.Or(trueFirst(!p.isNew(s), !p.isNew(fewest)), cmp.Compare(s.reported, fewest.reported)) < 0 {
-				fewest, c.FewestCopies = s, s.reported
-			}
+			count(s)
 		case s.state == Mirror:
 			c.countMirror(s)
 		case p.local.Retiring && s.left():
-			c.Shards++
+			count(s)
 		case s.held.All.Count() == 0:
 		default:
+			c.ScarceSurplus += int(bit(s.reported < item.Quorum && !p.mayHaveMore(s)))
 			if c.Surplus++; p.isFar(s.id) {
 				far++
 			}

@@ -54,3 +54,38 @@ func TestTheCountFallsAtOnceForALoss(t *testing.T) {
 		}
 	})
 }
+
+// No disk takes writes, so nobody can copy from the holder, and it owns nothing.
+func TestALastCopyIsReportedThoughItsHolderDoesNotOwnIt(t *testing.T) {
+	each(t, 4, options{peers: 24, shardBits: 1, bundleSize: 170_000}, func(t *testing.T, w *world) {
+		for _, n := range w.nodes {
+			n.faulty = true
+		}
+		owners := w.owners(0)
+		last := owners[0]
+		last.restart(time.Second)
+		w.excuseAll(time.Hour)
+		if w.run(2 * time.Minute); last.notice.Counts.Surplus == 0 || last.notice.Counts.ScarceSurplus > 0 {
+			t.Fatalf("among other holders: %+v", last.notice.Counts)
+		}
+		for _, n := range slices.Clone(w.shards[0].holders) {
+			if n != last {
+				n.damage(0, firstItems)
+			}
+		}
+		if w.run(time.Minute); last.notice.Counts.ScarceSurplus != 1 {
+			t.Errorf("as the last holder: %+v", last.notice.Counts)
+		}
+	})
+}
+
+func TestARetiringPeerCountsTheCopiesOfWhatItHasLeft(t *testing.T) {
+	each(t, 4, options{peers: 24, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
+		n := w.owners(0)[0]
+		n.retiring = true
+		n.planSoon(0)
+		if w.run(time.Millisecond); n.notice.Counts.Shards == 0 || n.notice.Counts.FewestCopies < item.Copies {
+			t.Errorf("%+v", n.notice.Counts)
+		}
+	})
+}
