@@ -30,7 +30,7 @@ func (p *Planner) lagging(s *shard) bool {
 	if s.held.Unknown || s.held.Unread.Count() > 0 || s.state == Yielded && p.local.Faulty {
 		return true
 	}
-	if s.state != Owned || s.leftToBridge {
+	if s.state != Owned {
 		return false
 	}
 	heard := 0
@@ -39,5 +39,9 @@ func (p *Planner) lagging(s *shard) bool {
 	}
 	// An old disk looks whole until it has been compared with others.
 	return 2*heard < len(s.places) && p.starting() ||
-		s.behind && slices.ContainsFunc(s.candidates, func(t *candidate) bool { return !t.discredited() && p.offers(s, t) })
+		s.behind && slices.ContainsFunc(s.candidates, func(t *candidate) bool { return !t.discredited() && p.offers(s, t) && !s.onlyTrails(t) })
 }
+
+// onlyTrails reports whether what this peer lacks of a partner's copy is taken to be on its way from a bridge.
+// A difference that has been there since they met, or since a loss here, may be of any age.
+func (s *shard) onlyTrails(t *candidate) bool { return s.leftToBridge && t.levelAt > s.shrankAt }

@@ -90,12 +90,13 @@ func (p *Planner) isFar(id item.Shard) bool {
 
 // planNudges tells partners of the shards that they should look at.
 func (p *Planner) planNudges() {
-	if p.wakeAt(p.settledAt) {
+	if p.wakeAt(p.resumesAt()) {
 		return
 	}
+	settling := p.wakeAt(p.settledAt)
 	for _, s := range p.shards {
 		for _, t := range s.candidates {
-			if t.asked != p.round || !p.believed(t.partner) || !p.needsNudge(s, t) {
+			if t.asked != p.round || !p.believed(t.partner) || !p.needsNudge(s, t) || settling && s.likely > 1 && !t.owns() {
 				t.nudges, t.nextNudge = 0, 0
 				continue
 			}

@@ -38,8 +38,8 @@ type shard struct {
 	point uint64
 	state State
 	held  Holding
-	// grewAt is when that last gained an item.
-	grewAt Time
+	// grewAt is when that last gained an item, and shrankAt when it last lost one.
+	grewAt, shrankAt Time
 	// since is when this peer took an interest. That lasts until consideredUntil even if it has nothing.
 	since, consideredUntil Time
 	// inviter is the last partner that nudged this peer about it, which counts until invitedUntil.
@@ -103,6 +103,8 @@ type candidate struct {
 	// gap is what it has less what this peer has, which has not changed since gapSince.
 	gap      holdings.Contents
 	gapSince Time
+	// levelAt is when it was last known to have nothing that this peer, as an owner, lacked.
+	levelAt Time
 	// current says that its tallies are of the same blocks as this peer's.
 	current, whole bool
 	lastWhole
@@ -163,19 +165,25 @@ func (p *Planner) shard(id item.Shard) *shard {
 	return s
 }
 
+func (s *shard) hold(now Time, h Holding) {
+	if h.All.Count() > s.held.All.Count() {
+		s.grewAt = now
+	}
+	if h.All.Fewer(s.held.All) {
+		s.shrankAt = now
+	}
+	s.held = h
+}
+
 // observeShards brings in what this peer and its partners hold, and forgets what no longer matters.
 func (p *Planner) observeShards() {
 	for _, s := range p.shards {
 		if p.local.Holding(s.id) == nil {
-			s.held = Holding{}
+			s.hold(p.now, Holding{})
 		}
 	}
 	for _, h := range p.local.Held {
-		s := p.shard(h.Shard)
-		if h.All.Count() > s.held.All.Count() {
-			s.grewAt = p.now
-		}
-		s.held = h
+		p.shard(h.Shard).hold(p.now, h)
 	}
 	p.observeMirrors()
 	p.shards = slices.DeleteFunc(p.shards, func(s *shard) bool {

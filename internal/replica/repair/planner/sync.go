@@ -122,6 +122,8 @@ func (p *Planner) planSyncs() {
 			if p.offers(s, t) {
 				s.behind, stuckSince = true, min(stuckSince, t.gapSince)
 				p.watch(t.partner)
+			} else if s.state == Owned && p.believed(t.partner) && (t.claim == nil || t.has.Count() == 0 || t.has.Same(s.held.Settled)) {
+				t.levelAt = p.now
 			}
 		}
 		if s.behind && !p.wakeAt(p.syncTime(s, stuckSince)) {
@@ -197,6 +199,8 @@ func (p *Planner) syncTime(s *shard, stuckSince Time) Time {
 		return s.restUntil
 	case s.leftToBridge:
 		return max(s.restUntil, stuckSince.Add(p.bridgeLag()))
+	case s.state == Owned && s.held.any(): // fuller holders pull from this one only after it has pulled from them
+		return max(s.restUntil, p.resumesAt())
 	}
 	return max(s.restUntil, p.settledAt)
 }

@@ -375,7 +375,7 @@ func (n *node) store(shard item.Shard, more items, byBridge bool) bool {
 	}
 	if byBridge {
 		n.arrivals.Written(n.w.time(), arrivals, horizon)
-		n.later(n.arrivals.BackfillEnds().Sub(n.w.time()), func() { n.planSoon(0) })
+		n.later(max(n.arrivals.BackfillEnds().Sub(n.w.time()), 0), func() { n.planSoon(0) })
 	} else {
 		n.arrivals.Pulled(n.w.time(), arrivals)
 	}

@@ -76,3 +76,44 @@ func TestANewcomerThatABridgeFillsGetsTheOldBlocksToo(t *testing.T) {
 		}
 	})
 }
+
+// The shard's other holders come back without it.
+func TestALastCopyIsRescuedInTimeAfterARestartOfEveryPeer(t *testing.T) {
+	each(t, 4, calmBackfill, func(t *testing.T, w *world) {
+		last := w.owners(0)[0]
+		for _, n := range w.nodes {
+			if n != last {
+				n.set(0, 0)
+			}
+			n.restart(time.Second)
+		}
+		w.run(time.Second)
+		w.mustHave(t, firstItems, item.Quorum, rescueTime)
+	})
+}
+
+// rescuesOnReturn has the only holder of an item leave, and come back in a backfill.
+func rescuesOnReturn(t *testing.T, leave func(n *node, away time.Duration)) {
+	each(t, 4, calmBackfill, func(t *testing.T, w *world) {
+		const away = 200 * time.Second
+		last := w.owners(0)[0]
+		leave(last, away)
+		last.set(0, firstItems|oldItem)
+		w.run(away - time.Minute)
+		w.unevenBackfill()
+		w.mustHave(t, oldItem, item.Quorum, rescueTime)
+	})
+}
+
+func TestARestartedLastHolderIsCopiedFromInTime(t *testing.T) { rescuesOnReturn(t, (*node).restart) }
+
+func TestAPausedLastHolderIsCopiedFromInTime(t *testing.T) {
+	rescuesOnReturn(t, func(n *node, away time.Duration) {
+		n.paused = true
+		n.changed()
+		n.w.after(away, func() {
+			n.paused = false
+			n.changed()
+		})
+	})
+}
