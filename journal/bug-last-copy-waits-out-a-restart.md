@@ -11,7 +11,10 @@
 **Cost.** Where all of a shard's other holders come back 27 to 45 s after one, it is now copied needlessly.
 
 **Tests.** `TestALastCopyIsRescuedInTimeAfterARestartOfEveryPeer` and `TestARestartedLastHolderIsCopiedFromInTime` failed on 4 seeds of 4.
-The second also found that the simulation's clock ran backwards when a bridge wrote only what a peer had. A return from a long pause was suspected too, and was in time on 4 seeds without the fix.
+The second also found that the simulation's clock ran backwards when a bridge wrote only what a peer had.
+
+**After a pause.** A last holder that woke in a backfill left its item to the bridge. The first 4 seeds hid that: `TestAPausedLastHolderIsCopiedFromInTime` failed on 11 of 32, and now passes on all.
+A plan that comes over 45 s late counts as a return. A partition, or a sleep that stops the clock, is not noticed that way.
 
 **Left.** A last holder that comes back busy in a backfill waits until that ends: nearly 8 minutes in `TestABusyLastHolderIsCopiedFromInTime`, under the `open` tag.
 No fix was tried, since repair among busy peers has [stalled a load](backfill-and-repair.md) before.

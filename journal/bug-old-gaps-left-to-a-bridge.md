@@ -24,6 +24,6 @@ One that gains a place in a shard that was stored already is nudged after 3 minu
 
 **Cost.** A restart in a backfill now sets off as much copying around that peer as two deaths do. That was not measured on a large load.
 
-**Left.** A restarted peer that is busy for its first 3 minutes still leaves its gaps to the bridge, as may a last holder that returns from a long partition with no restart. [A later fix](bug-last-copy-waits-out-a-restart.md) has tests of a busy return and of a pause.
+**Left.** A restarted peer that is busy for its first 3 minutes still leaves its gaps to the bridge, as may a last holder that returns from a long partition with no restart. [A later fix](bug-last-copy-waits-out-a-restart.md) covers a pause.
 
 **Tests.** `TestWhatRolledBackDisksHaveLostIsRescuedDuringABackfill`, `TestALastHolderThatReturnsDuringABackfillIsCopiedFrom` and `TestANewcomerThatABridgeFillsGetsTheOldBlocksToo` each failed on 4 seeds of 4 without the fix, and pass on 32.

@@ -50,9 +50,9 @@ func (b *backfill) inherits(t *candidate) bool {
 	return t.placed && (t.inArrears || b.firstLossAt != 0 && t.placedAt >= b.firstLossAt)
 }
 
-// isJustBack reports whether this peer has lately restarted. It has seen none of the losses while it was away, and may have a last copy.
+// isJustBack reports whether this peer has lately restarted, or been paused for long. It has seen none of the losses while it was away, and may have a last copy.
 func (p *Planner) isJustBack() bool {
-	return p.restarted && !p.busy && p.wakeAt(p.startedAt.Add(placement.BridgeWait))
+	return !p.busy && p.wakeAt(p.backAt.Add(placement.BridgeWait))
 }
 
 // isLatecomerDue reports whether a partner has gained its place in a shard that had been stored

@@ -193,6 +193,8 @@ type Planner struct {
 	// settledPeers, or it has restarted and its partners may be doing so too.
 	startedAt, settledAt Time
 	settledPeers         int
+	// backAt is when it restarted, or last woke so late that others have replaced it. It is zero if it has done neither.
+	backAt Time
 	// faultyAt is when its disk last became faulty.
 	faultyAt Time
 	// restarted says that it had items at its start, and refilled that it has begun to copy a shard since.
@@ -262,8 +264,10 @@ func (p *Planner) begin(now Time, local Local) {
 	if p.round++; p.round == 1 {
 		p.extent.known, p.extent.retired = p.hostsOf(p.Hosts), p.hostsOf(p.Retired)
 		if p.auditPace.calmSince, p.startedAt = now, now; len(local.Held) > 0 {
-			p.restarted, p.settledAt = true, now.Add(usualPatience)
+			p.restarted, p.backAt, p.settledAt = true, now, now.Add(usualPatience)
 		}
+	} else if now.Sub(p.ready.Wake) > usualPatience {
+		p.backAt = now
 	}
 	if local.Faulty && !p.local.Faulty {
 		p.faultyAt = now

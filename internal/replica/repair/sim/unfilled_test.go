@@ -102,7 +102,7 @@ func rescuesOnReturn(t *testing.T, leave func(n *node, away time.Duration)) {
 		w.run(away - time.Minute)
 		w.unevenBackfill()
 		w.mustHave(t, oldItem, item.Quorum, rescueTime)
-	})
+	}, 7, 9)
 }
 
 func TestARestartedLastHolderIsCopiedFromInTime(t *testing.T) { rescuesOnReturn(t, (*node).restart) }
