@@ -24,9 +24,9 @@ func (w *world) unevenBackfill() {
 	w.run(time.Minute)
 }
 
-func (w *world) mustHave(t *testing.T, some items, copies int, limit time.Duration) {
+func (w *world) mustRescue(t *testing.T, some items, limit time.Duration) {
 	t.Helper()
-	for began := w.now; w.having(0, some) < copies; w.run(time.Second) {
+	for began := w.now; w.having(0, some) < item.Quorum; w.run(time.Second) {
 		if w.now-began >= limit {
 			t.Fatalf("after %v, %d hosts have the items%s", limit, w.having(0, some), w.describe(0))
 		}
@@ -40,7 +40,7 @@ func TestWhatRolledBackDisksHaveLostIsRescuedDuringABackfill(t *testing.T) {
 			n.restart(time.Second)
 			n.set(0, firstItems&^1)
 		}
-		w.mustHave(t, 1, item.Quorum, rescueTime)
+		w.mustRescue(t, 1, rescueTime)
 	})
 }
 
@@ -53,7 +53,7 @@ func TestALastHolderThatReturnsDuringABackfillIsCopiedFrom(t *testing.T) {
 		last.set(0, firstItems|oldItem)
 		w.run(away - time.Minute)
 		w.unevenBackfill()
-		w.mustHave(t, oldItem, item.Quorum, patience+rescueTime)
+		w.mustRescue(t, oldItem, patience+rescueTime)
 	})
 }
 
@@ -88,7 +88,7 @@ func TestALastCopyIsRescuedInTimeAfterARestartOfEveryPeer(t *testing.T) {
 			n.restart(time.Second)
 		}
 		w.run(time.Second)
-		w.mustHave(t, firstItems, item.Quorum, rescueTime)
+		w.mustRescue(t, firstItems, rescueTime)
 	})
 }
 
@@ -101,7 +101,7 @@ func rescuesOnReturn(t *testing.T, leave func(n *node, away time.Duration)) {
 		last.set(0, firstItems|oldItem)
 		w.run(away - time.Minute)
 		w.unevenBackfill()
-		w.mustHave(t, oldItem, item.Quorum, rescueTime)
+		w.mustRescue(t, oldItem, rescueTime)
 	}, 7, 9)
 }
 
