@@ -90,13 +90,12 @@ func (p *Planner) isFar(id item.Shard) bool {
 
 // planNudges tells partners of the shards that they should look at.
 func (p *Planner) planNudges() {
-	if p.wakeAt(p.resumesAt()) {
+	if p.wakeAt(p.settledAt) {
 		return
 	}
-	settling := p.wakeAt(p.settledAt)
 	for _, s := range p.shards {
 		for _, t := range s.candidates {
-			if t.asked != p.round || !p.believed(t.partner) || !p.needsNudge(s, t) || settling && s.likely > 1 && !t.owns() {
+			if t.asked != p.round || !p.believed(t.partner) || !p.needsNudge(s, t) {
 				t.nudges, t.nextNudge = 0, 0
 				continue
 			}

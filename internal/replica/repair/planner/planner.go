@@ -189,7 +189,7 @@ type Planner struct {
 	counts     Counts
 	mirrors    mirrors
 	status     status
-	// Until settledAt the peer does little but answer nudges: its table is still growing past
+	// Until settledAt the peer only answers nudges: its table is still growing past
 	// settledPeers, or it has restarted and its partners may be doing so too.
 	startedAt, settledAt Time
 	settledPeers         int
@@ -288,15 +288,6 @@ func (p *Planner) begin(now Time, local Local) {
 		p.settledPeers, p.settledAt = p.peers, max(p.settledAt, min(now.Add(urgentPatience), p.startedAt.Add(usualPatience)))
 	}
 	p.radius = routing.Radius(p.size.Observe(p.peers, now.Sub(0)), item.Copies)
-}
-
-// resumesAt returns when the peer begins to even out differences with owners, and to rescue last copies.
-// Those cannot wait as long as the rest for partners that may be restarting too.
-func (p *Planner) resumesAt() Time {
-	if !p.restarted {
-		return p.settledAt
-	}
-	return p.startedAt.Add(partitionWait)
 }
 
 // move takes a new address for this peer's own, and forgets what was worked out from the old one.

@@ -199,8 +199,6 @@ func (p *Planner) syncTime(s *shard, stuckSince Time) Time {
 		return s.restUntil
 	case s.leftToBridge:
 		return max(s.restUntil, stuckSince.Add(p.bridgeLag()))
-	case s.state == Owned && s.held.any(): // fuller holders pull from this one only after it has pulled from them
-		return max(s.restUntil, p.resumesAt())
 	}
 	return max(s.restUntil, p.settledAt)
 }

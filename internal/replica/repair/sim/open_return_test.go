@@ -14,3 +14,20 @@ func TestABusyLastHolderIsCopiedFromInTime(t *testing.T) {
 		n.strained = true
 	})
 }
+
+// The shard's other holders come back without it.
+func TestALastCopyIsRescuedInTimeAfterARestartOfEveryPeer(t *testing.T) {
+	each(t, 4, calmBackfill, func(t *testing.T, w *world) {
+		last := w.owners(0)[0]
+		for _, n := range w.nodes {
+			if n != last {
+				n.set(0, 0)
+			}
+			n.restart(time.Second)
+		}
+		w.run(time.Second)
+		w.mustRescue(t, firstItems, rescueTime)
+	})
+}
+
+func TestARestartedLastHolderIsCopiedFromInTime(t *testing.T) { rescuesOnReturn(t, (*node).restart) }

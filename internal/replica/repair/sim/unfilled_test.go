@@ -77,21 +77,6 @@ func TestANewcomerThatABridgeFillsGetsTheOldBlocksToo(t *testing.T) {
 	})
 }
 
-// The shard's other holders come back without it.
-func TestALastCopyIsRescuedInTimeAfterARestartOfEveryPeer(t *testing.T) {
-	each(t, 4, calmBackfill, func(t *testing.T, w *world) {
-		last := w.owners(0)[0]
-		for _, n := range w.nodes {
-			if n != last {
-				n.set(0, 0)
-			}
-			n.restart(time.Second)
-		}
-		w.run(time.Second)
-		w.mustRescue(t, firstItems, rescueTime)
-	})
-}
-
 // rescuesOnReturn has the only holder of an item leave, and come back in a backfill.
 func rescuesOnReturn(t *testing.T, leave func(n *node, away time.Duration)) {
 	each(t, 4, calmBackfill, func(t *testing.T, w *world) {
@@ -104,8 +89,6 @@ func rescuesOnReturn(t *testing.T, leave func(n *node, away time.Duration)) {
 		w.mustRescue(t, oldItem, rescueTime)
 	}, 7, 9)
 }
-
-func TestARestartedLastHolderIsCopiedFromInTime(t *testing.T) { rescuesOnReturn(t, (*node).restart) }
 
 func TestAPausedLastHolderIsCopiedFromInTime(t *testing.T) {
 	rescuesOnReturn(t, func(n *node, away time.Duration) {
