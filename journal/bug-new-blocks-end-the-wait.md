@@ -12,4 +12,4 @@
 
 **Cost.** Up to 8 more bytes of roll for each shard.
 
-**What is left.** A block in that range which the peer never had still counts. Naming each block would make the roll as long as the indexes.
+**What was left.** A block in that range which the peer never had still counted: see [the next fix](bug-backfill-ends-the-wait.md).

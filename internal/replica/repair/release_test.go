@@ -403,6 +403,26 @@ func TestALastHolderDoesNotRetireOverFilesThatWereAway(t *testing.T) {
 	}
 }
 
+func TestAPeerRetiresOnceOthersHaveShownWhatIsAway(t *testing.T) {
+	simulate(t, peertest.Options{Seed: 57, Peers: 9, Blocks: 96, ShardBits: 2}, func(t *testing.T, n *peertest.Network) {
+		node := n.Nearest(item.BundleKey(1))[0]
+		closed := node.Peer.Close()
+		node.Peer = nil
+		files, err := disk.List(node.Disk)
+		for name := range files {
+			if strings.HasPrefix(name, "bundles") {
+				err = errors.Join(err, node.Disk.Remove(name))
+			}
+		}
+		if err := errors.Join(closed, err); err != nil {
+			t.Fatal(err)
+		}
+		node.Disk.SetSize(1) // so it fetches nothing again
+		n.Start(node)
+		mustRetire(t, n, node, 10*time.Minute, n.Keys(), item.Quorum)
+	})
+}
+
 // A failing disk is a good reason to retire.
 func TestAPeerRetiresOnceOthersHaveShownWhatItCannotRead(t *testing.T) {
 	simulate(t, peertest.Options{Seed: 55, Peers: 9, Blocks: 96, ShardBits: 2}, func(t *testing.T, n *peertest.Network) {

@@ -358,7 +358,7 @@ func (sv *Service) retire(grain item.Grain, shown []planner.Proved) error {
 	same := func(h planner.Holding, p planner.Proved) bool {
 		return h.Shard == p.Shard && !h.Unknown && h.All.Plus(h.Unread).Same(p.Contents)
 	}
-	if writers > 0 || !complete || sv.store.Awaited() != "" || !slices.EqualFunc(held, shown, same) || version != sv.store.Version() {
+	if writers > 0 || !complete || !slices.EqualFunc(held, shown, same) || version != sv.store.Version() {
 		return store.ErrChanged
 	}
 	sv.endRetirement()
@@ -371,6 +371,7 @@ func (sv *Service) Changed() { beat.Signal(sv.changed) }
 // Retire makes the peer refuse new items, for good, and returns once others
 // have proved that they hold all that it has. Nothing is removed.
 func (sv *Service) Retire(ctx context.Context) error {
+	sv.store.Leave()
 	sv.mu.Lock()
 	sv.retiring = true
 	sv.mu.Unlock()

@@ -59,8 +59,12 @@ func (s *Store) Doubts() (doubts []Doubt) {
 	for _, t := range s.troubledTables() {
 		shards[t.id.shard()] = true
 	}
+	absent := s.absencesInDoubt()
+	for shard := range absent {
+		shards[shard] = true
+	}
 	for _, shard := range slices.Sorted(maps.Keys(shards)) {
-		if d := s.doubt(shard); !d.ShownBy(nil) {
+		if d := s.doubt(shard).and(absent[shard]); !d.ShownBy(nil) {
 			doubts = append(doubts, d)
 		}
 	}
@@ -80,6 +84,12 @@ func (s *Store) doubt(shard item.Shard) Doubt {
 			d.Unknown = d.Unknown || o.mayHideItems()
 		}
 	}
+	return d
+}
+
+// and returns a doubt about all that either is about, in order.
+func (d Doubt) and(o Doubt) Doubt {
+	d.Items, d.Unknown = slices.Concat(d.Items, o.Items), d.Unknown || o.Unknown
 	// An item that was stored again has several frames.
 	slices.SortFunc(d.Items, func(a, b Missing) int {
 		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Block, b.Block), cmp.Compare(a.Digest, b.Digest))

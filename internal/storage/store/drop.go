@@ -70,13 +70,19 @@ func (s *Store) drop(shards []item.Shard, shown []Missing) error {
 	if err := s.settle(); err != nil {
 		return err
 	}
+	var struck []item.Shard
+	for _, shard := range shards {
+		if s.excuse(shard, shown) {
+			struck = append(struck, shard)
+		}
+	}
 	for _, t := range tables {
 		if t.id.kind() == item.Bundle {
 			s.unswept += t.end
-			s.struck = append(s.struck, t.id.shard())
+			struck = append(struck, t.id.shard())
 		}
 	}
-	s.saveRoll()
+	s.strike(struck...)
 	if err := s.remove(tables...); err != nil {
 		return err
 	}

@@ -79,15 +79,15 @@ func (s *Store) checkFolder() error {
 		return err
 	}
 	lostBlobs := false
-	var saved roll
+	var saved map[item.Shard]muster
 	if len(short) > 0 {
-		saved = maps.Collect(musters(s.savedRoll))
+		saved = maps.Collect(musters(s.roll))
 	}
 	for _, id := range short {
-		had := s.table(id).muster()
+		had := s.table(id)
 		s.damaged.Add(1)
 		if err = cmp.Or(err, s.relist(id)); id.kind() == item.Bundle {
-			s.await(id.shard(), cmp.Or(had.and(saved[id.shard()]), muster{bundles: 1, blocks: All}))
+			s.awaitLost(had, saved[id.shard()])
 		}
 		lostBlobs = lostBlobs || id.kind() == blobKind
 	}

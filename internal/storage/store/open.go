@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
@@ -20,7 +21,7 @@ func Open(quota *disk.Quota, config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{folder: f, quota: quota, config: config, minDirect: minDirect, awaited: roll{}, grewAt: map[tableID]time.Time{}}
+	s := &Store{folder: f, quota: quota, config: config, minDirect: minDirect, awaited: map[item.Shard]absence{}, grewAt: map[tableID]time.Time{}}
 	s.tables = catalog{limit: cmp.Or(config.unpacked, maxUnpacked), unpacked: map[tableID]*table{}, pages: map[tableID]catalogPage{}}
 	s.troubled, s.due = map[tableID]*table{}, map[tableID]*table{}
 	// The capacity may have shrunk since a crash, and no shard can be dropped until the journal is replayed.

@@ -2,7 +2,7 @@ package store
 
 import (
 	"bytes"
-	"cmp"
+	"errors"
 	"iter"
 	"maps"
 	"slices"
@@ -16,180 +16,201 @@ import (
 // A file of bundles can be away for a while: moved by its operator, or left out of a restore.
 // Nothing else tells which blobs it names, so the store keeps a roll of its files, and sweeps nothing while one falls short of that.
 
-// awaitedFor is how long a file that has gone may take to come back.
-const awaitedFor = 30 * 24 * time.Hour
-
-// A muster is how many bundles a shard has had, among which blocks, and since when it has fewer there, if it does.
-type muster struct {
-	bundles    int
-	blocks     Range
-	shortSince time.Time
+// A roll is being made of the musters of shards, in order.
+type roll struct {
+	lines []byte
+	last  item.Shard
 }
 
-// and returns the least that a shard has had, by two musters.
-func (m muster) and(o muster) muster {
-	if m.bundles == 0 || o.bundles == 0 {
-		return cmp.Or(m, o)
-	}
-	both := muster{m.bundles + o.bundles, Range{min(m.blocks.From, o.blocks.From), max(m.blocks.To, o.blocks.To)}, m.shortSince}
-	if m.blocks.overlaps(o.blocks) {
-		both.bundles = max(m.bundles, o.bundles)
-	}
-	return both
-}
-
-type roll map[item.Shard]muster
-
-// appendMuster appends a shard's line of the roll's file, given how far it is past that of the line before.
-func appendMuster(b []byte, step item.Shard, m muster) []byte {
-	var since uint64
+func (r *roll) add(shard item.Shard, m muster) {
+	var since, place uint64
 	if !m.shortSince.IsZero() {
 		since = uint64(m.shortSince.Unix())
 	}
-	return appendUvarints(b, uint64(step), uint64(m.bundles), m.blocks.From, m.blocks.To-m.blocks.From, since)
+	r.lines, r.last = appendUvarints(r.lines, uint64(shard-r.last), uint64(m.end), since, uint64(len(m.places))), shard
+	for _, run := range m.places {
+		r.lines, place = appendUvarints(r.lines, run.From-place, run.To-run.From), run.To
+	}
 }
 
-// musters yields the lines of the roll's file.
-func musters(b []byte) iter.Seq2[item.Shard, muster] {
+// musters yields the lines of a roll, which zeros may follow.
+func musters(lines []byte) iter.Seq2[item.Shard, muster] {
 	return func(yield func(item.Shard, muster) bool) {
 		shard := item.Shard(0)
-		for in := codec.NewReader(b); in.Len() > 0 && in.Err() == nil; {
+		for in := codec.NewReader(lines); in.Len() > 0; {
 			shard += item.Shard(in.Uvarint())
-			m := muster{bundles: int(in.Uvarint()), blocks: Range{From: in.Uvarint()}}
-			m.blocks.To = m.blocks.From + in.Uvarint()
+			m := muster{end: int64(in.Uvarint())}
 			if since := in.Uvarint(); since != 0 {
 				m.shortSince = time.Unix(int64(since), 0)
 			}
-			if !yield(shard, m) {
+			for left, place := in.Uvarint(), uint64(0); left > 0 && in.Err() == nil; left-- {
+				from := place + in.Uvarint()
+				place = from + in.Uvarint()
+				m.places = append(m.places, Range{from, place})
+			}
+			if in.Err() != nil || m.end == 0 || !yield(shard, m) {
 				return
 			}
 		}
 	}
 }
 
-func (f *folder) rollFile() string { return "roll.v2-" + f.tag }
+func (f *folder) rollFile() string { return "roll.v3-" + f.tag }
 
-// muster counts the bundles of a table, listed or not. It is zero if there are none.
-func (t *table) muster() (m muster) {
-	if t.total.Count > 0 {
-		m = muster{bundles: t.total.Count, blocks: t.span()}
-	}
-	for _, o := range t.omitted {
-		if o.cause < replaced {
-			m = muster{bundles: m.bundles + 1, blocks: m.and(muster{bundles: 1, blocks: Range{o.block, o.block + 1}}).blocks}
-		}
-	}
-	return m
-}
-
-// passes reports whether a table surely has as many bundles as a muster, among its blocks. Others make up for none.
-func (t *table) passes(m muster) bool {
-	if t.total.Count+len(t.omitted) < m.bundles {
-		return false
-	}
-	sum, err := t.summary(m.blocks)
-	for _, o := range t.omitted {
-		if o.cause < replaced && m.blocks.contains(o.block) {
-			sum.Count++
-		}
-	}
-	return err == nil && sum.Count >= m.bundles
-}
-
-// callRoll finds the shards that have fewer bundles than when the roll was saved, unless that has been done.
+// callRoll finds the shards that lack bundles which they had when the roll was saved, unless that has been done.
 func (s *Store) callRoll() error {
-	if s.savedRoll != nil {
+	if s.rollCalled {
 		return nil
 	}
 	saved, err := disk.ReadFile(s.fs, s.rollFile())
 	if disk.IgnoreMissing(err) != nil && time.Now().Before(s.rollDue) {
 		return err
 	}
-	s.savedRoll, s.heldBy = []byte{}, nil
-	if body, ok := s.salt.unseal(saved); ok {
-		s.savedRoll = append(s.savedRoll, body...)
+	s.rollCalled, s.heldBy = true, nil
+	if lines, ok := s.salt.unseal(saved); ok {
+		s.roll = lines
 	}
-	for shard, m := range musters(s.savedRoll) {
-		if !slices.Contains(s.struck, shard) {
-			s.await(shard, m)
-		}
-	}
+	s.crossOut()
 	s.struck = nil
+	for shard, m := range musters(s.roll) {
+		s.await(shard, m)
+	}
 	return nil
 }
 
-// Awaited returns the name of a file that falls short of the roll, if there is one.
-func (s *Store) Awaited() string {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	if len(s.awaited) == 0 {
-		return ""
-	}
-	return s.file(tableOf(item.Bundle, slices.Min(slices.Collect(maps.Keys(s.awaited)))), "data")
-}
-
-// await notes that a shard may have fewer bundles than it had.
-func (s *Store) await(shard item.Shard, m muster) {
-	if m.shortSince.IsZero() {
-		m.shortSince = time.Now()
-	}
-	if m = m.and(s.awaited[shard]); !s.lookIn(tableOf(item.Bundle, shard)).passes(m) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.awaited[shard] = m
+// strike takes shards that are being dropped off the roll, as soon as that has been read. What they await stays on it.
+func (s *Store) strike(shards ...item.Shard) {
+	if s.struck = append(s.struck, shards...); s.rollCalled {
+		s.crossOut()
+		s.writeRoll(func() []byte { return s.withoutStruck(s.takeRoll()) })
+		s.struck = nil
 	}
 }
 
-// stopAwaiting forgets the shards whose bundles are back, or have been away for too long.
-func (s *Store) stopAwaiting() {
-	for shard, m := range s.awaited {
-		if time.Since(m.shortSince) > awaitedFor || s.lookIn(tableOf(item.Bundle, shard)).passes(m) {
-			s.mu.Lock()
-			delete(s.awaited, shard)
-			s.mu.Unlock()
-			s.version.Add(1)
+// crossOut takes the shards that are struck off the roll in memory.
+func (s *Store) crossOut() {
+	slices.Sort(s.struck)
+	lines := s.withoutStruck(s.roll)
+	s.roll, s.rollStruck = lines, s.rollStruck || len(lines) < len(s.roll)
+}
+
+func (s *Store) withoutStruck(lines []byte) []byte {
+	var next roll
+	for shard, m := range musters(lines) {
+		_, struck := slices.BinarySearch(s.struck, shard)
+		if _, awaited := s.awaited[shard]; awaited || !struck {
+			next.add(shard, m)
 		}
 	}
+	return next.lines
 }
 
-// saveRoll writes the roll if it has changed, without the shards that are struck.
-// If that fails, a start may wait for bundles that were dropped, which only delays its sweeps.
+// saveRoll brings the roll's file up to date.
 func (s *Store) saveRoll() {
-	if s.savedRoll == nil {
-		return
+	if s.rollCalled {
+		s.writeRoll(s.takeRoll)
 	}
+}
+
+// writeRoll gives the roll new lines. A full disk, which is a reason to drop shards, is still told of those that are struck.
+// If this fails, the next call makes up for it.
+func (s *Store) writeRoll(lines func() []byte) {
+	err := s.Fault()
+	if err == nil {
+		err = s.replaceRoll(lines())
+	}
+	if s.rollStruck && errors.Is(err, disk.ErrFull) {
+		err = s.overwriteRoll()
+	}
+	s.rollStruck = s.rollStruck && err != nil
+}
+
+// takeRoll returns the lines that the roll should have. It reads no index of a file that is as it was.
+func (s *Store) takeRoll() []byte {
 	shards := slices.Collect(maps.Keys(s.awaited))
 	for g := range s.gistsOf(item.Bundle) {
-		if !slices.Contains(s.struck, g.id.shard()) {
-			shards = append(shards, g.id.shard())
-		}
+		shards = append(shards, g.id.shard())
 	}
-	s.struck = nil
 	slices.Sort(shards)
-	sealed, previous := make([]byte, sumSize), item.Shard(0)
-	for _, shard := range slices.Compact(shards) {
-		if m := s.musterOf(shard); m.bundles > 0 {
-			sealed, previous = appendMuster(sealed, shard-previous, m), shard
+	shards = slices.Compact(shards)
+	var next roll
+	add := func(saved muster) {
+		if m := s.musterOf(shards[0], saved); m.end > 0 {
+			next.add(shards[0], m)
+		}
+		shards = shards[1:]
+	}
+	for shard, saved := range musters(s.roll) {
+		for len(shards) > 0 && shards[0] < shard {
+			add(muster{})
+		}
+		if len(shards) > 0 && shards[0] == shard {
+			add(saved)
 		}
 	}
-	lines := sealed[sumSize:]
-	if bytes.Equal(lines, s.savedRoll) || s.Fault() != nil {
-		return
+	for len(shards) > 0 {
+		add(muster{})
 	}
-	s.salt.seal(sealed)
-	if len(lines) == 0 && s.fs.Remove(s.rollFile()) == nil || disk.Replace(s.fs, s.rollFile(), sealed) == nil {
-		s.savedRoll = lines
-	}
+	return next.lines
 }
 
-// musterOf returns what the roll should say of a shard. The caller is the writer.
-func (s *Store) musterOf(shard item.Shard) muster {
+// musterOf returns what the roll should say of a shard, if anything, given what it says. The caller is the writer.
+func (s *Store) musterOf(shard item.Shard, saved muster) muster {
+	if a, ok := s.awaited[shard]; ok {
+		return a.muster
+	}
 	id := tableOf(item.Bundle, shard)
-	if m, ok := s.awaited[shard]; ok {
-		return m
+	if g := s.tables.gist(id); saved.shortSince.IsZero() && g.end == saved.end && g.total.Count == saved.places.count() {
+		return saved
 	}
-	if g := s.tables.gist(id); g.blocks != All { // It is packed, and so omits nothing.
-		return muster{bundles: g.total.Count, blocks: g.blocks}
+	t := s.table(id)
+	m, err := s.muster(t)
+	// Reads forget the bundles of a file that has gone, also before the folder is next checked.
+	if err != nil || !t.whole() && t.mayBeCut() {
+		m.places = m.places.and(saved.places)
 	}
-	return s.lookIn(id).muster()
+	if len(m.places) == 0 {
+		return muster{}
+	}
+	return m
+}
+
+func (t *table) mayBeCut() bool {
+	size, err := t.sizeOf(t.dataFile)
+	return err != nil || size < t.end
+}
+
+// replaceRoll gives the roll and its file these lines.
+func (s *Store) replaceRoll(lines []byte) (err error) {
+	switch {
+	case !s.rollStruck && bytes.Equal(lines, s.roll):
+	case len(lines) == 0:
+		err = disk.IgnoreMissing(s.fs.Remove(s.rollFile()))
+	default:
+		err = disk.Replace(s.fs, s.rollFile(), s.sealRoll(lines, sumSize+len(lines)))
+	}
+	if err == nil {
+		s.roll = lines
+	}
+	return err
+}
+
+// overwriteRoll writes the roll over its file, which has more lines. That takes no room.
+func (s *Store) overwriteRoll() error {
+	size, err := s.fs.Size(s.rollFile())
+	if err != nil {
+		return err
+	}
+	if err := s.fs.WriteAt(s.rollFile(), s.sealRoll(s.roll, max(int(size), sumSize+len(s.roll))), 0); err != nil {
+		return err
+	}
+	return s.fs.Sync(s.rollFile())
+}
+
+// sealRoll returns a roll's file of a size.
+func (s *Store) sealRoll(lines []byte, size int) []byte {
+	sealed := make([]byte, size)
+	copy(sealed[sumSize:], lines)
+	s.salt.seal(sealed)
+	return sealed
 }

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -111,5 +113,104 @@ func TestADroppedShardIsNotAwaited(t *testing.T) {
 	must(t, open(t, mem, roomy).Drop(awayShard))
 	if name := open(t, mem, roomy).Stats().Awaited; name != "" {
 		t.Fatalf("%s is awaited", name)
+	}
+}
+
+func TestAShardThatIsDroppedOnAFullDiskIsNotAwaited(t *testing.T) {
+	for _, away := range []bool{false, true} {
+		mem := filled(t, newMaker(67).blocks(0, 32, 5000, 2), true)
+		want := ""
+		if s := open(t, mem, roomy); away {
+			want = s.table(tableOf(item.Bundle, awayShard)).dataFile
+			moveAway(t, s, mem)
+		}
+		mem.SetSize(1) // Another program takes whatever is freed.
+		s := open(t, mem, roomy)
+		if err := s.Drop(0, 1); len(s.Shards()) != 6 {
+			t.Fatalf("the drop left %v: %v", s.Shards(), err)
+		}
+		if got := open(t, mem.PowerLoss(nil), roomy).Awaited(); got != want {
+			t.Errorf("%q is awaited, want %q", got, want)
+		}
+	}
+}
+
+func TestABackfillEndsNoWaitForTheBlocksAroundIt(t *testing.T) {
+	for _, indexed := range []bool{false, true} {
+		m := newMaker(68)
+		oldest, newest := m.blocks(0, 16, 500, 0), m.blocks(200, 216, 500, 0)
+		mem := filled(t, slices.Concat(newest, oldest), indexed)
+		takeOut(t, mem, "bundles")
+		for i, items := range [][]item.Verified{m.blocks(16, 100, 500, 0), oldest, newest} {
+			s := open(t, mem, roomy)
+			must(t, errors.Join(s.Put(items), s.Tidy(), s.Close()))
+			if i == 0 { // Nor does damage to the new files.
+				for g := range s.gistsOf(item.Bundle) {
+					flip(t, mem, s.table(g.id).dataFile, 100)
+				}
+			}
+			if name := open(t, mem, roomy).Awaited(); (name == "") != (i == 2) {
+				t.Fatalf("after batch %d, %q is awaited", i, name)
+			}
+		}
+	}
+}
+
+func TestADamagedBundleIsNotAwaited(t *testing.T) {
+	for _, blocks := range []uint64{8, 32} {
+		sound := filled(t, newMaker(69).blocks(0, blocks, 5000, 0), false)
+		file := open(t, sound, roomy).table(tableOf(item.Bundle, awayShard))
+		for _, off := range []int64{0, 10, headSize, 100, file.end / 2, file.end - 1} {
+			mem := sound.Clone()
+			flip(t, mem, file.dataFile, off)
+			if st := open(t, mem, roomy).Stats(); st.Awaited != "" || st.Bundles.Count != int(blocks)-1 {
+				t.Errorf("with a bad byte at %d, a store of %d blocks has %+v", off, blocks, st)
+			}
+		}
+	}
+}
+
+func TestAFileThatIsBackIsNotAwaitedDuringAFault(t *testing.T) {
+	mem := filled(t, newMaker(70).blocks(0, 32, 5000, 2), false)
+	putBack := moveAway(t, open(t, mem, roomy), mem)
+	s := open(t, mem, roomy)
+	putBack()
+	mem.SetFault(func(op disktest.Op, _ string) error {
+		if op == disktest.Write {
+			return syscall.EIO
+		}
+		return nil
+	})
+	_ = disk.Replace(s.quota, "history.tip", []byte("new"))
+	if err := s.Tidy(); err == nil || s.Awaited() != "" {
+		t.Errorf("with the fault %v, %q is awaited", err, s.Awaited())
+	}
+}
+
+func TestRunsAgreeWithBits(t *testing.T) {
+	of := func(bits uint64) runs {
+		var set []Range
+		for i := range uint64(7) {
+			if bits>>i&1 == 1 {
+				set = append(set, Range{i, i + 1})
+			}
+		}
+		return joined(set)
+	}
+	for n := range uint64(1 << 14) {
+		if a, b := n>>7, n&127; !slices.Equal(of(a).and(of(b)), of(a|b)) || !slices.Equal(of(a).without(of(b)), of(a&^b)) {
+			t.Fatalf("%v and %v give %v together, and %v apart", of(a), of(b), of(a).and(of(b)), of(a).without(of(b)))
+		}
+	}
+}
+
+func TestAFileThatReadsHaveMissedStaysOnTheRoll(t *testing.T) {
+	items := newMaker(71).blocks(0, 32, 5000, 0)
+	mem := filled(t, items, false)
+	s := open(t, mem, roomy)
+	moveAway(t, s, mem)
+	served(t, s, items)
+	if must(t, s.Close()); open(t, mem, roomy).Awaited() == "" {
+		t.Error("it is not awaited")
 	}
 }

@@ -68,10 +68,13 @@ type Store struct {
 	laggards []tableID
 	// tidiedAt is the version at the last call of Tidy.
 	tidiedAt uint64
-	// savedRoll is what the roll's file has. It is nil until that has been read, which is tried until rollDue.
-	savedRoll []byte
-	rollDue   time.Time
-	// struck has the shards that a drop takes off the roll, until that has been tried.
+	// roll has the lines of the roll's file, once rollCalled. Reading that is tried until rollDue.
+	roll       []byte
+	rollCalled bool
+	rollDue    time.Time
+	// rollStruck says that the file may still have lines of shards that were dropped.
+	rollStruck bool
+	// struck has the shards that were dropped before the roll could be read.
 	struck []item.Shard
 	// grewAt has when files were last found to have been added to by another program.
 	grewAt map[tableID]time.Time
@@ -85,7 +88,9 @@ type Store struct {
 	// listErr is why the folder could not be listed when that was last tried.
 	listErr error
 	// awaited has the shards that fall short of the roll. Only the writer changes it.
-	awaited roll
+	awaited map[item.Shard]absence
+	// leaving says that those are among the doubts.
+	leaving bool
 
 	version atomic.Uint64
 	damaged atomic.Uint64

@@ -46,6 +46,8 @@ func (s *Store) Tidy() error {
 	return s.change(func() error {
 		quiet := s.tidiedAt == s.Version()
 		s.tidiedAt = s.Version()
+		defer s.saveRoll()
+		defer s.stopAwaiting()
 		if s.Fault() != nil || s.journal.doubtful {
 			return cmp.Or(s.recover(), s.reviewDue())
 		}
@@ -54,8 +56,6 @@ func (s *Store) Tidy() error {
 		}
 		s.adopt()
 		_ = s.callRoll() // holds back a sweep until it works
-		defer s.saveRoll()
-		defer s.stopAwaiting()
 		if err := cmp.Or(s.reviewDue(), s.sweepIfDue()); err != nil || !quiet || s.journal.length.Load() <= batchSize {
 			return err
 		}

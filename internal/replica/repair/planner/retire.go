@@ -50,7 +50,7 @@ func (p *Planner) planRetirement() {
 			p.start(&Farewell{q.Contact, q})
 		}
 	}
-	switch left := p.local.FileAway || slices.ContainsFunc(p.shards, (*shard).left); {
+	switch left := slices.ContainsFunc(p.shards, (*shard).left); {
 	case left && r.release != nil:
 		p.stop(r.release)
 		r.release = nil
@@ -113,9 +113,6 @@ func (p *Planner) obstacle() (worst Obstacle) {
 	if !p.local.Retiring || p.wakeAt(p.retirement.since.Add(urgentPatience)) {
 		return 0
 	}
-	if p.local.FileAway {
-		return FileAway
-	}
 	for _, s := range p.shards {
 		o := Copying
 		switch {
@@ -130,6 +127,9 @@ func (p *Planner) obstacle() (worst Obstacle) {
 			o = Unshown
 		}
 		worst = max(worst, o)
+	}
+	if worst == Unread && p.local.FileAway {
+		return FileAway
 	}
 	return worst
 }
