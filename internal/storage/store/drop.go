@@ -72,6 +72,7 @@ func (s *Store) drop(shards []item.Shard, shown []Missing) error {
 	}
 	var struck []item.Shard
 	for _, shard := range shards {
+		s.disown(shard)
 		if s.excuse(shard, shown) {
 			struck = append(struck, shard)
 		}
@@ -86,6 +87,7 @@ func (s *Store) drop(shards []item.Shard, shown []Missing) error {
 	if err := s.remove(tables...); err != nil {
 		return err
 	}
+	s.dropStrays(shards)
 	s.heldBy = nil
 	return s.sweepIfDue()
 }

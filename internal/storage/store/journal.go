@@ -73,6 +73,8 @@ type journal struct {
 	// salvaged has the names of the files of salvage, and adoptions counts the calls of [Store.adopt] since the last was made.
 	salvaged  []string
 	adoptions uint
+	// disowned has the items that were dropped with proof, and that those files may still have.
+	disowned map[Missing]bool
 	// strays is nil if there are none. Anyone may read it.
 	strays atomic.Pointer[strays]
 }

@@ -158,3 +158,35 @@ func TestASweepKeepsUsedCodeThatAnIndexLeavesOut(t *testing.T) {
 	}
 	holdsExactly(t, open(t, mem, roomy), outside(items, 0, 1, 2, awayShard, 4))
 }
+
+func TestSalvageThatHasNoRoomGoesWithItsShards(t *testing.T) {
+	items := newMaker(72).blocks(0, 64, 200_000, 0)
+	mem := filled(t, items, true)
+	s := open(t, mem, roomy)
+	var both []byte
+	for _, shard := range []item.Shard{2, 3} {
+		name := s.table(tableOf(item.Bundle, shard)).dataFile
+		data, err := disk.ReadFile(mem, name)
+		must(t, errors.Join(err, mem.Truncate(name, int64(len(data)/2))))
+		both = append(both, data...)
+	}
+	must(t, disk.Replace(mem, s.salvageFile("1"), both))
+	s = open(t, mem, 6<<20)
+	for i, shard := range []item.Shard{2, 3} {
+		proof := listed(t, s, shard)
+		if err := s.DropProved(proof); !errors.Is(err, ErrUnproved) {
+			t.Fatalf("a drop with no proof of the salvage: %v", err)
+		}
+		proof.Shown = s.Doubts()[0].Items
+		must(t, s.DropProved(proof))
+		if _, err := mem.Size(s.salvageFile("1")); len(s.Doubts()) != 1-i || (err == nil) != (i == 0) {
+			t.Fatalf("after the drop of shard %d there are %d doubts, and the salvage gives %v", shard, len(s.Doubts()), err)
+		}
+		if rest := outside(items, 2, shard); len(served(t, open(t, mem.Clone(), roomy), rest)) != len(rest) {
+			t.Fatalf("the drop of shard %d has cost other items", shard)
+		}
+	}
+	if must(t, s.Tidy()); len(s.Doubts()) > 0 || s.Awaited() != "" {
+		t.Errorf("the doubts are %v, and %q is awaited", s.Doubts(), s.Awaited())
+	}
+}

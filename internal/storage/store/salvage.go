@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"math/bits"
 	"slices"
 	"time"
@@ -25,7 +26,7 @@ func (f *folder) salvageFile(id string) string { return salvagePrefix + id + "."
 
 func (j *journal) addSalvage(name string) {
 	if !slices.Contains(j.salvaged, name) {
-		j.salvaged, j.adoptions = append(j.salvaged, name), 0
+		j.salvaged, j.adoptions, j.disowned = append(j.salvaged, name), 0, nil
 	}
 }
 
@@ -60,6 +61,8 @@ func (j *journal) salvageWhole() error {
 // Strays are what a store has only in its salvage, or in a journal that it could not replay.
 type strays struct {
 	items map[item.Shard][]Missing
+	// files names those that have a shard's items.
+	files map[item.Shard][]string
 	// unreadSince is when some of those files were first found unreadable, if they still are.
 	unreadSince time.Time
 	// unknown says that the unread bytes may be any items, and readErr that a file gives none at all.
@@ -67,10 +70,19 @@ type strays struct {
 	readErr error
 }
 
-// add notes a frame, unless it is a blob's.
-func (s *strays) add(n frameName, block uint64) {
-	if kind, shard := n.table.kind(), n.table.shard(); kind != blobKind {
-		s.items[shard] = append(s.items[shard], Missing{kind, block, scramble(idOf(n.name))})
+func newStrays() *strays {
+	return &strays{items: map[item.Shard][]Missing{}, files: map[item.Shard][]string{}}
+}
+
+func (n frameName) missing(block uint64) Missing {
+	return Missing{n.table.kind(), block, scramble(idOf(n.name))}
+}
+
+// add notes a frame of a file, unless it is a blob's.
+func (s *strays) add(file string, n frameName, block uint64) {
+	if shard := n.table.shard(); n.table.kind() != blobKind {
+		s.items[shard] = append(s.items[shard], n.missing(block))
+		s.files[shard] = slices.Compact(append(s.files[shard], file))
 	}
 }
 
@@ -92,11 +104,9 @@ func (s *Store) adopt() {
 	if j.adoptions++; bits.OnesCount(j.adoptions) > 1 {
 		return
 	}
-	left := &strays{items: map[item.Shard][]Missing{}}
+	left := newStrays()
 	for _, name := range names {
-		if s.adoptFile(name, left) && name != j.journalFile && disk.IgnoreMissing(s.fs.Remove(name)) == nil {
-			j.salvaged = slices.DeleteFunc(j.salvaged, func(other string) bool { return other == name })
-		}
+		s.useUp(name, left)
 	}
 	if len(left.items) == 0 && left.unreadSince.IsZero() {
 		left = nil
@@ -106,7 +116,57 @@ func (s *Store) adopt() {
 	}
 }
 
-// adoptFile reports whether the store has all that a file holds. It adds what it has not to left.
+// useUp adopts a file, and removes it if it is of salvage and has nothing more to give.
+func (s *Store) useUp(name string, left *strays) {
+	j := s.journal
+	if s.adoptFile(name, left) && name != j.journalFile && disk.IgnoreMissing(s.fs.Remove(name)) == nil {
+		j.salvaged = slices.DeleteFunc(j.salvaged, func(other string) bool { return other == name })
+	}
+	if len(j.salvaged) == 0 && j.late == nil {
+		j.disowned = nil
+	}
+}
+
+// disown notes that a shard is being dropped with proof, so that neither its strays nor the items beside them are adopted.
+func (s *Store) disown(shard item.Shard) {
+	strays := s.strays().items[shard]
+	if len(strays) == 0 {
+		return
+	}
+	if s.journal.disowned == nil {
+		s.journal.disowned = map[Missing]bool{}
+	}
+	for _, m := range strays {
+		s.journal.disowned[m] = true
+	}
+	for _, kind := range itemKinds {
+		// What an error hides becomes a stray, and is proved again.
+		_ = s.table(tableOf(kind, shard)).eachIn(All, func(e entry) { s.journal.disowned[Missing{kind, e.block, scramble(e.id)}] = true })
+	}
+}
+
+// dropStrays forgets those of shards that are disowned, and removes the files that were kept only for them.
+func (s *Store) dropStrays(shards []item.Shard) {
+	left := *s.strays()
+	left.items, left.files = maps.Clone(left.items), maps.Clone(left.files)
+	var files []string
+	for _, shard := range shards {
+		files = append(files, left.files[shard]...)
+		delete(left.items, shard)
+		delete(left.files, shard)
+	}
+	if len(files) == 0 {
+		return
+	}
+	slices.Sort(files)
+	for _, name := range slices.Compact(files) {
+		s.useUp(name, newStrays())
+	}
+	s.journal.strays.Store(&left)
+	s.version.Add(1)
+}
+
+// adoptFile reports whether the store has, or has disowned, all that a file holds. It adds what it has not to left.
 func (s *Store) adoptFile(name string, left *strays) (done bool) {
 	b, stored := batch{sound: map[frameName]bool{}}, true
 	var bundles []frameName
@@ -118,13 +178,16 @@ func (s *Store) adoptFile(name string, left *strays) (done bool) {
 		}
 		for _, f := range b.frames {
 			if !stored {
-				left.add(f.frameName, f.block)
+				left.add(name, f.frameName, f.block)
 			}
 		}
 		b.frames, b.size = nil, 0
 	}
 	stage := func(h head, body []byte) error {
 		n := frameName{s.homeOf(h, body), h.name}
+		if s.journal.disowned[n.missing(h.block)] {
+			return nil
+		}
 		if n.table.kind() == item.Bundle {
 			bundles = append(bundles, n)
 		}
@@ -142,9 +205,9 @@ func (s *Store) adoptFile(name string, left *strays) (done bool) {
 	adopter := &finder{frame: stage, unread: func(w write, h head) error {
 		n := frameName{w.table, h.name}
 		lacking, err := s.lacks(&b, n)
-		if lacking {
+		if lacking && !s.journal.disowned[n.missing(h.block)] {
 			bodiless = true
-			left.add(n, h.block)
+			left.add(name, n, h.block)
 		}
 		return err
 	}}
