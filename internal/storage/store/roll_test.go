@@ -149,8 +149,8 @@ func TestABackfillEndsNoWaitForTheBlocksAroundIt(t *testing.T) {
 					flip(t, mem, s.table(g.id).dataFile, 100)
 				}
 			}
-			if name := open(t, mem, roomy).Awaited(); (name == "") != (i == 2) {
-				t.Fatalf("after batch %d, %q is awaited", i, name)
+			if name := open(t, mem, roomy).Awaited(); (name == "") != (i == 2) || name != s.Awaited() {
+				t.Fatalf("after batch %d, %q is awaited, and %q after a restart", i, s.Awaited(), name)
 			}
 		}
 	}
