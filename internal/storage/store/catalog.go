@@ -256,9 +256,9 @@ func (s *Store) gists(first, last tableID) iter.Seq[gist] {
 	}
 }
 
-// gistsOf yields those of every table of a kind.
-func (s *Store) gistsOf(kind item.Kind) iter.Seq[gist] {
-	return s.gists(tableOf(kind, 0), tableOf(kind, item.MaxShard))
+// bundleGists yields those of every table of bundles.
+func (s *Store) bundleGists() iter.Seq[gist] {
+	return s.gists(tableOf(item.Bundle, 0), tableOf(item.Bundle, item.MaxShard))
 }
 
 // sumOfPages returns that of the tables from first to last, if the sums of their pages tell it for some blocks.

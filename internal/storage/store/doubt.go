@@ -52,7 +52,7 @@ func (s *Store) Doubts() (doubts []Doubt) {
 	}
 	if strays.unknown {
 		shards[0] = true
-		for g := range s.gistsOf(item.Bundle) {
+		for g := range s.bundleGists() {
 			shards[g.id.shard()] = true
 		}
 	}

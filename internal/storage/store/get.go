@@ -218,7 +218,7 @@ func (s *Store) Blob(hash item.BlobHash) (item.PackedBlob, error) {
 }
 
 func (s *Store) eachBundle(visit func(*table, entry) error) error {
-	for g := range s.gistsOf(item.Bundle) {
+	for g := range s.bundleGists() {
 		t := s.table(g.id)
 		entries, err := t.entries(All)
 		if err != nil {

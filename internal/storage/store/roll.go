@@ -128,7 +128,7 @@ func (s *Store) writeRoll(lines func() []byte) {
 // takeRoll returns the lines that the roll should have. It reads no index of a file that is as it was.
 func (s *Store) takeRoll() []byte {
 	shards := slices.Collect(maps.Keys(s.awaited))
-	for g := range s.gistsOf(item.Bundle) {
+	for g := range s.bundleGists() {
 		shards = append(shards, g.id.shard())
 	}
 	slices.Sort(shards)

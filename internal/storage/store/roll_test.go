@@ -145,7 +145,7 @@ func TestABackfillEndsNoWaitForTheBlocksAroundIt(t *testing.T) {
 			s := open(t, mem, roomy)
 			must(t, errors.Join(s.Put(items), s.Tidy(), s.Close()))
 			if i == 0 { // Nor does damage to the new files.
-				for g := range s.gistsOf(item.Bundle) {
+				for g := range s.bundleGists() {
 					flip(t, mem, s.table(g.id).dataFile, 100)
 				}
 			}
