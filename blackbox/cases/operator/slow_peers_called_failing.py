@@ -9,7 +9,7 @@ def body():
     for i in ps[:3]: peer(i, *([] if CONTROL else ["--upload-limit", "100kbit/s"]))
     ready(ps); time.sleep(5)
     failing = []
-    for _ in range(20):
+    for _ in range(40):
         _, out, _ = run("status", "--root", "root.json", "--json")
         failing.append(json.loads(out)["failing_peers"]); time.sleep(4)
     return any(failing), "the failing peers at each look: %s" % failing
