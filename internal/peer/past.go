@@ -38,7 +38,9 @@ func loadPast(folder disk.FS) []wire.Stay {
 func (p *Peer) keepPast(ctx context.Context) {
 	var saved []wire.Stay
 	var savedAt time.Time
-	same := func(a, b wire.Stay) bool { return a.Contact == b.Contact && a.Met.Equal(b.Met) && a.Gone.Equal(b.Gone) }
+	same := func(a, b wire.Stay) bool {
+		return a.Contact == b.Contact && a.Met.Equal(b.Met) && a.Gone.Equal(b.Gone) && a.Away.Until.Equal(b.Away.Until)
+	}
 	for ended := false; !ended; {
 		ended = beat.Sleep(ctx, beat.Align(tidyEvery)) != nil
 		stays, now := p.member.Past(), time.Now()

@@ -91,7 +91,7 @@ func (m *Member) Holders(point uint64) (worst Fate) {
 // stays returns some of those of this peer, the live and the departed. It needs m.mu.
 func (m *Member) stays(wanted func(transport.ID) bool) (found []wire.Stay) {
 	if self := m.table.Self(); wanted(self) {
-		found = append(found, wire.Stay{Entry: hint.Entry{Contact: transport.Contact{ID: self}, Hint: m.own}, Met: m.firstStarted, Heard: time.Now()})
+		found = append(found, wire.Stay{Entry: hint.Entry{Contact: transport.Contact{ID: self}, Hint: m.own}, Met: m.firstStarted, Heard: time.Now(), Away: m.away})
 	}
 	for _, p := range m.peers {
 		if p.standing() == live && wanted(p.ID) {
@@ -131,7 +131,7 @@ func (m *Member) fate(gone []wire.Stay, hosts int, point uint64) Fate {
 	last, self := distance(gone[len(gone)-1].ID), distance(m.table.Self())
 	maybeFull, beforeSelf := 0, 0
 	for _, s := range m.stays(func(id transport.ID) bool { return distance(id) < max(last, self) }) {
-		if s.Failing = m.table.Hint(s.Contact).Failing; !s.Sound() || s.Met.After(cameBy) || !s.Gone.IsZero() && s.Gone.Before(stayedUntil) {
+		if s.Failing = m.table.Hint(s.Contact).Failing; !s.Sound() || s.Met.After(cameBy) || spans(s.Away, gone) || !s.Gone.IsZero() && s.Gone.Before(stayedUntil) {
 			continue
 		}
 		if distance(s.ID) < last {

@@ -71,6 +71,8 @@ type Member struct {
 	hints
 	// firstStarted is when this peer first ran, as far as it knows.
 	firstStarted time.Time
+	// away is the gap in its own stay, as others have told it.
+	away wire.Absence
 
 	watched []transport.Contact
 	alarmed time.Time

@@ -41,14 +41,14 @@ func (m *Member) remember(s wire.Stay) {
 	known, departed := m.departed[s.ID]
 	switch p := m.alive(held.Contact); {
 	case s.ID == m.table.Self():
-		m.firstStarted = earlier(m.firstStarted, s.Met)
+		m.firstStarted, m.away = earlier(m.firstStarted, s.Met), m.departed.graver(m.away, s.Away)
 	case p != nil:
-		p.met = earlier(p.met, s.Met)
+		p.met, p.away = earlier(p.met, s.Met), m.departed.graver(p.away, s.Away)
 	case departed:
 		if known.Gone.Before(m.started) && s.Heard.After(known.Gone) { // it outlasted this peer's last run
 			known.Heard, known.Gone = s.Heard, s.Gone
 		}
-		known.Met = earlier(known.Met, s.Met)
+		known.Met, known.Away = earlier(known.Met, s.Met), m.departed.graver(known.Away, s.Away)
 		m.departed[s.ID] = known
 	case len(m.departed) < maxDeparted && time.Since(s.Gone) < mourning:
 		m.departed[s.ID] = s

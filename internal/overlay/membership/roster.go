@@ -49,6 +49,8 @@ type peer struct {
 	state state
 	// met and heard are when it was first and last live, and pinged when its last ping ended.
 	met, heard, pinged time.Time
+	// away is the gap in its stay that matters most.
+	away wire.Absence
 	// absent is when it stopped being live, or first failed to be.
 	absent time.Time
 	misses int // in a row
@@ -83,7 +85,7 @@ func (p *peer) standing() state {
 }
 
 func (p *peer) stay() wire.Stay {
-	return wire.Stay{Entry: hint.Entry{Contact: p.Contact, Hint: p.said}, Met: p.met, Heard: p.heard}
+	return wire.Stay{Entry: hint.Entry{Contact: p.Contact, Hint: p.said}, Met: p.met, Heard: p.heard, Away: p.away}
 }
 
 // A roster is the peers that a member pings. It decides who is live, who is
@@ -257,6 +259,7 @@ func (r *roster) markLive(p *peer, a answer) {
 	}
 	if p.state != live {
 		p.met = cmp.Or(r.departed[p.ID].Met, p.met, time.Now())
+		p.away = r.departed.graver(p.away, r.departed.onReturn(r.departed[p.ID]))
 		delete(r.departed, p.ID)
 		p.Since, p.hidden, p.checked = time.Now(), false, time.Time{} // dialers may have tried while it was away
 	}
@@ -290,7 +293,7 @@ func (r *roster) contestID(p *peer, key transport.PublicKey) bool {
 	switch {
 	case old == nil || old.state == unheard:
 	case old.Key == key: // it has moved
-		p.met = old.met
+		p.met, p.away = old.met, old.away
 		r.markAbsent(old, silent, true)
 		return false
 	case old.state != live:
