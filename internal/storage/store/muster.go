@@ -91,12 +91,17 @@ func (s *Store) isDamagedFileOf(t *table, m muster) (bool, error) {
 	return (badSectors || len(holes) > 0) && !slices.ContainsFunc(holes, t.mayBeUnwritten), nil
 }
 
-// mayBeUnwritten reports whether a hole may have zeros for its first body's checksum, or at its end.
+// mayBeUnwritten reports whether a hole may have zeros for its first body's checksum, for a sector, or at its end.
 // A replay of the journal leaves such holes in place of a file that is away, and so does an unfinished copy.
 func (t *table) mayBeUnwritten(hole entry) bool {
 	blank := func(off int64, size int) bool {
 		b, err := t.read(t.dataFile, off, size)
 		return err != nil || bytes.Count(b, []byte{0}) == size
+	}
+	for off := (hole.off + sectorSize - 1) &^ (sectorSize - 1); off+sectorSize <= hole.end(); off += sectorSize {
+		if blank(off, sectorSize) {
+			return true
+		}
 	}
 	return blank(hole.off+headSize, sumSize) || blank(hole.end()-bodyStart, bodyStart)
 }

@@ -170,6 +170,22 @@ func TestADamagedBundleIsNotAwaited(t *testing.T) {
 	}
 }
 
+func TestAFileWithZerosInItsMiddleIsAwaited(t *testing.T) {
+	sound := filled(t, newMaker(72).blocks(0, 64, 20_000, 0), false)
+	file := open(t, sound, roomy).table(tableOf(item.Bundle, awayShard))
+	for off := int64(0); off+sectorSize < file.end; off += sectorSize {
+		mem := sound.Clone()
+		data, err := disk.ReadFile(mem, file.dataFile)
+		must(t, err)
+		clear(data[off : off+sectorSize])
+		must(t, disk.Replace(mem, file.dataFile, data))
+		s := open(t, mem, roomy)
+		if st := s.Stats(); st.Bundles.Count < 64 && st.Awaited != file.dataFile {
+			t.Errorf("with zeros at %d, %q is awaited", off, st.Awaited)
+		}
+	}
+}
+
 func TestAFileThatIsBackIsNotAwaitedDuringAFault(t *testing.T) {
 	mem := filled(t, newMaker(70).blocks(0, 32, 5000, 2), false)
 	putBack := moveAway(t, open(t, mem, roomy), mem)
