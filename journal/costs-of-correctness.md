@@ -25,6 +25,16 @@ Later fixes were timed in the same way, `fd4fdef` against `b9c1749`. Those keep 
 
 The medians are 9% and 14% higher again, and inside the earlier range. The cause was not isolated.
 
+All the fixes together, at `caacb91`:
+
+| | the release | fixed |
+| --- | --- | --- |
+| stored after, s | 19.3, 19.3, 20.2 | 22.0, 16.2, 24.9 |
+| processor time, s | 143, 112, 110 | 139, 124, 131 |
+| the worst peer's memory, MB | 53, 52, 52 | 55, 56, 54 |
+
+The medians are 14% and 16% higher. The untimed first runs took 19.5 and 27.5 s.
+
 ## Reading
 
 At `bd2f2e6`, on real processes. It is the reference workload, shortened to fit: 500 peers, a fifth of them liars, and 100% churn an hour.
