@@ -41,6 +41,7 @@ The scripts are in `blackbox/cases`.
 - A last holder that is back from a long partition may still wait in a backfill. An owner that trails a bridge denies that backfill's own items.
 - With a restarted peer's quiet cut to 27 s, two simulated days left a shard at 7 copies for too long. That change was undone, and the cause may be a fault of its own.
 - A holder that returns with its key and an older disk may pass for a witness of an outage. So may a peer that came back just before it, or that missed two.
+- Six minutes after 109 faults among about 30 peers with no mirrors, half of all unknown hashes were still `unavailable`, though every shard had 8 copies. A run with mirrors did not show it.
 - An audit that the auditor's own congestion delays strikes an honest holder after four excuses.
 - Ten overlapping retirements among other faults did not end in 412 s. There may have been too few hosts with room.
 - `TestSmallPeersComeToRestSoonAfterTheLastWrite` drops one shard late on seed 41, which CI does not run.
