@@ -10,4 +10,7 @@ Found by a tester (a model), on real processes. [The fix for one bad byte](bug-b
 
 **Test.** `TestAFileWithZerosInItsMiddleIsAwaited`.
 
+**Still open.** Another tester (a model) found that zeros are not awaited if they come while the peer runs, or fill no whole sector. `retire` then exits with 0. No fix has been tried.
+`TestZerosThatFillNoWholeSectorAreAwaited` shows the second.
+
 **Cost.** A start reads a damaged file's holes once more. A bad byte in a bundle that has a sector of zeros of its own is awaited like a file that is away.

@@ -51,7 +51,7 @@ The scripts are in `blackbox/cases`.
 | test | how often | what is known |
 | --- | --- | --- |
 | `TestARestartOfEveryPeerCopiesNothing` | was 1 run in 50 to 100 | [a cause is fixed](bug-queue-marks-a-peer-as-failing.md), with too few runs since to prove it |
-| `TestAFullRegionSpillsIntoTheNext` | once in about 30 runs | [a cause that fits](bug-receipt-for-a-mirror.md) is fixed, and it has not failed in 22 runs since |
+| `TestAFullRegionSpillsIntoTheNext` | once in about 30 runs | [a cause that fits](bug-receipt-for-a-mirror.md) is fixed. Since then its load has once passed its limit of 120 s. That is not traced: 40 further loads took 60 to 94 s, and 6 were stopped before their end |
 | `TestALastCopyIsRescuedWhileAnEighthIsBeingReplaced` | twice in about 30 runs | not seen since [the patrol is paced](bug-patrol-of-large-heads.md) |
 | `blackbox faults -mode short` | 1 run of 7, at a load of over 400 | a refusal took 3.4 s, against 3 |
 | `TestAPullGoesOnInsideABlock`, `TestANewcomerBeyondTheRadiusCopiesOnlyWhatLosesAHolder` | once or twice, at a load of over 100 | did not repeat in 72 and 13 runs |

@@ -170,10 +170,13 @@ func TestADamagedBundleIsNotAwaited(t *testing.T) {
 	}
 }
 
-func TestAFileWithZerosInItsMiddleIsAwaited(t *testing.T) {
+func TestAFileWithZerosInItsMiddleIsAwaited(t *testing.T) { zerosAreAwaited(t, 0) }
+
+// zerosAreAwaited tries a sector's length of zeros at each place that lies skew past a sector's start.
+func zerosAreAwaited(t *testing.T, skew int64) {
 	sound := filled(t, newMaker(72).blocks(0, 64, 20_000, 0), false)
 	file := open(t, sound, roomy).table(tableOf(item.Bundle, awayShard))
-	for off := int64(0); off+sectorSize < file.end; off += sectorSize {
+	for off := skew; off+sectorSize < file.end; off += sectorSize {
 		mem := sound.Clone()
 		data, err := disk.ReadFile(mem, file.dataFile)
 		must(t, err)
