@@ -70,22 +70,32 @@ linters:
             - github.com/larchain/tracewell/internal/bridge
         larchain:
           list-mode: lax
-          files: ["!$test", "**/internal/larchain/**", "!**/internal/larchain/archive/**", "!**/internal/larchain/attester/**"]
+          files: ["!$test", "**/internal/larchain/**"]
           deny: [{pkg: github.com/larchain/tracewell/internal/, desc: imports point down the layers}]
           allow:
             - github.com/larchain/tracewell/internal/base
             - github.com/larchain/tracewell/internal/proof
             - github.com/larchain/tracewell/internal/larchain
-        # A node and an attester each save their chain. The rest of Larchain touches no disk.
-        archive:
+        api:
           list-mode: lax
-          files: ["!$test", "**/internal/larchain/archive/**", "**/internal/larchain/attester/**"]
+          files: ["!$test", "**/internal/api/**"]
+          deny: [{pkg: github.com/larchain/tracewell/internal/, desc: imports point down the layers}]
+          allow:
+            - github.com/larchain/tracewell/internal/base
+            - github.com/larchain/tracewell/internal/proof
+            - github.com/larchain/tracewell/internal/larchain
+            - github.com/larchain/tracewell/internal/api
+        node:
+          list-mode: lax
+          files: ["!$test", "**/internal/node/**"]
           deny: [{pkg: github.com/larchain/tracewell/internal/, desc: imports point down the layers}]
           allow:
             - github.com/larchain/tracewell/internal/base
             - github.com/larchain/tracewell/internal/proof
             - github.com/larchain/tracewell/internal/storage/disk
             - github.com/larchain/tracewell/internal/larchain
+            - github.com/larchain/tracewell/internal/api
+            - github.com/larchain/tracewell/internal/node
         client:
           list-mode: lax
           files: ["!$test", "**/internal/client/**", "!**/lighttest/**"]
@@ -96,6 +106,7 @@ linters:
             - github.com/larchain/tracewell/internal/storage
             - github.com/larchain/tracewell/internal/overlay
             - github.com/larchain/tracewell/internal/larchain
+            - github.com/larchain/tracewell/internal/api
             - github.com/larchain/tracewell/internal/client
     errcheck:
       exclude-functions: [fmt.Fprint, fmt.Fprintf, fmt.Fprintln]

@@ -6,7 +6,7 @@ import (
 	"io"
 	"testing"
 
-	"github.com/larchain/tracewell/internal/larchain/query"
+	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
 

@@ -134,5 +134,5 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 
 ## Bugs
 
-Each `bug-*.md` beside this page is one bug: who found it, how it showed, its cause, its fix, its test, and what that cost. The testers were models.
+Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, its fix, its test, and what that cost. The testers were models.
 [costs-of-correctness](costs-of-correctness.md) times the fixes together, and [open-finds](open-finds.md) has the causes of faults that are still open.

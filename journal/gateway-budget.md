@@ -58,7 +58,7 @@ A paused caller is cut off only when someone waits.
 ## What is left
 
 - Under the flood of batches, refusals reached their callers after 9 s, not 8. [One cause](client-timing.md#two-late-refusals) is gone.
-- A replay's work is not known before it runs. So most refusals of such tasks come at the deadline. [They now take turns](bug-heavy-callers-stall.md), so that some finish.
+- A replay's work is not known before it runs. So most refusals of such tasks come at the deadline. [They now take turns](bugs/heavy-callers-stall.md), so that some finish.
 
 ## The CPU of an ordinary trace
 

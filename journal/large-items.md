@@ -1,7 +1,7 @@
 # One large item in memory at a time
 
 **Decision.** A peer's audits and repair pulls take turns over items of more than 2 MiB, and make way for a write or a rescue. An audit unpacks code as it arrives.
-[Rescues now take turns too](bug-peer-passes-its-memory.md), unless a source is slow.
+[Rescues now take turns too](bugs/peer-passes-its-memory.md), unless a source is slow.
 
 ## The problem
 

@@ -21,7 +21,7 @@ The scripts are in `blackbox/cases`.
 - Behind a router that filters by address alone, a holder in a small network may not notice that its port has been opened.
 - Retiring among 14 peers, half of them of the second release, stalled for 200 s in 1 run of 7, under overload. Drops among such peers have barely been tried.
 - On a slow line, a batch of three receipts of one large block was refused in 1 run of 2, as on the release.
-- An audit of a long part can overflow a line that has just become slower, for about a second, and [slow a client's read](bug-late-pieces-lower-the-uplink.md).
+- An audit of a long part can overflow a line that has just become slower, for about a second, and [slow a client's read](bugs/late-pieces-lower-the-uplink.md).
 - Peers that lie with remnants or gleanings of an epoch have not been tried on real processes.
 - With 16 shard bits, an upgraded last holder among peers of the second release took 95 to 123 s to reach five copies.
 - With 16 shard bits, nearly every locator of a young chain costs a file and an fsync. `Tidy` walks the folder every 10 s while writes wait, which takes 0.4 s for 45,000 files.
@@ -33,7 +33,7 @@ The scripts are in `blackbox/cases`.
 - Of 400 batches of 1,000 entries at once, none was answered in whole, once, on busy cores.
 - The last step of `blackbox faults` counts a mirror as a copy.
 - `blackbox faults -seed 461907468`, on 3 shared cores, had one refusal after 8.6 s.
-- With no attesters, a stored hash past the pin is `too_recent` only when the time runs out, and [another network's shorter chain](bug-pin-alone-takes-any-denial.md) goes unnoticed.
+- With no attesters, a stored hash past the pin is `too_recent` only when the time runs out, and [another network's shorter chain](bugs/pin-alone-takes-any-denial.md) goes unnoticed.
 - A partners' backfill with slow peers once took 194 s to end, against 40. A bridge once said `no_peers` for minutes while half of its 8 peers, at 100 kbit/s, were kept busy by readers.
 - A data file that arrives within one fsync of a write is overwritten. A wrong index that passes both samples is believed until a read meets a wrong entry. A kill between a drop and its sweep may forget the sweep.
 - Data files that are copied over those of a running peer make it refuse nearly everything until a restart, with no advice in `/health`.
@@ -50,9 +50,9 @@ The scripts are in `blackbox/cases`.
 
 | test | how often | what is known |
 | --- | --- | --- |
-| `TestARestartOfEveryPeerCopiesNothing` | was 1 run in 50 to 100 | [a cause is fixed](bug-queue-marks-a-peer-as-failing.md), with too few runs since to prove it |
-| `TestAFullRegionSpillsIntoTheNext` | once in about 30 runs | [a cause that fits](bug-receipt-for-a-mirror.md) is fixed. Since then its load has once passed its limit of 120 s. That is not traced: 40 further loads took 60 to 94 s, and 6 were stopped before their end |
-| `TestALastCopyIsRescuedWhileAnEighthIsBeingReplaced` | twice in about 30 runs | not seen since [the patrol is paced](bug-patrol-of-large-heads.md) |
+| `TestARestartOfEveryPeerCopiesNothing` | was 1 run in 50 to 100 | [a cause is fixed](bugs/queue-marks-a-peer-as-failing.md), with too few runs since to prove it |
+| `TestAFullRegionSpillsIntoTheNext` | once in about 30 runs | [a cause that fits](bugs/receipt-for-a-mirror.md) is fixed. Since then its load has once passed its limit of 120 s. That is not traced: 40 further loads took 60 to 94 s, and 6 were stopped before their end |
+| `TestALastCopyIsRescuedWhileAnEighthIsBeingReplaced` | twice in about 30 runs | not seen since [the patrol is paced](bugs/patrol-of-large-heads.md) |
 | `blackbox faults -mode short` | 1 run of 7, at a load of over 400 | a refusal took 3.4 s, against 3 |
 | `TestAPullGoesOnInsideABlock`, `TestANewcomerBeyondTheRadiusCopiesOnlyWhatLosesAHolder` | once or twice, at a load of over 100 | did not repeat in 72 and 13 runs |
-| `TestMachines` | whenever it gets under half a core | [traced](bug-machines-test-under-load.md) |
+| `TestMachines` | whenever it gets under half a core | [traced](bugs/machines-test-under-load.md) |

@@ -496,7 +496,7 @@ No drill borrows an honest peer's address, runs partner bridges, or has slow rea
 ## Two kinds of trouble, among 200 peers
 
 The check had passed on the first release, which had 20 kinds of fault. It had never had over 60 peers, slow lines between machines, or two kinds of trouble at once.
-A model wrote [six drills](../blackbox/README.md#two-kinds-of-trouble-at-once) from the docs, before it read any of the product. Each aims at a promise, an assumption or a limit that nothing outside had tried:
+A model wrote [six drills](../test/system/README.md#two-kinds-of-trouble-at-once) from the docs, before it read any of the product. Each aims at a promise, an assumption or a limit that nothing outside had tried:
 
 | the docs say | tried by |
 | --- | --- |

@@ -1,7 +1,7 @@
 # Whose receipts a bridge counts
 
 **Decision.** A crowd's receipts count only once every peer in it has been offered the item. A bridge checks all five signers of one item in each parcel that a partner
-returns, and all that partner's signers once any has failed. [The protocol](../docs/protocol/writing.md) has the rules. The second half was [reversed](bug-partners-signers.md): every signer is checked.
+returns, and all that partner's signers once any has failed. [The protocol](../docs/protocol/writing.md) has the rules. The second half was [reversed](bugs/partners-signers.md): every signer is checked.
 
 ## A crowd as the last resort
 

@@ -13,7 +13,7 @@ A verdict with no count or outcome beside it is from reading alone. No drill or 
 | `TestAbandonedFetchesLeaveNothing` | It ignores idle workers | `TestABurstLeavesTwoIdleWorkers` counts them. It passed 60 runs of 60, and fails with their limit removed |
 | `TestLongBodiesShareBoundedRoom` | It counted at 0.4 s, not 1 s | At 1 s it bounds the heap, since refused bodies are read and thrown away. That allows 32 KiB more a connection, for buffers. It passed 60 of 60 |
 | quiet journals, in `blackbox` | It passed with `Tidy` off | `TestAQuietPeerEmptiesItsJournalBetweenScrubs` passed 60 of 60, and fails with `Tidy` off. The documented 1 MiB may still stay |
-| `TestAPullGoesOnInsideABlock` (3b9681a) | The newcomer joins two minutes later | `TestANewcomerJustAfterALongLoadIsFilledInAMinute` has no pause, and half as many locators again, since the old form passed 33 runs of 33. It got no item in a minute until [a fix](bug-late-newcomer.md) |
+| `TestAPullGoesOnInsideABlock` (3b9681a) | The newcomer joins two minutes later | `TestANewcomerJustAfterALongLoadIsFilledInAMinute` has no pause, and half as many locators again, since the old form passed 33 runs of 33. It got no item in a minute until [a fix](bugs/late-newcomer.md) |
 | `heavyGateway`, in `TestPausedReadersHoldNobodyUp` | Replays are kept out of the budget, though an archive node pays for them | `TestPausedReadersOfAnArchiveNodeHoldNobodyUp` charges them. It took 1.4 to 2.4 s against 1 in 8 runs of 60, and the eased form failed 2 of 305. It has since left the `open` tag unchanged |
 | `rescue -public` (a80f44f) | Mirrors count as copies, since a folder does not tell them apart | `status` rules them out (7f065ce), as the second review describes |
 | `flood` | Only a third of the greedy readers had to last, since a batch could give up | All must (ff3d9db) |
@@ -31,7 +31,7 @@ Each strict form is under the `open` tag. The eased one stays, to guard what doe
 | `TestOtherHostsCannotKeepAHolderFromAClient` | The auditing peers are killed. Its new bound on the long read is stricter | `TestAuditsDoNotSlowAClientOfABusyHolder` | 0.64 s against 0.5, in its third run |
 | `TestNewKeysBuyALiarFewLies` | Its searches got a deadline. The test of a liar that waits allows 16 lies in three days, where the first release allowed 11 | `TestAppealsBuyALiarNoMoreThanElevenLies` | 15 |
 | *liars*, in `blackbox` | One ping to a banned peer is allowed | `TestABannedPeerIsSentNothing` | 65 bytes |
-| `TestTheSmallSideOfAPartitionCopiesLittle`, and its twin | The old bound holds at 30 s, not 75 or 100. It [conflicts with the rescue after a mass death](bug-rescue-after-a-mass-death.md) | `TestTheSmallSideOfALongPartitionAtMostDoubles` | 3.8 times the items. The twin's old form failed on one seed of two, and was not kept as well |
+| `TestTheSmallSideOfAPartitionCopiesLittle`, and its twin | The old bound holds at 30 s, not 75 or 100. It [conflicts with the rescue after a mass death](bugs/rescue-after-a-mass-death.md) | `TestTheSmallSideOfALongPartitionAtMostDoubles` | 3.8 times the items. The twin's old form failed on one seed of two, and was not kept as well |
 | `TestARestartOfEveryPeerCopiesNothing` | New mirrors are allowed | `TestARestartOfEveryPeerMovesNoMirror` | 19 mirrored items, in 1 run of 23 |
 | `TestAListedSizeBuysNoTime`, `TestASlowHolderOfALongPartIsACopy` | The second tries a census, and replaced a test of repair's audit | `TestAnHonestSlowHolderOfALongPartPassesItsAudit` | the honest holder fails |
 | `TestAnItemThatNobodySendsHoldsUpNoOther` (f899141) | Its check of copies is the same, and it is stricter over ten minutes. But all of those listings may come in the first two | `TestAWithheldItemCostsFewListingsEarlyOn` | 35 against 32, in 1 run of 30 |
@@ -41,7 +41,7 @@ Each strict form is under the `open` tag. The eased one stays, to guard what doe
 | test | why |
 | --- | --- |
 | `TestDemandForNothingSetsOffNoChainOfSearches` | Only peers can now start those searches, so peers ask. The limits are the same, and a new test covers strangers |
-| the tests of padding, `TestRequestsThatWaitedInTheSocketAreShed` | A lapsed token reaches the same paths, under the same limits. That a first call now takes two round trips is [a recorded cost](bug-padding-to-a-third-address.md), with its own test |
+| the tests of padding, `TestRequestsThatWaitedInTheSocketAreShed` | A lapsed token reaches the same paths, under the same limits. That a first call now takes two round trips is [a recorded cost](bugs/padding-to-a-third-address.md), with its own test |
 | the planted `no-ban` | The same two calls, with their new arguments |
 | `TestAPeerWithVeryManyShardsRetires` | The retirement must still outlast 6 minutes and end in 15. The old load now retires in under 2, and fails only that guard |
 | `TestLostLocatorsAreSeenThoughMostShardsAreEmpty` (8314ee4) | It wants the same lost shards. A chain that stands still is rightly stale |
@@ -99,7 +99,7 @@ Another model, which also wrote none of the changes, read the later ones in the 
 | `TestManyShardsAreIndexedWithFewFsyncsAndSurviveAPowerLoss` (ffa3b4b) | Its 16 bits, load and checks are now `TestShardsOfAnItemOrTwoGetNoIndexes`. With 13 bits it must still put 1,000 indexes through a power loss |
 | `TestAFewPeersFindARouterInAMinute` (3b4ece2) | `TestAFewPeersSufficeToFindARouter` has its minute again, for one run and not twenty |
 | the checks of bans in `blackbox` (2b21b2e) | They read more clients' folders, and fail if they find no ban |
-| `TestASearchWaitsUntilTheProcessorKeepsUp` (24d5140) | It had wanted a refusal with no search in hand, which was [a fault](bug-cached-reads-starve-fetches.md). It now forbids that, and wants the same refusal with 100 in hand |
+| `TestASearchWaitsUntilTheProcessorKeepsUp` (24d5140) | It had wanted a refusal with no search in hand, which was [a fault](bugs/cached-reads-starve-fetches.md). It now forbids that, and wants the same refusal with 100 in hand |
 | the listing of receipts in `blackbox` (2d2f189) | It goes to a file, so the check's own reading no longer counts in its minute. The minute and the comparison are the same |
 | the `late-refusals` script in `open.txt` | It has twice the load |
 
@@ -107,7 +107,7 @@ Five more tests left the `open` tag with their limits and loads unchanged: `Test
 `TestAStoredBlockIsServedAsSoonAsAnOverloadEnds` and `TestPausedReadersOfAnArchiveNodeHoldNobodyUp`.
 
 Two drills left `open.txt` unchanged, but a pass of either shows little. The seed of `faults -mode half` passed once, and that of `faults -mode tight` had passed twice before its fix too.
-`faults -mode backfill` left it too, though its last run [failed for other reasons](bug-receipts-slow.md), which were not traced.
+`faults -mode backfill` left it too, though its last run [failed for other reasons](bugs/receipts-slow.md), which were not traced.
 A simulated day that once failed is another day after any change to the planner, and may no longer meet its fault.
 
 ## A third review, from `6b267fa` on
@@ -119,16 +119,16 @@ A third model, which wrote none of the changes, read every hunk that takes a lin
 | test | how it was eased | now |
 | --- | --- | --- |
 | the simulation's checker (473691d) | In a partition it excuses a full host that has under eight others in reach. That is right for durable copies, which it may not drop, and the guarantee asks for hosts with room. But it also excused a host that was full of mirrors | Mirrors count as room. The days still pass |
-| `TestDeadNetworkEndsALongRange` (2b19083) | Its dead network used to name its newest block, and no longer does. So nothing ends a range early while some peer answers, though the second release stopped at six refusals | Not restored: the old form asks for what [the fix](bug-lost-block-ends-a-list.md) removed on purpose. `TestARangeGoesOnPastManyLostBlocksWhilePeersAnswer` has the old backend, and wants each refusal reported and the next block traced |
-| `settled_on_five.py` (5d6ba6e, 4a85864) | It waits 1,800 s for the bridge, not 420. The wait was raised twice, the second time after runs had overrun 1,000 s | Not restored: the bare bytes need 400 s, so hardly any right bridge could meet 420. The verdict is the same, and the old bridge ended in 62 s. But no test minds that the load takes [over twice its lines' time](bug-settled-without-slow-peers.md). Not run |
+| `TestDeadNetworkEndsALongRange` (2b19083) | Its dead network used to name its newest block, and no longer does. So nothing ends a range early while some peer answers, though the second release stopped at six refusals | Not restored: the old form asks for what [the fix](bugs/lost-block-ends-a-list.md) removed on purpose. `TestARangeGoesOnPastManyLostBlocksWhilePeersAnswer` has the old backend, and wants each refusal reported and the next block traced |
+| `settled_on_five.py` (5d6ba6e, 4a85864) | It waits 1,800 s for the bridge, not 420. The wait was raised twice, the second time after runs had overrun 1,000 s | Not restored: the bare bytes need 400 s, so hardly any right bridge could meet 420. The verdict is the same, and the old bridge ended in 62 s. But no test minds that the load takes [over twice its lines' time](bugs/settled-without-slow-peers.md). Not run |
 
 ### As strict
 
 | test | why |
 | --- | --- |
-| `TestManyFullSurvivorsHideNoLostHolders` (c9125b7) | Full peers that die with the holders come back empty, so all 11 are there, where 8 had to be. The review found [a race in its set-up](bug-outage-hidden.md), and mended it. In that form it fails at `bd2f2e6` with a false denial, and its control passes |
+| `TestManyFullSurvivorsHideNoLostHolders` (c9125b7) | Full peers that die with the holders come back empty, so all 11 are there, where 8 had to be. The review found [a race in its set-up](bugs/outage-hidden.md), and mended it. In that form it fails at `bd2f2e6` with a false denial, and its control passes |
 | the planted *a failed proof passes* (7dd95b8) | The same fault, in the changed line. The same test must catch it with the same words |
-| `TestASumOfTokensIsRightOrUnknown` (5fed2c3) | One case wanted no line, which was [the fault](bug-unmatched-withdrawal-vanishes.md), and now wants exactly "unknown". No case that wanted a sum has changed. It fails at `bd2f2e6` |
+| `TestASumOfTokensIsRightOrUnknown` (5fed2c3) | One case wanted no line, which was [the fault](bugs/unmatched-withdrawal-vanishes.md), and now wants exactly "unknown". No case that wanted a sum has changed. It fails at `bd2f2e6` |
 | `flood` (ff3d9db) | Stricter: 24 readers must last, not 8. It passed on seed 588264212 |
 | `TestSignedLooksPastAPeerThatHasJustStarted` (f045b49) | The same check, and now a limit of 7 s |
 | a faulty peer's room, in the simulation (758c332) | It is negative over the capacity, as a real peer's is |

@@ -29,7 +29,7 @@ The changes went in together. The table below has what is known of each.
 Signatures are about 45 for each parcel, or 2 s for a bridge, and were left. So were the goroutines, two for each partner.
 
 **Locators on drippers.** A locator is too short to show up a dripper, and locators went first, so some settled with 7 honest copies. A peer's first offer now begins with a bundle, if one is ready for it.
-It does not wait for one, since at full size nearly every peer is the first holder of some. An owner with no bundle for a peer still can't tell, and repair then makes the eighth copy. [A test of speed on short items](bug-dripper-passes-on-short-items.md) has replaced that rule.
+It does not wait for one, since at full size nearly every peer is the first holder of some. An owner with no bundle for a peer still can't tell, and repair then makes the eighth copy. [A test of speed on short items](bugs/dripper-passes-on-short-items.md) has replaced that rule.
 
 ## Uneven machines
 

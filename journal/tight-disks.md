@@ -118,4 +118,4 @@ have listed the items, and a failed proof backs off.
 ## A rerun of the outside check
 
 `blackbox faults -mode tight -seed 179976496` once left 66 blocks on 6 or 7 hosts. One rerun, after mirrors had begun to take new items, had 8 copies of all 616 blocks in 86 s, and one late refusal on an overloaded machine.
-A seed does not fix the peers' keys, so that closes nothing. The unproved guess: yielded parts cannot go until 8 owners are whole, and take the room that those need. [That was one of four causes](bug-full-disks.md).
+A seed does not fix the peers' keys, so that closes nothing. The unproved guess: yielded parts cannot go until 8 owners are whole, and take the room that those need. [That was one of four causes](bugs/full-disks.md).

@@ -28,4 +28,4 @@ Peers [leave a block's new state root to the attesters](load-roofline.md). Check
 
 Larchain has no consensus, no proof of work and no signed transactions, so anyone can make 128 valid blocks on top of any block in a second. An attester that asked to see them would learn nothing.
 Which valid history is the true one is therefore the node's word, and only as good as the path to the node. `--source` takes an `https://` URL for that. Over plain HTTP, whoever changes the traffic chooses the history.
-Even then an attester [signs only one](bug-restored-in-place.md).
+Even then an attester [signs only one](bugs/restored-in-place.md).

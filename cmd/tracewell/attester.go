@@ -14,9 +14,9 @@ import (
 	"github.com/larchain/tracewell/internal/base/metrics"
 	"github.com/larchain/tracewell/internal/base/occupant"
 	"github.com/larchain/tracewell/internal/base/textfile"
-	"github.com/larchain/tracewell/internal/larchain/archive"
-	"github.com/larchain/tracewell/internal/larchain/attester"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
+	"github.com/larchain/tracewell/internal/node/archive"
+	"github.com/larchain/tracewell/internal/node/attester"
 	"github.com/larchain/tracewell/internal/overlay/host"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )

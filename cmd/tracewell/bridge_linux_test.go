@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/bridge"
-	"github.com/larchain/tracewell/internal/larchain/archive"
-	"github.com/larchain/tracewell/internal/larchain/archive/heavy"
+	"github.com/larchain/tracewell/internal/node/archive"
+	"github.com/larchain/tracewell/internal/node/archive/heavy"
 	"github.com/larchain/tracewell/internal/proof/history"
 )
 

@@ -15,12 +15,12 @@ import (
 	"testing"
 
 	"github.com/larchain/tracewell"
+	"github.com/larchain/tracewell/internal/api/gateway"
+	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/client/light"
 	"github.com/larchain/tracewell/internal/client/light/lighttest"
-	"github.com/larchain/tracewell/internal/larchain/archive"
-	"github.com/larchain/tracewell/internal/larchain/archive/heavy"
-	"github.com/larchain/tracewell/internal/larchain/gateway"
-	"github.com/larchain/tracewell/internal/larchain/query"
+	"github.com/larchain/tracewell/internal/node/archive"
+	"github.com/larchain/tracewell/internal/node/archive/heavy"
 )
 
 // BenchmarkFeatures times what people do with a whole block, through each way in: for the ledger's smallest and largest

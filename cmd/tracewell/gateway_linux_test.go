@@ -20,8 +20,8 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/client/light/lighttest"
-	"github.com/larchain/tracewell/internal/larchain/archive"
-	"github.com/larchain/tracewell/internal/larchain/archive/heavy"
+	"github.com/larchain/tracewell/internal/node/archive"
+	"github.com/larchain/tracewell/internal/node/archive/heavy"
 )
 
 // A trial is many callers who each send a heavy request at once.

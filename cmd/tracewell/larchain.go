@@ -5,8 +5,8 @@ import (
 	"os"
 
 	"github.com/larchain/tracewell/internal/base/progress"
-	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
+	"github.com/larchain/tracewell/internal/node/archive"
 )
 
 func init() { register("larchain", "Work with Larchain, the chain that is traced.", &larchainCmd{}) }

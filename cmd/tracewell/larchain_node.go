@@ -13,9 +13,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchain/tracewell/internal/api/gateway"
 	"github.com/larchain/tracewell/internal/base/textfile"
-	"github.com/larchain/tracewell/internal/larchain/archive"
-	"github.com/larchain/tracewell/internal/larchain/gateway"
+	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/overlay/host"
 	"github.com/larchain/tracewell/internal/proof/history"
 )

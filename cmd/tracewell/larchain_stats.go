@@ -7,7 +7,7 @@ import (
 	"os"
 	"text/tabwriter"
 
-	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"github.com/larchain/tracewell/internal/client/light"
-	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
 )

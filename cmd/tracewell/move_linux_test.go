@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/larchain/tracewell/internal/larchain"
-	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/proof/history"
 )
 

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/larchain/tracewell/internal/larchain"
-	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/node/archive"
 )
 
 func shell(t *testing.T, dir, script string) {

@@ -12,12 +12,12 @@ import (
 	"testing"
 
 	"github.com/larchain/tracewell"
+	"github.com/larchain/tracewell/internal/api/gateway"
 	"github.com/larchain/tracewell/internal/client/light"
 	"github.com/larchain/tracewell/internal/client/light/lighttest"
 	"github.com/larchain/tracewell/internal/larchain"
-	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
-	"github.com/larchain/tracewell/internal/larchain/gateway"
+	"github.com/larchain/tracewell/internal/node/archive"
 )
 
 // A subject is the last transaction of a block, which needs all of its bundle.

@@ -17,13 +17,13 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/experiments/simkit"
+	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/client/batch"
 	"github.com/larchain/tracewell/internal/client/light"
 	"github.com/larchain/tracewell/internal/client/light/lighttest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
-	"github.com/larchain/tracewell/internal/larchain/archive"
-	"github.com/larchain/tracewell/internal/larchain/query"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
+	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/proof/item"
 )

@@ -11,10 +11,10 @@ import (
 	"github.com/larchain/tracewell/internal/lab/workload"
 )
 
-// See journal/bug-slow-peers-lower-a-bridges-pace.md.
+// See journal/bugs/slow-peers-lower-a-bridges-pace.md.
 func TestAFewSlowPeersDoNotStopABackfill(t *testing.T) { backfillPast(t, 3) }
 
-// It is TestABackfillIsNotSentToInventedPeers without the wait for all to join. See journal/bug-survey-among-misrouters.md.
+// It is TestABackfillIsNotSentToInventedPeers without the wait for all to join. See journal/bugs/survey-among-misrouters.md.
 // One run in several fails.
 func TestABackfillFindsEveryPeerTenSecondsAfterAStartAmongMisrouters(t *testing.T) {
 	simulate(t, layout{peers: 96, perHost: 2, blocks: 20, behaviours: slices.Repeat([]workload.Behaviour{workload.Misroute}, 16)}, func(_ *testing.T, n *network) {
@@ -22,7 +22,7 @@ func TestABackfillFindsEveryPeerTenSecondsAfterAStartAmongMisrouters(t *testing.
 	})
 }
 
-// Nearly half of its runs fail. See journal/bug-settled-without-slow-peers.md.
+// Nearly half of its runs fail. See journal/bugs/settled-without-slow-peers.md.
 func TestNothingIsSettledWithoutAPeerWhoseLineOverflows(t *testing.T) {
 	simulate(t, thinLines(eightHosts(), 1, 3*netsim.Mbit/10), func(_ *testing.T, n *network) {
 		n.storeAndThenSettle(90*time.Second, func() { n.sim.SetModel(netsim.Uniform{Path: netsim.Path{Delay: 2 * time.Millisecond}}) })

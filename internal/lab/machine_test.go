@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/lab"
 	"github.com/larchain/tracewell/internal/lab/generate"
 	"github.com/larchain/tracewell/internal/lab/merge"
@@ -20,9 +21,8 @@ import (
 	"github.com/larchain/tracewell/internal/lab/report"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/lab/world"
-	"github.com/larchain/tracewell/internal/larchain/archive"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
-	"github.com/larchain/tracewell/internal/larchain/query"
+	"github.com/larchain/tracewell/internal/node/archive"
 )
 
 const asPeer = "run-as-peer"

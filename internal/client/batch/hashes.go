@@ -10,8 +10,8 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/textfile"
-	"github.com/larchain/tracewell/internal/larchain/query"
 )
 
 const (

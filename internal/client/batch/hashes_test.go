@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/larchain"
-	"github.com/larchain/tracewell/internal/larchain/query"
 )
 
 var hashA, hashB, hashC = larchain.Hash{0xaa, 31: 1}, larchain.Hash{0xbb, 31: 2}, larchain.Hash{0xcc, 31: 3}

@@ -6,8 +6,8 @@ import (
 	"regexp"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/textfile"
-	"github.com/larchain/tracewell/internal/larchain/query"
 )
 
 // A List is the targets of a batch, each once, in order.

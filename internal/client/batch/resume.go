@@ -10,8 +10,8 @@ import (
 	"os"
 	"regexp"
 
+	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/larchain"
-	"github.com/larchain/tracewell/internal/larchain/query"
 )
 
 var errInUse = errors.New("another run is writing to it")

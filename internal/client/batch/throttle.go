@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/beat"
-	"github.com/larchain/tracewell/internal/larchain/query"
 )
 
 const (

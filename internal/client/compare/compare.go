@@ -15,8 +15,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/textfile"
-	"github.com/larchain/tracewell/internal/larchain/query"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 )
 

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/larchain/tracewell/internal/larchain/query"
+	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"

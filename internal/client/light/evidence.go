@@ -1,8 +1,8 @@
 package light
 
 import (
-	"github.com/larchain/tracewell/internal/larchain/evidence"
-	"github.com/larchain/tracewell/internal/larchain/query"
+	"github.com/larchain/tracewell/internal/api/evidence"
+	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/proof/history"
 )
 

@@ -86,12 +86,12 @@ func TestEachKnownIssueHasATestThatIsExpectedToFail(t *testing.T) {
 		slices.Sort(all)
 		return slices.Compact(all)
 	}
-	cases := read(t, repository+"/blackbox/cases/open.txt")
+	cases := read(t, repository+"/test/system/cases/open.txt")
 	issues, tested := names("(?m)^\\| `([a-z-]+)` \\|", read(t, repository+"/README.md")), names(`(?m)^([a-z-]+)\t`, cases)
 	if !slices.Equal(issues, tested) {
 		t.Errorf("the README has %v, and open.txt %v", issues, tested)
 	}
-	for _, script := range names(`(blackbox/\S+\.py)`, cases) {
+	for _, script := range names(`(test/system/\S+\.py)`, cases) {
 		if _, err := os.Stat(filepath.Join(repository, script)); err != nil {
 			t.Error(err)
 		}

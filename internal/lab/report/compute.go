@@ -6,11 +6,11 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
-	"github.com/larchain/tracewell/internal/larchain/query"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 

@@ -5,10 +5,10 @@ import (
 	"math"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
-	"github.com/larchain/tracewell/internal/larchain/query"
 )
 
 // Latency covers requests for one stored transaction by hash, after the

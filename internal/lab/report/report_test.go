@@ -8,10 +8,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
-	"github.com/larchain/tracewell/internal/larchain/query"
 )
 
 // encode returns the history of a sound run with a warm-up of 1 s, and some more entries.

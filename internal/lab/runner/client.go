@@ -10,10 +10,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/client/light"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/record"
-	"github.com/larchain/tracewell/internal/larchain/query"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/transport"

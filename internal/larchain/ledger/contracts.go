@@ -8,8 +8,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/larchain/tracewell/internal/api/abi"
 	"github.com/larchain/tracewell/internal/larchain"
-	"github.com/larchain/tracewell/internal/larchain/abi"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
 

@@ -15,7 +15,7 @@ type roomy struct{ full }
 
 func (roomy) HasRoom() bool { return true }
 
-// See journal/bug-hashes-and-bans-grow.md.
+// See journal/bugs/hashes-and-bans-grow.md.
 func TestEpochsThatNoItemNeedsDoNotPileUp(t *testing.T) {
 	const epochs = 100
 	quota, err := disk.NewQuota(disktest.NewMem(), disk.Unlimited)

@@ -12,7 +12,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/client/light"
 	"github.com/larchain/tracewell/internal/lab/netsim"
-	"github.com/larchain/tracewell/internal/larchain/archive"
+	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"

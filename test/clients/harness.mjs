@@ -1,0 +1,79 @@
+// What the tests share: the devnet that ./run has started, and a browser.
+
+import assert from "node:assert/strict";
+import { spawn, spawnSync } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync } from "node:fs";
+import { delimiter, join } from "node:path";
+import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+import { chromium } from "playwright-core";
+
+assert(process.env.DEVNET, "start these tests with test/clients/run");
+
+/** The devnet's devnet.json. */
+export const devnet = JSON.parse(readFileSync(join(process.env.DEVNET, "devnet.json"), "utf8"));
+
+/** A folder that is removed with the devnet. */
+export const scratch = mkdtempSync(join(process.env.DEVNET, "..", "test-"));
+
+/** Runs the program to its end, and gives its status, stdout and stderr. */
+export const tracewell = (command, ...args) =>
+  spawnSync(process.env.TRACEWELL, [command, "--root", devnet.root, ...args], {
+    encoding: "utf8",
+    env: { ...process.env, XDG_CACHE_HOME: scratch, HOME: scratch },
+  });
+
+/** Starts another gateway, and gives its URL and a function that stops it. */
+export async function startGateway(...args) {
+  const child = spawn(process.env.TRACEWELL, ["gateway", "--root", devnet.root, "--state", scratch, "--listen", "127.0.0.1:0", ...args], {
+    stdio: ["ignore", "pipe", "inherit"],
+  });
+  const ended = once(child, "exit");
+  for await (const url of createInterface(child.stdout)) {
+    return { url, stop: () => (child.kill(), ended) };
+  }
+  assert.fail("the gateway did not start");
+}
+
+export async function rpc(url, method, ...params) {
+  const response = await fetch(url, { method: "POST", body: JSON.stringify({ jsonrpc: "2.0", id: 1, method, params }) });
+  const { result, error } = await response.json();
+  if (error) throw Object.assign(new Error(error.message), error);
+  return result;
+}
+
+/** Makes the archive's blocks final, and waits until the peers have the transactions. */
+export async function publish(...hashes) {
+  await rpc(devnet.archive_rpc, "larchain_mine", 128);
+  const deadline = Date.now() + 120_000;
+  for (const hash of hashes) {
+    while (!(await rpc(devnet.rpc, "eth_getTransactionReceipt", hash).catch((e) => assert(Date.now() < deadline, e)))) await sleep(250);
+  }
+}
+
+function browserPath() {
+  const names = ["chromium", "chromium-browser", "google-chrome"];
+  const onPath = process.env.PATH.split(delimiter).flatMap((dir) => names.map((name) => join(dir, name)));
+  return process.env.CHROMIUM ?? onPath.find(existsSync) ?? assert.fail("install Chromium, or name it in $CHROMIUM");
+}
+
+/** The windows in which each fault of a page is looked for. */
+export const screens = { desktop: { width: 1280, height: 900 }, phone: { width: 360, height: 740 } };
+
+/** Opens a page in headless Chromium. The test fails if the page logs an error or opens a dialog. */
+export async function openPage(t, url, options = {}) {
+  const browser = await chromium.launch({ executablePath: browserPath(), args: ["--disable-gpu", "--disable-quic"] });
+  const problems = [];
+  t.after(async () => {
+    await browser.close();
+    assert.deepEqual(problems, []);
+  });
+  const page = await browser.newPage({ viewport: screens.desktop, ...options });
+  page.setDefaultTimeout(15_000);
+  page.on("console", (message) => message.type() === "error" && problems.push(message.text()));
+  page.on("pageerror", (error) => problems.push(error.message));
+  page.on("dialog", (dialog) => (problems.push(`dialog: ${dialog.message()}`), dialog.dismiss()));
+  await page.goto(url);
+  return page;
+}

@@ -1,0 +1,92 @@
+package drills
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/test/system/drive"
+	"github.com/larchain/tracewell/test/system/folder"
+	"github.com/larchain/tracewell/test/system/machine"
+)
+
+// Deaths has two partner bridges share a backfill. As it advances, four waves of peers die and are replaced by
+// empty ones, and one bridge is killed and started again.
+func Deaths(ctx context.Context, c drive.Setup) error {
+	const backfill, waves, wave, sample = 1600, 4, 12, 10
+	n := design(c, backfill+largeBlocks, large+waves*wave, fifthOf(large+waves*wave)...)
+	n.peers = n.designed[:large]
+	stop, err := n.open(ctx, backfill+1, backfill+largeBlocks)
+	if err != nil {
+		return err
+	}
+	defer stop()
+
+	var bridges [2]*machine.Process
+	startPartner := func(i int) (err error) {
+		bridges[i], err = n.start(fmt.Sprint("partner-", i), "bridge --root root.json --data partner-%d --source %s --from %d --to %d --partners partners.txt --self %[1]d",
+			i, archive, i*backfill/2+1, (i+1)*backfill/2)
+		return err
+	}
+	if err := errors.Join(os.WriteFile("partners.txt", []byte("127.0.0.1:7840\n127.0.0.1:7841\n"), 0o644), startPartner(0), startPartner(1)); err != nil {
+		return err
+	}
+	// A block that has just been counted must be on 5 hosts that serve, or that did until they died.
+	counted := map[uint64]bool{}
+	var short []error
+	awaitCounted := func(blocks int) error {
+		var fresh []uint64
+		for i := range bridges {
+			progress, _ := folder.ReadProgress(fmt.Sprint("partner-", i))
+			fresh = append(fresh, slices.DeleteFunc(progress.Stored, func(block uint64) bool { return counted[block] })...)
+		}
+		if len(fresh) > 0 {
+			ever := network{peers: n.designed}
+			copies := map[uint64]int{}
+			for item, holders := range ever.holders("bundles-*") {
+				copies[item.Block] = len(holders)
+			}
+			for _, block := range fresh {
+				if counted[block] = true; copies[block] < 5 {
+					short = append(short, fmt.Errorf("block %d was on %d", block, copies[block]))
+				}
+			}
+		}
+		if len(counted) < blocks {
+			return fmt.Errorf("%d blocks are stored", len(counted))
+		}
+		return nil
+	}
+	for i := range waves {
+		if err := drive.Await(ctx, patience, func() error { return awaitCounted(1 + i*backfill/6) }); err != nil {
+			return err
+		}
+		if err := errors.Join(n.kill(n.honest()[:wave]), n.join(n.designed[large+i*wave:][:wave])); err != nil {
+			return err
+		}
+		if i == 1 {
+			if err := errors.Join(bridges[1].Kill(), startPartner(1)); err != nil {
+				return err
+			}
+		}
+	}
+	from := time.Now()
+	n.expect("the backfill outlasted the deaths", len(counted) < backfill, len(counted))
+	n.within(ctx, "the backfill is stored", from, func() error { return awaitCounted(backfill) })
+	n.expect("a block that is counted is on 5 hosts that serve", len(short) == 0, fmt.Sprint(len(short), " that were not: ", short[:min(len(short), 5)]))
+	for block := uint64(1); block <= backfill; block += sample {
+		if err := n.learn(ctx, block, block); err != nil {
+			return err
+		}
+	}
+	if err := n.conclude(ctx, from, stop); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	n.Log.Probe("the partners exit with 0", errors.Join(bridges[0].Wait(ctx), bridges[1].Wait(ctx)))
+	return nil
+}
