@@ -47,7 +47,7 @@ func (c *larchainIndexCmd) Run(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	root := index.Root(c.Root.ShardBits, c.Root.Hosts, nil)
+	root := index.Root(c.Root.ShardBits, c.Root.hostRule(), nil)
 	if found && published.Network() != root.Network() {
 		return c.Root.otherNetwork("it names other attesters")
 	}

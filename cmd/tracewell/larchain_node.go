@@ -139,7 +139,7 @@ func (c *larchainNodeCmd) keys() archive.Keys {
 
 // publish writes the root file, in place of old unless that is nil.
 func (c *larchainNodeCmd) publish(a *archive.Archive, old *history.Root) error {
-	if err := c.Root.write(*a.Root(c.Root.ShardBits, c.Root.Hosts, nil), old); err != nil || c.Root.RootOut == "" {
+	if err := c.Root.write(*a.Root(c.Root.ShardBits, c.Root.hostRule(), nil), old); err != nil || c.Root.RootOut == "" {
 		return err
 	}
 	return a.Published(c.NewKeys)

@@ -12,18 +12,21 @@ import (
 
 // rootFlags describe a root file to write.
 type rootFlags struct {
-	RootOut   string           `type:"path" placeholder:"FILE" help:"Write a root file for the chain. One of another network is not replaced."`
-	ShardBits uint8            `default:"16" help:"The root file's bits in the name of a shard."`
-	Hosts     history.HostRule `default:"subnet" help:"The root file's rule for what counts as one host: subnet or address."`
-	Bootstrap []string         `placeholder:"HOST:PORT" help:"The root file's addresses of peers."`
+	RootOut      string           `type:"path" placeholder:"FILE" help:"Write a root file for the chain. One of another network is not replaced."`
+	ShardBits    uint8            `default:"16" help:"The root file's bits in the name of a shard."`
+	Hosts        history.HostRule `default:"subnet" help:"The root file's rule for what counts as one host: subnet or address."`
+	PeersPerHost uint8            `default:"4" help:"The root file's number of peers on one host that are given data."`
+	Bootstrap    []string         `placeholder:"HOST:PORT" help:"The root file's addresses of peers."`
 }
+
+func (f rootFlags) hostRule() history.HostRule { return f.Hosts.WithPeersPerHost(int(f.PeersPerHost)) }
 
 // validate tries the flags on a history of one header, so that a mistake shows before a long run.
 func (f rootFlags) validate() error {
 	trial := history.NewBuilder(0, nil)
 	trial.Append([32]byte{})
 	root := trial.Root(f.ShardBits)
-	root.Bootstrap = f.Bootstrap
+	root.Hosts, root.Bootstrap = f.hostRule(), f.Bootstrap
 	_, err := history.ParseRoot(root.Marshal())
 	return err
 }
@@ -52,8 +55,8 @@ func (f rootFlags) checkRules(old *history.Root) error {
 	switch {
 	case old.ShardBits != f.ShardBits:
 		return f.otherNetwork(fmt.Sprintf("it needs --shard-bits %d", old.ShardBits))
-	case old.Hosts != f.Hosts:
-		return f.otherNetwork(fmt.Sprintf("it needs --hosts %v", old.Hosts))
+	case old.Hosts != f.hostRule():
+		return f.otherNetwork(fmt.Sprintf("it needs --hosts %v --peers-per-host %d", old.Hosts, old.Hosts.PeersPerHost()))
 	}
 	return nil
 }

@@ -112,7 +112,7 @@ func TestNewKeysGetANewRootFile(t *testing.T) {
 	noError(t, err)
 	root, err := history.LoadRoot(node.Root.RootOut)
 	noError(t, err)
-	if network := root.Network(); network != a.Root(8, 0, nil).Network() || network == old.Root(8, 0, nil).Network() {
+	if network := root.Network(); network != a.Root(8, history.BySubnet, nil).Network() || network == old.Root(8, history.BySubnet, nil).Network() {
 		t.Errorf("the root file is of %s", network)
 	}
 }

@@ -96,7 +96,7 @@ func TestThreeOfFourSignAndTwoCannot(t *testing.T) {
 		start(t, disks[2], a)
 		start(t, disks[3], a)
 		check(a.AwaitQuorum(t.Context()))
-		root := a.Root(4, 0, nil)
+		root := a.Root(4, history.BySubnet, nil)
 		for i, step := range []struct {
 			change func()
 			want   uint64
@@ -314,7 +314,7 @@ func TestARestoredNodeGetsCheckpointsOnceItHasGrownBack(t *testing.T) {
 			settle()
 			stop()
 		}
-		root, restored := first.Root(4, history.HostRule(0), nil), node(t, small(5, keys))
+		root, restored := first.Root(4, history.BySubnet, nil), node(t, small(5, keys))
 		for _, d := range disks[1:] { // two are past its first proposal, one is not, and one is down
 			start(t, d, restored)
 		}

@@ -26,6 +26,7 @@ type Options struct {
 	Seed         uint64
 	Peers        int
 	PeersPerHost int
+	HostBound    int // the root file's peers_per_host; PeersPerHost if zero
 	ShardBits    uint8
 	Blocks       int
 	BundleSize   int
@@ -80,7 +81,7 @@ func New(t testing.TB, o Options) *Network {
 	}
 	n.Chain.Grow(o.Blocks)
 	n.Root = n.Chain.Root(o.ShardBits)
-	n.Root.Hosts = history.ByAddress
+	n.Root.Hosts = history.ByAddress.WithPeersPerHost(cmp.Or(o.HostBound, o.PeersPerHost))
 	for i := range min(bootstrapPeers, o.Peers) {
 		n.Root.Bootstrap = append(n.Root.Bootstrap, n.addr(i).String())
 	}

@@ -1,27 +1,49 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"strings"
 )
 
-// A HostRule says which addresses count as one host, and so hold one copy.
-type HostRule uint8
-
 const (
-	// BySubnet takes a /24 or /48 as one host. It suits the internet.
-	BySubnet HostRule = iota
-	// ByAddress takes each address as a host. It suits a private network.
-	ByAddress
+	// DefaultPeersPerHost is [HostRule.PeersPerHost] where the root file gives none.
+	DefaultPeersPerHost = 4
+	maxPeersPerHost     = 100
 )
+
+// A HostRule says which addresses count as one host, and so hold one copy, and how many of
+// a host's peers count in placement. The zero HostRule is [BySubnet].
+type HostRule struct {
+	byAddress bool
+	peers     int // zero for the default, so that equal rules compare equal
+}
+
+var (
+	// BySubnet takes a /24 or /48 as one host. It suits the internet.
+	BySubnet = HostRule{}
+	// ByAddress takes each address as a host. It suits a private network.
+	ByAddress = HostRule{byAddress: true}
+)
+
+// PeersPerHost returns how many peers of one host count in placement and in the network's size.
+func (h HostRule) PeersPerHost() int { return cmp.Or(h.peers, DefaultPeersPerHost) }
+
+// WithPeersPerHost returns the rule with another [HostRule.PeersPerHost]. Zero means the default.
+func (h HostRule) WithPeersPerHost(peers int) HostRule {
+	if h.peers = peers; peers == DefaultPeersPerHost {
+		h.peers = 0
+	}
+	return h
+}
 
 // Of returns the host that an address belongs to.
 func (h HostRule) Of(addr netip.Addr) netip.Prefix {
 	addr = addr.Unmap()
 	bits := addr.BitLen()
 	switch {
-	case h == ByAddress:
+	case h.byAddress:
 	case addr.Is4():
 		bits = 24
 	default:
@@ -31,7 +53,7 @@ func (h HostRule) Of(addr netip.Addr) netip.Prefix {
 }
 
 func (h HostRule) String() string {
-	if h == ByAddress {
+	if h.byAddress {
 		return "address"
 	}
 	return "subnet"
@@ -44,7 +66,7 @@ func (h HostRule) MarshalText() ([]byte, error) { return []byte(h.String()), nil
 func (h *HostRule) UnmarshalText(text []byte) error {
 	for _, rule := range []HostRule{BySubnet, ByAddress} {
 		if strings.EqualFold(strings.TrimSpace(string(text)), rule.String()) {
-			*h = rule
+			h.byAddress = rule.byAddress
 			return nil
 		}
 	}

@@ -55,10 +55,12 @@ type rootFile struct {
 	ChainID   uint64   `json:"chain_id"`
 	ShardBits uint8    `json:"shard_bits"`
 	Hosts     HostRule `json:"hosts"`
-	Bootstrap []string `json:"bootstrap"`
-	Attesters []string `json:"attesters"`
-	Quorum    int      `json:"quorum"`
-	Pin       struct {
+	// The default is left out, so that releases which lack the field can read the file.
+	PeersPerHost *int     `json:"peers_per_host,omitempty"`
+	Bootstrap    []string `json:"bootstrap"`
+	Attesters    []string `json:"attesters"`
+	Quorum       int      `json:"quorum"`
+	Pin          struct {
 		Size       uint64 `json:"size"`
 		Root       string `json:"root"`
 		Checkpoint []byte `json:"checkpoint"`
@@ -70,6 +72,9 @@ func (r *Root) Marshal() []byte {
 	f := rootFile{
 		Version: rootVersion, ChainID: r.ChainID, ShardBits: r.ShardBits, Hosts: r.Hosts,
 		Bootstrap: append([]string{}, r.Bootstrap...), Attesters: []string{}, Quorum: r.quorum,
+	}
+	if r.Hosts.peers != 0 {
+		f.PeersPerHost = &r.Hosts.peers
 	}
 	for _, key := range r.attesters {
 		f.Attesters = append(f.Attesters, fmt.Sprintf("%#x", []byte(key)))
@@ -149,6 +154,12 @@ func parseRootJSON(text []byte) (f rootFile, err error) {
 func (r *Root) readNetwork(f rootFile) error {
 	if f.ShardBits < 1 || f.ShardBits > maxShardBits {
 		return fmt.Errorf(`"shard_bits" is %d, but must be from 1 to %d`, f.ShardBits, maxShardBits)
+	}
+	if n := f.PeersPerHost; n != nil {
+		if *n < 1 || *n > maxPeersPerHost {
+			return fmt.Errorf(`"peers_per_host" is %d, but must be from 1 to %d`, *n, maxPeersPerHost)
+		}
+		r.Hosts = r.Hosts.WithPeersPerHost(*n)
 	}
 	return r.addBootstrap(f.Bootstrap)
 }
