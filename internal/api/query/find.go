@@ -43,7 +43,7 @@ const genesisWait = 2 * time.Second
 // Locate is [Backend.Locate], but it also knows block 0, for which peers have no locator.
 func Locate(ctx context.Context, b Backend, hash larchain.Hash) (Position, error) {
 	at, err := b.Locate(ctx, hash)
-	if errors.Is(err, NotFound) {
+	if errors.Is(err, NotFound) || errors.Is(err, ErrUnknownHash) {
 		ctx, cancel := context.WithTimeout(ctx, genesisWait)
 		defer cancel()
 		if first, err := b.Replay(ctx, 1, 0); err == nil && first.Header.ParentHash == hash {

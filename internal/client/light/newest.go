@@ -105,7 +105,7 @@ func (c *Client) learnFrom(ctx context.Context, peer transport.Contact) error {
 		return c.fetcher.Advance(anchor)
 	case errors.Is(err, history.ErrBehind) && ours.Advances():
 		return logsync.HasCheckpoint(ctx, caller, peer)
-	case errors.Is(err, history.ErrOffPin): // it counts as silence, as another network's denial does
+	case errors.Is(err, history.ErrOffPin): // it counts as silence, as another network's answer does
 	case errors.Is(err, history.ErrBehind), errors.Is(err, history.ErrBeyondPin):
 		return nil
 	case fetch.IsLie(err):

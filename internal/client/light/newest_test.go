@@ -8,9 +8,6 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/api/query"
-	"github.com/larchain/tracewell/internal/client/light/lighttest"
-	"github.com/larchain/tracewell/internal/node/archive"
-	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 func (w world) newestWithin(t *testing.T, limit time.Duration) (uint64, error) {
@@ -65,29 +62,5 @@ func TestNoCallerIsToldANewestBlockFromBeforeItAsked(t *testing.T) {
 			}
 		}
 		asking.Wait()
-	})
-}
-
-// Both networks have one chain ID and sharding, so their marks differ only in the attesters.
-func TestAPinAloneTakesNoDenialFromAnotherHistory(t *testing.T) {
-	onWAN(t, func(t *testing.T, w world) {
-		config := lighttest.SmallChain
-		config.BlockScale /= 2
-		other, err := archive.Open(t.Context(), config)
-		must(t, err)
-		defer other.Close()
-		must(t, w.client.Close()) // the next ones take its address
-		for want, root := range map[query.Reason]*history.Root{
-			query.NotFound: w.Root, query.Unavailable: other.Root(w.Root.ShardBits, w.Root.Hosts, w.Root.Bootstrap),
-		} {
-			w.Root = pinAlone(t, root)
-			c, _ := w.NewClient(w.sim)
-			ctx, cancel := context.WithTimeout(t.Context(), timeout)
-			if _, err := c.Locate(ctx, [32]byte{1}); !errors.Is(err, want) {
-				t.Errorf("got %v, want %v", err, want)
-			}
-			cancel()
-			must(t, c.Close())
-		}
 	})
 }

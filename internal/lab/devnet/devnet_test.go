@@ -49,7 +49,7 @@ func TestPeersAloneGiveEveryTraceOfTheArchive(t *testing.T) {
 			t.Errorf("peer %v holds %d of %d blocks: %v", p.ID, status.Bundles, blocks, err)
 		}
 	}
-	if _, err := client.Trace(t.Context(), tracewell.Hash{1, 2, 3}); !errors.Is(err, tracewell.ErrNotFound) {
+	if _, err := client.Trace(t.Context(), tracewell.Hash{1, 2, 3}); !errors.Is(err, tracewell.ErrUnavailable) {
 		t.Errorf("an unknown hash gave %v", err)
 	}
 }

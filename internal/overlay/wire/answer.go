@@ -55,7 +55,7 @@ type Answer struct {
 	BlockCaches []transport.Contact
 	// Pusher, unless it is zero, is the peer to which the read's warrant has been passed.
 	Pusher transport.ID
-	// Unsure, with StatusNotHere, says that the peer has not caught up, so the item may be stored all the same.
+	// Unsure, with StatusNotHere, says that the peer has just started, so its lists may leave out the holders.
 	Unsure bool
 	// Network, with StatusNotHere, is the one that the peer speaks for, or zero. Its lowest bit is not sent.
 	Network history.Mark

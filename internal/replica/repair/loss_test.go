@@ -216,17 +216,18 @@ func (u unreadable) Open(key item.Key, header history.Proven, head item.Part) (i
 	return u.Chain.Open(key, header, head)
 }
 
-func TestAPeerThatOwesLocatorsDeniesNoHash(t *testing.T) {
+func TestADebtOfLocatorsOutlastsRestartsAndDamage(t *testing.T) {
 	var hidden atomic.Uint64
 	o := peertest.Options{Seed: 51, Peers: 8, ShardBits: 4, Blocks: 80, Locators: 12}
 	o.Configure = func(_ *peertest.Node, cfg *peer.Config) {
 		cfg.Verifier = unreadable{cfg.Verifier.(*peertest.Chain), &hidden}
 	}
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
-		expect := func(when string, key item.Key, want error) {
+		expect := func(when string, key item.Key, owing bool) {
 			t.Helper()
-			if err := n.AskAsNewClient(key, 8*time.Second); !errors.Is(err, want) {
-				t.Fatalf("%s: %v, want %v", when, err, want)
+			owes := slices.ContainsFunc(n.Nodes, func(node *peertest.Node) bool { return node.Peer.Stats().Repair.OwesLocators })
+			if err := n.AskAsNewClient(key, 8*time.Second); owes != owing || (err != nil) != owing {
+				t.Fatalf("%s: a debt is %v, and a client gets %v", when, owes, err)
 			}
 		}
 		restart := func(change func(*peertest.Node)) {
@@ -237,26 +238,25 @@ func TestAPeerThatOwesLocatorsDeniesNoHash(t *testing.T) {
 			n.Start(n.Nodes...)
 			time.Sleep(2 * time.Minute)
 		}
-		unknown, owed := item.LocatorKey([32]byte{0x50}), n.LoseLocators(5)[0]
+		owed := n.LoseLocators(5)[0]
 		for block := uint64(1); hidden.Load() == 0; block++ {
 			if slices.Contains(n.Chain.Keys(block), owed) {
 				hidden.Store(block)
 			}
 		}
 		time.Sleep(6 * time.Minute)
-		expect("while its block cannot be read", owed, fetch.ErrUnavailable)
+		expect("while its block cannot be read", owed, true)
 		restart(func(*peertest.Node) {})
-		expect("after a restart", owed, fetch.ErrUnavailable)
+		expect("after a restart", owed, true)
 		restart(func(node *peertest.Node) {
 			if err := disk.Replace(node.Disk, "rebuild", []byte("{")); err != nil {
 				t.Fatal(err)
 			}
 		})
-		expect("after damage to the record", owed, fetch.ErrUnavailable)
+		expect("after damage to the record", owed, true)
 		hidden.Store(0)
 		time.Sleep(5 * time.Minute)
-		expect("once it can be read", owed, nil)
-		expect("an unknown hash, once nothing is owed", unknown, fetch.ErrNotFound)
+		expect("once it can be read", owed, false)
 	})
 }
 

@@ -97,8 +97,6 @@ func (b *rebuilder) check(ctx context.Context, block uint64, covered bool, locat
 	if err == nil {
 		return
 	}
-	b.update(func() { b.suspects = true })
-	defer b.update(func() { b.suspects = false })
 	if b.confirms(ctx, lost.Key, errors.Is(err, fetch.ErrNotFound)) && ctx.Err() == nil {
 		b.owe(block, append(b.alsoLost(ctx), b.cfg.Sharding.Of(lost.Key))...)
 	}

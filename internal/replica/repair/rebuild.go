@@ -48,8 +48,8 @@ type rebuilder struct {
 	retry time.Duration
 	// forgotten says that there is a record of a debt, which cannot be read.
 	forgotten bool
-	// suspects says that the patrol is waiting out the grace, and refused that the pass's last write has failed.
-	suspects, refused bool
+	// refused says that the pass's last write has failed.
+	refused bool
 	// appeals are those of others, which the patrol has yet to look into.
 	appeals []holdings.Appeal
 }
@@ -64,12 +64,12 @@ func newRebuilder(r *Repairer, maker item.LocatorMaker) *rebuilder {
 	return b
 }
 
-// update runs a function under mu. It then keeps the peer from denying a hash while it has a debt, or suspects a loss.
+// update runs a function under mu. It then notes in the stats whether the peer has a debt.
 func (b *rebuilder) update(change func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	change()
-	b.service.count(func(s *Stats) { s.OwesLocators = b.suspects || b.forgotten || !b.debt.paid() })
+	b.service.count(func(s *Stats) { s.OwesLocators = b.forgotten || !b.debt.paid() })
 }
 
 // owed returns a copy of the debt.

@@ -49,7 +49,7 @@ func (t *trial) commands(ctx context.Context) {
 		{"trace --root net/devnet.json 5", 1, "devnet.json"},
 		{trace + "0", 3, "unsupported"},
 		{trace + "5:1000", 3, "not_found"},
-		{trace + "0x" + strings.Repeat("ab", 32), 3, "not_found"},
+		{trace + "0x" + strings.Repeat("ab", 32), 3, "unavailable"},
 		{trace + fmt.Sprint(blocks+1), 3, "too_recent"},
 		{trace + "18446744073709551615", 3, "too_recent"},
 		{"verify --root ROOT missing", 1, "missing"},

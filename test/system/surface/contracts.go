@@ -33,7 +33,7 @@ func (t *trial) ownContracts(ctx context.Context) {
 		hashes[code] = hash
 	}
 	early := t.RPC.Ask(ctx, callTrace(hashes[storing]))
-	t.expect("a transaction that is not final is refused", early.Refused == "not_found", early)
+	t.expect("a transaction that is not final is refused", early.Refused == "unavailable", early)
 	t.ready(t.Archive.Do(ctx, drive.NewCall("larchain_mine", 128), new(any)))
 	for _, hash := range hashes {
 		t.Log.Probe("a user's transaction becomes traceable", drive.Await(ctx, 2*time.Minute, func() error {

@@ -108,7 +108,7 @@ func (n *Notice) StandingAt(grain item.Grain, id item.Shard) Standing {
 		if s.State != all.State {
 			all.State = Surplus
 		}
-		all.Likely, all.Followed, all.Lagging, all.Behind = min(all.Likely, s.Likely), all.Followed && s.Followed, all.Lagging || s.Lagging, all.Behind || s.Behind
+		all.Likely, all.Followed, all.Behind = min(all.Likely, s.Likely), all.Followed && s.Followed, all.Behind || s.Behind
 	}
 	all.Shard = id
 	return all

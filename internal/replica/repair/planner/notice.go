@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
-	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -36,11 +35,6 @@ type Notice struct {
 	// Settled says that it has most of three quarters of the shards that it owns, so clients may count on it.
 	// One that owns none is settled if it has room, as all are before a network is loaded.
 	Settled bool
-	// Placed says that it has some items, or has had the time to be given any that belong on it.
-	Placed bool
-	// Unheard is the distance within which it may lack shards that it has not yet heard of, for UnheardFor after the plan.
-	Unheard    uint64
-	UnheardFor time.Duration
 	// Mirrors says that it offers them.
 	Mirrors bool
 	// Status changes whenever the peer's summary does, and never to an earlier value.
@@ -87,8 +81,6 @@ type Standing struct {
 	Likely int
 	// Followed says that it is a mirror which hints lead clients to, and that an owner is known to have all of it.
 	Followed bool
-	// Lagging says that it may have stored items that belong on this peer, and that the peer cannot serve.
-	Lagging bool
 	// Behind says that a partner may have items of it that the peer is going to pull.
 	Behind bool
 }
@@ -154,12 +146,10 @@ func (p *Planner) announce() {
 	}
 	n.Mirrors, c.MirrorsDue = p.mirrors.offered, p.mirrors.missing
 	c.Obstacle, n.Hosts, n.Retired = p.obstacle(), p.extent.known.contacts(), p.extent.retired.contacts()
-	n.Placed = len(p.local.Held) > 0 || !p.starting()
-	n.Unheard, n.UnheardFor = p.unheard()
 	c.Retiring, c.CutOff, c.Partners = p.local.Retiring, p.partition.cutOff() && !p.wakeAt(p.partition.drawnAt.Add(urgentPatience)), len(p.ready.Watch)
 	for _, s := range p.shards {
 		if s.state != Surplus || s.held.any() {
-			n.Shards = append(n.Shards, Standing{s.id, s.state, s.likely, s.followed && s.state == Mirror && s.choice != nil, p.lagging(s), s.behind})
+			n.Shards = append(n.Shards, Standing{s.id, s.state, s.likely, s.followed && s.state == Mirror && s.choice != nil, s.behind})
 		}
 		switch {
 		case s.state == Owned:
