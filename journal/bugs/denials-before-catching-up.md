@@ -4,7 +4,7 @@
 
 **Cause.** "Not here" counted alike from anyone. Peers that had just started denied, and named only those whom they had reached, so the silent holders were struck from the count.
 
-**Fix.** "Not here" carries a mark: the peer's network, and whether it has [caught up](../../docs/protocol/reading.md#who-can-deny). It lies in the field that names a pusher, which means nothing with that status.
+**Fix.** "Not here" carries a mark: the peer's network, and whether it has [caught up](../../docs/protocol/reading.md#denials). It lies in the field that names a pusher, which means nothing with that status.
 A new status or field would have made released clients ban the peer.
 
 A client's fresh table again outweighs its guides. [That was taken back once](../dead-tables.md), since a table may hold a liar's inventions. This time it holds only for peers that two sources have named.

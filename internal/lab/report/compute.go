@@ -151,7 +151,8 @@ func (h *history) answers(all, stored outcomes) Answers {
 	whole := stored.where(func(o outcome) bool { return !h.partitions.meet(o.Due, o.end) })
 	a.RefusedWhole = len(whole.where(outcome.refused))
 	a.RefusedWholeShare = Figure(a.RefusedWhole) / Figure(len(whole))
-	a.NotFoundStored, a.NotFoundWhole = len(stored.where(outcome.notFound)), len(whole.where(outcome.notFound))
+	a.NotFound = len(all.where(func(o outcome) bool { return o.notFound() && o.By != workload.ByUnknown }))
+	a.NotFoundStored = len(stored.where(outcome.notFound))
 	a.UnexcusedShare = Figure(len(whole.where(func(o outcome) bool {
 		return o.refused() && (!h.run.Scenario.Overloaded || o.Refusal != string(query.Unavailable))
 	}))) / Figure(len(whole))

@@ -43,9 +43,10 @@ type Answers struct {
 	Wrong         int `json:"wrong"`
 	Unchecked     int `json:"unchecked"`
 	RefusedStored int `json:"refused_stored"`
-	// NotFoundStored is the part of RefusedStored that said not_found, and NotFoundWhole the part of that which met no partition.
+	// NotFound counts the requests for what the archive has, stored or not, that were refused as not_found.
+	// NotFoundStored is the part of those that is in RefusedStored.
+	NotFound       int `json:"not_found"`
 	NotFoundStored int `json:"not_found_stored"`
-	NotFoundWhole  int `json:"not_found_stored_outside_partitions"`
 	// RefusedWhole is the part of RefusedStored that met no partition, and
 	// RefusedWholeShare its share of such requests.
 	RefusedWhole      int    `json:"refused_stored_outside_partitions"`
@@ -155,7 +156,7 @@ func (r *Report) judge(finished bool) {
 		{r.Wrong, "answers differed from the archive's"},
 		{r.Unchecked, "answers were not compared with the archive's"},
 		{r.MissingMachines, "machines gave no record of a finished run"},
-		{r.NotFoundWhole, "stored transactions were refused as not_found outside partitions"},
+		{r.NotFound, "transactions that the archive has were refused as not_found"},
 		{r.LostBlocks, "stored blocks have no sound honest copy"},
 		{r.LostLocators, "stored blocks have a locator with no sound honest copy"},
 		{r.SweepRefused, "traces of blocks that have copies were refused at the sweep"},

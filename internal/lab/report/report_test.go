@@ -145,7 +145,7 @@ func TestRefusalsBreakAPromise(t *testing.T) {
 		"many in overload":          {reason: query.Unavailable, refused: 600, overloaded: true},
 		"a false cause in overload": {reason: query.TooRecent, refused: 3, overloaded: true, broken: true},
 		"one not found":             {reason: query.NotFound, refused: 1, overloaded: true, broken: true},
-		"not found in a partition":  {reason: query.NotFound, refused: 600, before: []record.Entry{fault(0, workload.Partition)}},
+		"not found in a partition":  {reason: query.NotFound, refused: 1, before: []record.Entry{fault(0, workload.Partition)}, broken: true},
 	} {
 		entries := append(slices.Clip(c.before), record.Entry{Run: &record.Run{Version: record.Version, Scenario: workload.Scenario{Overloaded: c.overloaded}}})
 		for i := range requests {
@@ -158,6 +158,15 @@ func TestRefusalsBreakAPromise(t *testing.T) {
 		r := compute(t, entries...)
 		if len(r.Broken) > 0 != c.broken || r.NotFoundStored != c.refused*count(c.reason == query.NotFound) {
 			t.Errorf("%s: broken %q, with %d not found", name, r.Broken, r.NotFoundStored)
+		}
+	}
+}
+
+func TestOnlyAMadeUpHashMayBeNotFound(t *testing.T) {
+	for by, broken := range map[workload.By]bool{workload.ByHash: true, workload.ByUnknown: false} {
+		unstored := asked(1, 2000, 5, func(r *record.Request) { r.By, r.Stored, r.Digest, r.Refusal = by, false, "", string(query.NotFound) })
+		if r := compute(t, append(unstored, asked(2, 2000, 5, func(*record.Request) {})...)...); len(r.Broken) > 0 != broken {
+			t.Errorf("by %s: broken %q", by, r.Broken)
 		}
 	}
 }

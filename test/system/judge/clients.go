@@ -32,6 +32,7 @@ func (h history) answers() Verdict {
 }
 
 // refusals: each is well formed, has a reason that can be true of this network, and comes in time.
+// Clients ask only for what the archive has, so not_found is never true.
 func (h history) refusals() Verdict {
 	v := Verdict{Promise: "refusals"}
 	reasons := map[string]int{}
@@ -40,7 +41,7 @@ func (h history) refusals() Verdict {
 			return
 		}
 		reasons[r.Refused]++
-		if !slices.Contains([]string{"not_found", "too_recent", "unavailable", "invalid_proof"}, r.Refused) {
+		if !slices.Contains([]string{"too_recent", "unavailable", "invalid_proof"}, r.Refused) {
 			v.breach(e, "%s gave %s%s: %s", r.Via, r.Malformed, r.Message, r.Call)
 		} else if took := e.To.Sub(e.From); took-overlap(e, h.stalls) > r.Limit {
 			v.late(e, "%s took %v to refuse: %s", r.Via, took, r.Message)
@@ -50,18 +51,16 @@ func (h history) refusals() Verdict {
 	return v
 }
 
-// available: while the network is whole, at most 0.1% of requests for stored blocks are refused, and none as not found.
+// available: while the network is whole, at most 0.1% of requests for stored blocks are refused.
 func (h history) available() Verdict {
 	v := Verdict{Promise: "available"}
 	partitions, orphans := h.faultsOf(plan.Partition), h.orphans()
 	var waits []time.Duration
-	denied := false
 	h.requests(func(e record.Event, r record.Request) {
 		if !r.Stored || overlap(e, partitions) > 0 || r.Sweep && orphans[r.Block] {
 			return
 		}
 		waits = append(waits, e.To.Sub(e.From).Round(time.Millisecond))
-		denied = denied || r.Refused == "not_found"
 		if r.Digest == "" {
 			v.breach(e, "%s, block %d, after %v: %s", r.Via, r.Block, waits[len(waits)-1], r.Message)
 		}
@@ -73,7 +72,7 @@ func (h history) available() Verdict {
 	slices.Sort(waits)
 	v.Figures = fmt.Sprintf("%d of %d refused outside partitions; p50 %v, p99 %v",
 		len(v.Breaches), len(waits), waits[len(waits)/2], waits[len(waits)*99/100])
-	if len(v.Breaches)*1000 <= len(waits) && !denied {
+	if len(v.Breaches)*1000 <= len(waits) {
 		v.Breaches = nil
 	}
 	return v

@@ -26,7 +26,7 @@ func cleanRun() run {
 	r := run{
 		"plan":      {Plan: &p},
 		"answer":    {Host: 1, Request: answer("a", false)},
-		"refusal":   {Host: 1, Request: &record.Request{Outcome: record.Outcome{Refused: "not_found"}, Limit: 8 * time.Second}},
+		"refusal":   {Host: 1, Request: &record.Request{Outcome: record.Outcome{Refused: "unavailable"}, Limit: 8 * time.Second}},
 		"reference": {Host: 1, Reference: &record.Reference{Call: "a", Digest: "right"}},
 		"fresh":     {Fresh: &record.Fresh{Block: 7, Traced: true}},
 		"blackout":  {Fault: &plan.Fault{Kind: plan.Blackout}},
@@ -69,6 +69,7 @@ func TestADoctoredRecordBreaksJustItsPromise(t *testing.T) {
 		"an answer about nothing":   {func(r run) { r["answer"].Request.Call = "b" }, "answers"},
 		"a wrong answer, cut off":   {func(r run) { r["answer"].Request.Digest = "wrong"; r.during("answer", partition) }, "answers"},
 		"a malformed refusal":       {func(r run) { r["refusal"].Request.Outcome = record.Outcome{Malformed: "null"} }, "refusals"},
+		"not found, cut off":        {func(r run) { r["refusal"].Request.Refused = "not_found"; r.during("refusal", partition) }, "refusals"},
 		"a late refusal":            {func(r run) { r.delay("refusal", 8*time.Second) }, "refusals"},
 		"a stalled machine":         {func(r run) { r.delay("refusal", 8*time.Second); r.during("refusal", record.Event{Stall: &struct{}{}}) }, ""},
 		"a stored block refused":    {func(r run) { r.refuse("answer") }, "available"},
