@@ -25,11 +25,11 @@ test("cast block reads blocks, from block 0 on", async () => {
 const innerGas = (frame) => (frame.calls ?? []).flatMap((call) => [Number(call.gasUsed), ...innerGas(call)]);
 
 test("cast run gives the archive's calls", async () => {
-  for (const block of ["0x1", "0xa"]) {
+  for (const [block, path] of [["0x1", ""], ["0xa", ""], ["0x1", "/foundry"], ["0xa", "/foundry"]]) {
     const traces = await rpc(devnet.archive_rpc, "debug_traceBlockByNumber", block, { tracer: "callTracer" });
     const chosen = [traces.at(-1), traces.findLast((t) => t.result.calls), traces.find((t) => t.result.error)].filter(Boolean);
     for (const { txHash, result } of chosen) {
-      const { stdout, stderr } = cast("run", txHash, "--rpc-url", `${devnet.rpc}/foundry`);
+      const { stdout, stderr } = cast("run", txHash, "--rpc-url", devnet.rpc + path);
       assert.match(stdout + stderr, result.error ? /Transaction failed/ : /Transaction successfully executed/);
       assert.deepEqual([...stdout.matchAll(/─ \[(\d+)\] /g)].map(([, gas]) => Number(gas)), innerGas(result), stdout);
     }

@@ -52,6 +52,13 @@ after(() => gateway.stop());
 const rows = (page) => page.locator(".row:visible");
 const click = (page, name) => page.getByRole("button", { name, exact: true }).first().click();
 
+/** Clicks a box and types over what it holds, key by key. */
+async function type(page, role, text) {
+  await page.getByRole(role).click();
+  await page.keyboard.press("ControlOrMeta+a");
+  await page.keyboard.type(text);
+}
+
 async function show(t, target, options) {
   const page = await openPage(t, `${gateway.url}/#${target}`, options);
   await page.getByText("Verified by this gateway").waitFor();
@@ -69,7 +76,7 @@ function onEachScreen(name, body) {
 test("a hash typed in gives the verdict, decoded calls and net changes", async (t) => {
   const page = await openPage(t, gateway.url, { deviceScaleFactor: 1.5 });
   await page.getByText("The newest block that can be traced is").waitFor();
-  await page.getByRole("textbox").fill(` ${partly} `);
+  await type(page, "textbox", ` ${partly} `);
   await page.keyboard.press("Enter");
   await page.getByText("Verified by this gateway").waitFor();
 
@@ -89,9 +96,9 @@ test("calls collapse, are found by search, and have links", async (t) => {
   await click(page, "Collapse all");
   assert.equal(await rows(page).count(), 1);
 
-  await page.getByRole("searchbox").fill("SKIPPED");
+  await type(page, "searchbox", "SKIPPED");
   assert.match(await page.locator(".selected:visible").innerText(), /Skipped\(worker/);
-  await page.getByRole("searchbox").fill("delegatecall");
+  await type(page, "searchbox", "delegatecall");
   await page.keyboard.press("Enter");
   assert.equal(await page.locator("output").innerText(), "2 of 2");
 
@@ -157,16 +164,17 @@ onEachScreen("the box takes spaces, slashes and pasted links", async (t, viewpor
   for (const [typed, fragment] of [
     ["5 : 1", "5:1"], ["5/2", "5:2"], ["5 0", "5:0"], [`https://explorer.example/tx/${partly}?tab=logs#eventlog`, partly],
     ["https://explorer.example/block/7#3", "7"], [`${gateway.url}/#${partly}/0.1`, `${partly}/0.1`], [`"${failed}",`, failed], [`${partly}/0.0.0`, `${partly}/0.0.0`],
+    [`${partly}/0`, `${partly}/0`], ["block 6", "6"],
   ]) {
-    await page.getByRole("textbox").fill(typed);
+    await type(page, "textbox", typed);
     await page.keyboard.press("Enter");
     await page.waitForURL(`${gateway.url}/#${fragment}`);
     await page.getByText("Verified by this gateway").waitFor();
   }
   for (const [typed, shown] of [["99,999,999", "block 99999999"], ["https://explorer.example/block/1,000", "block 1000"],
     ["what is 50% / this", '"what is 50% / this" is not'],
-    ["1 020", '"1 020" could be a block or a position'], ["issue #12", '"issue #12" is not'], ["0xaf6d4e42", "a hash that is cut off"]]) {
-    await page.getByRole("textbox").fill(typed);
+    ["1 020", '"1 020" could be a block or a position'], ["tx 5", '"tx 5" is not'], ["issue #12", '"issue #12" is not'], ["0xaf6d4e42", "a hash that is cut off"]]) {
+    await type(page, "textbox", typed);
     await page.keyboard.press("Enter");
     await page.getByText(shown).waitFor();
   }
@@ -185,7 +193,7 @@ test("the page shows whole reasons, amounts and extra bytes, and claims only wha
 test("search finds what a row shows, and a link works twice", async (t) => {
   const page = await show(t, failed);
   for (const words of ["rolled back", "transfer(", await page.locator(".gas").first().innerText()]) {
-    await page.getByRole("searchbox").fill(words);
+    await type(page, "searchbox", words);
     assert.match(await page.locator("output").innerText(), /^1 of/, words);
   }
   await page.goto(`${gateway.url}/#${partly}/0.0`);
@@ -194,6 +202,65 @@ test("search finds what a row shows, and a link works twice", async (t) => {
   await page.evaluate(() => document.querySelector(".selected").classList.remove("selected"));
   await page.getByRole("link", { name: "Link to call 0.0", exact: true }).click();
   await page.locator(".selected").waitFor();
+});
+
+onEachScreen("a click on a link selects its call, and the address names it", async (t, viewport) => {
+  const page = await show(t, caught, { viewport });
+  for (const [name, path] of [["call 0", "0"], ["Link to call 0.0", "0.0"], ["Link to call 0", "0"]]) {
+    await page.getByRole("link", { name, exact: true }).click();
+    await page.locator(".selected").getByRole("link", { name: `Link to call ${path}`, exact: true }).waitFor();
+    assert.equal(await fragment(page), `#${caught}/${path}`);
+  }
+});
+
+test("the search box takes a number with commas, and lets Tab go on", async (t) => {
+  const page = await show(t, partly);
+  await type(page, "searchbox", "1,000");
+  assert.match(await page.locator("output").innerText(), /^1 of/);
+  await page.keyboard.press("Tab");
+  assert.equal(await page.locator(":focus").innerText(), "Expand all");
+});
+
+test("steps that are opened by keyboard keep the focus", async (t) => {
+  const page = await show(t, partly);
+  await click(page, "details");
+  await page.getByRole("button", { name: "Show steps" }).focus();
+  while (await page.locator(".steps button").count()) {
+    const before = await page.locator(".steps tbody tr").count();
+    await page.keyboard.press("Enter");
+    await page.locator(".steps tbody tr").nth(before).waitFor();
+    assert.equal(await page.locator(".steps :focus").count(), 1);
+  }
+});
+
+test("a download says that it waits, and a second click starts no other", async (t) => {
+  const page = await show(t, failed);
+  const held = [];
+  await page.route(`${gateway.url}/`, (route) => held.push(route));
+  const button = page.getByRole("button", { name: "Download evidence" });
+  await Promise.all([page.waitForRequest(`${gateway.url}/`), button.dblclick()]);
+  assert.equal(await button.innerText(), "Download evidence …");
+  while (held.length === 0) await page.evaluate(() => {});
+  await Promise.all([page.waitForEvent("download"), held[0].continue()]);
+  assert.equal(await button.innerText(), "Download evidence");
+  assert.equal(held.length, 1);
+});
+
+test("a proxy's empty answer is shown by its status", async (t) => {
+  const page = await show(t, "5");
+  page.removeAllListeners("console"); // the browser logs the failed request
+  await page.route(`${gateway.url}/`, (route) => route.fulfill({ status: 502, body: "" }));
+  await page.getByRole("link", { name: "5:1", exact: true }).click();
+  await page.getByText("HTTP 502").waitFor();
+});
+
+test("a long label wraps on a phone", async (t) => {
+  const labelled = await startGateway("--label", `${workers[0]}=${"Treasury".repeat(6)}`);
+  t.after(labelled.stop);
+  const page = await openPage(t, `${labelled.url}/#${partly}`, { viewport: screens.phone });
+  await page.getByText("Verified by this gateway").waitFor();
+  const edges = await page.locator(".address", { hasText: "Treasury" }).evaluateAll((all) => all.map((e) => e.getBoundingClientRect().right));
+  assert(edges.length > 0 && Math.max(...edges) <= screens.phone.width, String(edges));
 });
 
 test("a gateway that has gone is named", async (t) => {
@@ -228,7 +295,7 @@ onEachScreen("the address names the highlighted call", async (t, viewport) => {
   assert.equal(await fragment(page), `#${partly}`);
   await page.goto(`${gateway.url}/#${partly}/0.0`);
   await page.locator(".selected").waitFor();
-  await page.getByRole("searchbox").fill("delegatecall");
+  await type(page, "searchbox", "delegatecall");
   await page.keyboard.press("Enter");
   assert.equal(await fragment(page), await page.locator(".selected a.link").getAttribute("href"));
   await page.goto(`${gateway.url}/#${partly}/0.9`);

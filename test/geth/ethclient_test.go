@@ -50,6 +50,9 @@ func TestEthclientReadsAGateway(t *testing.T) {
 			t.Fatalf("block %d is %+v", number, block.Header())
 		}
 		receipts, logs := must(client.BlockReceipts(ctx, rpc.BlockNumberOrHashWithHash(hash, true))), 0
+		if block.Bloom() != types.MergeBloom(receipts) {
+			t.Errorf("block %d has the bloom %x", number, block.Bloom())
+		}
 		for i, x := range want.Executions {
 			tx, _, err := client.TransactionByHash(ctx, common.Hash(want.TxHashes[i]))
 			if err != nil || !bytes.Equal(tx.Data(), x.Tx.Input) || must(client.TransactionSender(ctx, tx, hash, uint(i))) != common.Address(x.Tx.From) {

@@ -45,7 +45,8 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (g guard) allowsHost(host string) bool {
 	_, err := netip.ParseAddr(host)
-	return err == nil || strings.EqualFold(host, "localhost") || slices.Contains(g.hosts, "*") || listed(g.hosts, host)
+	// A load balancer's check may name no host. A browser always does.
+	return host == "" || err == nil || strings.EqualFold(host, "localhost") || slices.Contains(g.hosts, "*") || listed(g.hosts, host)
 }
 
 func listed(list []string, name string) bool {

@@ -33,13 +33,6 @@ func (a api) account(field func(query.Account) any) jsonrpc.Method {
 			return nil, err
 		}
 		account, err := query.AccountAfter(ctx, a.backend, block, who)
-		if who == (address{}) && (errors.Is(err, query.Unsupported) || errors.Is(err, query.ErrNextToCome)) {
-			if !a.emptyMiner {
-				return nil, query.Refuse(query.Unsupported,
-					"no witness proves the zero address at block %d; if Foundry reads it as the miner, add /foundry to this gateway's URL", block)
-			}
-			err = nil
-		}
 		return field(account), stateError(err, tag, block)
 	}
 }

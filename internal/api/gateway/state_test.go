@@ -68,24 +68,48 @@ func TestStateIsAnsweredWhereAWitnessProvesIt(t *testing.T) {
 	})
 }
 
-func TestOnlyFoundrysPathDeclaresTheMinerEmpty(t *testing.T) {
+func TestEveryPathProvesTheMinerAndNothingElse(t *testing.T) {
 	withPair(t, func(t *testing.T, p pair) {
-		foundry := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			r.URL.Path = "/foundry"
-			p.light.ServeHTTP(w, r)
-		})
-		miner := fmt.Sprintf(`"%v"`, larchain.Address{})
-		for call, want := range map[string]string{
-			`eth_getBalance ` + miner + `,"0x4"`: `"0x0"`, `eth_getCode ` + miner + `,"0x4"`: `"0x"`,
-			`eth_getBalance ` + miner + `,"0x14"`: `"0x0"`, `eth_getBalance ` + miner + `,"latest"`: `"0x0"`,
-			`eth_getBalance NOBODY,"0x4"`: "unsupported", `eth_getStorageAt ` + miner + `,"0x0","0x4"`: "unsupported",
-		} {
-			if got, plain := ask(t, foundry, p.fill(call)).String(), ask(t, p.light, p.fill(call)).String(); got != want || plain != "unsupported" {
-				t.Errorf("%s: got %s, want %s; at the root, %s", call, got, want, plain)
+		for _, path := range []string{"/", "/foundry"} {
+			light := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				r.URL.Path = path
+				p.light.ServeHTTP(w, r)
+			})
+			var block struct{ Miner string }
+			must(t, json.Unmarshal(ask(t, light, `eth_getBlockByNumber "0x5",false`).Result, &block))
+			for _, method := range []string{"eth_getBalance", "eth_getTransactionCount", "eth_getCode"} {
+				call := fmt.Sprintf(`%s "%s","0x4"`, method, block.Miner)
+				if got, want := ask(t, light, call), ask(t, p.Archive.Handler(), call); got.Error != nil || got.String() != want.String() {
+					t.Errorf("%s at %s: got %s, want %s", call, path, got, want)
+				}
+				for _, at := range []string{"0x4", "latest"} {
+					call = fmt.Sprintf(`%s "%v","%s"`, method, larchain.Address{}, at)
+					if got := ask(t, light, call).String(); got != "unsupported" {
+						t.Errorf("%s at %s: got %s, which no witness proves", call, path, got)
+					}
+				}
 			}
 		}
-		if refusal := ask(t, p.light, `eth_getBalance `+miner+`,"0x4"`).Error; !strings.Contains(refusal.Message, "/foundry") {
-			t.Errorf("the root's refusal does not name the path: %s", refusal.Message)
+	})
+}
+
+func TestABlocksBloomIsThatOfItsReceipts(t *testing.T) {
+	type bloomed struct{ LogsBloom larchain.Bytes }
+	withPair(t, func(t *testing.T, p pair) {
+		for number := range p.Archive.Final() {
+			var block bloomed
+			var receipts []bloomed
+			must(t, json.Unmarshal(ask(t, p.light, fmt.Sprintf(`eth_getBlockByNumber "%#x",false`, number)).Result, &block))
+			must(t, json.Unmarshal(ask(t, p.full, fmt.Sprintf(`eth_getBlockReceipts "%#x"`, number)).Result, &receipts))
+			want := make(larchain.Bytes, 256)
+			for _, r := range receipts {
+				for i, b := range r.LogsBloom {
+					want[i] |= b
+				}
+			}
+			if !slices.Equal(block.LogsBloom, want) {
+				t.Errorf("block %d has the bloom %x, and its receipts %x", number, block.LogsBloom, want)
+			}
 		}
 	})
 }

@@ -45,13 +45,16 @@ func Create(path string) (*os.File, error) {
 
 // Resume opens the file of an earlier run with the same label on the same chain, to add
 // to it. It sets [Job.Done] to the targets that have a line, and drops a last line that was
-// cut short. A file with anything else in it is left as it is.
+// cut short, with any zeros that a power loss left after it. A file with anything else in it is left as it is.
 func (j *Job) Resume(ctx context.Context, path string) (*os.File, error) {
 	f, size, err := openLocked(path, os.O_RDWR)
 	if err != nil {
 		return nil, err
 	}
-	found, err := scan(io.NewSectionReader(f, 0, size), j.Label)
+	var found contents
+	if size, err = sizeWithoutZeros(f, size); err == nil {
+		found, err = scan(io.NewSectionReader(f, 0, size), j.Label)
+	}
 	if err == nil && found.newest > 0 {
 		err = j.checkChain(ctx, found)
 	}
@@ -66,6 +69,22 @@ func (j *Job) Resume(ctx context.Context, path string) (*os.File, error) {
 	}
 	j.Done = found.done
 	return f, nil
+}
+
+// sizeWithoutZeros returns where the zeros at a file's end begin.
+func sizeWithoutZeros(f io.ReaderAt, size int64) (int64, error) {
+	buffer := make([]byte, pieceSize)
+	for size > 0 {
+		piece := buffer[:min(size, pieceSize)]
+		size -= int64(len(piece))
+		if _, err := f.ReadAt(piece, size); err != nil {
+			return 0, err
+		}
+		if kept := len(bytes.TrimRight(piece, "\x00")); kept > 0 {
+			return size + int64(kept), nil
+		}
+	}
+	return 0, nil
 }
 
 // checkChain asks for the newest block of a file, whose hash stands for all those before it.
@@ -91,12 +110,18 @@ type contents struct {
 // blockMembers matches what follows the start of a line.
 var blockMembers = regexp.MustCompile(`^"block":(\d+),"blockHash":"(\w+)"`)
 
-// scan holds only the start of each line, since one can be gigabytes.
+// pieceSize is how much of a file is in memory at once. One line can be gigabytes.
+const pieceSize = 64 << 10
+
+// scan reads the start of each line, and checks that the rest has no zeros.
 func scan(r io.Reader, label string) (contents, error) {
-	in := bufio.NewReaderSize(r, 64<<10)
+	in := bufio.NewReaderSize(r, pieceSize)
 	found := contents{done: map[query.Target]bool{}}
 	for number := 1; ; number++ {
 		piece, err := in.ReadSlice('\n')
+		if bytes.IndexByte(piece, 0) >= 0 {
+			return contents{}, errDamaged(number)
+		}
 		if errors.Is(err, io.EOF) && bytes.HasPrefix([]byte(linePrefix), piece[:min(len(piece), len(linePrefix))]) {
 			return found, nil
 		}
@@ -114,7 +139,9 @@ func scan(r io.Reader, label string) (contents, error) {
 		}
 		length := len(piece)
 		for errors.Is(err, bufio.ErrBufferFull) {
-			piece, err = in.ReadSlice('\n')
+			if piece, err = in.ReadSlice('\n'); bytes.IndexByte(piece, 0) >= 0 {
+				return contents{}, errDamaged(number)
+			}
 			length += len(piece)
 		}
 		if errors.Is(err, io.EOF) {
@@ -127,4 +154,8 @@ func scan(r io.Reader, label string) (contents, error) {
 			found.newest, found.hash = block, hash
 		}
 	}
+}
+
+func errDamaged(line int) error {
+	return fmt.Errorf("line %d has zero bytes, as after a power loss; delete that line, and resume again", line)
 }

@@ -66,6 +66,31 @@ func TestResumingAfterAnyCutGivesTheSameFile(t *testing.T) {
 	}
 }
 
+func TestZerosAtTheEndAreMendedAndOthersAreRefused(t *testing.T) {
+	job, list := newJob(t, "structLogger")
+	path := filepath.Join(t.TempDir(), "out.jsonl")
+	whole := resume(t, job, list, path)
+	firstEnd := bytes.IndexByte(whole, '\n') + 1
+	zeroed := func(from, to int) []byte { return slices.Concat(whole[:from], make([]byte, to-from), whole[to:]) }
+	for _, from := range []int{0, 5, firstEnd - 1, firstEnd, firstEnd + 40, len(whole) / 2, len(whole) - 1} {
+		must(t, os.WriteFile(path, zeroed(from, len(whole)), 0o600))
+		if !bytes.Equal(resume(t, job, list, path), whole) {
+			t.Errorf("after zeros from %d on the file differs", from)
+		}
+	}
+	var damaged [][]byte
+	for _, from := range []int{0, 200, firstEnd - 100, firstEnd, firstEnd + pieceSize - 1, len(whole) / 2} {
+		damaged = append(damaged, zeroed(from, from+1), zeroed(from, from+4096))
+	}
+	for i, content := range damaged {
+		must(t, os.WriteFile(path, content, 0o600))
+		_, err := job.Resume(t.Context(), path)
+		if now, _ := os.ReadFile(path); err == nil || !strings.Contains(err.Error(), "delete that line") || !bytes.Equal(now, content) {
+			t.Fatalf("case %d: got %v, and %d of %d bytes are left", i, err, len(now), len(content))
+		}
+	}
+}
+
 func TestOtherFilesAreLeftAlone(t *testing.T) {
 	for _, content := range []string{"my notes", "my notes\n", `{"target":"1","tracer":"4byteTracer","block":1,"result":[]}` + "\n"} {
 		path := filepath.Join(t.TempDir(), "file")

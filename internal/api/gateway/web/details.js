@@ -1,6 +1,6 @@
 // All there is to know of one call or log, uncut.
 
-import { button, el, fields, fullAddress, grouped, reporting, table } from "./dom.js";
+import { el, fields, fullAddress, grouped, slowButton, table } from "./dom.js";
 import { logArgs } from "./format.js";
 import { call } from "./rpc.js";
 
@@ -33,15 +33,14 @@ function steps(position, path) {
     rows.append(...page.steps.map((s) => el("tr",
       el("td", s.pc), el("td", s.op, s.error && [" ", el("span.tag.bad", s.error)]), el("td", grouped(s.gas)), el("td", grouped(s.cost)),
       el("td", s.stack.join(" "), s.below > 0 && el("span.quiet", ` and ${s.below} more`)))));
-    more.before(rows.children.length > 0 ? list : el("p.quiet", "This call ran no code."));
+    const shown = rows.children.length > 0 ? list : el("p.quiet", "This call ran no code.");
+    if (!shown.isConnected) more.before(shown);
     more.textContent = "Show more steps";
-    more.hidden = !page.more;
+    if (page.more) return;
+    shown.tabIndex = -1;
+    if (document.activeElement === more) shown.focus({ preventScroll: true });
+    more.remove();
   };
-  const more = button("Show steps", async () => {
-    more.disabled = true;
-    await reporting(element, load);
-    more.disabled = false;
-  });
-  const element = el("div.steps", more);
-  return element;
+  const more = slowButton("Show steps", load);
+  return el("div.steps", more);
 }

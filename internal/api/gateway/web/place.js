@@ -21,9 +21,9 @@ export function fragmentFor(text) {
   const own = link.match(/^(?![^#]*(?:[\da-f]{64}|\/blocks?\/))(?:https?:\/\/[^\s#/]+|[^\s#]+\/)?#((?:0x)?[\da-f]+(?::\w+)?(?:\/[\d.]+)?)$/i)?.[1];
   const hash = text.match(/(?<![\da-z])(?:0x)?[\da-f]{64}(?![\da-z])/i)?.[0];
   const ungrouped = text.replaceAll(/(?<=\d)(?:[,_]|%2C)(?=\d{3}(?![\da-z]))/gi, "");
-  const block = ungrouped.match(/\/blocks?\/(\d+)\b(?![,.%]\d)/i)?.[1];
+  const block = (ungrouped.match(/\/blocks?\/(\d+)\b(?![,.%]\d)/i) ?? ungrouped.match(/^\s*block\s*#?(\d+)\s*$/i))?.[1];
   const spacedNumber = /^\s*\d{1,3}(?:\s\d{3})+\s*$/.test(text); // "1 200" may be block 1200, or 1:200
-  const position = spacedNumber ? null : ungrouped.match(/^\s*(\w+)\s*[:/ ]?\s*(\w*)\s*$/);
-  const call = text.match(/^\s*(\w+(?::\w+)?\/0(?:\.\d+)+|\w+:\w+\/0)\s*$/)?.[1];
+  const position = spacedNumber ? null : ungrouped.match(/^\s*(\d\w*)\s*[:/ ]?\s*(\w*)\s*$/);
+  const call = text.match(/^\s*(\w+(?::\w+)?\/0(?:\.\d+)+|(?:\w+:\w+|\w{64,66})\/0)\s*$/)?.[1];
   return `#${own ?? call ?? hash ?? block ?? position?.slice(1).filter(Boolean).join(":") ?? encodeURIComponent(text.trim())}`;
 }

@@ -10,6 +10,9 @@ const openRows = 400;
 /** How many of a call's entries are built at once. */
 const stretch = 200;
 
+/** The commas in a number, which a search ignores. */
+const separators = /(?<=\d),(?=\d)/g;
+
 /** What a call's row says of it. */
 const summary = (c) => [
   invocation(c), returned(c),
@@ -35,7 +38,7 @@ class Node {
     const parts = () => log
       ? ["emit", el("span", event(log)).textContent, log.address, nameOf(log.address), log.topics, log.data, decoded({ name: log.event?.name, args: logArgs(log) })]
       : [c.type, el("span", summary(c)).textContent, gasUsed(c), c.to, nameOf(c.to), c.value, c.input, c.output, c.error, decoded(c.function), decoded(c.reason), decoded({ args: c.returns ?? [] })];
-    return (this.searchable ??= parts().flat(Infinity).join(" ").toLowerCase());
+    return (this.searchable ??= parts().flat(Infinity).join(" ").toLowerCase().replace(separators, ""));
   }
 }
 
@@ -85,7 +88,9 @@ export class CallTree {
   /** A link to a call, which also works if the address names that call already. */
   #anchor(node, properties, text) {
     const href = this.#link(node);
-    return el("a", { href, onclick: () => href === location.hash && this.#reveal(node), ...properties }, text);
+    const link = el("a", { href, ...properties }, text);
+    link.addEventListener("click", () => href === location.hash && this.#reveal(node));
+    return link;
   }
 
   #toolbar() {
@@ -98,10 +103,10 @@ export class CallTree {
       count.value = n > 0 ? `${at + 1} of ${grouped(n)}` : search.value.trim() && "no match";
     };
     search.oninput = () => {
-      this.#search(search.value.trim().toLowerCase());
+      this.#search(search.value.trim().toLowerCase().replace(separators, ""));
       show(0);
     };
-    search.onkeydown = (e) => e.key === "Enter" && show(e.shiftKey ? -1 : 1);
+    search.addEventListener("keydown", (e) => e.key === "Enter" && show(e.shiftKey ? -1 : 1));
     return el("div.heading.toolbar", el("h2", "Calls"), count, search,
       button("Expand all", () => this.#openTo(Infinity)),
       button("Collapse all", () => this.#openTo(0)),
