@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
@@ -46,16 +47,10 @@ func (c *attesterInitCmd) Run() error {
 			return fmt.Errorf("%s: %w", c.Key, err)
 		}
 	}
-	dir, err := disk.Occupy(c.Data, occupant.Attester)
-	if err != nil {
-		return err
+	public, err := attester.InitFolder(c.Data, key)
+	if err == nil {
+		_, err = os.Stdout.Write(attester.List(public))
 	}
-	defer dir.Close()
-	public, err := attester.Init(dir, filepath.Join(c.Data, archive.MarkFile), key)
-	if err != nil {
-		return fmt.Errorf("%s: %w", c.Data, err)
-	}
-	_, err = fmt.Printf("%#x\n", []byte(public))
 	return err
 }
 
@@ -85,10 +80,7 @@ func (c *attesterRunCmd) Run(ctx context.Context) error {
 	defer node.Close()
 	a, err := attester.Open(attester.Config{
 		FS: dir, Source: node, Ledger: ledger.Config{Seed: c.Seed, StateScale: c.StateScale}, Version: version(), Logger: slog.Default(),
-		Mark: filepath.Join(c.Data, archive.MarkFile),
-		Vouch: func() error {
-			return vouch(c.Data, c.Restored, "", isCopy+"See that the old attester has stopped, and that --source is the node whose checkpoints the other attesters sign and the peers take")
-		},
+		Mark: filepath.Join(c.Data, attester.MarkFile), Vouch: c.vouch,
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Data, err)
@@ -103,4 +95,14 @@ func (c *attesterRunCmd) Run(ctx context.Context) error {
 	}
 	a.Run(ctx)
 	return tasks.Wait()
+}
+
+// vouch refuses a folder that is in doubt, unless --restored is its owner's word for that very copy.
+func (c *attesterRunCmd) vouch() error {
+	word, err := attester.Voucher(c.Data)
+	if err != nil || c.Restored == word {
+		return err
+	}
+	return fmt.Errorf("the folder is a copy or has lost its end, so this program cannot tell how far its key has signed. See that the old attester "+
+		"has stopped, and that --source is the node whose checkpoints the other attesters sign and the peers take. Then add --restored=%s", word)
 }

@@ -63,7 +63,7 @@ func (c *bridgeCmd) readPartners(ctx context.Context, cfg *bridge.Config) error 
 	if err != nil {
 		return err
 	}
-	for entry := range strings.FieldsSeq(string(text)) {
+	for _, entry := range textfile.Words(string(text)) {
 		if err := host.CheckRemote(c.Partners+" has", entry); err != nil {
 			return err
 		}

@@ -12,10 +12,11 @@ import (
 func init() { register("larchain", "Work with Larchain, the chain that is traced.", &larchainCmd{}) }
 
 type larchainCmd struct {
-	Node  larchainNodeCmd  `cmd:"" help:"Run an archive node."`
-	Run   larchainRunCmd   `cmd:"" help:"Run bare bytecode, and print its output."`
-	Stats larchainStatsCmd `cmd:"" help:"Measure the witnesses of a ledger."`
-	Index larchainIndexCmd `cmd:"" help:"Index a long ledger, so that bridges can make any range of it from the seed."`
+	Node     larchainNodeCmd     `cmd:"" help:"Run an archive node."`
+	Run      larchainRunCmd      `cmd:"" help:"Run bare bytecode, and print its output."`
+	Stats    larchainStatsCmd    `cmd:"" help:"Measure the witnesses of a ledger."`
+	Index    larchainIndexCmd    `cmd:"" help:"Index a long ledger, so that bridges can make any range of it from the seed."`
+	MoveKeys larchainMoveKeysCmd `cmd:"" help:"Give attesters the keys of a node that signed for itself, and print the file for --attesters."`
 }
 
 // ledgerFlags choose a ledger and its length.

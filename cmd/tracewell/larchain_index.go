@@ -3,10 +3,10 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 
 	"github.com/larchain/tracewell/internal/node/archive"
-	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
@@ -22,11 +22,10 @@ func (c *larchainIndexCmd) Validate() error {
 
 func (c *larchainIndexCmd) Run(ctx context.Context) error {
 	published, found, err := c.Root.published()
-	var pins []history.Anchor
 	if found {
-		pins = append(pins, published.Anchor())
-		if err = c.Root.checkRules(published); err == nil {
-			err = c.Root.checkLength(published, c.Ledger.Blocks)
+		err = c.Root.checkRules(published)
+		if pinned := published.Anchor().Size() - 1; pinned != c.Ledger.Blocks {
+			err = c.Root.otherNetwork(fmt.Sprintf("it needs --blocks %d", pinned))
 		}
 	}
 	if err != nil {
@@ -41,18 +40,15 @@ func (c *larchainIndexCmd) Run(ctx context.Context) error {
 		return err
 	}
 	set, stop := c.Ledger.startProgress()
-	index, err := archive.BuildIndex(ctx, c.Ledger.config(), c.Ledger.Blocks, set, pins...)
-	if stop(); errors.Is(err, history.ErrConflict) {
-		return c.Root.otherNetwork("it pins another history; check --seed and the scales")
-	} else if err != nil {
+	index, err := archive.BuildIndex(ctx, c.Ledger.config(), c.Ledger.Blocks, set)
+	if stop(); err != nil {
 		return err
 	}
-	root := index.Root(c.Root.ShardBits, c.Root.hostRule(), nil)
-	if found && published.Network() != root.Network() {
-		return c.Root.otherNetwork("it names other attesters")
+	if found && index.Adopt(published) != nil {
+		return c.Root.otherNetwork("it pins another history; check --seed and the scales")
 	}
 	if err := disk.Publish(c.Out, index.Marshal()); err != nil {
 		return err
 	}
-	return c.Root.write(*root, published)
+	return c.Root.write(*index.Root(c.Root.ShardBits, c.Root.hostRule(), nil), published)
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,18 +24,19 @@ type larchainNodeCmd struct {
 	BlockInterval time.Duration `default:"1s" help:"The time between new blocks; 0 stops the chain's growth."`
 	Listen        string        `default:"127.0.0.1:8546" help:"Where to serve JSON-RPC and bridges. Whoever reaches it can change the chain."`
 	AllowHost     []string      `placeholder:"NAME" help:"Names by which the node may be called, besides localhost and addresses."`
-	Data          string        `type:"path" placeholder:"DIR" help:"A folder from which a restart carries on with the same chain."`
+	Data          string        `type:"path" placeholder:"DIR" help:"A folder from which a restart carries on with the same chain. It needs --attesters."`
 	Feed          string        `placeholder:"HOST:PORT" help:"A second address, for bridges and attesters on other machines. It cannot change the chain."`
-	Attesters     string        `xor:"seed" type:"path" placeholder:"FILE" help:"The public keys of attesters that sign from their own processes, one a line. The node then holds no key."`
-	NewKeys       bool          `xor:"keys" help:"Change a saved chain's attesters: to --attesters, or from the seed's keys to secret ones. Its network then needs the new root file."`
-	SeedKeys      bool          `xor:"keys,seed" help:"Sign with keys that follow from the seed, as the devnet does, unless the chain has secret ones. Anyone can then sign for it."`
-	Restored      string        `placeholder:"WORD" help:"Start although --data is a copy, or has lost its chain. The refusal gives the word, which is for that copy alone."`
+	Attesters     string        `type:"path" placeholder:"FILE" help:"The attesters' public keys, one a line. Without it, the node signs with random keys that end with it."`
 	Root          rootFlags     `embed:""`
 }
 
 func (c *larchainNodeCmd) Validate() error {
 	if c.BlockInterval < 0 {
 		return errors.New("--block-interval cannot be negative")
+	}
+	if c.Data != "" && c.Attesters == "" {
+		return errors.New(`--data needs --attesters, since a node with a folder holds no key. "tracewell attester init" makes a key, ` +
+			`and "tracewell larchain move-keys" gives attesters the keys of a folder that has them`)
 	}
 	return errors.Join(c.Ledger.validate(), c.Root.validate(), host.CheckAddress("--listen", c.Listen), checkHosts(c.AllowHost),
 		host.CheckAddress("--feed", cmp.Or(c.Feed, ":0")))
@@ -51,12 +51,15 @@ func (c *larchainNodeCmd) attesters() ([]ed25519.PublicKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	keys, err := history.ParseAttesters(strings.Fields(string(text)))
+	keys, err := history.ParseAttesters(textfile.Words(string(text)))
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", c.Attesters, err)
 	case len(keys) == 0:
 		return nil, fmt.Errorf(`%s is empty; it needs a line from each "tracewell attester init"`, c.Attesters)
+	}
+	if archive.ArePublic(c.Ledger.Seed, keys) {
+		slog.Warn("the attesters' keys are public: they follow from the seed, so anyone can sign for this chain")
 	}
 	return keys, nil
 }
@@ -82,11 +85,10 @@ func (c *larchainNodeCmd) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, a.Close()) }()
-	switch {
-	case c.Attesters != "":
+	if c.Attesters != "" {
 		slog.Info("waiting for a quorum of attesters to check the chain", "url", fmt.Sprint("http://", cmp.Or(feed, listener).Addr()))
-	case a.HasSecretKeys() && c.Data == "":
-		fmt.Fprintln(stderr, "tracewell: warning: without --data the attesters' keys end with this process, and the next one needs a new root file")
+	} else {
+		fmt.Fprintln(stderr, "tracewell: warning: without --attesters the keys end with this process, and the next one needs a new root file")
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return gateway.Serve(ctx, listener, a.Handler(c.AllowHost...)) })
@@ -119,28 +121,39 @@ func (c *larchainNodeCmd) open(ctx context.Context) (*archive.Archive, *history.
 	if err != nil {
 		return nil, nil, err
 	}
-	a, err := archive.Open(ctx, archive.Config{
+	config := archive.Config{
 		Seed: c.Ledger.Seed, BlockScale: c.Ledger.BlockScale, StateScale: c.Ledger.StateScale,
-		Blocks: c.Ledger.Blocks, Interval: c.BlockInterval, Dir: c.Data, Keys: c.keys(), Attesters: attesters, Mark: c.markFile(),
-		Vet: func(start archive.Start) (*history.Anchor, error) { return c.vet(ctx, published, start) },
-	})
-	return a, published, c.explain(err)
+		Blocks: c.Ledger.Blocks, Interval: c.BlockInterval, Dir: c.Data, Attesters: attesters,
+	}
+	if published != nil {
+		if err := c.checkRoot(published, attesters); err != nil {
+			return nil, nil, err
+		}
+		config.Pin = new(published.Anchor())
+	}
+	a, err := archive.Open(ctx, config)
+	switch {
+	case errors.Is(err, archive.ErrNoChain):
+		err = fmt.Errorf("%s: %w, and %s pins one. Is --data right, and its disk mounted? If the chain is lost, restore a backup. "+
+			"With none, start once without --root-out, which makes the chain again without users' transactions", c.Data, err, c.Root.RootOut)
+	case errors.Is(err, history.ErrConflict):
+		err = fmt.Errorf("%w. Check --seed, the scales and --data, or restore a newer backup. To begin a new network, remove %s and use an empty folder", err, c.Root.RootOut)
+	}
+	return a, published, err
 }
 
-func (c *larchainNodeCmd) keys() archive.Keys {
+// checkRoot refuses a root file that is not this node's.
+func (c *larchainNodeCmd) checkRoot(published *history.Root, attesters []ed25519.PublicKey) error {
 	switch {
-	case c.SeedKeys:
-		return archive.SeedKeys
-	case c.NewKeys:
-		return archive.ReplaceSeedKeys
+	case c.Data == "":
+		return c.Root.otherNetwork("its attesters have signed for a chain, and there is no --data")
+	case !published.HasAttesters(attesters):
+		return c.Root.otherNetwork("it names other attesters than " + c.Attesters + ", or in another order")
 	}
-	return archive.SecretKeys
+	return c.Root.checkRules(published)
 }
 
 // publish writes the root file, in place of old unless that is nil.
 func (c *larchainNodeCmd) publish(a *archive.Archive, old *history.Root) error {
-	if err := c.Root.write(*a.Root(c.Root.ShardBits, c.Root.hostRule(), nil), old); err != nil || c.Root.RootOut == "" {
-		return err
-	}
-	return a.Published(c.NewKeys)
+	return c.Root.write(*a.Root(c.Root.ShardBits, c.Root.hostRule(), nil), old)
 }

@@ -61,18 +61,10 @@ func (f rootFlags) checkRules(old *history.Root) error {
 	return nil
 }
 
-// checkLength refuses a chain that is made from its seed alone, and ends before the pin.
-func (f rootFlags) checkLength(old *history.Root, blocks uint64) error {
-	if pinned := old.Anchor().Size() - 1; pinned > blocks {
-		return f.otherNetwork(fmt.Sprintf("it needs --blocks %d or more", pinned))
-	}
-	return nil
-}
-
-// write saves a root file, durably. Of the old one, which may be nil, it keeps the pin
-// unless the attesters have changed, and the addresses unless there is --bootstrap.
+// write saves a root file, durably. Of the old one, which may be nil, it keeps
+// the pin, and the addresses unless there is --bootstrap.
 func (f rootFlags) write(root history.Root, old *history.Root) error {
-	if old != nil && old.Network() == root.Network() {
+	if old != nil {
 		root = *old
 	}
 	if root.Bootstrap = f.Bootstrap; old != nil && len(f.Bootstrap) == 0 {

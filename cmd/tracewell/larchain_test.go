@@ -2,18 +2,24 @@ package main
 
 import (
 	"bytes"
-	"encoding/json"
+	"context"
+	"crypto/ed25519"
 	"errors"
-	"net"
+	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
-	"github.com/larchain/tracewell/internal/client/light/lighttest"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/node/archive"
+	"github.com/larchain/tracewell/internal/node/attester"
 	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 func noError(t *testing.T, err error) {
@@ -24,280 +30,303 @@ func noError(t *testing.T, err error) {
 }
 
 func voucher(t *testing.T, dir string) string {
-	word, err := archive.Voucher(dir)
+	word, err := attester.Voucher(dir)
 	noError(t, err)
 	return word
 }
 
+// smallNode has one attester, whose folder is beside the file of attesters.
 func smallNode(t *testing.T) larchainNodeCmd {
-	dir := t.TempDir()
+	node := nodeIn(t.TempDir())
+	key, err := attester.InitFolder(attester.Folder(attestersOf(node), 0), nil)
+	noError(t, errors.Join(err, os.WriteFile(node.Attesters, attester.List(key), 0o600)))
+	return node
+}
+
+func nodeIn(dir string) larchainNodeCmd {
 	return larchainNodeCmd{
-		Ledger: ledgerFlags{Seed: 1, Blocks: 5, BlockScale: 0.01, StateScale: 0.01}, Data: filepath.Join(dir, "chain"),
+		Ledger: ledgerFlags{Seed: 1, Blocks: 5, BlockScale: 0.01, StateScale: 0.01}, Data: filepath.Join(dir, "chain"), Attesters: filepath.Join(dir, "attesters.txt"),
 		Root: rootFlags{RootOut: filepath.Join(dir, "root.json"), ShardBits: 8, Hosts: history.ByAddress},
 	}
 }
 
-// startNode takes a node as far as printing its URL, and stops it.
-func startNode(t *testing.T, node larchainNodeCmd) (*archive.Archive, error) {
+func attestersOf(node larchainNodeCmd) string { return strings.TrimSuffix(node.Attesters, ".txt") }
+
+var errNoQuorum = errors.New("no quorum has signed")
+
+// runNode takes a node and its attesters as far as printing its URL, and calls then. It stops
+// them once they have signed what they will. It must be called in a bubble of synctest.
+func runNode(t *testing.T, node larchainNodeCmd, then func(*archive.Archive)) (*archive.Archive, error) {
 	a, published, err := node.open(t.Context())
 	if err != nil {
 		return nil, err
 	}
-	return a, errors.Join(node.publish(a, published), a.Close())
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var running sync.WaitGroup
+	folders, _ := filepath.Glob(filepath.Join(attestersOf(node), "*"))
+	for _, path := range folders {
+		dir, err := disk.Open(path)
+		noError(t, err)
+		signer, err := attester.Open(attester.Config{
+			FS: dir, Source: a, Ledger: node.Ledger.config(), Logger: slog.New(slog.DiscardHandler), Mark: filepath.Join(path, attester.MarkFile),
+			Vouch: func() error { return errors.New("the folder is in doubt") },
+		})
+		noError(t, err)
+		running.Go(func() {
+			defer dir.Close()
+			signer.Run(ctx)
+		})
+	}
+	if a.AwaitQuorum(ctx) != nil {
+		err = errNoQuorum
+	} else if err = node.publish(a, published); err == nil {
+		then(a)
+		synctest.Wait()
+	}
+	cancel()
+	running.Wait()
+	return a, errors.Join(err, a.Close())
+}
+
+func startNode(t *testing.T, node larchainNodeCmd) (*archive.Archive, error) {
+	return runNode(t, node, func(*archive.Archive) {})
+}
+
+func pay(a *archive.Archive, from int) error {
+	return a.Send(&larchain.Transaction{From: a.Funded()[from], To: new(larchain.Address), Gas: 21_000})
+}
+
+func hashOf(t *testing.T, a *archive.Archive, block uint64) [32]byte {
+	hashes, err := a.HeaderHashes(t.Context(), block, 1)
+	noError(t, err)
+	return hashes[0]
 }
 
 func TestARestartedNodeKeepsItsRootFile(t *testing.T) {
-	node := smallNode(t)
-	node.Root.Bootstrap = []string{"127.0.0.1:9"}
-	_, err := startNode(t, node)
-	noError(t, err)
-	before, _ := os.ReadFile(node.Root.RootOut)
-	node.Ledger.Blocks, node.Root.Bootstrap = 9, nil
-	a, err := startNode(t, node)
-	noError(t, err)
-	if after, _ := os.ReadFile(node.Root.RootOut); !bytes.Equal(before, after) || a.Final() != 9 {
-		t.Errorf("with %d final blocks, the root file is\n%s\nand was\n%s", a.Final(), after, before)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		node := smallNode(t)
+		node.Root.Bootstrap = []string{"127.0.0.1:9"}
+		_, err := startNode(t, node)
+		noError(t, err)
+		before, _ := os.ReadFile(node.Root.RootOut)
+		node.Ledger.Blocks, node.Root.Bootstrap = 9, nil
+		a, err := startNode(t, node)
+		noError(t, err)
+		if after, _ := os.ReadFile(node.Root.RootOut); !bytes.Equal(before, after) || a.Final() != 9 {
+			t.Errorf("with %d final blocks, the root file is\n%s\nand was\n%s", a.Final(), after, before)
+		}
+	})
 }
 
 func TestANodeReplacesNoOtherNetworksRootFile(t *testing.T) {
-	for want, mistake := range map[string]func(*larchainNodeCmd){
-		"--shard-bits 8":  func(n *larchainNodeCmd) { n.Root.ShardBits = 16 },
-		"--hosts address": func(n *larchainNodeCmd) { n.Root.Hosts, n.NewKeys = history.BySubnet, true },
-		"mounted":         func(n *larchainNodeCmd) { n.Data, n.NewKeys = t.TempDir(), true },
-		"no saved chain":  func(n *larchainNodeCmd) { n.Data = "" },
-		"it is empty":     func(n *larchainNodeCmd) { noError(t, os.Truncate(n.Root.RootOut, 0)) },
-		"how far its keys have signed": func(n *larchainNodeCmd) {
-			noError(t, errors.Join(os.Remove(filepath.Join(n.Data, "chain.jsonl")), os.Remove(n.markFile()), os.Remove(filepath.Join(n.Data, archive.MarkFile))))
-		},
-	} {
+	synctest.Test(t, func(t *testing.T) {
+		for want, mistake := range map[string]func(*larchainNodeCmd){
+			"--shard-bits 8":  func(n *larchainNodeCmd) { n.Root.ShardBits = 16 },
+			"--hosts address": func(n *larchainNodeCmd) { n.Root.Hosts = history.BySubnet },
+			"mounted":         func(n *larchainNodeCmd) { n.Data = t.TempDir() },
+			"no --data":       func(n *larchainNodeCmd) { n.Data = "" },
+			"other attesters": func(n *larchainNodeCmd) { n.Attesters = smallNode(t).Attesters },
+			"it is empty":     func(n *larchainNodeCmd) { noError(t, os.Truncate(n.Root.RootOut, 0)) },
+			"has no chain":    func(n *larchainNodeCmd) { noError(t, os.Remove(filepath.Join(n.Data, "chain.jsonl"))) },
+			"this chain has others": func(n *larchainNodeCmd) {
+				other := smallNode(t)
+				other.Ledger.BlockScale = 0.2
+				_, err := startNode(t, other)
+				noError(t, err)
+				n.Data, n.Ledger = other.Data, other.Ledger
+			},
+		} {
+			node := smallNode(t)
+			_, err := startNode(t, node)
+			noError(t, err)
+			mistake(&node)
+			before, _ := os.ReadFile(node.Root.RootOut)
+			files, _ := os.ReadDir(node.Data)
+			if _, err := startNode(t, node); err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("error = %v, want one with %q", err, want)
+			}
+			after, _ := os.ReadFile(node.Root.RootOut)
+			if now, _ := os.ReadDir(node.Data); !bytes.Equal(before, after) || len(now) != len(files) {
+				t.Errorf("%s: the root file or the folder has changed", want)
+			}
+		}
+	})
+}
+
+func TestNewAttestersGetANewRootFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		node := smallNode(t)
-		_, err := startNode(t, node)
+		old, err := runNode(t, node, func(a *archive.Archive) { noError(t, errors.Join(pay(a, 0), a.Mine(archive.Depth))) })
+		noError(t, errors.Join(err, os.Remove(node.Root.RootOut)))
+		node.Attesters = smallNode(t).Attesters
+		a, err := startNode(t, node)
 		noError(t, err)
-		mistake(&node)
-		before, _ := os.ReadFile(node.Root.RootOut)
-		files, _ := os.ReadDir(node.Data)
-		if _, err := startNode(t, node); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("error = %v, want one with %q", err, want)
+		root, err := history.LoadRoot(node.Root.RootOut)
+		noError(t, err)
+		if root.Network() == old.Root(8, history.ByAddress, nil).Network() || hashOf(t, a, old.Final()) != hashOf(t, old, old.Final()) {
+			t.Errorf("the root file is of %s, or the chain has changed", root.Network())
 		}
-		after, _ := os.ReadFile(node.Root.RootOut)
-		if now, _ := os.ReadDir(node.Data); !bytes.Equal(before, after) || len(now) != len(files) {
-			t.Errorf("%s: the root file or the folder has changed", want)
-		}
-	}
-}
-
-func TestSeedKeysReplaceNoOtherHistorysRootFile(t *testing.T) {
-	node := smallNode(t)
-	node.Data, node.SeedKeys = "", true
-	_, err := startNode(t, node)
-	noError(t, err)
-	node.Ledger.BlockScale = 0.2
-	if _, err := startNode(t, node); !errors.Is(err, history.ErrConflict) {
-		t.Errorf("another block scale gives %v", err)
-	}
-}
-
-func TestNewKeysGetANewRootFile(t *testing.T) {
-	node := smallNode(t)
-	node.SeedKeys = true
-	old, err := startNode(t, node)
-	noError(t, err)
-	node.SeedKeys = false
-	if _, err := startNode(t, node); err == nil || !strings.Contains(err.Error(), "--seed-keys") {
-		t.Errorf("unasked, a start with keys that anyone can derive gives %v", err)
-	}
-	node.NewKeys = true
-	a, err := startNode(t, node)
-	noError(t, err)
-	root, err := history.LoadRoot(node.Root.RootOut)
-	noError(t, err)
-	if network := root.Network(); network != a.Root(8, history.BySubnet, nil).Network() || network == old.Root(8, history.BySubnet, nil).Network() {
-		t.Errorf("the root file is of %s", network)
-	}
+	})
 }
 
 // A reader that has the old file open shows whether it was written over, which a power loss could leave half done.
 func TestARootFileIsReplacedInOneStep(t *testing.T) {
-	node := smallNode(t)
-	_, err := startNode(t, node)
-	noError(t, err)
-	held := node.Root.RootOut + ".held"
-	noError(t, os.Link(node.Root.RootOut, held))
-	node.Root.Bootstrap = []string{"127.0.0.1:9"}
-	_, err = startNode(t, node)
-	noError(t, err)
-	old, err := history.LoadRoot(held)
-	noError(t, err)
-	if now, err := history.LoadRoot(node.Root.RootOut); err != nil || len(now.Bootstrap) != 1 || len(old.Bootstrap) != 0 {
-		t.Errorf("the new file is %+v, %v, and the old one %+v", now, err, old)
-	}
-}
-
-// restorable starts a network whose node has secret keys, and copies the node's folder. The chain then goes on, and
-// its peers get the blocks. The node that is returned starts on the copy.
-func restorable(t *testing.T, then func(*archive.Archive) error) (larchainNodeCmd, *lighttest.Network) {
-	node, live := smallNode(t), t.TempDir()
-	conns, err := lighttest.Loopback(3)
-	noError(t, err)
-	n, err := lighttest.Start(archive.Config{Seed: 1, Blocks: 5, BlockScale: 0.01, StateScale: 0.01, Dir: live, Keys: archive.SecretKeys}, conns)
-	noError(t, err)
-	t.Cleanup(func() { noError(t, n.Close()) })
-	noError(t, errors.Join(os.WriteFile(node.Root.RootOut, n.Root.Marshal(), 0o600), os.CopyFS(node.Data, os.DirFS(live))))
-	noError(t, errors.Join(then(n.Archive), n.Publish()))
-	return node, n
-}
-
-func TestARestoredNodeCatchesUpWithWhatItHasSigned(t *testing.T) {
-	for _, grown := range []int{60, 200} {
-		node, n := restorable(t, func(a *archive.Archive) error { return a.Mine(grown) })
-		node.Restored = voucher(t, node.Data)
-		a, _, err := node.open(t.Context())
+	synctest.Test(t, func(t *testing.T) {
+		node := smallNode(t)
+		_, err := startNode(t, node)
 		noError(t, err)
-		noError(t, errors.Join(a.Reorg(archive.Depth-1), a.Mine(300), a.Close()))
-		log := history.NewLog(n.Root)
-		noError(t, log.Pull(t.Context(), n.Archive))
-		if err := log.Pull(t.Context(), a); err != nil {
-			t.Errorf("%d blocks after the copy: the restored node's checkpoint gives %v", grown, err)
+		held := node.Root.RootOut + ".held"
+		noError(t, os.Link(node.Root.RootOut, held))
+		node.Root.Bootstrap = []string{"127.0.0.1:9"}
+		_, err = startNode(t, node)
+		noError(t, err)
+		old, err := history.LoadRoot(held)
+		noError(t, err)
+		if now, err := history.LoadRoot(node.Root.RootOut); err != nil || len(now.Bootstrap) != 1 || len(old.Bootstrap) != 0 {
+			t.Errorf("the new file is %+v, %v, and the old one %+v", now, err, old)
 		}
-	}
-}
-
-func TestANodeOnTooOldACopySignsNothing(t *testing.T) {
-	node, _ := restorable(t, func(a *archive.Archive) error {
-		return errors.Join(a.Send(&larchain.Transaction{From: a.Funded()[0], To: new(larchain.Address), Gas: 21_000}), a.Mine(archive.Depth))
 	})
-	node.Restored = voucher(t, node.Data)
-	if _, err := startNode(t, node); !errors.Is(err, history.ErrConflict) {
-		t.Errorf("beside its peers, the error is %v", err)
-	}
-	node.Restored = ""
-	if _, err := startNode(t, node); err == nil || !strings.Contains(err.Error(), "cannot tell how far") {
-		t.Errorf("without its owner's word, the error is %v", err)
-	}
 }
 
-// No peer has heard of what was signed after the copy was made.
-func TestARestoredNodeGoesByItsMark(t *testing.T) {
-	for _, sent := range []bool{false, true} {
-		node, backup := smallNode(t), t.TempDir()
-		a, published, err := node.open(t.Context())
-		noError(t, err)
-		noError(t, errors.Join(node.publish(a, published), os.CopyFS(backup, os.DirFS(node.Data))))
-		if sent {
-			noError(t, a.Send(&larchain.Transaction{From: a.Funded()[0], To: new(larchain.Address), Gas: 21_000}))
-		}
-		noError(t, errors.Join(a.Mine(300), a.Close()))
-		node.Data = backup
-		node.Restored = offered(t, node) // the keys may have signed on another machine since
-		if restored, err := startNode(t, node); sent != errors.Is(err, history.ErrConflict) || !sent && (err != nil || restored.Final() != a.Final()) {
-			t.Errorf("the copy lacks a signed transaction: %v; the start gives %v", sent, err)
-		}
-	}
-}
-
-func TestAMarkThatWasLeftBehindClearsNoCopy(t *testing.T) {
-	node, backup := smallNode(t), t.TempDir()
-	_, err := startNode(t, node)
-	noError(t, errors.Join(err, os.CopyFS(backup, os.DirFS(node.Data))))
-	rootless := node
-	rootless.Root.RootOut, rootless.Ledger.Blocks = "", 300
-	_, err = startNode(t, rootless)
-	noError(t, err)
-	node.Data = backup
-	if _, err := startNode(t, node); err == nil || !strings.Contains(err.Error(), "cannot tell how far") {
-		t.Errorf("the restore gives %v", err)
-	}
-}
-
-// offered returns the word that a start's refusal gives.
-func offered(t *testing.T, node larchainNodeCmd) string {
-	t.Helper()
-	a, _, err := node.open(t.Context())
-	if err == nil {
-		t.Fatalf("with --restored=%s the node starts, and closes with %v", node.Restored, a.Close())
-	}
-	_, word, found := strings.Cut(err.Error(), "--restored=")
-	if !found {
-		t.Fatalf("the refusal gives no word: %v", err)
-	}
-	return word
-}
-
-func TestACopyStartsAloneOnlyOnItsOwnersSecondWord(t *testing.T) {
-	for name, isolate := range map[string]func(*larchainNodeCmd, *lighttest.Network){
-		"no root file":  func(node *larchainNodeCmd, _ *lighttest.Network) { node.Root.RootOut += ".new" },
-		"no --root-out": func(node *larchainNodeCmd, _ *lighttest.Network) { node.Root.RootOut = "" },
-		"no peer is up": func(_ *larchainNodeCmd, n *lighttest.Network) {
-			for _, p := range n.Peers {
-				p.Stop()
+func TestARestoredNodeCatchesUpWithWhatWasSigned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, grown := range []int{60, 200} {
+			node, backup := smallNode(t), t.TempDir()
+			live, err := runNode(t, node, func(a *archive.Archive) {
+				noError(t, errors.Join(os.CopyFS(backup, os.DirFS(node.Data)), a.Mine(grown)))
+			})
+			noError(t, err)
+			node.Data = backup
+			behind, err := startNode(t, node)
+			if !errors.Is(err, errNoQuorum) {
+				t.Fatalf("with %d final blocks, of %d that are signed, the start gives %v", behind.Final(), live.Final(), err)
 			}
+			node.Ledger.Blocks = live.Final()
+			a, err := runNode(t, node, func(a *archive.Archive) { noError(t, errors.Join(a.Reorg(archive.Depth-1), a.Mine(300))) })
+			noError(t, err)
+			log := history.NewLog(live.Root(8, history.ByAddress, nil))
+			if err := log.Pull(t.Context(), a); err != nil || log.Size() != a.Final()+1 {
+				t.Errorf("%d blocks after the copy: the restored node's checkpoint has %d blocks: %v", grown, log.Size(), err)
+			}
+		}
+	})
+}
+
+func TestALostChainIsMadeAgainOnlyOnPurpose(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := smallNode(t)
+		first, err := runNode(t, node, func(a *archive.Archive) { noError(t, a.Mine(3)) })
+		noError(t, errors.Join(err, os.RemoveAll(node.Data)))
+		node.Ledger.Blocks = 20
+		for range 2 { // a service manager tries again
+			if _, err := startNode(t, node); !errors.Is(err, archive.ErrNoChain) {
+				t.Fatalf("the start gives %v", err)
+			}
+		}
+		rootless := node
+		rootless.Root.RootOut = ""
+		if _, err := startNode(t, rootless); !errors.Is(err, errNoQuorum) {
+			t.Fatalf("without its root file, the start gives %v", err)
+		}
+		a, err := startNode(t, node)
+		noError(t, err)
+		noError(t, history.NewLog(first.Root(8, history.ByAddress, nil)).Pull(t.Context(), a))
+	})
+}
+
+func TestANodeWithAFolderNeedsAttesters(t *testing.T) {
+	node := nodeIn(t.TempDir())
+	node.Attesters, node.Listen = "", "127.0.0.1:0"
+	if err := node.Validate(); err == nil || !strings.Contains(err.Error(), "--data needs --attesters") {
+		t.Errorf("error = %v", err)
+	}
+}
+
+func TestTheFileOfAttestersMayHaveComments(t *testing.T) {
+	node := nodeIn(t.TempDir())
+	noError(t, os.WriteFile(node.Attesters, []byte("# our two\r\n"+strings.Repeat("ab", 32)+" # Oslo\r\n\r\n0x"+strings.Repeat("cd", 32)+"#Lima"), 0o600))
+	if keys, err := node.attesters(); err != nil || len(keys) != 2 {
+		t.Errorf("%d keys: %v", len(keys), err)
+	}
+}
+
+// Releases wrote these folders: version 1 is of the first, 2 of the third, and 3 of the second. In each, block 134 has a user's transaction and is final.
+func TestAReleasesKeysMoveToAttestersUnderTheSameRootFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for version := 1; version <= 3; version++ {
+			dir := t.TempDir()
+			node := nodeIn(dir)
+			noError(t, os.CopyFS(dir, os.DirFS(fmt.Sprint("testdata/nodes/version-", version))))
+			before, _ := os.ReadFile(node.Root.RootOut)
+			if version == 2 {
+				if _, err := archive.Open(t.Context(), archive.Config{Dir: node.Data, StateScale: 0.01, Attesters: make([]ed25519.PublicKey, 1)}); err == nil || !strings.Contains(err.Error(), "move-keys") {
+					t.Errorf("on a folder with keys, the start gives %v", err)
+				}
+			}
+			for range 2 { // the first list may have been lost
+				keys, err := attester.MoveKeys(node.Data, attestersOf(node))
+				if version == 3 && errors.Is(err, archive.ErrNoKeys) {
+					break
+				}
+				noError(t, errors.Join(err, os.WriteFile(node.Attesters, attester.List(keys...), 0o600)))
+				if archive.ArePublic(1, keys) != (version == 1) {
+					t.Errorf("version %d: the keys are public: %v", version, version != 1)
+				}
+			}
+			a, err := runNode(t, node, func(a *archive.Archive) { noError(t, a.Mine(1)) })
+			noError(t, err)
+			root, err := history.ParseRoot(before)
+			noError(t, err)
+			log := history.NewLog(root)
+			noError(t, log.Pull(t.Context(), a))
+			after, _ := os.ReadFile(node.Root.RootOut)
+			left, _ := filepath.Glob(filepath.Join(node.Data, "*.key"))
+			if log.Size() != 136 || !bytes.Equal(before, after) || len(left) > 0 || fmt.Sprintf("%.4x", hashOf(t, a, 134)) != "4a3b49e0" {
+				t.Errorf("version %d: %d blocks are signed, and the node has %v; or its root file or chain has changed", version, log.Size(), left)
+			}
+		}
+	})
+}
+
+func TestAMoveThatCannotFinishRemovesNoKey(t *testing.T) {
+	for want, spoil := range map[string]func(larchainNodeCmd) error{
+		"it is missing":  func(n larchainNodeCmd) error { return os.Remove(filepath.Join(n.Data, "attester-4.key")) },
+		"not an Ed25519": func(n larchainNodeCmd) error { return os.Truncate(filepath.Join(n.Data, "attester-4.key"), 40) },
+		"another key": func(n larchainNodeCmd) error {
+			_, err := attester.InitFolder(attester.Folder(attestersOf(n), 3), nil)
+			return err
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			node, n := restorable(t, func(a *archive.Archive) error { return a.Mine(60) })
-			isolate(&node, n)
-			node.Restored = offered(t, node)
-			for _, node.Restored = range []string{offered(t, node), ""} {
-				a, err := startNode(t, node)
-				if noError(t, err); a.Final() != 5+archive.Depth {
-					t.Errorf("blocks up to %d are final, and a reorg can reach others of the copy", a.Final())
-				}
-			}
-		})
+		dir := t.TempDir()
+		node := nodeIn(dir)
+		noError(t, os.CopyFS(dir, os.DirFS("testdata/nodes/version-2")))
+		noError(t, spoil(node))
+		before, _ := os.ReadDir(node.Data)
+		_, err := attester.MoveKeys(node.Data, attestersOf(node))
+		if after, _ := os.ReadDir(node.Data); err == nil || !strings.Contains(err.Error(), want) || len(after) != len(before) {
+			t.Errorf("%d files of %d are left, and the error is %v; want one with %q", len(after), len(before), err, want)
+		}
 	}
 }
 
-func TestARestoredNodeAsksEveryPeerThatItIsToldOf(t *testing.T) {
-	node, _ := restorable(t, func(a *archive.Archive) error { return errors.Join(a.Reorg(1), a.Mine(archive.Depth)) })
-	for range 40 {
-		silent, err := new(net.ListenConfig).ListenPacket(t.Context(), "udp", "127.0.0.1:0")
-		noError(t, err)
-		t.Cleanup(func() { noError(t, silent.Close()) })
-		node.Root.Bootstrap = append(node.Root.Bootstrap, silent.LocalAddr().String())
+func TestAnIndexTakesTheSignaturesOfItsOwnRootFileAlone(t *testing.T) {
+	node := nodeIn(t.TempDir())
+	first := larchainIndexCmd{Ledger: node.Ledger, Out: node.Data, Root: node.Root}
+	noError(t, first.Run(t.Context()))
+	root, _ := os.ReadFile(first.Root.RootOut)
+	index, _ := os.ReadFile(first.Out)
+	other, shorter, longer := first, first, first
+	other.Ledger.BlockScale, shorter.Ledger.Blocks, longer.Ledger.Blocks = 0.2, 4, 6
+	for _, c := range []larchainIndexCmd{other, shorter, longer} {
+		err := c.Run(t.Context())
+		if now, _ := os.ReadFile(first.Out); err == nil || !bytes.Equal(index, now) {
+			t.Errorf("%+v gives %v, or the index has changed", c.Ledger, err)
+		}
 	}
-	node.Restored = offered(t, node)
-	if _, err := startNode(t, node); !errors.Is(err, history.ErrConflict) {
-		t.Errorf("with live peers in the root file alone, too old a copy gives %v", err)
-	}
-}
-
-func TestANodeWhoseChainIsNotThereBeginsNoOther(t *testing.T) {
-	for _, keys := range []string{"own", "seed", "attesters"} {
-		t.Run(keys, func(t *testing.T) {
-			node := smallNode(t)
-			node.SeedKeys = keys == "seed"
-			_, err := startNode(t, node)
-			noError(t, err)
-			if keys == "own" {
-				noError(t, os.Remove(filepath.Join(node.Data, "chain.jsonl")))
-			} else {
-				node.Data = filepath.Join(t.TempDir(), "unmounted")
-			}
-			if keys == "attesters" {
-				var root struct{ Attesters []string }
-				text, _ := os.ReadFile(node.Root.RootOut)
-				noError(t, json.Unmarshal(text, &root))
-				node.Attesters = filepath.Join(t.TempDir(), "attesters")
-				noError(t, os.WriteFile(node.Attesters, []byte(strings.Join(root.Attesters, "\n")), 0o600))
-				forgotten := node
-				forgotten.Data = ""
-				if _, _, err := forgotten.open(t.Context()); err == nil || !strings.Contains(err.Error(), "no --data") {
-					t.Errorf("without --data the start gives %v", err)
-				}
-			}
-			offered(t, node) // a service manager tries again
-			for _, node.Restored = range []string{offered(t, node), ""} {
-				a, _, err := node.open(t.Context())
-				noError(t, err)
-				noError(t, a.Close())
-			}
-		})
-	}
-}
-
-func TestANodeMakesSecretKeysByDefault(t *testing.T) {
-	if keys := new(larchainNodeCmd).keys(); keys != archive.SecretKeys {
-		t.Errorf("keys = %d", keys)
+	noError(t, errors.Join(os.Remove(first.Out), first.Run(t.Context())))
+	again, err := archive.LoadIndex(first.Out)
+	noError(t, err)
+	if now, _ := os.ReadFile(first.Root.RootOut); !bytes.Equal(root, now) || !bytes.Equal(root, again.Root(8, history.ByAddress, nil).Marshal()) {
+		t.Error("the root file has changed, or the index has another")
 	}
 }

@@ -1,6 +1,6 @@
 # A signer took a snapshot, or the folder that a move left behind, for a restart
 
-**Found by** testers, which are models. One form is fixed, and the rest is open.
+**Found by** testers, which are models. A node with a folder now [holds no key](../keyless-node.md), and a rolled-back attester counts as faulty. The rest of this page is from before that.
 
 **How it showed.** A node moved to another folder, and made a transaction final. It then started on the old folder with no peer up, and signed another block 262.
 An attester whose disk was rolled back signed a fork of what it had signed.
@@ -36,4 +36,4 @@ The time of a key's last reading would show a move, but a backup just as much. A
 
 Attesters on four machines are what closes this. Two quorums of three share two attesters, so it takes two that were rolled back, and a node that has forked.
 
-`TestAFolderThatIsLeftOnAnotherMachineSignsNoSecondHistory` and `TestAnAttesterRestoredFromASnapshotSignsNoSecondHistory` are expected to fail.
+`TestAFolderThatIsLeftOnAnotherMachineSignsNoSecondHistory` and `TestAnAttesterRestoredFromASnapshotSignsNoSecondHistory` asked for the impossible. `TestASecondHistoryTakesTwoRolledBackAttesters` and `TestNoRestoreOfANodeGetsASecondHistorySigned` replace them.

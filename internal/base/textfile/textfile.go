@@ -36,3 +36,12 @@ func Decode(r io.Reader, name string, limit int64) ([]byte, error) {
 func Lines(text string) []string {
 	return strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n")
 }
+
+// Words returns the entries of a list, which spaces or lines separate. A "#" begins a comment, up to the end of its line.
+func Words(text string) (words []string) {
+	for _, line := range Lines(text) {
+		line, _, _ = strings.Cut(line, "#")
+		words = append(words, strings.Fields(line)...)
+	}
+	return words
+}

@@ -338,7 +338,7 @@ func TestBansPassBetweenARootFileAndItsPinAlone(t *testing.T) {
 	n := onLoopback(t)
 	full, alone, liar := n.Root, pinAlone(t, n.Root), n.Peers[0].Contact
 	config := lighttest.SmallChain
-	config.Keys = archive.SecretKeys
+	config.Keys = nil
 	other, err := archive.Open(t.Context(), config)
 	must(t, err)
 	defer other.Close()

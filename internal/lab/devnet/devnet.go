@@ -1,5 +1,5 @@
-// Package devnet runs a whole network on one machine: an archive node, a
-// bridge, peers and a gateway, each a process of its own on loopback.
+// Package devnet runs a whole network on one machine: an archive node, its
+// attesters, a bridge, peers and a gateway, each a process of its own on loopback.
 package devnet
 
 import (
@@ -40,14 +40,15 @@ const ManifestFile = "devnet.json"
 
 // A Manifest tells other programs how to use, and disturb, a devnet.
 type Manifest struct {
-	Root       string `json:"root"`
-	RPC        string `json:"rpc"`
-	ArchiveRPC string `json:"archive_rpc"`
-	ArchivePID int    `json:"archive_pid"`
-	BridgePID  int    `json:"bridge_pid"`
-	GatewayPID int    `json:"gateway_pid"`
-	SampleTx   string `json:"sample_tx"`
-	Peers      []Peer `json:"peers"`
+	Root         string `json:"root"`
+	RPC          string `json:"rpc"`
+	ArchiveRPC   string `json:"archive_rpc"`
+	ArchivePID   int    `json:"archive_pid"`
+	BridgePID    int    `json:"bridge_pid"`
+	GatewayPID   int    `json:"gateway_pid"`
+	AttesterPIDs []int  `json:"attester_pids"`
+	SampleTx     string `json:"sample_tx"`
+	Peers        []Peer `json:"peers"`
 }
 
 // A Peer is one peer of a [Manifest].

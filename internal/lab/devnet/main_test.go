@@ -127,7 +127,7 @@ func kill(t *testing.T, pids ...int) {
 }
 
 func pids(m devnet.Manifest) []int {
-	all := []int{m.ArchivePID, m.BridgePID, m.GatewayPID}
+	all := append([]int{m.ArchivePID, m.BridgePID, m.GatewayPID}, m.AttesterPIDs...)
 	for _, p := range m.Peers {
 		all = append(all, p.PID)
 	}

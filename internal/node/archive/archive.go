@@ -1,5 +1,5 @@
-// Package archive is Larchain's full node: the reference for every answer, the
-// attesters, and the source that bridges read.
+// Package archive is Larchain's full node: the reference for every answer, and
+// the source that attesters and bridges read.
 //
 // An [Archive] holds every version of the state and traces from those, never
 // from a witness. A [Range] does the same for a few blocks of a long chain,
@@ -39,38 +39,20 @@ type Config struct {
 	Blocks uint64
 	// Interval is the time between new blocks. With 0, the chain does not grow by itself.
 	Interval time.Duration
-	// Dir is the folder that lets a later archive carry on with the same chain. It may be empty.
+	// Dir, if not empty, is the folder that lets a later archive carry on with the same chain. It needs
+	// Attesters: an archive that signed for itself would sign a second history after a rollback of that folder.
 	Dir string
-	// Keys says who the attesters are. Without a Dir, secret keys end with the archive.
-	Keys Keys
-	// Attesters, if there are any, keep their own keys and send [history.Vote]s. Keys is then ignored.
+	// Attesters keep their own keys, and send [history.Vote]s.
 	Attesters []ed25519.PublicKey
-	// Mark, if not empty, is a file outside Dir in which an archive with secret keys keeps a second [Mark].
-	Mark string
-	// Vet, if not nil, is asked before anything is saved or signed. It returns a checkpoint that the chain must
-	// extend, or nil. The chain grows as far as that needs, and one that differs is refused with [history.ErrConflict].
-	Vet func(Start) (*history.Anchor, error)
+	// Keys sign the checkpoints if there are no Attesters. By default they are random, and end with the archive.
+	Keys []ed25519.PrivateKey
+	// Pin, if not nil, is a published checkpoint that the chain in Dir must extend. The chain grows as far as that
+	// needs. One that differs is refused with [history.ErrConflict], and a folder with no chain with [ErrNoChain].
+	Pin *history.Anchor
 }
 
-// A Start is what an archive has found in its folder.
-type Start struct {
-	// Attesters will sign for the chain.
-	Attesters []ed25519.PublicKey
-	// Saved is set if the chain is not new.
-	Saved bool
-	// Unsigned is set if it is saved, but its attesters have never signed it.
-	Unsigned bool
-	// Secret is set unless the attesters' keys follow from the seed.
-	Secret bool
-	// Doubtful is set if the archive has secret keys, and its folder is a copy or may have lost its end.
-	Doubtful bool
-	// Marked is set if an original [Mark] tells how far those keys have signed on this machine.
-	Marked bool
-	// Published are the attesters of the folder's own root file, or nil if it does not know them. See [Archive.Published].
-	Published []ed25519.PublicKey
-	// Spent is what [Archive.Published] was last told.
-	Spent bool
-}
+// ErrNoChain says that a folder lacks the chain that was published from it.
+var ErrNoChain = errors.New("the folder has no chain")
 
 func (c Config) ledger() ledger.Config {
 	return ledger.Config{Seed: c.Seed, BlockScale: c.BlockScale, StateScale: c.StateScale}
@@ -80,14 +62,12 @@ func (c Config) ledger() ledger.Config {
 type Archive struct {
 	*chain
 	attested attested
-	secret   bool // its keys do not follow from the seed
-	signers  []ed25519.PublicKey
 	funded   []larchain.Address
 
 	// unsigned is set while a new folder's chain awaits its first quorum, and stray once an
 	// attester has then claimed a size that is none of its proposals. Its real folder may be on a disk that is not mounted.
 	unsigned, stray atomic.Bool
-	proposals       []uint64
+	proposals       []uint64 // the sizes that the chain has proposed while unsigned
 
 	mining sync.Mutex // is held for each change to the chain, and guards miner
 	miner
@@ -125,35 +105,37 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 			err = errors.Join(err, a.Close())
 		}
 	}()
-	start, err := a.openFolder(c)
-	if err != nil {
-		return nil, err
+	switch {
+	case len(c.Attesters) > 0:
+		a.attested = history.NewTally(larchain.ChainID, c.Attesters)
+	case c.Dir != "":
+		return nil, errors.New("a node with a folder holds no key, so it needs attesters")
+	case c.Keys != nil:
+		a.attested = history.NewBuilder(larchain.ChainID, c.Keys)
+	default:
+		a.attested = history.NewBuilder(larchain.ChainID, randomKeys())
 	}
-	var signed *history.Anchor
-	if c.Vet != nil {
-		if signed, err = c.Vet(start); err != nil {
+	if c.Dir != "" {
+		if a.journal, err = openJournal(c.Dir, l.Config()); err != nil {
 			return nil, err
 		}
 	}
-	if err := a.build(ctx, c.Blocks, signed); err != nil {
+	if err := a.build(ctx, c.Blocks, c.Pin); err != nil {
 		return nil, err
 	}
 	if a.journal != nil {
-		if len(c.Attesters) > 0 && signed == nil && (!start.Saved || start.Unsigned) {
-			a.proposals = slices.Compact(append(a.marks.root.Unsigned, a.Tip()-Depth+1))
+		if c.Pin == nil && (!a.journal.saved || len(a.journal.proposed) > 0) {
+			a.proposals = slices.Compact(append(a.journal.proposed, a.Tip()-Depth+1))
 			a.unsigned.Store(true)
 		}
-		a.marks.root.Unsigned = a.proposals
-		// The marks come first, so a journal of this form without one is always a copy.
-		err := a.marks.begin(a.Tip()-Depth, a.headerHash(a.Tip()-Depth))
-		if err == nil {
-			err = a.journal.begin()
+		// The proposals come first, so a journal without them has been signed.
+		if err = a.journal.saveProposals(a.proposals); err == nil {
+			err = a.journal.rewrite()
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", c.Dir, err)
 		}
 	}
-	a.restarted = start.Saved || signed != nil
 	a.opened, a.firstLate = time.Now(), a.Tip()-Depth+1
 	if err := a.settle(event{}); err != nil {
 		return nil, err
@@ -162,113 +144,25 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 	return a, nil
 }
 
-// openFolder reads the folder, if there is one, and settles who the attesters are.
-func (a *Archive) openFolder(c Config) (start Start, err error) {
-	keys := seedKeys(c.Seed)
-	if len(c.Attesters) > 0 {
-		c.Keys = noKeys
-	}
-	if c.Dir != "" {
-		if a.journal, err = openJournal(c.Dir, a.ledger.Config(), c.Keys); err != nil {
-			return start, err
-		}
-		if a.secret = a.journal.keys != nil; a.secret {
-			keys = a.journal.keys
-		}
-	} else if a.secret = c.Keys.secret(false); a.secret {
-		keys = randomKeys()
-	}
-	a.attested, start.Attesters = history.NewBuilder(larchain.ChainID, keys), publicKeys(keys)
-	if c.Keys == noKeys {
-		a.attested, start.Attesters, a.secret = history.NewTally(larchain.ChainID, c.Attesters), c.Attesters, true
-	}
-	if start.Secret, a.signers = a.secret, start.Attesters; a.journal == nil {
-		return start, nil
-	}
-	return start, a.readMarks(c, &start)
-}
-
-// readMarks fills in what the folder and the marks say of the past.
-func (a *Archive) readMarks(c Config, start *Start) (err error) {
-	j, former := a.journal, start.Attesters
-	switch j.version {
-	case versionSeedKeys:
-		former = publicKeys(seedKeys(c.Seed))
-	case versionKeyFiles:
-		keys, _ := loadKeys(j.dir, false) // they may have gone to attesters
-		former = publicKeys(keys)
-	case versionNoKeys:
-		former = nil
-	}
-	if j.keys == nil {
-		c.Mark = ""
-	}
-	if a.marks, err = readMarks(c.Dir, c.Mark, start.Attesters[0], former); err != nil {
-		return err
-	}
-	if j.keys == nil {
-		a.marks.found = nil
-	}
-	start.Saved, start.Published, start.Spent = j.saved, a.marks.root.Attesters, a.marks.root.Spent
-	start.Unsigned = len(a.marks.root.Unsigned) > 0
-	start.Marked = slices.ContainsFunc(a.marks.found, func(m foundMark) bool { return m.current })
-	signed := j.version == versionKeyFiles || len(a.marks.found) > 0
-	start.Doubtful = j.keys != nil && signed && a.isCopy()
-	return nil
-}
-
-// isCopy reports whether the folder may lack blocks on which a checkpoint rests.
-func (a *Archive) isCopy() bool {
-	if j := a.journal; a.marks.folder == Missing {
-		return j.saved && !j.unmarked || j.torn || len(a.marks.found) > 0
-	}
-	return a.marks.folder == Copied
-}
-
-// Published notes in the folder that its root file now names the present attesters.
-// spent says whether this start had leave to replace one that names others.
-func (a *Archive) Published(spent bool) error {
-	return a.note(func(n *rootNote) { n.Attesters, n.Spent = a.signers, spent })
-}
-
-func (a *Archive) note(edit func(*rootNote)) error {
-	a.mining.Lock()
-	defer a.mining.Unlock()
-	if a.journal == nil {
-		return nil
-	}
-	edit(&a.marks.root)
-	return a.marks.advance(a.Final(), a.headerHash(a.Final()))
-}
-
-// build makes the chain, so that some blocks are final, and all that a checkpoint covers.
-func (a *Archive) build(ctx context.Context, blocks uint64, signed *history.Anchor) error {
+// build makes the chain, so that some blocks are final, and all that a pin covers.
+func (a *Archive) build(ctx context.Context, blocks uint64, pin *history.Anchor) error {
 	var past []event
-	var marks []foundMark
 	if a.journal != nil {
-		past, marks = a.journal.events, a.marks.found
+		past = a.journal.events
 	}
-	if len(past) > 0 && a.secret && a.isCopy() {
-		blocks = max(blocks, past[len(past)-1].Tip) // any of them may have been signed, so no reorg may reach them
-	}
-	if signed != nil {
-		blocks = max(blocks, signed.Size()-1)
-	}
-	for _, m := range marks {
-		blocks = max(blocks, min(m.Size-1, MaxBlocks))
+	if pin != nil {
+		if a.journal == nil || !a.journal.saved {
+			return ErrNoChain
+		}
+		blocks = max(blocks, pin.Size()-1)
 	}
 	state := a.ledger.State()
 	a.chain = newChain(ledger.Genesis(state), state)
 	if err := a.catchUp(ctx, state, past, blocks+Depth); err != nil {
 		return err
 	}
-	for _, m := range marks {
-		if final := m.Size - 1; final > blocks || a.headerHash(final) != m.Newest {
-			return fmt.Errorf("%w: by %s, blocks up to %d have been signed, and this chain has others", history.ErrConflict, m.path, final)
-		}
-	}
-	if signed != nil && !signed.Commits(a.headerHashes(0, signed.Size())) {
-		return fmt.Errorf("%w: blocks up to %d have been signed, and this chain has others", history.ErrConflict, signed.Size()-1)
+	if pin != nil && !pin.Commits(a.headerHashes(0, pin.Size())) {
+		return fmt.Errorf("%w: blocks up to %d have been signed, and this chain has others", history.ErrConflict, pin.Size()-1)
 	}
 	return nil
 }
@@ -293,9 +187,6 @@ func (a *Archive) Close() error {
 	return j.dir.Close()
 }
 
-// HasSecretKeys reports whether the attesters' keys are secret, and do not follow from the seed.
-func (a *Archive) HasSecretKeys() bool { return a.secret }
-
 // AwaitQuorum returns nil once the attesters have signed a checkpoint, and the folder says so.
 func (a *Archive) AwaitQuorum(ctx context.Context) error {
 	tally, ok := a.attested.(*history.Tally)
@@ -305,7 +196,12 @@ func (a *Archive) AwaitQuorum(ctx context.Context) error {
 	if err := tally.AwaitQuorum(ctx); err != nil || !a.unsigned.Swap(false) {
 		return err
 	}
-	return a.note(func(n *rootNote) { n.Unsigned = nil })
+	a.mining.Lock()
+	defer a.mining.Unlock()
+	if a.closed {
+		return errClosed
+	}
+	return a.journal.saveProposals(nil)
 }
 
 // Cast passes on an attester's vote, as [history.Tally.Cast] says. A new chain
@@ -326,6 +222,8 @@ func (a *Archive) Cast(ctx context.Context, v history.Vote) (proposed uint64, er
 	}
 	return tally.Cast(ctx, v)
 }
+
+var errClosed = errors.New("the archive is closed")
 
 var errStray = errors.New("this chain is new, and an attester has already signed another. Is --data right, and its disk mounted? " +
 	"If that chain is lost, put its root file at --root-out, and start again. If it never had one, make new attesters")

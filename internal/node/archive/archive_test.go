@@ -19,13 +19,14 @@ import (
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
 	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/history/historytest"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 func small(blocks uint64) Config {
-	return Config{Seed: 1, BlockScale: 0.1, StateScale: 0.01, Blocks: blocks}
+	return Config{Seed: 1, BlockScale: 0.1, StateScale: 0.01, Blocks: blocks, Keys: historytest.Attesters(UsualAttesters)}
 }
 
 func open(t testing.TB, c Config) *Archive {
@@ -33,6 +34,9 @@ func open(t testing.TB, c Config) *Archive {
 	a, err := Open(t.Context(), c)
 	check(t, err)
 	t.Cleanup(func() { check(t, a.Close()) })
+	if c.Attesters != nil {
+		vote(t, a)
+	}
 	return a
 }
 

@@ -37,8 +37,8 @@ type Index struct {
 }
 
 // BuildIndex executes a ledger's first blocks, on every core. It tells progress how many are done.
-// It gives [history.ErrConflict] unless those blocks extend each of pins.
-func BuildIndex(ctx context.Context, c ledger.Config, blocks uint64, progress func(done uint64), pins ...history.Anchor) (*Index, error) {
+// An index never grows, so it is signed once, with random keys that are not kept.
+func BuildIndex(ctx context.Context, c ledger.Config, blocks uint64, progress func(done uint64)) (*Index, error) {
 	s, err := newSweep(c, blocks)
 	if err != nil {
 		return nil, err
@@ -55,17 +55,22 @@ func BuildIndex(ctx context.Context, c ledger.Config, blocks uint64, progress fu
 	if err != nil {
 		return nil, err
 	}
-	for _, pin := range pins {
-		if hashes, err := s.attested.HeaderHashes(ctx, 0, int(pin.Size())); err != nil || !pin.Commits(hashes) {
-			return nil, fmt.Errorf("%w: blocks up to %d are pinned, and this chain has others", history.ErrConflict, pin.Size()-1)
-		}
-	}
 	x.root = s.attested.Root(1)
 	if x.epochs, err = s.attested.EpochRoots(ctx, 0, len(x.lastHeaders)); err != nil {
 		return nil, err
 	}
 	x.tail, err = s.attested.HeaderHashes(ctx, x.tailStart(), int(blocks+1-x.tailStart()))
 	return x, err
+}
+
+// Adopt takes the attesters and signatures of a root file in place of the index's
+// own. It gives [history.ErrConflict] unless that file pins exactly the index's chain.
+func (x *Index) Adopt(root *history.Root) error {
+	if pin := root.Anchor(); root.ChainID != x.root.ChainID || pin.Size() != x.root.Anchor().Size() || pin.Hash() != x.root.Anchor().Hash() {
+		return fmt.Errorf("%w: blocks up to %d are pinned, and this chain has others", history.ErrConflict, pin.Size()-1)
+	}
+	x.root = root
+	return nil
 }
 
 func (x *Index) tailStart() uint64 { return uint64(max(len(x.epochs)-1, 0)) * history.EpochSize }

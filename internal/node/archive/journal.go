@@ -2,11 +2,9 @@ package archive
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"path/filepath"
 
 	"github.com/larchain/tracewell/internal/base/occupant"
 	"github.com/larchain/tracewell/internal/larchain"
@@ -14,10 +12,13 @@ import (
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
-const journalFile = "chain.jsonl"
+const (
+	journalFile = "chain.jsonl"
+	// proposedFile lists the sizes that a new chain has proposed, until its attesters first sign it.
+	proposedFile = "proposed.json"
+)
 
-// A journal's version says who the attesters are. So a program that knows no
-// key files refuses their folder, and does not sign with the seed's keys.
+// A journal's version says who signed for it. Only the last is written; see [HandOverKeys] for the others.
 const (
 	versionSeedKeys = 1
 	versionKeyFiles = 2
@@ -32,15 +33,12 @@ const headSize = 256
 type journal struct {
 	dir  *disk.Dir
 	head journalHead
-	keys []ed25519.PrivateKey // nil unless the folder has them, or is to get them
 	// events leaves out those that a later one implies.
 	events []event
 
 	// These say what was found at the start.
-	saved   bool // there was a file
-	version int  // of that file
-	// unmarked is set if it is from before there were marks, and torn if such a file may have lost its end.
-	unmarked, torn bool
+	saved    bool // there was a journalFile
+	proposed []uint64
 }
 
 // chainName is what fixes a ledger.
@@ -56,6 +54,8 @@ type journalHead struct {
 	// Synced is the file's length up to the last line that anybody was told of.
 	// It is written after that line is durable. An older journal has none.
 	Synced int64 `json:"synced,omitempty"`
+	// Growth counts the last of those bytes that record only growth, which follows from the seed.
+	Growth int64 `json:"growth,omitempty"`
 }
 
 // sectorLine is a line of headSize bytes.
@@ -85,58 +85,67 @@ func (e event) start() uint64 {
 	return e.Tip
 }
 
-// openJournal locks a folder, and reads it. Nothing there changes before [journal.begin].
-func openJournal(path string, c ledger.Config, keys Keys) (*journal, error) {
+// openJournal locks a folder, and reads it. It changes nothing there.
+func openJournal(path string, c ledger.Config) (*journal, error) {
 	dir, err := disk.Occupy(path, occupant.Node)
 	if err != nil {
 		return nil, err
 	}
 	j := &journal{dir: dir}
-	j.head = journalHead{Version: versionSeedKeys, chainName: chainName{c.Seed, c.BlockScale, c.StateScale}}
-	if err := j.load(keys, filepath.Join(path, MarkFile)); err != nil {
+	j.head = journalHead{Version: versionNoKeys, chainName: chainName{c.Seed, c.BlockScale, c.StateScale}}
+	if err := j.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), dir.Close())
 	}
 	return j, nil
 }
 
-func (j *journal) load(keys Keys, mark string) error {
+func (j *journal) load() error {
+	if err := holdsNoKey(j.dir); err != nil {
+		return err
+	}
 	text, err := disk.ReadFile(j.dir, journalFile)
-	if j.saved = err == nil; j.saved {
-		var from Provenance
-		if _, from, err = ReadMark(mark); err == nil {
-			err = j.parse(text, from != Original)
-		}
+	if j.saved = err == nil; !j.saved {
+		return disk.IgnoreMissing(err)
 	}
-	if disk.IgnoreMissing(err) != nil {
+	if err := j.parse(text); err != nil {
 		return err
 	}
-	switch has := j.head.Version == versionKeyFiles; {
-	case keys == noKeys:
-		j.head.Version = versionNoKeys
-	case j.head.Version == versionNoKeys:
-		return errors.New("its chain's attesters keep their own keys; name them with --attesters")
-	case has || keys.secret(j.saved):
-		j.head.Version = versionKeyFiles
-		j.keys, err = loadKeys(j.dir, !has)
-		return err
+	if text, err = disk.ReadFile(j.dir, proposedFile); err == nil && json.Unmarshal(text, &j.proposed) != nil {
+		return fmt.Errorf("%s is damaged; restore the folder from a backup", proposedFile)
 	}
-	return nil
+	return disk.IgnoreMissing(err)
+}
+
+// saveProposals durably replaces proposedFile. With no sizes, it removes the file.
+func (j *journal) saveProposals(sizes []uint64) error {
+	if len(sizes) > 0 {
+		return disk.Replace(j.dir, proposedFile, appendLine(nil, sizes))
+	}
+	return errors.Join(disk.IgnoreMissing(j.dir.Remove(proposedFile)), j.dir.SyncDir())
+}
+
+func parseHead(text []byte) (head journalHead, err error) {
+	line, _, whole := bytes.Cut(text, []byte("\n"))
+	switch {
+	case !whole || json.Unmarshal(line, &head) != nil:
+		err = damaged(1)
+	case head.Version < versionSeedKeys || head.Version > versionNoKeys:
+		err = fmt.Errorf("%s has version %d, and this program reads up to version %d", journalFile, head.Version, versionNoKeys)
+	}
+	return head, err
 }
 
 // parse reads the journal of the chain that j.head names, in any version.
-func (j *journal) parse(text []byte, isCopy bool) error {
-	lines := bytes.SplitAfter(text, []byte("\n"))
-	var head journalHead
-	switch err := json.Unmarshal(lines[0], &head); {
-	case err != nil || len(lines) < 2:
-		return damaged(1)
-	case head.Version < versionSeedKeys || head.Version > versionNoKeys:
-		return fmt.Errorf("%s has version %d, and this program reads up to version %d", journalFile, head.Version, versionNoKeys)
-	case head.chainName != j.head.chainName:
+func (j *journal) parse(text []byte) error {
+	head, err := parseHead(text)
+	if err != nil {
+		return err
+	}
+	if head.chainName != j.head.chainName {
 		return fmt.Errorf("it holds the chain of seed %d, block scale %v and state scale %v; ask for that, or use another folder",
 			head.Seed, head.BlockScale, head.StateScale)
 	}
-	j.head, j.version = head, head.Version
+	lines := bytes.SplitAfter(text, []byte("\n"))
 	tip, read, number := uint64(Depth), int64(len(lines[0])), 2
 	// A write that a crash cut off has no newline, or has zeros for a page that did not reach the disk.
 	lines = lines[1 : len(lines)-1]
@@ -152,12 +161,10 @@ func (j *journal) parse(text []byte, isCopy bool) error {
 		tip, read, number = e.Tip, read+int64(len(line)), number+1
 	}
 	// Damage looks the same as such a write, and only the head tells them apart.
-	// A copy of a growing file may have a later head than end, and is in doubt anyway.
-	if read < head.Synced && !isCopy {
+	// A copy of a growing file may have a later head than end, and so lack whole lines of growth.
+	if read < head.Synced && (read < head.Synced-head.Growth || read < int64(len(text))) {
 		return damaged(number)
 	}
-	j.unmarked = head.Synced == 0
-	j.torn = j.unmarked && read < int64(len(text))
 	return nil
 }
 
@@ -172,21 +179,13 @@ func damaged(line int) error {
 	return fmt.Errorf("line %d of %s is damaged or missing; restore the folder from a backup", line, journalFile)
 }
 
-// begin saves the keys, and then writes the events back. So the head never says that there are keys before they are durable.
-func (j *journal) begin() error {
-	if err := saveKeys(j.dir, j.keys); err != nil {
-		return err
-	}
-	return j.rewrite()
-}
-
 // rewrite puts the events in a new file.
 func (j *journal) rewrite() error {
 	var events []byte
 	for _, e := range j.events {
 		events = appendLine(events, e)
 	}
-	j.head.Synced = int64(headSize + len(events))
+	j.head.Synced, j.head.Growth = int64(headSize+len(events)), 0
 	return disk.Replace(j.dir, journalFile, append(sectorLine(j.head), events...))
 }
 
@@ -198,6 +197,9 @@ func (j *journal) append(e event) error {
 		return err
 	}
 	j.head.Synced += int64(len(line))
+	if j.head.Growth += int64(len(line)); !e.isGrowth() {
+		j.head.Growth = 0
+	}
 	if err := j.write(sectorLine(j.head), 0); err != nil {
 		return err
 	}

@@ -2,6 +2,8 @@ package archive
 
 import (
 	"bytes"
+	"context"
+	"crypto/ed25519"
 	"errors"
 	"os"
 	"path/filepath"
@@ -11,14 +13,36 @@ import (
 
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/history/historytest"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
+
+var attesterKey = historytest.Attesters(1)[0]
+
+// inFolder returns the configuration of a chain that is saved. Its one attester signs when it opens.
+func inFolder(t *testing.T, blocks uint64) Config {
+	c := small(blocks)
+	c.Dir, c.Attesters = t.TempDir(), []ed25519.PublicKey{attesterKey.Public().(ed25519.PublicKey)}
+	return c
+}
+
+func vote(t testing.TB, a *Archive) {
+	t.Helper()
+	var frontier history.Frontier
+	for _, hash := range a.headerHashes(0, a.Final()+1) {
+		frontier, _ = frontier.Extend(hash)
+	}
+	ended, cancel := context.WithCancel(t.Context())
+	cancel() // so the vote waits for nothing
+	_, err := a.Cast(ended, frontier.Sign(larchain.ChainID, attesterKey))
+	check(t, err)
+	check(t, a.AwaitQuorum(t.Context()))
+}
 
 // saved returns a closed archive that has grown, taken transactions and been reorganised, and its configuration.
 func saved(t *testing.T) (*Archive, Config) {
 	t.Helper()
-	c := small(5)
-	c.Dir = t.TempDir()
+	c := inFolder(t, 5)
 	a := open(t, c)
 	check(t, a.Mine(3))
 	pay(t, a, 0, larchain.Address{1})
@@ -56,8 +80,7 @@ func TestARestartCarriesOn(t *testing.T) {
 }
 
 func TestARestartOfAnUntouchedChainKeepsItsLength(t *testing.T) {
-	c := small(0)
-	c.Dir = t.TempDir()
+	c := inFolder(t, 0)
 	for _, run := range []struct{ blocks, final uint64 }{{5, 5}, {0, 7}, {20, 20}} {
 		c.Blocks = run.blocks
 		a := open(t, c)
@@ -88,10 +111,13 @@ func TestNoSyncedByteIsLostUnnoticed(t *testing.T) {
 	_, c := saved(t)
 	whole, err := os.ReadFile(filepath.Join(c.Dir, journalFile))
 	check(t, err)
+	changed := bytes.LastIndex(whole, []byte(`"sent"`))
 	for end := range whole {
 		for _, text := range [][]byte{whole[:end], append(whole[:end:end], make([]byte, len(whole)-end)...)} {
 			j := journal{head: journalHead{chainName: chainName{c.Seed, c.BlockScale, c.StateScale}}}
-			if err := j.parse(text, false); err == nil || !strings.Contains(err.Error(), "damaged") {
+			if len(text) == end && end > changed && text[end-1] == '\n' {
+				check(t, j.parse(text)) // it lacks only growth, as a copy may
+			} else if err := j.parse(text); err == nil || !strings.Contains(err.Error(), "damaged") {
 				t.Fatalf("with %d bytes of %d, the error is %v", end, len(whole), err)
 			}
 		}
@@ -119,28 +145,15 @@ func TestACopyWhoseHeadIsLaterThanItsEndOpens(t *testing.T) {
 
 // released takes out of a journal what the releases did not write.
 func released(text []byte) []byte {
-	return regexp.MustCompile(`,"synced":\d+|,"keep":true| +`).ReplaceAll(text, nil)
+	return regexp.MustCompile(`,"(synced|growth)":\d+|,"keep":true| +`).ReplaceAll(text, nil)
 }
 
-func TestAReleasedJournalOpensAndATornOneIsInDoubt(t *testing.T) {
-	for _, torn := range []bool{false, true} {
+func TestAReleasedJournalOpensEvenIfItIsTorn(t *testing.T) {
+	for _, tear := range []string{"", `{"tip":`} {
 		first, c := saved(t)
-		network(t, c, ReplaceSeedKeys)
-		check(t, os.Remove(filepath.Join(c.Dir, MarkFile)))
-		editJournal(t, c, func(text []byte) []byte {
-			if text = released(text); torn {
-				text = append(text, `{"tip":`...)
-			}
-			return text
-		})
-		c.Vet = func(s Start) (*history.Anchor, error) {
-			if s.Doubtful != torn {
-				t.Errorf("torn: %v; the start is %+v", torn, s)
-			}
-			return new(rootOf(first).Anchor()), nil
-		}
-		if _, err := open(t, c).Locate(t.Context(), tipHash(first)); err != nil {
-			t.Errorf("torn: %v; the last run's tip: %v", torn, err)
+		editJournal(t, c, func(text []byte) []byte { return append(released(text), tear...) })
+		if second := open(t, c); tipHash(second) != tipHash(first) {
+			t.Errorf("with %q at its end, the tip is %d, and was %d", tear, second.Tip(), first.Tip())
 		}
 	}
 }
@@ -159,8 +172,7 @@ func fill(t *testing.T, a *Archive) (last larchain.Hash) {
 }
 
 func TestAReorgOverAFullBlockKeepsEveryTransaction(t *testing.T) {
-	c := small(2)
-	c.Dir = t.TempDir()
+	c := inFolder(t, 2)
 	a := open(t, c)
 	last, before := fill(t, a), tipHash(a)
 	check(t, errors.Join(a.Reorg(3), a.Close()))
@@ -170,8 +182,7 @@ func TestAReorgOverAFullBlockKeepsEveryTransaction(t *testing.T) {
 }
 
 func TestAReleasedReorgOverAFullBlockIsRebuiltAsItWas(t *testing.T) {
-	c := small(2)
-	c.Dir = t.TempDir()
+	c := inFolder(t, 2)
 	a := open(t, c)
 	fill(t, a)
 	check(t, errors.Join(a.change(func() (event, error) { return event{Reorg: 3}, a.reorg(3, false) }), a.Close()))
@@ -214,7 +225,7 @@ func TestAFolderThatDoesNotFitIsRefused(t *testing.T) {
 		"the chain of seed 1":  func(_ *testing.T, c *Config) { c.Seed++ },
 		"block scale 0.1":      func(_ *testing.T, c *Config) { c.BlockScale = 1 },
 		disk.ErrLocked.Error(): func(t *testing.T, c *Config) { open(t, *c) },
-		"has version 7":        replace(`"version":1`, `"version":7`),
+		"has version 7":        replace(`"version":3`, `"version":7`),
 		"line 5 of":            replace(`"reorg":4`, `"reorg":x`),
 		"cannot be rebuilt":    replace(`"reorg":4`, `"reorg":5`),
 	} {
@@ -238,7 +249,7 @@ func FuzzParseJournal(f *testing.F) {
 	f.Add(appendLine(appendLine(appendLine(nil, head), event{Tip: 130, Sent: []byte{1}}), event{Tip: 131, Reorg: 2}))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		j := journal{head: head}
-		_ = j.parse(text, false)
+		_ = j.parse(text)
 		tip := uint64(Depth)
 		for _, e := range j.events {
 			if e.start() < tip {

@@ -7,98 +7,97 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"io/fs"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
-// attesters is the number of a chain's attesters. Three of four are a quorum, so one may be down.
-const attesters = 4
-
-// Keys says where the attesters' keys come from. A folder that has secret keys always keeps them.
-type Keys int
-
-const (
-	// SeedKeys follow from the seed, so anyone can sign with them. They suit a
-	// chain that several programs must each build alike, as in a test.
-	SeedKeys Keys = iota
-	// SecretKeys are random, for a chain that is new. A saved chain keeps the keys that it has.
-	SecretKeys
-	// ReplaceSeedKeys is [SecretKeys], also for a saved chain whose keys follow from its seed.
-	ReplaceSeedKeys
-	// noKeys stands for [Config.Attesters].
-	noKeys
-)
-
-// secret reports whether a chain gets secret keys, if it has none yet.
-func (k Keys) secret(saved bool) bool { return k == ReplaceSeedKeys || k == SecretKeys && !saved }
-
-func seedKeys(seed uint64) []ed25519.PrivateKey {
-	keys := make([]ed25519.PrivateKey, attesters)
-	for i := range keys {
-		secret := sha256.Sum256(fmt.Appendf(nil, "larchain %d attester %d", seed, i))
-		keys[i] = ed25519.NewKeyFromSeed(secret[:])
-	}
-	return keys
-}
+// UsualAttesters is the number of a chain's attesters by default. Three of four are a quorum, so one may be faulty.
+const UsualAttesters = 4
 
 func randomKeys() []ed25519.PrivateKey {
-	keys := make([]ed25519.PrivateKey, attesters)
+	keys := make([]ed25519.PrivateKey, UsualAttesters)
 	for i := range keys {
 		_, keys[i], _ = ed25519.GenerateKey(nil) // the system's randomness cannot fail
 	}
 	return keys
 }
 
-// keyFile names an attester's key. Each has a file of its own, in the PKCS #8
-// form that "openssl genpkey -algorithm ed25519" writes, so that each can have another owner.
-func keyFile(attester int) string { return fmt.Sprintf("attester-%d.key", attester+1) }
-
-const pemType = "PRIVATE KEY"
-
-// loadKeys reads a folder's keys. With create, it makes those that are missing, for [saveKeys].
-func loadKeys(dir disk.FS, create bool) ([]ed25519.PrivateKey, error) {
-	keys := randomKeys()
-	for i := range keys {
-		text, err := disk.ReadFile(dir, keyFile(i))
-		switch {
-		case err == nil:
-			keys[i], err = ParseKey(text)
-		case create && errors.Is(err, fs.ErrNotExist):
-			err = nil
-		}
-		for j, other := range keys[:i] {
-			if err == nil && other.Equal(keys[i]) {
-				err = fmt.Errorf("it is the same as %s", keyFile(j))
-			}
-		}
-		if err != nil {
-			return nil, fmt.Errorf("the key in %s: %w", keyFile(i), err)
-		}
-	}
-	return keys, nil
+// seedKey is the key with which the releases signed a journal of versionSeedKeys. No new chain gets one.
+func seedKey(seed uint64, attester int) ed25519.PrivateKey {
+	secret := sha256.Sum256(fmt.Appendf(nil, "larchain %d attester %d", seed, attester))
+	return ed25519.NewKeyFromSeed(secret[:])
 }
 
-// saveKeys writes the keys that have no file yet, durably.
-func saveKeys(dir disk.FS, keys []ed25519.PrivateKey) error {
-	for i, key := range keys {
-		_, err := dir.Size(keyFile(i))
-		if errors.Is(err, fs.ErrNotExist) {
-			err = disk.Replace(dir, keyFile(i), MarshalKey(key))
+// ArePublic reports whether any of the attesters has a key that follows from the seed, so that anyone can sign with it.
+func ArePublic(seed uint64, attesters []ed25519.PublicKey) bool {
+	for i := range UsualAttesters {
+		if public := seedKey(seed, i).Public(); slices.ContainsFunc(attesters, func(k ed25519.PublicKey) bool { return k.Equal(public) }) {
+			return true
 		}
-		if err != nil {
+	}
+	return false
+}
+
+// keyFile names a key in the folder of a journal of versionKeyFiles.
+func keyFile(attester int) string { return fmt.Sprintf("attester-%d.key", attester+1) }
+
+func holdsNoKey(dir disk.FS) error {
+	for i := range UsualAttesters {
+		if _, err := dir.Size(keyFile(i)); err == nil {
+			return fmt.Errorf(`it holds %s, and a node's folder must hold no key; "tracewell larchain move-keys" gives the keys to attesters`, keyFile(i))
+		} else if disk.IgnoreMissing(err) != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func publicKeys(keys []ed25519.PrivateKey) (public []ed25519.PublicKey) {
-	for _, key := range keys {
-		public = append(public, key.Public().(ed25519.PublicKey))
+// ErrNoKeys says that a node's folder has no chain, or one whose attesters have their keys already.
+var ErrNoKeys = errors.New("it has no keys to move")
+
+// HandOverKeys calls give with each key of a folder whose node signed for itself, in the root file's order.
+// give must make the key durable elsewhere. Only then are the key files removed. A call that was cut short may be
+// repeated: give then gets nil for a file that is gone, and must fail unless it has that key.
+func HandOverKeys(dir disk.FS, give func(attester int, key ed25519.PrivateKey) error) error {
+	text, err := disk.ReadFile(dir, journalFile)
+	head := journalHead{Version: versionNoKeys}
+	if err == nil {
+		head, err = parseHead(text)
 	}
-	return public
+	if disk.IgnoreMissing(err) != nil {
+		return err
+	}
+	if head.Version == versionNoKeys && holdsNoKey(dir) == nil {
+		return ErrNoKeys
+	}
+	for i := range UsualAttesters {
+		var key ed25519.PrivateKey
+		switch text, err = disk.ReadFile(dir, keyFile(i)); {
+		case err == nil && head.Version == versionSeedKeys:
+			err = errors.New("this key has signed nothing, since the chain's keys follow from its seed; take the file out of the folder")
+		case err == nil:
+			key, err = ParseKey(text)
+		case head.Version == versionSeedKeys:
+			key = seedKey(head.Seed, i)
+		}
+		if err = disk.IgnoreMissing(err); err == nil {
+			err = give(i, key)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", keyFile(i), err)
+		}
+	}
+	for i := range UsualAttesters {
+		if err := disk.IgnoreMissing(dir.Remove(keyFile(i))); err != nil {
+			return err
+		}
+	}
+	return dir.SyncDir()
 }
+
+// pemType is that of PKCS #8, which "openssl genpkey -algorithm ed25519" writes.
+const pemType = "PRIVATE KEY"
 
 // MarshalKey returns the text of a key's file.
 func MarshalKey(key ed25519.PrivateKey) []byte {

@@ -19,11 +19,8 @@ type miner struct {
 	ledger *ledger.Ledger
 	// pending is the ledger's transactions for the next block, once they are drawn.
 	pending []*larchain.Transaction
-	// journal and marks are nil without a folder.
+	// journal is nil without a folder.
 	journal *journal
-	marks   *marks
-	// restarted is set if an earlier archive has saved the chain, or had it signed.
-	restarted bool
 	// unsaved is set while the newest change is not durable. The chain takes no other until it is.
 	unsaved, closed bool
 }
@@ -73,7 +70,7 @@ func (a *Archive) Reorg(depth int) error {
 
 // mayDiverge refuses a block that is not the ledger's own, while the attesters may have signed another at its height.
 func (a *Archive) mayDiverge() error {
-	if (a.restarted || a.unsigned.Load()) && !a.isSigned() {
+	if a.journal != nil && !a.isSigned() {
 		return errors.New("the node takes no transaction or reorg until a quorum of attesters has signed since its start; if they are ahead of it, let the chain grow")
 	}
 	return nil
@@ -84,7 +81,7 @@ func (a *Archive) change(f func() (event, error)) error {
 	a.mining.Lock()
 	defer a.mining.Unlock()
 	if a.closed {
-		return errors.New("the archive is closed")
+		return errClosed
 	}
 	if a.stray.Load() && !a.isSigned() {
 		return errStray
@@ -111,9 +108,6 @@ func (a *Archive) settle(e event) error {
 	if a.journal != nil {
 		e.Tip, e.Hash = a.head.Header.Number, a.head.Header.Hash()
 		err := a.journal.append(e)
-		if err == nil && a.journal.keys != nil { // other nodes' marks only show a copy
-			err = a.marks.advance(e.Tip-Depth, a.headerHash(e.Tip-Depth))
-		}
 		if a.unsaved = err != nil; a.unsaved {
 			return fmt.Errorf("block %d is not saved yet, and a restart may undo it: %w", e.Tip, err)
 		}

@@ -29,6 +29,7 @@ func buildIndex(t testing.TB, blocks uint64) *Index {
 func TestRangesMeetInTheArchivesHistory(t *testing.T) {
 	const blocks = 3*history.EpochSize + 40
 	a, x := open(t, small(blocks)), buildIndex(t, blocks)
+	check(t, x.Adopt(rootOf(a)))
 	root := x.Root(4, history.ByAddress, nil)
 	if !bytes.Equal(root.Marshal(), rootOf(a).Marshal()) {
 		t.Fatal("the index and the archive give different root files")

@@ -40,7 +40,20 @@ func NewRemote(url string) *Remote {
 		url = "http://" + url
 	}
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute}
-	return &Remote{url, &http.Client{Transport: transport}}
+	return &Remote{url, &http.Client{Transport: transport, CheckRedirect: keepMethod}}
+}
+
+// keepMethod sends a vote on to where it is redirected. After status 301 or 302, net/http would send a GET.
+func keepMethod(next *http.Request, via []*http.Request) (err error) {
+	const maxRedirects = 10
+	if len(via) >= maxRedirects {
+		return fmt.Errorf("stopped after %d redirects", maxRedirects)
+	}
+	if first := via[0]; first.Method != next.Method {
+		next.Method, next.ContentLength, next.GetBody = first.Method, first.ContentLength, first.GetBody
+		next.Body, err = first.GetBody()
+	}
+	return err
 }
 
 // Close closes the connections that are not in use.

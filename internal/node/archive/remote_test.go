@@ -83,3 +83,19 @@ func FuzzDecodeItems(f *testing.F) {
 		}
 	})
 }
+
+func TestAVoteFollowsARedirect(t *testing.T) {
+	c := inFolder(t, 2)
+	node := serve(t, open(t, c).FeedHandler())
+	for _, status := range []int{301, 302, 303, 307, 308} {
+		to := node.URL + feedPath + "votes"
+		for range 2 {
+			to = serve(t, http.RedirectHandler(to, status)).URL
+		}
+		remote := NewRemote(to)
+		if proposed, err := remote.Cast(t.Context(), history.Vote{Attester: c.Attesters[0]}); err != nil || proposed != 3 {
+			t.Errorf("behind status %d, a vote gives %d, %v", status, proposed, err)
+		}
+		remote.Close()
+	}
+}

@@ -68,8 +68,7 @@ func (c rpcClient) send(tx object) (receipt struct{ TransactionHash, ContractAdd
 func hexWord(n int) string { return fmt.Sprintf("0x%064x", n) }
 
 func TestABlockCanBeFilledToItsGasLimit(t *testing.T) {
-	config := small(2)
-	config.Dir = t.TempDir()
+	config := inFolder(t, 2)
 	a := open(t, config)
 	c := rpcClient{t, a.Handler()}
 	burn := func(total uint64) (txs []object) {

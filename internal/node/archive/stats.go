@@ -50,7 +50,7 @@ func newSweep(c ledger.Config, blocks uint64) (*sweep, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &sweep{l, l.State(), history.NewBuilder(larchain.ChainID, seedKeys(c.Seed))}, nil
+	return &sweep{l, l.State(), history.NewBuilder(larchain.ChainID, randomKeys())}, nil
 }
 
 // run shows visit blocks 1 to n, some at a time, and tells progress how many it has been shown.

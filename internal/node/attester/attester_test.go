@@ -454,13 +454,7 @@ func TestARestartedNodeTakesNoTransactionBeforeItsQuorum(t *testing.T) {
 		}
 		start(t, disks[0], a)
 		settle()
-		published := a.Root(4, history.BySubnet, nil)
 		check(errors.Join(a.Send(tx), a.Reorg(1)))
-
-		c.Dir, c.Vet = t.TempDir(), func(archive.Start) (*history.Anchor, error) { return new(published.Anchor()), nil }
-		if node(t, c).Send(tx) == nil {
-			t.Error("so must one that has a root file, and has lost its folder")
-		}
 	})
 }
 

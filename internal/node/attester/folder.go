@@ -40,7 +40,7 @@ type saved struct {
 type folder struct {
 	key ed25519.PrivateKey
 	saved
-	mark string // the path of its [archive.Mark], or empty
+	mark string // the path of its [Mark], or empty
 }
 
 func (f folder) seal() []byte {
@@ -52,10 +52,9 @@ func (f folder) seal() []byte {
 
 func (f folder) save(dir disk.FS) error {
 	f.Version, f.Seal = savedVersion, f.seal()
-	text, _ := json.Marshal(f.saved) // every field has a JSON form
-	err := disk.Replace(dir, savedFile, append(text, '\n'))
+	err := disk.Replace(dir, savedFile, jsonLine(f.saved))
 	if err == nil && f.mark != "" {
-		err = archive.Mark{Key: f.public(), Size: f.History.Size(), Newest: f.Newest}.Write(f.mark)
+		err = Mark{Key: f.public(), Size: f.History.Size(), Newest: f.Newest}.Write(f.mark)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", errNotSaved, err)
@@ -63,11 +62,16 @@ func (f folder) save(dir disk.FS) error {
 	return nil
 }
 
+func jsonLine(v any) []byte {
+	text, _ := json.Marshal(v) // every field has a JSON form
+	return append(text, '\n')
+}
+
 // inDoubt reports whether the key may have signed more than the history has.
 func (f folder) inDoubt() (bool, error) {
-	m, from, err := archive.ReadMark(f.mark)
-	if from != archive.Original {
-		return from == archive.Copied || f.Marked, err
+	m, from, err := ReadMark(f.mark)
+	if from != Original {
+		return from == Copied || f.Marked, err
 	}
 	size := f.History.Size()
 	return !f.public().Equal(m.Key) || size < m.Size || size == m.Size && size > 0 && f.Newest != m.Newest, err
@@ -102,7 +106,7 @@ func Init(dir disk.FS, mark string, key ed25519.PrivateKey) (ed25519.PublicKey, 
 
 // begin gives a folder that has no key an empty history, unless anything there says that blocks were checked.
 func (f folder) begin(dir disk.FS) error {
-	m, _, err := archive.ReadMark(f.mark)
+	m, _, err := ReadMark(f.mark)
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ func (h home) file(name string) string { return filepath.Join(string(h), name) }
 func (h home) init(key ed25519.PrivateKey) (ed25519.PublicKey, error) {
 	dir := must(disk.Open(string(h)))
 	defer dir.Close()
-	return Init(dir, h.file(archive.MarkFile), key)
+	return Init(dir, h.file(MarkFile), key)
 }
 
 // run lets the attester do all that it will.
@@ -32,7 +32,7 @@ func (h home) run(t *testing.T, s Source) error {
 	dir := must(disk.Open(string(h)))
 	defer dir.Close()
 	c := config(dir, s)
-	c.Mark, c.Vouch = h.file(archive.MarkFile), func() error { return errUnvouched }
+	c.Mark, c.Vouch = h.file(MarkFile), func() error { return errUnvouched }
 	a, err := Open(c)
 	if err == nil {
 		ctx, cancel := context.WithTimeout(t.Context(), 3*retryAfter)
@@ -50,7 +50,7 @@ func TestAnAttesterRestoredFromABackupSignsNoSecondHistory(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			h := home(t.TempDir())
 			keys := []ed25519.PublicKey{must(h.init(nil))}
-			backup := map[string][]byte{savedFile: must(os.ReadFile(h.file(savedFile))), archive.MarkFile: must(os.ReadFile(h.file(archive.MarkFile)))}
+			backup := map[string][]byte{savedFile: must(os.ReadFile(h.file(savedFile))), MarkFile: must(os.ReadFile(h.file(MarkFile)))}
 			restore := func() {
 				for name, text := range backup {
 					check(os.WriteFile(h.file(name), text, 0o600))
@@ -58,7 +58,7 @@ func TestAnAttesterRestoredFromABackupSignsNoSecondHistory(t *testing.T) {
 			}
 			if released {
 				backup = map[string][]byte{savedFile: unmarked(backup[savedFile])}
-				check(os.Remove(h.file(archive.MarkFile)))
+				check(os.Remove(h.file(MarkFile)))
 				restore()
 			}
 			fork := node(t, small(1, keys))
@@ -84,7 +84,7 @@ func TestAKeyThatIsBroughtBackEmptiesNoHistory(t *testing.T) {
 		if _, err := h.init(key); err == nil {
 			t.Error("a history that the mark knows of is begun anew")
 		}
-		check(os.Remove(h.file(archive.MarkFile)))
+		check(os.Remove(h.file(MarkFile)))
 		for _, damaged := range [][]byte{{}, whole[:50], bytes.Replace(whole, []byte("checkpoint"), []byte("checkpoinu"), 1)} {
 			check(os.WriteFile(h.file(savedFile), damaged, 0o600))
 			if _, err := h.init(key); err == nil || !bytes.Equal(must(os.ReadFile(h.file(savedFile))), damaged) {

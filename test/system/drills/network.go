@@ -78,7 +78,7 @@ func design(c drive.Setup, blocks, peers int, liars ...plan.Behaviour) *network 
 		n.peers, bootstrap = append(n.peers, p), append(bootstrap, p.addr.String())
 	}
 	n.designed = slices.Clone(n.peers)
-	n.chain = fmt.Sprintf("larchain node --data chain --seed %d --blocks %d --block-interval 0 %s --bootstrap %s",
+	n.chain = fmt.Sprintf("larchain node --seed %d --blocks %d --block-interval 0 %s --bootstrap %s",
 		c.Seed, blocks, strings.Join(c.Settings.ArchiveFlags(shardBits), " "), strings.Join(bootstrap[:min(peers, mostBootstrap)], ","))
 	return n
 }
@@ -98,13 +98,7 @@ func (n *network) launch(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := n.startArchive(ctx, "--root-out root.json"); err != nil {
-		return err
-	}
-	if err := drive.Await(ctx, patience, func() error { // the node answers first
-		_, err := os.Stat("root.json")
-		return err
-	}); err != nil {
+	if err := n.startArchive(ctx, ""); err != nil {
 		return err
 	}
 	if err := n.startPeers(ctx, 0); err != nil {
@@ -123,12 +117,13 @@ func (n *network) run(ctx context.Context, format string, args ...any) drive.Res
 }
 
 func (n *network) startArchive(ctx context.Context, flags string) (err error) {
-	if n.archive, err = n.start("archive", "%s %s", n.chain, flags); err != nil {
+	if n.archive, err = n.start("archive", "%s --root-out root.json %s", n.chain, flags); err != nil {
 		return err
 	}
 	return drive.Await(ctx, patience, func() error {
 		_, err := archive.Block(ctx, 1)
-		return err
+		_, unwritten := os.Stat("root.json") // the node answers first
+		return errors.Join(err, unwritten)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -20,7 +21,9 @@ func Upgrade(ctx context.Context, c drive.Setup, older drive.Program) error {
 	const blocks = largeBlocks
 	present := c.Program
 	c.Program = older
-	n, err := create(ctx, c, blocks, large, slices.Repeat([]plan.Behaviour{plan.Junk}, large/5)...)
+	n := design(c, blocks, large, slices.Repeat([]plan.Behaviour{plan.Junk}, large/5)...)
+	n.chain += " --data chain" // in which a release's node signs for itself
+	err := n.launch(ctx)
 	if err != nil {
 		return err
 	}
@@ -61,14 +64,27 @@ func Upgrade(ctx context.Context, c drive.Setup, older drive.Program) error {
 	n.keepsBans(ctx, banned)
 	r = n.run(ctx, "status --root root.json --check --grace 0s")
 	n.expect("status finds no problem after an upgrade", r.Code == 0, r.Stdout+r.Stderr)
-	if _, err := os.Stat("chain/attester-1.key"); err == nil {
-		return n.carryOn(ctx, blocks, receipts.Stdout, "")
-	}
-	// The first release's chains have the seed's keys, and so two more steps.
-	if err := n.carryOn(ctx, blocks, receipts.Stdout, "--seed-keys"); err != nil {
+	_, noKeyFile := os.Stat("chain/attester-1.key")
+	if err := n.moveKeys(ctx); err != nil {
 		return err
 	}
+	if err := n.carryOn(ctx, blocks, receipts.Stdout); err != nil || noKeyFile == nil {
+		return err
+	}
+	// The first release's chains have the seed's keys, and so one more step.
 	return n.changeKeys(ctx, blocks)
+}
+
+// These have the keys of the older program's node, and new ones.
+const movedAttesters, newAttesters drive.Attesters = "attesters", "new-attesters"
+
+// moveKeys gives the node's keys to attesters, by the changelog's step.
+func (n *network) moveKeys(ctx context.Context) error {
+	r := n.run(ctx, "larchain move-keys --data chain --to %s", movedAttesters)
+	left, _ := filepath.Glob("chain/*.key")
+	n.expect("the node's keys move to attesters", r.Code == 0 && len(left) == 0, r)
+	_, err := movedAttesters.Start(n.Program, n.Out, archive, n.Seed)
+	return errors.Join(err, os.WriteFile(movedAttesters.List(), []byte(r.Stdout), 0o644))
 }
 
 // changeKeys moves the chain to secret keys, by the changelog's steps. Its traces must stay the same.
@@ -81,7 +97,11 @@ func (n *network) changeKeys(ctx context.Context, blocks uint64) error {
 			return err
 		}
 	}
-	if err := n.startArchive(ctx, "--new-keys --root-out root.json"); err != nil {
+	if err := newAttesters.Init(ctx, n.Program, ""); err != nil {
+		return err
+	}
+	_, err := newAttesters.Start(n.Program, n.Out, archive, n.Seed)
+	if err := errors.Join(err, n.startArchive(ctx, "--attesters "+newAttesters.List())); err != nil {
 		return err
 	}
 	n.stored = nil
@@ -110,10 +130,10 @@ func (n *network) keepsBans(ctx context.Context, banned []netip.Addr) {
 }
 
 // carryOn starts the archive and the bridge on their old folders, and lets the chain grow.
-func (n *network) carryOn(ctx context.Context, blocks uint64, receipts, archiveFlags string) error {
+func (n *network) carryOn(ctx context.Context, blocks uint64, receipts string) error {
 	const more = 10
 	n.chain = strings.Replace(n.chain, "--block-interval 0", "--block-interval 100ms", 1)
-	if err := n.startArchive(ctx, archiveFlags); err != nil {
+	if err := n.startArchive(ctx, "--attesters "+movedAttesters.List()); err != nil {
 		return err
 	}
 	bridge, err := n.startBridge("bridge", "")

@@ -46,7 +46,7 @@ func (s *source) run(ctx context.Context) error {
 		}
 	})()
 
-	for _, phase := range []func(context.Context) error{s.startArchive, s.load, s.weather, s.blackout, s.repair} {
+	for _, phase := range []func(context.Context) error{s.startAttesters, s.startArchive, s.load, s.weather, s.blackout, s.repair} {
 		if err := phase(ctx); err != nil {
 			return err
 		}
@@ -60,13 +60,23 @@ func (s *source) run(ctx context.Context) error {
 	return nil
 }
 
+func (s *source) attesters() drive.Attesters { return drive.Attesters(s.path("attesters")) }
+
+func (s *source) startAttesters(ctx context.Context) error {
+	err := s.attesters().Init(ctx, s.Program, "")
+	if err == nil {
+		_, err = s.attesters().Start(s.Program, s.Out, s.archive, s.Plan.Seed)
+	}
+	return err
+}
+
 func (s *source) startArchive(ctx context.Context) (err error) {
 	var bootstrap []string
 	for i := 1; i < len(s.Addrs); i++ {
 		bootstrap = append(bootstrap, s.peerAddr(i).String())
 	}
 	s.node, err = s.start("archive", append([]string{"larchain", "node", "--seed", fmt.Sprint(s.Plan.Seed), "--blocks", fmt.Sprint(s.Plan.Mode.Blocks),
-		"--listen", s.addr(s.Index, archivePort), "--data", s.path("archive"), "--root-out", s.root(),
+		"--listen", s.addr(s.Index, archivePort), "--data", s.path("archive"), "--attesters", s.attesters().List(), "--root-out", s.root(),
 		"--bootstrap", strings.Join(bootstrap, ",")}, s.Settings.ArchiveFlags(fewBits)...)...)
 	if err != nil {
 		return err

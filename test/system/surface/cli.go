@@ -156,11 +156,22 @@ func (t *trial) rootFiles(ctx context.Context) {
 // forkedRoot pins a history that the same attesters signed, and that the peers do not have.
 func (t *trial) forkedRoot(ctx context.Context) {
 	const fork = drive.Node("http://127.0.0.1:7003")
-	args := strings.Fields(fmt.Sprintf("larchain node --seed-keys --seed %d --blocks %d --block-interval 0 --block-scale 0.5 --listen 127.0.0.1:7003"+
+	const faulty drive.Attesters = "faulty" // the devnet's keys, which then run in two places
+	if !t.ready(faulty.Init(ctx, t.Program, "net/attesters")) {
+		return
+	}
+	args := strings.Fields(fmt.Sprintf("larchain node --attesters faulty.txt --seed %d --blocks %d --block-interval 0 --block-scale 0.5 --listen 127.0.0.1:7003"+
 		" --root-out fork.json --hosts address --bootstrap %s --shard-bits %s",
 		t.Seed, blocks/2, t.honest[0].Addr, regexp.MustCompile(`"shard_bits": (\d+)`).FindStringSubmatch(t.read(t.Root))[1]))
 	node, err := t.Program.Start(filepath.Join(t.Out, "fork.log"), args...)
-	if !t.ready(err) || !t.ready(drive.Await(ctx, time.Minute, func() error { return fork.Do(ctx, drive.NewCall("eth_chainId"), new(any)) })) {
+	signers, unstarted := faulty.Start(t.Program, t.Out, fork, t.Seed)
+	for _, signer := range signers {
+		defer func() { t.ready(signer.Stop()) }()
+	}
+	if !t.ready(err) || !t.ready(unstarted) || !t.ready(drive.Await(ctx, time.Minute, func() error {
+		_, err := os.Stat("fork.json")
+		return err
+	})) {
 		return
 	}
 	// Both root files lead to one peer, so a ban on it would leave the second with no way in.

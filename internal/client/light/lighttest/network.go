@@ -16,11 +16,12 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/history/historytest"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // SmallChain has twenty final blocks of a few transactions each.
-var SmallChain = archive.Config{Seed: 1, Blocks: 20, BlockScale: 0.2, StateScale: 0.01}
+var SmallChain = archive.Config{Seed: 1, Blocks: 20, BlockScale: 0.2, StateScale: 0.01, Keys: historytest.Attesters(4)}
 
 const shardBits = 8
 

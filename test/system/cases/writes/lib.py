@@ -115,7 +115,7 @@ def ip(i):
 
 
 def node(blocks, peers, *flags, bits=6, interval="0"):
-    start("node", "larchain", "node", "--data", "chain", "--blocks", blocks, "--block-interval", interval, "--root-out", "root.json",
+    start("node", "larchain", "node", "--blocks", blocks, "--block-interval", interval, "--root-out", "root.json",
           *(["--shard-bits", bits] if bits else []), "--hosts", "address", "--bootstrap", ",".join(ip(i) + ":7847" for i in peers), *flags)
     wait("the node", lambda: os.path.exists("root.json") and get("127.0.0.1:8546/feed/1/headers/0/0")[0], 180)
 

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package archive
+package attester
 
 import (
 	"errors"

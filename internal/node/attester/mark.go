@@ -1,4 +1,4 @@
-package archive
+package attester
 
 import (
 	"crypto/ed25519"
@@ -17,7 +17,7 @@ import (
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
-// MarkFile is the name of the [Mark] in a signer's own folder.
+// MarkFile is the name of the [Mark] in an attester's folder.
 const MarkFile = "signed.json"
 
 // A Mark says how far a key may have signed. It is written before the signature is made.
@@ -29,8 +29,6 @@ type Mark struct {
 	// Size counts blocks, and Newest is the hash of the last one.
 	Size   uint64        `json:"size"`
 	Newest larchain.Hash `json:"newest"`
-	// Root is only in a node's own folder.
-	Root *rootNote `json:"root,omitempty"`
 }
 
 // A Provenance says where the file of a [Mark] came from.
@@ -59,9 +57,9 @@ type markFile struct {
 
 func (f markFile) marshal() []byte {
 	f.Sum = nil
-	sum := sha256.Sum256(appendLine(nil, f))
+	sum := sha256.Sum256(jsonLine(f))
 	f.Sum = sum[:]
-	return appendLine(nil, f)
+	return jsonLine(f)
 }
 
 // ReadMark returns the zero mark for a file that is missing or damaged.
@@ -86,7 +84,7 @@ func readMarkFile(path string) (markFile, Provenance, error) {
 	return f, Original, err
 }
 
-// Succeed is for a signer that is about to sign from the mark at path. If that is a copy, and its original is still on
+// Succeed is for an attester that is about to sign from the mark at path. If that is a copy, and its original is still on
 // this machine, that becomes a copy too. A failure is only logged, since a bad disk is a usual reason to move.
 func Succeed(path string) {
 	own, from, err := readMarkFile(path)

@@ -1,4 +1,4 @@
-package archive
+package attester
 
 import (
 	"errors"
@@ -22,18 +22,18 @@ func TestACopyShowsWithoutTimesOfCreation(t *testing.T) {
 			t.Errorf("%s gives %v, %v; want %v", what, got, err, want)
 		}
 	}
-	check(t, Mark{Size: 1}.Write(path))
+	check(Mark{Size: 1}.Write(path))
 	backup, err := os.ReadFile(path)
-	check(t, err)
-	check(t, Mark{Size: 2}.Write(path))
+	check(err)
+	check(Mark{Size: 2}.Write(path))
 	if _, _, err := nameToHandleAt(unix.AT_FDCWD, path, 0); err == nil {
 		expect("the last mark", Original)
 	}
-	check(t, os.WriteFile(path, backup, 0o600))
+	check(os.WriteFile(path, backup, 0o600))
 	expect("an older one in its place", Copied)
 
 	nameToHandleAt = func(int, string, int) (unix.FileHandle, int, error) { return unix.FileHandle{}, 0, unix.EOPNOTSUPP }
-	check(t, Mark{Size: 3}.Write(path))
+	check(Mark{Size: 3}.Write(path))
 	expect("one that has no handle either", Copied)
 }
 
@@ -46,10 +46,10 @@ func TestNoCrashLeavesALinkThatPassesForTheOriginal(t *testing.T) {
 				t.Errorf("renamed: %v; %s gives %v, %v; want %v", renamed, what, got, err, want)
 			}
 		}
-		check(t, errors.Join(Mark{Size: 1}.Write(path), os.Link(path, backup)))
+		check(errors.Join(Mark{Size: 1}.Write(path), os.Link(path, backup)))
 		err := supersede(path, nil, func() error {
 			if renamed {
-				check(t, errors.Join(Mark{Size: 2}.Write(path+"2"), os.Rename(path+"2", path)))
+				check(errors.Join(Mark{Size: 2}.Write(path+"2"), os.Rename(path+"2", path)))
 			}
 			return crash
 		})
@@ -57,12 +57,12 @@ func TestNoCrashLeavesALinkThatPassesForTheOriginal(t *testing.T) {
 			t.Fatal(err)
 		}
 		expect("a restart", Original)
-		check(t, Mark{Size: 3}.Write(path))
+		check(Mark{Size: 3}.Write(path))
 		expect("the next mark", Original)
 		if left, err := os.ReadDir(dir); err != nil || len(left) != 1 {
 			t.Errorf("the folder has %v: %v", left, err)
 		}
-		check(t, os.Rename(backup, path))
+		check(os.Rename(backup, path))
 		expect("the backup", Copied)
 	}
 }

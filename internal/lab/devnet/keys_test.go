@@ -1,0 +1,51 @@
+package devnet_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// once runs a small devnet to its first trace, and returns its log.
+func once(t *testing.T, dir string) string {
+	t.Helper()
+	_, log := run(t, 0, "devnet", "--once", "--dir", dir, "--peers", "5", "--blocks", "3", "--block-interval", "0")
+	return log
+}
+
+func TestTwoDevnetsOfOneSeedTrustNothingOfEachOther(t *testing.T) {
+	a, b, copied := t.TempDir(), t.TempDir(), t.TempDir()
+	if log := once(t, a); strings.Contains(log, "public") {
+		t.Errorf("a new devnet says: %s", log)
+	}
+	must(t, os.CopyFS(copied, os.DirFS(a))) // which must be the same devnet
+	once(t, b)
+	_, m := startDevnet(t, copied, "--peers", "5", "--blocks", "20")
+	if len(m.AttesterPIDs) != 4 {
+		t.Errorf("the attesters are %v", m.AttesterPIDs)
+	}
+	evidence := filepath.Join(t.TempDir(), "evidence")
+	run(t, 0, "trace", "--root", m.Root, "--state", t.TempDir(), "--evidence", evidence, "20")
+	run(t, 0, "verify", "--root", filepath.Join(a, "root.json"), evidence)
+	run(t, 3, "verify", "--root", filepath.Join(b, "root.json"), evidence)
+}
+
+// testdata/released has what a release's devnet wrote, without its peers' folders.
+func TestAReleasesDevnetKeepsItsKeysAndSaysThatTheyArePublic(t *testing.T) {
+	dir := t.TempDir()
+	must(t, os.CopyFS(dir, os.DirFS("testdata/released")))
+	before, err := os.ReadFile(filepath.Join(dir, "root.json"))
+	must(t, err)
+	for range 2 {
+		if log := once(t, dir); !strings.Contains(log, "keys are public") {
+			t.Errorf("it says: %s", log)
+		}
+	}
+	// A peer gets another port if its own is taken.
+	_, keysAndPin, _ := bytes.Cut(before, []byte(`"attesters"`))
+	if after, err := os.ReadFile(filepath.Join(dir, "root.json")); err != nil || !bytes.HasSuffix(after, keysAndPin) {
+		t.Errorf("the root file is now %s: %v", after, err)
+	}
+}
