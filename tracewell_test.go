@@ -81,6 +81,24 @@ func TestARootFileMayBeBytes(t *testing.T) {
 	}
 }
 
+func TestEvidenceSaysHowItWasTiedToANewerPin(t *testing.T) {
+	trace, err := open(t).TraceAt(t.Context(), 20, 0)
+	check(err)
+	file, err := trace.Evidence()
+	check(err)
+	check(errors.Join(network.Archive.Mine(5), network.Publish()))
+	newer := network.Archive.Root(network.Root.ShardBits, network.Root.Hosts, network.Root.Bootstrap).Marshal()
+	for want, config := range map[tracewell.Basis]tracewell.Config{
+		tracewell.Root:          {Root: "root.json", SignedOnly: true},
+		tracewell.LinkFromPeers: {RootJSON: newer, State: t.TempDir()},
+		tracewell.Signatures:    {RootJSON: newer, SignedOnly: true},
+	} {
+		if got, err := config.Verify(file); err != nil || got.Basis() != want || got.Block() != trace.Block() {
+			t.Errorf("basis %d: got %v, %v", want, got, err)
+		}
+	}
+}
+
 func TestCallsAreDecodedAndChangesAddUp(t *testing.T) {
 	client, coins, seen := open(t), new(big.Int), map[string]bool{}
 	for block := range uint64(10) {

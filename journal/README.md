@@ -98,7 +98,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [vm-gas-and-weight](vm-gas-and-weight.md) | Ethereum's gas prices, and a separate limit on a block's weight |
 | [attesters](attesters.md) | Each replays every block, and saves its history before it signs |
 | [keyless-node](keyless-node.md) | A node with a folder holds no key, and no key follows from a seed |
-| [two histories](two-histories.md) | A fork that the pin cannot reach rests on honest attesters |
+| [two histories](two-histories.md) | A block below the pin verifies only through the pin, and the link is published first |
 | [ledger](ledger.md) | A model beside the contracts lets a small machine start at any block |
 
 ## The gateway and the command line

@@ -1,6 +1,6 @@
-# What only honest attesters can give
+# What the pin proves, and what only honest attesters can
 
-**Decision.** A client believes a quorum's signatures wherever its pin cannot speak. That is an assumption, and no check in the client can replace it.
+**Decision.** A block below the pin verifies only through the pin. Past the pin a client believes a quorum's signatures. That is an assumption, and no check in the client can replace it.
 
 ## A fork below the pin
 
@@ -8,17 +8,32 @@ A pin holds only its peaks: for 600 blocks, the hashes of blocks 0 to 511, 512 t
 Every node that it can give lies inside the first peak. To link the two takes the hashes of blocks 100 to 511, which came after it.
 
 Now take two worlds. In one, those 100 blocks begin the pinned history. In the other, the attesters signed both them and another history, which is pinned. The proof is the same in both,
-and the reader's root file differs only in hashes whose inputs it does not have. So a reader accepts in both worlds, or refuses in both. Refusing breaks two promises:
-that evidence verifies against a newer root file, and that a block is retrievable while one holder is in reach.
+so without the link a reader accepts in both worlds, or refuses in both.
 
-| considered on paper | why not |
+The third release accepted, since a quorum that forks can also fork past the pin. That was the wrong guess. Two devnets with one seed had the same keys, and so did a node with its own backup:
+two histories with no malice, and `verify` printed "Verified against root.json (pinned at block 520)" for a block that this pin contradicts. A refusal is an allowed answer, and that is not.
+
+| option | outcome |
 | --- | --- |
-| fetch the link from another peer | evidence is checked offline. Online, the peers that serve a fork can withhold the link, which looks the same as a lone old holder |
+| accept signatures where there is no link | the wrong answer above. It stays as `verify --signed-only`, whose verdict names no pin |
 | put every epoch's root in the root file | 1.1 MB for 18 million blocks, against 4 KB, and a checkpoint's last, partial epoch still has no link |
-| refuse what is not linked | `"attesters": []` in the root file already does that, for a reader who prefers it |
+| refuse, and nothing more | 20 lines. But all evidence soon needs its own root file, and one unlinked locator ends the search |
+| refuse, and make the link easy to get | chosen |
 
-A quorum that signs a fork can also sign any block past the pin, so even a perfect link would leave the assumption in place.
-`TestNoBlockOfAShorterHistoryPassesBelowThePin` and `TestEvidenceOfAForkThatSharesNoNodeWithThePinIsRefused` show the case, under the build tag `open`.
+## Getting the link
+
+| who needs it | how | why not otherwise |
+| --- | --- | --- |
+| a holder | it already fetched the epoch that closed without it. Now a newcomer also fetches its pin's epoch, 16 KB, and `tracewell pin` gives keepers every epoch up to a new pin | newcomers cannot know at which size a holder left. If each fetched all epochs since its pin, a year would cost each 84 MB at one block in 12 s |
+| a client that traces | it does not: the holder completes its own proof | so a trace has no new request, and the usual proof, a path to the client's own peak, takes the same code as before |
+| a reader of evidence | a request for the missing siblings, 32 bytes each, and the block's head from its holders, at once | the request alone fails with peers of the third release, or where only the holders know the epoch. The head alone fails for a lost block, which is when evidence matters most |
+
+A link starts with the node at which the evidence ends. Without it, a false link and a fork would look the same, and the reader could neither ban the liar nor report the conflict.
+
+Peers still take signatures from each other below their pin. With the strict rule there, peers that all got a new root file before any had reached it could not audit each other, and so could not retire.
+
+**What is left.** If a pin is renewed by removing the root file, no bridge runs, and no peer has the epoch, its blocks are refused under that pin, and served under the older one.
+`TestAHolderServesUnderANewerPinThoughNobodyHasTheLink` shows that, under the build tag `open`. Keepers are not repaired as holders are: a bridge is the lasting source.
 
 ## A false state root
 

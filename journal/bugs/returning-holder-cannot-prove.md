@@ -14,9 +14,8 @@ disk. It proves with that, and repair brings it along with the items. A log open
 **Tests.** `TestAFolderProvesItsBlocksWhateverTheSizes`, `TestBlocksStayProvableThoughNobodyHasTheEndOfTheirEpoch`,
 `TestPeersServeAndRepairUnderAPinThatNoneOfThemHasReached`, `TestPowerLossAtAnyStepLosesNoProof`.
 
-**Cost.** If nobody has the rest of the epoch, no proof can link such a block to a later pin. A client then takes it on a quorum's
-signatures, as it takes evidence. So whoever holds a quorum of keys can forge a block below the pin, for a client that no honest
-holder answers first; before, only one from the pin on. A root file with no attesters never falls back so.
+**Cost.** If nobody has the rest of the epoch, no proof can link such a block to a later pin. A client at first took it on a quorum's
+signatures, so whoever held a quorum of keys could forge a block below the pin. It now [refuses, and the link is published first](../two-histories.md).
 
 **Wrong guess.** I first planned a new form of proof. Released clients would have banned its sender, and asking with `known` = 0 gives the same.
 

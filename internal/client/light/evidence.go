@@ -1,17 +1,87 @@
 package light
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
 	"github.com/larchain/tracewell/internal/api/evidence"
 	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/base/panics"
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/logsync"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// Verify checks an evidence file against a root, without any network. The result
-// shares the file's memory. Every error is a [*query.Refusal].
-func Verify(root *history.Root, file []byte) (*query.Result, error) {
-	claim, err := evidence.Verify(root, file)
-	if err != nil {
+// Verify checks an evidence file against a root. It calls link, which may be nil, only if the file is too old
+// to reach the root's pin. The result shares the file's memory. Every error is a [*query.Refusal], unless link was cancelled.
+func Verify(root *history.Root, file []byte, link evidence.Linker) (*query.Result, error) {
+	claim, err := evidence.VerifyLinking(root, file, link)
+	if short, ok := errors.AsType[*history.Unlinked](err); ok {
+		return nil, query.Refuse(query.Unavailable, "the evidence is older than the root file: %v. "+
+			"It verifies offline with the root file that it was made with, or any of this network that pins block %d or an earlier one", err, short.Size()-1)
+	} else if err != nil {
 		return nil, refusal(err, "the root file does not prove this evidence")
 	}
 	return &query.Result{Block: blockOf(claim.Block, func(int) ([]byte, error) { return file, nil }), Index: claim.Index}, nil
+}
+
+// Link completes a proof that stops short of the pin of the client's root file. It asks more peers for
+// the link after each [transport.RetryTime], until ctx ends. Meanwhile it asks the block's holders for its header,
+// since they may be the only ones that know the block's epoch. If nobody delivers, the error wraps short.
+func (c *Client) Link(ctx context.Context, short *history.Unlinked) (history.Proven, error) {
+	defer c.serve(ctx)()
+	var calls panics.Group
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	type verdict struct {
+		header history.Proven
+		err    error
+	}
+	verdicts := make(chan verdict)
+	decide := func(header history.Proven, err error) {
+		if err == nil || errors.Is(err, history.ErrConflict) || errors.Is(err, history.ErrOffPin) {
+			send(ctx, verdicts, verdict{header, err})
+		}
+	}
+	calls.Go(func() {
+		if head, err := c.fetcher.Get(ctx, fetch.Want{Key: item.BundleKey(short.Block()), Parts: 1}); err == nil {
+			decide(short.Match(head.Header))
+		}
+	})
+	rounds := time.NewTicker(transport.RetryTime)
+	defer rounds.Stop()
+	for again := false; ; again = true {
+		calls.Go(func() {
+			keepers := c.fetcher.Table().Nearest(logsync.KeeperPoint(short.Block()/history.EpochSize), checkpointPeers)
+			for _, peer := range slices.Concat(keepers, c.fetcher.Peers(ctx, checkpointPeers, again)) {
+				calls.Go(func() { decide(c.linkFrom(ctx, peer, short)) })
+			}
+		})
+		select {
+		case <-rounds.C:
+		case v := <-verdicts:
+			return v.header, v.err
+		case <-ctx.Done():
+			if errors.Is(ctx.Err(), context.Canceled) {
+				return history.Proven{}, context.Canceled
+			}
+			return history.Proven{}, fmt.Errorf("%w, and no peer in reach has delivered the link", short)
+		}
+	}
+}
+
+func (c *Client) linkFrom(ctx context.Context, peer transport.Contact, short *history.Unlinked) (history.Proven, error) {
+	caller := &namingCaller{Fetcher: c.fetcher}
+	header, err := logsync.Link(ctx, caller, peer, short)
+	if fetch.IsLie(err) {
+		c.fetcher.Ban(ctx, caller.reply.From, caller.reply.Key, err)
+	}
+	return header, err
 }

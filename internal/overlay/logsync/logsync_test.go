@@ -232,7 +232,7 @@ func FuzzMessages(f *testing.F) {
 	root := chain.Root(8)
 	s := New(Config{Log: historytest.NewLog(root, grow(chain, 5))})
 	for _, kind := range append(Types, wire.TypePing) {
-		q := request{kind, 1, 2}.encode()
+		q := request{kind, 1, 2, 5}.encode()
 		f.Add(q)
 		f.Add(s.Serve(f.Context(), transport.Request{Proved: true, Body: q}).Body)
 	}

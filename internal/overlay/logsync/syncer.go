@@ -58,6 +58,7 @@ type Config struct {
 type Syncer struct {
 	cfg     Config
 	wake    chan struct{}
+	keeps   chan keep
 	gleaner *gleaner
 	// unsaved says that the last save failed. Only Run touches it.
 	unsaved bool
@@ -79,7 +80,7 @@ type lead struct {
 func New(cfg Config) *Syncer {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	return &Syncer{
-		cfg: cfg, wake: make(chan struct{}, 1), gleaner: newGleaner(cfg.Glean),
+		cfg: cfg, wake: make(chan struct{}, 1), keeps: make(chan keep, maxKeeps), gleaner: newGleaner(cfg.Glean),
 		shunned: recent.New[netip.AddrPort, time.Time](64), asked: recent.New[netip.AddrPort, time.Time](64),
 	}
 }
@@ -141,6 +142,7 @@ func (s *Syncer) Run(ctx context.Context, c routing.Caller) {
 	for range fanOut {
 		tasks.Go(func() { s.tell(ctx, c) })
 	}
+	tasks.Go(func() { s.keepEpochs(ctx, c) })
 
 	slots := make(chan struct{}, maxPulls)
 	start := func(l lead) {
@@ -173,7 +175,7 @@ func (s *Syncer) Run(ctx context.Context, c routing.Caller) {
 		case <-poll.C:
 			s.scrub()
 			s.save()
-			peer, ok := s.randomPeer()
+			peer, ok := s.peerToPoll()
 			if ok {
 				start(lead{from: peer})
 			}
@@ -261,10 +263,20 @@ func (s *Syncer) tell(ctx context.Context, c routing.Caller) {
 	}
 }
 
+// peerToPoll draws any peer or, half of the time while an epoch is missing, one of that epoch's keepers.
+func (s *Syncer) peerToPoll() (transport.Contact, bool) {
+	if missing := s.cfg.Log.Missing(); len(missing) > 0 && rand.IntN(2) == 0 {
+		return s.drawNear(KeeperPoint(missing[rand.IntN(len(missing))]), keepersAsked)
+	}
+	return s.randomPeer()
+}
+
 // randomPeer draws evenly. The peer nearest a random point would not do: those
 // in crowded parts of the space would hardly ever be told anything.
-func (s *Syncer) randomPeer() (transport.Contact, bool) {
-	near := s.cfg.Table.Nearest(rand.Uint64(), 32)
+func (s *Syncer) randomPeer() (transport.Contact, bool) { return s.drawNear(rand.Uint64(), 32) }
+
+func (s *Syncer) drawNear(point uint64, among int) (transport.Contact, bool) {
+	near := s.cfg.Table.Nearest(point, among)
 	if len(near) == 0 {
 		return transport.Contact{}, false
 	}

@@ -23,7 +23,7 @@ import (
 )
 
 // The requests. Each is its type and two varints, of which the second is a
-// count of hashes, or zero where there is none.
+// count of hashes, or zero where there is none. TypeLink has a third.
 const (
 	// TypeNewest asks for the newest checkpoint, proved to an anchor of a size.
 	TypeNewest wire.Type = 0x20
@@ -39,10 +39,14 @@ const (
 	TypeRemnant wire.Type = 0x25
 	// TypeGleanings asks for the header hashes of an epoch that the peer's items show.
 	TypeGleanings wire.Type = 0x26
+	// TypeLink asks for the path from the node of a height over a block, up to a pin of a size.
+	TypeLink wire.Type = 0x27
+	// TypeKeep asks a peer to take a run of epochs from the caller, and to keep them.
+	TypeKeep wire.Type = 0x50
 )
 
 // Types lists the requests that a [Syncer] serves.
-var Types = []wire.Type{TypeNewest, TypeTip, TypeEpochRoots, TypeHeaderHashes, TypeAnnounce, TypeRemnant, TypeGleanings}
+var Types = []wire.Type{TypeNewest, TypeTip, TypeEpochRoots, TypeHeaderHashes, TypeAnnounce, TypeRemnant, TypeGleanings, TypeLink, TypeKeep}
 
 // The first byte of a reply.
 const (
@@ -71,23 +75,34 @@ type request struct {
 	kind   wire.Type
 	number uint64
 	count  int
+	pin    uint64 // of TypeLink
 }
 
 func (q request) encode() []byte {
-	return binary.AppendUvarint(binary.AppendUvarint([]byte{byte(q.kind)}, q.number), uint64(q.count))
+	b := binary.AppendUvarint(binary.AppendUvarint([]byte{byte(q.kind)}, q.number), uint64(q.count))
+	if q.kind == TypeLink {
+		b = binary.AppendUvarint(b, q.pin)
+	}
+	return b
 }
 
 // hashes returns the most that the reply has in a list.
 func (q request) hashes() int {
-	if q.kind == TypeRemnant || q.kind == TypeGleanings {
+	switch q.kind {
+	case TypeRemnant, TypeGleanings:
 		return history.EpochSize
+	case TypeLink, TypeKeep:
+		return 0
 	}
 	return q.count
 }
 
 func decodeRequest(body []byte) (request, error) {
 	r := codec.NewReader(body)
-	q := request{wire.Type(r.Byte()), uint64(r.Int(math.MaxInt)), r.Int(maxHashes)}
+	q := request{kind: wire.Type(r.Byte()), number: uint64(r.Int(math.MaxInt)), count: r.Int(maxHashes)}
+	if q.kind == TypeLink {
+		q.pin = r.Uvarint()
+	}
 	return q, r.Finish()
 }
 
@@ -118,6 +133,17 @@ func Newest(ctx context.Context, c routing.Caller, to transport.Contact, a histo
 		return a, err
 	}
 	return a.Advance(r.Rest())
+}
+
+// Link asks one peer for the link that a proof lacks, and returns the header that the two prove. Its
+// error is [history.ErrBehind] if the peer has none, or one of [history.Unlinked.VerifyLink] or of the call.
+func Link(ctx context.Context, c routing.Caller, to transport.Contact, short *history.Unlinked) (history.Proven, error) {
+	gap := short.Gap()
+	r, err := request{TypeLink, gap.Block, gap.Height, gap.Pin}.call(ctx, c, to, usualCheckpoint, maxCheckpoint)
+	if err != nil {
+		return history.Proven{}, err
+	}
+	return short.VerifyLink(r.Rest())
 }
 
 // HasCheckpoint returns nil if a peer claims a checkpoint of any size, and [history.ErrBehind] if it has none.
@@ -165,7 +191,7 @@ func Fill(ctx context.Context, c routing.Caller, from transport.Contact, log *hi
 	if !errors.Is(err, history.ErrBehind) {
 		return err
 	}
-	r, unsent := request{TypeRemnant, epoch, log.RemnantLength(epoch)}.call(ctx, c, from, 0, maxCheckpoint+32*history.EpochSize)
+	r, unsent := request{kind: TypeRemnant, number: epoch, count: log.RemnantLength(epoch)}.call(ctx, c, from, 0, maxCheckpoint+32*history.EpochSize)
 	if unsent != nil {
 		return err // a node that does not know the request has not lied
 	}
@@ -204,7 +230,7 @@ func (f *remote) HeaderHashes(ctx context.Context, first uint64, count int) ([][
 func (f *remote) hashes(ctx context.Context, kind wire.Type, first uint64, count int) ([][32]byte, error) {
 	var all [][32]byte
 	for len(all) < count {
-		q := request{kind, first + uint64(len(all)), min(count-len(all), maxHashes)}
+		q := request{kind: kind, number: first + uint64(len(all)), count: min(count-len(all), maxHashes)}
 		r, err := q.call(ctx, f.caller, f.peer, 0, 1+32*q.count)
 		if err != nil {
 			return nil, err

@@ -48,10 +48,14 @@ func (c *checkpoint) peak(n node) (tlog.Hash, bool) {
 func (c *checkpoint) agrees(lookup func(node) (tlog.Hash, bool)) error {
 	for i, n := range peaks(c.size) {
 		if h, ok := lookup(n); ok && h != c.peaks[i] {
-			return fmt.Errorf("%w: the attesters signed two versions of blocks %d to %d", ErrConflict, n.start(), n.end()-1)
+			return twoVersions(n)
 		}
 	}
 	return nil
+}
+
+func twoVersions(n node) error {
+	return fmt.Errorf("%w: the attesters signed two versions of blocks %d to %d", ErrConflict, n.start(), n.end()-1)
 }
 
 // A policy says whose signatures advance a history.

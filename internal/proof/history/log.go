@@ -53,6 +53,9 @@ func (l *Log) Size() uint64 { return l.state.Load().size() }
 // Pinned reports whether the log has reached the root file's pin.
 func (l *Log) Pinned() bool { return l.Size() >= l.pin.Size() }
 
+// PinEpoch returns the epoch of the pin's last block.
+func (l *Log) PinEpoch() uint64 { return (l.pin.Size() - 1) / EpochSize }
+
 // Grown returns a channel that is closed once the log is larger than it is now.
 func (l *Log) Grown() <-chan struct{} { return l.state.Load().replaced }
 
@@ -122,8 +125,21 @@ func (l *Log) advance(ctx context.Context, feed Feed, c *checkpoint) error {
 				l.foreign.Store(true)
 			}
 		}
-		if err != nil || l.replace(old, c, v) {
+		if err != nil {
 			return err
+		} else if l.replace(old, c, v) {
+			l.wantPinEpoch(old)
+			return nil
+		}
+	}
+}
+
+// wantPinEpoch lists the pin's epoch as missing, if the log has just skipped its end. Those hashes link
+// the pin to every later one, and holders and evidence from the pin's time need them once it is renewed.
+func (l *Log) wantPinEpoch(old *state) {
+	if s, index := l.state.Load(), l.PinEpoch(); old.roots.leaves <= index && index < s.roots.leaves && l.pin.Size()%EpochSize != 0 {
+		if _, kept := l.epoch(s, index); !kept {
+			l.shelf.miss(index)
 		}
 	}
 }

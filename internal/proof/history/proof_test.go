@@ -88,6 +88,7 @@ func TestHonestPeerNeverLooksLikeALiar(t *testing.T) {
 	for _, size := range sizes {
 		anchors[size] = anchorAt(size)
 	}
+	keeper := keeperOf(chain(sizes[len(sizes)-1]))
 	for _, size := range sizes {
 		b := chain(size)
 		log := logOf(b)
@@ -110,7 +111,11 @@ func TestHonestPeerNeverLooksLikeALiar(t *testing.T) {
 					t.Fatalf("%s: anchor moved to %d", name, next.Size())
 				}
 				for _, other := range []uint64{1, 700, 9*epoch + 300} {
-					if q, err := anchors[other].VerifyPortable(p.Portable()); err != nil || q.Hash() != p.Hash() || q.Number() != block {
+					q, err := anchors[other].VerifyPortable(p.Portable())
+					if short, ok := errors.AsType[*history.Unlinked](err); ok && other > next.Size() {
+						q, err = short.VerifyLink(must(keeper.ProveLink(short.Gap())))
+					}
+					if err != nil || q.Hash() != p.Hash() || q.Number() != block {
 						t.Fatalf("%s: portable proof under size %d: %v", name, other, err)
 					}
 				}

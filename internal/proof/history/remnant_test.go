@@ -36,6 +36,7 @@ func TestAFolderProvesItsBlocksWhateverTheSizes(t *testing.T) {
 		chains[size] = chain(size)
 		anchors[size] = chains[size].Root(8).Anchor()
 	}
+	keeper := keeperOf(chains[sizes[len(sizes)-1]])
 	for i, left := range sizes {
 		for j, back := range sizes[i:] {
 			files := newFolder()
@@ -47,19 +48,30 @@ func TestAFolderProvesItsBlocksWhateverTheSizes(t *testing.T) {
 				t.Fatal(err)
 			}
 			log = history.OpenLog(root, files)
-			for k, pin := range sizes {
-				for _, newest := range sizes[k:] {
-					for _, block := range []uint64{(left - 1) / epoch * epoch, left - 1} {
-						p, _, err := ask(log, block, shortStub(block), anchors[pin], anchors[newest])
-						if err == nil {
-							p, err = anchors[pin].VerifyPortable(p.Portable())
-						}
-						if err != nil || p.Number() != block || p.Hash() != header(block) {
-							t.Fatalf("block %d of a holder at %d and then %d, for a client at %d and then %d: %v", block, left, back, pin, newest, err)
+			wantProofs := func(linked bool) {
+				for k, pin := range sizes {
+					for _, newest := range sizes[k:] {
+						for _, block := range []uint64{(left - 1) / epoch * epoch, left - 1} {
+							p, _, err := ask(log, block, shortStub(block), anchors[pin], anchors[newest])
+							if short, ok := errors.AsType[*history.Unlinked](err); ok && !linked && pin > left {
+								p, err = short.VerifyLink(must(keeper.ProveLink(short.Gap())))
+							} else if err == nil {
+								p, err = anchors[pin].VerifyPortable(p.Portable())
+							}
+							if err != nil || p.Number() != block || p.Hash() != header(block) {
+								t.Fatalf("block %d of a holder at %d and then %d, for a client at %d and then %d: %v", block, left, back, pin, newest, err)
+							}
 						}
 					}
 				}
 			}
+			// Only a pin that is newer than the holder may need a link. Once the holder has fetched what it misses, none does.
+			wantProofs(false)
+			pull(t, log, chains[sizes[len(sizes)-1]])
+			for _, index := range log.Missing() {
+				must(0, log.Fill(t.Context(), keeper, index))
+			}
+			wantProofs(true)
 		}
 	}
 }

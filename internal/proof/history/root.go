@@ -51,7 +51,7 @@ func (r *Root) Network() string {
 }
 
 type rootFile struct {
-	Version   int      `json:"version"`
+	Version   float64  `json:"version"`
 	ChainID   uint64   `json:"chain_id"`
 	ShardBits uint8    `json:"shard_bits"`
 	Hosts     HostRule `json:"hosts"`
@@ -129,15 +129,17 @@ func parseRootJSON(text []byte) (f rootFile, err error) {
 		return f, errors.New("it is empty")
 	}
 	// The version comes first, since a later one may have other fields.
-	var head struct{ Version int }
+	var head struct{ Version any }
 	err = textfile.UnmarshalJSON(text, &head)
+	number, _ := head.Version.(json.Number)
+	version, _ := number.Float64() // JSON has one kind of number, so 1.0 is 1
 	switch _, syntax := errors.AsType[*json.SyntaxError](err); {
 	case syntax:
 		return f, err
-	case head.Version == 0:
+	case number == "":
 		return f, errors.New(`it has no "version" number`)
-	case head.Version != rootVersion:
-		return f, fmt.Errorf("it has version %d, and this program reads version %d", head.Version, rootVersion)
+	case version != rootVersion:
+		return f, fmt.Errorf("it has version %.20s, and this program reads version %d", number, rootVersion)
 	}
 	if err := textfile.CheckNames(text); err != nil {
 		return f, err

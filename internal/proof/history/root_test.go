@@ -40,6 +40,7 @@ func TestRootFileAsPeopleSaveIt(t *testing.T) {
 		"PowerShell":  "\xff\xfe" + replace(text, `(?s).`, "$0\x00"),
 		"blank lines": "\n\n" + text + "\n \n",
 		"upper case":  regexp.MustCompile(`0x[0-9a-f]{64}|address`).ReplaceAllStringFunc(text, strings.ToUpper),
+		"version 1.0": replace(text, `"version": 1`, `"version": 1.0`),
 		"spaces":      replace(text, `"seed`, `" seed`),
 	} {
 		if r, err := load(t, saved); err != nil || string(r.Marshal()) != text {
@@ -56,6 +57,7 @@ func TestDamagedRootFileNamesTheCause(t *testing.T) {
 		"line 4 is not valid":      replace(text, `1337,`, `1337`),
 		"unexpected end":           text[:len(text)/2],
 		`no "version"`:             "[]",
+		"has version 1.5":          replace(text, `"version": 1`, `"version": 1.5`),
 		"has version 2":            replace(text, `"version": 1`, `"version": 2, "more": 1`),
 		`unknown field "host"`:     replace(text, `"hosts"`, `"host"`),
 		`"hosts" is "city"`:        replace(text, `"address"`, `"city"`),

@@ -1,0 +1,131 @@
+package history
+
+import (
+	"fmt"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/larchain/tracewell/internal/base/codec"
+)
+
+// Unlinked is the error for a sound proof of a block below the pin whose checkpoint is too old for its path
+// to reach the pin. The rest of that path is the link, and consists of later blocks' hashes.
+// It matches [ErrBehind]: the sender has not lied.
+type Unlinked struct {
+	pin    *checkpoint
+	header Proven // under the proof's own checkpoint
+	signed bool   // a quorum's signatures on that have been checked
+}
+
+// through returns the header of a proof that agrees with the pin, unless it is below the pin and stops short of it.
+func (o *opened) through(pin *checkpoint, signed bool) (Proven, error) {
+	if o.block < pin.size && peakOver(o.block, pin.size).end() > o.size {
+		return Proven{}, &Unlinked{pin, o.proven(), signed}
+	}
+	return o.proven(), nil
+}
+
+func (u *Unlinked) Error() string {
+	return fmt.Sprintf("the proof of block %d ends at block %d, and does not reach the pin at block %d", u.Block(), u.Size()-1, u.pin.size-1)
+}
+
+// Unwrap returns [ErrBehind].
+func (u *Unlinked) Unwrap() error { return ErrBehind }
+
+// Block returns the number of the block that the proof is about.
+func (u *Unlinked) Block() uint64 { return u.header.number }
+
+// Size returns the size of the proof's checkpoint. The proof reaches every pin that is no larger.
+func (u *Unlinked) Size() uint64 { return u.header.under.size }
+
+// Signed returns the header on the attesters' word alone. It is false if no signatures have been checked.
+func (u *Unlinked) Signed() (Proven, bool) {
+	if !u.signed {
+		return Proven{}, false
+	}
+	return u.header, true
+}
+
+// A Gap names a link: the path from the node of some height over a block, up to the peak of a pin of some size.
+type Gap struct {
+	Block  uint64
+	Height int
+	Pin    uint64
+}
+
+// Gap returns the link that the proof lacks.
+func (u *Unlinked) Gap() Gap { return Gap{u.Block(), len(u.header.path), u.pin.size} }
+
+// nodes lists what a link holds: the node where it starts, and then each sibling, lowest first.
+func (g Gap) nodes() []node {
+	nodes := []node{{g.Height, g.Block >> g.Height}}
+	for height := g.Height; height < peakOver(g.Block, g.Pin).height; height++ {
+		nodes = append(nodes, sibling(g.Block, height))
+	}
+	return nodes
+}
+
+// ProveLink returns a link for [Unlinked.VerifyLink], or [ErrBehind].
+func (l *Log) ProveLink(g Gap) ([]byte, error) {
+	if g.Block >= g.Pin || g.Pin > maxSize || g.Height < 0 || g.Height > peakOver(g.Block, g.Pin).height || l.foreign.Load() {
+		return nil, fmt.Errorf("%w: no such link is here", ErrBehind)
+	}
+	s := l.state.Load()
+	from := placed{lookup: s.lookup}
+	if g.Height < epochHeight {
+		var err error
+		if from, err = l.find(s, g.Block); err != nil {
+			return nil, err
+		}
+	}
+	var link []byte
+	for _, n := range g.nodes() {
+		h, ok := from.lookup(n)
+		if !ok && n.height < len(from.path) && n.covers(g.Block) {
+			h, ok = climb(g.Block, from.hash, from.path[:n.height]), true
+		}
+		if !ok {
+			return nil, fmt.Errorf("%w: the hash of blocks %d to %d is not here", ErrBehind, n.start(), n.end()-1)
+		}
+		link = append(link, h[:]...)
+	}
+	return link, nil
+}
+
+// VerifyLink completes the proof with a link. One that misses the pin is [ErrInvalid]. If the link is
+// true and the proof is not, the error is [ErrConflict], or [ErrOffPin] for a proof that nobody has signed.
+func (u *Unlinked) VerifyLink(link []byte) (Proven, error) {
+	g, r := u.Gap(), codec.NewReader(link)
+	start := tlog.Hash(r.Hash())
+	top := start
+	for _, n := range g.nodes()[1:] {
+		if n.index&1 == 1 {
+			top = tlog.NodeHash(top, r.Hash())
+		} else {
+			top = tlog.NodeHash(r.Hash(), top)
+		}
+	}
+	if want, _ := u.pin.peak(peakOver(g.Block, g.Pin)); r.Finish() != nil || top != want {
+		return Proven{}, fmt.Errorf("%w: the link of block %d misses the pin", ErrInvalid, g.Block)
+	}
+	if start != climb(g.Block, u.header.hash, u.header.path) {
+		return Proven{}, u.forked(g.nodes()[0])
+	}
+	return u.header, nil
+}
+
+// Match completes the proof with the same block's header, which has been proved through the pin.
+// If the two differ, it fails as [Unlinked.VerifyLink] does.
+func (u *Unlinked) Match(pinned Proven) (Proven, error) {
+	if pinned.number != u.Block() || pinned.hash != u.header.hash {
+		return Proven{}, u.forked(leaf(u.Block()))
+	}
+	return pinned, nil
+}
+
+func (u *Unlinked) forked(n node) error {
+	if !u.signed {
+		return fmt.Errorf("%w: the pin has another version of blocks %d to %d", ErrOffPin, n.start(), n.end()-1)
+	}
+	return twoVersions(n)
+}
