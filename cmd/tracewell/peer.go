@@ -138,12 +138,7 @@ func attend(ctx context.Context, p *peer.Peer, dir disk.FS, advertise netip.Addr
 	}
 	tasks.Go(func() error {
 		defer stop()
-		err := retirement.Await(ctx, dir, p.Retire, func() retirement.Progress {
-			return retirement.Progress{Left: p.ShardsLeft(), Obstacle: p.Stats().Repair.Obstacle.String()}
-		})
-		if err == nil {
-			logger.Info("retired: other peers hold all that this one did")
-		} else if !errors.Is(err, context.Canceled) {
+		if err := retirement.Await(ctx, dir, retiree{p, logger}); !errors.Is(err, context.Canceled) {
 			return err
 		}
 		return nil

@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/larchain/tracewell/internal/base/progress"
+	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/retirement"
 )
 
@@ -18,7 +21,8 @@ func init() {
 }
 
 type retireCmd struct {
-	Data string `required:"" type:"path" placeholder:"DIR" help:"The peer's folder."`
+	Data    string `required:"" type:"path" placeholder:"DIR" help:"The peer's folder."`
+	Abandon bool   `help:"Give up the data that is missing from the folder or cannot be read, even if it is the last copy, and list it. All the rest is still handed over."`
 }
 
 func (c *retireCmd) Run(ctx context.Context) error {
@@ -31,7 +35,7 @@ func (c *retireCmd) Run(ctx context.Context) error {
 		total    int
 		obstacle string
 	)
-	err := retirement.Request(ctx, c.Data, func(p retirement.Progress) {
+	abandoned, err := retirement.Request(ctx, c.Data, c.Abandon, func(p retirement.Progress) {
 		if bar == nil && p.Left > 0 {
 			bar, total = progress.Start(os.Stderr, "Shards handed over", int64(p.Left)), p.Left
 		}
@@ -52,6 +56,33 @@ func (c *retireCmd) Run(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	fmt.Printf("The peer has retired. Others hold its data, and you may delete %s.\n", c.Data)
+	if len(abandoned) == 0 {
+		fmt.Printf("The peer has retired. Others hold its data, and you may delete %s.\n", c.Data)
+		return nil
+	}
+	fmt.Printf("The peer has retired, and gave up:\n  %s\n", strings.Join(abandoned, "\n  "))
+	fmt.Printf("Others hold the rest, and you may delete %s. tracewell status lists the blocks that no peer has, and a bridge can publish them again.\n", c.Data)
+	return nil
+}
+
+// A retiree is a running peer, as [retirement.Await] needs it.
+type retiree struct {
+	*peer.Peer
+	logger *slog.Logger
+}
+
+func (r retiree) Progress() retirement.Progress {
+	return retirement.Progress{Left: r.ShardsLeft(), Obstacle: r.Stats().Repair.Obstacle.String()}
+}
+
+func (r retiree) Retire(ctx context.Context) error {
+	if err := r.Peer.Retire(ctx); err != nil {
+		return err
+	}
+	if abandoned := r.Abandoned(); len(abandoned) > 0 {
+		r.logger.Warn("retired, and gave up data that was missing or unreadable", "data", strings.Join(abandoned, "; "))
+	} else {
+		r.logger.Info("retired: other peers hold all that this one did")
+	}
 	return nil
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/monitor"
 	"github.com/larchain/tracewell/internal/replica/repair"
-	"github.com/larchain/tracewell/internal/replica/repair/planner"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
@@ -73,7 +73,7 @@ func TestAVolunteerIsToldWhatHappens(t *testing.T) {
 			{func() { stats.LogFault = nil }, time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},
 			{func() { stats.Reach = wire.Unreachable }, time.Minute, monitor.Unreachable, 200, 503, "WARN.*cannot reach this peer"},
 			{func() { stats.Repair.Retiring = true }, time.Minute, monitor.Retiring, 200, 503, "INFO.*handing its data over"},
-			{func() { stats.Repair.Obstacle = planner.Silence }, time.Minute, monitor.Retiring, 200, 503, "INFO.*waiting to retire.*a line may be down"},
+			{func() { stats.Repair.Obstacle = custody.Silence }, time.Minute, monitor.Retiring, 200, 503, "INFO.*waiting to retire.*a line may be down"},
 			{func() { stats.Store.WriteError = "no space" }, time.Minute, monitor.DiskFailing, 503, 503, "WARN.*folder is failing .no space"},
 			{func() { stats.Store.WriteError = "the folder is gone" }, 50 * time.Minute, monitor.DiskFailing, 503, 503, ""},
 		} {
@@ -99,7 +99,7 @@ func TestAVolunteerIsToldWhatHappens(t *testing.T) {
 
 func TestADuplicateThatCannotRetireBlamesNobodyElse(t *testing.T) {
 	stats := peer.Stats{Reach: wire.Reachable, Neighbours: 3, LogSize: 10, Twin: netip.MustParseAddrPort("192.0.2.1:1")}
-	stats.Repair.Retiring, stats.Repair.Obstacle = true, planner.Copying
+	stats.Repair.Retiring, stats.Repair.Obstacle = true, custody.Copying
 	w := get(monitor.New(func() peer.Stats { return stats }, netip.AddrPort{}, slog.Default()), "/health")
 	if !strings.Contains(w.Body.String(), "same identity") {
 		t.Errorf("/health gives %q", w.Body)

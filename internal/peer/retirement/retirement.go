@@ -4,13 +4,15 @@
 // They talk through a file in the peer's folder. So whoever may write there
 // may retire the peer, no port is needed, and a peer that is restarted half-way
 // carries on. The file is empty when it is a request, then holds the number of
-// shards left, and in the end the word "done". A second file says what the peer waits for.
+// shards left, and in the end the word "done", with a line for each thing that was given up.
+// A second file says what the peer waits for. A third, if it is there, lets it give up what it cannot read.
 //
 // A full disk may refuse a new file, and the peer may be unable to change another user's. So the
 // peer keeps an empty one ready, the blank, which becomes the request by a change of name.
 package retirement
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -32,9 +34,11 @@ const File = "retire"
 const (
 	obstacleFile = "retire-waits"
 	blankFile    = "retire-blank"
+	abandonFile  = "retire-abandon"
 	done         = "done"
-	// A file of doneSize bytes means the same. To lengthen a file takes no room on a full disk.
-	doneSize = 64
+	// To lengthen a file takes no room on a full disk. So one that is padded with zeros to doneSize
+	// bytes means "done" too, and to abandonedSize bytes that data was also given up.
+	doneSize, abandonedSize = 64, 65
 	// idlePoll is how often a peer looks for a request, and busyPoll how often
 	// progress is written and read.
 	idlePoll = 5 * time.Second
@@ -52,50 +56,76 @@ type Progress struct {
 	Obstacle string
 }
 
-func read(dir, name string) (string, error) {
-	text, err := os.ReadFile(filepath.Join(dir, name))
-	if name == File && len(text) == doneSize {
-		return done, err
-	}
-	return strings.TrimSpace(string(text)), err
+// A Peer is one that can retire.
+type Peer interface {
+	// Retire returns nil once others hold all its data, but for what Abandoned then describes.
+	Retire(context.Context) error
+	Progress() Progress
+	// SetAbandon says whether it may give up what is missing or unreadable.
+	SetAbandon(bool)
+	Abandoned() []string
 }
 
-// Done reports whether the peer in dir has handed everything over.
+// read returns the lines of a file, of which there is at least one.
+func read(dir, name string) ([]string, error) {
+	text, err := os.ReadFile(filepath.Join(dir, name))
+	switch padded := bytes.HasSuffix(text, []byte{0}); {
+	case padded && len(text) == doneSize:
+		return []string{done}, err
+	case padded && len(text) == abandonedSize:
+		return []string{done, "what the peer's log lists, since the disk had no room for the list"}, err
+	}
+	return strings.Split(strings.TrimSpace(string(text)), "\n"), err
+}
+
+// Done reports whether the peer in dir has retired.
 func Done(dir string) bool {
 	state, _ := read(dir, File)
-	return state == done
+	return state[0] == done
 }
 
-// Request asks the peer in dir to retire, and waits until it has. It passes on
-// the progress. The request stands if ctx ends first.
-func Request(ctx context.Context, dir string, report func(Progress)) error {
+// Request asks the peer in dir to retire, waits until it has, and returns what it gave up. It passes
+// on the progress. The request stands if ctx ends first, and so does abandon until the next request.
+func Request(ctx context.Context, dir string, abandon bool, report func(Progress)) (abandoned []string, err error) {
+	if err := allow(dir, abandon); err != nil {
+		return nil, err
+	}
 	if err := ask(dir); err != nil {
-		return err
+		return nil, err
 	}
 	for {
 		// A peer writes "done" before it lets go of the folder.
 		held, err := disk.Held(dir)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		state, err := read(dir, File)
-		if left, err := strconv.Atoi(state); err == nil {
+		if left, err := strconv.Atoi(state[0]); err == nil {
 			obstacle, _ := read(dir, obstacleFile) // it only explains
-			report(Progress{left, obstacle})
+			report(Progress{left, obstacle[0]})
 		}
 		switch {
 		case err != nil:
-			return err
-		case state == done:
+			return nil, err
+		case state[0] == done:
 			report(Progress{})
-			return nil
+			return state[1:], nil
 		case !held:
-			return ErrNotRunning
+			return nil, ErrNotRunning
 		}
 		if err := beat.Sleep(ctx, busyPoll); err != nil {
-			return err
+			return nil, err
 		}
 	}
+}
+
+// allow gives or withdraws leave to abandon data.
+func allow(dir string, abandon bool) error {
+	path := filepath.Join(dir, abandonFile)
+	if !abandon {
+		return disk.IgnoreMissing(os.Remove(path))
+	}
+	return os.WriteFile(path, nil, 0o644)
 }
 
 // ask leaves a request in a folder, unless there is one.
@@ -128,18 +158,20 @@ func awaitRequest(ctx context.Context, fsys disk.FS) error {
 	}
 }
 
-// Await waits for a request in a peer's folder, and then calls retire, while it
-// passes on what progress says. It returns nil only once retire has.
-func Await(ctx context.Context, fsys disk.FS, retire func(context.Context) error, progress func() Progress) error {
+// Await waits for a request in a peer's folder, and then has the peer retire, while it
+// passes on the progress. It returns nil only once [Peer.Retire] has.
+func Await(ctx context.Context, fsys disk.FS, p Peer) error {
 	if err := awaitRequest(ctx, fsys); err != nil {
 		return err
 	}
 	result := make(chan error)
-	go func() { result <- retire(ctx) }()
+	go func() { result <- p.Retire(ctx) }()
 	defer fsys.Remove(obstacleFile) //nolint:errcheck // the next retirement replaces it
 	for written := (Progress{Left: -1}); ; {
+		_, forbidden := fsys.Size(abandonFile)
+		p.SetAbandon(forbidden == nil)
 		// A disk too full to take the progress is a good reason to go on retiring.
-		now := progress()
+		now := p.Progress()
 		if (now.Obstacle != written.Obstacle || written.Left < 0) && disk.Replace(fsys, obstacleFile, fmt.Appendln(nil, now.Obstacle)) == nil {
 			written.Obstacle = now.Obstacle
 		}
@@ -151,17 +183,21 @@ func Await(ctx context.Context, fsys disk.FS, retire func(context.Context) error
 			if err != nil {
 				return err
 			}
-			return markDone(fsys)
+			return markDone(fsys, p.Abandoned())
 		case <-time.After(busyPoll):
 		}
 	}
 }
 
-func markDone(fsys disk.FS) error {
-	if disk.Replace(fsys, File, fmt.Appendln(nil, done)) == nil {
+func markDone(fsys disk.FS, abandoned []string) error {
+	if disk.Replace(fsys, File, fmt.Appendln(nil, strings.Join(append([]string{done}, abandoned...), "\n"))) == nil {
 		return nil
 	}
-	if err := fsys.Truncate(File, doneSize); err != nil {
+	size := int64(doneSize)
+	if len(abandoned) > 0 {
+		size = abandonedSize
+	}
+	if err := fsys.Truncate(File, size); err != nil {
 		return fmt.Errorf("others hold the peer's data, but that cannot be noted in its folder: %w", err)
 	}
 	return fsys.Sync(File)

@@ -15,7 +15,27 @@ import (
 )
 
 // A slowPeer hands over one shard a minute.
-type slowPeer struct{ left atomic.Int64 }
+type slowPeer struct {
+	left atomic.Int64
+	// A damaged one cannot hand over its last shard, unless it may abandon that.
+	damaged bool
+	abandon atomic.Bool
+}
+
+func (p *slowPeer) SetAbandon(abandon bool) { p.abandon.Store(abandon) }
+
+func (p *slowPeer) Abandoned() []string {
+	return map[bool][]string{true: {"the bundles of blocks 3 7", "some locators of blocks 9"}}[p.damaged]
+}
+
+// request asks for a retirement that may give up nothing.
+func request(t *testing.T, path string, report func(retirement.Progress)) error {
+	abandoned, err := retirement.Request(t.Context(), path, false, report)
+	if len(abandoned) > 0 {
+		t.Errorf("it gave up %q", abandoned)
+	}
+	return err
+}
 
 func (p *slowPeer) ShardsLeft() int { return int(p.left.Load()) }
 
@@ -25,11 +45,14 @@ func (p *slowPeer) Progress() retirement.Progress {
 }
 
 func (p *slowPeer) Retire(ctx context.Context) error {
-	for ; p.left.Load() > 0; p.left.Add(-1) {
+	for p.left.Load() > 0 {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(time.Minute):
+		}
+		if p.left.Load() > 1 || !p.damaged || p.abandon.Load() {
+			p.left.Add(-1)
 		}
 	}
 	return nil
@@ -45,7 +68,7 @@ func run(t *testing.T, path string, p *slowPeer, limit time.Duration) <-chan err
 	go func() {
 		ctx, cancel := context.WithTimeout(t.Context(), limit)
 		defer cancel()
-		err := retirement.Await(ctx, dir, p.Retire, p.Progress)
+		err := retirement.Await(ctx, dir, p)
 		dir.Close()
 		result <- err
 	}()
@@ -67,17 +90,61 @@ func TestRetirementOutlastsARestart(t *testing.T) {
 			seen, obstacles = slices.Compact(append(seen, p.Left)), slices.Compact(append(obstacles, p.Obstacle))
 		}
 		interrupted := run(t, path, p, 90*time.Second)
-		if err := retirement.Request(t.Context(), path, report); !errors.Is(err, retirement.ErrNotRunning) || <-interrupted == nil || retirement.Done(path) {
+		if err := request(t, path, report); !errors.Is(err, retirement.ErrNotRunning) || <-interrupted == nil || retirement.Done(path) {
 			t.Fatalf("with a peer that stops half-way: %v", err)
 		}
 
 		resumed := run(t, path, p, time.Hour)
 		time.Sleep(time.Second)
-		if err := errors.Join(retirement.Request(t.Context(), path, report), <-resumed); err != nil || !retirement.Done(path) {
+		if err := errors.Join(request(t, path, report), <-resumed); err != nil || !retirement.Done(path) {
 			t.Fatalf("after the restart: %v", err)
 		}
 		if !slices.Equal(seen, []int{3, 2, 1, 0}) || !slices.Equal(obstacles, []string{"", "a line is down", ""}) {
 			t.Errorf("progress = %v, waiting for %q", seen, obstacles)
+		}
+	})
+}
+
+func TestOnlyTheLastRequestMayAbandon(t *testing.T) {
+	path := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		p := &slowPeer{damaged: true}
+		p.left.Store(2)
+		ask := func(abandon bool, limit time.Duration) ([]string, error) {
+			ctx, cancel := context.WithTimeout(t.Context(), limit)
+			defer cancel()
+			return retirement.Request(ctx, path, abandon, func(retirement.Progress) {})
+		}
+		awaited := run(t, path, p, time.Hour)
+		if _, err := ask(true, 10*time.Second); err == nil {
+			t.Fatal("it retired at once")
+		}
+		if _, err := ask(false, 5*time.Minute); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("after the leave to abandon was withdrawn: %v", err)
+		}
+		if abandoned, err := ask(true, 2*time.Minute); errors.Join(err, <-awaited) != nil || !slices.Equal(abandoned, p.Abandoned()) {
+			t.Fatalf("it gave up %q: %v", abandoned, err)
+		}
+		if abandoned, err := ask(false, time.Minute); err != nil || !slices.Equal(abandoned, p.Abandoned()) {
+			t.Errorf("a later request is told of %q: %v", abandoned, err)
+		}
+	})
+}
+
+func TestAFullDiskDoesNotHideThatDataWasGivenUp(t *testing.T) {
+	path := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		dir, err := disk.Open(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		awaited := make(chan error)
+		go func() {
+			awaited <- errors.Join(retirement.Await(t.Context(), fullDisk{dir}, &slowPeer{damaged: true}), dir.Close())
+		}()
+		abandoned, err := retirement.Request(t.Context(), path, true, func(retirement.Progress) {})
+		if err = errors.Join(err, <-awaited); err != nil || len(abandoned) == 0 {
+			t.Errorf("it gave up %q: %v", abandoned, err)
 		}
 	})
 }
@@ -97,9 +164,9 @@ func TestRetirementEndsOnAFullDisk(t *testing.T) {
 		p, awaited := &slowPeer{}, make(chan error)
 		p.left.Store(1)
 		go func() {
-			awaited <- errors.Join(retirement.Await(t.Context(), fullDisk{dir}, p.Retire, p.Progress), dir.Close())
+			awaited <- errors.Join(retirement.Await(t.Context(), fullDisk{dir}, p), dir.Close())
 		}()
-		err = errors.Join(retirement.Request(t.Context(), path, func(retirement.Progress) {}), <-awaited)
+		err = errors.Join(request(t, path, func(retirement.Progress) {}), <-awaited)
 		if err != nil || p.ShardsLeft() != 0 || !retirement.Done(path) {
 			t.Errorf("%d shards are left: %v", p.ShardsLeft(), err)
 		}
@@ -141,9 +208,9 @@ func TestAnotherUsersRequestEndsOnAFullDisk(t *testing.T) {
 		}
 		p, awaited := &slowPeer{}, make(chan error)
 		go func() {
-			awaited <- errors.Join(retirement.Await(t.Context(), &foreignRequest{FS: dir}, p.Retire, p.Progress), dir.Close())
+			awaited <- errors.Join(retirement.Await(t.Context(), &foreignRequest{FS: dir}, p), dir.Close())
 		}()
-		if err = errors.Join(retirement.Request(t.Context(), path, func(retirement.Progress) {}), <-awaited); err != nil || !retirement.Done(path) {
+		if err = errors.Join(request(t, path, func(retirement.Progress) {}), <-awaited); err != nil || !retirement.Done(path) {
 			t.Error(err)
 		}
 	})

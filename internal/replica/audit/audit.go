@@ -151,13 +151,6 @@ func Read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, ours st
 	return g.verdict(err)
 }
 
-// ReadListed is [Read] for an entry of the peer's own listing, which must come from its disk.
-func ReadListed(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, theirs store.Entry) error {
-	g := guise{upkeep: true}
-	_, err := g.read(ctx, f, peer, theirs, false, 0)
-	return err
-}
-
 func (g *guise) read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, entry store.Entry, patient bool, parts int) ([]item.Part, error) {
 	// A listed size is the peer's own word, and so are bytes that have yet to pass their check.
 	allowance := func(received, checked int64) time.Duration {

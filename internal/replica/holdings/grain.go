@@ -35,7 +35,6 @@ func GrainFor(sharding item.Sharding, peers int, blocks uint64) item.Grain {
 type Stock interface {
 	Has(item.Key) bool
 	View(item.Key, store.Want, func(*item.Record, []int)) error
-	Doubts() []store.Doubt
 	Summary(item.Shard, item.Kind, store.Range) (store.Summary, error)
 	List(shard item.Shard, kind item.Kind, blocks store.Range, limit int) ([]store.Entry, error)
 	Random(shard item.Shard, kind item.Kind, blocks store.Range, seed uint64) (store.Entry, error)

@@ -192,9 +192,9 @@ func Unread(d store.Doubt) (c Contents) {
 	return c
 }
 
-// Pages yields, for some peers to show, all that a store can read of a shard, and then all that its doubt names. It leaves
+// Pages yields, for some peers to show, all that a store can read of a shard, and then some that it cannot. It leaves
 // out an item that proves to be damaged, so the caller must check that they add up to what it expects.
-func Pages(st Stock, shard item.Shard, peers []transport.ID) iter.Seq2[*Page, error] {
+func Pages(st Stock, shard item.Shard, unread []store.Missing, peers []transport.ID) iter.Seq2[*Page, error] {
 	return func(yield func(*Page, error) bool) {
 		for _, kind := range Kinds {
 			for rest := store.All; ; {
@@ -211,9 +211,8 @@ func Pages(st Stock, shard item.Shard, peers []transport.ID) iter.Seq2[*Page, er
 				}
 			}
 		}
-		doubt := DoubtOf(st.Doubts(), shard)
 		for _, kind := range Kinds {
-			missing := slices.DeleteFunc(slices.Clone(doubt.Items), func(m store.Missing) bool { return m.Kind != kind })
+			missing := slices.DeleteFunc(slices.Clone(unread), func(m store.Missing) bool { return m.Kind != kind })
 			slices.SortFunc(missing, func(a, b store.Missing) int { return cmp.Compare(a.Block, b.Block) })
 			for run := range slices.Chunk(missing, pageItems) {
 				page := newPage(shard, kind, true)
@@ -285,29 +284,4 @@ func (r Remote) Show(ctx context.Context, p *Page) error {
 		}
 	}
 	return nil
-}
-
-// Find returns the peer's entries of a page's items, and [ErrUnshown] if it does not list one.
-func (r Remote) Find(ctx context.Context, p *Page) (found []store.Entry, err error) {
-	if len(p.items) == 0 {
-		return nil, nil
-	}
-	section := p.Section
-	section.Blocks.From = p.items[0].block
-	entries, err := r.Entries(ctx, section)
-	if err != nil {
-		return nil, err
-	}
-	listed := make(map[wanted]store.Entry, len(entries))
-	for _, e := range entries {
-		listed[wanted{e.Block, uint32(store.Digest(e.Key))}] = e
-	}
-	for _, w := range p.items {
-		e, ok := listed[w]
-		if !ok {
-			return nil, fmt.Errorf("%w of block %d", ErrUnshown, w.block)
-		}
-		found = append(found, e)
-	}
-	return found, nil
 }

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"hash/maphash"
 	"math"
 	"slices"
@@ -55,7 +56,7 @@ func (r *Repairer) local() (planner.Local, time.Time) {
 	local := planner.Local{
 		Addr: r.cfg.Member.Addr(), Below: in.below, Grain: grain, Held: in.held, Capacity: stats.Capacity, Free: stats.Free - stats.Over,
 		Damaged: stats.Damaged + uint64(stats.Unread+stats.SetAside)<<32,
-		Hidden:  r.cfg.Member.Reach() == wire.Unreachable, Faulty: st.Fault() != nil, NoMirrors: r.cfg.NoMirrors, FileAway: stats.Awaited != "",
+		Hidden:  r.cfg.Member.Reach() == wire.Unreachable, Faulty: st.Fault() != nil, NoMirrors: r.cfg.NoMirrors,
 		Downlink: r.cfg.Endpoint.Downlink(), Strained: r.cfg.Endpoint.Lateness() > strainedLateness || r.cfg.Endpoint.HeldBack(),
 	}
 	stale := r.service.describe(&local, r.overlay.clock)
@@ -77,13 +78,18 @@ func takeStock(st store.Groups, held []planner.Holding, below uint64) (_ []plann
 	}
 	slices.Sort(shards)
 	for _, shard := range slices.Compact(shards) {
-		all, err := holdings.ContentsOf(st, shard, everything)
-		settled, err2 := holdings.ContentsOf(st, shard, below)
-		doubt := holdings.DoubtOf(doubts, shard)
-		held = append(held, planner.Holding{Shard: shard, All: all, Settled: settled, Unread: holdings.Unread(doubt), Unknown: doubt.Unknown || err != nil})
-		complete = complete && err == nil && err2 == nil
+		h, err := holdingOf(st, doubts, shard, below)
+		held, complete = append(held, h), complete && err == nil
 	}
 	return held, complete
+}
+
+// holdingOf returns what a store has or may have of a shard. With an error, that is unknown.
+func holdingOf(st store.Groups, doubts []store.Doubt, shard item.Shard, below uint64) (planner.Holding, error) {
+	all, err := holdings.ContentsOf(st, shard, everything)
+	settled, err2 := holdings.ContentsOf(st, shard, below)
+	doubt, err := holdings.DoubtOf(doubts, shard), cmp.Or(err, err2)
+	return planner.Holding{Shard: shard, All: all, Settled: settled, Unread: holdings.Unread(doubt), Unknown: doubt.Unknown || err != nil}, err
 }
 
 func (r *Repairer) moveHorizon() (moved bool) {

@@ -7,7 +7,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/membership"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/proof/item"
-	"github.com/larchain/tracewell/internal/replica/repair/planner"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
 // hints implements [planner.Hints].
@@ -23,7 +23,7 @@ func (sv *Service) Mirrors() (shards []item.Shard) {
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
 	for _, s := range sv.notice.Shards {
-		if s.State == planner.Mirror {
+		if s.State == custody.Mirror {
 			shards = slices.AppendSeq(shards, sv.notice.Grain.Shards(s.Shard))
 		}
 	}

@@ -21,9 +21,6 @@ import (
 // whole bundles would be over half of what it lets go.
 const fewBundles = 2 * item.Copies
 
-// locatorsAtOnce keeps the reads of all proofs within what a peer answers for one address.
-const locatorsAtOnce = 8
-
 // A panel is the holders that a proof or a release asks. One that has failed is asked nothing more.
 type panel struct {
 	verdicts []planner.Verdict
@@ -72,11 +69,15 @@ func (r worker) prove(ctx context.Context, j *planner.Proof) ([]planner.Verdict,
 		}
 	}
 	var shown holdings.Contents
-	for page, err := range holdings.Pages(r.stock(), j.Held.Shard, showing) {
+	var missing []store.Missing
+	if !j.Abandon {
+		missing = holdings.DoubtOf(r.stock().Doubts(), j.Held.Shard).Items
+	}
+	for page, err := range holdings.Pages(r.stock(), j.Held.Shard, missing, showing) {
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errUnwritten, err)
 		}
-		if shown = shown.Plus(page.Contents); !p.ask(func(h *planner.Holder) error { return r.shows(ctx, r.remote(h.Contact), page) }) {
+		if shown = shown.Plus(page.Contents); !p.ask(func(h *planner.Holder) error { return r.remote(h.Contact).Show(ctx, page) }) {
 			return p.result()
 		}
 	}
@@ -85,27 +86,6 @@ func (r worker) prove(ctx context.Context, j *planner.Proof) ([]planner.Verdict,
 	}
 	p.ask(func(h *planner.Holder) error { return r.serves(ctx, h, j.Held) })
 	return p.result()
-}
-
-// shows checks that a peer can read and prove a page's items. One that will not show them must send them.
-func (r worker) shows(ctx context.Context, remote holdings.Remote, page *holdings.Page) error {
-	if err := remote.Show(ctx, page); !errors.Is(err, transport.ErrReset) {
-		return err
-	}
-	entries, err := remote.Find(ctx, page)
-	if err != nil {
-		return err
-	}
-	reads, reading := errgroup.WithContext(ctx)
-	if reads.SetLimit(1); page.Kind == item.Locator {
-		reads.SetLimit(locatorsAtOnce)
-	}
-	for _, e := range entries {
-		if reading.Err() == nil {
-			reads.Go(func() error { return audit.ReadListed(reading, r.cfg.Fetcher, remote.Peer, e) })
-		}
-	}
-	return cmp.Or(reads.Wait(), ctx.Err())
 }
 
 // owned returns what a summary claims of a shard, unless its sender does not answer for that or has less than ours.
@@ -176,40 +156,4 @@ func (r worker) sample(ctx context.Context, peer transport.Contact, ours store.E
 		}
 	}
 	return audit.Read(ctx, r.cfg.Fetcher, peer, ours)
-}
-
-// release is the check before any copy goes: see [planner.Release].
-func (r worker) release(ctx context.Context, j *planner.Release) ([]planner.Verdict, error) {
-	var holders []planner.Holder
-	proved := map[transport.Contact][]holdings.Claim{}
-	for _, s := range j.Shards {
-		for _, c := range s.Holders {
-			if proved[c] == nil {
-				holders = append(holders, planner.Holder{Contact: c})
-			}
-			proved[c] = append(proved[c], s.Claim)
-		}
-	}
-	p, q := newPanel(holders), j.Request
-	q.Below = everything
-	p.ask(func(h *planner.Holder) error {
-		summary, err := r.remote(h.Contact).Summary(ctx, q)
-		for _, ours := range proved[h.Contact] {
-			if err == nil {
-				_, err = owned(summary, ours)
-			}
-		}
-		return err
-	})
-	verdicts, err := p.result()
-	if err = cmp.Or(err, ctx.Err()); err != nil {
-		return verdicts, err
-	}
-	if j.Retire {
-		return verdicts, r.service.retire(r.grain, j.Shards)
-	}
-	if err = r.service.drop(r.grain, j.Shards[0].Claim); err != nil && !errors.Is(err, store.ErrChanged) {
-		r.cfg.Logger.Warn("cannot drop a shard", "shard", j.Shards[0].Shard, "err", err)
-	}
-	return verdicts, err
 }

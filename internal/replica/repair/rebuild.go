@@ -12,7 +12,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
-	"github.com/larchain/tracewell/internal/replica/repair/planner"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
@@ -233,7 +233,7 @@ func (b *rebuilder) lacking(head fetch.Result) []item.Item {
 	return slices.DeleteFunc(b.maker.Locators(head.Check), func(it item.Item) bool {
 		id := b.cfg.Sharding.Of(it.Key)
 		// A shard that is lost has no owner. A crowd can be the nearest to it, but cannot fill the radius.
-		concern := notice.StandingAt(0, id).State == planner.Owned || slices.Contains(owed, id) ||
+		concern := notice.StandingAt(0, id).State == custody.Owned || slices.Contains(owed, id) ||
 			b.cfg.Sharding.Point(id)^uint64(b.cfg.Self.ID) <= radius || b.nearer(b.cfg.Sharding.Point(id), item.Copies) < item.Copies
 		return !concern || b.cfg.Store.Has(it.Key)
 	})

@@ -20,7 +20,7 @@ import (
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
-	"github.com/larchain/tracewell/internal/replica/repair/planner"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
 	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
@@ -49,7 +49,7 @@ func retire(t *testing.T, node *peertest.Node, limit time.Duration) error {
 }
 
 // mustWait fails unless a retirement is held up by an obstacle, for so long.
-func mustWait(t *testing.T, node *peertest.Node, span time.Duration, want planner.Obstacle) {
+func mustWait(t *testing.T, node *peertest.Node, span time.Duration, want custody.Obstacle) {
 	t.Helper()
 	if retire(t, node, span) == nil {
 		t.Fatal("it has retired")
@@ -96,7 +96,7 @@ func TestARetirementDoesNotEndOnTheProofsOfTheDead(t *testing.T) {
 		}
 		late := slices.MinFunc(keys, func(a, b item.Key) int { return shared(a, item.BundleKey(1)) - shared(b, item.BundleKey(1)) })
 		heldUp.Store(new(n.Sharding.Of(late)))
-		mustWait(t, leaver, 30*time.Second, planner.Unshown)
+		mustWait(t, leaver, 30*time.Second, custody.Unshown)
 		if left := leaver.Peer.Stats().Repair.Shards; left != 1 {
 			t.Fatalf("%d shards are left", left)
 		}
@@ -134,7 +134,7 @@ func TestANetworkIsNotSmallBecauseALineIsDown(t *testing.T) {
 					n.Kill(leaver)
 					n.Start(leaver)
 				}
-				mustWait(t, leaver, 10*time.Minute, planner.Silence)
+				mustWait(t, leaver, 10*time.Minute, custody.Silence)
 				n.Sim.Heal()
 				mustRetire(t, n, leaver, 5*time.Minute, keys, min(c.peers/2-1, item.Quorum))
 			})
@@ -150,7 +150,7 @@ func TestAHostOfItsOwnIsNotEnoughToRetire(t *testing.T) {
 			mustRetire(t, n, node, 3*time.Minute, n.Keys(), 1)
 		}
 		leaver := slices.MaxFunc(n.Nodes[:2], func(a, b *peertest.Node) int { return len(keysOf(n, a)) - len(keysOf(n, b)) })
-		mustWait(t, leaver, 10*time.Minute, planner.TooFewHosts)
+		mustWait(t, leaver, 10*time.Minute, custody.TooFewHosts)
 	})
 }
 
@@ -172,23 +172,16 @@ func TestPeersOfASmallNetworkRetireTogether(t *testing.T) {
 	})
 }
 
-// Every other holder has the same bad byte, in one bundle of many. Those of the last release know no showing and no farewell.
+// Every other holder has the same bad byte, in one bundle of many.
 func TestCopiesThatTheirHoldersCannotReadAreNoProof(t *testing.T) {
-	for name, released := range map[string]bool{"they show": false, "they must send": true} {
-		t.Run(name, func(t *testing.T) {
-			o := peertest.Options{Seed: 51, Peers: 8, ShardBits: 1, Blocks: 128, Configure: refusing(func(_ *peertest.Node, req transport.Request) bool {
-				return released && slices.Contains([]wire.Type{holdings.TypeShow, holdings.TypeFarewell}, wire.Type(req.Body[0]))
-			})}
-			simulate(t, o, func(t *testing.T, n *peertest.Network) {
-				time.Sleep(30 * time.Minute) // scrubs have become rare
-				items, _ := n.Chain.Items(t.Context(), 77)
-				for _, node := range n.Nodes[1:] {
-					spoil(t, node.Disk, string(items[0].Parts[0].Data[:64]))
-				}
-				mustRetire(t, n, n.Nodes[0], 2*time.Minute, n.Keys(), 7)
-			})
-		})
-	}
+	simulate(t, peertest.Options{Seed: 51, Peers: 8, ShardBits: 1, Blocks: 128, Configure: peertest.WithoutMirrors}, func(t *testing.T, n *peertest.Network) {
+		time.Sleep(30 * time.Minute) // scrubs have become rare
+		items, _ := n.Chain.Items(t.Context(), 77)
+		for _, node := range n.Nodes[1:] {
+			spoil(t, node.Disk, string(items[0].Parts[0].Data[:64]))
+		}
+		mustRetire(t, n, n.Nodes[0], 2*time.Minute, n.Keys(), 7)
+	})
 }
 
 func TestAPeerThatHasMissedFarewellsRetires(t *testing.T) {
@@ -283,7 +276,7 @@ func TestAHolderThatShowsNothingDoesNotHoldUpARetirement(t *testing.T) {
 		}
 	}}
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
-		mustWait(t, n.Nodes[0], 30*time.Second, planner.Unshown)
+		mustWait(t, n.Nodes[0], 30*time.Second, custody.Unshown)
 		mustRetire(t, n, n.Nodes[0], 2*time.Minute, n.Keys(), 7)
 	})
 }
@@ -356,7 +349,7 @@ func TestALastHolderDoesNotRetireWithDataThatItCannotRead(t *testing.T) {
 					node.Disk = disktest.NewMem()
 					n.Start(node)
 				}
-				mustWait(t, last, 5*time.Minute, planner.Unread)
+				mustWait(t, last, 5*time.Minute, custody.Unread)
 				last.Disk.SetFault(nil)
 				mustRetire(t, n, last, 5*time.Minute, n.Keys(), item.Quorum)
 			})
@@ -388,7 +381,7 @@ func TestALastHolderDoesNotRetireOverFilesThatWereAway(t *testing.T) {
 				}
 				n.Start(n.Nodes...)
 				if time.Sleep(time.Minute); hasRoll {
-					mustWait(t, last, 5*time.Minute, planner.FileAway)
+					mustWait(t, last, 5*time.Minute, custody.Unread)
 				}
 				for name := range files {
 					data, unread := disk.ReadFile(backup, name)

@@ -71,7 +71,7 @@ func (p *Planner) cutOff() bool {
 
 // isUncounted reports whether this peer has lately started with items and no count of hosts, as after an upgrade. Most may not be back yet.
 func (p *Planner) isUncounted() bool {
-	return p.restarted && len(p.Hosts) == 0 && p.wakeAt(p.startedAt.Add(recordLife/2))
+	return p.restarted && len(p.Hosts) == 0 && p.wakeAt(p.startedAt.Add(censusTime))
 }
 
 // Leaving tells the planner of a [Farewell] that has come from a proved address. The

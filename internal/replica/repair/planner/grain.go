@@ -7,6 +7,7 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/replica/placement"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
 // A planner takes each group of its grain for one shard, so that its work follows the peers and the
@@ -21,7 +22,7 @@ func (p *Planner) Grain(blocks uint64) item.Grain {
 	peers := p.Overlay.Size()
 	grain := holdings.GrainFor(p.Config.Sharding, peers, blocks)
 	// What is being let go must not be taken again under another name.
-	releasing := p.retirement.release != nil || slices.ContainsFunc(p.shards, func(s *shard) bool { return s.state == Dropping })
+	releasing := p.retirement.release != nil || slices.ContainsFunc(p.shards, func(s *shard) bool { return s.release != nil })
 	// A size may waver, so groups are joined again only when it has halved.
 	if releasing || p.round > 0 && grain > p.grain && holdings.GrainFor(p.Config.Sharding, 2*peers, blocks) <= p.grain {
 		return p.grain
@@ -39,23 +40,16 @@ func (p *Planner) regroup(grain item.Grain) {
 		}
 	}
 	for _, was := range old {
-		if was.state == Proving {
-			p.stop(was.proof)
-			was.state, was.proof = Surplus, nil
+		if was.proof != nil {
+			p.stopProof(was)
 		}
 		for id := range before.Overlaps(was.id, grain) {
 			if p.local.Holding(id) == nil {
 				continue
 			}
-			s, _ := p.find(id)
-			switch {
-			case s == nil:
-				s = p.shard(id)
-				s.state = was.state
-			case s.state == Mirror || was.state == Owned:
-				s.state = was.state
+			if s, _ := p.find(id); s == nil || s.state < was.state {
+				p.shard(id).state = was.state // the same custody, under another name
 			}
-			s.durable = s.durable || was.durable
 		}
 	}
 	for _, q := range p.partners {
@@ -89,7 +83,7 @@ func (p *Planner) Regroup(now Time, n holdings.Nudge) (shards []item.Shard) {
 
 func (p *Planner) isChosen(id item.Shard) bool {
 	s, _ := p.find(id)
-	return s != nil && s.state == Owned && s.duty == placement.Chosen
+	return s != nil && s.state.Owns() && s.duty == placement.Chosen
 }
 
 // StandingAt is [Notice.Standing] for a group of any grain. One that spans several
@@ -98,7 +92,7 @@ func (n *Notice) StandingAt(grain item.Grain, id item.Shard) Standing {
 	first, last := grain.Bounds(id, n.Grain)
 	i, _ := slices.BinarySearchFunc(n.Shards, first, func(s Standing, id item.Shard) int { return cmp.Compare(s.Shard, id) })
 	if i == len(n.Shards) || n.Shards[i].Shard > last {
-		return Standing{Shard: id, State: Surplus, Likely: item.Copies}
+		return Standing{Shard: id, State: custody.Surplus, Likely: item.Copies}
 	}
 	all := n.Shards[i]
 	for _, s := range n.Shards[i+1:] {
@@ -106,7 +100,7 @@ func (n *Notice) StandingAt(grain item.Grain, id item.Shard) Standing {
 			break
 		}
 		if s.State != all.State {
-			all.State = Surplus
+			all.State = custody.Surplus
 		}
 		all.Likely, all.Followed, all.Behind = min(all.Likely, s.Likely), all.Followed && s.Followed, all.Behind || s.Behind
 	}
@@ -118,7 +112,7 @@ func (n *Notice) StandingAt(grain item.Grain, id item.Shard) Standing {
 // of a finer grain are mostly empty for good, so they are claimed only while items are awaited.
 func (n *Notice) owned(claimed []item.Shard, grain item.Grain) []item.Shard {
 	for _, s := range n.Shards {
-		if s.State == Owned && (grain >= n.Grain || s.Behind) {
+		if s.State == custody.Owned && (grain >= n.Grain || s.Behind) {
 			claimed = slices.AppendSeq(claimed, n.Grain.Overlaps(s.Shard, grain))
 		}
 	}

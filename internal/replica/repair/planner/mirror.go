@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
 // Shares of the capacity, in percent.
@@ -52,15 +53,14 @@ type mirrors struct {
 	auditAt Time
 }
 
-// A mirror is what a shard has for being in the state [Mirror].
+// A mirror is what a shard has for being in the state [custody.Mirror].
 type mirror struct {
 	// choice is nil unless the hints expect this peer to mirror the shard, and it has the room.
 	choice *choice
 	// releasedAt is when it last became surplus to make room.
 	releasedAt Time
-	// durable says that a bridge or another holder may have counted this copy, which had so many items in the last plan.
-	durable bool
-	items   int
+	// items is how many the copy had in the last plan.
+	items int
 	following
 }
 
@@ -73,11 +73,11 @@ func (p *Planner) observeMirrors() {
 	var owned, count int64
 	m.pressed = p.local.Strained
 	for _, s := range p.shards {
-		if s.choice = nil; s.state == Owned {
+		if s.choice = nil; s.state.Owns() {
 			owned, count = owned+s.size, count+1
 		}
 		m.pressed = m.pressed || s.held.Filling
-		p.observeDurable(s)
+		p.observeReceipts(s)
 	}
 	m.size, m.missing = owned/max(count, 1), 0
 	p.offerMirrors(owned)
@@ -88,7 +88,7 @@ func (p *Planner) observeMirrors() {
 	for _, c := range m.chosen {
 		s, _ := p.find(c.shard)
 		// A shard that has no items yet is left for a bridge to give to its owners.
-		if s != nil && s.state == Owned || c.standIn && (s == nil || !s.hasItems()) && !p.isOwnedNearby(c.shard) {
+		if s != nil && s.state.Owns() || c.standIn && (s == nil || !s.hasItems()) && !p.isOwnedNearby(c.shard) {
 			continue
 		}
 		size := m.size
@@ -108,21 +108,24 @@ func (p *Planner) observeMirrors() {
 	p.releaseMirrors()
 }
 
-// observeDurable marks a copy that is owned, or that a bridge may have counted. A mirror is then one no more.
-func (p *Planner) observeDurable(s *shard) {
-	counted := s.held.Counted || s.held.Filling
-	if s.state == Mirror && counted {
-		s.state = Surplus
-	}
+// observeReceipts notes that a bridge may have counted a copy. Surplus grows only by a bridge's writes.
+func (p *Planner) observeReceipts(s *shard) {
 	items := s.held.All.Count()
-	s.durable = s.state != Mirror && items > 0 && (s.durable || s.state == Owned || counted || items > s.items && p.round > 1)
-	s.items = items
+	if s.held.Counted || s.held.Filling || items > s.items && p.round > 1 && s.state != custody.Mirror {
+		p.apply(s, custody.Receipted)
+	}
+	if s.items = items; items == 0 {
+		p.apply(s, custody.Covered)
+	}
 }
 
-// mayBeMirror reports whether a copy can stop counting. A durable one waits until eight owners have all of it.
-func (s *shard) mayBeMirror() bool {
+// wantMirror makes a mirror of surplus. A copy that may have been counted waits until eight owners have all of it.
+func (p *Planner) wantMirror(s *shard) {
 	lacks := func(t *candidate) bool { return t.has.Fewer(s.held.All) }
-	return !s.durable || s.redundant && !s.held.Filling && !slices.ContainsFunc(s.places, lacks)
+	if s.held.All.Count() == 0 || s.redundant && !s.held.Filling && !slices.ContainsFunc(s.places, lacks) {
+		p.apply(s, custody.Covered)
+	}
+	p.apply(s, custody.MirrorWanted)
 }
 
 func (p *Planner) isOwnedNearby(id item.Shard) bool {
@@ -164,9 +167,9 @@ func (p *Planner) releaseMirrors() {
 	var unwanted []*shard
 	for _, s := range p.shards {
 		switch held := s.held.All.Bytes(); {
-		case s.state == Owned, s.choice != nil:
+		case s.state.Owns(), s.choice != nil:
 			growth += max(s.size-held, 0)
-		case s.state == Mirror:
+		case s.state == custody.Mirror:
 			unwanted = append(unwanted, s)
 		case s.redundant, p.now < s.releasedAt.Add(usualPatience):
 			growth -= held
@@ -176,31 +179,24 @@ func (p *Planner) releaseMirrors() {
 	for _, s := range p.farthestFirst(unwanted) {
 		if held := s.held.All; shortBy > 0 || !s.mostHere || p.local.leaving() {
 			shortBy -= held.Bytes()
-			s.state, s.releasedAt = Surplus, p.now
+			s.releasedAt = p.now
+			p.apply(s, custody.MirrorEvicted)
 		}
 	}
 	// Whole surplus that eight others cover is as good as a mirror, and costs less as one.
 	roomy := p.mirrors.offered && !p.local.Full && p.local.Free > p.local.Capacity/100*(100-fullPercent) && shortBy <= 0
 	for _, s := range p.shards {
-		if s.state == Surplus && (s.choice != nil || roomy && s.redundant && s.whole && s.mostHere) && s.mayBeMirror() {
-			s.state = Mirror
+		if s.choice != nil || roomy && s.redundant && s.whole && s.mostHere {
+			p.wantMirror(s)
 		}
 	}
-}
-
-// idleState returns the state of a shard that does not belong on this peer.
-func (s *shard) idleState() State {
-	if s.state == Mirror || s.choice != nil && s.mayBeMirror() {
-		return Mirror
-	}
-	return Surplus
 }
 
 // pulls reports whether this peer fetches what it lacks of a shard. A mirror waits for a
 // bridge to finish. One that is no longer wanted is kept current, if it is whole.
 func (p *Planner) pulls(s *shard) bool {
-	if s.state != Mirror {
-		return s.state == Owned
+	if s.state != custody.Mirror {
+		return s.state.Owns()
 	}
 	loaded := !s.filling || slices.ContainsFunc(s.sources, func(t *candidate) bool { return t.counts() && !t.claim.Filling })
 	return loaded && (s.mostHere || s.choice != nil && p.isLasting(s.choice))
@@ -211,7 +207,7 @@ func (p *Planner) idle() bool {
 	return !p.mirrors.pressed && !slices.ContainsFunc(p.syncs, func(j *Sync) bool { return !j.Mirror && !j.salvage })
 }
 
-// countMirror enters a shard in the state [Mirror] in the counts.
+// countMirror enters a shard in the state [custody.Mirror] in the counts.
 func (c *Counts) countMirror(s *shard) {
 	if s.held.All.Count() > 0 {
 		c.Mirrors, c.MirrorBytes = c.Mirrors+1, c.MirrorBytes+s.held.All.Bytes()
@@ -224,8 +220,8 @@ func (c *Counts) countMirror(s *shard) {
 // Unmirror makes surplus of a mirror for which a bridge is to get a receipt, as the next plan will.
 func (n *Notice) Unmirror(id item.Shard) {
 	i, found := slices.BinarySearchFunc(n.Shards, n.Grain.Group(id), func(s Standing, id item.Shard) int { return cmp.Compare(s.Shard, id) })
-	if found && n.Shards[i].State == Mirror {
+	if found && n.Shards[i].State == custody.Mirror {
 		n.Shards = slices.Clone(n.Shards) // earlier copies of the notice are being read
-		n.Shards[i].State, n.Shards[i].Followed = Surplus, false
+		n.Shards[i].State, n.Shards[i].Followed = custody.Next(custody.Mirror, custody.Receipted).Claim(), false
 	}
 }

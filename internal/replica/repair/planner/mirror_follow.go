@@ -8,6 +8,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/placement"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
 // sourcesPerMirror is how many owners a mirror follows. With two, neither a
@@ -32,7 +33,7 @@ func (p *Planner) follow(s *shard) bool {
 	if s.followed { // it knows little of the other holders, so a walk would begin as a newcomer's does
 		s.since = p.now
 	}
-	if s.state != Mirror {
+	if s.state != custody.Mirror {
 		s.following = following{}
 		return false
 	}

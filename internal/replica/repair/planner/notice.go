@@ -8,6 +8,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
 // maxFarSurplus bounds the far shards that strangers can leave on a peer by writing to it.
@@ -60,7 +61,7 @@ func (n *Notice) Summary(q holdings.SummaryRequest, asker netip.AddrPort, held [
 		if _, has := slices.BinarySearch(held, id); has {
 			h = of(id)
 		}
-		s.Claims[i] = holdings.Claim{Shard: id, Surplus: state != Owned, Mirror: state == Mirror, Contents: h.Settled}
+		s.Claims[i] = holdings.Claim{Shard: id, Surplus: state != custody.Owned, Mirror: state == custody.Mirror, Contents: h.Settled}
 		s.Newer = s.Newer || !h.All.Same(h.Settled)
 	}
 	return s
@@ -76,7 +77,8 @@ func bit(set bool) uint64 {
 // A Standing is how one shard stands.
 type Standing struct {
 	Shard item.Shard
-	State State
+	// State is a [custody.State.Claim].
+	State custody.State
 	// Likely counts the hosts that seem to have it.
 	Likely int
 	// Followed says that it is a mirror which hints lead clients to, and that an owner is known to have all of it.
@@ -109,7 +111,7 @@ type Counts struct {
 	// Retiring says that the peer is handing its shards over, and CutOff that most of the network is silent.
 	Retiring, CutOff bool
 	// Obstacle is what a retirement waits for.
-	Obstacle Obstacle
+	Obstacle custody.Obstacle
 
 	// AuditsPassed and AuditsFailed count audits of other peers.
 	AuditsPassed, AuditsFailed uint64
@@ -148,16 +150,16 @@ func (p *Planner) announce() {
 	c.Obstacle, n.Hosts, n.Retired = p.obstacle(), p.extent.known.contacts(), p.extent.retired.contacts()
 	c.Retiring, c.CutOff, c.Partners = p.local.Retiring, p.partition.cutOff() && !p.wakeAt(p.partition.drawnAt.Add(urgentPatience)), len(p.ready.Watch)
 	for _, s := range p.shards {
-		if s.state != Surplus || s.held.any() {
-			n.Shards = append(n.Shards, Standing{s.id, s.state, s.likely, s.followed && s.state == Mirror && s.choice != nil, s.behind})
+		if s.state.Claim() != custody.Surplus || s.held.any() {
+			n.Shards = append(n.Shards, Standing{s.id, s.state.Claim(), s.likely, s.followed && s.state == custody.Mirror && s.choice != nil, s.behind})
 		}
 		switch {
-		case s.state == Owned:
+		case s.state.Owns():
 			c.Copies[min(s.reported, item.Copies)]++
 			c.Unchecked += int(bit(s.reported < item.Copies && p.mayHaveMore(s)))
 			whole += int(bit(s.mostHere))
 			count(s)
-		case s.state == Mirror:
+		case s.state == custody.Mirror:
 			c.countMirror(s)
 		case p.local.Retiring && s.left():
 			count(s)
@@ -168,7 +170,7 @@ func (p *Planner) announce() {
 				far++
 			}
 		}
-		if s.behind && s.state != Mirror {
+		if s.behind && s.state != custody.Mirror {
 			c.Behind++
 		}
 	}

@@ -109,7 +109,7 @@ func (p *Planner) planNudges() {
 				due = due.Add(urgentPatience)
 			default:
 				// Owners do not watch a holder of surplus. Once they know of it, they can pull from it after a death.
-				if due = max(due, t.gapSince).Add(p.bridgeLag()); s.state != Owned && t.owns() && p.now.Sub(t.nudgedAt) >= lease {
+				if due = max(due, t.gapSince).Add(p.bridgeLag()); !s.state.Owns() && t.owns() && p.now.Sub(t.nudgedAt) >= lease {
 					p.beginNudge(t.partner)
 				}
 			}
@@ -132,12 +132,12 @@ func (p *Planner) needsNudge(s *shard, t *candidate) bool {
 		return false
 	case !t.owns():
 		return s.fits(t) || s.homeless && p.isRoomLeft(s) // a full peer may be able to hand another shard over
-	case t.has.Same(s.held.Settled), t.claim.Filling && s.state == Owned && !s.urgent() && !s.inherits(t):
+	case t.has.Same(s.held.Settled), t.claim.Filling && s.state.Owns() && !s.urgent() && !s.inherits(t):
 		return false
 	case !t.current:
 		return t.nudges > 0
 	}
-	return t.has.Fewer(s.held.Settled) || s.state != Owned && !t.told.Same(s.held.Settled)
+	return t.has.Fewer(s.held.Settled) || !s.state.Owns() && !t.told.Same(s.held.Settled)
 }
 
 // beginNudge starts this plan's nudge of a partner. With no shards, it only has the partner watch this peer.

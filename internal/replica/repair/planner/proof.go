@@ -2,11 +2,13 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
@@ -19,6 +21,8 @@ type Proof struct {
 	Holders []Holder
 	// Held is what this peer lists of the shard, with what it cannot read.
 	Held holdings.Claim
+	// Abandon says that Held leaves out what it cannot read.
+	Abandon bool
 
 	shard *shard
 	began Time
@@ -39,22 +43,26 @@ type Verdict struct {
 
 // A handover is how far a shard is on its way out, of this peer or of another.
 type handover struct {
-	proof *Proof // while the shard is Proving
+	// proof and release are those that are running to drop the shard, or nil.
+	proof   *Proof
+	release *Release
 	// unproved counts the proofs and releases in a row that have failed.
 	unproved int
 	// witnesses are the owners that a proof is to ask, as of the last plan that wanted the copy gone, or nil.
 	witnesses []*candidate
-	// provers are the holders whose proofs let this copy go, as of the present plan, or nil.
-	provers []*candidate
+	// obstacle is why the copy must stay, as of the present plan.
+	obstacle custody.Obstacle
 	// provingTime is how long its longest proof has taken, with the wait for the plan that starts the next.
 	provingTime Time
 	// leaver is the retiring partner that is handing it to this peer, or nil.
 	leaver *partner
 }
 
+func (h *handover) handingOver() bool { return h.proof != nil || h.release != nil }
+
 // A testimony is how a partner has done in the proofs of a shard.
 type testimony struct {
-	// shown is what it has passed with, in a proof that began at shownAt, unless that is zero.
+	// shown is what it has passed with, in a proof that began at shownAt, or is empty.
 	shown   holdings.Contents
 	shownAt Time
 	owed    []store.Entry
@@ -62,63 +70,39 @@ type testimony struct {
 	failingSince, barredUntil Time
 }
 
-func (t *candidate) hasPass() bool { return t.testimony != nil && t.shownAt != 0 }
+func (t *candidate) hasPass() bool { return t.testimony != nil && t.shown.Count() > 0 }
+
+func (t *testimony) revoke() { t.shown = holdings.Contents{} }
 
 func (t *candidate) failsProofs() bool { return t.testimony != nil && t.failingSince != 0 }
 
 func (p *Planner) bars(t *candidate) bool { return t.testimony != nil && p.wakeAt(t.barredUntil) }
 
-// redundant reports whether all places, eight at least, are held by whole, audited copies. A
-// retiring peer makes do with all that there are, if those are [Planner.enough].
+// redundant reports whether all places are held by whole, audited copies. They are eight at least, unless this peer is retiring.
 func (p *Planner) redundant(s *shard) bool {
-	return p.enough(s) && !slices.ContainsFunc(s.places, func(t *candidate) bool { return !t.counts() })
+	return (len(s.places) >= item.Copies || p.local.Retiring) && !slices.ContainsFunc(s.places, func(t *candidate) bool { return !t.counts() })
 }
 
-func (p *Planner) enough(s *shard) bool {
-	if len(s.places) >= item.Copies || !p.local.Retiring {
-		return len(s.places) >= item.Copies
-	}
-	others := 0
-	for _, t := range s.places {
-		others += int(bit(t.host != p.host))
-	}
-	return s.awaited == 0 && !p.cutOff() && others >= p.extent.least()
+func (p *Planner) copyOf(s *shard) custody.Copy { return s.held.Copy(p.local.Abandon) }
+
+// vouches reports whether a partner's proof of a shard would count.
+func (s *shard) vouches(t *candidate) bool {
+	return t.liveness == live && t.owns() && t.record.Sound() && !s.near.crowds.Has(s.distance(t.partner))
 }
 
-// hasShown reports whether a partner has proved all that this peer has of a shard, and still answers for it.
-func (s *shard) hasShown(t *candidate) bool {
-	return t.hasPass() && t.shown.Same(s.held.owed()) && t.liveness == live && t.owns() && t.record.Sound()
-}
-
-// findProvers returns eight hosts that have shown a shard, and any more in its core. With fewer places, it returns those if all have.
-//
-// One owner may have any eight. So they do not stand in for a place in the core that a proof has asked.
-func (p *Planner) findProvers(s *shard) (provers []*candidate) {
-	var hosts hostSet
+// revokePasses cancels the proofs of the holders that have claimed less since.
+func (p *Planner) revokePasses(s *shard) {
 	for _, t := range s.candidates {
-		// What it has said since counts for more than its proof.
 		if t.hasPass() && t.polledAt > t.shownAt && t.poll == nil && p.believed(t.partner) && (!t.owns() || t.current && t.claim.Contents.Fewer(s.held.Settled)) {
-			t.shownAt = 0
-		}
-		if s.hasShown(t) && (hosts.len < item.Copies || s.inCore(t)) && !hosts.has(t.host) && !s.near.crowds.Has(s.distance(t.partner)) {
-			hosts.add(t.host)
-			provers = append(provers, t)
+			t.revoke()
 		}
 	}
-	switch {
-	case s.held.Unknown, slices.ContainsFunc(s.places, func(t *candidate) bool { return s.inCore(t) && t.testimony != nil && !s.hasShown(t) }):
-		return nil
-	case len(provers) >= item.Copies:
-		return provers
-	case s.redundant && len(s.unshown()) == 0:
-		return slices.Clone(s.places)
-	}
-	return nil
 }
 
 // unshown returns the witnesses that have yet to show a shard.
-func (s *shard) unshown() []*candidate {
-	return slices.DeleteFunc(slices.Clone(s.witnesses), s.hasShown)
+func (p *Planner) unshown(s *shard) []*candidate {
+	owed := p.copyOf(s).Owed()
+	return slices.DeleteFunc(slices.Clone(s.witnesses), func(t *candidate) bool { return t.hasPass() && t.shown.Same(owed) })
 }
 
 // planProofs hands over the farthest surplus while room is short, and all of it if this peer is retiring.
@@ -127,11 +111,11 @@ func (p *Planner) planProofs() {
 	var surplus []*shard
 	for _, s := range p.shards {
 		held := s.held.All
-		switch s.provers = nil; {
-		case s.state == Owned, s.state == Mirror && s.choice != nil:
+		switch s.obstacle = cmp.Or(s.obstacle, custody.Copying); {
+		case s.state.Owns(), s.state == custody.Mirror && s.choice != nil:
 			growth += s.size - held.Bytes()
-		case s.state == Mirror:
-		case s.state >= Proving:
+		case s.state == custody.Mirror:
+		case s.handingOver():
 			growth -= held.Bytes()
 		case s.held.any():
 			surplus = append(surplus, s)
@@ -142,14 +126,16 @@ func (p *Planner) planProofs() {
 		if shortBy <= 0 && !p.local.Retiring {
 			break
 		}
+		p.revokePasses(s)
 		s.witnesses = p.findWitnesses(s)
-		s.provers = p.findProvers(s)
+		// Old proofs are made again only for a release, or a retirement that waits would repeat them all for ever.
+		_, s.obstacle = custody.MayGo(p.caseOf(s, math.MaxInt64))
 		switch {
-		case p.proofs >= maxProofs, s.held.Unknown, p.wakeAt(s.restUntil):
+		case p.proofs >= maxProofs, !p.copyOf(s).Provable(), p.wakeAt(s.restUntil):
 			continue
-		case s.provers == nil && s.witnesses != nil:
+		case s.obstacle != 0 && len(p.unshown(s)) > 0:
 			p.prove(s)
-		case s.provers != nil && !p.local.Retiring:
+		case s.obstacle == 0 && !p.local.Retiring:
 			p.release([]*shard{s})
 		default:
 			continue
@@ -160,8 +146,8 @@ func (p *Planner) planProofs() {
 }
 
 func (p *Planner) prove(s *shard) {
-	s.state, s.proof = Proving, &Proof{Held: holdings.Claim{Shard: s.id, Contents: s.held.owed()}, shard: s, began: p.now}
-	for _, t := range s.unshown() {
+	s.proof = &Proof{Held: holdings.Claim{Shard: s.id, Contents: p.copyOf(s).Owed()}, Abandon: p.local.Abandon, shard: s, began: p.now}
+	for _, t := range p.unshown(s) {
 		t.testimony = cmp.Or(t.testimony, &testimony{})
 		s.proof.Holders = append(s.proof.Holders, Holder{t.Contact, t.owed})
 	}
@@ -169,12 +155,17 @@ func (p *Planner) prove(s *shard) {
 	p.start(s.proof)
 }
 
+func (p *Planner) stopProof(s *shard) {
+	p.stop(s.proof)
+	s.proof = nil
+}
+
 func (j *Proof) finish(p *Planner, r Result) bool {
 	s := j.shard
 	if p.proofs--; s.proof != j { // the shard was taken again meanwhile
 		return true
 	}
-	s.state, s.proof, s.provingTime = Surplus, nil, max(s.provingTime, p.now.Add(step/2)-j.began)
+	s.proof, s.provingTime = nil, max(s.provingTime, p.now.Add(step/2)-j.began)
 	var failed []*candidate
 	for _, v := range r.Verdicts {
 		q := p.byID[v.ID]
@@ -185,10 +176,10 @@ func (j *Proof) finish(p *Planner, r Result) bool {
 			q.servedAt = p.now
 		}
 		// A busy holder turns some clients away, and need not be lucky once for each shard.
-		if t := s.candidate(q); v.Outcome == Done || v.Outcome == Shed && q.servedAt != 0 && p.now.Sub(q.servedAt) < recordLife/2 {
+		if t := s.candidate(q); v.Outcome == Done || v.Outcome == Shed && q.servedAt != 0 && p.now.Sub(q.servedAt) < proofLife {
 			t.testimony = &testimony{shown: j.Held.Contents, shownAt: j.began}
 		} else if t.owed = v.Owed; p.blame(t, v.Outcome) {
-			if failed = append(failed, t); v.Outcome == Lacking && !s.redundant {
+			if failed = append(failed, t); v.Outcome == Lacking && (!s.redundant || !t.whole) {
 				t.failingSince = p.now // tallies only suggest that it has a part's items, and it may still be copying
 			}
 		}
@@ -222,8 +213,8 @@ func (p *Planner) barIfAlone(s *shard, t *candidate) {
 	if t.failingSince == 0 {
 		t.failingSince = p.now
 	}
-	if p.now.Sub(t.failingSince) >= usualPatience && 2*len(s.unshown()) < len(s.witnesses) {
-		t.barredUntil = p.now.Add(recordLife / 2)
+	if p.now.Sub(t.failingSince) >= usualPatience && 2*len(p.unshown(s)) < len(s.witnesses) {
+		t.barredUntil = p.now.Add(proofLife)
 	}
 }
 

@@ -2,17 +2,17 @@ package planner
 
 import (
 	"slices"
+	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
-// proofLife is how old a proof may be when a copy goes, beyond the time that it would take to make them all again.
-const proofLife = recordLife / 2
-
-// A Release is the only way in which a copy goes. It asks every holder that has proved one of
-// Shards for its summary. If each still owns those shards and has no less of them, and this peer
-// has just what was proved, it removes the shards; or if Retire is set, it ends the retirement.
+// A Release is the only way in which a copy goes. It asks every holder that has proved one of Shards
+// for its summary, and reads the store again. If [custody.MayGo] still agrees, it removes the
+// shard; or if Retire is set, it ends the retirement.
 //
 // This peer has by then published its own copies as surplus. So of two peers that
 // leave a shard together, at least one sees that the other is leaving.
@@ -24,30 +24,52 @@ type Release struct {
 	shards []*shard
 }
 
-// Proved is what some holders have shown of a shard.
+// Proved is a shard that may go, on the proofs of some holders.
 type Proved struct {
-	holdings.Claim
-	Holders []transport.Contact
+	Shard   item.Shard
+	Case    custody.Case
+	Provers []transport.Contact
 }
 
-// release lets shards go that have their provers, unless any proof is too old. That is then made again.
-func (p *Planner) release(shards []*shard) {
-	oldest := p.now.Add(-proofLife)
-	for _, s := range shards {
-		oldest -= 2 * s.provingTime / maxProofs
+// caseOf gathers all that bears on whether a copy may go.
+func (p *Planner) caseOf(s *shard, maxAge time.Duration) custody.Case {
+	c := custody.Case{State: s.state, Copy: p.copyOf(s), MaxAge: maxAge, Retiring: p.terms(s)}
+	for _, t := range s.candidates {
+		h := custody.Holder{
+			Contact: t.Contact, Host: t.host, Place: slices.Contains(s.places, t), Core: s.inCore(t),
+			Owner: s.vouches(t), Failing: t.failsProofs(), Slow: s.mayYetCopy(t),
+		}
+		if t.testimony != nil {
+			h.Asked, h.Shown, h.Age = true, t.shown, p.now.Sub(t.shownAt)
+		}
+		if h.Place || h.Asked || h.Slow {
+			c.Holders = append(c.Holders, h)
+		}
 	}
-	j, recent := &Release{Request: p.summaryRequest(), Retire: p.local.Retiring, shards: shards}, true
+	return c
+}
+
+// release lets shards go, unless a proof that they need is too old. That is then made again.
+func (p *Planner) release(shards []*shard) {
+	maxAge := proofLife
 	for _, s := range shards {
-		proved := Proved{Claim: holdings.Claim{Shard: s.id, Contents: s.held.owed()}}
-		for _, t := range s.provers {
-			j.Request.Limit = max(j.Request.Limit, t.limit)
-			if proved.Holders = append(proved.Holders, t.Contact); t.shownAt < oldest {
-				t.shownAt, recent = 0, false
+		maxAge += 2 * s.provingTime.Sub(0) / maxProofs
+	}
+	j := &Release{Request: p.summaryRequest(), Retire: p.local.Retiring, shards: shards}
+	for _, s := range shards {
+		c := p.caseOf(s, maxAge)
+		if provers, obstacle := custody.MayGo(c); obstacle == 0 {
+			j.Shards = append(j.Shards, Proved{s.id, c, provers})
+		}
+		for _, t := range s.candidates {
+			if t.hasPass() && p.now.Sub(t.shownAt) > maxAge {
+				t.revoke()
+			} else if t.hasPass() {
+				j.Request.Limit = max(j.Request.Limit, t.limit)
 			}
 		}
-		j.Shards = append(j.Shards, proved)
 	}
-	if !recent {
+	if len(j.Shards) < len(shards) {
 		p.ready.Wake = p.now
 		return
 	}
@@ -57,7 +79,7 @@ func (p *Planner) release(shards []*shard) {
 	if j.Retire {
 		p.retirement.release = j
 	} else {
-		shards[0].state = Dropping
+		shards[0].release = j
 	}
 	p.proofs++
 	p.start(j)
@@ -73,7 +95,7 @@ func (j *Release) finish(p *Planner, r Result) bool {
 			}
 			// A holder that has not answered keeps its proofs, in case the fault is this peer's line's.
 			if t.stale = true; r.Verdicts[i].Outcome == Lacking && t.hasPass() {
-				t.shownAt = 0
+				t.revoke()
 			}
 		}
 	}
@@ -84,7 +106,7 @@ func (j *Release) finish(p *Planner, r Result) bool {
 		return true
 	}
 	s := j.shards[0]
-	if s.state = Surplus; r.Outcome == Done {
+	if s.release = nil; r.Outcome == Done {
 		p.counts.ShardsDropped++
 	}
 	p.pace(s, r.Outcome)

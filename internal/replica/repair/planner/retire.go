@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
 // heirRadii bounds how far off a peer takes a shard on a retiring holder's word, which anyone can give.
@@ -35,7 +36,7 @@ func (j *Farewell) finish(p *Planner, r Result) bool {
 	return !slices.Equal(before, j.of.retired)
 }
 
-// planRetirement ends a retirement when every shard has its provers at once.
+// planRetirement ends a retirement when every copy may go at once.
 func (p *Planner) planRetirement() {
 	r := &p.retirement
 	if !p.local.Retiring {
@@ -74,62 +75,31 @@ func (p *Planner) succeeds(s *shard, distance uint64) bool {
 }
 
 // left reports whether a retiring peer has yet to hand a shard over.
-func (s *shard) left() bool { return s.held.any() && s.provers == nil }
+func (s *shard) left() bool { return s.held.any() && s.obstacle != 0 }
 
 // mayYetCopy reports whether a partner has lost its place only for being slow, as all are behind a slow line.
 func (s *shard) mayYetCopy(t *candidate) bool {
 	return t.liveness == live && t.summary != nil && !t.placed && !t.whole && !t.failing() && (t.owns() || s.fits(t))
 }
 
-// An Obstacle is what a retirement waits for. A greater one is less likely to end by itself.
-type Obstacle uint8
-
-// The obstacles. The zero one is none.
-const (
-	Copying Obstacle = iota + 1
-	Unshown
-	TooFewHosts
-	Silence
-	Unread
-	FileAway
-)
-
-// String says what is the matter, for the peer's operator.
-func (o Obstacle) String() string {
-	return [...]string{
-		Copying:     "other peers are still copying this one's shards, or showing their copies",
-		Unshown:     "some holders cannot show all that this peer has, and are being asked again",
-		TooFewHosts: "too few other hosts can take this peer's data. More peers with room must join, on other hosts",
-		Silence: "too few of the network's hosts answer, so a line may be down. Check the network, or have more peers join. " +
-			"Hosts that have gone for good are forgotten after a day",
-		Unread: "the folder has data that this peer cannot read, and that others have not shown. Check the disk, and the files' owner and mode",
-		FileAway: "a data file is missing or has lost blocks, and may have last copies. If you have it, put it back; the log names it. " +
-			"If it is gone for good, stop the peer, remove the file roll.* from its folder, and start it again",
-	}[o]
+// terms returns what a retiring peer makes do with for a shard, or nil if it is not retiring.
+func (p *Planner) terms(s *shard) *custody.Terms {
+	if !p.local.Retiring {
+		return nil
+	}
+	e := &p.extent
+	return &custody.Terms{Least: e.least(), Host: p.host, Silence: s.awaited > 0 || p.cutOff() || len(e.present) < min(len(e.known), e.least())}
 }
 
 // obstacle returns what a retirement waits for, once it has had the time that it usually needs.
-func (p *Planner) obstacle() (worst Obstacle) {
+func (p *Planner) obstacle() (worst custody.Obstacle) {
 	if !p.local.Retiring || p.wakeAt(p.retirement.since.Add(urgentPatience)) {
 		return 0
 	}
 	for _, s := range p.shards {
-		o := Copying
-		switch {
-		case !s.left():
-		case s.held.Unknown, s.held.Unread.Count() > 0:
-			o = Unread
-		case !p.enough(s) && (s.awaited > 0 || p.cutOff() || len(p.extent.present) < min(len(p.extent.known), p.extent.least())):
-			o = Silence
-		case !p.enough(s) && !slices.ContainsFunc(s.candidates, s.mayYetCopy):
-			o = TooFewHosts
-		case slices.ContainsFunc(s.places, (*candidate).failsProofs):
-			o = Unshown
+		if worst = max(worst, custody.Copying); s.left() {
+			worst = max(worst, s.obstacle)
 		}
-		worst = max(worst, o)
-	}
-	if worst == Unread && p.local.FileAway {
-		return FileAway
 	}
 	return worst
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/placement"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
 // Surplus and unwanted mirrors go until this share of the capacity is free.
@@ -39,9 +40,9 @@ func (p *Planner) room() (all, unpromised int64) {
 	all, unpromised = p.local.Free, p.local.Free
 	for _, s := range p.shards {
 		held := s.held.All.Bytes()
-		if all += held; s.state == Owned {
+		if all += held; s.state.Owns() {
 			unpromised -= s.size - held
-		} else if s.redundant || s.state == Mirror {
+		} else if s.redundant || s.state == custody.Mirror {
 			unpromised += held
 		}
 	}
@@ -84,16 +85,17 @@ func (p *Planner) allot() {
 		fits[need.Shard] = true
 	}
 	for _, s := range p.shards {
-		s.unfit = p.isNeeded(s) && !fits[s.id] && !p.local.Faulty || s.unfit && s.state == Dropping
-		switch s.standsIn = !fits[s.id] && p.mustStandIn(s); {
-		case s.standsIn:
-			p.own(s)
+		switch {
+		case !fits[s.id] && p.mustStandIn(s):
+			p.apply(s, custody.StandInNeeded)
 		case !p.isNeeded(s):
-			p.disown(s, s.idleState())
+			if p.apply(s, custody.Displaced); s.choice != nil {
+				p.wantMirror(s)
+			}
 		case p.local.Faulty && p.keepsThroughFault(s), !p.local.Faulty && fits[s.id]:
-			p.own(s)
+			p.apply(s, custody.Placed)
 		default:
-			p.disown(s, Yielded)
+			p.apply(s, custody.NoRoom)
 		}
 	}
 	if spare = max(min(spare, unpromised), 0) / (blobShare + 1) * blobShare; p.local.leaving() || p.local.Faulty {
@@ -140,30 +142,9 @@ func (p *Planner) keepsThroughFault(s *shard) bool {
 	ahead := func(t *candidate) bool {
 		return t.claim != nil && t.record.Sound() && (t.summary.Newer || s.held.Settled.Fewer(t.has))
 	}
-	return s.state == Owned && s.whole && (p.wakeAt(p.faultyAt.Add(usualPatience)) || !slices.ContainsFunc(s.candidates, ahead))
+	return s.state.Owns() && s.whole && (p.wakeAt(p.faultyAt.Add(usualPatience)) || !slices.ContainsFunc(s.candidates, ahead))
 }
 
 func (p *Planner) isNeeded(s *shard) bool {
-	return s.duty != placement.None && s.size > 0 && !p.local.leaving() && s.state != Dropping
-}
-
-func (p *Planner) own(s *shard) {
-	if s.state == Proving {
-		p.stop(s.proof)
-		s.proof = nil
-	}
-	p.enter(s, Owned)
-}
-
-func (p *Planner) disown(s *shard, state State) {
-	if s.state < Proving {
-		p.enter(s, state)
-	}
-}
-
-func (p *Planner) enter(s *shard, state State) {
-	if (s.state == Yielded) != (state == Yielded) {
-		p.ready.Wake = p.now // the walk took the opposite for granted
-	}
-	s.state = state
+	return s.duty != placement.None && s.size > 0 && !p.local.leaving() && s.release == nil
 }

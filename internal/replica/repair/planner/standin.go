@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
 // Where disks fill faster than shards move, a shard is left in a dozen parts, of which under eight are owned and fewer
@@ -61,7 +62,7 @@ func (p *Planner) isOutlasted(s *shard, surplus part) bool {
 // mustStandIn reports whether this peer's part of a shard has to stay in any case, and a full partner's could go if it were owned.
 // It would keep a place from a host with room, so it does that only where there are too few of those.
 func (p *Planner) mustStandIn(s *shard) bool {
-	if !s.homeless || s.held.Settled.Count() == 0 || s.state == Dropping || s.state == Mirror || s.redundant || p.local.leaving() || p.local.Faulty {
+	if !s.homeless || s.held.Settled.Count() == 0 || s.release != nil || s.state == custody.Mirror || s.redundant || p.local.leaving() || p.local.Faulty {
 		return false
 	}
 	ours := p.ownPart(s)

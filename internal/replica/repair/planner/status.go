@@ -3,6 +3,8 @@ package planner
 import (
 	"math/bits"
 	"slices"
+
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
 // A status tells partners when to ask for a summary again.
@@ -29,8 +31,8 @@ func (p *Planner) digest(n *Notice) (digest uint64) {
 	}
 	newer, filling := false, slices.ContainsFunc(p.local.Held, func(h Holding) bool { return h.Filling })
 	for _, s := range p.shards {
-		if h := s.held; s.state == Owned || h.All.Count() > 0 {
-			mix(uint64(s.id), bit(s.state == Owned), bit(s.state == Mirror))
+		if h := s.held; s.state.Owns() || h.All.Count() > 0 {
+			mix(uint64(s.id), bit(s.state.Owns()), bit(s.state == custody.Mirror))
 			if !filling { // or every pong would have its hearer plan and poll
 				mix(h.Settled[0].Digest, h.Settled[1].Digest)
 			}

@@ -3,7 +3,6 @@ package planner
 import (
 	"time"
 
-	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 )
 
@@ -45,7 +44,11 @@ const (
 	// as a far newcomer in the table. Routine audits are no rarer.
 	longestPause = 90 * time.Second
 	// recordLife is how long a peer's record outlasts the need for it, and the longest backoff.
-	recordLife = hint.FindingLife
+	recordLife = 10 * time.Minute
+	// proofLife is how old a proof may be when a copy goes, beyond the time that it would take to make them all again.
+	proofLife = 5 * time.Minute
+	// censusTime is how long a peer that starts with items and no count of hosts gives those to come back.
+	censusTime = 5 * time.Minute
 	// hostMemory is how long a retiring peer takes hosts that have fallen silent to be behind a line that is down.
 	hostMemory = 24 * time.Hour
 )

@@ -91,7 +91,7 @@ func (p *Planner) hasCorePlace(s *shard, c transport.Contact) bool {
 // watchDisplaced watches the holders that have lost their places, or their copies would not count. They
 // keep those until the new owners are whole, and what these have missed of the newest blocks shows only later.
 func (p *Planner) watchDisplaced(s *shard) {
-	if s.state != Owned || !s.mostHere || s.scarce() {
+	if !s.state.Owns() || !s.mostHere || s.scarce() {
 		return // it has no count to report, or a rescue comes first
 	}
 	if slices.ContainsFunc(s.places, func(t *candidate) bool { return !t.counts() }) {
@@ -238,7 +238,7 @@ func (p *Planner) lookAhead(s *shard, from, count int) {
 // take the shard: whoever nudged it has done that. It counts only those that have.
 func (p *Planner) judgeDuty(s *shard, placed bool) {
 	distance := s.point ^ uint64(p.Self.ID)
-	committed := s.state == Owned || s.invitedUntil > p.now && !p.wakeAt(s.since.Add(checkTime))
+	committed := s.state.Owns() || s.invitedUntil > p.now && !p.wakeAt(s.since.Add(checkTime))
 	switch {
 	case placed, p.wakeAt(s.joinedUntil), committed && !p.displaced(s, distance):
 		s.duty = placement.Chosen
@@ -263,7 +263,7 @@ func (p *Planner) displaced(s *shard, distance uint64) bool {
 			continue
 		}
 		// Before it begins, a peer gives its first audits a moment more.
-		proved := t.record.Sound() || s.state != Owned && !t.record.Faulted() && p.wakeAt(s.since.Add(urgentPatience))
+		proved := t.record.Sound() || !s.state.Owns() && !t.record.Faulted() && p.wakeAt(s.since.Add(urgentPatience))
 		if (d < distance || inCrowd) && !s.near.crowds.Has(d) && proved && s.suffices(t) && !s.rescuing(t) {
 			nearer.add(t.host)
 		}

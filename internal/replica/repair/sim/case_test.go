@@ -9,6 +9,7 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/audit"
 	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
 )
 
@@ -265,7 +266,7 @@ func TestAPullOfASlowLastCopyIsNotGivenUp(t *testing.T) {
 			w.run(100 * time.Millisecond)
 			for _, j := range pulls {
 				shard := j.Job.(*planner.Sync).Claim.Shard
-				if j.ended && j.flow != 0 && w.shards[shard].copies == 1 && j.n.notice.Standing(shard).State != planner.Owned {
+				if j.ended && j.flow != 0 && w.shards[shard].copies == 1 && j.n.notice.Standing(shard).State != custody.Owned {
 					t.Fatalf("at %v, %v gave shard %d up while its last copy was coming", w.now, j.n, shard)
 				}
 			}
@@ -310,7 +311,7 @@ func TestNothingIsHandedToTurncoats(t *testing.T) {
 		holders := slices.Clone(w.shards[0].holders)
 		holders[0].retiring = true
 		holders[0].planSoon(0)
-		for w.violation == nil && !slices.ContainsFunc(holders[0].notice.Shards, func(s planner.Standing) bool { return s.State == planner.Proving }) {
+		for w.violation == nil && !slices.ContainsFunc(holders[0].jobs, func(j *job) bool { _, proves := j.Job.(*planner.Proof); return proves }) {
 			w.run(10 * time.Millisecond)
 		}
 		for _, n := range holders[2:] {
@@ -372,7 +373,7 @@ func TestThousandsOfPeersLoseAFifth(t *testing.T) {
 }
 
 func (w *world) owners(shard item.Shard) []*node {
-	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.notice.Standing(shard).State != planner.Owned })
+	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.notice.Standing(shard).State != custody.Owned })
 }
 
 // The surplus lacks the newest block. So does one owner, whose disk takes no more.

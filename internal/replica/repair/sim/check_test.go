@@ -180,7 +180,7 @@ func (w *world) everyHostHas(shard item.Shard) bool {
 
 // checkRelease is called when a node lets go of its copy.
 func (w *world) checkRelease(n *node, s planner.Proved, began time.Duration, needed int) {
-	for _, c := range s.Holders {
+	for _, c := range s.Provers {
 		if shown := n.shown[showing{s.Shard, c.ID}]; n.has(s.Shard)&^shown.items != 0 || began-shown.at > proofAge {
 			w.violate("%v let shard %d go without a proof: it has %x, and %v showed %x at %v", n, s.Shard, uint64(n.has(s.Shard)), w.byID[c.ID], uint64(shown.items), shown.at)
 		}
@@ -195,12 +195,12 @@ func (w *world) checkCopies(n *node, s planner.Proved, began time.Duration, need
 	r.damage = slices.DeleteFunc(r.damage, func(d damage) bool { return w.now-d.at > repairTime })
 	copies := slices.DeleteFunc(slices.Clone(r.damage), func(d damage) bool { return d.at < began })
 	for _, other := range r.holders {
-		excused := other.apart && other.up || other.failedAt >= began || other.up && !other.paused && slices.Contains(s.Holders, other.Contact)
+		excused := other.apart && other.up || other.failedAt >= began || other.up && !other.paused && slices.Contains(s.Provers, other.Contact)
 		if other != n && (other.counts(shard) || excused) && other.crowdAt != int(shard) {
 			copies = append(copies, damage{host: other.host, items: other.has(shard)})
 		}
 	}
-	if least, none := fewest(itemsOf(s.Contents), copies); none != 0 || least < needed {
+	if least, none := fewest(itemsOf(s.Case.Owed()), copies); none != 0 || least < needed {
 		w.violate("%v let shard %d go without %d other copies%s", n, shard, needed, w.describe(shard))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
 )
 
@@ -17,13 +18,21 @@ const (
 	auditTime = 30 * time.Minute
 )
 
+// releases reports whether a node is about to drop a shard.
+func (n *node) releases(shard item.Shard) bool {
+	return slices.ContainsFunc(n.jobs, func(j *job) bool {
+		r, ok := j.Job.(*planner.Release)
+		return ok && !r.Retire && r.Shards[0].Shard == shard
+	})
+}
+
 // publish does as a bridge does: it writes items to the nearest hosts that take and serve them.
 func (w *world) publish(shard item.Shard, fresh items, copies int) {
 	var hosts []*node
 	for _, c := range closest(nil, w.table, w.shardBits.Point(shard), 0, len(w.table)) {
 		n := w.byID[c.ID]
 		state := n.notice.Standing(shard).State
-		if !n.counts(shard) || state == planner.Yielded || state == planner.Mirror || state == planner.Dropping ||
+		if !n.counts(shard) || state == custody.Yielded || state == custody.Mirror || n.releases(shard) ||
 			slices.ContainsFunc(hosts, func(other *node) bool { return other.host == n.host }) || !n.store(shard, fresh, true) {
 			continue
 		}

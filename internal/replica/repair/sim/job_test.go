@@ -10,6 +10,7 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/audit"
 	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
 	"github.com/larchain/tracewell/internal/storage/store"
 )
@@ -285,7 +286,7 @@ func (n *node) owned(other *node, shard item.Shard) holdings.Contents {
 
 func (j *job) prove(proof *planner.Proof) {
 	n, w, shard, ours := j.n, j.n.w, proof.Held.Shard, itemsOf(proof.Held.Contents)
-	if n.notice.Standing(shard).State == planner.Owned {
+	if n.notice.Standing(shard).State == custody.Owned {
 		w.violate("%v began a proof of shard %d, which it still claims", n, shard)
 	}
 	var holders []transport.Contact
@@ -303,7 +304,7 @@ func (j *job) prove(proof *planner.Proof) {
 		return outcome, took + 2*n.roundTrip()
 	}, func(result planner.Result) {
 		if result.Outcome == planner.Done { // it may have asked only those that had yet to pass
-			w.checkCopies(n, planner.Proved{Claim: proof.Held}, j.began, min(len(holders), item.Quorum))
+			w.checkCopies(n, planner.Proved{Shard: shard, Case: custody.Case{Copy: custody.Copy{Listed: proof.Held.Contents}}}, j.began, min(len(holders), item.Quorum))
 		}
 		j.end(result)
 	})
@@ -313,20 +314,20 @@ func (j *job) release(release *planner.Release) {
 	n, w := j.n, j.n.w
 	var holders []transport.Contact
 	for _, s := range release.Shards {
-		if n.notice.Standing(s.Shard).State == planner.Owned {
+		if n.notice.Standing(s.Shard).State == custody.Owned {
 			w.violate("%v began to release shard %d, which it still claims", n, s.Shard)
 		}
-		holders = append(holders, slices.DeleteFunc(slices.Clone(s.Holders), func(c transport.Contact) bool { return slices.Contains(holders, c) })...)
+		holders = append(holders, slices.DeleteFunc(slices.Clone(s.Provers), func(c transport.Contact) bool { return slices.Contains(holders, c) })...)
 	}
 	j.ask(holders, func(other *node) (planner.Outcome, time.Duration) {
 		for _, s := range release.Shards {
-			if slices.Contains(s.Holders, other.Contact) && n.owned(other, s.Shard).Fewer(s.Contents) {
+			if slices.Contains(s.Provers, other.Contact) && n.owned(other, s.Shard).Fewer(s.Case.Owed()) {
 				return planner.Lacking, 0
 			}
 		}
 		return planner.Done, 0
 	}, func(result planner.Result) {
-		changed := func(s planner.Proved) bool { return n.has(s.Shard) != itemsOf(s.Contents) }
+		changed := func(s planner.Proved) bool { return n.has(s.Shard) != itemsOf(s.Case.Owed()) }
 		if result.Outcome == planner.Done && (slices.ContainsFunc(release.Shards, changed) || release.Retire && len(release.Shards) != len(n.shards)) {
 			result.Outcome = planner.Failed
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
 )
 
@@ -99,7 +100,7 @@ func (n *node) Walk(point uint64, count int) (walk []hint.Entry) {
 func (n *node) HintsVersion() uint64 { return n.w.version + n.w.hints }
 
 func (n *node) mirrors(shard item.Shard) bool {
-	return n.notice.Standing(shard).State == planner.Mirror
+	return n.notice.Standing(shard).State == custody.Mirror
 }
 
 // expected returns the mirrors that a client would ask for a shard.
@@ -107,7 +108,7 @@ func (w *world) expected(shard item.Shard) (nodes []*node) {
 	client := &node{w: w}
 	durable, mirrors := hint.Holders(client.Walk(w.shardBits.Point(shard), hint.Depth), client.Host)
 	for _, e := range append(durable, mirrors...) {
-		if n := w.byID[e.ID]; e.Mirrors && n.notice.Standing(shard).State != planner.Owned {
+		if n := w.byID[e.ID]; e.Mirrors && n.notice.Standing(shard).State != custody.Owned {
 			nodes = append(nodes, n)
 		}
 	}
@@ -181,7 +182,7 @@ func TestMirrorsNeverCountAsCopies(t *testing.T) {
 		watched := 0
 		for _, n := range w.nodes {
 			for _, s := range n.notice.Shards {
-				if s.State != planner.Owned {
+				if s.State != custody.Owned {
 					continue
 				}
 				if slices.ContainsFunc(n.watch, func(c transport.Contact) bool { return w.byID[c.ID].mirrors(s.Shard) }) {
@@ -340,7 +341,7 @@ func TestMirrorsGiveWayToDurableData(t *testing.T) {
 		}
 		for _, n := range w.nodes {
 			for _, s := range n.notice.Shards {
-				if s.State == planner.Yielded || n.notice.Mirrors {
+				if s.State == custody.Yielded || n.notice.Mirrors {
 					t.Errorf("%v offers mirrors: %v, and has %+v", n, n.notice.Mirrors, s)
 				}
 			}

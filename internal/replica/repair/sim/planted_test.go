@@ -21,9 +21,9 @@ type plant struct {
 var plants = []plant{
 	{"a failed proof passes", "proof.go", "s.candidate(q); v.Outcome == Done ||", "s.candidate(q); PLANTED || v.Outcome == Done ||",
 		"NothingIsHandedToTurncoats", "without a proof"},
-	{"too few holders are asked", "proof.go", "case len(provers) >= item.Copies:", "case len(provers) >= item.Copies, PLANTED && len(provers) > 0:",
+	{"too few holders are asked", "../custody/release.go", "case len(hosts) == item.Copies && !unshownCore:", "case len(hosts) == item.Copies && !unshownCore, PLANTED && len(hosts) > 0:",
 		"NothingIsHandedToTurncoats", "other copies"},
-	{"a crowd has places", "neighbourhood.go", "if !n.crowds.Has(distances[i]) {", "if PLANTED || !n.crowds.Has(distances[i]) {",
+	{"a crowd has places", "neighbourhood.go", "n.crowds = placement.FindCrowds(distances, shell)", "if n.crowds = placement.FindCrowds(distances, shell); PLANTED {\nn.crowds = placement.FindCrowds(nil, shell)\n}",
 		"ACrowdNeverCounts/20_packed", "other copies"},
 	{"a full peer has a place", "walk.go", "known && !t.owns() && !s.fits(t),", "!PLANTED && known && !t.owns() && !s.fits(t),",
 		"FullPeers", "copies, want 5"},
@@ -63,7 +63,10 @@ func buildPlanted(t *testing.T) string {
 	dir := t.TempDir()
 	planner, err := filepath.Abs("../planner")
 	must(err)
-	texts := map[string]string{"plant.go": "package planner\nimport \"os\"\nvar plant = os.Getenv(\"PLANT\")\n"}
+	texts := map[string]string{}
+	for _, pkg := range []string{"planner", "custody"} {
+		texts["../"+pkg+"/plant.go"] = "package " + pkg + "\nimport \"os\"\nvar plant = os.Getenv(\"PLANT\")\n"
+	}
 	for _, p := range plants {
 		if texts[p.file] == "" {
 			text, err := os.ReadFile(filepath.Join(planner, p.file))
@@ -77,8 +80,9 @@ func buildPlanted(t *testing.T) string {
 	}
 	replace := map[string]string{}
 	for file, text := range texts {
-		replace[filepath.Join(planner, file)] = filepath.Join(dir, file)
-		must(os.WriteFile(filepath.Join(dir, file), []byte(text), 0o644))
+		planted := filepath.Join(dir, fmt.Sprint(len(replace), ".go"))
+		replace[filepath.Join(planner, file)] = planted
+		must(os.WriteFile(planted, []byte(text), 0o644))
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replace})
 	must(err)

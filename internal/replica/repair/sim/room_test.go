@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/proof/item"
-	"github.com/larchain/tracewell/internal/replica/repair/planner"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
 // growTo has a bridge write blocks, one after each gap, until every shard has so many. Before each round, strike is called.
@@ -72,7 +72,7 @@ func TestAPeerOffersOnlyRoomThatItWillGive(t *testing.T) {
 		}
 		w.run(time.Minute)
 		for _, n := range w.nodes {
-			if n.used == 0 && n.notice.Spare > w.bytes(firstItems) && n.notice.Standing(item.Shard(n.ID>>63)).State == planner.Yielded {
+			if n.used == 0 && n.notice.Spare > w.bytes(firstItems) && n.notice.Standing(item.Shard(n.ID>>63)).State == custody.Yielded {
 				t.Errorf("%v offers %d bytes, and has no room for %d", n, n.notice.Spare, w.bytes(firstItems))
 			}
 		}
