@@ -130,7 +130,7 @@ func (w *watch) look(ctx context.Context, settled Ranges, again ...uint64) (l lo
 	}
 	taker := census.New(&root, w.stranger, w.cfg.Verifier)
 	defer taker.Close()
-	c, err := taker.Take(ctx, again...)
+	c, err := taker.TakeForLosses(ctx, again...)
 	if err != nil || c.Peers-c.Unheard < w.expected/2 {
 		// From the small side of a partition nearly everything looks lost.
 		// If the others are really gone, that is believed a few rounds later.

@@ -23,7 +23,7 @@ const falseHolders = 256
 // for any other request. Every liar hides true pointers, and says that all is well.
 func (a *Actor) hints(x exchange) []byte {
 	if x.kind() == census.TypeVitals {
-		return census.Vitals{Free: math.MaxInt64}.Encode()
+		return census.Vitals{Free: math.MaxInt64, Visited: true}.Encode()
 	}
 	q, err := pointer.DecodeLookup(x.req.Body)
 	if err != nil {

@@ -88,6 +88,8 @@ type Checker struct {
 	mu      sync.Mutex
 	addr    netip.AddrPort // in use, or last tried
 	verdict verdict
+	// visitor is a host that got through although this peer had not called it. A verdict of unreachable clears it.
+	visitor netip.AddrPort
 	// stalled counts the observations since the last new voter that elected no address.
 	stalled int
 	turn    int // among the ports to try
@@ -142,6 +144,18 @@ func (k *Checker) State() (netip.AddrPort, wire.Reach) {
 	return k.addr, k.verdict.reach
 }
 
+// Visited reports whether a stranger has got through. A peer can be reachable
+// without that: where there are no strangers, hosts that it has called have to do.
+func (k *Checker) Visited() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.visited()
+}
+
+func (k *Checker) visited() bool {
+	return k.visitor.IsValid() && k.addr.IsValid() && isOutside(k.visitor, k.addr)
+}
+
 // nudge has a peer without a verdict try again soon, since it has heard of another.
 func (k *Checker) nudge() {
 	if _, reach := k.State(); reach == wire.Unchecked {
@@ -184,6 +198,9 @@ func (k *Checker) change(f func()) {
 	if changed && reach == wire.Unchecked {
 		close(k.decided)
 	}
+	if k.verdict.reach == wire.Unreachable {
+		k.visitor = netip.AddrPort{}
+	}
 	k.mu.Unlock()
 	if changed {
 		k.owner.Changed()
@@ -193,7 +210,12 @@ func (k *Checker) change(f func()) {
 // isStranger reports whether a packet from a host would have to pass a router
 // that has forgotten the host, on its way to an address of this peer.
 func (k *Checker) isStranger(from, to netip.AddrPort, memory time.Duration) bool {
-	return from.Addr() != to.Addr() && routing.MayName(to, from) && k.cfg.Sent.QuietFor(from.Addr(), memory)
+	return isOutside(from, to) && k.cfg.Sent.QuietFor(from.Addr(), memory)
+}
+
+// isOutside reports whether a packet from a host would have to pass a router that is in front of an address.
+func isOutside(from, to netip.AddrPort) bool {
+	return from.Addr() != to.Addr() && routing.MayName(to, from)
 }
 
 // dialed takes in a dial that has arrived.
@@ -205,7 +227,7 @@ func (k *Checker) dialed(number wire.Dial, from netip.AddrPort) {
 		}
 		beat.Signal(d.arrived)
 		if k.isStranger(from, d.addr, RouterMemory) {
-			k.addr = d.addr
+			k.addr, k.visitor = d.addr, from
 			k.verdict.reached()
 			d.pass()
 		}
@@ -220,8 +242,13 @@ func (k *Checker) CalledBy(from netip.AddrPort) {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if k.addr.IsValid() && !k.isStranger(from, k.addr, LongestMemory) || time.Now().Before(k.cfg.FilteredUntil) {
+		return
+	}
+	if k.verdict.reach != wire.Unreachable && !k.visited() {
+		k.visitor = from
+	}
 	switch {
-	case k.addr.IsValid() && !k.isStranger(from, k.addr, LongestMemory), time.Now().Before(k.cfg.FilteredUntil):
 	case k.verdict.reach == wire.Unchecked:
 		k.verdict.visited = true
 	case k.verdict.reach == wire.Reachable && time.Since(k.cfg.Sent.start) > LongestMemory:
@@ -391,7 +418,7 @@ func (k *Checker) observe(ctx context.Context, c routing.Caller, relay transport
 	k.mu.Lock()
 	k.asked.Put(relay.Addr.Addr(), time.Now())
 	k.mu.Unlock()
-	ask := transport.Ask{Body: wire.Observe{From: self}.Encode(), Limit: 32 + 26*wire.MaxDialers}
+	ask := transport.Ask{Body: wire.Observe{From: self}.Encode(), Limit: wire.MaxObservationSize}
 	reply, err := c.Do(ctx, relay, ask)
 	if errors.Is(err, transport.ErrWrongPeer) { // any peer will do, and this address may be the only way in
 		reply, err = c.Do(ctx, transport.Contact{Addr: relay.Addr}, ask)

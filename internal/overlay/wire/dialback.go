@@ -33,6 +33,9 @@ func DecodeObserve(body []byte) (Observe, error) {
 // MaxDialers is the most dialers in an [Observation].
 const MaxDialers = 32
 
+// MaxObservationSize bounds an encoded [Observation].
+const MaxObservationSize = 32 + 26*MaxDialers
+
 // An Observation answers an [Observe].
 type Observation struct {
 	// Addr is where the request came from.

@@ -83,6 +83,9 @@ type Census struct {
 	Failing int `json:"failing_peers"`
 	// Unheard counts those of Failing that fell silent, or were too busy to list or send, which says nothing of their disks.
 	Unheard int `json:"-"`
+	// Unconfirmed counts the sound peers whose copies are left out, because this host
+	// runs a peer, and no stranger is known to have reached them.
+	Unconfirmed int `json:"unconfirmed_peers"`
 	// HostsWithRoom counts the hosts of sound peers that say they can store more.
 	HostsWithRoom int `json:"hosts_with_room"`
 	// Newest is the newest block under a signed checkpoint.
@@ -110,6 +113,9 @@ type Census struct {
 	LostLocators []item.Shard `json:"lost_locator_shards"`
 	// Problems is nil, unless [Taker.Check] took the census.
 	Problems []Problem `json:"problems,omitzero"`
+
+	// doubtful counts those of Scarce that would not be, if the copies of the Unconfirmed counted.
+	doubtful int
 }
 
 // A member is a peer that answered.
@@ -120,8 +126,10 @@ type member struct {
 	sound   bool
 	unheard bool
 	// sheds says that it is sound, but has served only upkeep. It shows that blocks exist, and is no copy of them.
-	sheds  bool
-	vitals *Vitals // nil if it gave none
+	sheds bool
+	// hidden says that dialers could not reach it, and unconfirmed that no stranger is known to have. Neither is a copy.
+	hidden, unconfirmed bool
+	vitals              *Vitals // nil if it gave none
 }
 
 // An inquiry is one census while it is being taken.
@@ -132,6 +140,15 @@ type inquiry struct {
 
 // Take questions and audits every peer that it can find. Its sample of heads begins with some blocks: an earlier census's Incomplete.
 func (t *Taker) Take(ctx context.Context, again ...uint64) (*Census, error) {
+	return t.take(ctx, again, t.confirmReach)
+}
+
+// TakeForLosses is [Taker.Take] for a caller that counts no copies. It spares the test of who can reach them.
+func (t *Taker) TakeForLosses(ctx context.Context, again ...uint64) (*Census, error) {
+	return t.take(ctx, again, func(context.Context, []member, []transport.Contact) {})
+}
+
+func (t *Taker) take(ctx context.Context, again []uint64, confirm func(context.Context, []member, []transport.Contact)) (*Census, error) {
 	if err := t.orient(ctx); err != nil {
 		return nil, err
 	}
@@ -152,6 +169,7 @@ func (t *Taker) Take(ctx context.Context, again ...uint64) (*Census, error) {
 	members := make([]member, len(live))
 	each(len(live), func(i int) { members[i] = q.question(ctx, live[i], size) })
 	q.weighShedding(ctx, members, size)
+	confirm(ctx, members, live)
 	c := q.count(ctx, members, size, again)
 	if err := context.Cause(ctx); err != nil {
 		return nil, err
@@ -250,26 +268,4 @@ func (t inquiry) audit(ctx context.Context, remote holdings.Remote, claims []hol
 	a := audit.Draw(claims, size)
 	a.Parts, a.Patient = audit.HeadAndOnePart, true
 	return t.line.ask(ctx, func() error { return a.Run(ctx, t.fetcher, remote) })
-}
-
-// disowns reports whether a peer says that strangers cannot reach it at the address
-// where it has just answered. Its router may know this machine, if a peer runs here too.
-func (t *Taker) disowns(ctx context.Context, c transport.Contact) bool {
-	reach := t.reachAt(ctx, c)
-	return reach == wire.Unreachable || reach == wire.Elsewhere
-}
-
-// reachAt returns a peer's word on an address, or [wire.Unchecked] if it gives none.
-func (t *Taker) reachAt(ctx context.Context, c transport.Contact) wire.Reach {
-	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
-	defer cancel()
-	reply, err := t.endpoint.Do(ctx, c, transport.Ask{Body: wire.Ping{To: c.Addr}.Encode(), Class: transport.Urgent, Limit: 1})
-	if err != nil {
-		return wire.Unchecked // the audit will tell
-	}
-	pong, err := wire.DecodePong(reply.Body)
-	if err != nil {
-		return wire.Unchecked
-	}
-	return pong.Reach
 }

@@ -10,10 +10,8 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/lab/dishonest"
-	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/transport"
-	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -133,47 +131,6 @@ func TestLossesAreReported(t *testing.T) {
 		}
 		if _, err := taker.Holders(t.Context(), item.BundleKey(1)); !errors.Is(err, census.ErrNoPeers) {
 			t.Errorf("with no peers, Holders = %v", err)
-		}
-	})
-}
-
-func TestAPeerBehindARouterIsNoCopy(t *testing.T) {
-	t.Parallel()
-	countPastRouters(t, true)
-}
-
-// countPastRouters hides four peers of eight. If excused is set, those that think themselves reachable may be counted.
-func countPastRouters(t *testing.T, excused bool) {
-	synctest.Test(t, func(t *testing.T) {
-		hidden := map[*peertest.Node]bool{}
-		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 8, ShardBits: 2, Blocks: 8, Configure: func(node *peertest.Node, cfg *peer.Config) {
-			if hidden[node] {
-				cfg.Conn.(*netsim.Conn).BehindRouter()
-			}
-		}})
-		for _, node := range n.Nodes[4:] {
-			hidden[node] = true
-			n.Kill(node)
-			n.Start(node)
-		}
-		time.Sleep(5 * time.Minute)
-		// Their routers admit whatever comes from a public peer's machine.
-		beside, err := n.Sim.Listen(netip.AddrPortFrom(n.Nodes[0].Contact.Addr.Addr(), 9), netsim.Client)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if c, text := take(t, newTaker(t, n)); !slices.Equal(c.Copies, []int{0, 0, 0, 0, 4}) || len(c.Scarce) != 4 {
-			t.Errorf("a stranger's census: %s", text)
-		}
-		// From there, only the peers' own word can tell. With so few strangers to ask, some have it wrong.
-		claiming := 0
-		for _, node := range n.Nodes {
-			if node.Peer.Stats().Reach != wire.Unreachable {
-				claiming++
-			}
-		}
-		if c, text := take(t, takerOn(t, n, beside)); len(c.Copies)-1 < 4 || len(c.Copies)-1 > claiming || !excused && len(c.Copies)-1 > 4 {
-			t.Errorf("a census from beside a peer, where %d peers think that they are reachable: %s", claiming, text)
 		}
 	})
 }

@@ -46,10 +46,14 @@ func (t *Taker) Check(ctx context.Context, l Limits) (*Census, error) {
 	return second.verdict()
 }
 
-// verdict returns a checked census, unless its problems rest on the word of a minority.
+// verdict returns a checked census, unless its problems rest on the word of a minority, or on what cannot be seen from here.
 func (c *Census) verdict() (*Census, error) {
 	if len(c.Problems) > 0 && 2*c.Unheard > c.Peers {
 		return nil, fmt.Errorf("%w: %d of %d peers fell silent or were busy", ErrUnclear, c.Unheard, c.Peers)
+	}
+	if len(c.Problems) == 1 && c.Problems[0].Kind == "scarce" && c.doubtful == len(c.Scarce) {
+		return nil, fmt.Errorf("%w: %s can be on %d hosts only with %s %s",
+			ErrUnclear, plural(uint64(c.doubtful), "shard"), item.Quorum, plural(uint64(c.Unconfirmed), "peer"), unconfirmedAdvice)
 	}
 	return c, nil
 }

@@ -180,7 +180,7 @@ func TestCheckFailsOnWhatRepairDoesNotMend(t *testing.T) {
 }
 
 func FuzzDecodeVitals(f *testing.F) {
-	f.Add(census.Vitals{Quiet: time.Hour, Free: 1 << 40}.Encode())
+	f.Add(census.Vitals{Quiet: time.Hour, Free: 1 << 40, Visited: true}.Encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if v, err := census.DecodeVitals(body); err == nil && (v.Quiet < 0 || v.Free < 0 || !bytes.Equal(v.Encode(), body)) {
 			t.Errorf("%x decodes as %+v", body, v)

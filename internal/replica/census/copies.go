@@ -9,17 +9,17 @@ import (
 	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
-// wholeCopies counts the hosts with a whole copy of the shard at a point. One
+// wholeCopies counts the hosts of some whole copies of the shard at a point. One
 // owner may run every peer in a crowd, so those count as one, and it says if there are any.
 //
 // Of a faint crowd it takes the holders' own view, which shows in where they have put the shard: on
 // eight hosts beyond the crowd if they see it, and on all of the core that has room if they do not.
-func (t *Taker) wholeCopies(members []member, copies []copyOf, point uint64) (count int, crowded bool) {
+func (t *Taker) wholeCopies(members []member, whole []copyOf, point uint64) (count int, crowded bool) {
 	distances, radius := t.distancesFrom(point), t.table.Radius(item.Copies)
 	crowds := placement.FindPlainCrowds(distances, t.table.Size())
 	hosts, owners := map[netip.Prefix]bool{}, map[netip.Prefix]bool{}
 	var sizes []int64
-	for _, c := range wholeAmong(copies) {
+	for _, c := range whole {
 		owner := t.table.Host(c.remote.Peer)
 		if hosts[owner] = true; crowds.Has(uint64(c.remote.Peer.ID) ^ point) {
 			owner, crowded = netip.Prefix{}, true

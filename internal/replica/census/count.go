@@ -23,6 +23,8 @@ type copyOf struct {
 	surplus bool
 	// unserved says that clients cannot get it.
 	unserved bool
+	// unconfirmed says that they may not be able to.
+	unconfirmed bool
 }
 
 // count works out a census from what the members have proved.
@@ -41,12 +43,14 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 			}
 			continue
 		}
-		if m.sheds {
+		if m.sheds || m.hidden {
 			c.Failing++
+		} else if m.unconfirmed {
+			c.Unconfirmed++
 		}
 		for _, claim := range m.claims {
 			if c.Loading = c.Loading || claim.Filling; claim.Contents.Count() > 0 {
-				shards[claim.Shard] = append(shards[claim.Shard], copyOf{m.remote, claim.Contents, claim.Mirror, claim.Surplus, m.sheds})
+				shards[claim.Shard] = append(shards[claim.Shard], copyOf{m.remote, claim.Contents, claim.Mirror, claim.Surplus, m.sheds || m.hidden, m.unconfirmed})
 			}
 		}
 	}
@@ -84,12 +88,17 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 			c.LostLocators = append(c.LostLocators, shard)
 		}
 		if thin || len(shards[shard]) > 0 {
-			n, crowded := t.wholeCopies(members, shards[shard], t.sharding.Point(shard))
+			whole := wholeAmong(shards[shard])
+			atMost, _ := t.wholeCopies(members, whole, t.sharding.Point(shard))
+			whole = slices.DeleteFunc(whole, func(c copyOf) bool { return c.unconfirmed })
+			n, crowded := t.wholeCopies(members, whole, t.sharding.Point(shard))
 			if crowded {
 				c.Crowded = append(c.Crowded, shard)
 			}
 			if len(shards[shard]) > 0 && n < item.Quorum {
-				c.Scarce = append(c.Scarce, shard)
+				if c.Scarce = append(c.Scarce, shard); atMost >= item.Quorum {
+					c.doubtful++
+				}
 			}
 			c.Copies = append(c.Copies, make([]int, max(n+1-len(c.Copies), 0))...)
 			c.Copies[n]++

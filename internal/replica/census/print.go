@@ -7,12 +7,17 @@ import (
 	"text/tabwriter"
 )
 
+const unconfirmedAdvice = "that no stranger is known to have reached. This machine runs a peer, so it is no stranger: run this once on one that does not"
+
 // Print writes the census for a person to read.
 func (c *Census) Print(w io.Writer) error {
 	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(t, "Peers\t%d on %d hosts", c.Peers, c.Hosts)
 	if c.Failing > 0 {
 		fmt.Fprintf(t, "; %d failed an audit or are unreachable, and their copies are not counted", c.Failing)
+	}
+	if c.Unconfirmed > 0 {
+		fmt.Fprintf(t, "\nNot counted\t%s %s", plural(uint64(c.Unconfirmed), "peer"), unconfirmedAdvice)
 	}
 	fmt.Fprintf(t, "\nHosts with room\t%d", c.HostsWithRoom)
 	if c.full() {

@@ -22,10 +22,11 @@ const (
 // A Reporter tells a peer's [Vitals] to whoever takes a census. Route
 // [TypeVitals] to it, and call Run. It is safe for concurrent use.
 type Reporter struct {
-	log    *history.Log
-	folder disk.FS
-	free   func() int64
-	last   atomic.Pointer[growth]
+	log     *history.Log
+	folder  disk.FS
+	free    func() int64
+	visited func() bool
+	last    atomic.Pointer[growth]
 }
 
 // A growth is when the history reached a size.
@@ -39,8 +40,8 @@ func (g growth) encode() []byte {
 }
 
 // NewReporter returns a reporter that goes on from what the folder has.
-func NewReporter(log *history.Log, folder disk.FS, free func() int64) *Reporter {
-	r := &Reporter{log: log, folder: folder, free: free}
+func NewReporter(log *history.Log, folder disk.FS, free func() int64, visited func() bool) *Reporter {
+	r := &Reporter{log: log, folder: folder, free: free, visited: visited}
 	last := growth{log.Size(), time.Now()}
 	if saved, err := disk.ReadFile(folder, quietFile); err == nil {
 		in := codec.NewReader(saved)
@@ -77,5 +78,6 @@ func (r *Reporter) Run(ctx context.Context) {
 
 // Serve implements [transport.Handler].
 func (r *Reporter) Serve(context.Context, transport.Request) transport.Response {
-	return transport.Response{Body: Vitals{Quiet: max(time.Since(r.last.Load().at), 0), Free: r.free()}.Encode(), Class: transport.Urgent}
+	v := Vitals{Quiet: max(time.Since(r.last.Load().at), 0), Free: r.free(), Visited: r.visited()}
+	return transport.Response{Body: v.Encode(), Class: transport.Urgent}
 }

@@ -20,11 +20,17 @@ type Vitals struct {
 	Quiet time.Duration
 	// Free is its room for more items, in bytes.
 	Free int64
+	// Visited says that a host which it had not called has got through to it, and that it has not found itself unreachable since.
+	Visited bool
 }
 
 // Encode returns the reply.
 func (v Vitals) Encode() []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(nil, uint64(v.Quiet/time.Second)), uint64(v.Free))
+	b := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(v.Quiet/time.Second)), uint64(v.Free))
+	if v.Visited {
+		b = append(b, 1)
+	}
+	return b
 }
 
 // DecodeVitals reads a reply.
@@ -33,6 +39,9 @@ func DecodeVitals(body []byte) (Vitals, error) {
 	v := Vitals{Quiet: time.Duration(r.Int(math.MaxInt32)) * time.Second, Free: int64(r.Uvarint())}
 	if v.Free < 0 {
 		r.Fail("more room than any disk has")
+	}
+	if v.Visited = r.Len() > 0; v.Visited && r.Byte() != 1 {
+		r.Fail("an unknown flag")
 	}
 	return v, r.Finish()
 }

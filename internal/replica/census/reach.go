@@ -1,0 +1,76 @@
+package census
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/overlay/reach"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+)
+
+// A copy counts only if a stranger can get it. A census is that stranger, unless a peer runs on its
+// host: other peers have then called the host, and their routers may admit it. This file covers that case.
+
+// observers is how many peers are asked where the census calls from. One honest answer is enough.
+const observers = 8
+
+// confirmReach marks the members that strangers cannot reach, or are not known to.
+//
+// Dialers find out a peer that lies, but only if most of them are strangers to it. A small network has none, and
+// there an honest peer may only presume that it is reachable. So it must also say that a stranger has got through.
+func (t *Taker) confirmReach(ctx context.Context, members []member, live []transport.Contact) {
+	own := t.ownAddresses(ctx, live)
+	isOwn := func(c transport.Contact) bool { return slices.Contains(own, c.Addr.Addr()) }
+	if len(own) > 0 && !slices.ContainsFunc(live, isOwn) {
+		return
+	}
+	dialers := reach.NewDialers(t.table)
+	each(len(members), func(i int) {
+		m := &members[i]
+		if peer := m.remote.Peer; m.sound && !(isOwn(peer) && peer.Addr.Addr().IsLoopback()) { // where there is neither router nor stranger
+			m.hidden = errors.Is(dialers.Check(ctx, t.endpoint, peer), reach.ErrHidden)
+			m.unconfirmed = !m.hidden && (m.vitals == nil || !m.vitals.Visited)
+		}
+	})
+}
+
+// ownAddresses returns where some peers see this host's packets come from.
+func (t *Taker) ownAddresses(ctx context.Context, live []transport.Contact) []netip.Addr {
+	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+	defer cancel()
+	seen := make([]netip.Addr, min(observers, len(live)))
+	each(len(seen), func(i int) {
+		ask := transport.Ask{Body: wire.Observe{}.Encode(), Class: transport.Urgent, Limit: wire.MaxObservationSize}
+		if reply, err := t.endpoint.Do(ctx, live[i*len(live)/len(seen)], ask); err == nil {
+			if o, err := wire.DecodeObservation(reply.Body); err == nil {
+				seen[i] = o.Addr.Addr()
+			}
+		}
+	})
+	return slices.DeleteFunc(seen, func(ip netip.Addr) bool { return !ip.IsValid() })
+}
+
+// disowns reports whether a peer says that strangers cannot reach it at the address
+// where it has just answered. Its router may know this machine, if a peer runs here too.
+func (t *Taker) disowns(ctx context.Context, c transport.Contact) bool {
+	reach := t.reachAt(ctx, c)
+	return reach == wire.Unreachable || reach == wire.Elsewhere
+}
+
+// reachAt returns a peer's word on an address, or [wire.Unchecked] if it gives none.
+func (t *Taker) reachAt(ctx context.Context, c transport.Contact) wire.Reach {
+	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+	defer cancel()
+	reply, err := t.endpoint.Do(ctx, c, transport.Ask{Body: wire.Ping{To: c.Addr}.Encode(), Class: transport.Urgent, Limit: 1})
+	if err != nil {
+		return wire.Unchecked // the audit will tell
+	}
+	pong, err := wire.DecodePong(reply.Body)
+	if err != nil {
+		return wire.Unchecked
+	}
+	return pong.Reach
+}
