@@ -24,7 +24,8 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [crowds](crowds.md) | The holders of a hot item name enough caches at once. "Crowd" means clients here | its caches, by [hot-items](hot-items.md) |
 | [refusal-reasons](refusal-reasons.md) | `invalid_proof` needs both lies and a network that answers | |
 | [auditor-parallelism](auditor-parallelism.md) | A range of blocks steers its own parallelism | its turns on the line, by [one-queue](one-queue.md) |
-| [unknown-hashes](unknown-hashes.md) | `not_found` needs denials from most of the nearest peers | its search, by [fetch-planner](fetch-planner.md) |
+| [unknown-hashes](unknown-hashes.md) | `not_found` needs denials from most of the nearest peers | its search, by [fetch-planner](fetch-planner.md); its reason, by [proved-refusals](proved-refusals.md) |
+| [proved-refusals](proved-refusals.md) | `not_found` needs a proof. A hash that nobody delivers is `unavailable`, and the history of outages is deleted | |
 | [racing](racing.md) | Race the holders, hedge, and send parity | by [fetch-planner](fetch-planner.md) and [paid-flights](paid-flights.md) |
 | [round-trips](round-trips.md) | A locator's holders introduce a far client to the bundle's | by [paid-flights](paid-flights.md) |
 | [overload](overload.md) | A client that sees signs of overload asks less | by [fetch-planner](fetch-planner.md) and [one-queue](one-queue.md) |
@@ -65,6 +66,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [upkeep](upkeep.md) | Doubted peers stop copying, and newcomers beyond the radius wait in reserve | |
 | [pull-bytes](pull-bytes.md) | A pull names its code by hash, and shares stubs | |
 | [status-check](status-check.md) | `status --check` takes the checkpoint's age from the peers | |
+| [status-beside-a-peer](status-beside-a-peer.md) | On a peer's machine, a copy counts only if dialers reach it and a stranger has | |
 | [real-use](real-use.md) | The tools tried as a new user would: four faults, timings, and Windows | |
 | [write-path](write-path.md) | One offer for each peer, and peers pass bundles on | its pacing, by [placer](placer.md) and [shuffle](shuffle.md) |
 | [repair](repair.md) | Holders watch, audit and nudge, and the next peer pulls | its rules, by [repair-planner](repair-planner.md) |

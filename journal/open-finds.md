@@ -33,12 +33,12 @@ The scripts are in `blackbox/cases`.
 - Of 400 batches of 1,000 entries at once, none was answered in whole, once, on busy cores.
 - The last step of `blackbox faults` counts a mirror as a copy.
 - `blackbox faults -seed 461907468`, on 3 shared cores, had one refusal after 8.6 s.
-- With no attesters, a stored hash past the pin is `too_recent` only when the time runs out, and [another network's shorter chain](bugs/pin-alone-takes-any-denial.md) goes unnoticed.
+- With no attesters, a stored hash past the pin is `too_recent` only when the time runs out.
 - A partners' backfill with slow peers once took 194 s to end, against 40. A bridge once said `no_peers` for minutes while half of its 8 peers, at 100 kbit/s, were kept busy by readers.
 - A data file that arrives within one fsync of a write is overwritten. A wrong index that passes both samples is believed until a read meets a wrong entry. A kill between a drop and its sweep may forget the sweep.
 - Data files that are copied over those of a running peer make it refuse nearly everything until a restart, with no advice in `/health`.
 - On a full disk the roll is written in place, so a power loss can tear it, and the next start then awaits no file.
-- A last holder that is back from a long partition may still wait in a backfill. An owner that trails a bridge denies that backfill's own items.
+- A last holder that is back from a long partition may still wait in a backfill.
 - With a restarted peer's quiet cut to 27 s, two simulated days left a shard at 7 copies for too long. That change was undone, and the cause may be a fault of its own.
 - A holder that returns with its key and an older disk may pass for a witness of an outage. So may a peer that came back just before it, or that missed two.
 - Six minutes after 109 faults among about 30 peers with no mirrors, half of all unknown hashes were still `unavailable`, though every shard had 8 copies. A run with mirrors did not show it.

@@ -17,3 +17,5 @@
 **Cost.** 2 to 8 bytes more in a stay. An unknown hash can be `unavailable` for a day where all the nearest survivors were away during an outage, even if nothing was stored meanwhile.
 
 **What is left,** by the code and not tried. A peer still counts as a witness if it came back just before the holders went, too late to copy from them. Of two absences that each span an outage, the first is forgotten.
+
+**Since then.** `not_found` [needs a proof](../proved-refusals.md). Of the rules on who may deny, only the wait of a starting peer for its table is left.

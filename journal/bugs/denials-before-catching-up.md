@@ -18,3 +18,5 @@ A client's fresh table again outweighs its guides. [That was taken back once](..
 
 **Second try.** `TestAnOwnerWithAnEmptyDiskDeniesNothingUntilItHasCaughtUp` failed in CI, and then 1 run in 6: a peer denied for every shard once it had copied its first. A starting peer that has had to copy a shard is unsure of the others within its radius. It then passed 560 runs.
 The first form woke the planner when that doubt ended, and the changed timing made a seed of `TestEveryScarceShardIsRescuedInTime/heavy_shards` late. The doubt carries its own end instead. The late rescues of heavy shards are a known issue, and that is no fix for them.
+
+**Since then.** `not_found` [needs a proof](../proved-refusals.md). Of the rules on who may deny, only the wait of a starting peer for its table is left.

@@ -15,3 +15,5 @@ Pings do not say who holds which shard, and only an owner has its partners' summ
 `TestManyFullSurvivorsHideNoLostHolders` and `TestASettledNewcomerHidesNoLostHolders` show the first two, which are [since fixed](outage-hidden.md). The full peers must hold other shards: one that holds nothing is not sound, and hides nothing.
 
 **Test.** `TestAFullPeerThatSurvivesIsNotTakenForAHolder`.
+
+**Since then.** `not_found` [needs a proof](../proved-refusals.md). Of the rules on who may deny, only the wait of a starting peer for its table is left.

@@ -14,3 +14,5 @@ It was not shown on real processes. A false `not_found` needs most of a key's re
 **Left.** An owner that trails the bridge still denies the running backfill's items that have not reached it. Their five holders are near the key.
 
 **Tests.** `TestAnOwnerDeniesNoOldItemDuringABackfill`, and `TestOwnersThatOnlyLagABridgeStillDeny` for the other side.
+
+**Since then.** `not_found` [needs a proof](../proved-refusals.md). Of the rules on who may deny, only the wait of a starting peer for its table is left.

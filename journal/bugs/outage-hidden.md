@@ -26,3 +26,5 @@ Going by missing bundles with no outage: a network with a part of the chain, or 
 with room on four hosts no survivor sees an outage, and the hash is `not_found` (`TestTheLossOfFourHoldersIsNoticed`, expected to fail). A wrong guess was that too few witnesses had kept their disks: with one or none, the hash stayed `unavailable`.
 An outage is forgotten after a day (`TestAnOutageIsRememberedPastADay`, expected to fail): nothing shows that a bridge has made it good, so the doubt would never end. A peer that offers mirrors is taken to have had room for any shard.
 In each case the [patrol](../../docs/protocol/repair.md#losses) makes peers unsure once it has found a locator lost.
+
+**Since then.** `not_found` [needs a proof](../proved-refusals.md). Of the rules on who may deny, only the wait of a starting peer for its table is left.

@@ -12,3 +12,5 @@ Learning the mark from a peer that has served would let one liar void every hone
 **Test.** `TestAPinAloneTakesNoDenialFromAnotherHistory`.
 
 **What is left.** Nothing contradicts the pin if the other chain is shorter, or is two epochs past a pin of under 512 blocks. One peer of the right network that answers is enough, whoever has denied.
+
+**Since then.** `not_found` [needs a proof](../proved-refusals.md). Of the rules on who may deny, only the wait of a starting peer for its table is left.

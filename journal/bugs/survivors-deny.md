@@ -11,3 +11,5 @@
 **What is left.** A peer that joined afterwards never knew the holders, and a survivor that restarted forgot them, until [a later fix](outage-hidden.md). I first counted the silent of the address book too, but it has no times: after a restart, a month of churn would look like one outage.
 
 **Test.** `TestSurvivorsDenyNothingWhoseHoldersAreAllDown`.
+
+**Since then.** `not_found` [needs a proof](../proved-refusals.md). Of the rules on who may deny, only the wait of a starting peer for its table is left.

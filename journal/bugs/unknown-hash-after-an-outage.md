@@ -1,6 +1,8 @@
 # After five hosts go, an unknown hash is `unavailable` on a partly stored chain
 
-**Open.** A tester, which is a model, found it on real processes. 14 peers with no mirrors had blocks 33 to 64, and 5 were killed. Nothing was lost, yet 32 of 32 made-up hashes
+**Closed** by [proved-refusals](../proved-refusals.md): every hash that nobody delivers is now `unavailable`, and the rules and tests below are deleted.
+
+A tester, which is a model, found it on real processes. 14 peers with no mirrors had blocks 33 to 64, and 5 were killed. Nothing was lost, yet 32 of 32 made-up hashes
 were `unavailable`. That was watched for 170 s, and lasts a day by the code. Peers that are a third full offer no mirrors, and do the same. It came with [noticing the loss of five holders](outage-hidden.md).
 
 **Cause.** A survivor that may have been full denies only if it has every bundle of the shard, from block 1 to the horizon. Nobody has those during a backfill, after `--from`, or while the bridge is behind.

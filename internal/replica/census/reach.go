@@ -30,7 +30,9 @@ func (t *Taker) confirmReach(ctx context.Context, members []member, live []trans
 	dialers := reach.NewDialers(t.table)
 	each(len(members), func(i int) {
 		m := &members[i]
-		if peer := m.remote.Peer; m.sound && !(isOwn(peer) && peer.Addr.Addr().IsLoopback()) { // where there is neither router nor stranger
+		peer := m.remote.Peer
+		private := isOwn(peer) && peer.Addr.Addr().IsLoopback() // it has neither router nor strangers
+		if m.sound && !private {
 			m.hidden = errors.Is(dialers.Check(ctx, t.endpoint, peer), reach.ErrHidden)
 			m.unconfirmed = !m.hidden && (m.vitals == nil || !m.vitals.Visited)
 		}

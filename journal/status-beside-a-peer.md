@@ -1,0 +1,25 @@
+# `status` on a peer's machine
+
+**Problem.** A router that filters by address admits any host that its peer has called, and peers call each other. So from a peer's machine, `status` had only each peer's own verdict.
+Among 8 hosts, 4 of them hidden, it counted a fifth copy in about one run of 100: a hidden peer had no verdict yet, or had found no stranger and presumed that it was reachable.
+
+| option | result |
+| --- | --- |
+| refuse to pass on a peer's machine | right, and useless to an operator who has no other |
+| have dialers call each holder | exact where they are strangers, and it finds liars. Not enough alone: a peer that presumes pings everyone, so in a small network every dialer gets through |
+| count only peers with the verdict *reachable* | mends the runs with no verdict, and not the presumption |
+| the holder says whether a stranger has got through | exact for an honest peer, since it knows whom it has called. A liar says yes |
+| **dialers and that word together** | 0 failures in 600 runs of the same case |
+
+Only the last was built. The tests have a case that needs the word, and one that needs the dialers.
+
+`status` asks 8 peers where they see it. Unless that is a peer's address, it is the stranger itself, and does nothing more. A bridge's census counts no copies, and skips all this.
+A peer with no visitor may be sound, so a check that lacks only such peers exits with "cannot tell", and not with "scarce".
+
+**Is it usable?** I expected sound small networks to have peers with no visitor. In 60 simulated ones (5 to 24 hosts, 4 seeds; new, restarted at once, and restarted in turn) there was none:
+joining peers and the bridge are visitors. Six real peers, with the bridge and `status` on the first one's address, passed in 0.15 s, and in 0.16 s from another address.
+
+**What is left.** The word has no age, because a quiet small network may see no stranger for days, and any limit would fail it. So among under 300 hosts, behind a router that filters by address alone, a liar passes,
+and so does a peer whose port was closed after its visitor. Partners from before a restart can also pass for visitors. No packet from inside such a network can tell.
+
+**Tests.** `internal/replica/census/reach_test.go`.
