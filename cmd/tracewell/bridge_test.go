@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
@@ -23,7 +24,19 @@ import (
 // root.json, and $SOURCE is an archive of 12 blocks, at $ADDRESS. The first is at
 // $PEER, and partners.txt lists the free addresses $PARTNER0 and $PARTNER1.
 func TestBridgeScripts(t *testing.T) {
-	testscript.Run(t, testscript.Params{Dir: filepath.Join("testdata", "bridge"), RequireExplicitExec: true, Setup: startEmptyPeers})
+	testscript.Run(t, testscript.Params{
+		Dir: filepath.Join("testdata", "bridge"), RequireExplicitExec: true, Setup: startEmptyPeers,
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"mine": mineBlocks},
+	})
+}
+
+type archiveKey struct{}
+
+// mine COUNT makes more blocks final.
+func mineBlocks(ts *testscript.TestScript, _ bool, args []string) {
+	count, err := strconv.Atoi(args[0])
+	ts.Check(err)
+	ts.Check(ts.Value(archiveKey{}).(*archive.Archive).Mine(count))
 }
 
 func startEmptyPeers(env *testscript.Env) error {
@@ -36,6 +49,7 @@ func startEmptyPeers(env *testscript.Env) error {
 		source.Close()
 		a.Close()
 	})
+	env.Values[archiveKey{}] = a
 	env.Setenv("SOURCE", source.URL)
 	env.Setenv("ADDRESS", source.Listener.Addr().String())
 	root := a.Root(4, history.ByAddress, nil)
