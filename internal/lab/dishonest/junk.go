@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -14,13 +15,13 @@ import (
 // boastedSpeed, in bytes a second, is that of the fastest honest line.
 const boastedSpeed = 100e6 / 8
 
-// junk makes every offer the best that it can be, and spoils all data. Asked
+// junk makes every offer the best that it can be, and spoils all data and links. Asked
 // for an item that it lacks, it sends another.
 func (a *Actor) junk(ctx context.Context, x exchange) []byte {
 	reply := x.resp.Body
 	read, err := wire.DecodeRead(x.req.Body)
 	if err != nil {
-		if x.hasData() {
+		if x.hasData() || x.kind() == logsync.TypeLink {
 			return a.spoil(reply, 0, len(reply))
 		}
 		return reply
