@@ -35,13 +35,16 @@ func register(name, help string, cmd any) {
 // services are the commands that outlive the reader of their output.
 var services = []string{"attester run", "bridge", "gateway", "larchain node", "peer", "retire"}
 
+// isDaemon reports whether a command runs until it is stopped.
+func isDaemon(command string) bool { return command != "retire" && slices.Contains(services, command) }
+
 // grace returns how long a command has to end after a signal. One that is still there is stuck on a pipe,
 // a terminal or a disk. Every file survives a kill, so the program then just exits.
 func grace(command string) time.Duration {
 	switch first, _, _ := strings.Cut(command, " "); {
 	case first == "devnet" || first == "lab":
 		return 2 * time.Minute // to stop a whole network, and remove its folders
-	case command != "retire" && slices.Contains(services, command):
+	case isDaemon(command):
 		return 20 * time.Second
 	}
 	return 3 * time.Second
@@ -78,6 +81,10 @@ func run() int {
 		// With a handler, a line that nobody reads is lost, and does not end the program.
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	}
+	if isDaemon(command.Selected().Path()) {
+		// Tools that rotate logs send this, and systemd restarts no service that it has ended.
+		signal.Ignore(syscall.SIGHUP)
+	}
 	log.SetOutput(stderr)
 	defer stdout.flush(exitPatience)
 	defer stderr.flush(exitPatience)
@@ -112,8 +119,14 @@ func misused(err error) string {
 	return "tracewell"
 }
 
-// version is what the go command has made of the commit or its tag.
+// packaged is the version of a package or an archive. Their build sets it with the linker's -X.
+var packaged string
+
+// version is the package's, or what the go command has made of the commit or its tag.
 func version() string {
+	if packaged != "" {
+		return "tracewell " + packaged
+	}
 	if info, ok := debug.ReadBuildInfo(); ok {
 		return "tracewell " + info.Main.Version
 	}

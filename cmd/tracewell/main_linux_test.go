@@ -33,6 +33,7 @@ func TestEveryServiceIsACommand(t *testing.T) {
 	}
 }
 
+// It outlives a hang-up too, which would end it with a signal before the later SIGTERM could.
 func TestServiceOutlivesTheReaderOfItsOutput(t *testing.T) {
 	gone, output, err := os.Pipe()
 	if err != nil {
@@ -74,7 +75,7 @@ func TestServiceOutlivesTheReaderOfItsOutput(t *testing.T) {
 			break
 		}
 	}
-	if err := errors.Join(gateway.Process.Signal(syscall.SIGTERM), <-ended); err != nil {
+	if err := errors.Join(gateway.Process.Signal(syscall.SIGHUP), gateway.Process.Signal(syscall.SIGTERM), <-ended); err != nil {
 		t.Error(err)
 	}
 }

@@ -36,6 +36,7 @@ func parseSignature(text string) (entrySpec, error) {
 	}
 	var ok bool
 	spec.Inputs, ok = s.params(0)
+	spec.Anonymous = slices.Contains(s, "anonymous")
 	if i := slices.Index(s, "returns"); ok && i >= 0 {
 		s = s[i+1:]
 		spec.Outputs, ok = s.params(0)

@@ -56,8 +56,8 @@ type Mapping struct {
 	Addr netip.Addr
 	// Router finds the router, anew each time, since a machine may move.
 	Router func() (Router, error)
-	// Secret gives bytes that are the same after a restart, and that nobody else knows. PCP's nonce follows
-	// from them, so a mapping outlives a kill. Without them the nonce is random.
+	// Secret gives bytes that are the same after a restart, and that nobody else knows. PCP's nonce and UPnP's
+	// other ports follow from them, so a mapping outlives a kill. Without them the nonce is random.
 	Secret func() ([]byte, error)
 	Logger *slog.Logger
 
@@ -76,27 +76,33 @@ func (m *Mapping) Keep(ctx context.Context) {
 			secret = lasting
 		}
 	}
+	var ends time.Time // when the router drops the mapping
 	for first := true; ; first = false {
+		asked := time.Now()
 		g, err := m.ask(ctx, secret)
-		was := uint16(m.outside.Swap(uint32(g.outside)))
-		switch {
-		case ctx.Err() != nil:
-		case err != nil && (first || was != 0):
+		switch was := m.Outside(); {
+		case err == nil:
+			release, ends = g.release, asked.Add(cmp.Or(g.lifetime, lease))
+			if m.outside.Store(uint32(g.outside)); g.outside != was {
+				m.Logger.Info("the router forwards a port to this peer", "outside", g.outside, "inside", m.Port)
+			}
+		case ctx.Err() == nil && time.Now().After(ends) && (first || was != 0):
+			m.outside.Store(0)
 			m.Logger.Info("the router does not forward a port on request", "err", err)
-		case g.outside != was:
-			m.Logger.Info("the router forwards a port to this peer", "outside", g.outside, "inside", m.Port)
 		}
-		if err == nil {
-			release = g.release
-		}
-		// A router may grant less than the lease.
-		if beat.Sleep(ctx, max(min(renewEvery, cmp.Or(g.lifetime, lease)/2), answerTime)) != nil {
+		if beat.Sleep(ctx, nextRequest(time.Until(ends))) != nil {
 			break
 		}
 	}
 	if m.outside.Store(0); release != nil {
 		_ = release() // the lease ends by itself
 	}
+}
+
+// nextRequest returns the wait before the next request, given what is left of the mapping. That is half of it, as in
+// RFC 6887, so unanswered renewals come ever closer. Once the mapping has ended they space out in the same way.
+func nextRequest(left time.Duration) time.Duration {
+	return min(max(left.Abs()/2, answerTime), renewEvery)
 }
 
 // A grant is a mapping that a router has made.
@@ -125,7 +131,7 @@ func (m *Mapping) ask(ctx context.Context, secret []byte) (grant, error) {
 	if pmpErr == nil {
 		return g, nil
 	}
-	if g, err = mapByUPnP(ctx, r, m.Port, wanted); err != nil {
+	if g, err = mapByUPnP(ctx, r, secret, m.Port, wanted); err != nil {
 		return grant{}, fmt.Errorf("PCP: %w; NAT-PMP: %w; UPnP: %w", pcpErr, pmpErr, err)
 	}
 	return g, nil

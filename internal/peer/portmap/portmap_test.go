@@ -29,7 +29,11 @@ type mock struct {
 	forwards map[uint16]string // by outside port
 	fetched  bool
 	requests atomic.Int32 // by PCP
-	nonce    string       // of the first of those
+	// taken and permanent, if set, replace the usual codes of its two UPnP faults.
+	taken, permanent atomic.Int32
+	// ignore is how many of the next PCP requests get no answer.
+	ignore atomic.Int32
+	nonce  string // of the first of those
 	// moreServices, if not empty, are listed after the first, which then refuses everything.
 	moreServices string
 	client       string // of the last UPnP request that named one
@@ -71,6 +75,9 @@ func (m *mock) answerPCP(t *testing.T, request []byte) []byte {
 	}
 	if m.requests.Add(1) == 1 {
 		m.nonce = string(request[24:36])
+		return nil
+	}
+	if m.ignore.Add(-1) >= 0 {
 		return nil
 	}
 	const granted = 40_001
@@ -151,9 +158,9 @@ func (m *mock) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	m.mu.Unlock()
 	switch {
 	case action.NewExternalPort == 7847:
-		fault = 718
+		fault = cmp.Or(int(m.taken.Load()), 718)
 	case action.NewLeaseDuration > 0:
-		fault = 725
+		fault = cmp.Or(int(m.permanent.Load()), 725)
 	default:
 		m.set(action.NewExternalPort, action.NewInternalPort, strings.Contains(r.Header.Get("SOAPAction"), "AddPortMapping"))
 	}
@@ -272,5 +279,41 @@ func TestEachOfARoutersServicesIsAsked(t *testing.T) {
 	m.mu.Unlock()
 	if mapping, logged, _ := keep(t, m); mapping.Outside() == 0 {
 		t.Errorf("no port is forwarded, and the log says %q", logged)
+	}
+}
+
+func TestEveryFaultWithARemedyGetsIt(t *testing.T) {
+	for taken, permanent := range map[int32]int32{729: 402, 606: 501} {
+		t.Run(fmt.Sprint(taken), func(t *testing.T) {
+			t.Parallel()
+			m := newMock(t, "UPnP", netip.Addr.String)
+			m.taken.Store(taken)
+			m.permanent.Store(permanent)
+			if mapping, logged, _ := keep(t, m); mapping.Outside() == 0 {
+				t.Errorf("no port is forwarded, and the log says %q", logged)
+			}
+		})
+	}
+}
+
+func TestAnUnansweredRenewalIsSoonRepeated(t *testing.T) {
+	t.Parallel()
+	m := newMock(t, "PCP", func(ip netip.Addr) string { return "[::ffff:" + ip.String() + "]" }) // so UPnP cannot stand in
+	mapping, _, _ := keep(t, m)
+	m.ignore.Store(4) // more than one renewal sends
+	for began := time.Now(); m.ignore.Load() >= 0 || mapping.Outside() != 40_001; time.Sleep(50 * time.Millisecond) {
+		if time.Since(began) > 2*time.Minute {
+			t.Fatal("the router was not asked again")
+		}
+	}
+}
+
+// A lease without an end would stay for good, so each kill must not leave another.
+func TestARestartedPeerAsksForTheSameOtherPort(t *testing.T) {
+	t.Parallel()
+	m := newMock(t, "UPnP", netip.Addr.String)
+	first, _, _ := keep(t, m)
+	if again, _, _ := keep(t, m); again.Outside() == 0 || again.Outside() != first.Outside() {
+		t.Errorf("the outside port was %d, and is %d", first.Outside(), again.Outside())
 	}
 }

@@ -2,6 +2,7 @@ package portmap
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"math/rand/v2"
 	"net/http"
@@ -16,19 +17,21 @@ import (
 )
 
 // The faults of UPnP's WANIPConnection that asking otherwise gets round.
-const (
-	portIsTaken         = 718
-	onlyPermanentLeases = 725
+var (
+	// otherPortFaults say that the outside port is taken, or is not allowed.
+	otherPortFaults = []int{606, 718, 729}
+	// permanentFaults say that the router takes only leases without an end. Some give a general fault for that.
+	permanentFaults = []int{402, 501, 725}
 )
 
 // mapByUPnP has a router forward an outside port: the wanted one, if it is free.
-func mapByUPnP(ctx context.Context, r Router, inside, wanted uint16) (grant, error) {
+func mapByUPnP(ctx context.Context, r Router, secret []byte, inside, wanted uint16) (grant, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*answerTime)
 	defer cancel()
 	services, err := findServices(ctx, r)
 	// A router may list a connection for each kind of line that it could have, and use one.
 	for _, s := range services {
-		g, refusal := s.forward(ctx, r, inside, wanted)
+		g, refusal := s.forward(ctx, r, secret, inside, wanted)
 		if refusal == nil {
 			return g, nil
 		}
@@ -38,17 +41,19 @@ func mapByUPnP(ctx context.Context, r Router, inside, wanted uint16) (grant, err
 }
 
 // forward is [mapByUPnP] for one service.
-func (s service) forward(ctx context.Context, r Router, inside, wanted uint16) (_ grant, err error) {
+func (s service) forward(ctx context.Context, r Router, secret []byte, inside, wanted uint16) (_ grant, err error) {
 	seconds := uint32(lease.Seconds())
+	// A restarted peer tries the same other ports, and so finds the mapping that a kill left behind.
+	others := rand.New(rand.NewChaCha8(sha256.Sum256(slices.Concat([]byte("tracewell UPnP ports"), secret))))
 	for range 4 {
 		err = s.add(ctx, inside, wanted, r, seconds)
 		fault, refused := errors.AsType[*soap.SOAPFaultError](err)
 		switch {
 		case err == nil:
 			return grant{outside: wanted, release: func() error { return s.remove(wanted) }}, nil
-		case refused && fault.Detail.UPnPError.Errorcode == portIsTaken:
-			wanted = 1<<15 + rand.N[uint16](1<<15)
-		case refused && fault.Detail.UPnPError.Errorcode == onlyPermanentLeases:
+		case refused && slices.Contains(otherPortFaults, fault.Detail.UPnPError.Errorcode):
+			wanted = 1<<15 + uint16(others.UintN(1<<15))
+		case refused && seconds > 0 && slices.Contains(permanentFaults, fault.Detail.UPnPError.Errorcode):
 			seconds = 0
 		default:
 			return grant{}, err
