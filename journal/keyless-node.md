@@ -39,3 +39,21 @@ Deleting them broke two things that I had not expected to depend on them.
 
 A restored node is ready only when its chain has grown back. Before, it jumped to what the peers knew.
 
+A new devnet waits for four replays of its first blocks. These are seconds of processor time for 1,000 blocks, from single runs on a busy machine:
+
+| | the node's feed | each attester |
+| --- | --- | --- |
+| at first | 15.7 | 5.0 |
+| the feed builds each block once for all readers | 5.0 | 4.1, unchanged but for noise |
+| `GOGC=800` for the attesters, by itself | 15.6 | 3.7 |
+
+I kept the second. The third would also multiply an attester's memory for the largest blocks. Starting the fourth attester late would save a quarter of the replays, but move that work to just after the devnet says that it is ready.
+
+`devnet --once` on 8 cores of a machine with a load near 90, alternately:
+
+| | wall, s | user time, s |
+| --- | --- | --- |
+| the third release | 22.2, 26.5, 20.8 | 54, 60, 48 |
+| with attesters | 29.0, 27.0, 25.6 | 69, 81, 73 |
+
+A restart replays nothing that is signed.

@@ -9,9 +9,11 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/base/recent"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -30,7 +32,7 @@ const (
 
 // FeedHandler serves what bridges and attesters need. Nothing there can change the chain.
 func (a *Archive) FeedHandler() *http.ServeMux {
-	mux := http.NewServeMux()
+	mux, encoded := http.NewServeMux(), &itemCache{blocks: recent.New[uint64, func() ([]byte, error)](cachedBlocks)}
 	mux.HandleFunc("POST "+feedPath+"votes", a.serveVote)
 	route := func(pattern string, answer func(ctx context.Context, first, n uint64) ([]byte, error)) {
 		mux.HandleFunc("GET "+feedPath+pattern, func(w http.ResponseWriter, r *http.Request) {
@@ -63,10 +65,41 @@ func (a *Archive) FeedHandler() *http.ServeMux {
 		return history.AppendHashes(nil, hashes), err
 	})
 	route("items/{first}", func(ctx context.Context, block, _ uint64) ([]byte, error) {
-		items, err := a.Items(ctx, block)
-		return encodeItems(items), err
+		return encoded.get(block, func() ([]byte, error) {
+			items, err := a.Items(ctx, block)
+			return encodeItems(items), err
+		})
 	})
 	return mux
+}
+
+// An itemCache builds a block's items once for all the attesters, which read the same blocks at about the same time.
+// It saves a node with four of them two thirds of its work. It holds at most 2 * cachedBlocks * maxCachedBytes.
+type itemCache struct {
+	mu     sync.Mutex
+	blocks *recent.Map[uint64, func() ([]byte, error)]
+}
+
+const (
+	cachedBlocks   = 64
+	maxCachedBytes = 1 << 20
+)
+
+func (c *itemCache) get(block uint64, build func() ([]byte, error)) ([]byte, error) {
+	c.mu.Lock()
+	once, ok := c.blocks.Get(block)
+	if !ok {
+		once = sync.OnceValues(build)
+		c.blocks.Put(block, once)
+	}
+	c.mu.Unlock()
+	body, err := once()
+	if err != nil || len(body) > maxCachedBytes {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.blocks.Delete(block)
+	}
+	return body, err
 }
 
 func (a *Archive) serveVote(w http.ResponseWriter, r *http.Request) {

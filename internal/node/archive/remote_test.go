@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/larchain/tracewell/internal/base/recent"
 	"github.com/larchain/tracewell/internal/proof/history"
 )
 
@@ -97,5 +98,27 @@ func TestAVoteFollowsARedirect(t *testing.T) {
 			t.Errorf("behind status %d, a vote gives %d, %v", status, proposed, err)
 		}
 		remote.Close()
+	}
+}
+
+func TestOnlySmallBlocksThatWereBuiltAreCached(t *testing.T) {
+	cache := &itemCache{blocks: recent.New[uint64, func() ([]byte, error)](cachedBlocks)}
+	for block, c := range []struct {
+		size, builds int
+		err          error
+	}{{10, 1, nil}, {maxCachedBytes + 1, 3, nil}, {0, 3, history.ErrBehind}} {
+		builds := 0
+		for range 3 {
+			body, err := cache.get(uint64(block), func() ([]byte, error) {
+				builds++
+				return make([]byte, c.size), c.err
+			})
+			if len(body) != c.size || !errors.Is(err, c.err) {
+				t.Errorf("%+v gives %d bytes, %v", c, len(body), err)
+			}
+		}
+		if builds != c.builds {
+			t.Errorf("%+v was built %d times", c, builds)
+		}
 	}
 }
