@@ -82,6 +82,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | entry | decision |
 | --- | --- |
 | [store](store.md) | Two append-only files for each shard and a shared journal, and not Pebble |
+| [deleting](deleting.md) | Code is never collected, no file name is used twice, and a manifest names what is missing |
 | [disk-faults](disk-faults.md) | Never check a write by reading it back, and check the folder before each receipt |
 | [write-once](write-once.md) | Only large batches of bundles skip the journal |
 | [peer-footprint](peer-footprint.md) | Two processors, and about 6 MB of garbage at any size |

@@ -24,3 +24,8 @@ An operator who replaces a newer file of the same name loses what that had. `Tes
 
 **Elsewhere**, by reading only. A bridge lists its folder before each new file of receipts, and takes an unused number. A peer does replace a tip of its history that is put back while it runs,
 but with the one that it has caught up to, and it can glean its own blocks' header hashes from its items.
+
+## It came back: a file that arrives during a write
+
+The check of a file's size and the write to it were one fsync apart, and a new file took the name of the one that was away. A model put the file back in between, and 4 of its 8 blocks were overwritten.
+Now [no name is used twice](../deleting.md), and the 15 s of quiet are gone. `TestAFileMayArriveAtAnyMoment` puts the file back at each disk operation of a start and a write.

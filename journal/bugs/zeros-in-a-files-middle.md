@@ -8,9 +8,11 @@ Found by a tester (a model), on real processes. [The fix for one bad byte](bad-b
 
 **Fix.** Any sector of zeros in a hole counts too.
 
-**Test.** `TestAFileWithZerosInItsMiddleIsAwaited`.
+**It came back.** Another tester (a model) found that zeros were not awaited if they came while the peer ran, or filled no whole sector. Nor were other bytes than zeros, or a file that was away while the roll was damaged.
+`retire` then exited with 0, with up to 10 of 40 blocks on no peer.
 
-**Still open.** Another tester (a model) found that zeros are not awaited if they come while the peer runs, or fill no whole sector. `retire` then exits with 0. No fix has been tried.
-`TestZerosThatFillNoWholeSectorAreAwaited` shows the second.
+**Second fix.** The guess is gone: [a bundle leaves the manifest only with its shard](../deleting.md), whatever its bytes look like.
 
-**Cost.** A start reads a damaged file's holes once more. A bad byte in a bundle that has a sector of zeros of its own is awaited like a file that is away.
+**Tests.** `TestABundleThatIsDamagedInAnyWayIsInDoubt`, `TestAGoodCopyOfAFileBringsEveryBlockBack`, `TestATornManifestForgetsNothing`, `TestNoTimeExcusesUnreadBytes`.
+
+**Cost.** A last copy with one bad byte holds back its shard and a retirement, until its operator gives it up.

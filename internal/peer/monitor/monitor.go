@@ -133,8 +133,8 @@ func withFolderTroubles(advice string, s store.Stats) string {
 		"To keep them, restart with a larger --capacity, or move out any files that are not the peer's and restart.")
 	add(s.Unread > 0, "the disk does not give some of the peer's data. Its shards are neither dropped nor handed over until it can be read, or others have it.")
 	add(s.SetAside > 0, "some blocks are set aside, since a contract that they use is damaged or unread. They are kept until it is back, or others have them.")
-	add(s.Awaited != "", "the file "+s.Awaited+" is missing, or has lost blocks. If you have it, put it back, but over no file that has newer blocks: see storage.md. "+
-		"The contracts that it may use are kept for 30 days.")
+	add(s.Awaited != "", "the file "+s.Awaited+" is missing, or has lost blocks. If you have a good copy, put it back: see storage.md. "+
+		"Until then, what it held is neither dropped nor handed over, unless others have it.")
 	return advice
 }
 

@@ -146,7 +146,6 @@ func (sv *Service) unreadable() (lines []string) {
 // Retire makes the peer refuse new items, for good, and returns once others
 // have proved that they hold all that it has. Nothing is removed.
 func (sv *Service) Retire(ctx context.Context) error {
-	sv.store.Leave()
 	sv.mu.Lock()
 	sv.retiring = true
 	sv.mu.Unlock()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"math"
+	"os"
 	"syscall"
 )
 
@@ -24,14 +25,14 @@ func (d *Dir) available() (int64, error) {
 	if err := syscall.Fstatfs(int(d.dir.Fd()), &device); err != nil {
 		return 0, &fs.PathError{Op: "statfs", Path: d.path, Err: err}
 	}
-	room, err := roomOn(&device)
+	room, err := roomOn(&device, d.unit)
 	if err != nil {
 		return 0, &fs.PathError{Op: "write", Path: d.path, Err: err}
 	}
 	return room, nil
 }
 
-func roomOn(device *syscall.Statfs_t) (int64, error) {
+func roomOn(device *syscall.Statfs_t, unit int64) (int64, error) {
 	const readOnly = 1 // ST_RDONLY on Linux, and MNT_RDONLY on the BSDs
 	if device.Flags&readOnly != 0 {
 		return 0, syscall.EROFS
@@ -42,20 +43,40 @@ func roomOn(device *syscall.Statfs_t) (int64, error) {
 	bytes := func(blocks uint64) int64 { return int64(min(float64(blocks)*blockUnit(device), Unlimited)) }
 	// A store that fills its room stays well above this, so other programs have taken the rest.
 	const least = 128 << 10
-	if bytes(device.Bavail) < least {
+	if bytes(device.Bavail) < max(least, unit) {
 		return 0, syscall.ENOSPC
 	}
-	return min(max(bytes(device.Bavail)-min(bytes(device.Blocks)/50, 1e9), 0), roomInInodes(float64(device.Files), float64(device.Ffree))), nil
+	return min(max(bytes(device.Bavail)-min(bytes(device.Blocks)/50, 1e9), 0), roomInInodes(float64(device.Files), float64(device.Ffree), unit)), nil
 }
 
 // roomInInodes returns room that cannot use up a device's last inodes, since a [Quota]
-// charges a block for each file. Many free ones are no limit, nor is a device that does not count them.
-func roomInInodes(all, free float64) int64 {
+// charges a unit for each file. Many free ones are no limit, nor is a device that does not count them.
+func roomInInodes(all, free float64, unit int64) int64 {
 	const plenty, kept = 1 << 15, 1 << 10
 	if all == 0 || free >= plenty {
 		return Unlimited
 	}
-	return int64(free-min(free, all/50, kept)) * blockSize
+	return int64(free-min(free, all/50, kept)) * unit
+}
+
+// measureUnit returns the largest power of two that divides the room of a folder, and of its first files.
+// statfs does not tell it: ext4 gives its block and not its cluster, and NFS the size of a transfer.
+func measureUnit(root *os.Root) int64 {
+	const sample, sector = 64, 512
+	dir, err := root.Open(".")
+	if err != nil {
+		return blockSize
+	}
+	defer dir.Close()
+	names, _ := dir.Readdirnames(sample)
+	var sizes int64
+	for _, name := range append(names, ".") {
+		// A tiny file may lie in its inode.
+		if info, err := root.Lstat(name); err == nil && info.Sys().(*syscall.Stat_t).Blocks*sector >= blockSize {
+			sizes |= info.Sys().(*syscall.Stat_t).Blocks * sector
+		}
+	}
+	return max(sizes&-sizes, blockSize)
 }
 
 // fileLimit returns how many files the process may have open.

@@ -31,6 +31,7 @@ type Dir struct {
 	calls chan struct{} // has a value for each call that may wait for the disk
 	// setsAside says that the file system takes room past the end of a growing file.
 	setsAside bool
+	unit      int64
 
 	// naming is held while files are renamed or removed. No read waits for it.
 	naming sync.Mutex
@@ -60,7 +61,7 @@ func Inspect(path string) (*Dir, error) {
 		open: map[string]*handle{}, closable: map[string]bool{}, failed: map[string]error{},
 	}
 	if d.dir, err = root.Open("."); err == nil {
-		d.setsAside = setsAside(d.dir)
+		d.setsAside, d.unit = setsAside(d.dir), measureUnit(root)
 		d.self, err = d.dir.Stat()
 	}
 	if err != nil {
@@ -148,7 +149,11 @@ func (d *Dir) change(name string, need access, do func(*handle) error) error {
 
 // WriteAt implements [FS].
 func (d *Dir) WriteAt(name string, p []byte, off int64) error {
-	return d.change(name, creating, func(h *handle) error {
+	need := writing
+	if off == 0 {
+		need = creating
+	}
+	return d.change(name, need, func(h *handle) error {
 		if d.setsAside {
 			h.allocate(off, len(p))
 		}
@@ -186,6 +191,9 @@ func (d *Dir) Rename(from, to string) error {
 func (d *Dir) Remove(name string) error {
 	return d.rename(func() error { return d.withPath(d.root.Remove(name)) }, name)
 }
+
+// Unit implements [FS].
+func (d *Dir) Unit() int64 { return d.unit }
 
 // SyncDir implements [FS].
 func (d *Dir) SyncDir() error { return d.call(d.dir.Sync) }

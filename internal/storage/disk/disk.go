@@ -33,7 +33,8 @@ const Unlimited = 1 << 60
 type FS interface {
 	// ReadAt fills p, or fails; with [io.ErrUnexpectedEOF] if the file is too short.
 	ReadAt(name string, p []byte, off int64) error
-	// WriteAt creates the file if need be. If it fails, any part of p may have been written.
+	// WriteAt creates the file only if off is zero, so one that was moved away is not made again by an append.
+	// If it fails, any part of p may have been written.
 	WriteAt(name string, p []byte, off int64) error
 	// Truncate cuts a file down to size.
 	Truncate(name string, size int64) error
@@ -52,6 +53,8 @@ type FS interface {
 	// is read-only, with [ErrFull] if the device has no room for even a small
 	// file, and with [ErrDetached] if a restart would not find it whole.
 	Probe() (available int64, err error)
+	// Unit returns the bytes in which the device hands out room. It does not wait for the disk.
+	Unit() int64
 }
 
 // List returns the size of every file, by name. A peer's folder may have too many for that.

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// A ledger has the [Cost] of every file. A folder may have 260,000, whose names would take
+// A ledger has the [Quota.Cost] of every file. A folder may have 260,000, whose names would take
 // a map 30 MB, so it knows each by a secret hash of 64 bits, and keeps 8 bytes more.
 type ledger struct {
 	seed maphash.Seed

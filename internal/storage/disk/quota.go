@@ -5,19 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"io/fs"
 	"sync"
 )
 
 const (
-	// blockSize is the unit in which common file systems hand out room.
+	// blockSize is the least [FS.Unit], and the usual one.
 	blockSize = 4096
-	// entrySize covers a file's share of the folder's own blocks.
-	entrySize = 128
+	// entrySize covers a file's share of the folder's own blocks. On exFAT, a name of 60 characters takes all of it.
+	entrySize = 192
 )
-
-// Cost returns the room that a [Quota] charges for a file of this size: no
-// less than either ls or du would show.
-func Cost(size int64) int64 { return (size+blockSize-1)/blockSize*blockSize + entrySize }
 
 // A Quota is an [FS] that refuses, with [ErrFull], any write that would take
 // its folder past a capacity. All of the folder's writers must go through it,
@@ -42,12 +39,18 @@ type Quota struct {
 // NewQuota caps fsys, which may be over the capacity already.
 func NewQuota(fsys FS, capacity int64) (*Quota, error) {
 	timed := NewTimed(fsys)
-	q := &Quota{FS: timed, timed: timed, capacity: capacity, files: ledger{seed: maphash.MakeSeed()}, used: blockSize, device: Unlimited}
-	if err := fsys.Walk(func(name string, size int64) { q.charge(name, Cost(size)) }); err != nil {
+	q := &Quota{FS: timed, timed: timed, capacity: capacity, files: ledger{seed: maphash.MakeSeed()}, used: fsys.Unit(), device: Unlimited}
+	if err := fsys.Walk(func(name string, size int64) { q.charge(name, q.Cost(size)) }); err != nil {
 		return nil, err
 	}
 	_, _ = q.Probe() // A folder that fails here has a Fault, and can still be read.
 	return q, nil
+}
+
+// Cost returns the room that is charged for a file of this size: no less than either ls or du would show.
+func (q *Quota) Cost(size int64) int64 {
+	unit := q.Unit()
+	return (size+unit-1)/unit*unit + entrySize
 }
 
 // Capacity returns the cap, in bytes.
@@ -113,7 +116,7 @@ func (q *Quota) Used() int64 {
 func (q *Quota) Notice(name string, size int64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.charge(name, Cost(size))
+	q.charge(name, q.Cost(size))
 }
 
 // Waive refuses no write until end is called. It is for finishing writes that
@@ -142,20 +145,26 @@ func (q *Quota) WriteAt(name string, p []byte, off int64) error {
 		return err
 	}
 	// A write that fails stays charged, since some of it may have landed.
-	return q.watch(q.FS.WriteAt(name, p, off))
+	err := q.watch(q.FS.WriteAt(name, p, off))
+	if errors.Is(err, fs.ErrNotExist) {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.charge(name, 0)
+	}
+	return err
 }
 
 func (q *Quota) grow(name string, size int64) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	more := Cost(size) - q.files.cost(name)
+	more := q.Cost(size) - q.files.cost(name)
 	if more <= 0 {
 		return nil
 	}
 	if !q.waived && q.used+more > q.capacity+q.stretch {
 		return fmt.Errorf("%w: %s would take the folder past its %v", ErrFull, name, Bytes(q.capacity))
 	}
-	q.charge(name, Cost(size))
+	q.charge(name, q.Cost(size))
 	return nil
 }
 
@@ -166,7 +175,7 @@ func (q *Quota) Truncate(name string, size int64) error {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.charge(name, Cost(size))
+	q.charge(name, q.Cost(size))
 	return nil
 }
 
@@ -194,7 +203,7 @@ func (q *Quota) Remove(name string) error {
 	return err
 }
 
-// charge sets the [Cost] of a file, which is zero if there is none.
+// charge sets the [Quota.Cost] of a file, which is zero if there is none.
 func (q *Quota) charge(name string, cost int64) {
 	q.used += cost - q.files.cost(name)
 	q.files.set(name, cost)

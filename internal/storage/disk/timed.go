@@ -123,3 +123,6 @@ func (t *Timed) Probe() (available int64, err error) {
 	defer t.end(t.begin())
 	return t.fsys.Probe()
 }
+
+// Unit implements [FS].
+func (t *Timed) Unit() int64 { return t.fsys.Unit() }

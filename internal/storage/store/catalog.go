@@ -53,7 +53,7 @@ func (p *catalogPage) recount(id tableID, old Summary, t *table) {
 	}
 	if t.total.Count > 0 {
 		span := t.span()
-		p.filled, p.blocks = p.filled|bit, Range{min(p.blocks.From, span.From), max(p.blocks.To, span.To)}
+		p.filled, p.blocks = p.filled|bit, Range{From: min(p.blocks.From, span.From), To: max(p.blocks.To, span.To)}
 	}
 }
 
@@ -77,15 +77,15 @@ func (t *table) span() Range {
 		blocks = t.index.blocks
 	}
 	for _, e := range t.recent {
-		blocks = Range{min(blocks.From, e.block), max(blocks.To, e.block+1)}
+		blocks = Range{From: min(blocks.From, e.block), To: max(blocks.To, e.block+1)}
 	}
 	return blocks
 }
 
 // packable reports whether a table is short, and has nothing that [table.pack] leaves out.
 func (t *table) packable() bool {
-	sound := !t.stale && !t.spotty && !t.badEnd && t.readErr == nil && len(t.forgotten)+len(t.omitted) == 0
-	return sound && t.id.kind() != blobKind && len(t.recent)+len(t.index.firsts) <= shortTable
+	sound := !t.stale && !t.spotty && !t.harmed && t.readErr == nil && len(t.forgotten)+len(t.omitted)+len(t.missing)+len(t.gone) == 0
+	return sound && t.id.kind() != blobKind && t.dataFile != "" && len(t.recent)+len(t.index.firsts) <= shortTable
 }
 
 func appendUvarints(b []byte, numbers ...uint64) []byte {
@@ -95,11 +95,12 @@ func appendUvarints(b []byte, numbers ...uint64) []byte {
 	return b
 }
 
-// pack appends the table's gist, and then its recent entries and its index. Differences may wrap around.
+// pack appends the table's gist, and then its files, its recent entries and its index. Differences may wrap around.
 func (t *table) pack(b []byte) []byte {
 	x, span := t.index, t.span()
 	b = binary.BigEndian.AppendUint64(b, t.total.Digest)
 	b = appendUvarints(b, uint64(t.end), uint64(t.total.Count), uint64(t.end-t.total.Bytes), span.From, span.To-span.From, uint64(len(t.recent)))
+	b = holding{files: t.files()}.append(b)
 	for _, e := range t.recent {
 		b = appendUvarints(binary.BigEndian.AppendUint64(b, e.id), e.block-span.From, uint64(t.end-e.off), uint64(e.size))
 	}
@@ -124,7 +125,10 @@ func readGist(r *codec.Reader, id tableID) gist {
 func (f *folder) unpack(id tableID, packed []byte) *table {
 	r := codec.NewReader(packed)
 	g, t := readGist(r, id), f.emptyTable(id)
-	t.end, t.total, t.recent, t.tags = g.end, g.total, make([]entry, g.recent), make([]byte, g.recent)
+	for _, file := range readHolding(r).files {
+		t = t.followedBy(file)
+	}
+	t.total, t.recent, t.tags = g.total, make([]entry, g.recent), make([]byte, g.recent)
 	indexed := g.total
 	for i := range t.recent {
 		e := entry{r.Uint64(), g.blocks.From + r.Uvarint(), g.end - int64(r.Uvarint()), int(r.Uvarint())}
@@ -136,7 +140,7 @@ func (f *folder) unpack(id tableID, packed []byte) *table {
 	}
 	t.index = &index{
 		file: t.indexFile(), total: indexed, salt: salt(r.Uint32()), covered: g.end - int64(r.Uvarint()),
-		blocks: Range{g.blocks.From + r.Uvarint(), g.blocks.To - r.Uvarint()},
+		blocks: Range{From: g.blocks.From + r.Uvarint(), To: g.blocks.To - r.Uvarint()},
 	}
 	t.index.firsts = make([]uint64, r.Len()/8)
 	for i := range t.index.firsts {
@@ -147,7 +151,10 @@ func (f *folder) unpack(id tableID, packed []byte) *table {
 
 // find returns a table's packed bytes, if it has any, and the parts of its page before and after its record.
 func (c *catalog) find(id tableID) (before, packed, after []byte) {
-	page := c.pages[id/pageTables].records
+	return findRecord(c.pages[id/pageTables].records, id)
+}
+
+func findRecord(page []byte, id tableID) (before, packed, after []byte) {
 	for r := codec.NewReader(page); r.Len() > 0; {
 		start := len(page) - r.Len()
 		switch slot, packed := tableID(r.Byte()), r.Bytes(); {
@@ -256,9 +263,9 @@ func (s *Store) gists(first, last tableID) iter.Seq[gist] {
 	}
 }
 
-// bundleGists yields those of every table of bundles.
-func (s *Store) bundleGists() iter.Seq[gist] {
-	return s.gists(tableOf(item.Bundle, 0), tableOf(item.Bundle, item.MaxShard))
+// gistsOf yields those of every table of a kind.
+func (s *Store) gistsOf(kind item.Kind) iter.Seq[gist] {
+	return s.gists(tableOf(kind, 0), tableOf(kind, item.MaxShard))
 }
 
 // sumOfPages returns that of the tables from first to last, if the sums of their pages tell it for some blocks.
@@ -270,8 +277,8 @@ func (s *Store) sumOfPages(first, last tableID, blocks Range) (sum Summary, ok b
 	defer s.mu.RUnlock()
 	for _, id := range s.tables.pagesIn(first/pageTables, last/pageTables) {
 		switch page := s.tables.pages[id]; {
-		case !blocks.overlaps(page.blocks):
-		case blocks.covers(page.blocks):
+		case !blocks.Overlaps(page.blocks):
+		case blocks.Covers(page.blocks):
 			sum.merge(page.total)
 		default:
 			return Summary{}, false

@@ -52,7 +52,7 @@ func TestPackingChangesNoTable(t *testing.T) {
 	s, err := tryOpen(disktest.NewMem(), roomy, config)
 	must(t, err)
 	m := newMaker(2)
-	for _, blocks := range []Range{{20, 30}, {5, 10}, {40, 42}} {
+	for _, blocks := range []Range{{From: 20, To: 30}, {From: 5, To: 10}, {From: 40, To: 42}} {
 		must(t, s.Put(m.blocks(blocks.From, blocks.To, 100, 300)))
 		for _, tab := range s.allTables() {
 			want := *tab

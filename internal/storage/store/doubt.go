@@ -10,18 +10,18 @@ import (
 )
 
 // ErrUnproved refuses to drop a shard of which the store has a [Doubt].
-var ErrUnproved = errors.New("the shard has data that is unread or set aside, and that nobody has proved")
+var ErrUnproved = errors.New("the shard has data that is missing or unreadable, and that nobody has proved")
 
-// A Doubt is what a shard's files hold, or may hold, beyond what the store lists: what
-// the disk would not give, and bundles that lack a blob. No proof of the listed items covers it.
-// It ends when the bytes can be read, or the items are stored again.
+// A Doubt is what a shard has been given, or may have been, beyond what the store lists. No proof of
+// the listed items covers it. It ends when the files can be read again or the items are stored again, and never with time.
 type Doubt struct {
 	Shard item.Shard
-	// Items are those that the store can name.
+	// Items are those that the store can name: every bundle that it cannot serve, and unread locators.
 	Items []Missing
-	// Unknown says that some unread bytes may be any items. It ends, too, once
-	// they have proved to be a sector that is bad for good.
+	// Unknown says that there may be any others.
 	Unknown bool
+	// Files names the files concerned.
+	Files []string
 }
 
 // Missing names an item whose key may be unreadable.
@@ -44,101 +44,128 @@ func (d Doubt) ShownBy(items []Missing) bool {
 // Doubts returns the doubts of all shards, in order, also of those that list nothing. It does
 // not read the disk, and changes only with [Store.Version]. Unread blobs add none of
 // their own, since a bundle that needs one is either listed or set aside.
+//
+// While the store cannot tell what it has held, shard 0 and all that list anything are Unknown.
 func (s *Store) Doubts() (doubts []Doubt) {
-	shards := map[item.Shard]bool{}
-	strays := s.strays()
-	for shard := range strays.items {
-		shards[shard] = true
-	}
-	if strays.unknown {
-		shards[0] = true
-		for g := range s.bundleGists() {
-			shards[g.id.shard()] = true
+	shards := slices.Collect(maps.Keys(s.strays().items))
+	for _, t := range s.troubledTables() {
+		if !t.id.isCode() {
+			shards = append(shards, t.id.shard())
 		}
 	}
-	for _, t := range s.troubledTables() {
-		shards[t.id.shard()] = true
+	unaccounted := s.unaccounted()
+	if unaccounted != nil {
+		shards = append(append(shards, 0), s.Shards()...)
 	}
-	absent := s.absencesInDoubt()
-	for shard := range absent {
-		shards[shard] = true
-	}
-	for _, shard := range slices.Sorted(maps.Keys(shards)) {
-		if d := s.doubt(shard).and(absent[shard]); !d.ShownBy(nil) {
+	slices.Sort(shards)
+	for _, shard := range slices.Compact(shards) {
+		d := s.doubt(shard)
+		if d.Unknown, d.Files = d.Unknown || unaccounted != nil, append(d.Files, unaccounted...); !d.ShownBy(nil) {
 			doubts = append(doubts, d)
 		}
 	}
 	return doubts
 }
 
-func (s *Store) doubt(shard item.Shard) Doubt {
-	// Unknown strays outlast any drop, so one shard stands for all. But they may be the heads of bodies that a file does not list.
-	strays := s.strays()
-	d := Doubt{Shard: shard, Items: slices.Clone(strays.items[shard])}
-	d.Unknown = strays.unknown && (shard == 0 || !s.lookIn(tableOf(item.Bundle, shard)).whole())
-	for _, kind := range itemKinds {
-		for _, o := range s.lookIn(tableOf(kind, shard)).omitted {
-			if o.cause < replaced {
-				d.Items = append(d.Items, Missing{kind, o.block, scramble(o.id)})
-			}
-			d.Unknown = d.Unknown || o.mayHideItems()
-		}
+// unaccounted names the files for want of which the store cannot tell what it has held.
+func (s *Store) unaccounted() []string {
+	files := slices.Clip(s.strays().unread)
+	if s.manifest.lost.Load() {
+		files = append(files, manifestPrefix+"*")
 	}
-	return d
+	if s.unlisted() != nil {
+		files = append(files, ".")
+	}
+	return files
 }
 
-// and returns a doubt about all that either is about, in order.
-func (d Doubt) and(o Doubt) Doubt {
-	d.Items, d.Unknown = slices.Concat(d.Items, o.Items), d.Unknown || o.Unknown
-	// An item that was stored again has several frames.
+// doubt returns what the store knows that a shard lacks.
+func (s *Store) doubt(shard item.Shard) Doubt {
+	strays := s.strays()
+	d := Doubt{Shard: shard, Items: slices.Clone(strays.items[shard]), Files: slices.Clone(strays.files[shard])}
+	// An unread journal may have the heads of bodies that a file does not list.
+	if len(strays.unread) > 0 && !s.lookIn(tableOf(item.Bundle, shard)).whole() {
+		d.Unknown = true
+	}
+	for _, kind := range itemKinds {
+		t := s.lookIn(tableOf(kind, shard))
+		for block := range s.blocksAt(shard, t.missing) {
+			d.Items = append(d.Items, Missing{kind, block, Digest(item.BundleKey(block))})
+		}
+		if len(t.missing) > 0 {
+			d.Files = append(d.Files, t.awaited()...)
+		}
+		for _, o := range t.omitted {
+			if o.cause < replaced {
+				d.Items = append(d.Items, Missing{kind, o.block, scramble(o.id)})
+			} else if !o.mayHideItems() {
+				continue
+			}
+			name, _ := t.place(o.off)
+			d.Unknown, d.Files = d.Unknown || o.mayHideItems(), append(d.Files, name)
+		}
+	}
 	slices.SortFunc(d.Items, func(a, b Missing) int {
 		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Block, b.Block), cmp.Compare(a.Digest, b.Digest))
 	})
-	d.Items = slices.Compact(d.Items)
+	slices.Sort(d.Files)
+	d.Items, d.Files = slices.Compact(d.Items), slices.Compact(d.Files)
 	return d
 }
 
-var itemKinds = [...]item.Kind{item.Bundle, item.Locator}
+// awaited names the files in which a table's missing bundles may have been.
+func (t *table) awaited() (names []string) {
+	files := t.gone
+	if len(files) == 0 {
+		files = t.files()
+	}
+	for _, f := range files {
+		names = append(names, t.name(fileID{t.id, f.gen}))
+	}
+	if names == nil { // They came in a file that the store had not written.
+		return []string{t.stem(t.id) + ".*"}
+	}
+	return names
+}
 
-// Omissions counts what a store has on its disk, and cannot serve.
+// Omissions counts what a store has been given, and cannot serve.
 type Omissions struct {
-	// Unread counts the items, blobs and stretches of files that the disk would not give, and
-	// that have not been fetched again. Of sectors that are bad for good, only known items count.
+	// Unread counts the items and stretches of files that the disk would not give, and
+	// that have not been fetched again. Blobs count unless they are in a bad sector.
 	Unread int
 	// ReadError is the disk's reason, unless it refuses only some sectors of files that it otherwise gives.
 	ReadError string
 	// SetAside counts the sound bundles that wait for a blob.
 	SetAside int
-	// Awaited names a file that has lost bundles which may yet come back, if there is one.
+	// Awaited names a file that is missing or has lost bundles, if there is one.
 	Awaited string
 }
 
 func (s *Store) omissions() (n Omissions) {
 	strays := s.strays()
-	if strays.unknown {
-		n.Unread++
-	}
-	if strays.readErr != nil {
+	if n.Unread = len(strays.unread); strays.readErr != nil {
 		n.ReadError = strays.readErr.Error()
 	}
-	aside := map[uint64]bool{} // by block
+	if s.manifest.lost.Load() {
+		n.Awaited = manifestPrefix + "*"
+	}
 	for _, t := range s.troubledTables() {
+		aside, unread := map[uint64]bool{}, 0 // by block
 		for _, o := range t.omitted {
 			switch {
 			case o.cause == setAside:
 				aside[o.block] = true
-			case o.unread() && !o.lasting:
-				if n.Unread++; !t.spotty && n.ReadError == "" {
+			case !o.unread(), t.spotty && (t.id.isCode() || o.accounted && len(t.missing) == 0):
+			default:
+				if unread++; !t.spotty && n.ReadError == "" {
 					n.ReadError = cmp.Or(t.readErr, errUnreadable).Error()
 				}
-			case o.cause == unreadable && t.id.kind() != blobKind:
-				n.Unread++
 			}
 		}
-	}
-	n.SetAside = len(aside)
-	if n.Unread == 0 { // or the bundles may be among those
-		n.Awaited = s.Awaited()
+		n.SetAside, n.Unread = n.SetAside+len(aside), n.Unread+unread
+		if n.Awaited == "" && int(t.missing.Len()) > len(aside) && (unread == 0 || len(t.gone) > 0) {
+			n.Awaited = t.awaited()[0]
+		}
 	}
 	return n
 }

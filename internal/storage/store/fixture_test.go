@@ -164,7 +164,7 @@ func checkPages(t testing.TB, s *Store) {
 			if want.total.merge(g.total); g.total.Count == 0 {
 				continue
 			}
-			if want.filled |= 1 << (g.id % pageTables); !page.blocks.covers(s.table(g.id).span()) {
+			if want.filled |= 1 << (g.id % pageTables); !page.blocks.Covers(s.table(g.id).span()) {
 				t.Fatalf("page %d spans %v, and a table of it %v", id, page.blocks, s.table(g.id).span())
 			}
 		}
@@ -182,7 +182,7 @@ func checkTally(t testing.TB, s *Store) {
 	for _, tab := range s.allTables() {
 		want.byKind[tab.id.kind()].merge(tab.total)
 		want.recent, want.backlog, want.longest = want.recent+len(tab.recent), want.backlog+tab.gist().backlog(), max(want.longest, tab.total.Count)
-		keepIf(want.troubled, tab.id, tab, len(tab.omitted) > 0)
+		keepIf(want.troubled, tab.id, tab, len(tab.omitted)+len(tab.missing) > 0)
 		keepIf(want.due, tab.id, tab, tab.indexDue())
 	}
 	if !reflect.DeepEqual(s.tally, want) {
@@ -194,7 +194,7 @@ func checkRange(t testing.TB, s *Store, items []item.Verified, blocks Range) {
 	t.Helper()
 	want := map[tableID]Summary{}
 	for _, v := range items {
-		if it := v.Item(); blocks.contains(it.Block) {
+		if it := v.Item(); blocks.Has(it.Block) {
 			id := tableOf(it.Key.Kind, shardOf(v))
 			want[id] = Summary{Count: want[id].Count + 1, Digest: want[id].Digest + fingerprint(it.Key)}
 		}
@@ -241,4 +241,18 @@ func indexAll(s *Store) error {
 		}
 		return nil
 	})
+}
+
+func (s *Store) eachBundle(visit func(*table, entry) error) error {
+	for g := range s.gistsOf(item.Bundle) {
+		t := s.table(g.id)
+		entries, err := t.entries(All)
+		for i := 0; i < len(entries) && err == nil; i++ {
+			err = visit(t, entries[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

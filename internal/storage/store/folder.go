@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"regexp"
 	"slices"
 	"strconv"
@@ -26,22 +27,29 @@ var ErrOtherNetwork = errors.New("the folder holds the data of another network")
 // A folder's version is in the name of its journal. Data files and indexes
 // have in theirs the version in which their own format last changed.
 const (
-	folderVersion = "4"
+	folderVersion = "5"
 	tableVersion  = "2"
 )
 
 // folderVersions are those that open, newest first.
-var folderVersions = []string{folderVersion, "3", tableVersion}
+var folderVersions = []string{folderVersion, "4", "3", tableVersion}
 
-// A tableID is a kind and a shard. Blobs have a kind and shards of their own.
+// A tableID is a kind and a shard. The pool of blobs has shards of its own.
 type tableID uint32
 
-const blobKind item.Kind = 0
+// The kinds of the pool, and of the code that a shard keeps for itself. Those between are for items.
+const (
+	blobKind item.Kind = 0
+	codeKind item.Kind = 15
+)
 
-// blobTables keeps a file of blobs small, since rewriting one needs room for two.
 const blobTables = 16
 
-var kindNames = []string{blobKind: "blobs", item.Bundle: "bundles", item.Locator: "locators"}
+// A new kind of item needs only a place in these two.
+var (
+	kindNames = [...]string{blobKind: "blobs", item.Bundle: "bundles", item.Locator: "locators", codeKind: "code"}
+	itemKinds = [...]item.Kind{item.Bundle, item.Locator}
+)
 
 func tableOf(kind item.Kind, shard item.Shard) tableID { return tableID(kind)<<24 | tableID(shard) }
 func blobTable(h item.BlobHash) tableID                { return tableOf(blobKind, item.Shard(h[8]%blobTables)) }
@@ -49,27 +57,50 @@ func blobTable(h item.BlobHash) tableID                { return tableOf(blobKind
 func (id tableID) kind() item.Kind   { return item.Kind(id >> 24) }
 func (id tableID) shard() item.Shard { return item.Shard(id & (1<<24 - 1)) }
 
+func (id tableID) isCode() bool { return id.kind() == blobKind || id.kind() == codeKind }
+func (id tableID) known() bool  { return id.kind() <= codeKind && kindNames[id.kind()] != "" }
+
+// A fileID names a data file.
+type fileID struct {
+	table tableID
+	gen   generation
+}
+
+func byFile(a, b fileID) int { return cmp.Or(cmp.Compare(a.table, b.table), cmp.Compare(a.gen, b.gen)) }
+
 // A folder names a store's files. The format's version, the network and the
 // salt are in every name, where no damaged byte can reach them.
 type folder struct {
-	fs   disk.FS
-	tag  string // the network and the salt
-	salt salt
+	fs       disk.FS
+	tag      string // the network and the salt
+	salt     salt
+	sharding item.Sharding
 	// journalFile is a name, which is of an earlier version until such a journal has been emptied.
 	journalFile string
 }
 
+// filePattern captures a kind, a shard, a generation, the version, the tag, the salt and the suffix.
 var filePattern = regexp.MustCompile(
-	`^(?:journal|(blobs|bundles|locators)-([0-9a-f]{6}))\.v(\d+)-([0-9a-f]{8}-([0-9a-f]{8}))\.(?:data|index)(?:\.tmp)?$`)
+	`^(?:journal|roll\.[0-9a-f]{8}|([a-z]+)-([0-9a-f]{6})(?:\.([0-9a-f]{6}))?)\.v(\d+)-([0-9a-f]{8}-([0-9a-f]{8}))(\.data|\.index|)(?:\.tmp)?$`)
 
 func (f *folder) journalOf(version string) string {
 	return "journal.v" + version + "-" + f.tag + ".data"
 }
 
-func (f *folder) file(id tableID, suffix string) string {
-	shard := id.shard()
-	digits := hex.AppendEncode(make([]byte, 0, 6), []byte{byte(shard >> 16), byte(shard >> 8), byte(shard)})
-	return kindNames[id.kind()] + "-" + string(digits) + ".v" + tableVersion + "-" + f.tag + "." + suffix
+func hex24(n uint32) string { return hex.EncodeToString([]byte{byte(n >> 16), byte(n >> 8), byte(n)}) }
+
+func (*folder) stem(id tableID) string { return kindNames[id.kind()] + "-" + hex24(uint32(id.shard())) }
+
+func (f *folder) name(id fileID) string {
+	gen := ""
+	if id.gen != 0 {
+		gen = "." + hex24(uint32(id.gen))
+	}
+	return f.stem(id.table) + gen + ".v" + tableVersion + "-" + f.tag + ".data"
+}
+
+func (f *folder) indexOf(id tableID) string {
+	return f.stem(id) + ".v" + tableVersion + "-" + f.tag + ".index"
 }
 
 // findFolder takes its tag from the files in fsys. If there are none, the tag is empty.
@@ -79,12 +110,12 @@ func findFolder(fsys disk.FS) (folder, error) {
 	err := fsys.Walk(func(name string, size int64) {
 		switch m := filePattern.FindStringSubmatch(name); {
 		case m == nil:
-		case m[3] != tableVersion && (m[1] != "" || !slices.Contains(folderVersions, m[3])):
-			refusal = fmt.Errorf("%s has format %s, and this program reads formats %s to %s", name, m[3], tableVersion, folderVersion)
-		case f.tag != "" && f.tag != m[4]:
-			refusal = fmt.Errorf("the folder mixes the files of two peers, %s and %s", f.tag, m[4])
+		case m[4] != tableVersion && (m[1] != "" || !slices.Contains(folderVersions, m[4])):
+			refusal = fmt.Errorf("%s has format %s, and this program reads formats %s to %s", name, m[4], tableVersion, folderVersion)
+		case f.tag != "" && f.tag != m[5]:
+			refusal = fmt.Errorf("the folder mixes the files of two peers, %s and %s", f.tag, m[5])
 		default:
-			if f.tag, f.salt = m[4], salt(parseHex(m[5])); m[1] == "" {
+			if f.tag, f.salt = m[5], salt(parseHex(m[6])); m[1] == "" {
 				journals[name] = size
 			}
 		}
@@ -121,7 +152,7 @@ func openFolder(fsys disk.FS, config Config) (folder, error) {
 		f.tag, f.salt = fmt.Sprintf("%s%x", prefix, b), salt(binary.BigEndian.Uint32(b[:]))
 		f.journalFile = f.journalOf(folderVersion)
 	}
-	if !strings.HasPrefix(f.tag, prefix) {
+	if f.sharding = config.Sharding; !strings.HasPrefix(f.tag, prefix) {
 		return folder{}, ErrOtherNetwork
 	}
 	return f, nil
@@ -133,37 +164,73 @@ func parseHex(digits string) uint32 {
 	return uint32(n)
 }
 
-// tableNamed returns the table that a file is of, if any.
-func tableNamed(name string) (tableID, bool) {
-	m := filePattern.FindStringSubmatch(name)
-	if m == nil || m[1] == "" {
-		return 0, false
-	}
-	return tableOf(item.Kind(slices.Index(kindNames, m[1])), item.Shard(parseHex(m[2]))), true
+// A listing is the store's files in a folder.
+type listing struct {
+	// data is in order.
+	data      []sizedFile
+	manifests []string
+	// litter is what a crash left half made or half removed.
+	litter []string
+	// current says that a file was made by this version, after its manifest.
+	current bool
 }
 
-// findTables returns the tables that have data, in order, and the files that a
-// crash left half made or half removed.
-func (f *folder) findTables() (ids []tableID, litter []string, err error) {
+type sizedFile struct {
+	fileID
+	size int64
+}
+
+func (f *folder) list() (l listing, err error) {
 	var indexed []tableID
-	err = f.fs.Walk(func(name string, _ int64) {
-		switch id, ok := tableNamed(name); {
-		case !ok:
+	journal := f.journalOf(folderVersion)
+	err = f.fs.Walk(func(name string, size int64) {
+		if l.current = l.current || name == journal; f.isManifest(name) {
+			l.manifests = append(l.manifests, name)
+		}
+		if name == "neighbours" { // which peers kept in version 4
+			l.litter = append(l.litter, name)
+		}
+		m := filePattern.FindStringSubmatch(name)
+		if m == nil || m[1] == "" || !slices.Contains(kindNames[:], m[1]) {
+			return
+		}
+		id := fileID{tableOf(item.Kind(slices.Index(kindNames[:], m[1])), item.Shard(parseHex(m[2]))), generation(parseHex(m[3]))}
+		switch {
 		case strings.HasSuffix(name, disk.TempSuffix):
-			litter = append(litter, name)
-		case name == f.file(id, "data"):
-			ids = append(ids, id)
-		case name == f.file(id, "index"):
-			indexed = append(indexed, id)
+			l.litter = append(l.litter, name)
+		case name == f.name(id):
+			l.data, l.current = append(l.data, sizedFile{id, size}), l.current || id.gen&^standIn != 0
+		case name == f.indexOf(id.table):
+			indexed = append(indexed, id.table)
 		}
 	})
-	slices.Sort(ids)
+	slices.Sort(l.manifests)
+	slices.SortFunc(l.data, func(a, b sizedFile) int { return byFile(a.fileID, b.fileID) })
 	for _, id := range indexed {
-		if _, hasData := slices.BinarySearch(ids, id); !hasData {
-			litter = append(litter, f.file(id, "index"))
+		if len(l.filesOf(id)) == 0 {
+			l.litter = append(l.litter, f.indexOf(id))
 		}
 	}
-	return ids, litter, err
+	return l, err
+}
+
+// filesOf returns those of a table, in order of generation.
+func (l listing) filesOf(id tableID) (files []segment) {
+	i, _ := slices.BinarySearchFunc(l.data, id, func(f sizedFile, id tableID) int { return cmp.Compare(f.table, id) })
+	for ; i < len(l.data) && l.data[i].table == id; i++ {
+		files = append(files, segment{l.data[i].gen, l.data[i].size})
+	}
+	return files
+}
+
+// tables returns those that have a file, and some others, in order.
+func (l listing) tables(others iter.Seq[tableID]) []tableID {
+	ids := slices.Collect(others)
+	for _, f := range l.data {
+		ids = append(ids, f.table)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 var (

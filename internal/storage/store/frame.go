@@ -87,14 +87,6 @@ func uint48(b []byte) uint64 {
 	return uint64(binary.BigEndian.Uint16(b))<<32 | uint64(binary.BigEndian.Uint32(b[2:]))
 }
 
-// readFrame fills b with the frame that should be at off, and returns its head and body.
-func (f *folder) readFrame(name string, b []byte, off int64) (head, []byte, error) {
-	if err := f.readAt(name, b, off); err != nil {
-		return head{}, nil, err
-	}
-	return f.salt.parseFrame(b)
-}
-
 // parseFrame returns the head and body of the frame that b should be.
 func (s salt) parseFrame(b []byte) (head, []byte, error) {
 	if h, ok := s.parseHead(b); ok && h.size == len(b) {

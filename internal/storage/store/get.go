@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -9,7 +10,7 @@ import (
 
 // tableFor returns a table to look a key up in.
 func (s *Store) tableFor(key item.Key) *table {
-	if key.Kind != item.Bundle && key.Kind != item.Locator {
+	if !slices.Contains(itemKinds[:], key.Kind) {
 		return noTable
 	}
 	return s.lookIn(tableOf(key.Kind, s.config.Sharding.Of(key)))
@@ -122,13 +123,13 @@ func (s *Store) readBlobs(r *reading, t *table, e entry, want Want) (err error) 
 			if want.skips(blob.Hash) {
 				continue
 			}
-			if blobs := s.lookIn(blobTable(blob.Hash)); wanted && want.covers(total) {
-				blob.Packed, err = blobs.get(blob.Hash, r.take)
+			if wanted && want.covers(total) {
+				blob.Packed, err = s.blobBody(t.id.shard(), blob.Hash, r.take)
 				size, total = size+len(blob.Packed), total+len(blob.Packed)
 			} else {
 				// The index alone is asked. Should two blobs share an id, a size is wrong, and no more.
 				var found entry
-				found, err = blobs.search(blob.Hash, func(entry) (bool, error) { return true, nil })
+				found, err = s.blobEntry(t.id.shard(), blob.Hash)
 				size += found.size - bodyStart
 			}
 			if err != nil {
@@ -148,7 +149,7 @@ func (w Want) within(parts int) (from, to int) { return min(w.From, w.To, parts)
 func (r *reading) read(t *table, e entry, want Want) (head, error) {
 	if e.size >= minSplit && (want.From > 0 || want.To < item.MaxParts || !want.covers(e.size)) {
 		start := r.take(sectorSize)
-		if err := t.readAt(t.dataFile, start, e.off); err != nil {
+		if err := t.readData(start, e.off); err != nil {
 			return head{}, err
 		}
 		if listEnd(start[bodyStart:]) > 0 {
@@ -171,7 +172,7 @@ func (r *reading) readSplit(t *table, e entry, want Want, start []byte) (head, e
 	}
 	if end > len(start) {
 		start = r.take(end)
-		if err := t.readAt(t.dataFile, start, e.off); err != nil {
+		if err := t.readData(start, e.off); err != nil {
 			return h, err
 		}
 	}
@@ -184,7 +185,7 @@ func (r *reading) readSplit(t *table, e entry, want Want, start []byte) (head, e
 		return h, nil
 	}
 	data := r.take(last.off - first.off)
-	if err := t.readAt(t.dataFile, data, e.off+int64(bodyStart+first.off)); err != nil {
+	if err := t.readData(data, e.off+int64(bodyStart+first.off)); err != nil {
 		return h, err
 	}
 	if salt(first.sum.sum(data)) != last.sum {
@@ -207,28 +208,4 @@ func (t *table) blameBlob(err error, e entry, blob item.BlobHash) error {
 func (s *Store) Has(key item.Key) bool {
 	_, err := vouch(s, func() (entry, error) { return s.tableFor(key).find(key.Name) })
 	return err == nil
-}
-
-// Blob returns a blob of any stored item, or [ErrNotFound].
-func (s *Store) Blob(hash item.BlobHash) (item.PackedBlob, error) {
-	return view(s, func() (item.PackedBlob, error) {
-		packed, err := s.lookIn(blobTable(hash)).get(hash, new(reading).take)
-		return item.PackedBlob{Hash: hash, Packed: packed}, err
-	})
-}
-
-func (s *Store) eachBundle(visit func(*table, entry) error) error {
-	for g := range s.bundleGists() {
-		t := s.table(g.id)
-		entries, err := t.entries(All)
-		if err != nil {
-			return err
-		}
-		for _, e := range entries {
-			if err := visit(t, e); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

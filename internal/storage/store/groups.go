@@ -33,7 +33,7 @@ func (g Groups) gists(group item.Shard, kind item.Kind, blocks Range) iter.Seq[g
 	return func(yield func(gist) bool) {
 		first, last := g.grain.Bounds(group, 0)
 		for t := range g.store.gists(tableOf(kind, first), tableOf(kind, last)) {
-			if blocks.overlaps(t.blocks) && !yield(t) {
+			if blocks.Overlaps(t.blocks) && !yield(t) {
 				return
 			}
 		}
@@ -63,6 +63,11 @@ func (g Groups) Doubts() (doubts []Doubt) {
 		}
 		last := &doubts[len(doubts)-1]
 		last.Items, last.Unknown = append(last.Items, d.Items...), last.Unknown || d.Unknown
+		last.Files = append(last.Files, d.Files...)
+	}
+	for i, d := range doubts {
+		slices.Sort(d.Files)
+		doubts[i].Files = slices.Compact(d.Files)
 	}
 	return doubts
 }
@@ -75,7 +80,7 @@ func (g Groups) Summary(group item.Shard, kind item.Kind, blocks Range) (Summary
 			return sum, nil
 		}
 		for t := range g.gists(group, kind, blocks) {
-			if !blocks.covers(t.blocks) {
+			if !blocks.Covers(t.blocks) {
 				if t.total, err = g.store.lookIn(t.id).summary(blocks); err != nil {
 					return Summary{}, err
 				}

@@ -45,7 +45,7 @@ func TestGroupsAreShardsOfACoarserStore(t *testing.T) {
 	}
 	compare := func() {
 		t.Helper()
-		for _, blocks := range []Range{{5, 33}, {1, 41}, {2, 41}, {1, 40}, {41, 50}, All} {
+		for _, blocks := range []Range{{From: 5, To: 33}, {From: 1, To: 41}, {From: 2, To: 41}, {From: 1, To: 40}, {From: 41, To: 50}, All} {
 			compareIn(blocks)
 		}
 	}

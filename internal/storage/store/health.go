@@ -2,10 +2,9 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"strings"
 
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -65,7 +64,7 @@ func (s *Store) recover() error {
 // still there with all its data. It forgets what is not, and lists what has come back.
 func (s *Store) checkFolder() error {
 	_, probeErr := s.quota.Probe()
-	short, long, err := s.misfits()
+	found, err := s.list()
 	if err != nil {
 		err = cmp.Or(probeErr, err)
 	}
@@ -78,62 +77,84 @@ func (s *Store) checkFolder() error {
 	if err != nil {
 		return err
 	}
-	lostBlobs := false
-	var saved map[item.Shard]muster
-	if len(short) > 0 {
-		saved = maps.Collect(musters(s.roll))
-	}
-	for _, id := range short {
-		had := s.table(id)
-		s.damaged.Add(1)
-		if err = cmp.Or(err, s.relist(id)); id.kind() == item.Bundle {
-			s.awaitLost(had, saved[id.shard()])
+	if s.manifest.regain(found.manifests) {
+		for _, id := range slices.Sorted(s.manifest.tables()) {
+			err = cmp.Or(err, s.relist(id, found.filesOf(id)))
 		}
-		lostBlobs = lostBlobs || id.kind() == blobKind
+		if err == nil {
+			s.manifest.lost.Store(false)
+			s.manifest.retire(found.manifests)
+			s.manifest.dirty = true
+			s.version.Add(1)
+		}
 	}
-	if err = cmp.Or(err, s.takeBackAll(long)); lostBlobs {
+	lostCode := false
+	for _, id := range found.tables(s.tableIDs) {
+		had := s.lookIn(id).total.Count
+		err = cmp.Or(err, s.refresh(id, found.filesOf(id)))
+		lostCode = lostCode || id.isCode() && s.lookIn(id).total.Count < had
+	}
+	if lostCode {
 		err = cmp.Or(err, s.strandBundles())
 	}
 	return cmp.Or(probeErr, err)
 }
 
-// misfits returns, in order, the tables whose files have gone or been cut, and those whose files are longer. The caller is the writer.
-func (s *Store) misfits() (short, long []tableID, err error) {
-	var whole []tableID
-	err = s.fs.Walk(func(name string, size int64) {
-		if !strings.HasSuffix(name, ".data") {
+func (s *Store) tableIDs(yield func(tableID) bool) {
+	for g := range s.gists(0, lastTable) {
+		if !yield(g.id) {
 			return
 		}
-		// Only the writer changes the catalog, so it needs no lock.
-		if id, ok := tableNamed(name); ok && name == s.file(id, "data") {
-			end := s.tables.gist(id).end
-			if size >= end {
-				whole = append(whole, id)
-			}
-			if size > end {
-				long = append(long, id)
-			}
-		}
-	})
-	slices.Sort(whole)
-	for g := range s.gists(0, lastTable) {
-		if _, ok := slices.BinarySearch(whole, g.id); !ok && g.end > 0 {
-			short = append(short, g.id)
+	}
+}
+
+// refresh lists a table afresh if files, which it has on the disk, are not those that it knows.
+func (s *Store) refresh(id tableID, files []segment) error {
+	known := s.lookIn(id).files()
+	isNew := func(f segment) bool { return !slices.Contains(known, f) }
+	if len(files) == len(known) && !slices.ContainsFunc(files, isNew) {
+		return nil
+	}
+	// What a refused write has left is not the store's data.
+	if len(s.journal.refused) > 0 {
+		if err := s.settle(); err != nil {
+			return err
 		}
 	}
-	slices.Sort(long)
-	return short, long, err
+	t, err := s.survey(id, files)
+	if err != nil || slices.Equal(t.files(), known) {
+		return err
+	}
+	for _, f := range t.files() {
+		if name := s.name(fileID{id, f.gen}); isNew(f) {
+			// Whoever put it there may have synced nothing. A file that cannot even be opened is listed too, as unread.
+			s.quota.Notice(name, f.size)
+			err = errors.Join(err, s.fs.Sync(name), s.fs.SyncDir())
+		}
+	}
+	had := s.lookIn(id).total.Count
+	if err = errors.Join(err, s.relist(id, files)); s.lookIn(id).total.Count < had {
+		s.damaged.Add(1)
+	}
+	return err
 }
 
 // strandBundles sets aside every bundle that lacks a blob.
 func (s *Store) strandBundles() error {
-	return s.eachBundle(func(t *table, e entry) error {
-		_, err := mending(s, func() (struct{}, error) {
-			if listed, err := s.table(t.id).lists(e); !listed {
-				return struct{}{}, err
-			}
-			return struct{}{}, s.checkBlobs(t, e)
-		})
-		return err
-	})
+	for g := range s.gistsOf(item.Bundle) {
+		entries, err := mending(s, func() ([]entry, error) { return s.table(g.id).entries(All) })
+		for i := 0; i < len(entries) && err == nil; i++ {
+			_, err = mending(s, func() (listed bool, err error) {
+				t := s.table(g.id)
+				if listed, err = t.lists(entries[i]); listed {
+					err = s.checkBlobs(t, entries[i])
+				}
+				return listed, err
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
-// An entry says where a frame lies in a data file.
+// An entry says where a frame lies in a table.
 type entry struct {
 	id    uint64 // of the name; two names may share one
 	block uint64
@@ -55,8 +55,8 @@ var noIndex = &index{}
 
 // writeIndex replaces an index file, a few pages at a time. x describes the
 // entries, which each gives in order; the result has its firsts and salt too.
-func (f *folder) writeIndex(fsys disk.FS, name string, x index, omitted []omission, each func(visit func(entry) bool) error) (index, error) {
-	head := appendSealed(nil, f.salt,
+func writeIndex(fsys disk.FS, name string, s salt, x index, omitted []omission, each func(visit func(entry) bool) error) (index, error) {
+	head := appendSealed(nil, s,
 		uint64(x.covered), uint64(x.total.Count), uint64(x.total.Bytes), x.total.Digest, x.blocks.From, x.blocks.To, uint64(len(omitted)))
 	x.file, x.salt, x.firsts = name, salt(binary.BigEndian.Uint32(head)), make([]uint64, 0, x.pages())
 	err := disk.ReplaceWith(fsys, name, func(file *disk.Writer) error {
@@ -123,8 +123,8 @@ func (f *folder) readSealed(name string, s salt, b []byte, off int64) ([]byte, e
 }
 
 // openIndex reads all of an index file but its pages.
-func (f *folder) openIndex(name string) (*index, []omission, error) {
-	b, err := f.readSealed(name, f.salt, make([]byte, indexHeadSize), 0)
+func (f *folder) openIndex(name string, s salt) (*index, []omission, error) {
+	b, err := f.readSealed(name, s, make([]byte, indexHeadSize), 0)
 	if err != nil {
 		return noIndex, nil, err
 	}
@@ -133,8 +133,8 @@ func (f *folder) openIndex(name string) (*index, []omission, error) {
 		file:    name,
 		covered: int64(r.Uint64()),
 		total:   Summary{Count: int(r.Uint64()), Bytes: int64(r.Uint64()), Digest: r.Uint64()},
-		blocks:  Range{r.Uint64(), r.Uint64()},
-		salt:    salt(f.salt.sum(b)),
+		blocks:  Range{From: r.Uint64(), To: r.Uint64()},
+		salt:    salt(s.sum(b)),
 	}
 	pagesEnd := int64(indexHeadSize + x.pages()*sumSize + x.total.Count*entrySize)
 	if b, err = f.readSealed(name, x.salt, make([]byte, sumSize+8*x.pages()), pagesEnd); err != nil {

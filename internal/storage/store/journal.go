@@ -14,20 +14,24 @@ import (
 
 // A write adds whole frames to the end of one data file, or gives a body its head.
 type write struct {
-	table tableID
-	off   int64
-	data  []byte
+	fileID
+	off  int64
+	data []byte
 }
 
 func (w write) isHead() bool { return len(w.data) == headSize }
 
-const writeHeadSize = 4 + 8 + 4
+const (
+	writeHeadSize = 4 + 8 + 4
+	// offsetBits are the last of a write's second field. The generation has the others.
+	offsetBits = 40
+)
 
 // appendWrite appends a write, whose data is what appendData appends, to the
 // body of a journal's frame.
-func appendWrite(b []byte, table tableID, off int64, appendData func([]byte) []byte) []byte {
-	b = binary.BigEndian.AppendUint32(b, uint32(table))
-	b = binary.BigEndian.AppendUint64(b, uint64(off))
+func appendWrite(b []byte, to fileID, off int64, appendData func([]byte) []byte) []byte {
+	b = binary.BigEndian.AppendUint32(b, uint32(to.table))
+	b = binary.BigEndian.AppendUint64(b, uint64(to.gen)<<offsetBits|uint64(off))
 	start := len(b) + 4
 	b = appendData(append(b, 0, 0, 0, 0))
 	binary.BigEndian.PutUint32(b[start-4:], uint32(len(b)-start))
@@ -48,26 +52,27 @@ func appendWrite(b []byte, table tableID, off int64, appendData func([]byte) []b
 // nothing that the file system must log, so it costs a part of what appending does.
 type journal struct {
 	*folder
+	manifest *manifest
 	// length is that of the file. Only the store's writer changes it, or
 	// touches the other fields.
 	length atomic.Int64
 	// size is the length of the frames that count. Those after it are of earlier laps.
 	size     int64
 	lap      uint64
-	unsynced map[tableID]bool
+	unsynced map[fileID]bool
 	// unnamed says that a data file may have been made since the folder was synced.
 	unnamed bool
 	// refused holds the writes of a batch that failed, and may yet be in the files.
-	// Of a head it has the zeros that undo it, and of the others only the table.
+	// Of a head it has the zeros that undo it, and of the others only the place.
 	refused []write
 	// doubtful says that the disk failed. Files may then hold writes that
 	// were refused, or have lost those that an fsync could not save.
 	doubtful bool
 
 	// unfinished is why the disk has not let the start do its work. Anyone may read it. Meanwhile
-	// late has the tables whose files a replay has changed, and litter the files to remove.
+	// late has the files that a replay has changed, and litter the files to remove.
 	unfinished atomic.Pointer[error]
-	late       map[tableID]bool
+	late       map[fileID]bool
 	litter     []string
 
 	// salvaged has the names of the files of salvage, and adoptions counts the calls of [Store.adopt] since the last was made.
@@ -97,7 +102,7 @@ func (j *journal) commit(bodies []write, frame []byte) (err error) {
 	defer func() {
 		if j.doubtful = err != nil; j.doubtful {
 			for _, w := range writes {
-				j.refused = append(j.refused, write{table: w.table})
+				j.refused = append(j.refused, write{fileID: w.fileID, off: w.off})
 			}
 		}
 	}()
@@ -121,10 +126,13 @@ func (j *journal) commit(bodies []write, frame []byte) (err error) {
 	if err != nil {
 		for _, w := range writes {
 			if w.isHead() {
-				j.refused = append(j.refused, write{w.table, w.off, make([]byte, headSize)})
+				j.refused = append(j.refused, write{w.fileID, w.off, make([]byte, headSize)})
 			}
 		}
 		return err
+	}
+	for _, w := range writes {
+		j.manifest.note(w)
 	}
 	j.size += int64(len(frame))
 	j.length.Store(max(j.length.Load(), j.size))
@@ -149,40 +157,49 @@ func (j *journal) writeBodies(bodies []write) error {
 			return err
 		}
 	}
-	tables := make([]tableID, len(bodies))
+	files := make([]fileID, len(bodies))
 	for i, w := range bodies {
 		if err := j.apply(w); err != nil {
 			return err
 		}
-		tables[i] = w.table
+		files[i] = w.fileID
 	}
-	return j.syncTables(tables)
+	return j.syncFiles(files)
 }
 
 func (j *journal) apply(w write) error {
-	j.unsynced[w.table] = true
+	j.unsynced[w.fileID] = true
 	j.unnamed = j.unnamed || w.off == 0
-	return j.fs.WriteAt(j.file(w.table, "data"), w.data, w.off)
+	return j.fs.WriteAt(j.name(w.fileID), w.data, w.off)
 }
 
-// settle empties the journal. After a failure it also cuts the files of the refused
-// batch back to their ends, which removes what it left there.
-func (j *journal) settle(end func(tableID) int64) error {
-	cut := func(id tableID) error { return disk.IgnoreMissing(j.fs.Truncate(j.file(id, "data"), end(id))) }
+// settle empties the journal. After a failure it also cuts off what the refused batch left.
+func (j *journal) settle() error {
+	ends, headless := map[fileID]int64{}, map[fileID]bool{}
+	cut := func(id fileID) error {
+		if ends[id] == 0 {
+			return disk.IgnoreMissing(j.fs.Remove(j.name(id)))
+		}
+		size, err := j.sizeOf(j.name(id))
+		if err != nil || size <= ends[id] {
+			return err
+		}
+		return j.fs.Truncate(j.name(id), ends[id])
+	}
 	// Until the journal is empty a crash may replay the refused frame, so the
 	// bodies that it names only lose their heads.
-	headless := map[tableID]bool{}
-	for _, w := range j.refused {
-		if w.isHead() {
-			if err := j.reapply(w); err != nil {
-				return err
-			}
-			headless[w.table] = true
+	for _, w := range slices.Backward(j.refused) {
+		if !w.isHead() {
+			ends[w.fileID] = w.off
+		} else if err := j.reapply(w); err != nil {
+			return err
+		} else {
+			headless[w.fileID] = true
 		}
 	}
-	for _, w := range j.refused {
-		if !headless[w.table] {
-			if err := cut(w.table); err != nil {
+	for _, id := range slices.SortedFunc(maps.Keys(ends), byFile) {
+		if !headless[id] {
+			if err := cut(id); err != nil {
 				return err
 			}
 		}
@@ -192,7 +209,7 @@ func (j *journal) settle(end func(tableID) int64) error {
 	}
 	j.refused = nil
 	for id := range headless {
-		_ = cut(id) // If they stay, the next frames overwrite them.
+		_ = cut(id) // If they stay, the next frames go in another file.
 	}
 	return nil
 }
@@ -200,7 +217,7 @@ func (j *journal) settle(end func(tableID) int64) error {
 // checkpoint syncs the data files, and empties the journal.
 func (j *journal) checkpoint() error {
 	if j.length.Load() == 0 && !j.doubtful {
-		return nil
+		return j.manifest.save()
 	}
 	err := j.syncAndEmpty()
 	j.doubtful = err != nil
@@ -208,12 +225,12 @@ func (j *journal) checkpoint() error {
 }
 
 // rewind syncs the data files, and begins a lap. Until that has a frame, a crash
-// replays the last, so no data file may be rewritten without a checkpoint.
+// replays the last, so no data file may be removed without a checkpoint.
 func (j *journal) rewind() error {
 	if err := j.unsettled(); err != nil {
 		return err
 	}
-	if err := j.syncUnsynced(); err != nil {
+	if err := errors.Join(j.syncUnsynced(), j.manifest.save()); err != nil {
 		j.doubtful = true
 		return err
 	}
@@ -225,12 +242,12 @@ func (j *journal) rewind() error {
 // disk put its seeks in order.
 const parallelCalls = 8
 
-// syncTables makes data files durable, names included.
-func (j *journal) syncTables(ids []tableID) error {
+// syncFiles makes data files durable, names included.
+func (j *journal) syncFiles(ids []fileID) error {
 	var syncs errgroup.Group
 	syncs.SetLimit(parallelCalls)
 	for _, id := range ids {
-		syncs.Go(func() error { return disk.IgnoreMissing(j.fs.Sync(j.file(id, "data"))) })
+		syncs.Go(func() error { return disk.IgnoreMissing(j.fs.Sync(j.name(id))) })
 	}
 	err := syncs.Wait()
 	if err == nil && j.unnamed {
@@ -242,7 +259,7 @@ func (j *journal) syncTables(ids []tableID) error {
 
 func (j *journal) syncUnsynced() error {
 	j.unnamed = true // or renamed, by a writer that has not lived to sync that
-	return j.syncTables(slices.Sorted(maps.Keys(j.unsynced)))
+	return j.syncFiles(slices.SortedFunc(maps.Keys(j.unsynced), byFile))
 }
 
 // beginLap is for when the frames so far are needless.
@@ -259,6 +276,9 @@ func (j *journal) syncAndEmpty() error {
 	if err := save(); err != nil {
 		return err
 	}
+	if err := j.manifest.save(); err != nil {
+		return err
+	}
 	j.beginLap()
 	j.length.Store(0)
 	err := errors.Join(disk.IgnoreMissing(j.fs.Truncate(j.journalFile, 0)), disk.IgnoreMissing(j.fs.Sync(j.journalFile)))
@@ -269,4 +289,9 @@ func (j *journal) syncAndEmpty() error {
 		}
 	}
 	return err
+}
+
+// covers reports whether the journal has writes to a table's files.
+func (j *journal) covers(t *table) bool {
+	return slices.ContainsFunc(t.files(), func(f segment) bool { return j.unsynced[fileID{t.id, f.gen}] })
 }

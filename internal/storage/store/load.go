@@ -8,13 +8,12 @@ import (
 
 // loadTable opens a table's index, and scans the data that follows
 // it. What is not listed then is left to a review.
-func (s *Store) loadTable(id tableID) (*table, error) {
-	t := s.emptyTable(id)
-	var err error
-	if t.index, t.omitted, err = s.openIndex(t.indexFile()); ignoreCorrupt(err) != nil {
-		return nil, err
+func (s *Store) loadTable(id tableID, files []segment) (*table, error) {
+	t, err := s.survey(id, files)
+	if err != nil || t.dataFile == "" {
+		return t, err
 	}
-	if t.end, err = s.sizeOf(t.dataFile); err != nil {
+	if t.index, t.omitted, err = s.openIndex(t.indexFile(), t.indexSalt()); ignoreCorrupt(err) != nil {
 		return nil, err
 	}
 	if t.index.covered > t.end || t.beliesIndex() {
@@ -23,9 +22,9 @@ func (s *Store) loadTable(id tableID) (*table, error) {
 	}
 	t.total = t.index.total
 	var found []entry
-	_, err = s.scan(t.dataFile, t.index.covered, t.end, func(off int64, h head, body []byte) error {
+	_, err = t.scanData(t.index.covered, t.end, func(e entry, body []byte) error {
 		if body != nil {
-			found = append(found, entry{idOf(h.name), h.block, off, h.size})
+			found = append(found, e)
 		} else {
 			s.damaged.Add(1)
 			t.stale = true // so that the next start does not count it again

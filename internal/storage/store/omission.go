@@ -17,7 +17,7 @@ const (
 	setAside
 	// replaced is a frame of which the table lists another copy.
 	replaced
-	// padding is the rest of a bad sector, which an append stepped over.
+	// padding is the rest of a bad sector, which an append of version 4 or earlier stepped over.
 	padding
 	// gap is bytes that the disk would not give, and that may be any frames. No index has it.
 	gap
@@ -33,15 +33,15 @@ type omission struct {
 	missing *item.BlobHash
 	// since is when the disk first refused this process the bytes.
 	since time.Time
-	// lasting says that it has done so for [badForGood], and gives other parts of the file.
-	lasting bool
+	// accounted says that the manifest names every item that a gap may have.
+	accounted bool
 }
 
 // unread reports whether the disk would not give bytes that may be the only copy.
 func (o omission) unread() bool { return o.cause == unreadable || o.cause == gap }
 
 // mayHideItems reports whether the omission may be items of which nothing is known.
-func (o omission) mayHideItems() bool { return o.cause == gap && !o.lasting }
+func (o omission) mayHideItems() bool { return o.cause == gap && !o.accounted }
 
 // omitting returns the table with another omission. Like [table.with], it is only for the published state.
 func (t table) omitting(o omission) *table {
@@ -74,5 +74,11 @@ func (t *table) recorded() []omission {
 
 func (t *table) hasUnread() bool { return slices.ContainsFunc(t.omitted, omission.unread) }
 
-// whole reports whether the table lists every byte of its file.
-func (t *table) whole() bool { return t.total.Bytes == t.end && len(t.omitted) == 0 }
+// whole reports whether the table lists every byte of its files.
+func (t *table) whole() bool {
+	size := t.last().size
+	for _, f := range t.older {
+		size += f.size
+	}
+	return t.total.Bytes == size && len(t.omitted) == 0
+}

@@ -66,7 +66,7 @@ func (o *Outline) cut(part int) error {
 func (o *Outline) measure(blobs []item.PackedBlob, want Want) error {
 	for _, blob := range blobs {
 		if !want.skips(blob.Hash) {
-			e, err := o.s.lookIn(blobTable(blob.Hash)).find(blob.Hash)
+			e, err := o.s.blobHead(o.t.id.shard(), blob.Hash)
 			if err != nil {
 				return o.t.blameBlob(err, o.e, blob.Hash)
 			}
@@ -110,7 +110,7 @@ func (o *Outline) ReadBlob(p []byte, hash item.BlobHash, off int) error {
 	buf := borrow(bodyStart + o.blobSizes[hash])
 	defer buf.release()
 	packed, err := view(o.s, func() ([]byte, error) {
-		return o.s.lookIn(blobTable(hash)).get(hash, (&reading{memory: buf.b}).take)
+		return o.s.blobBody(o.t.id.shard(), hash, (&reading{memory: buf.b}).take)
 	})
 	if err == nil && len(packed) != o.blobSizes[hash] {
 		return ErrNotFound // it has been packed anew
@@ -142,5 +142,5 @@ func (o *Outline) copyData(p []byte, off int) error {
 // readData reads between two offsets of the body.
 func (o *Outline) readData(from, to int) (*buffer, error) {
 	buf := borrow(to - from)
-	return buf, o.t.readAt(o.t.dataFile, buf.b, o.e.off+int64(bodyStart+from))
+	return buf, o.t.readData(buf.b, o.e.off+int64(bodyStart+from))
 }

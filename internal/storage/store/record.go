@@ -181,8 +181,8 @@ func appendBlobs(blobs []item.PackedBlob, r *codec.Reader) []item.PackedBlob {
 func (t *table) blobsOf(e entry) ([]item.PackedBlob, error) {
 	for size := sectorSize; ; size *= 8 {
 		size = min(size, e.size-bodyStart)
-		b, err := t.read(t.dataFile, e.off+bodyStart, size)
-		if err != nil {
+		b := make([]byte, size)
+		if err := t.readData(b, e.off+bodyStart); err != nil {
 			return nil, t.blame(err, e)
 		}
 		if listEnd(b) > 0 {

@@ -78,8 +78,8 @@ var harms = map[string]harm{
 }
 
 func TestDamageToAnyFileCostsOnlyTheItemsThatItTouches(t *testing.T) {
-	sorts := [][2]string{{"journal", ".data"}}
-	for _, kind := range kindNames {
+	sorts := [][2]string{{"journal", ".data"}, {manifestPrefix, ""}}
+	for _, kind := range []string{"blobs", "bundles", "locators"} {
 		sorts = append(sorts, [2]string{kind, ".data"}, [2]string{kind, ".index"})
 	}
 	for _, sort := range sorts {
@@ -97,7 +97,7 @@ func TestDamageToAnyFileCostsOnlyTheItemsThatItTouches(t *testing.T) {
 // damageAndRecover fills a store, stops it, and harms one file. It starts it, writes more, and starts it again.
 func damageAndRecover(t *testing.T, m *maker, prefix, suffix string, harm harm) {
 	mem := disktest.NewMem()
-	drawn := open(t, disktest.NewMem(), roomy).journalFile
+	drawn := open(t, disktest.NewMem(), roomy).journalOf("4")
 	must(t, mem.WriteAt(fmt.Sprintf("%s-%08x.data", drawn[:strings.LastIndex(drawn, "-")], m.Uint32()), nil, 0)) // The seed gives the salt too.
 	start := func(fsys disk.FS) *Store {
 		s := open(t, fsys, roomy)
@@ -132,8 +132,8 @@ func damageAndRecover(t *testing.T, m *maker, prefix, suffix string, harm harm) 
 	must(t, err)
 	fsys, from, to := harm(t, mem, name, m.Int64N(sizes[name]), sizes[name])
 	hit := s.salt.framesIn(file, from, to)
-	if suffix == ".index" || prefix == "journal" && to-from <= sectorSize && to != sizes[name] {
-		clear(hit) // The data and the parity make these good.
+	if suffix != ".data" || prefix == "journal" && to-from <= sectorSize && to != sizes[name] {
+		clear(hit) // The data, the second manifest and the parity make these good.
 	}
 	if prefix != "journal" { // The journal makes good what it holds.
 		_, err = (&folder{fs: whole, salt: s.salt}).eachWrite(s.journalFile, sizes[s.journalFile], func(w write) error {

@@ -12,6 +12,35 @@ import (
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
+func releasedFolder(t *testing.T, name string) *disktest.Mem {
+	t.Helper()
+	mem := disktest.NewMem()
+	files, err := disk.Inspect("testdata/" + name)
+	must(t, err)
+	defer files.Close()
+	for file := range mustList(t, files) {
+		data, err := disk.ReadFile(files, file)
+		must(t, errors.Join(err, disk.Replace(mem, file, data)))
+	}
+	return mem
+}
+
+func TestWhatAFolderOfVersion4LacksStaysInDoubt(t *testing.T) {
+	for _, damaged := range []bool{false, true} {
+		mem := releasedFolder(t, "v4")
+		f, err := findFolder(mem)
+		if must(t, err); damaged {
+			flip(t, mem, f.manifestOfVersion4(), 6)
+		}
+		takeOut(t, mem, "bundles-000000")
+		for range 2 {
+			if d := open(t, mem, roomy).Doubts(); len(d) == 0 || d[0].Unknown != damaged || !damaged && (len(d) > 1 || d[0].Items[0].Block != 0) {
+				t.Errorf("with its list damaged (%v), the doubts are %+v", damaged, d)
+			}
+		}
+	}
+}
+
 // A folder in testdata was written by a release. It must never be changed. Its
 // last items were only in the journal when the power failed.
 func TestAReleasedFolderOpensWhole(t *testing.T) {
@@ -20,18 +49,10 @@ func TestAReleasedFolderOpensWhole(t *testing.T) {
 		"v2":      small.blocks(1, 8, 600, 2),
 		"v2-laps": large.blocks(1, 4, 17_000, 1),       // in the journal's second lap
 		"v3":      newMaker(5).blocks(0, 4, 17_000, 3), // the same, with direct bundles and parity
+		"v4":      newMaker(6).blocks(0, 4, 17_000, 3), // the same, with a list of its bundles
 	} {
 		t.Run(name, func(t *testing.T) {
-			released := disktest.NewMem()
-			files, err := disk.Inspect("testdata/" + name)
-			must(t, err)
-			defer files.Close()
-			sizes, err := disk.List(files)
-			must(t, err)
-			for file := range sizes {
-				data, err := disk.ReadFile(files, file)
-				must(t, errors.Join(err, disk.Replace(released, file, data)))
-			}
+			released := releasedFolder(t, name)
 			more := newMaker(4).blocks(8, 10, minSplit, 1)
 			for n, reached := 0, new(true); *reached; n++ {
 				mem := released.Clone()
@@ -40,7 +61,11 @@ func TestAReleasedFolderOpensWhole(t *testing.T) {
 				if s, err := tryOpen(mem, roomy, testConfig); err == nil && s.Put(more) == nil {
 					l.confirmed = l.all()
 				}
-				l.recovers(t, mem.PowerLoss(rand.New(rand.NewPCG(uint64(n), 4))))
+				mem = mem.PowerLoss(rand.New(rand.NewPCG(uint64(n), 4)))
+				for _, d := range open(t, mem.Clone(), roomy).Doubts() {
+					t.Fatalf("after a power loss at change %d, the store doubts %+v", n, d)
+				}
+				l.recovers(t, mem)
 			}
 			s := open(t, released, roomy)
 			if _, err := released.Size(s.journalOf(folderVersion)); err != nil {
@@ -59,8 +84,8 @@ func TestAReleasedFolderOpensWhole(t *testing.T) {
 
 func TestANewerFolderIsRefused(t *testing.T) {
 	mem := disktest.NewMem()
-	must(t, mem.WriteAt(open(t, mem, roomy).journalOf("5"), nil, 0))
-	if _, err := tryOpen(mem, roomy, testConfig); err == nil || !strings.Contains(err.Error(), "format 5") {
+	must(t, mem.WriteAt(open(t, mem, roomy).journalOf("6"), nil, 0))
+	if _, err := tryOpen(mem, roomy, testConfig); err == nil || !strings.Contains(err.Error(), "format 6") {
 		t.Errorf("Open = %v", err)
 	}
 }

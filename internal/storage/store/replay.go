@@ -14,8 +14,8 @@ import (
 // openJournal finishes the writes that a crash interrupted. It believes nothing
 // that the last process left to be durable, whatever reads show: that process
 // may have ended before an fsync, or after one that failed.
-func openJournal(f *folder) (*journal, error) {
-	j := &journal{folder: f, unsynced: map[tableID]bool{}, doubtful: true}
+func openJournal(f *folder, m *manifest) (*journal, error) {
+	j := &journal{folder: f, manifest: m, unsynced: map[fileID]bool{}, doubtful: true}
 	err := f.fs.Walk(func(name string, size int64) {
 		if name == f.journalFile {
 			j.size = size
@@ -29,24 +29,29 @@ func openJournal(f *folder) (*journal, error) {
 	j.length.Store(j.size)
 	if j.size > 0 {
 		// Which files a damaged frame named is unknown, so all are synced.
-		ids, _, err := f.findTables()
+		found, err := f.list()
 		if err != nil {
 			return nil, err
 		}
-		for _, id := range ids {
-			j.unsynced[id] = true
+		for _, id := range found.data {
+			j.unsynced[id.fileID] = true
 		}
 	}
 	if err := j.checkpoint(); err != nil {
 		// A disk that cannot be written can still be served from. Nothing is confirmed until it works.
 		_, _ = j.eachWrite(j.journalFile, j.size, func(w write) error {
-			if ok, _ := j.inPlace(w); !ok {
-				_ = j.reapply(w)
+			m.note(w)
+			if w, err := j.redirect(w); err == nil {
+				if ok, _ := j.inPlace(w); !ok {
+					_ = j.reapply(w)
+				}
 			}
 			return nil
 		}, nil)
-		j.late = map[tableID]bool{}
+		j.late = map[fileID]bool{}
 		j.unfinished.Store(new(fmt.Errorf("replaying the journal: %w", err)))
+	} else {
+		j.create()
 	}
 	return j, nil
 }
@@ -85,12 +90,16 @@ func (j *journal) replay() error {
 				return nil
 			},
 			unread: func(w write, _ head) error {
-				frames = appendWrite(frames, w.table, w.off, func(b []byte) []byte { return append(b, w.data...) })
+				frames = appendWrite(frames, w.fileID, w.off, func(b []byte) []byte { return append(b, w.data...) })
 				return nil
 			},
 		}
 		again := false
 		unread, err := j.eachWrite(j.journalFile, j.size, func(w write) error {
+			w, err := j.redirect(w)
+			if err != nil {
+				return err
+			}
 			if ok, err := j.inPlace(w); ok || err != nil {
 				return err
 			}
@@ -122,9 +131,14 @@ func (j *journal) surelyMended() int {
 // rewrite makes the journal's writes again, syncs them, and leaves none in the cache.
 func (j *journal) rewrite() error {
 	_, err := j.eachWrite(j.journalFile, j.size, func(w write) error {
+		j.manifest.note(w)
+		w, err := j.redirect(w)
+		if err != nil {
+			return err
+		}
 		if j.late != nil {
 			if ok, _ := j.inPlace(w); !ok {
-				j.late[w.table] = true
+				j.late[w.fileID] = true
 			}
 		}
 		return j.reapply(w)
@@ -134,29 +148,47 @@ func (j *journal) rewrite() error {
 	}
 	for id := range j.unsynced {
 		if err == nil {
-			err = disk.IgnoreMissing(j.fs.Uncache(j.file(id, "data")))
+			err = disk.IgnoreMissing(j.fs.Uncache(j.name(id)))
 		}
 	}
 	return err
+}
+
+// redirect sends frames for a file that is missing to a stand-in, since the file may come back under its name.
+func (j *journal) redirect(w write) (write, error) {
+	_, err := j.fs.Size(j.name(w.fileID))
+	if errors.Is(err, fs.ErrNotExist) && !w.isHead() {
+		w.gen |= standIn
+	}
+	return w, disk.IgnoreMissing(err)
 }
 
 // inPlace reports whether a read of the data file shows a write.
 func (j *journal) inPlace(w write) (bool, error) {
 	have := borrow(len(w.data))
 	defer have.release()
-	err := j.readAt(j.file(w.table, "data"), have.b, w.off)
+	err := j.readAt(j.name(w.fileID), have.b, w.off)
 	return err == nil && bytes.Equal(have.b, w.data), ignoreCorrupt(err)
 }
 
 // reapply is apply, except that it leaves out the bytes that fall in sectors
 // which can be neither written nor read.
 func (j *journal) reapply(w write) error {
+	if w.isHead() { // A replay salvages one that has no file.
+		if size, err := j.sizeOf(j.name(w.fileID)); err != nil || size == 0 {
+			return err
+		}
+	} else if w.gen&standIn != 0 {
+		if err := j.apply(write{fileID: w.fileID}); err != nil {
+			return err
+		}
+	}
 	if j.apply(w) == nil {
 		return nil
 	}
 	for len(w.data) > 0 {
 		n := min(int(sectorEnd(w.off)-w.off), len(w.data))
-		if err := j.apply(write{w.table, w.off, w.data[:n]}); err != nil && !j.unreadable(j.file(w.table, "data"), w.off) {
+		if err := j.apply(write{w.fileID, w.off, w.data[:n]}); err != nil && !j.unreadable(j.name(w.fileID), w.off) {
 			return err
 		}
 		w.off, w.data = w.off+int64(n), w.data[n:]
@@ -225,8 +257,9 @@ func (f *folder) visitLoose(name string, off int64, h head, body []byte, loose *
 func parseWrites(body []byte) []write {
 	var writes []write
 	for r := codec.NewReader(body); r.Len() > 0; {
-		w := write{tableID(r.Uint32()), int64(r.Uint64()), r.Take(int(r.Uint32()))}
-		if r.Err() != nil || w.off < 0 || int(w.table.kind()) >= len(kindNames) {
+		table, at := tableID(r.Uint32()), r.Uint64()
+		w := write{fileID{table, generation(at >> offsetBits)}, int64(at % (1 << offsetBits)), r.Take(int(r.Uint32()))}
+		if r.Err() != nil || !table.known() {
 			return nil
 		}
 		writes = append(writes, w)
@@ -251,7 +284,7 @@ func (s *Store) catchUp() error {
 		return s.journal.fault()
 	}
 	for id := range s.journal.late {
-		if err := s.relist(id); err != nil {
+		if err := s.relist(id.table, []segment{{gen: id.gen}}); err != nil {
 			return err
 		}
 		delete(s.journal.late, id)

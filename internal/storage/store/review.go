@@ -12,6 +12,11 @@ func (s *Store) review(id tableID) error {
 	if s.table(id).whole() {
 		return nil
 	}
+	return s.reconcile(id)
+}
+
+// reconcile is review for any table. It also holds the table against the manifest.
+func (s *Store) reconcile(id tableID) error {
 	_, err := mending(s, func() (struct{}, error) { return struct{}{}, s.publishReviewed(s.table(id)) })
 	return err
 }
@@ -23,8 +28,8 @@ func (s *Store) revive() {
 		return
 	}
 	s.newBlobs = false
-	blobs := s.blobFinder()
 	for _, t := range s.troubledTables() {
+		blobs := s.blobFinder(t.id.shard())
 		back := func(o omission) bool {
 			if o.cause != setAside || o.missing == nil {
 				return false
@@ -38,13 +43,13 @@ func (s *Store) revive() {
 	}
 }
 
-// blobFinder returns a function that tells whether a blob is listed, and remembers its answers.
-func (s *Store) blobFinder() func(item.BlobHash) (bool, error) {
+// blobFinder returns a function that tells whether a blob is listed for a shard, and remembers its answers.
+func (s *Store) blobFinder(shard item.Shard) func(item.BlobHash) (bool, error) {
 	known := map[item.BlobHash]bool{}
 	return func(hash item.BlobHash) (bool, error) {
 		listed, ok := known[hash]
 		if !ok {
-			_, err := s.lookIn(blobTable(hash)).search(hash, func(entry) (bool, error) { return true, nil })
+			_, err := s.blobEntry(shard, hash)
 			if err != nil && !errors.Is(err, ErrNotFound) {
 				return false, err
 			}
@@ -64,11 +69,13 @@ type review struct {
 	// found holds the entries to list, by id, and left what stays out.
 	found map[uint64][]entry
 	left  []omission
+	// listed holds the entries that the table had.
+	listed []entry
 }
 
 // publishReviewed publishes the state that a review of t arrives at.
 func (s *Store) publishReviewed(t *table) error {
-	r := review{table: t, hasBlob: s.blobFinder(), unsettled: s.journal.doubtful && s.journal.unsynced[t.id], found: map[uint64][]entry{}}
+	r := review{table: t, hasBlob: s.blobFinder(t.id.shard()), unsettled: s.journal.doubtful && s.journal.covers(t), found: map[uint64][]entry{}}
 	if err := r.run(); err != nil {
 		return err
 	}
@@ -81,18 +88,53 @@ func (s *Store) publishReviewed(t *table) error {
 	next.omitted = r.left
 	next.stale = t.stale || len(found) > 0 || !slices.EqualFunc(next.recorded(), t.recorded(), sameOmission)
 	s.ageUnread(next)
+	s.account(next, slices.Concat(r.listed, found))
 
 	before := s.table(t.id)
 	s.publish(next)
-	s.newBlobs = s.newBlobs || t.id.kind() == blobKind && len(found) > 0
-	if next.total != before.total || !slices.EqualFunc(next.omitted, before.omitted, sameOmission) {
+	s.newBlobs = s.newBlobs || t.id.isCode() && len(found) > 0
+	if next.total != before.total || !slices.Equal(next.missing, before.missing) || !slices.EqualFunc(next.omitted, before.omitted, sameOmission) {
 		s.version.Add(1)
 	}
 	return nil
 }
 
+// account works out what an unpublished table lacks, given all its entries, and adds its bundles to the manifest.
+func (s *Store) account(t *table, listed []entry) {
+	held := s.manifest.holding(t.id)
+	known, sound := slices.Clip(listed), int64(0) // in the last segment
+	for _, e := range listed {
+		if e.off >= t.base {
+			sound += int64(e.size)
+		}
+	}
+	for i, o := range t.omitted {
+		if o.off >= t.base && !o.unread() {
+			sound += int64(o.size)
+		}
+		if o.cause < replaced {
+			known = append(known, o.entry)
+		}
+		// The manifest has seen every write to a file that has a generation.
+		gen, at := t.locate(o.off)
+		written := indexOf(held.files, gen)
+		t.omitted[i].accounted = t.id.kind() == item.Bundle && gen != 0 && written >= 0 && at+int64(o.size) <= held.files[written].size
+	}
+	if t.harmed = sound < t.last().size; t.id.kind() != item.Bundle {
+		return
+	}
+	held.bundles = held.bundles.Union(t.positions(known))
+	s.manifest.set(t.id, held)
+	files := t.files()
+	t.missing = held.bundles.Minus(t.positions(listed))
+	t.gone = slices.DeleteFunc(held.files, func(f segment) bool {
+		i := indexOf(files, f.gen)
+		return len(t.missing) == 0 || i >= 0 && files[i].size >= f.size
+	})
+}
+
 func sameOmission(a, b omission) bool {
-	return a.entry == b.entry && a.cause == b.cause && a.lasting == b.lasting
+	return a.entry == b.entry && a.cause == b.cause
 }
 
 func (r *review) run() error {
@@ -191,8 +233,8 @@ func (r *review) missingBlob(o omission) (*item.BlobHash, error) {
 	return nil, err
 }
 
-// holes returns the parts of the file that are neither listed, found nor left.
-func (r *review) holes() ([]entry, error) {
+// holes returns the parts of the files that are neither listed, found nor left.
+func (r *review) holes() (holes []entry, err error) {
 	var known []entry
 	for _, entries := range r.found {
 		known = append(known, entries...)
@@ -200,15 +242,18 @@ func (r *review) holes() ([]entry, error) {
 	for _, o := range r.left {
 		known = append(known, o.entry)
 	}
-	listed, err := r.entries(All)
-	return uncovered(0, r.end, append(listed, known...)), err
+	r.listed, err = r.entries(All)
+	known = append(known, r.listed...)
+	for base, f := range r.extents() {
+		holes = append(holes, uncovered(base, base+f.size, known)...)
+	}
+	return holes, err
 }
 
 // search judges the frames in a hole. If any of it is unread, all that is not such a frame is a gap.
 func (r *review) search(hole entry) error {
 	var frames []entry
-	unread, err := r.scan(r.dataFile, hole.off, hole.end(), func(off int64, h head, body []byte) error {
-		e := entry{idOf(h.name), h.block, off, h.size}
+	unread, err := r.scanData(hole.off, hole.end(), func(e entry, body []byte) error {
 		if e.end() > hole.end() {
 			return nil
 		}

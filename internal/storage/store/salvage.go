@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
-	"time"
 
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -63,10 +62,8 @@ type strays struct {
 	items map[item.Shard][]Missing
 	// files names those that have a shard's items.
 	files map[item.Shard][]string
-	// unreadSince is when some of those files were first found unreadable, if they still are.
-	unreadSince time.Time
-	// unknown says that the unread bytes may be any items, and readErr that a file gives none at all.
-	unknown bool
+	// unread names those that have unread bytes, which may be any items, and readErr says that one gives none at all.
+	unread  []string
 	readErr error
 }
 
@@ -80,7 +77,7 @@ func (n frameName) missing(block uint64) Missing {
 
 // add notes a frame of a file, unless it is a blob's.
 func (s *strays) add(file string, n frameName, block uint64) {
-	if shard := n.table.shard(); n.table.kind() != blobKind {
+	if shard := n.table.shard(); !n.table.isCode() {
 		s.items[shard] = append(s.items[shard], n.missing(block))
 		s.files[shard] = slices.Compact(append(s.files[shard], file))
 	}
@@ -108,7 +105,7 @@ func (s *Store) adopt() {
 	for _, name := range names {
 		s.useUp(name, left)
 	}
-	if len(left.items) == 0 && left.unreadSince.IsZero() {
+	if len(left.items) == 0 && len(left.unread) == 0 {
 		left = nil
 	}
 	if j.strays.Swap(left) != nil || left != nil {
@@ -221,16 +218,13 @@ func (s *Store) adoptFile(name string, left *strays) (done bool) {
 	if err == nil && unread == 0 {
 		return stored && !bodiless
 	}
-	if left.unreadSince = s.strays().unreadSince; left.unreadSince.IsZero() {
-		left.unreadSince = time.Now()
-	}
+	left.unread = append(left.unread, name)
 	if err == nil && int64(unread) >= (size-headSize)/sectorSize+1 {
 		err = errUnreadable
 	}
 	if err != nil {
 		left.readErr = fmt.Errorf("%s: %w", name, err)
 	}
-	left.unknown = left.unknown || err != nil || time.Since(left.unreadSince) < badForGood
 	return false
 }
 

@@ -95,7 +95,7 @@ func TestAnyTwoSectorsOfAFrameAreRestored(t *testing.T) {
 		f, off := folder{fs: disktest.NewMem(), salt: salt(m.Uint32())}, m.Int64N(2*sectorSize)
 		data := m.data(1 + m.IntN(1<<(6+m.IntN(9))))
 		frame := f.salt.appendFrame(nil, [32]byte{}, 0, func(b []byte) []byte {
-			return appendWrite(b, 0, 0, func(b []byte) []byte { return append(b, data...) })
+			return appendWrite(b, fileID{}, 0, func(b []byte) []byte { return append(b, data...) })
 		})
 		sound := append(make([]byte, off), f.salt.appendParity(frame, off, 0)...)
 		for a := 0; a < len(sound); a += sectorSize {
@@ -165,7 +165,7 @@ func TestAJournalThatCannotBeReplayedAtTheStartIsKept(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			mem := c.mem.Clone()
-			must(t, mem.WriteAt(c.folder.file(0, "index")+disk.TempSuffix, nil, 0))
+			must(t, mem.WriteAt(c.folder.indexOf(0)+disk.TempSuffix, nil, 0))
 			mem.SetFault(func(op disktest.Op, name string) error {
 				if fault.hits(op, name) {
 					return fault.err

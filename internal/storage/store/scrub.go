@@ -67,7 +67,7 @@ func (s *Store) scrubTable(id tableID, budget *int64) (finished bool, err error)
 const spanSize = 128 << 10
 
 // scrubSpan checks the first entries with one read, and returns the rest. For
-// a bundle it also makes sure that the blobs, which a pass checks first, are still listed.
+// a bundle it also makes sure that the blobs are still listed.
 func (s *Store) scrubSpan(t *table, entries []entry, budget *int64) ([]entry, error) {
 	start, n := entries[0].off, 1
 	for n < len(entries) && entries[n].end()-start <= spanSize {
@@ -75,7 +75,8 @@ func (s *Store) scrubSpan(t *table, entries []entry, budget *int64) ([]entry, er
 	}
 	span := borrow(int(entries[n-1].end() - start))
 	defer span.release()
-	readErr := s.fs.ReadAt(t.dataFile, span.b, start)
+	name, at := t.place(start)
+	readErr := s.fs.ReadAt(name, span.b, at)
 	for _, e := range entries[:n] {
 		h, _, err := s.salt.parseFrame(span.b[e.off-start:][:e.size])
 		if readErr != nil || err != nil || idOf(h.name) != e.id {
@@ -104,7 +105,7 @@ func (s *Store) lookAgain(id tableID) error {
 func (s *Store) checkBlobs(t *table, e entry) error {
 	blobs, err := t.blobsOf(e)
 	for _, blob := range blobs {
-		if _, err := s.table(blobTable(blob.Hash)).find(blob.Hash); err != nil {
+		if _, err := s.blobHead(t.id.shard(), blob.Hash); err != nil {
 			return t.blameBlob(err, e, blob.Hash)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -68,7 +69,7 @@ func eachBadSector(t *testing.T, try func(t *testing.T, s *Store, bad *badSector
 	sizes, err := disk.List(sound)
 	must(t, err)
 	for _, name := range slices.Sorted(maps.Keys(sizes)) {
-		t.Run(strings.Replace(name, "v2-"+s.tag+".", "", 1), func(t *testing.T) {
+		t.Run(strings.Split(name, ".")[0], func(t *testing.T) {
 			for off := int64(0); off < sizes[name]; off += sectorSize {
 				bad := &badSector{sound.Clone(), name, off}
 				try(t, open(t, bad, roomy), bad, items)
@@ -114,8 +115,14 @@ func TestABadSectorBlocksNoBatch(t *testing.T) {
 			if len(doubts) > 1 || len(doubts[0].Items) > 0 || s.Stats().ReadError != "" {
 				t.Fatalf("with all stored again, the doubts are %+v, and the stats %+v", doubts, s.Stats())
 			}
-			age(s, badForGood)
+			age(s, 100*time.Hour)
 			must(t, s.Tidy())
+			if refusesToDrop(t, s, doubts[0].Shard); !strings.HasPrefix(doubts[0].Files[0], "locators") {
+				t.Errorf("the manifest does not account for %v", doubts[0].Files)
+			}
+			if doubts[0].Shard == 1 {
+				return
+			}
 		}
 		must(t, s.Drop(1))
 		holdsExactly(t, s, outside(items, 1))

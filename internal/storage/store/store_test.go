@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -80,7 +81,7 @@ func TestRangesAcrossIndexAndRecentEntries(t *testing.T) {
 	}
 	for _, s := range []*Store{s, open(t, mem.Clone().PowerLoss(nil), roomy)} {
 		holdsExactly(t, s, items)
-		for _, blocks := range []Range{{0, 399}, {0, 100}, {150, 151}, {395, 500}, {7, 7}, {9, 2}} {
+		for _, blocks := range []Range{{From: 0, To: 399}, {From: 0, To: 100}, {From: 150, To: 151}, {From: 395, To: 500}, {From: 7, To: 7}, {From: 9, To: 2}} {
 			checkRange(t, s, items, blocks)
 		}
 	}
@@ -110,7 +111,7 @@ func TestRandomIsEven(t *testing.T) {
 	must(t, s.Put(newMaker(5).blocks(0, 160, 10, 0)))
 	picks := map[uint64]int{}
 	for seed := range uint64(5000) {
-		e, err := s.Random(0, item.Bundle, Range{0, 80}, seed)
+		e, err := s.Random(0, item.Bundle, Range{From: 0, To: 80}, seed)
 		must(t, err)
 		picks[e.Block]++
 	}
@@ -145,15 +146,19 @@ func TestDropGivesTheRoomBack(t *testing.T) {
 	must(t, s.Drop(0, 1, 2, 3))
 	kept := outside(items, 0, 1, 2, 3)
 	holdsExactly(t, s, kept)
-	if got := s.Stats(); got.Blobs.Count != 101 || got.Free-full.Free < 100*55_000 || !slices.Equal(s.Shards(), []item.Shard{4, 5, 6, 7}) {
+	if got := s.Stats(); got.Blobs != full.Blobs || got.Free-full.Free < 100*50_000 || !slices.Equal(s.Shards(), []item.Shard{4, 5, 6, 7}) {
 		t.Errorf("after dropping half of %+v: %+v", full, got)
 	}
 	mem = mem.PowerLoss(nil)
 	s = open(t, mem, roomy)
 	holdsExactly(t, s, kept)
 	must(t, s.Drop(s.Shards()...))
-	if mem.Bytes() != 0 {
-		t.Errorf("%d bytes are left", mem.Bytes())
+	names, err := disk.List(mem)
+	must(t, err)
+	for name := range names {
+		if !strings.HasPrefix(name, "blobs") && !s.isManifest(name) && name != s.journalFile {
+			t.Errorf("%s is left", name)
+		}
 	}
 }
 
@@ -169,7 +174,7 @@ func (w watchSize) WriteAt(name string, p []byte, off int64) error {
 	sizes, _ := disk.List(w)
 	var total int64
 	for _, size := range sizes {
-		total += disk.Cost(size)
+		total += (size+w.Unit()-1)/w.Unit()*w.Unit() + 128
 	}
 	if total > w.capacity {
 		w.t.Errorf("writing %s took the folder to %d bytes", name, total)
@@ -200,7 +205,7 @@ func TestCapacityIsKeptAndUsed(t *testing.T) {
 	must(t, disk.Replace(s.quota, "other", make([]byte, testConfig.Reserve-5000)))
 	must(t, s.Drop(1, 2))
 	items = outside(items, 1, 2)
-	if more := fill(next) - next; more < next/4-2 {
+	if more := fill(next) - next; more < (next-next/poolShare)/4-2 { // The pool stays.
 		t.Errorf("dropping a quarter of %d blocks made room for %d", next, more)
 	}
 	holdsExactly(t, s, items)
@@ -220,11 +225,8 @@ func shrinks(t *testing.T, mem *disktest.Mem, capacity int64, items []item.Verif
 	}
 	must(t, disk.Replace(s.quota, "history", make([]byte, testConfig.Reserve-5000)))
 	for shard := item.Shard(0); s.Free() == 0; shard++ {
-		blobs := s.Stats().Blobs.Bytes
 		must(t, s.Drop(shard))
-		if items = outside(items, shard); s.Stats().Blobs.Bytes >= blobs {
-			t.Fatalf("dropping shard %d freed no code", shard)
-		}
+		items = outside(items, shard)
 	}
 	holdsExactly(t, s, items)
 	if st := s.Stats(); st.Over != 0 || st.Used > capacity || len(items) == 0 {

@@ -1,20 +1,15 @@
 package store
 
 import (
-	"math"
-
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // A Range is the blocks from From up to, but not including, To.
-type Range struct{ From, To uint64 }
+type Range = blockset.Range
 
 // All is the range of every block.
-var All = Range{0, math.MaxUint64}
-
-func (r Range) contains(block uint64) bool { return r.From <= block && block < r.To }
-func (r Range) covers(o Range) bool        { return r.From <= o.From && o.To <= r.To }
-func (r Range) overlaps(o Range) bool      { return r.From < o.To && o.From < r.To }
+var All = blockset.All
 
 // A Summary describes a set of items.
 type Summary struct {
@@ -52,13 +47,13 @@ func (s *Store) Summary(shard item.Shard, kind item.Kind, blocks Range) (Summary
 }
 
 func (t *table) summary(blocks Range) (sum Summary, err error) {
-	if t.index.total.Count > 0 && !blocks.covers(t.index.blocks) {
+	if t.index.total.Count > 0 && !blocks.Covers(t.index.blocks) {
 		err = t.eachIn(blocks, sum.add)
 		return sum, err
 	}
 	sum = t.total
 	for _, e := range t.recent {
-		if !blocks.contains(e.block) {
+		if !blocks.Has(e.block) {
 			sum.remove(e)
 		}
 	}

@@ -7,10 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
+	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
-// A table is one state of a data file and its index. It never changes, so
+// A table is one state of some data files and their index. It never changes, so
 // readers use it without a lock; a change makes a new one.
 type table struct {
 	*folder
@@ -20,13 +22,17 @@ type table struct {
 	stale bool
 	// spotty says that the disk gives other parts of the file than the unread, so that those are bad sectors.
 	spotty bool
-	// badEnd says that a write has found the file's last sector bad.
-	badEnd bool
+	// harmed says that the last segment has bytes that are damaged or unread.
+	harmed bool
 
-	dataFile string // a name
-	end      int64  // of the data file
-	total    Summary
-	index    *index
+	// older has the segments before the last, which has the name dataFile and lies from base to end.
+	older     []segment
+	gen       generation
+	dataFile  string
+	base, end int64
+
+	total Summary
+	index *index
 	// recent holds the entries that the index lacks, in order of arrival. The
 	// table's next state appends to the same array.
 	recent []entry
@@ -37,16 +43,19 @@ type table struct {
 
 	// omitted holds what the file has, or may have, beyond the entries.
 	omitted []omission
+	// missing has the bundles that the manifest has and the table does not list, and gone its files that are away or cut.
+	missing blockset.Set
+	gone    []segment
 	// readErr is why some of that is unread, and reviewAt is when to try it again.
 	readErr  error
 	reviewAt time.Time
 }
 
 func (f *folder) emptyTable(id tableID) *table {
-	return &table{folder: f, id: id, dataFile: f.file(id, "data"), index: noIndex}
+	return &table{folder: f, id: id, index: noIndex}
 }
 
-func (t *table) indexFile() string { return t.file(t.id, "index") }
+func (t *table) indexFile() string { return t.indexOf(t.id) }
 
 // with returns the table with more entries, and its data grown to end. Only
 // the published state may be given more, since its array is shared.
@@ -54,6 +63,9 @@ func (t table) with(entries []entry, end int64) *table {
 	for _, e := range entries {
 		t.total.add(e)
 		t.tags = append(t.tags, tagOf(e.id))
+	}
+	if len(t.missing) > 0 {
+		t.missing = t.missing.Minus(t.positions(entries))
 	}
 	t.recent, t.end = append(t.recent, entries...), end
 	return &t
@@ -70,7 +82,9 @@ func (t table) without(e entry) *table {
 		i, _ := slices.BinarySearch(t.forgotten, e.off)
 		t.forgotten = slices.Insert(slices.Clip(t.forgotten), i, e.off)
 	}
-	t.total.remove(e)
+	if t.total.remove(e); t.id.kind() == item.Bundle {
+		t.missing = t.missing.Union(blockset.Set{t.position(e.block)})
+	}
 	t.stale = true
 	return &t
 }
@@ -118,7 +132,7 @@ func (t *table) eachIndexed(lo, hi uint64, visit func(entry) bool) error {
 // eachIn calls visit for the entries in a range of blocks, in no particular order.
 func (t *table) eachIn(blocks Range, visit func(entry)) error {
 	inRange := func(e entry) bool {
-		if blocks.contains(e.block) {
+		if blocks.Has(e.block) {
 			visit(e)
 		}
 		return true
@@ -126,7 +140,7 @@ func (t *table) eachIn(blocks Range, visit func(entry)) error {
 	for _, e := range t.recent {
 		inRange(e)
 	}
-	if !blocks.overlaps(t.index.blocks) {
+	if !blocks.Overlaps(t.index.blocks) {
 		return nil
 	}
 	return t.eachIndexed(0, math.MaxUint64, inRange)
@@ -188,8 +202,8 @@ func (t *table) get(name [32]byte, take func(size int) []byte) (body []byte, err
 }
 
 func (t *table) readHead(e entry) (head, error) {
-	b, err := t.read(t.dataFile, e.off, headSize)
-	if err != nil {
+	b := make([]byte, headSize)
+	if err := t.readData(b, e.off); err != nil {
 		return head{}, t.blame(err, e)
 	}
 	h, ok := t.salt.parseHead(b)
@@ -209,7 +223,10 @@ func (t *table) checkBody(e entry) (head, error) {
 
 // readEntry reads an entry's frame into b, which has its size.
 func (t *table) readEntry(e entry, b []byte) (head, []byte, error) {
-	h, body, err := t.readFrame(t.dataFile, b, e.off)
+	if err := t.readData(b, e.off); err != nil {
+		return head{}, nil, err
+	}
+	h, body, err := t.salt.parseFrame(b)
 	if err == nil && idOf(h.name) != e.id {
 		err = errCorrupt
 	}
@@ -224,7 +241,7 @@ func (t *table) reindex() (*table, error) {
 		// A scan finds all that it says, and as quickly. With many shards, every few items need such an index.
 		fsys = disk.Hasty(fsys)
 	}
-	x, err := t.writeIndex(fsys, t.indexFile(), x, t.recorded(), func(visit func(entry) bool) error { return t.each(0, math.MaxUint64, visit) })
+	x, err := writeIndex(fsys, t.indexFile(), t.indexSalt(), x, t.recorded(), func(visit func(entry) bool) error { return t.each(0, math.MaxUint64, visit) })
 	next := *t
 	next.index, next.recent, next.tags, next.forgotten, next.stale = &x, nil, nil, nil, false
 	return &next, err

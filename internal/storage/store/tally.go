@@ -1,17 +1,15 @@
 package store
 
-import "github.com/larchain/tracewell/internal/proof/item"
-
 // A tally sums up the published tables, so that no write need go through them all.
 type tally struct {
-	byKind [1 + len(itemKinds)]Summary
+	byKind [len(kindNames)]Summary
 	// shards counts those that list any item.
 	shards int
 	// recent counts the entries that no index has, and backlog weighs them.
 	recent, backlog int
 	// longest is no less than the count of any table.
 	longest int
-	// troubled holds the tables that have omissions, and due those whose index is to be written.
+	// troubled holds the tables that have omissions or lack bundles, and due those whose index is to be written.
 	troubled, due map[tableID]*table
 }
 
@@ -27,7 +25,7 @@ func (s *Store) replaceTable(id tableID, t *table) {
 	old := s.tables.gist(id)
 	s.shards -= s.listsShardOf(id)
 	s.tables.set(id, t)
-	keepIf(s.troubled, id, t, len(t.omitted) > 0)
+	keepIf(s.troubled, id, t, len(t.omitted)+len(t.missing) > 0)
 	keepIf(s.due, id, t, t.indexDue())
 	s.shards += s.listsShardOf(id)
 	s.recent += len(t.recent) - old.recent
@@ -57,8 +55,10 @@ func keepIf(tables map[tableID]*table, id tableID, t *table, keep bool) {
 
 // listsShardOf returns 1 if a table is of a shard that lists any item, and otherwise 0. The caller holds mu.
 func (s *Store) listsShardOf(id tableID) int {
-	if id.kind() == blobKind {
-		return 0
+	for _, kind := range itemKinds {
+		if !id.isCode() && s.tables.gist(tableOf(kind, id.shard())).total.Count > 0 {
+			return 1
+		}
 	}
-	return min(s.tables.gist(tableOf(item.Bundle, id.shard())).total.Count+s.tables.gist(tableOf(item.Locator, id.shard())).total.Count, 1)
+	return 0
 }

@@ -9,12 +9,8 @@ import (
 	"time"
 )
 
-const (
-	// badForGood is how long a disk that gives other bytes must refuse some, before nothing waits for them.
-	badForGood = time.Hour
-	// What is unread is tried again after an eighth of the time that it has been so, up to longestWait.
-	longestWait = 5 * time.Minute
-)
+// What is unread is tried again after an eighth of the time that it has been so, up to longestWait.
+const longestWait = 5 * time.Minute
 
 // reviewDue reviews the tables whose unread bytes are due another try.
 func (s *Store) reviewDue() (err error) {
@@ -34,7 +30,7 @@ func (s *Store) reviewDue() (err error) {
 	return err
 }
 
-// ageUnread works out which of an unpublished table's unread bytes are bad for good, and when to try them again.
+// ageUnread works out when to try an unpublished table's unread bytes again.
 func (s *Store) ageUnread(t *table) {
 	now, wait := time.Now(), longestWait
 	t.readErr = nil
@@ -49,9 +45,7 @@ func (s *Store) ageUnread(t *table) {
 		if o.since.IsZero() {
 			o.since = now
 		}
-		age := now.Sub(o.since)
-		o.lasting = t.spotty && age >= badForGood
-		wait = min(wait, age/8)
+		wait = min(wait, now.Sub(o.since)/8)
 	}
 	t.reviewAt = now.Add(wait)
 }
@@ -66,21 +60,22 @@ var errPassed = errors.New("a read has failed")
 
 // refusal returns the disk's own reason for not giving some bytes.
 func (t *table) refusal(e entry) error {
-	for off := e.off; off < e.end(); off = sectorEnd(off) {
-		if err := t.fs.ReadAt(t.dataFile, make([]byte, 1), off); err != nil {
-			return fmt.Errorf("%s: %w", t.dataFile, err)
+	name, at := t.place(e.off)
+	for off := at; off < at+int64(e.size); off = sectorEnd(off) {
+		if err := t.fs.ReadAt(name, make([]byte, 1), off); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
-	return fmt.Errorf("%s: %w", t.dataFile, errPassed)
+	return fmt.Errorf("%s: %w", name, errPassed)
 }
 
 // readsAround reports whether the disk gives other bytes of a file. For a file of one sector, any other file stands in.
 func (s *Store) readsAround(t *table, e entry) bool {
-	gives := func(t *table, off int64) bool {
-		return 0 <= off && off < t.end && t.readAt(t.dataFile, make([]byte, 1), off) == nil
-	}
-	if t.end > sectorSize {
-		return gives(t, 0) || gives(t, t.end-1) || gives(t, e.off-1) || gives(t, e.end())
+	gives := func(t *table, off int64) bool { return t.readData(make([]byte, 1), off) == nil }
+	for base, f := range t.extents() {
+		if end := base + f.size; base <= e.off && e.off < end && f.size > sectorSize {
+			return gives(t, base) || gives(t, end-1) || gives(t, max(e.off-1, base)) || gives(t, min(e.end(), end-1))
+		}
 	}
 	other := s.untroubledTable(t.id)
 	return other != nil && !errors.Is(t.readErr, fs.ErrPermission) && gives(other, 0)

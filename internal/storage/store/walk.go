@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"errors"
+	"io/fs"
 	"maps"
 	"slices"
 
@@ -31,18 +33,19 @@ func Walk(fsys disk.FS, visit func(*item.Record) error) error {
 	if err != nil {
 		return err
 	}
-	ids, _, err := f.findTables()
+	found, err := f.list()
 	if err != nil {
 		return err
 	}
-	ids = slices.AppendSeq(ids, maps.Keys(journaled))
-	slices.Sort(ids)
+	ids := found.tables(maps.Keys(journaled))
+	codeFirst := func(id tableID) tableID { return (id + 1<<24) % tableOf(codeKind+1, 0) }
+	slices.SortFunc(ids, func(a, b tableID) int { return cmp.Compare(codeFirst(a), codeFirst(b)) })
 
 	packed := map[item.BlobHash][]byte{}
-	for _, id := range slices.Compact(ids) {
+	for _, id := range ids {
 		seen := map[[32]byte]bool{}
-		err := f.eachFrame(id, journaled[id], func(h head, body []byte) error {
-			if id.kind() == blobKind {
+		err := f.eachFrame(id, found.filesOf(id), journaled[id], func(h head, body []byte) error {
+			if id.isCode() {
 				packed[h.name] = body
 				return nil
 			}
@@ -65,20 +68,17 @@ func Walk(fsys disk.FS, visit func(*item.Record) error) error {
 	return nil
 }
 
-// eachFrame calls visit for the sound frames of a table's file, and then for
+// eachFrame calls visit for the sound frames of a table's files, and then for
 // those that the journal holds for it.
-func (f *folder) eachFrame(id tableID, journaled []write, visit func(head, []byte) error) error {
-	name := f.file(id, "data")
-	size, err := f.sizeOf(name)
-	if err != nil {
-		return err
+func (f *folder) eachFrame(id tableID, files []segment, journaled []write, visit func(head, []byte) error) (err error) {
+	for i := 0; i < len(files) && err == nil; i++ {
+		_, err = f.scan(f.name(fileID{id, files[i].gen}), 0, files[i].size, func(_ int64, h head, body []byte) error {
+			if body == nil {
+				return nil
+			}
+			return visit(h, slices.Clone(body))
+		})
 	}
-	_, err = f.scan(name, 0, size, func(_ int64, h head, body []byte) error {
-		if body == nil {
-			return nil
-		}
-		return visit(h, slices.Clone(body))
-	})
 	for _, w := range journaled {
 		if err == nil {
 			err = f.eachFrameOf(w, &finder{frame: visit, unread: func(write, head) error { return nil }})
@@ -91,7 +91,7 @@ func (f *folder) eachFrame(id tableID, journaled []write, visit func(head, []byt
 type finder struct {
 	// frame takes the head and body of a sound one.
 	frame func(head, []byte) error
-	// unread takes the write of a head whose body the disk would not give.
+	// unread takes the write of a head whose body the disk would not give, or whose file is missing.
 	unread func(write, head) error
 }
 
@@ -100,8 +100,8 @@ func (f *folder) eachFrameOf(w write, to *finder) error {
 	for rest := w.data; len(rest) >= headSize; {
 		h, ok := f.salt.parseHead(rest)
 		if ok && w.isHead() {
-			body, err := f.read(f.file(w.table, "data"), w.off+headSize, h.size-headSize)
-			if errors.Is(err, errUnreadable) {
+			body, err := f.read(f.name(w.fileID), w.off+headSize, h.size-headSize)
+			if _, statErr := f.fs.Size(f.name(w.fileID)); errors.Is(err, errUnreadable) || errors.Is(statErr, fs.ErrNotExist) {
 				return to.unread(w, h)
 			} else if err != nil {
 				return ignoreCorrupt(err)

@@ -269,7 +269,9 @@ func (m *Mem) WriteAt(name string, p []byte, off int64) error {
 	if err != nil {
 		p = p[:len(p)/2]
 	}
-	if m.names[name] == nil {
+	if m.names[name] == nil && off > 0 {
+		return pathError(Write, name, cmp.Or(err, fs.ErrNotExist))
+	} else if m.names[name] == nil {
 		m.names[name] = &file{}
 	}
 	f := m.names[name]
@@ -362,6 +364,9 @@ func (m *Mem) Walk(visit func(name string, size int64)) error {
 		return nil
 	})
 }
+
+// Unit implements [disk.FS].
+func (*Mem) Unit() int64 { return 4096 }
 
 // Probe implements [disk.FS].
 func (m *Mem) Probe() (available int64, err error) {

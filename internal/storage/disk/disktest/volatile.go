@@ -86,7 +86,7 @@ func (v *Volatile) ReadAt(name string, p []byte, off int64) error {
 func (v *Volatile) WriteAt(name string, p []byte, off int64) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if err := v.FS.WriteAt(name, nil, 0); err != nil || len(p) == 0 {
+	if err := v.FS.WriteAt(name, nil, min(off, 1)); err != nil || len(p) == 0 {
 		return err
 	}
 	v.pending[name] = append(v.pending[name], extent{off, append([]byte(nil), p...)})

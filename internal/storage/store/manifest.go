@@ -1,0 +1,223 @@
+package store
+
+import (
+	"encoding/binary"
+	"iter"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"github.com/larchain/tracewell/internal/base/blockset"
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// A holding is what a table has been given since its shard was last dropped.
+type holding struct {
+	// files are those that the store has written, oldest first, with the sizes that it gave them.
+	files []segment
+	// bundles has the position of each among the shard's blocks.
+	bundles blockset.Set
+}
+
+// and returns all that either holding has.
+func (h holding) and(o holding) holding {
+	for _, f := range o.files {
+		if i := indexOf(h.files, f.gen); i < 0 {
+			h.files = append(h.files, f)
+		} else {
+			h.files[i].size = max(h.files[i].size, f.size)
+		}
+	}
+	return holding{h.files, h.bundles.Union(o.bundles)}
+}
+
+func (h holding) append(b []byte) []byte {
+	b = appendUvarints(b, uint64(len(h.files)))
+	for _, f := range h.files {
+		b = appendUvarints(b, uint64(f.gen), uint64(f.size))
+	}
+	b = appendUvarints(b, uint64(len(h.bundles)))
+	var last uint64
+	for _, run := range h.bundles {
+		b, last = appendUvarints(b, run.From-last, run.To-run.From), run.To
+	}
+	return b
+}
+
+func readHolding(r *codec.Reader) (h holding) {
+	for range r.Count(2) {
+		h.files = append(h.files, segment{generation(r.Uvarint()), int64(r.Uvarint())})
+	}
+	h.bundles = readRuns(r)
+	return h
+}
+
+func readRuns(r *codec.Reader) (set blockset.Set) {
+	var last uint64
+	for range r.Count(2) {
+		from := last + r.Uvarint()
+		last = from + r.Uvarint()
+		set = append(set, Range{From: from, To: last})
+	}
+	return set
+}
+
+// A manifest has the holding of every table, so that the store can tell what it lacks, whatever has
+// become of the bytes. Only a drop takes anything from it.
+//
+// It is saved before the journal forgets a write, so the two together name every confirmed bundle.
+// Only the store's writer uses it, but for lost.
+type manifest struct {
+	*folder
+	// pages has, under id/pageTables, a record for each table: id%pageTables and the bytes of its holding.
+	pages map[tableID][]byte
+	// size bounds that of the pages in a file.
+	size  int
+	dirty bool
+	// lost says that an earlier manifest is missing or unreadable, so the store may have held anything.
+	lost atomic.Bool
+
+	// copies are written in place and in this order, which needs no room and leaves one whole in a crash.
+	copies [2]manifestCopy
+	// room is the size that they are given, ahead of need.
+	room int
+	// obsolete names the files that the next save makes needless.
+	obsolete []string
+}
+
+func (m *manifest) holding(id tableID) holding {
+	if _, record, _ := findRecord(m.pages[id/pageTables], id); len(record) > 0 {
+		return readHolding(codec.NewReader(record))
+	}
+	return holding{}
+}
+
+func (m *manifest) set(id tableID, h holding) {
+	var record []byte
+	if len(h.files)+len(h.bundles) > 0 {
+		record = codec.AppendBytes([]byte{byte(id % pageTables)}, h.append(nil))
+	}
+	old := m.pages[id/pageTables]
+	before, _, after := findRecord(old, id)
+	page := slices.Concat(before, record, after)
+	m.dirty = m.dirty || !slices.Equal(page, old)
+	m.size += len(page) - len(old) + 2*binary.MaxVarintLen32*(min(len(page), 1)-min(len(old), 1))
+	if m.pages[id/pageTables] = page; len(page) == 0 {
+		delete(m.pages, id/pageTables)
+	}
+}
+
+func (m *manifest) add(id tableID, h holding) { m.set(id, m.holding(id).and(h)) }
+
+// maxGrowth bounds what a new file or bundle adds to a manifest.
+const maxGrowth = 32
+
+// note adds a write of the journal.
+func (m *manifest) note(w write) {
+	var positions []Range
+	end := w.off
+	for rest := w.data; len(rest) >= headSize; {
+		h, ok := m.salt.parseHead(rest)
+		if !ok {
+			break
+		}
+		if w.table.kind() == item.Bundle {
+			positions = append(positions, m.position(h.block))
+		}
+		end, rest = end+int64(h.size), rest[min(h.size, len(rest)):]
+	}
+	m.add(w.table, holding{[]segment{{w.gen, end}}, blockset.Of(positions...)})
+}
+
+// tables yields the ids that have a holding, in no particular order.
+func (m *manifest) tables() iter.Seq[tableID] {
+	return func(yield func(tableID) bool) {
+		for page, records := range m.pages {
+			for r := codec.NewReader(records); r.Len() > 0; r.Bytes() {
+				if !yield(page*pageTables + tableID(r.Byte())) {
+					return
+				}
+			}
+		}
+	}
+}
+
+const manifestHeadSize = sumSize + 4 + 1
+
+// encode returns a checksum, the length that it covers, whether an earlier manifest is lost, and the pages.
+func (m *manifest) encode() []byte {
+	b := make([]byte, manifestHeadSize, manifestHeadSize+m.size)
+	if m.lost.Load() {
+		b[manifestHeadSize-1] = 1
+	}
+	for _, page := range slices.Sorted(maps.Keys(m.pages)) {
+		b = codec.AppendBytes(appendUvarints(b, uint64(page)), m.pages[page])
+	}
+	binary.BigEndian.PutUint32(b[sumSize:], uint32(len(b)))
+	m.salt.seal(b)
+	return b
+}
+
+// merge adds the holdings in a manifest's file, if it is sound.
+func (m *manifest) merge(b []byte) (lost, sound bool) {
+	if len(b) < manifestHeadSize {
+		return false, false
+	}
+	size := int64(binary.BigEndian.Uint32(b[sumSize:]))
+	if size < manifestHeadSize || size > int64(len(b)) {
+		return false, false
+	}
+	if _, ok := m.salt.unseal(b[:size]); !ok {
+		return false, false
+	}
+	for pages := codec.NewReader(b[manifestHeadSize:size]); pages.Len() > 0 && pages.Err() == nil; {
+		page := tableID(pages.Uvarint())
+		for r := codec.NewReader(pages.Bytes()); r.Len() > 0 && r.Err() == nil; {
+			id := page*pageTables + tableID(r.Byte())
+			if h := readHolding(codec.NewReader(r.Bytes())); id.known() {
+				m.add(id, h)
+			}
+		}
+	}
+	return b[manifestHeadSize-1] != 0, true
+}
+
+// mergeVersion4 is merge for the file in which version 4 listed its bundles.
+func (m *manifest) mergeVersion4(b []byte) (sound bool) {
+	lines, sound := m.salt.unseal(b)
+	var shard item.Shard
+	for r := codec.NewReader(lines); sound && r.Len() > 0; {
+		shard += item.Shard(r.Uvarint())
+		size, _ := int64(r.Uvarint()), r.Uvarint()
+		if size == 0 { // Zeros may end the file.
+			break
+		}
+		m.add(tableOf(item.Bundle, shard), holding{[]segment{{0, size}}, readRuns(r)})
+	}
+	return sound
+}
+
+// position returns that of a block among its shard's.
+func (f *folder) position(block uint64) Range {
+	return blockset.One(block >> f.sharding)
+}
+
+func (f *folder) positions(bundles []entry) blockset.Set {
+	ranges := make([]Range, len(bundles))
+	for i, e := range bundles {
+		ranges[i] = f.position(e.block)
+	}
+	return blockset.Of(ranges...)
+}
+
+// blocksAt yields a shard's blocks at some positions.
+func (f *folder) blocksAt(shard item.Shard, positions blockset.Set) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for at := range positions.Values() {
+			if !yield(at<<f.sharding | f.sharding.FirstBlock(shard)) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,166 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/larchain/tracewell/internal/storage/disk"
+)
+
+const manifestPrefix = "roll."
+
+// A manifestCopy is one of a manifest's two files. It has no name until it is first written.
+type manifestCopy struct {
+	name string
+	size int
+}
+
+// openManifest reads all the manifests of a folder. One of an earlier version is given its files.
+func openManifest(f *folder) (*manifest, error) {
+	m := &manifest{folder: f, pages: map[tableID][]byte{}}
+	found, err := f.list()
+	if err != nil {
+		return nil, err
+	}
+	whole, sound, damaged := m.read(found.manifests)
+	// Version 4 had none if it had no bundles, and earlier versions never. Version 5 saves one before any other file.
+	first := len(sound) == 0 && !found.current && !slices.Contains(found.manifests, f.manifestOfVersion4())
+	m.lost.Store(!whole && !first)
+	if !found.current {
+		for _, file := range found.data {
+			if file.gen == 0 {
+				m.add(file.table, holding{files: []segment{{0, file.size}}})
+			}
+		}
+	}
+	// A damaged copy is kept until the manifest is whole, since its operator may have a good one to put in its place.
+	if len(sound) == 1 && whole && len(damaged) > 0 {
+		m.copies = [2]manifestCopy{damaged[0], sound[0]}
+	} else {
+		copy(m.copies[max(2-len(sound), 0):], sound)
+	}
+	m.room = max(m.copies[0].size, m.copies[1].size)
+	// A crash may have come between the two writes.
+	m.dirty = true
+	m.retire(found.manifests)
+	return m, nil
+}
+
+// read merges those of some files that are sound, and reports whether any of them has lost nothing.
+func (m *manifest) read(names []string) (whole bool, sound, damaged []manifestCopy) {
+	for _, name := range names {
+		b, err := disk.ReadFile(m.fs, name)
+		if err != nil {
+			continue
+		}
+		if name == m.manifestOfVersion4() {
+			whole = m.mergeVersion4(b) || whole
+		} else if lost, ok := m.merge(b); ok {
+			whole, sound = whole || !lost, append(sound, manifestCopy{name, len(b)})
+		} else {
+			damaged = append(damaged, manifestCopy{name, len(b)})
+		}
+	}
+	return whole, sound, damaged
+}
+
+// others returns the names that are not those of the copies.
+func (m *manifest) others(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == m.copies[0].name || name == m.copies[1].name })
+}
+
+// retire has the next save remove other manifests, unless one of them may be the lost one.
+func (m *manifest) retire(names []string) {
+	if !m.lost.Load() {
+		m.obsolete = m.others(names)
+	}
+}
+
+// regain looks for the lost manifest among a folder's, and reports whether it is back.
+func (m *manifest) regain(names []string) bool {
+	if !m.lost.Load() {
+		return false
+	}
+	whole, _, _ := m.read(m.others(names))
+	return whole
+}
+
+// reserve makes room in the files for so many more files and bundles, so that the journal can be emptied on a full disk.
+func (m *manifest) reserve(more int) error {
+	need := manifestHeadSize + m.size + more*maxGrowth
+	if need <= min(m.copies[0].size, m.copies[1].size) {
+		return nil
+	}
+	m.room, m.dirty = int(sectorEnd(int64(need+need/4))), true
+	err := m.save()
+	if err != nil {
+		m.room = 0
+	}
+	return err
+}
+
+// save makes the manifest durable.
+func (m *manifest) save() error {
+	if !m.dirty {
+		return nil
+	}
+	b := m.encode()
+	for i := range m.copies {
+		err := m.write(&m.copies[i], b)
+		if err != nil && m.copies[i].name == "" {
+			err = m.write(&m.copies[i], b)
+		}
+		if err != nil {
+			// The next try starts with the copy that may be torn.
+			m.copies = [2]manifestCopy{m.copies[i], m.copies[1-i]}
+			return fmt.Errorf("saving the manifest: %w", err)
+		}
+	}
+	// One that came back after a drop would list the shard again.
+	for _, name := range m.obsolete {
+		if err := disk.IgnoreMissing(m.fs.Remove(name)); err != nil {
+			return err
+		}
+	}
+	if len(m.obsolete) > 0 {
+		if err := m.fs.SyncDir(); err != nil {
+			return err
+		}
+	}
+	m.dirty, m.obsolete = false, nil
+	return nil
+}
+
+func (m *manifest) write(c *manifestCopy, b []byte) error {
+	c.name = cmp.Or(c.name, fmt.Sprintf("%s%08x.v%s-%s", manifestPrefix, rand.Uint32(), folderVersion, m.tag))
+	if c.size < max(len(b), m.room) {
+		b = append(b, make([]byte, max(m.room, int(sectorEnd(int64(len(b)))))-len(b))...)
+	}
+	err := m.fs.WriteAt(c.name, b, 0)
+	if err == nil {
+		err = m.fs.Sync(c.name)
+	}
+	if err == nil {
+		err = m.fs.SyncDir()
+	}
+	switch {
+	case err == nil:
+		c.size = max(c.size, len(b))
+	// The file may have a bad sector, or pages that the kernel has given up on.
+	case !errors.Is(err, disk.ErrFull) && disk.IgnoreMissing(m.fs.Remove(c.name)) == nil:
+		*c = manifestCopy{}
+	default:
+		_ = m.fs.Uncache(c.name)
+	}
+	return err
+}
+
+func (f *folder) manifestOfVersion4() string { return manifestPrefix + "v3-" + f.tag }
+
+func (f *folder) isManifest(name string) bool {
+	return strings.HasPrefix(name, manifestPrefix) && strings.HasSuffix(name, f.tag)
+}
