@@ -33,6 +33,7 @@ Two copies in place need no room, and no sequence number: a start takes the unio
 
 - A bad sector in a file of locators that has no index holds back its shard for good, where an hour used to end that. So does the loss of both manifests, for all shards.
 - `Store.Blob` has no shard to go by. Once the pool is full, a miss searches each shard's code.
+- The first start needs room for the manifest. On a device that is full to its last blocks, an upgraded peer serves, but drops nothing until some is freed.
 - Two more fsyncs for each lap of the journal and each drop.
 - The first plan was to keep the count of lines well under the old one. The manifest and the segments took back most of what the sweep, the roll and the guesses freed.
 

@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"io/fs"
 	"iter"
@@ -173,6 +174,18 @@ type listing struct {
 	litter []string
 	// current says that a file was made by this version, after its manifest.
 	current bool
+	// digest is the sum of [digestOfFile].
+	digest uint64
+}
+
+var fileSeed = maphash.MakeSeed()
+
+// digestOfFile is zero but for data files and the journal.
+func digestOfFile(name string, size int64) uint64 {
+	if !strings.HasSuffix(name, ".data") {
+		return 0
+	}
+	return scramble(maphash.String(fileSeed, name) + uint64(size))
 }
 
 type sizedFile struct {
@@ -184,6 +197,7 @@ func (f *folder) list() (l listing, err error) {
 	var indexed []tableID
 	journal := f.journalOf(folderVersion)
 	err = f.fs.Walk(func(name string, size int64) {
+		l.digest += digestOfFile(name, size)
 		if l.current = l.current || name == journal; f.isManifest(name) {
 			l.manifests = append(l.manifests, name)
 		}

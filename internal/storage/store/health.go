@@ -64,6 +64,10 @@ func (s *Store) recover() error {
 // still there with all its data. It forgets what is not, and lists what has come back.
 func (s *Store) checkFolder() error {
 	_, probeErr := s.quota.Probe()
+	if probeErr == nil && s.isAsChecked() {
+		return nil
+	}
+	s.checked = nil
 	found, err := s.list()
 	if err != nil {
 		err = cmp.Or(probeErr, err)
@@ -97,7 +101,23 @@ func (s *Store) checkFolder() error {
 	if lostCode {
 		err = cmp.Or(err, s.strandBundles())
 	}
+	if err == nil && !s.manifest.lost.Load() {
+		s.checked = &check{s.Version(), found.digest}
+	}
 	return cmp.Or(probeErr, err)
+}
+
+// A check is the state of the store and of its files when they last agreed.
+type check struct{ version, digest uint64 }
+
+// isAsChecked spares a store at rest the comparison of every table with its files.
+func (s *Store) isAsChecked() bool {
+	if s.checked == nil || s.checked.version != s.Version() {
+		return false
+	}
+	var digest uint64
+	err := s.fs.Walk(func(name string, size int64) { digest += digestOfFile(name, size) })
+	return err == nil && digest == s.checked.digest
 }
 
 func (s *Store) tableIDs(yield func(tableID) bool) {

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
@@ -78,8 +79,8 @@ type journal struct {
 	// salvaged has the names of the files of salvage, and adoptions counts the calls of [Store.adopt] since the last was made.
 	salvaged  []string
 	adoptions uint
-	// disowned has the items that were dropped with proof, and that those files may still have.
-	disowned map[Missing]bool
+	// disowned has the shards that were dropped with proof of what those files have of them.
+	disowned []item.Shard
 	// strays is nil if there are none. Anyone may read it.
 	strays atomic.Pointer[strays]
 }

@@ -144,7 +144,7 @@ func (m *manifest) write(c *manifestCopy, b []byte) error {
 	if err == nil {
 		err = m.fs.Sync(c.name)
 	}
-	if err == nil {
+	if err == nil && c.size == 0 {
 		err = m.fs.SyncDir()
 	}
 	switch {

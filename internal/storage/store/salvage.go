@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"hash/crc32"
-	"maps"
 	"math/bits"
 	"slices"
 
@@ -67,18 +66,10 @@ type strays struct {
 	readErr error
 }
 
-func newStrays() *strays {
-	return &strays{items: map[item.Shard][]Missing{}, files: map[item.Shard][]string{}}
-}
-
-func (n frameName) missing(block uint64) Missing {
-	return Missing{n.table.kind(), block, scramble(idOf(n.name))}
-}
-
 // add notes a frame of a file, unless it is a blob's.
 func (s *strays) add(file string, n frameName, block uint64) {
 	if shard := n.table.shard(); !n.table.isCode() {
-		s.items[shard] = append(s.items[shard], n.missing(block))
+		s.items[shard] = append(s.items[shard], Missing{n.table.kind(), block, scramble(idOf(n.name))})
 		s.files[shard] = slices.Compact(append(s.files[shard], file))
 	}
 }
@@ -101,9 +92,11 @@ func (s *Store) adopt() {
 	if j.adoptions++; bits.OnesCount(j.adoptions) > 1 {
 		return
 	}
-	left := newStrays()
+	left := &strays{items: map[item.Shard][]Missing{}, files: map[item.Shard][]string{}}
 	for _, name := range names {
-		s.useUp(name, left)
+		if s.adoptFile(name, left) && name != j.journalFile && disk.IgnoreMissing(s.fs.Remove(name)) == nil {
+			j.salvaged = slices.DeleteFunc(j.salvaged, func(other string) bool { return other == name })
+		}
 	}
 	if len(left.items) == 0 && len(left.unread) == 0 {
 		left = nil
@@ -113,60 +106,26 @@ func (s *Store) adopt() {
 	}
 }
 
-// useUp adopts a file, and removes it if it is of salvage and has nothing more to give.
-func (s *Store) useUp(name string, left *strays) {
-	j := s.journal
-	if s.adoptFile(name, left) && name != j.journalFile && disk.IgnoreMissing(s.fs.Remove(name)) == nil {
-		j.salvaged = slices.DeleteFunc(j.salvaged, func(other string) bool { return other == name })
-	}
-	if len(j.salvaged) == 0 && j.late == nil {
-		j.disowned = nil
-	}
-}
-
-// disown notes that a shard is being dropped with proof, so that neither its strays nor the items beside them are adopted.
-func (s *Store) disown(shard item.Shard) {
-	strays := s.strays().items[shard]
-	if len(strays) == 0 {
-		return
-	}
-	if s.journal.disowned == nil {
-		s.journal.disowned = map[Missing]bool{}
-	}
-	for _, m := range strays {
-		s.journal.disowned[m] = true
-	}
-	for _, kind := range itemKinds {
-		// What an error hides becomes a stray, and is proved again.
-		_ = s.table(tableOf(kind, shard)).eachIn(All, func(e entry) { s.journal.disowned[Missing{kind, e.block, scramble(e.id)}] = true })
-	}
-}
-
-// dropStrays forgets those of shards that are disowned, and removes the files that were kept only for them.
+// dropStrays gives up those of shards that were dropped with proof, and removes the files that were kept only for them.
 func (s *Store) dropStrays(shards []item.Shard) {
-	left := *s.strays()
-	left.items, left.files = maps.Clone(left.items), maps.Clone(left.files)
-	var files []string
+	j, strays := s.journal, s.strays()
 	for _, shard := range shards {
-		files = append(files, left.files[shard]...)
-		delete(left.items, shard)
-		delete(left.files, shard)
+		if len(strays.items[shard]) > 0 {
+			j.disowned, j.adoptions = append(j.disowned, shard), 0
+		}
 	}
-	if len(files) == 0 {
-		return
+	if j.adoptions == 0 {
+		s.adopt()
 	}
-	slices.Sort(files)
-	for _, name := range slices.Compact(files) {
-		s.useUp(name, newStrays())
-	}
-	s.journal.strays.Store(&left)
-	s.version.Add(1)
 }
 
 // adoptFile reports whether the store has, or has disowned, all that a file holds. It adds what it has not to left.
 func (s *Store) adoptFile(name string, left *strays) (done bool) {
 	b, stored := batch{sound: map[frameName]bool{}}, true
 	var bundles []frameName
+	disowned := func(n frameName) bool {
+		return !n.table.isCode() && slices.Contains(s.journal.disowned, n.table.shard())
+	}
 	flush := func() {
 		// The first write to meet a bad sector fails, and the next goes round it.
 		commit := func() bool { return s.journal.late == nil && s.recover() == nil && s.commit(&b) == nil }
@@ -182,7 +141,7 @@ func (s *Store) adoptFile(name string, left *strays) (done bool) {
 	}
 	stage := func(h head, body []byte) error {
 		n := frameName{s.homeOf(h, body), h.name}
-		if s.journal.disowned[n.missing(h.block)] {
+		if disowned(n) {
 			return nil
 		}
 		if n.table.kind() == item.Bundle {
@@ -202,7 +161,7 @@ func (s *Store) adoptFile(name string, left *strays) (done bool) {
 	adopter := &finder{frame: stage, unread: func(w write, h head) error {
 		n := frameName{w.table, h.name}
 		lacking, err := s.lacks(&b, n)
-		if lacking && !s.journal.disowned[n.missing(h.block)] {
+		if lacking && !disowned(n) {
 			bodiless = true
 			left.add(name, n, h.block)
 		}
