@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -123,7 +124,9 @@ func (sv *Service) unreadable() (lines []string) {
 			shards.Add(blockset.One(uint64(h.Shard)))
 		}
 	}
+	var files []string
 	for _, d := range sv.store.Doubts() {
+		files = append(files, d.Files...)
 		for _, m := range d.Items {
 			if m.Kind == item.Bundle {
 				bundles.Add(blockset.One(m.Block))
@@ -140,6 +143,9 @@ func (sv *Service) unreadable() (lines []string) {
 	list("the bundles of blocks", bundles)
 	list("some locators of blocks", locators)
 	list("whatever the peer could neither read nor name, in shards", shards)
+	if slices.Sort(files); len(files) > 0 {
+		lines = append(lines, "what is missing or unreadable of the files "+strings.Join(slices.Compact(files), ", "))
+	}
 	return lines
 }
 
