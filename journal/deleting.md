@@ -35,7 +35,9 @@ Two copies in place need no room, and no sequence number: a start takes the unio
 - `Store.Blob` has no shard to go by. Once the pool is full, a miss searches each shard's code.
 - The first start needs room for the manifest. On a device that is full to its last blocks, an upgraded peer serves, but drops nothing until some is freed.
 - Two more fsyncs for each lap of the journal and each drop.
-- The first plan was to keep the count of lines well under the old one. The manifest and the segments took back most of what the sweep, the roll and the guesses freed.
+- The store was expected to get clearly shorter, and did not. The sweep, the roll and the guesses were 730 lines. The manifest, the segments and the shards' own code are more than that.
+- With 32,580 files in 16 shard bits, on a busy machine, in two runs: a start takes 3.4 to 3.5 s of CPU, from 2.8 to 2.9, and the heap 4.0 MB, from 3.2. A load takes the same.
+  The check of the folder every 10 s first went from 224 ms to 377. It now compares one digest of names and sizes while nothing changes, and took 136 against 243.
 
 ## Not done
 

@@ -11,4 +11,4 @@ The reserve for the peer's small files and the room that free inodes allow follo
 
 **Test.** `TestTheCapacityHoldsOnLargeClusters`. The measuring was tried on that ext4 only, and not on exFAT or FAT32.
 
-**Cost.** Such a folder is full at about 270 files, most of them nearly empty. Only fewer files would cure that.
+**Cost.** Such a folder is full at about 250 files, most of them nearly empty. Only fewer files would cure that.
