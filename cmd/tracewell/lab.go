@@ -24,6 +24,7 @@ type labCmd struct {
 	Generate  labGenerateCmd  `cmd:"" help:"Write the reference workload, or a variant of it."`
 	Machine   labMachineCmd   `cmd:"" help:"Run one machine's part of a workload that several share."`
 	Start     labStartCmd     `cmd:"" help:"Tell a machine when the traffic begins."`
+	Stop      labStopCmd      `cmd:"" help:"Have a machine write its profiles and end."`
 	Reference labReferenceCmd `cmd:"" help:"Work out the true answers to a workload, for a merge."`
 	Collect   labCollectCmd   `cmd:"" help:"Say how a machine stands, and write a small record of what it has seen."`
 	Merge     labMergeCmd     `cmd:"" help:"Check the machines' records against the reference, and write one report."`

@@ -42,7 +42,7 @@ type Machine struct {
 	Dir string
 	// AwaitLoad has the bridge wait for it too, so that all start together.
 	AwaitLoad bool
-	// Profiles, if not empty, is a folder for CPU profiles of this process and of the peers.
+	// Profiles, if not empty, is a folder for CPU and heap profiles of this process and of the peers.
 	Profiles string
 	// Command starts a process that calls [world.ServeChild].
 	Command []string
@@ -72,10 +72,15 @@ func (m Machine) Run(ctx context.Context, log *slog.Logger) (err error) {
 		return err
 	}
 	defer folder.Close()
-	if err := merge.MarkEnd(m.Dir, nil); err != nil {
+	if err := merge.MarkStart(m.Dir); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, merge.MarkEnd(m.Dir, err)) }()
+	var file *os.File // its lock tells that the machine runs, so it is closed last
+	defer func() {
+		if err = errors.Join(err, merge.MarkEnd(m.Dir, err)); file != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}()
 	self := record.Machine{Index: m.Self, Of: len(m.Addrs), Zero: time.Now().UnixMilli()}
 	earlier, err := merge.Collect(m.Dir)
 	if err != nil {
@@ -94,11 +99,9 @@ func (m Machine) Run(ctx context.Context, log *slog.Logger) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, place.Close()) }()
-	file, err := merge.NewLife(m.Dir)
-	if err != nil {
+	if file, err = merge.NewLife(m.Dir); err != nil {
 		return err
 	}
-	defer file.Close()
 	history := record.NewWriterAt(file, record.Run{Scenario: m.Workload.Scenario}, time.UnixMilli(self.Zero))
 	history.Add(record.Entry{Machine: &self})
 
@@ -107,8 +110,8 @@ func (m Machine) Run(ctx context.Context, log *slog.Logger) (err error) {
 		reaching.Lock()
 		defer reaching.Unlock()
 		err := errors.Join(history.Flush(), merge.Mark(m.Dir, milestone))
-		if m.Profiles != "" {
-			err = errors.Join(err, place.Profile(m.Profiles, profiled[milestone]))
+		if name, begins := profiled[milestone]; begins {
+			err = errors.Join(err, place.Profile(m.Profiles, name))
 		}
 		if err != nil {
 			log.Error("noting a milestone", "error", err)
@@ -121,12 +124,32 @@ func (m Machine) Run(ctx context.Context, log *slog.Logger) (err error) {
 		return runner.RunShare(ctx, part, place, history, log)
 	})
 	group.Go(func() error { return keepDurable(history, file, ended) })
+	group.Go(func() error {
+		if !awaitStop(m.Dir, ended) {
+			return nil
+		}
+		return errors.Join(errStopped, place.Profile(m.Profiles, ""))
+	})
 	return group.Wait()
 }
 
-// profiled names the CPU profile that begins at a milestone. Each ends at the next milestone.
+// profiled names the profiles that begin at a milestone, and end those before.
 var profiled = map[record.Milestone]string{
-	record.Joining: "join", record.Publishing: "load", record.Mirroring: "mirrors", record.Running: "traffic",
+	record.Joining: "join", record.Ready: "", record.Publishing: "load", record.Mirroring: "mirrors", record.Running: "traffic", record.Settling: "",
+}
+
+var errStopped = errors.New(`"lab stop" was called`)
+
+// awaitStop reports whether the machine is told to stop before it has ended.
+func awaitStop(dir string, ended <-chan struct{}) bool {
+	for !merge.MustStop(dir) {
+		select {
+		case <-time.After(time.Second):
+		case <-ended:
+			return false
+		}
+	}
+	return true
 }
 
 // keepDurable bounds what a power loss takes from a history.

@@ -174,14 +174,14 @@ func TestMachines(t *testing.T) {
 			clear(e.Holdings.Locators)
 		}
 	})); r.LostBlocks != 40 || r.LostLocators != 40 {
-		t.Errorf("with empty disks, %d blocks and the locators of %d are lost", r.LostBlocks, r.LostLocators)
+		t.Errorf("with empty disks, %v blocks and the locators of %v are lost", r.LostBlocks, r.LostLocators)
 	}
 	if r, _ := merged(eachEntry(func(e record.Entry) {
 		if e.Holdings != nil {
 			clear(e.Holdings.Prints)
 		}
 	})); r.LostBlocks != 40 || r.ForeignItems == 0 {
-		t.Errorf("with false bundles on every disk, %d blocks are lost and %d items foreign", r.LostBlocks, r.ForeignItems)
+		t.Errorf("with false bundles on every disk, %v blocks are lost and %d items foreign", r.LostBlocks, r.ForeignItems)
 	}
 	in.Records = slices.DeleteFunc(in.Records, func(r *merge.Record) bool { return r.Machine.Index == 1 })
 	if r, _ := merged(func(*merge.Record) {}); r.MissingMachines != 1 || len(r.Broken) == 0 {

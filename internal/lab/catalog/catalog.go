@@ -73,6 +73,13 @@ func (c *Catalog) Len() int {
 	return len(c.entries)
 }
 
+// Blocks returns the number of blocks.
+func (c *Catalog) Blocks() int {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return len(c.blocks)
+}
+
 // Find returns the item under a key, and its block.
 func (c *Catalog) Find(key item.Key) (id ID, block uint64, ok bool) {
 	id, block, digests := c.lookup(key)

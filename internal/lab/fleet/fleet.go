@@ -38,8 +38,8 @@ type Fleet struct {
 	lying       atomic.Bool
 	metering    atomic.Bool
 	// What all peers have used, in all of their lives.
-	upkeep atomic.Uint64
-	cpuMS  atomic.Int64
+	upkeep          atomic.Uint64
+	repaired, cpuMS atomic.Int64
 }
 
 type member struct {
@@ -83,8 +83,10 @@ func (f *Fleet) All() []int { return f.own }
 
 // each runs do on some peers side by side, with each one's turn held.
 func (f *Fleet) each(peers []int, do func(*member) error) error {
+	// On a full core each peer answers only in its turn, so a small machine's are all asked at once.
+	const least = 32
 	var group errgroup.Group
-	group.SetLimit(2 * runtime.GOMAXPROCS(0))
+	group.SetLimit(max(2*runtime.GOMAXPROCS(0), least))
 	for _, i := range peers {
 		group.Go(func() error {
 			m := f.members[i]

@@ -4,7 +4,6 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/larchain/tracewell/internal/lab/node"
 	"github.com/larchain/tracewell/internal/lab/record"
@@ -21,23 +20,39 @@ type Totals struct {
 	Known int64
 	// Mirrors counts those that they keep, and MirrorsDue those that they have yet to fill.
 	Mirrors, MirrorsDue int64
-	// Upkeep and CPU are what peers of every kind have used since the start.
-	Upkeep uint64
-	CPU    record.MS
+	// Serving counts them, and CutOff those that take most of the network for silent.
+	Serving int
+	CutOff  int64
+
+	// The rest covers peers of every kind. Upkeep, Repaired and CPU count from the start.
+	Upkeep   uint64
+	Repaired int64
+	CPU      record.MS
+	// RSS is the memory of those that run, and PeakRSS the most that any of them has had.
+	RSS, PeakRSS int64
 }
 
 // Measure takes the usage and the folder's size of every running peer.
-func (f *Fleet) Measure() Totals {
-	var items, known, mirrors, due atomic.Int64
+func (f *Fleet) Measure() (t Totals) {
+	var mu sync.Mutex
 	f.eachRunning(f.All(), func(m *member) {
-		if f.measure(m); m.life != nil && f.serves(m) {
-			items.Add(int64(m.life.last.Items))
-			known.Add(int64(m.life.last.Known))
-			mirrors.Add(int64(len(m.life.last.Mirrors)))
-			due.Add(int64(m.life.last.MirrorsDue))
+		if f.measure(m); m.life == nil {
+			return
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		s := m.life.last
+		if t.RSS, t.PeakRSS = t.RSS+s.Usage.RSS, max(t.PeakRSS, s.Usage.PeakRSS); !f.serves(m) {
+			return
+		}
+		t.Items, t.Known = t.Items+int64(s.Items), t.Known+int64(s.Known)
+		t.Mirrors, t.MirrorsDue = t.Mirrors+int64(len(s.Mirrors)), t.MirrorsDue+int64(s.MirrorsDue)
+		if t.Serving++; s.CutOff {
+			t.CutOff++
 		}
 	})
-	return Totals{items.Load(), known.Load(), mirrors.Load(), due.Load(), f.upkeep.Load(), record.MS(f.cpuMS.Load())}
+	t.Upkeep, t.Repaired, t.CPU = f.upkeep.Load(), f.repaired.Load(), record.MS(f.cpuMS.Load())
+	return t
 }
 
 func (f *Fleet) measure(m *member) {
@@ -47,6 +62,7 @@ func (f *Fleet) measure(m *member) {
 	}
 	l := m.life
 	f.upkeep.Add(status.Usage.UpkeepBytes - l.last.Usage.UpkeepBytes)
+	f.repaired.Add(status.Repaired - l.last.Repaired)
 	f.cpuMS.Add(int64(status.Usage.CPU) - int64(l.last.Usage.CPU))
 	l.last, l.peakBytes = status, max(l.peakBytes, status.Bytes)
 	if f.metering.Load() {

@@ -3,13 +3,10 @@ package merge
 import (
 	"fmt"
 	"io"
-	"maps"
-	"math"
 	"slices"
 
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/report"
-	"github.com/larchain/tracewell/internal/lab/runner"
 )
 
 // Figures says how the machines of a run fared.
@@ -22,6 +19,11 @@ type Figures struct {
 	// Destroyed lists the machines that were ended on purpose, and Missing the others that did not finish.
 	Destroyed []int `json:"destroyed,omitempty"`
 	Missing   []int `json:"missing,omitempty"`
+	// Killed lists those whose process had ended without a word when their record was taken.
+	Killed []int `json:"killed,omitempty"`
+	// OwnPeakMB is the most memory that each machine's lab process has had, which holds its bridge, and PeerPeakMB that of its largest peer.
+	OwnPeakMB  Spread `json:"lab_peak_mb"`
+	PeerPeakMB Spread `json:"peer_peak_mb"`
 	// JoinS runs from the start of a machine's peers until they know nearly all others,
 	// and PublishS from the start of its bridge until that has settled its range.
 	JoinS    Spread `json:"join_s"`
@@ -58,34 +60,23 @@ func spreadOf(samples []float64) Spread {
 	return Spread{len(samples), report.Percentile(samples, 0.5), report.Percentile(samples, 1)}
 }
 
-// A Moment is the mean of the machines' pulses at one time.
-type Moment struct {
-	AtS int `json:"at_s"`
-	// The processor's shares are for one machine, and the rest for one peer.
-	Items      report.Figure `json:"items"`
-	Known      report.Figure `json:"known"`
-	Mirrors    report.Figure `json:"mirrors"`
-	MirrorsDue report.Figure `json:"mirrors_due"`
-	UpkeepKbit report.Figure `json:"upkeep_kbit"`
-	PeersCPU   report.Figure `json:"peers_cpu_percent"`
-	OwnCPU     report.Figure `json:"lab_cpu_percent"`
-}
-
 func measure(in Input) *Figures {
 	f := &Figures{Machines: in.Records[0].Machine.Of, Recorded: len(in.Records), Destroyed: in.Destroyed, began: never}
 	var joins, readies, publishes []float64
 	firstBridge, lastStored, stored := never, -never, map[uint64]bool{}
-	pulses, swept := map[int][]record.Pulse{}, map[int]bool{}
+	line, swept := timeline{}, map[int]bool{}
+	var ownPeaks, peerPeaks []float64
 	for _, r := range in.Records {
 		f.Restarts, f.Receipts = f.Restarts+r.Lives-1, f.Receipts+r.Receipts
 		var started, publishing record.MS
+		var ownPeak, peerPeak int64
 		for _, e := range r.Entries {
 			switch {
 			case e.Machine != nil:
 				started, f.began = e.At, min(f.began, e.At)
 			case e.Pulse != nil:
-				n := int(math.Floor(float64(e.At / record.Millis(runner.PulseEvery))))
-				pulses[n] = append(pulses[n], *e.Pulse)
+				line.add(e.At, e.Pulse)
+				ownPeak, peerPeak = max(ownPeak, e.Pulse.OwnPeakMB), max(peerPeak, e.Pulse.PeerPeakMB)
 			case e.Milestone == nil:
 			case *e.Milestone == record.Joining:
 				started = e.At
@@ -100,6 +91,10 @@ func measure(in Input) *Figures {
 			case *e.Milestone == record.Swept:
 				swept[r.Machine.Index] = true
 			}
+		}
+		ownPeaks, peerPeaks = append(ownPeaks, float64(ownPeak)), append(peerPeaks, float64(peerPeak))
+		if r.Killed {
+			f.Killed = append(f.Killed, r.Machine.Index)
 		}
 		for at, s := range r.stored {
 			lastStored, stored[s.Block] = max(lastStored, at), true
@@ -116,26 +111,9 @@ func measure(in Input) *Figures {
 	f.BackfillS = report.Figure(lastStored-firstBridge) / 1000
 	f.Unstored = int(in.Workload.Blocks) - len(stored)
 	f.BlocksPerS = report.Figure(len(stored)) / f.BackfillS
-	for _, n := range slices.Sorted(maps.Keys(pulses)) {
-		f.Timeline = append(f.Timeline, moment(n, pulses[n], float64(in.Workload.Peers)/float64(f.Machines)))
-	}
+	f.OwnPeakMB, f.PeerPeakMB = spreadOf(ownPeaks), spreadOf(peerPeaks)
+	f.Timeline = line.moments(float64(in.Workload.Peers) / float64(f.Machines))
 	return f
-}
-
-func moment(n int, pulses []record.Pulse, peersEach float64) Moment {
-	var sum record.Pulse
-	for _, p := range pulses {
-		sum.Serving, sum.Items, sum.Known = sum.Serving+p.Serving, sum.Items+p.Items, sum.Known+p.Known
-		sum.Mirrors, sum.MirrorsDue = sum.Mirrors+p.Mirrors, sum.MirrorsDue+p.MirrorsDue
-		sum.Upkeep, sum.PeersCPU, sum.OwnCPU = sum.Upkeep+p.Upkeep, sum.PeersCPU+p.PeersCPU, sum.OwnCPU+p.OwnCPU
-	}
-	serving, ms := report.Figure(sum.Serving), report.Figure(len(pulses))*report.Figure(record.Millis(runner.PulseEvery))
-	return Moment{
-		AtS: n * int(runner.PulseEvery.Seconds()), Items: report.Figure(sum.Items) / serving, Known: report.Figure(sum.Known) / serving,
-		Mirrors: report.Figure(sum.Mirrors) / serving, MirrorsDue: report.Figure(sum.MirrorsDue) / serving,
-		UpkeepKbit: 8 * report.Figure(sum.Upkeep) / ms / report.Figure(peersEach),
-		PeersCPU:   100 * report.Figure(sum.PeersCPU) / ms, OwnCPU: 100 * report.Figure(sum.OwnCPU) / ms,
-	}
 }
 
 // Summarize writes the chief figures for a person to read.
@@ -145,6 +123,10 @@ func (f *Figures) Summarize(w io.Writer) {
 		const listed = 20 // machines.json has them all
 		fmt.Fprintf(w, "missing    %d, such as %v\n", len(f.Missing), f.Missing[:min(len(f.Missing), listed)])
 	}
+	if len(f.Killed) > 0 {
+		fmt.Fprintf(w, "killed     the process of %d\n", len(f.Killed))
+	}
+	fmt.Fprintf(w, "memory     the lab and its bridge: median %.0f MB, most %.0f; the largest peer: %.0f MB\n", f.OwnPeakMB.Median, f.OwnPeakMB.Max, f.PeerPeakMB.Max)
 	fmt.Fprintf(w, "join       median %.0f s, longest %.0f s; all were ready after %.0f s\n", f.JoinS.Median, f.JoinS.Max, f.ReadyS.Max)
 	fmt.Fprintf(w, "backfill   %.0f s, %.1f blocks a second; %.0f s from the start\n", f.BackfillS, f.BlocksPerS, f.LoadS)
 	if f.Unstored > 0 {

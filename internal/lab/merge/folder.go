@@ -5,22 +5,47 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/larchain/tracewell/internal/lab/record"
 )
 
 // A machine's folder has a history for each of its lives.
-const lifePattern = "life-*.jsonl"
+const lifeName, lifePattern = "life-%04d.jsonl", "life-*.jsonl"
 
 // NewLife creates the history of a machine's next start. Each start has its
-// own, so that a line torn by a crash ends a file.
+// own, so that a line torn by a crash ends a file. The file is locked until it is closed or the process ends.
 func NewLife(dir string) (*os.File, error) {
 	lives, err := filepath.Glob(filepath.Join(dir, lifePattern))
 	if err != nil {
 		return nil, err
 	}
-	return os.Create(filepath.Join(dir, fmt.Sprintf("life-%04d.jsonl", len(lives))))
+	file, err := os.CreateTemp(dir, "new")
+	if err != nil {
+		return nil, err
+	}
+	if err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err == nil {
+		err = os.Rename(file.Name(), filepath.Join(dir, fmt.Sprintf(lifeName, len(lives))))
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// ended reports whether a machine has started, and no longer runs.
+func ended(dir string) bool {
+	lives, _ := filepath.Glob(filepath.Join(dir, lifePattern))
+	if len(lives) == 0 {
+		return false
+	}
+	file, err := os.Open(lives[len(lives)-1])
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB) == nil
 }
 
 // Collect reads a machine's folder, whether the machine runs, has finished or has crashed.
@@ -30,7 +55,7 @@ func Collect(dir string) (*Record, error) {
 	if err := errors.Join(globErr, err); err != nil {
 		return nil, err
 	}
-	r := &Record{Version: record.Version, Started: !start.IsZero()}
+	r := &Record{Version: record.Version, Started: !start.IsZero(), Killed: errors.Is(Failure(dir), ErrKilled)}
 	if !r.Started {
 		start = time.Now().Truncate(time.Second) // so that tables of whole seconds can be shifted
 	}

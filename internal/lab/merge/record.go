@@ -24,6 +24,8 @@ type Record struct {
 	Machine record.Machine `json:"machine"`
 	Started bool           `json:"started"`
 	Lives   int            `json:"lives"`
+	// Killed says that its process had ended without a word, as when the kernel takes it for its memory.
+	Killed bool `json:"killed,omitempty"`
 	// Receipts counts the bridge's, and Signed the items in them.
 	Receipts int `json:"receipts"`
 	Signed   int `json:"signed"`
@@ -52,6 +54,7 @@ const (
 	answerPeers
 	answerSentCost    // in costUnits
 	answerArrivedCost // likewise
+	answerLate        // in milliseconds, rounded up
 	answerSpent       // and those after it, in the order of spentTimes, in ticks
 	answerColumns     = answerSpent + 7
 )
@@ -88,6 +91,7 @@ func (r *Record) add(e record.Entry) {
 		row := []int64{
 			int64(q.ID), r.refusal(q), flag(q.First), flag(q.Repeat), int64(q.Spent.Bytes+500) / 1000, int64(q.Spent.Asked),
 			int64(q.Cost.Peers), int64(q.Cost.SentBytes+costUnit/2) / costUnit, int64(q.Cost.ArrivedBytes+costUnit/2) / costUnit,
+			int64(math.Ceil(float64(q.Late))),
 		}
 		for _, spent := range spentTimes(&q.Spent) {
 			row = append(row, int64(math.Round(float64(*spent/tick))))
@@ -152,37 +156,13 @@ func (r *Record) rebase(zero int64) {
 	r.Machine.Zero = zero
 }
 
-// Summary says how the machine stands, in about twenty characters.
-func (r *Record) Summary() string {
-	state, pulse := record.Joining, record.Pulse{}
-	for _, e := range r.Entries {
-		switch {
-		case e.Milestone != nil && (state != record.Running || *e.Milestone == record.Settling || *e.Milestone == record.Swept):
-			state = *e.Milestone
-		case e.Pulse != nil:
-			pulse = *e.Pulse
-		}
-	}
-	switch state {
-	case record.Joining, record.Joined, record.Ready:
-		return fmt.Sprintf("%s %d", state, pulse.Known/int64(max(pulse.Serving, 1)))
-	case record.Publishing:
-		return fmt.Sprintf("load %dk %d %dk", r.Signed/1000, len(r.Stored[storedBlock]), pulse.Items/1000)
-	case record.Published:
-		return fmt.Sprintf("done %dk", pulse.Items/1000)
-	case record.Mirroring, record.Mirrored:
-		return fmt.Sprintf("%s %d/%d", state, pulse.Mirrors-pulse.MirrorsDue, pulse.Mirrors)
-	}
-	return fmt.Sprintf("%s %d/%d %dk", state, len(r.Digests)/digestBytes, r.Refused, pulse.Items/1000)
-}
-
 // answers yields the table of answers, with all but the plan's fields filled in.
 func (r *Record) answers(yield func(*record.Request) bool) {
 	id, digests := 0, r.Digests
 	for i, step := range r.Answers[answerID] {
 		id += int(step)
 		q := &record.Request{
-			ID: id, First: r.Answers[answerFirst][i] != 0, Repeat: r.Answers[answerRepeat][i] != 0,
+			ID: id, First: r.Answers[answerFirst][i] != 0, Repeat: r.Answers[answerRepeat][i] != 0, Late: record.MS(r.Answers[answerLate][i]),
 			Spent: record.Spent{Bytes: int(r.Answers[answerKB][i]) * 1000, Asked: int(r.Answers[answerAsked][i])},
 			Cost: record.Cost{
 				Peers:     int(r.Answers[answerPeers][i]),

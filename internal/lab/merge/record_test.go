@@ -113,7 +113,7 @@ func TestRepairIsTimedFromTheDeathOfAMachine(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(`{"version":2,"machine":{"of":1},"stored":[[1],[2],[5],[0]],"entries":[{"holdings":{"shards":[1],"locators":[1],"bundles":["01"],"prints":[0]}}]}`)
+	f.Add(`{"version":3,"machine":{"of":1},"stored":[[1],[2],[5],[0]],"entries":[{"holdings":{"shards":[1],"locators":[1],"bundles":["01"],"prints":[0]}}]}`)
 	f.Fuzz(func(t *testing.T, text string) {
 		var file bytes.Buffer
 		packed, _ := gzip.NewWriterLevel(&file, gzip.NoCompression)

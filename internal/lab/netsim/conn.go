@@ -36,6 +36,7 @@ type Conn struct {
 	wheel    *wheel
 	draining sync.WaitGroup
 	lost     atomic.Uint64
+	latest   atomic.Int64 // see TakeLateness
 
 	mu       sync.Mutex
 	readable sync.Cond

@@ -33,3 +33,13 @@ func (l *Lateness) Within(share float64) time.Duration {
 	}
 	return time.Millisecond << len(l)
 }
+
+// TakeLateness returns the most by which this process has been behind the
+// model with any packet of the socket's, since it was last called.
+func (c *Conn) TakeLateness() time.Duration { return time.Duration(c.latest.Swap(0)) }
+
+func (c *Conn) noteLateness(late time.Duration) {
+	for most := c.latest.Load(); int64(late) > most && !c.latest.CompareAndSwap(most, int64(late)); {
+		most = c.latest.Load()
+	}
+}

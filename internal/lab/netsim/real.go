@@ -131,7 +131,9 @@ func (c *Conn) drain() {
 		now, hold := c.network.now(), time.Duration(binary.BigEndian.Uint32(buf))*time.Microsecond
 		p := newPacket(buf[holdBytes:size], from, c.addr, senders.keep(from, now+hold))
 		if stamped != nil {
-			p.waited = max(stamped.Waited()-hold, 0)
+			waited := stamped.Waited()
+			p.waited = max(waited-hold, 0)
+			c.noteLateness(waited)
 		}
 		if p.due <= now {
 			c.arrive(p)

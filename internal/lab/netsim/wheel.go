@@ -61,7 +61,11 @@ func (w *wheel) turn() {
 		w.late.observe(now-s.at, s.packets.len)
 		w.mu.Unlock()
 		for s.packets.len > 0 {
-			w.network.advance(s.packets.pop())
+			p := s.packets.pop()
+			if p.conn != nil {
+				p.conn.noteLateness(now - s.at)
+			}
+			w.network.advance(p)
 		}
 		w.mu.Lock()
 	}

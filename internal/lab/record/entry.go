@@ -15,7 +15,7 @@ import (
 )
 
 // Version is the version of the format, which a history's first entry gives.
-const Version = 2
+const Version = 3
 
 // MS is a time in milliseconds. Moments count from the start of the run.
 type MS float64
@@ -101,6 +101,8 @@ type Request struct {
 	Detail  string `json:"detail,omitempty"`
 	Spent   Spent  `json:"spent"`
 	Cost    Cost   `json:"cost"`
+	// Late is the most by which the client's machine was behind in sending it, or in moving one of its packets.
+	Late MS `json:"late_ms,omitempty"`
 	// Why is kept for about the slowest twentieth.
 	Why *Why `json:"why,omitempty"`
 }
@@ -225,11 +227,12 @@ func (u Usage) Since(earlier Usage) Usage {
 // Process is what a real process has used. It is zero in a simulation.
 type Process struct {
 	CPU      MS              `json:"cpu_ms"`
+	RSS      int64           `json:"rss_bytes,omitempty"`
 	PeakRSS  int64           `json:"peak_rss_bytes"`
 	Lateness netsim.Lateness `json:"packets_late"`
 }
 
-// Since returns what was used after an earlier measurement. The peak stays.
+// Since returns what was used after an earlier measurement. The memory stays.
 func (p Process) Since(earlier Process) Process {
 	p.CPU -= earlier.CPU
 	for i, n := range earlier.Lateness {

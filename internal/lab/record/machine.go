@@ -57,12 +57,26 @@ type Pulse struct {
 	// Mirrors counts those that they keep, and MirrorsDue those that they have yet to fill.
 	Mirrors    int64 `json:"mirrors,omitempty"`
 	MirrorsDue int64 `json:"mirrors_due,omitempty"`
-	// Upkeep is the bytes that all of its peers have sent to others than
-	// clients since the last pulse, and PeersCPU and OwnCPU the time that they
-	// and the lab's process have used.
-	Upkeep   uint64 `json:"upkeep_bytes"`
-	PeersCPU int64  `json:"peers_cpu_ms"`
-	OwnCPU   int64  `json:"own_cpu_ms"`
+	// CutOff counts those that take most of the network for silent.
+	CutOff int64 `json:"cut_off,omitempty"`
+	// Signed is how many thousandths its bridge has of the receipts that would make its whole range stored.
+	Signed int `json:"signed,omitempty"`
+
+	// Span is the milliseconds since the last pulse. A busy machine's pulses come late.
+	Span int64 `json:"span_ms"`
+	// In that span, all of its peers have sent UpkeepKB to others than clients and copied Repaired
+	// items from other peers. PeersCPU and OwnCPU are the time that they and the lab's process have used.
+	UpkeepKB int64 `json:"upkeep_kb"`
+	Repaired int64 `json:"repaired,omitempty"`
+	PeersCPU int64 `json:"peers_cpu_ms"`
+	OwnCPU   int64 `json:"own_cpu_ms"`
+
+	// OwnMB is the resident memory of the lab's process, which holds the bridge, and PeersMB that of all its peers.
+	// OwnPeakMB and PeerPeakMB are the most that the former, and any one peer, have ever had.
+	OwnMB      int64 `json:"own_mb"`
+	PeersMB    int64 `json:"peers_mb"`
+	OwnPeakMB  int64 `json:"own_peak_mb"`
+	PeerPeakMB int64 `json:"peer_peak_mb"`
 }
 
 // Watched is recorded when there is a change in which of a sample of blocks a host serves.

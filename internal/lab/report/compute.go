@@ -165,15 +165,19 @@ func (h *history) safety() Safety {
 	s.StoredBlocks, s.HonestBanned = len(h.stored), len(h.banned)
 	var fewest []float64
 	for block := range h.stored {
-		c := h.copies[block]
-		s.LostBlocks += count(c.Bundle == 0)
-		s.LostLocators += count(c.Locator == 0)
+		c, swept := h.copies[block]
+		s.Uncounted += count(!swept || s.MissingMachines > 0 && min(c.Bundle, c.Locator) == 0)
+		s.LostBlocks += Figure(count(c.Bundle == 0))
+		s.LostLocators += Figure(count(c.Locator == 0))
 		s.MeanCopies += Figure(c.Bundle) / Figure(len(h.stored))
 		s.MeanMirrors += Figure(c.Mirrors) / Figure(len(h.stored))
 		fewest = append(fewest, float64(min(c.Bundle, c.Locator)))
 	}
 	if len(fewest) > 0 {
-		s.MinCopies = int(slices.Min(fewest))
+		s.MinCopies = Figure(slices.Min(fewest))
+	}
+	if unknown := Figure(math.NaN()); s.Uncounted > 0 {
+		s.LostBlocks, s.LostLocators, s.MinCopies, s.MeanCopies, s.MeanMirrors = unknown, unknown, unknown, unknown, unknown
 	}
 
 	type kill struct {

@@ -38,6 +38,9 @@ type Latency struct {
 	Mobile Group `json:"mobile"`
 	// Unsplit covers the warm requests that met no partition.
 	Unsplit Group `json:"outside_partitions"`
+	// OnTime and Late divide Unsplit, by whether the client's own machine was over 20 ms behind with the request or one of its packets.
+	OnTime Group `json:"machine_on_time"`
+	Late   Group `json:"machine_late"`
 	// AfterKill covers the warm requests in the 30 s after each kill or power loss.
 	AfterKill   Group `json:"after_kills"`
 	WholeBlocks Group `json:"whole_blocks"`
@@ -181,6 +184,7 @@ func (h *history) latency(stored outcomes) Latency {
 	byHash, links := h.timed(stored), plan.LinksOf(&h.run.Scenario)
 	first := byHash.where(func(o outcome) bool { return o.First })
 	warm := byHash.where(outcome.warm)
+	unsplit := warm.where(func(o outcome) bool { return !h.partitions.meet(o.Due, o.end) })
 	whole := stored.where(func(o outcome) bool { return o.Index < 0 })
 	l := Latency{
 		Warm: len(warm), P50MS: warm.percentile(0.5), P99MS: warm.percentile(0.99), P999MS: warm.percentile(0.999),
@@ -189,7 +193,9 @@ func (h *history) latency(stored outcomes) Latency {
 		FirstMedianSpent: first.breakdown(0.45, 0.55),
 		Windows:          h.windows(warm),
 		Hot:              commonest(byHash, func(o outcome) [2]uint64 { return [2]uint64{o.Block, uint64(o.Index)} }).group(),
-		Unsplit:          warm.where(func(o outcome) bool { return !h.partitions.meet(o.Due, o.end) }).group(),
+		Unsplit:          unsplit.group(),
+		OnTime:           unsplit.where(func(o outcome) bool { return o.Late <= tolerableLagMS }).group(),
+		Late:             unsplit.where(func(o outcome) bool { return o.Late > tolerableLagMS }).group(),
 		AfterKill:        warm.where(func(o outcome) bool { return h.aftermaths.meet(o.Due, o.Due) }).group(),
 		Mobile:           warm.where(func(o outcome) bool { return links.IsMobile(o.Client) }).group(),
 		WholeBlocks:      whole.group(),

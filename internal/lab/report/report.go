@@ -61,10 +61,12 @@ type Answers struct {
 
 // Safety says what became of the data and of the liars.
 type Safety struct {
-	StoredBlocks    int      `json:"stored_blocks"`
-	LostBlocks      int      `json:"lost_blocks"`
-	LostLocators    int      `json:"blocks_with_lost_locators"`
-	MinCopies       int      `json:"min_copies"`
+	StoredBlocks int `json:"stored_blocks"`
+	// Uncounted blocks were not swept, or may be on machines that were not. With any, the figures on copies are unknown.
+	Uncounted       int      `json:"uncounted_blocks"`
+	LostBlocks      Figure   `json:"lost_blocks"`
+	LostLocators    Figure   `json:"blocks_with_lost_locators"`
+	MinCopies       Figure   `json:"min_copies"`
 	MeanCopies      Figure   `json:"mean_copies"`
 	MeanMirrors     Figure   `json:"mirror_copies_mean"`
 	StoredUnderFive int      `json:"stored_under_five"`
@@ -157,8 +159,7 @@ func (r *Report) judge(finished bool) {
 		{r.Unchecked, "answers were not compared with the archive's"},
 		{r.MissingMachines, "machines gave no record of a finished run"},
 		{r.NotFound, "transactions that the archive has were refused as not_found"},
-		{r.LostBlocks, "stored blocks have no sound honest copy"},
-		{r.LostLocators, "stored blocks have a locator with no sound honest copy"},
+		{r.Uncounted, "stored blocks were not counted by a sweep"},
 		{r.SweepRefused, "traces of blocks that have copies were refused at the sweep"},
 		{r.StoredUnderFive, "blocks counted as stored without receipts from 5 hosts"},
 		{r.ForeignItems, "items on honest peers are not the chain's"},
@@ -170,9 +171,11 @@ func (r *Report) judge(finished bool) {
 	} {
 		note(&r.Broken, c.count > 0, "%d %s", c.count, c.what)
 	}
+	note(&r.Broken, r.LostBlocks > 0, "%.0f stored blocks have no sound honest copy", r.LostBlocks)
+	note(&r.Broken, r.LostLocators > 0, "%.0f stored blocks have a locator with no sound honest copy", r.LostLocators)
 	note(&r.Broken, r.UnexcusedShare > promisedRefused, "%.2f%% of requests for stored transactions were refused outside partitions", 100*r.UnexcusedShare)
 	note(&r.Broken, r.FreshMaxS > promisedFreshness, "a block was not traceable within 30 minutes")
 	note(&r.Missed, r.FreshMaxS > targetFreshness, "a block took %.0f s to become traceable", r.FreshMaxS)
-	note(&r.Missed, r.MinCopies < leastReceipts, "an item has only %d copies", r.MinCopies)
+	note(&r.Missed, r.MinCopies < leastReceipts, "an item has only %.0f copies", r.MinCopies)
 	r.KeptUp = !(r.SendLagP99MS > tolerableLagMS || r.PacketLateP99MS > tolerableLagMS)
 }

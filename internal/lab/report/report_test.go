@@ -223,3 +223,25 @@ func TestTheSlowestRequestHasTheFirstCauseThatFits(t *testing.T) {
 		}
 	}
 }
+
+func TestBlocksThatNoSweepCountedAreNotCalledLost(t *testing.T) {
+	for name, entries := range map[string][]record.Entry{
+		"no sweep":          {{Stored: &record.Stored{Block: 2, Hosts: 5}}},
+		"a missing machine": {{Copies: &record.Copies{Block: 1}}, {Missing: &record.Missing{}}},
+	} {
+		var text strings.Builder
+		r := compute(t, entries...)
+		r.Summarize(&text)
+		if said := text.String(); !math.IsNaN(float64(r.LostBlocks)) || !strings.Contains(said, "BROKEN      1 stored blocks were not counted") ||
+			strings.Contains(said, "lost") || strings.Contains(said, "no sound") {
+			t.Errorf("with %s, %v are lost:\n%s", name, r.LostBlocks, said)
+		}
+	}
+}
+
+func TestRequestsThatMetALateMachineAreSetApart(t *testing.T) {
+	r := compute(t, slices.Concat(asked(1, 2000, 100, func(*record.Request) {}), asked(2, 2000, 900, func(r *record.Request) { r.Late = 21 }))...)
+	if r.OnTime != (Group{1, 0, 100, 100}) || r.Late != (Group{1, 0, 900, 900}) || r.P99MS != 900 {
+		t.Errorf("on time %+v, late %+v, and a p99 of %v for all", r.OnTime, r.Late, r.P99MS)
+	}
+}

@@ -26,6 +26,10 @@ func (r *Report) Summarize(w io.Writer) {
 	if r.Unsplit.Requests < r.Warm {
 		row("  unsplit", "p50 %.0f ms, p99 %.0f ms (%d requests outside partitions)", r.Unsplit.P50MS, r.Unsplit.P99MS, r.Unsplit.Requests)
 	}
+	if r.Late.Requests > 0 {
+		row("  on time", "p50 %.0f ms, p99 %.0f ms; the %d requests that met a late machine had %.0f and %.0f ms",
+			r.OnTime.P50MS, r.OnTime.P99MS, r.Late.Requests, r.Late.P50MS, r.Late.P99MS)
+	}
 	for _, g := range []struct {
 		name string
 		Group
@@ -37,7 +41,11 @@ func (r *Report) Summarize(w io.Writer) {
 	if r.First > 0 {
 		row("first", "p50 %.0f ms, p99 %.0f ms (%d requests)", r.FirstP50MS, r.FirstP99MS, r.First)
 	}
-	row("copies", "%d blocks stored, %d lost; fewest %d, mean %.1f, and %.1f mirrors", r.StoredBlocks, r.LostBlocks, r.MinCopies, r.MeanCopies, r.MeanMirrors)
+	if r.Uncounted > 0 {
+		row("copies", "%d blocks stored, %d not counted", r.StoredBlocks, r.Uncounted)
+	} else {
+		row("copies", "%d blocks stored, %.0f lost; fewest %.0f, mean %.1f, and %.1f mirrors", r.StoredBlocks, r.LostBlocks, r.MinCopies, r.MeanCopies, r.MeanMirrors)
+	}
 	const listed = 4 // report.json has them all
 	for _, repair := range r.Repairs[:min(len(r.Repairs), listed)] {
 		row("repair", "%.18s: 5 copies after %.0f s, 8 after %.0f s", repair.Item, repair.ToFiveS, repair.ToEightS)

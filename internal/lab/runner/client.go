@@ -81,6 +81,7 @@ func (c *client) trace(ctx context.Context, target query.Target, req *record.Req
 	defer c.mu.Unlock()
 	req.Spent = a.spent
 	req.Spent.Lag, req.Spent.Trace = req.Sent-req.Due, c.run.history.Time(time.Now())-found
+	req.Late = max(req.Spent.Lag, record.Millis(c.meter.TakeLateness()))
 	req.Spent.Holders += found - req.Sent - a.fetching // waits before and between fetches
 	return ctx.Err()
 }

@@ -40,6 +40,7 @@ type feed struct {
 	mu      sync.Mutex
 	signers map[catalog.ID][]netip.Addr // for blocks that are not stored yet
 	stored  map[uint64]bool
+	signed  int // counts up to a quorum of signers for each item
 	newest  uint64
 	err     error
 }
@@ -140,7 +141,9 @@ func (f *feed) onReceipt(receipt admit.Receipt) {
 	defer f.mu.Unlock()
 	for _, key := range receipt.Keys {
 		if id, block, ok := f.run.truth.Find(key); ok && !f.stored[block] && !slices.Contains(f.signers[id], host) {
-			f.signers[id] = append(f.signers[id], host)
+			if f.signers[id] = append(f.signers[id], host); len(f.signers[id]) <= item.Quorum {
+				f.signed++
+			}
 		}
 	}
 }

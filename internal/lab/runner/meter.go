@@ -34,6 +34,7 @@ func (m *meter) begin() {
 	defer m.mu.Unlock()
 	m.began, m.lost = time.Now(), m.Stats().Lost
 	clear(m.exchanges)
+	m.TakeLateness()
 }
 
 // exchange returns that with a peer, and the time. The caller holds m.mu.

@@ -3,14 +3,19 @@ package world
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime/pprof"
+	"sync"
 )
 
-// Profile ends the CPU profiles of this process and of its peers. Unless name
-// is empty it begins others in dir, which the next call writes.
+// Profile ends the profiles of this process and of its peers. Unless name is empty it begins others in dir.
+// With no dir it does nothing. The next call writes those of the processor. Those of the heap are written as a process's memory grows.
 func (r *Real) Profile(dir, name string) error {
+	if dir == "" {
+		return nil
+	}
 	own, peers := "", ""
 	if name != "" {
 		own, peers = filepath.Join(dir, name+"-lab"), filepath.Join(dir, name+"-peer")
@@ -23,14 +28,22 @@ func (r *Real) Profile(dir, name string) error {
 	return r.profile.restart(own)
 }
 
-// A profile is the process's CPU profile. One goroutine at a time uses it.
-type profile struct{ file *os.File }
+// A profile is the process's profiles of one stage. It is safe for concurrent use.
+type profile struct {
+	mu  sync.Mutex
+	cpu *os.File
+	// heap names the heap's file, which was last written with rss bytes resident.
+	heap string
+	rss  int64
+}
 
-// restart ends the profile. Unless prefix is empty it begins another, in a file whose name begins so.
+// restart ends the profiles. Unless prefix is empty it begins others, in files whose names begin so.
 func (p *profile) restart(prefix string) (err error) {
-	if p.file != nil {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.cpu != nil {
 		pprof.StopCPUProfile()
-		err, p.file = p.file.Close(), nil
+		err, p.cpu = p.cpu.Close(), nil
 	}
 	if err != nil || prefix == "" {
 		return err
@@ -38,13 +51,35 @@ func (p *profile) restart(prefix string) (err error) {
 	if err := os.MkdirAll(filepath.Dir(prefix), 0o755); err != nil {
 		return err
 	}
-	file, err := os.Create(fmt.Sprintf("%s-%d.pprof", prefix, os.Getpid()))
+	prefix = fmt.Sprint(prefix, "-", os.Getpid())
+	file, err := os.Create(prefix + ".pprof")
 	if err != nil {
 		return err
 	}
 	if err := pprof.StartCPUProfile(file); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	p.file = file
+	p.cpu, p.heap, p.rss = file, prefix+".heap", 0
 	return nil
+}
+
+// noteMemory writes the heap's profile again whenever the memory has grown by an
+// eighth. So it shows about the stage's peak, even of a process that the kernel then kills.
+func (p *profile) noteMemory(rss int64, log *slog.Logger) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.cpu == nil || rss <= p.rss+p.rss/8 {
+		return
+	}
+	p.rss = rss
+	file, err := os.Create(p.heap + ".new")
+	if err == nil {
+		err = errors.Join(pprof.WriteHeapProfile(file), file.Close())
+	}
+	if err == nil {
+		err = os.Rename(file.Name(), p.heap)
+	}
+	if err != nil {
+		log.Error("writing a heap profile", "error", err)
+	}
 }

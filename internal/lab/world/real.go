@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net"
 	"net/netip"
@@ -78,7 +79,11 @@ func (r *Real) Close() error {
 func (*Real) Simulated() bool { return false }
 
 // Process implements [World].
-func (r *Real) Process() record.Process { return measureProcess(r.network) }
+func (r *Real) Process() record.Process {
+	p := measureProcess(r.network)
+	r.profile.noteMemory(p.RSS, slog.Default())
+	return p
+}
 
 // Listen implements [World].
 func (r *Real) Listen(addr netip.AddrPort, role netsim.Role) (*netsim.Conn, error) {

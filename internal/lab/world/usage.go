@@ -21,11 +21,12 @@ func measureProcess(network *netsim.Network) record.Process {
 	}
 	// Rusage's peak will not do: it starts from the size of the parent.
 	status, _ := os.ReadFile("/proc/self/status")
-	if _, line, ok := strings.Cut(string(status), "VmHWM:"); ok {
-		var kib int64
-		if _, err := fmt.Sscan(line, &kib); err == nil {
-			p.PeakRSS = kib << 10
+	bytes := func(name string) (kib int64) {
+		if _, line, ok := strings.Cut(string(status), name); ok {
+			_, _ = fmt.Sscan(line, &kib)
 		}
+		return kib << 10
 	}
+	p.RSS, p.PeakRSS = bytes("VmRSS:"), bytes("VmHWM:")
 	return p
 }

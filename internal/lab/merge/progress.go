@@ -1,0 +1,82 @@
+package merge
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/larchain/tracewell/internal/lab/record"
+)
+
+const (
+	// A load's rate is taken over the last rateSpan. It has stalled if the rest would take over longestRest, which is all that the full test allows.
+	rateSpan    = time.Minute
+	longestRest = 20 * time.Minute
+)
+
+// A level is how far a load had come at some time, in thousandths.
+type level struct {
+	at     record.MS
+	signed int
+}
+
+// Progress says in one line how the machine stands, given its [Failure]. The
+// last twenty characters tell what matters most, for when many lines are cut short.
+func (r *Record) Progress(now time.Time, failure error) string {
+	var (
+		state = record.Joining
+		since record.MS
+		pulse record.Pulse
+		load  []level
+	)
+	for _, e := range r.Entries {
+		switch {
+		case e.Milestone != nil && (state != record.Running || *e.Milestone == record.Settling || *e.Milestone == record.Swept):
+			if state, since = *e.Milestone, e.At; state == record.Publishing {
+				load = []level{{at: e.At}}
+			}
+		case e.Pulse != nil:
+			pulse, load = *e.Pulse, append(load, level{e.At, e.Pulse.Signed})
+		}
+	}
+	at, peers := record.Millis(now.Sub(time.UnixMilli(r.Machine.Zero))), int64(max(pulse.Serving, 1))
+	line := fmt.Sprintf("%s %.0f s: lab %d MB, peers %d MB; %d cut off; %d items a peer, %d repaired a second; ",
+		state, (at-since)/1000, pulse.OwnMB, pulse.PeersMB, pulse.CutOff, pulse.Items/peers, 1000*pulse.Repaired/max(pulse.Span, 1)/peers)
+	switch {
+	case errors.Is(failure, ErrKilled):
+		return line + fmt.Sprintf("KILLED at %d MB", pulse.OwnMB)
+	case failure != nil:
+		return line + "STOPPED"
+	}
+	switch state {
+	case record.Joining, record.Joined, record.Ready:
+		return line + fmt.Sprintf("%s, knows %d", state, pulse.Known/peers)
+	case record.Publishing:
+		return line + fmt.Sprintf("%d blocks stored; %.1f%%, %s", len(r.Stored[storedBlock]), float64(pulse.Signed)/10, outlook(load, at))
+	case record.Published:
+		return line + "published"
+	case record.Mirroring, record.Mirrored:
+		return line + fmt.Sprintf("%d of %d mirrors", pulse.Mirrors-pulse.MirrorsDue, pulse.Mirrors)
+	}
+	return line + fmt.Sprintf("%d answered, %d refused", len(r.Digests)/digestBytes, r.Refused)
+}
+
+// outlook says when a load will end at its present rate. It goes by the present time, so a machine whose pulses have ceased has stalled too.
+func outlook(load []level, now record.MS) string {
+	from, last := load[0], load[len(load)-1]
+	for _, l := range load {
+		if now-l.at >= record.Millis(rateSpan) {
+			from = l
+		}
+	}
+	left := record.MS(1000-last.signed) * (now - from.at) / record.MS(last.signed-from.signed)
+	switch {
+	case last.signed >= 1000:
+		return "last copies"
+	case left >= 0 && left <= record.Millis(longestRest):
+		return fmt.Sprintf("%.0f s left", left/1000)
+	case now-from.at < record.Millis(rateSpan):
+		return "starting"
+	}
+	return "STALLED"
+}
