@@ -16,9 +16,38 @@ type head struct {
 	receiptHashes []larchain.Hash
 }
 
+// AppendHeader appends a header after its summary, whose form is the same under all rules.
+func AppendHeader(b []byte, h larchain.Header) []byte {
+	return h.Append(append(appendSummary(b, h.Summary()), h.TxRoot[:]...))
+}
+
+// ReadHeader takes what [AppendHeader] wrote, which must be the proved header. Its error
+// is an [item.ErrInvalid], or an [item.ErrUnsupported] for a true header of other rules.
+func ReadHeader(r *codec.Reader, proven history.Proven) (larchain.Header, error) {
+	summary := readSummary(r, proven.Number())
+	summary.TxRoot = r.Hash()
+	if err := r.Err(); err != nil {
+		return larchain.Header{}, blame(err)
+	}
+	if err := checkSummary(summary, proven); err != nil {
+		return larchain.Header{}, blame(err)
+	}
+	h := larchain.ReadHeader(r)
+	if r.Err() != nil || h.Summary() != summary {
+		return larchain.Header{}, blame(errors.New("the header does not fit its summary"))
+	}
+	return h, nil
+}
+
+// StoredHeader is [ReadHeader] for bytes that were verified before they were stored.
+func StoredHeader(r *codec.Reader) larchain.Header {
+	readSummary(r, 0)
+	r.Hash()
+	return larchain.ReadHeader(r)
+}
+
 func (h *head) encode() []byte {
-	b := appendSummary(make([]byte, 0, 512+64*len(h.txHashes)), h.header.Summary())
-	b = h.header.Append(append(b, h.header.TxRoot[:]...))
+	b := AppendHeader(make([]byte, 0, 512+64*len(h.txHashes)), h.header)
 	if h.header.Number > 0 {
 		b = h.parent.Append(b)
 	}
@@ -28,25 +57,22 @@ func (h *head) encode() []byte {
 // readHead returns a head of which every byte is proved.
 func readHead(data []byte, proven history.Proven) (*head, error) {
 	r := codec.NewReader(data)
-	summary := readSummary(r, proven.Number())
-	summary.TxRoot = r.Hash()
-	if err := r.Err(); err != nil {
+	header, err := ReadHeader(r, proven)
+	if err != nil {
 		return nil, err
 	}
-	if err := checkSummary(summary, proven); err != nil {
-		return nil, err
-	}
+	return readHeadAfter(r, header)
+}
 
-	h := &head{header: larchain.ReadHeader(r)}
-	if summary.Number > 0 {
+// readHeadAfter reads the rest of a head, and checks it against the header.
+func readHeadAfter(r *codec.Reader, header larchain.Header) (*head, error) {
+	h := &head{header: header}
+	if header.Number > 0 {
 		h.parent = larchain.ReadHeader(r)
 	}
-	h.txHashes, h.receiptHashes = readHashes(nil, r, summary.TxCount), readHashes(nil, r, summary.TxCount)
+	h.txHashes, h.receiptHashes = readHashes(nil, r, header.TxCount), readHashes(nil, r, header.TxCount)
 	if err := r.Finish(); err != nil {
 		return nil, err
-	}
-	if h.header.Summary() != summary {
-		return nil, errors.New("the header does not fit its summary")
 	}
 	return h, h.check()
 }

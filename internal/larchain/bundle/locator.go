@@ -80,11 +80,8 @@ func openLocator(hash larchain.Hash, header history.Proven, data []byte) (item.C
 }
 
 // ParentHash returns the hash of its parent that a stored bundle's head gives. Nothing has checked it.
-func (Verifier) ParentHash(block uint64, head []byte) [32]byte {
-	r := codec.NewReader(head)
-	readSummary(r, block)
-	r.Hash()
-	return larchain.ReadHeader(r).ParentHash
+func (Verifier) ParentHash(_ uint64, head []byte) [32]byte {
+	return StoredHeader(codec.NewReader(head)).ParentHash
 }
 
 // PartsFor implements [item.Indexer].

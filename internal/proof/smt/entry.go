@@ -33,9 +33,11 @@ func (e *entry) valueAt(path *Path) []byte {
 func (e *entry) hasSibling(level int) bool { return e.bitmap[level>>3]>>(level&7)&1 != 0 }
 
 // siblingsAbove returns how many of the first levels have a hash in siblings.
-func (e *entry) siblingsAbove(levels int) (n int) {
+func (e *entry) siblingsAbove(levels int) int { return countBits(e.bitmap, levels) }
+
+func countBits(bitmap []byte, levels int) (n int) {
 	for i := 0; i < levels; i += 8 {
-		n += bits.OnesCount8(e.bitmap[i>>3] & (0xff >> max(i+8-levels, 0)))
+		n += bits.OnesCount8(bitmap[i>>3] & (0xff >> max(i+8-levels, 0)))
 	}
 	return n
 }

@@ -123,32 +123,40 @@ func (r *Reader) readEntry(path *Path, depth int, top *Hash) *entry {
 	levels, end := tag/int(endings), ending(tag%int(endings))
 	e := r.entries.New()
 	e.path, e.depth, e.bottom, e.top = *path, depth, depth+levels, top
-	if e.bitmap = r.tape.Take(bitmapSize(levels)); r.tape.Err() != nil {
+	if e.bitmap, e.siblings = readLevels(&r.tape, levels); r.tape.Err() != nil {
 		return nil
 	}
-	if levels%8 != 0 && e.bitmap[len(e.bitmap)-1]>>(levels%8) != 0 {
-		r.tape.Fail("spare bits are set")
-	}
-	e.siblings = r.tape.Take(e.siblingsAbove(levels) * len(Hash{}))
-	for rest := e.siblings; len(rest) >= len(Hash{}); rest = rest[len(Hash{}):] {
-		if kindOf((*Hash)(rest)) == kindEmpty {
-			r.tape.Fail("an empty sibling is written out")
-		}
-	}
 	if end != endsEmpty {
-		e.end, e.leaf = kindLeaf, r.readLeaf(end, path)
+		e.end, e.leaf = kindLeaf, readLeaf(&r.tape, end, path)
 	}
 	return e
 }
 
-func (r *Reader) readLeaf(end ending, path *Path) Write {
-	w := Write{Path: *path}
-	if end == endsOther {
-		if w.Path = r.tape.Hash(); w.Path == *path {
-			r.tape.Fail("the key's own leaf is given as another's")
+// readLevels takes what appendLevels wrote.
+func readLevels(tape *codec.Reader, levels int) (bitmap, siblings []byte) {
+	if bitmap = tape.Take(bitmapSize(levels)); tape.Err() != nil {
+		return nil, nil
+	}
+	if levels%8 != 0 && bitmap[len(bitmap)-1]>>(levels%8) != 0 {
+		tape.Fail("spare bits are set")
+	}
+	siblings = tape.Take(countBits(bitmap, levels) * len(Hash{}))
+	for rest := siblings; len(rest) >= len(Hash{}); rest = rest[len(Hash{}):] {
+		if kindOf((*Hash)(rest)) == kindEmpty {
+			tape.Fail("an empty sibling is written out")
 		}
 	}
-	w.Value = r.tape.Take(r.tape.Int(MaxValue))
+	return bitmap, siblings
+}
+
+func readLeaf(tape *codec.Reader, end ending, path *Path) Write {
+	w := Write{Path: *path}
+	if end == endsOther {
+		if w.Path = tape.Hash(); w.Path == *path {
+			tape.Fail("the key's own leaf is given as another's")
+		}
+	}
+	w.Value = tape.Take(tape.Int(MaxValue))
 	return w
 }
 

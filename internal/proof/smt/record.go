@@ -93,7 +93,11 @@ func (r *Recorder) Get(path Path) []byte {
 func bitmapSize(levels int) int { return (levels + 7) / 8 }
 
 func appendSiblings(tape []byte, siblings []Hash, end ending) []byte {
-	tape = binary.AppendUvarint(tape, uint64(len(siblings))*uint64(endings)+uint64(end))
+	return appendLevels(binary.AppendUvarint(tape, uint64(len(siblings))*uint64(endings)+uint64(end)), siblings)
+}
+
+// appendLevels appends a bitmap, and the siblings that are not empty.
+func appendLevels(tape []byte, siblings []Hash) []byte {
 	bitmap := len(tape)
 	tape = append(tape, make([]byte, bitmapSize(len(siblings)))...)
 	for i := range siblings {

@@ -14,7 +14,8 @@
 // sibling that nobody opened is one.
 //
 // A [Tree] holds every key, and a [Recorder] writes its tapes. A [Reader] starts from a root
-// hash alone, and learns from a tape just the keys that it is asked for.
+// hash alone, and learns from a tape just the keys that it is asked for. A [Piece]
+// is a stretch of one path after a tape's writes, and a [Partial] joins pieces from many versions of a tree.
 package smt
 
 import (
