@@ -70,18 +70,30 @@ func leastQuorum(n int) int { return 2*n/3 + 1 }
 
 // check requires a quorum of signatures, and that none of them is wrong.
 func (p *policy) check(c *checkpoint) error {
+	return p.checkText(c.text(p.chainID), c.signers, c.signatures)
+}
+
+// CheckQuorum checks signatures on other text than a checkpoint's, by the same rule.
+// Bit i of signers stands for attester i, and the signatures are in that order.
+func (a Anchor) CheckQuorum(text []byte, signers uint16, signatures []byte) error {
+	if len(signatures) != bits.OnesCount16(signers)*ed25519.SignatureSize {
+		return fmt.Errorf("%w: not one signature for each signer", ErrInvalid)
+	}
+	return a.policy.checkText(text, signers, signatures)
+}
+
+func (p *policy) checkText(text []byte, signers uint16, rest []byte) error {
 	if len(p.attesters) == 0 {
 		return ErrBeyondPin
 	}
-	if bits.Len16(c.signers) > len(p.attesters) {
+	if bits.Len16(signers) > len(p.attesters) {
 		return fmt.Errorf("%w: a signer is not an attester", ErrInvalid)
 	}
-	if n := bits.OnesCount16(c.signers); n < p.quorum {
+	if n := bits.OnesCount16(signers); n < p.quorum {
 		return fmt.Errorf("%w: %d attesters signed, and the quorum is %d", ErrInvalid, n, p.quorum)
 	}
-	text, rest := c.text(p.chainID), c.signatures
 	for i, key := range p.attesters {
-		if c.signers>>i&1 == 0 {
+		if signers>>i&1 == 0 {
 			continue
 		}
 		if !ed25519.Verify(key, text, rest[:ed25519.SignatureSize]) {

@@ -1,0 +1,97 @@
+package index
+
+import (
+	"crypto/ed25519"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"math/bits"
+
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// A Statement is what attesters sign about a table.
+type Statement struct {
+	Table
+	// LastHash is the hash of the table's last block, and Root that of its tree of rows.
+	LastHash, Root [32]byte
+}
+
+// Text returns the bytes that are signed. The first line sets them apart from a checkpoint's.
+func (s Statement) Text(chainID uint64) []byte {
+	text := base64.StdEncoding.EncodeToString
+	return fmt.Appendf(nil, "tracewell/index/%d\n%d\n%d\n%s\n%s\n", chainID, s.First(), s.Last(), text(s.LastHash[:]), text(s.Root[:]))
+}
+
+// Signatures are those of some attesters on one [Statement].
+type Signatures struct {
+	// Signers has bit i set if the root file's attester i has signed.
+	Signers uint16
+	// Bytes has the Ed25519 signatures in that order.
+	Bytes []byte
+}
+
+// Sign returns the signatures of the first attesters on a statement, for one who has all their keys.
+func (s Statement) Sign(chainID uint64, keys ...ed25519.PrivateKey) (out Signatures) {
+	for i, key := range keys {
+		out = Signatures{out.Signers | 1<<i, append(out.Bytes, ed25519.Sign(key, s.Text(chainID))...)}
+	}
+	return out
+}
+
+// Trust says whose statements count. The zero Trust has no attesters.
+type Trust struct {
+	chainID uint64
+	anchor  *history.Anchor
+}
+
+// TrustOf returns the trust in a root file's attesters.
+func TrustOf(root *history.Root) Trust {
+	if !root.Anchor().Advances() {
+		return Trust{}
+	}
+	return Trust{root.ChainID, new(root.Anchor())}
+}
+
+// HasAttesters reports whether any table can be proved.
+func (t Trust) HasAttesters() bool { return t.anchor != nil }
+
+// ErrNoAttesters means that no table can be proved under a root file. Nobody has lied.
+var ErrNoAttesters = errors.New("the root file names no attesters, so the index cannot be proved")
+
+// A seal is the start of every page and row: all of a signed statement that cannot be computed.
+type seal struct {
+	Signatures
+	lastHash [32]byte
+}
+
+func (s seal) append(b []byte) []byte {
+	b = binary.AppendUvarint(b, uint64(s.Signers))
+	return append(append(b, s.Bytes...), s.lastHash[:]...)
+}
+
+func readSeal(r *codec.Reader) seal {
+	signers := uint16(r.Int(math.MaxUint16))
+	return seal{Signatures{signers, r.Take(bits.OnesCount16(signers) * ed25519.SignatureSize)}, r.Hash()}
+}
+
+func (t Trust) check(table Table, s seal, root Node) error {
+	if !t.HasAttesters() {
+		return ErrNoAttesters
+	}
+	if err := t.anchor.CheckQuorum(Statement{table, s.lastHash, root.Hash}.Text(t.chainID), s.Signers, s.Bytes); err != nil {
+		return invalid(table, err)
+	}
+	return nil
+}
+
+func invalid(what any, err error) error { return fmt.Errorf("%w: %v: %w", item.ErrInvalid, what, err) }
+
+// unreadable is the error for a malformed row that a quorum has signed. Its sender has not lied.
+func unreadable(t Table, err error) error {
+	return fmt.Errorf("%w: the attesters signed a row of the %v that this program cannot read: %w", item.ErrUnsupported, t, err)
+}
