@@ -1,0 +1,76 @@
+package chainindex
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/index"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// A Verifier checks pages and tiles as well as bundles and locators.
+type Verifier struct {
+	bundle.Verifier
+	Trust index.Trust
+}
+
+// Open implements [item.Verifier].
+func (v Verifier) Open(key item.Key, header history.Proven, head item.Part) (item.Check, error) {
+	var check onePart
+	var err error
+	switch key.Kind {
+	case index.PageKind:
+		err = v.checkPage(key, header, head)
+	case index.TileKind:
+		check.tile, err = checkTile(key, header, head)
+	default:
+		return v.Verifier.Open(key, header, head)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return check, nil
+}
+
+func (v Verifier) checkPage(key item.Key, header history.Proven, part item.Part) error {
+	id, ok := index.PageOfKey(key)
+	if !ok || len(part.Blobs) > 0 {
+		return invalid(errors.New("no page has this key, or it has blobs"))
+	}
+	page, err := index.ParsePage(id, part.Data)
+	if err != nil {
+		return err
+	}
+	return page.Verify(v.Trust, header)
+}
+
+func checkTile(key item.Key, proven history.Proven, part item.Part) (*Tile, error) {
+	t, ok := index.TileOfKey(key)
+	if !ok {
+		return nil, invalid(errors.New("no tile has this key"))
+	}
+	r := codec.NewReader(part.Data)
+	header, err := bundle.ReadHeader(r, proven)
+	if err != nil {
+		return nil, err
+	}
+	return readTile(r, t, header, part.Blobs)
+}
+
+// TileOf returns the tile that a check has proved. It reports false for any other check.
+func TileOf(check item.Check) (*Tile, bool) {
+	c, _ := check.(onePart)
+	return c.tile, c.tile != nil
+}
+
+type onePart struct{ tile *Tile }
+
+func (onePart) Parts() int { return 1 }
+func (onePart) Feed(item.Part) error {
+	return invalid(errors.New("a page or a tile has only one part"))
+}
+
+func invalid(err error) error { return fmt.Errorf("%w: %w", item.ErrInvalid, err) }

@@ -1,0 +1,245 @@
+package lookup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/larchain/chainindex"
+	"github.com/larchain/tracewell/internal/proof/index"
+	"github.com/larchain/tracewell/internal/proof/smt"
+)
+
+const (
+	// maxPasses is how often a read asks holders for pieces, before it pays for rows and bundles that nobody can falsify.
+	maxPasses = 12
+	// retryWidth is how many holders get each question at once, after answers have failed to join.
+	retryWidth = 2
+)
+
+// A read proves one key.
+type read struct {
+	*search
+	state    *State
+	path     smt.Path
+	withCode bool
+	// The search's mutex guards the rest. Origins says where leaves lay that pieces did not open, and votes has all hints so far.
+	origins map[smt.Hash][]smt.Prefix
+	votes   map[index.Column][]index.Hint
+}
+
+func (s *State) newRead(path smt.Path, withCode bool) *read {
+	return &read{s.client.search(), s, path, withCode, map[smt.Hash][]smt.Prefix{}, map[index.Column][]index.Hint{}}
+}
+
+// A target is the subtree that a read lacks.
+type target struct {
+	smt.Prefix
+	gap smt.Gap
+}
+
+func (t target) term() index.Term { return index.TermOf(t.Path) }
+
+// next returns what the read lacks, or false if it is complete.
+func (r *read) next() (target, bool) {
+	_, _, gap := r.state.known(r.path, r.withCode)
+	if gap == nil {
+		return target{}, false
+	}
+	t := target{smt.Prefix{Path: r.path, Depth: gap.Depth}, *gap}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	// Each lift of a leaf starts from deeper than the next, so the deepest origin is the oldest.
+	below := t.Prefix
+	for _, origin := range r.origins[gap.Hash] {
+		if origin.Depth > t.Depth && below.Contains(origin.Path) {
+			if t.Prefix = origin; origin.Contains(r.path) {
+				t.Path = r.path
+			}
+		}
+	}
+	return t, true
+}
+
+// doubt forgets one claim of the origin that a target follows, which may be false.
+func (r *read) doubt(t target) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	origins := r.origins[t.gap.Hash]
+	if i := slices.IndexFunc(origins, func(o smt.Prefix) bool { return o.Depth == t.Depth && o.Contains(t.Path) }); i >= 0 {
+		r.origins[t.gap.Hash] = slices.Delete(origins, i, i+1)
+	}
+}
+
+func (r *read) run(ctx context.Context) error {
+	if _, lacking := r.next(); !lacking {
+		return nil
+	}
+	var top []chainindex.PieceQuestion
+	if !r.state.hasHeader() {
+		top = append(top, chainindex.PieceQuestion{Block: r.state.block, From: smt.Prefix{Path: r.path}, Code: r.withCode})
+	}
+	term, previous := index.TermOf(r.path), target{}
+	steps, err := r.pass(ctx, top, term, 1)
+	for pass := 0; err == nil && pass < maxPasses; pass++ {
+		t, lacking := r.next()
+		if !lacking {
+			return nil
+		}
+		if t == previous {
+			r.doubt(t)
+			t, _ = r.next()
+		}
+		if previous = t; pass > 0 && t.term() == term {
+			// A piece or a hint was false. Both are asked for again, since nothing shows which.
+			steps, err = r.pass(ctx, slices.Repeat(r.plan(steps, t), retryWidth), term, retryWidth)
+			continue
+		}
+		if t.term() != term {
+			term = t.term()
+			steps, err = r.pass(ctx, nil, term, 1)
+		}
+		if err == nil {
+			_, err = each(ctx, r.plan(steps, t), r.askPiece)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return r.runOnProofs(ctx)
+}
+
+// pass asks for pieces, and at the same time asks so many holders of each column for a term's steps.
+// It does not wait for the steps if the pieces complete the read.
+func (r *read) pass(ctx context.Context, questions []chainindex.PieceQuestion, term index.Term, holders int) (steps []step, err error) {
+	hinting, stop := context.WithCancel(ctx)
+	defer stop()
+	var wg sync.WaitGroup
+	var hintErr error
+	wg.Go(func() { steps, hintErr = r.steps(hinting, term, r.state.block+1, r.poll(holders)) })
+	_, err = each(ctx, questions, r.askPiece)
+	if _, lacking := r.next(); err != nil || !lacking {
+		stop()
+		wg.Wait()
+		return nil, err
+	}
+	wg.Wait()
+	return steps, hintErr
+}
+
+// runOnProofs finishes a read with proved rows and whole bundles, so each pass brings it nearer to block 0.
+func (r *read) runOnProofs(ctx context.Context) error {
+	hint := r.provedHint
+	if !r.Trust.HasAttesters() {
+		hint = r.poll(1)
+	}
+	clear(r.origins)
+	for path, size := r.path, r.state.block+1; ; {
+		t, lacking := r.next()
+		if !lacking {
+			return nil
+		}
+		if t.Path != path {
+			path, size = t.Path, r.state.block+1
+		}
+		if size == 0 {
+			return fmt.Errorf("%w: the blocks that it names do not prove the key", ErrUnavailable)
+		}
+		steps, err := r.steps(ctx, t.term(), size, hint)
+		if err != nil {
+			return err
+		}
+		questions := r.plan(steps, t)
+		if _, err := each(ctx, questions, r.makePiece); err != nil {
+			return err
+		}
+		size = questions[len(questions)-1].Block
+	}
+}
+
+// plan returns the pieces that join into the path below a target, newest first. There is at least one.
+func (r *read) plan(steps []step, t target) (questions []chainindex.PieceQuestion) {
+	from, code := t.Prefix, r.withCode && t.Path == r.path
+	for _, s := range steps {
+		if !s.blind && s.Shared < min(t.Depth, index.TermBits) {
+			continue
+		}
+		// Whoever touched a leaf's subtree opened the leaf, but has the code only if it touched the account.
+		last := !s.blind && (s.Shared == index.TermBits || t.gap.IsLeaf() && !code)
+		questions = append(questions, chainindex.PieceQuestion{Block: s.Block, From: from, Code: code && (last || s.blind && t.Depth >= index.TermBits)})
+		if last {
+			return questions
+		}
+		if !s.blind {
+			from.Depth = s.Shared + 1
+		}
+	}
+	return append(questions, chainindex.PieceQuestion{From: from, Code: code})
+}
+
+// askPiece files one holder's piece, if it has one.
+func (r *read) askPiece(ctx context.Context, q chainindex.PieceQuestion) (header larchain.Header, err error) {
+	heavy := 0
+	err = r.ask(ctx, q, func(reply Reply) error {
+		piece, h, err := q.Read(reply.Part, reply.Header)
+		switch {
+		case err == nil:
+			header = h
+			r.state.claim(pieceClaim{q, reply.From, reply.Data, new(r.file(q, piece, h, reply))})
+		case errors.Is(err, chainindex.ErrNotReached):
+			r.state.claim(pieceClaim{q, reply.From, reply.Data, nil})
+			return nil
+		case errors.Is(err, bundle.ErrHeavy):
+			if heavy++; heavy < maxDenials {
+				return errAskAnother
+			}
+		}
+		return err
+	})
+	if errors.Is(err, bundle.ErrHeavy) {
+		return r.makePiece(ctx, q)
+	}
+	// A short piece may be needless, because its hint was false.
+	if errors.Is(err, ErrUnavailable) && !q.Whole() {
+		return header, ctx.Err()
+	}
+	return header, err
+}
+
+// makePiece files a piece that it works out from the verified bundle or tile.
+func (r *read) makePiece(ctx context.Context, q chainindex.PieceQuestion) (larchain.Header, error) {
+	source, err := r.source(ctx, q)
+	if err != nil {
+		return larchain.Header{}, unavailable(err)
+	}
+	r.state.judgePieces(q.Key(), source)
+	if piece, ok := source.Piece(q.From); ok {
+		r.file(q, piece, source.Header(), Reply{Part: q.Answer(source)})
+	}
+	return source.Header(), nil
+}
+
+func (s *search) source(ctx context.Context, q chainindex.PieceQuestion) (chainindex.Source, error) {
+	if q.Block == 0 {
+		return s.Network.Tile(ctx, q.Tile())
+	}
+	block, err := s.Network.Block(ctx, q.Block, larchain.MaxTransactions)
+	if err != nil {
+		return nil, err
+	}
+	return bundle.Rerun(block.Parts(), math.MaxInt)
+}
+
+func (r *read) file(q chainindex.PieceQuestion, piece smt.Piece, header larchain.Header, reply Reply) smt.Hash {
+	r.mu.Lock()
+	if piece.Origin.Depth > 0 {
+		r.origins[piece.End] = append(r.origins[piece.End], piece.Origin)
+	}
+	r.mu.Unlock()
+	return r.state.add(q, piece, header, reply.Blobs)
+}
