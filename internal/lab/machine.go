@@ -91,6 +91,17 @@ func (m Machine) Run(ctx context.Context, log *slog.Logger) (err error) {
 	}
 	first, _ := part.Spread.Range(m.Self)
 	part.From = earlier.FirstUnstored(first)
+	// The history says where to carry on. A bridge's own progress could be ahead of it, and those blocks would never be counted.
+	bridgeDir := filepath.Join(m.Dir, "bridge")
+	if err := os.RemoveAll(bridgeDir); err != nil {
+		return err
+	}
+	bridgeFolder, err := disk.Open(bridgeDir)
+	if err != nil {
+		return err
+	}
+	defer bridgeFolder.Close()
+	part.Folder = bridgeFolder
 
 	// Among twenty equals, the bridge and the clients would get a twentieth of a busy core.
 	politely := append([]string{"nice"}, m.Command...)

@@ -56,7 +56,7 @@ func (r *Record) Progress(now time.Time, failure error) string {
 	case record.Published:
 		return line + "published"
 	case record.Mirroring, record.Mirrored:
-		return line + fmt.Sprintf("%d of %d mirrors", pulse.Mirrors-pulse.MirrorsDue, pulse.Mirrors)
+		return line + fmt.Sprintf("%d mirrors, %d due", pulse.Mirrors, pulse.MirrorsDue)
 	}
 	return line + fmt.Sprintf("%d answered, %d refused", len(r.Digests)/digestBytes, r.Refused)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/admit"
+	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
@@ -32,7 +33,7 @@ type feed struct {
 	self     int
 
 	// One goroutine at a time starts and stops the bridge.
-	disk    *disktest.Mem
+	disk    disk.FS
 	kill    func()        // nil while the bridge is down
 	ended   chan struct{} // closed when the latest bridge has
 	outages int           // stop_bridges events that are on
@@ -94,7 +95,9 @@ func (f *feed) start() error {
 	f.kill = func() {
 		conn.SetPaused(true)
 		stranger.SetPaused(true)
-		f.disk = f.disk.Clone()
+		if memory, ok := f.disk.(*disktest.Mem); ok {
+			f.disk = memory.Clone()
+		}
 		cancel()
 		<-f.ended
 	}
