@@ -68,6 +68,10 @@ func Infect(p *peer.Config, c Config) *Actor {
 	case workload.Clog:
 		a.puller = newPuller(a, p.Conn, p.Key)
 		p.Conn = a.puller.shared
+	case workload.Sybil:
+		unbounded := *p.Root
+		unbounded.Hosts = unbounded.Hosts.WithPeersPerHost(workload.MaxPeersPerHost)
+		p.Root = &unbounded
 	}
 	p.Wrap = a.wrap
 	return a
@@ -87,7 +91,7 @@ func (a *Actor) wrap(honest transport.Handler) transport.Handler {
 	distort := map[workload.Behaviour]func(context.Context, exchange) []byte{
 		workload.Junk: a.junk, workload.Stall: stall, workload.Drip: dripShort,
 		workload.Deny: a.deny, workload.Misroute: a.misroute, workload.Forget: forget,
-		workload.Sly: a.sly, workload.Clog: a.clog,
+		workload.Sly: a.sly, workload.Clog: a.clog, workload.Sybil: a.deny,
 	}[a.config.Behaviour]
 	if distort == nil {
 		return honest

@@ -39,7 +39,8 @@ type planner struct {
 func Make(w *workload.Workload) *Plan {
 	p := &planner{Plan: &Plan{Workload: w, Renewal: time.Duration(float64(time.Hour) / max(1, 2*w.ChurnPerHour))}}
 	p.random, p.routers = p.Random("plan", 0), p.Random("routers", 0)
-	first := p.honest(p.addPeers(w.Dishonest.Assign(w.Peers, p.random), w.PeersPerHost, w.CapacityMB, 0))
+	first := p.honest(p.addPeers(w.Dishonest.Assign(w.Peers-w.Sybils(), p.random), w.PeersPerHost, w.CapacityMB, 0))
+	p.addPeers(slices.Repeat([]workload.Behaviour{workload.Sybil}, w.Sybils()), max(w.SybilsPerHost, 1), w.CapacityMB, 0)
 	for _, i := range p.routers.Perm(len(first))[:workload.Count(w.Unreachable, len(first))] {
 		p.Cast[first[i]].Unreachable = true
 	}

@@ -39,7 +39,7 @@ func (p *Plan) Spread(machines int) (*Spread, error) {
 	if err := p.divisible(machines); err != nil {
 		return nil, err
 	}
-	s := &Spread{Hosts: make([][]int, machines), PeersPerHost: p.PeersPerHost, Blocks: p.Blocks}
+	s := &Spread{Hosts: make([][]int, machines), PeersPerHost: max(p.PeersPerHost, p.SybilsPerHost), Blocks: p.Blocks}
 	for _, r := range p.Requests {
 		s.ClientsEach = max(s.ClientsEach, r.Client/machines+1)
 	}

@@ -21,6 +21,8 @@ const (
 	Forget   Behaviour = "forget"   // confirms writes, keeps nothing, claims everything
 	Sly      Behaviour = "sly"      // serves upkeep, draws clients, and then stalls or drips to them
 	Clog     Behaviour = "clog"     // stalls bridges, and pulls as much as it may from other peers
+	// Sybil is the behaviour of the peers on [Scenario.SybilHosts]. They ignore their hosts' bound, and deny all that they took.
+	Sybil Behaviour = "sybil"
 )
 
 // Dishonest lists every behaviour but [Honest].
@@ -35,7 +37,7 @@ func (b Behaviour) PassesAudits() bool { return b == Honest || b == Misroute || 
 
 // ParseBehaviour returns the behaviour with the given name.
 func ParseBehaviour(name string) (Behaviour, error) {
-	return oneOf("behaviour", name, append(Dishonest(), Honest)...)
+	return oneOf("behaviour", name, append(Dishonest(), Sybil, Honest)...)
 }
 
 // UnmarshalText reads a behaviour's name.
@@ -57,6 +59,7 @@ func (s Shares) Validate() error {
 	}
 	const roundoff = 1e-9
 	p.require(sum <= 1+roundoff, "the shares of dishonest peers add up to %.3g, which is over 1", sum)
+	p.require(s[Sybil] == 0, "sybil peers take no share: give sybil_hosts and sybils_per_host")
 	p.require(s[Honest] == 0, "honest peers take no share: they are the rest")
 	return errors.Join(p...)
 }

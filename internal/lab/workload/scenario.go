@@ -49,6 +49,8 @@ type Scenario struct {
 	FirstPacket     Seconds     `json:"first_packet_s,omitempty"`
 	BlockIntervalMS float64     `json:"block_interval_ms,omitempty"`
 	Dishonest       Shares      `json:"dishonest,omitempty"`
+	SybilHosts      int         `json:"sybil_hosts,omitempty"`
+	SybilsPerHost   int         `json:"sybils_per_host,omitempty"`
 	HonestUntil     *Seconds    `json:"honest_until_s,omitempty"` // nil: dishonest from the load on
 	ChurnPerHour    float64     `json:"churn_per_hour,omitempty"`
 	ChurnShape      Shape       `json:"churn_shape,omitzero"`
@@ -98,6 +100,8 @@ func (s *Scenario) Validate() error {
 	p.between("blocks", float64(s.Blocks), 1, 1<<32)
 	p.between("peers", float64(s.Peers), 1, MaxPeers)
 	p.between("peers_per_host", float64(s.PeersPerHost), 1, MaxPeersPerHost)
+	p.between("sybils_per_host", float64(s.SybilsPerHost), float64(min(s.SybilHosts, 1)), MaxPeersPerHost)
+	p.between("sybil_hosts", float64(s.SybilHosts), 0, float64(max(s.Peers-1, 0)/max(s.SybilsPerHost, 1)))
 	p.between("block_scale", s.BlockScale, 0.001, ledger.MaxScale)
 	p.between("state_scale", s.StateScale, 0.001, ledger.MaxScale)
 	p.between("shard_bits", float64(s.ShardBits), 0, 24)
@@ -144,6 +148,9 @@ func (s Scenario) ParseEvents(data []byte) ([]Event, error) {
 	}
 	return s.Events, s.Validate()
 }
+
+// Sybils returns how many of the first peers share the few hosts of one dishonest owner.
+func (s *Scenario) Sybils() int { return s.SybilHosts * s.SybilsPerHost }
 
 // BlockInterval returns the pace at which the chain grows, or 0.
 func (s *Scenario) BlockInterval() time.Duration { return Seconds(s.BlockIntervalMS / 1000).Duration() }
