@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
-	"github.com/larchain/tracewell/internal/overlay/wire"
 )
 
 // A placer runs a [planner]: it feeds it events, and carries out its actions.
@@ -33,7 +32,7 @@ func newPlacer(b *Bridge) *placer {
 
 // meet has the placer use the peers that are in the table now.
 func (p *placer) meet() {
-	p.directory.Store(newDirectory(p.table.In(wire.Slice{}), p.table.Size()))
+	p.directory.Store(newDirectory(p.table.Counted(), p.table.Size()))
 	beat.Signal(p.surveyed)
 }
 

@@ -83,7 +83,7 @@ func (r *run) deal(ctx context.Context, peers []int) ([][]item.Verified, error) 
 			hosts, counted := map[netip.Prefix]bool{}, map[netip.Prefix]bool{}
 			shard := &shards[sharding.Of(it.Item().Key)]
 			shard.items, shard.holders = append(shard.items, it), shard.holders[:0]
-			for _, c := range table.Nearest(sharding.Point(sharding.Of(it.Item().Key)), 8*item.Copies) {
+			for _, c := range routing.Contacts(table.Walk(sharding.Point(sharding.Of(it.Item().Key)), 8*item.Copies)) {
 				peer, host := index[c.ID], table.Host(c)
 				if len(counted) == item.Copies || counted[host] {
 					continue

@@ -33,11 +33,14 @@ func (r record) id(first int) transport.ID {
 
 func (r record) hint() []byte { return r[idRest : idRest+hint.Size] }
 
+func (r record) ip() netip.Addr {
+	ip, _ := netip.AddrFromSlice(r[idRest+hint.Size+2:])
+	return ip.Unmap()
+}
+
 func (r record) entry(first int) hint.Entry {
-	rest := r[idRest+hint.Size:]
-	ip, _ := netip.AddrFromSlice(rest[2:])
 	return hint.Entry{
-		Contact: transport.Contact{ID: r.id(first), Addr: netip.AddrPortFrom(ip.Unmap(), binary.BigEndian.Uint16(rest))},
+		Contact: transport.Contact{ID: r.id(first), Addr: netip.AddrPortFrom(r.ip(), binary.BigEndian.Uint16(r[idRest+hint.Size:]))},
 		Hint:    hint.From([hint.Size]byte(r.hint())),
 	}
 }

@@ -16,40 +16,22 @@ import (
 // network is measured where it is even, and a region is named by its radius,
 // which a crowd cannot shrink, and not by a count of the nearest, which it can fill.
 
-// Size estimates how many peers the network has, the table's owner included.
+// Size estimates how many peers of the network count, the table's owner included.
 // It is their exact number unless the table has a crowd, which it leaves out.
 func (t *Table) Size() int {
-	const perSlice = 1 << (bucketBits - SurveyBits)
-	var fine, coarse []int
 	t.mu.RLock()
-	version := t.version
-	if known := t.size.Load(); known != nil && known.version == version {
-		t.mu.RUnlock()
-		return known.size
-	}
-	for i := range uint64(1 << SurveyBits) {
-		s := wire.SliceOf(i<<(64-SurveyBits), SurveyBits)
-		sum := 0
-		for b := bucketOf(s.Prefix); b < bucketOf(s.Prefix)+perSlice; b++ {
-			n := t.buckets[b].len()
-			if t.self != 0 && b == bucketOf(uint64(t.self)) {
-				n++
-			}
-			fine, sum = append(fine, n), sum+n
-		}
-		coarse = append(coarse, sum)
-	}
-	t.mu.RUnlock()
-	// Many tight crowds stand out among buckets, and one loose crowd among slices.
-	size := int(math.Round(min(evenMean(fine)*(1<<bucketBits), evenMean(coarse)*(1<<SurveyBits))))
-	t.size.Store(&sizeAt{size, version})
-	return size
+	defer t.mu.RUnlock()
+	return t.tally().size
 }
 
-// A sizeAt is what [Table.Size] gave for one version of the table.
-type sizeAt struct {
-	size    int
-	version uint64
+// estimateSize takes the number of peers in each bucket, which it sorts.
+func estimateSize(perBucket []int) int {
+	perSlice := make([]int, 1<<SurveyBits)
+	for b, n := range perBucket {
+		perSlice[b>>(bucketBits-SurveyBits)] += n
+	}
+	// Many tight crowds stand out among buckets, and one loose crowd among slices.
+	return int(math.Round(min(evenMean(perBucket)*(1<<bucketBits), evenMean(perSlice)*(1<<SurveyBits))))
 }
 
 // evenMean returns the mean of counts that should be alike, without those that
@@ -106,7 +88,7 @@ func (t *Table) EntriesAround(point uint64, n int) []hint.Entry {
 	radius := t.Radius(expected)
 	region := slices.DeleteFunc(t.EntriesIn(Covering(point, radius)), func(e hint.Entry) bool { return uint64(e.ID)^point > radius })
 	if len(region) <= max(n, Plausible(float64(expected))) {
-		return t.Walk(point, n)
+		return t.nearest(point, n)
 	}
 	SortEntries(region, point)
 	nearest := (n + 3) / 4

@@ -15,7 +15,6 @@ package routing
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -42,13 +41,14 @@ const (
 // A Table is the peers that one node has heard of, with their hints, at 18 bytes each on IPv4.
 // It is safe for concurrent use.
 type Table struct {
-	self  transport.ID
-	hosts history.HostRule
-	size  atomic.Pointer[sizeAt]
+	self    transport.ID
+	hosts   history.HostRule
+	tallied atomic.Pointer[tally]
 
 	mu                    sync.RWMutex
 	buckets               [1 << bucketBits]bucket
 	count                 int
+	addr                  netip.AddrPort // the owner's
 	version, hintsVersion uint64
 }
 
@@ -121,21 +121,39 @@ func Entries(contacts []transport.Contact) []hint.Entry {
 	return entries
 }
 
-// Walk returns the n entries nearest to point, nearest first.
+// Walk returns the n entries nearest to point that are within their hosts' bound, nearest first.
 func (t *Table) Walk(point uint64, n int) []hint.Entry {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.walk(point, n, t.tally())
+}
+
+// Nearest returns the n contacts nearest to point, nearest first, whether or not they count.
+func (t *Table) Nearest(point uint64, n int) []transport.Contact {
+	return Contacts(t.nearest(point, n))
+}
+
+func (t *Table) nearest(point uint64, n int) []hint.Entry {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.walk(point, n, &tally{})
+}
+
+// walk runs with t.mu held.
+func (t *Table) walk(point uint64, n int, in *tally) []hint.Entry {
 	type ranked struct {
 		distance uint64
 		record
 	}
 	var room [128]ranked
-	t.mu.RLock()
-	defer t.mu.RUnlock()
 	n = min(n, t.count)
 	found := make([]hint.Entry, 0, n)
-	for i := 0; len(found) < n; i++ {
+	for i := 0; len(found) < n && i < len(t.buckets); i++ {
 		b, order := bucketOf(point)^i, room[:0]
 		for r := range t.buckets[b].records() {
-			order = append(order, ranked{uint64(r.id(b)) ^ point, r})
+			if len(in.lastRank) == 0 || t.counts(in, r.entry(b).Contact) {
+				order = append(order, ranked{uint64(r.id(b)) ^ point, r})
+			}
 		}
 		byDistance := func(a, b ranked) int { return cmp.Compare(a.distance, b.distance) }
 		if n-len(found) == 1 && len(order) > 0 {
@@ -149,9 +167,6 @@ func (t *Table) Walk(point uint64, n int) []hint.Entry {
 	}
 	return found
 }
-
-// Nearest returns the n contacts nearest to point, nearest first.
-func (t *Table) Nearest(point uint64, n int) []transport.Contact { return Contacts(t.Walk(point, n)) }
 
 // EntriesIn returns the entries in a slice.
 func (t *Table) EntriesIn(s wire.Slice) []hint.Entry {
@@ -243,10 +258,10 @@ func (t *Table) Excludes(c transport.Contact) bool {
 	return len(others) >= perHost
 }
 
-// Random returns a contact drawn at random, if there is any.
+// Random returns a contact drawn at random from those that count, if there is any.
 func (t *Table) Random() (transport.Contact, bool) {
-	if found := t.Nearest(rand.Uint64(), 1); len(found) > 0 {
-		return found[0], true
+	if found := t.Walk(rand.Uint64(), 1); len(found) > 0 {
+		return found[0].Contact, true
 	}
 	return transport.Contact{}, false
 }
@@ -364,8 +379,7 @@ func (t *Table) room(b int) int {
 func (t *Table) roomFor(b int, entries []hint.Entry) bool {
 	var counts [256]uint8
 	for _, c := range entries {
-		ip := t.Host(c.Contact).Addr().As16()
-		i := (binary.BigEndian.Uint64(ip[:8]) ^ binary.BigEndian.Uint64(ip[8:])) * 0x9e3779b97f4a7c15 >> 56
+		i := uint8(hashHost(t.Host(c.Contact)))
 		if counts[i]++; counts[i] > perHost {
 			return false
 		}

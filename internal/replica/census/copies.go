@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/placement"
 )
@@ -31,7 +32,7 @@ func (t *Taker) wholeCopies(members []member, whole []copyOf, point uint64) (cou
 	}
 	core, size := placement.FindCrowds(nil, radius).Core(nil), placement.Median(sizes)
 	if slices.ContainsFunc(members, func(m member) bool {
-		return uint64(m.remote.Peer.ID)^point <= core && m.wouldTake(size) && !hosts[t.table.Host(m.remote.Peer)]
+		return uint64(m.remote.Peer.ID)^point <= core && m.wouldTake(size) && t.table.Counts(m.remote.Peer) && !hosts[t.table.Host(m.remote.Peer)]
 	}) {
 		return len(owners), true
 	}
@@ -71,6 +72,7 @@ func (m member) wouldTake(size int64) bool {
 func (t *Taker) distancesFrom(point uint64) []uint64 {
 	const shells = placement.SmallNetwork / item.Copies
 	near := t.table.Within(point, min(t.table.Radius(item.Copies), math.MaxUint64/shells)*shells)
+	near = slices.DeleteFunc(near, func(c transport.Contact) bool { return !t.table.Counts(c) })
 	distances := make([]uint64, len(near))
 	for i, c := range near {
 		distances[i] = uint64(c.ID) ^ point

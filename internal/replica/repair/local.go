@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"hash/maphash"
 	"math"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -56,7 +57,7 @@ func (r *Repairer) local() (planner.Local, time.Time) {
 	local := planner.Local{
 		Addr: r.cfg.Member.Addr(), Below: in.below, Grain: grain, Held: in.held, Capacity: stats.Capacity, Free: stats.Free - stats.Over,
 		Damaged: stats.Damaged + uint64(stats.Unread+stats.SetAside)<<32,
-		Hidden:  r.cfg.Member.Reach() == wire.Unreachable, Faulty: st.Fault() != nil, NoMirrors: r.cfg.NoMirrors,
+		Hidden:  r.cfg.Member.Reach() == wire.Unreachable, Faulty: st.Fault() != nil, NoMirrors: r.cfg.NoMirrors || r.cfg.Table.Rivals() != nil,
 		Downlink: r.cfg.Endpoint.Downlink(), Strained: r.cfg.Endpoint.Lateness() > strainedLateness || r.cfg.Endpoint.HeldBack(),
 	}
 	stale := r.service.describe(&local, r.overlay.clock)
@@ -121,7 +122,16 @@ type overlay struct {
 
 var statusSeed = maphash.MakeSeed()
 
+func (o *overlay) Nearest(point uint64, n int) []transport.Contact {
+	return routing.Contacts(o.Walk(point, n))
+}
+
 func (o *overlay) refresh() {
+	if o.member.Reach() == wire.Reachable {
+		o.SetAddr(o.member.Addr())
+	} else {
+		o.SetAddr(netip.AddrPort{})
+	}
 	o.live = map[transport.Contact]planner.Presence{}
 	for i, peers := range [...][]membership.Neighbour{o.member.Guests(), o.member.Neighbours()} {
 		for _, n := range peers {

@@ -77,6 +77,19 @@ func (p *Planner) look(s *shard, count int) {
 	}
 }
 
+// pastBound reports whether other peers of this one's host use up the host's bound, so that this one has no place.
+// Any liar can put such names in a table, so each must answer a ping.
+func (p *Planner) pastBound() bool {
+	rivals, answering := p.Overlay.Rivals(), 0
+	for _, c := range rivals {
+		q := p.partner(c)
+		if p.watch(q); q.liveness == live {
+			answering++
+		}
+	}
+	return answering > 0 && answering == len(rivals)
+}
+
 // candidate returns the i-th of a shard's, looking as far out as that takes.
 func (p *Planner) candidate(s *shard, i int) (transport.Contact, bool) {
 	for i >= len(s.near.candidates) {

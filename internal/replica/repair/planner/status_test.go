@@ -16,6 +16,7 @@ type alone struct{}
 
 func (alone) Nearest(uint64, int) []transport.Contact     { return nil }
 func (alone) Version() uint64                             { return 0 }
+func (alone) Rivals() []transport.Contact                 { return nil }
 func (alone) Size() int                                   { return 1 }
 func (alone) Host(c transport.Contact) netip.Prefix       { return netip.PrefixFrom(c.Addr.Addr(), 32) }
 func (alone) Presence(transport.Contact) planner.Presence { return planner.Presence{} }

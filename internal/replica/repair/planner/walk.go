@@ -37,7 +37,7 @@ func (w *walker) wants() bool { return w.hosts.len < w.want || w.want == item.Co
 
 // walk finds the peers on which a shard belongs, which are eight hosts and all in its core, and this peer's own duty.
 func (p *Planner) walk(s *shard) {
-	w, placed := walker{want: p.want(s)}, false
+	w, placed, pastBound := walker{want: p.want(s)}, false, p.pastBound()
 	s.places = s.places[:0]
 	i := 0
 	for ; ; i++ {
@@ -45,7 +45,7 @@ func (p *Planner) walk(s *shard) {
 		if !ok || w.hosts.len >= item.Copies && s.point^uint64(c.ID) > s.near.core {
 			break
 		}
-		if w.hosts.len >= item.Copies && !p.hasCorePlace(s, c) {
+		if w.hosts.len >= item.Copies && !p.hasCorePlace(s, c) || c == p.Self && pastBound {
 			continue
 		}
 		if c == p.Self {
@@ -75,7 +75,9 @@ func (p *Planner) walk(s *shard) {
 		p.widen(s, s.inviter)
 	}
 	p.watchDisplaced(s)
-	p.judgeDuty(s, placed)
+	if p.judgeDuty(s, placed); pastBound {
+		s.duty = placement.None
+	}
 }
 
 // hasCorePlace reports whether a peer has a place however many are nearer.
