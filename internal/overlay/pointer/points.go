@@ -78,7 +78,7 @@ func Keepers(t *routing.Table, sharding item.Sharding, shard item.Shard) []trans
 	turn := map[transport.Contact]int{}
 	for quarter := range quarters {
 		point := inQuarter(sharding.Point(shard), quarter)
-		peers := asked.within(t, radius, point)
+		peers := slices.DeleteFunc(asked.within(t, radius, point), func(c transport.Contact) bool { return !t.Counts(c) })
 		routing.SortByDistance(peers, point)
 		n := 0
 		for n < len(peers) && (uint64(peers[n].ID)^point <= radius || len(hostsOf(t, peers[:n], asked.hosts)) < asked.hosts) {

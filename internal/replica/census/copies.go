@@ -14,7 +14,7 @@ import (
 // owner may run every peer in a crowd, so those count as one, and it says if there are any.
 //
 // Of a faint crowd it takes the holders' own view, which shows in where they have put the shard: on
-// eight hosts beyond the crowd if they see it, and on all of the core that has room if they do not.
+// eight hosts beyond the crowd if they see it, and on all of the inner core that has room if they do not.
 func (t *Taker) wholeCopies(members []member, whole []copyOf, point uint64) (count int, crowded bool) {
 	distances, radius := t.distancesFrom(point), t.table.Radius(item.Copies)
 	crowds := placement.FindPlainCrowds(distances, t.table.Size())
@@ -30,7 +30,7 @@ func (t *Taker) wholeCopies(members []member, whole []copyOf, point uint64) (cou
 	if !crowded || len(owners) > item.Copies || !placement.Faint(distances, radius) {
 		return len(owners), crowded
 	}
-	core, size := placement.FindCrowds(nil, radius).Core(nil), placement.Median(sizes)
+	core, size := placement.Crowds{}.InnerCore(radius), placement.Median(sizes)
 	if slices.ContainsFunc(members, func(m member) bool {
 		return uint64(m.remote.Peer.ID)^point <= core && m.wouldTake(size) && t.table.Counts(m.remote.Peer) && !hosts[t.table.Host(m.remote.Peer)]
 	}) {
@@ -68,9 +68,9 @@ func (m member) wouldTake(size int64) bool {
 	return m.sound && !m.sheds && len(m.claims) > 0 && m.spare > size
 }
 
-// distancesFrom returns those of the peers round a point, as far out as all of a small network would lie.
+// distancesFrom returns those of the peers round a point, as far out as its holders may lie.
 func (t *Taker) distancesFrom(point uint64) []uint64 {
-	const shells = placement.SmallNetwork / item.Copies
+	const shells = 20
 	near := t.table.Within(point, min(t.table.Radius(item.Copies), math.MaxUint64/shells)*shells)
 	near = slices.DeleteFunc(near, func(c transport.Contact) bool { return !t.table.Counts(c) })
 	distances := make([]uint64, len(near))

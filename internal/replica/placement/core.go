@@ -6,45 +6,40 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
+// A core is measured in steps, each the space in which one peer is expected. Each
+// further step costs up to a copy, and divides by e the shards whose core has no honest peer.
 const (
-	// A core is measured in steps, each the space in which one peer is expected.
-	// The least has no honest peer at one point in 400.
-	leastCore, widestCore = 6, 2 * item.Copies
-	// A stretch is suspect if it has so many standard deviations more identities than are expected.
-	suspectAt = 2.5
+	coreSteps  = 10.6 // the widest that gives a shard under 11 places on average
+	innerSteps = 6
 )
 
-// Core returns the distance within which every host outside crowds has a place, however many
-// they are. It takes the distances in which the crowds were found.
-//
-// Eight identities can be ground to be the nearest and still look like chance. But they cannot keep
-// honest peers out of a stretch of the space. So the core is the first stretch that lies outside crowds.
-//
-// A crowd swells the size of a small network, which narrows that stretch. So there
-// the core goes on for as far as identities lie densely, though too loosely to be a crowd.
-func (c Crowds) Core(distances []uint64) uint64 { return c.CoreBy(c.radius, distances) }
+// MaxInCore bounds the peers that one holder asks to keep a shard for lying in its core.
+// Of more, it asks the farthest. It is room for an owner of a hundred hosts beside the honest peers.
+const MaxInCore = 16 * item.Copies
 
-// CoreBy is [Crowds.Core] for another radius than the crowds were found with.
-func (c Crowds) CoreBy(radius uint64, distances []uint64) (core uint64) {
-	step, edge, count := radius/item.Copies, uint64(0), 0.0
-	for steps := 0.0; steps < leastCore || steps < widestCore && isSmall(radius); {
+// Core returns the distance within which every peer that counts holds a shard, if it has ample room.
+// radius is the distance within which [item.Copies] peers are expected.
+//
+// Identities can be ground to be the nearest and still look like chance. But they cannot keep honest peers out
+// of a stretch of the space. Crowds do not move the core, or an attacker could steer it to an empty stretch.
+func Core(radius uint64) uint64 {
+	if step := radius / item.Copies; float64(step)*coreSteps < math.MaxUint64 {
+		return uint64(float64(step) * coreSteps)
+	}
+	return math.MaxUint64
+}
+
+// InnerCore returns the distance within which every host outside crowds keeps a shard as firmly as the nearest
+// does, however little room it has to spare. That is the first few steps that lie outside crowds.
+func (c Crowds) InnerCore(radius uint64) (edge uint64) {
+	step := radius / item.Copies
+	for steps := 0; steps < innerSteps; {
 		if edge > math.MaxUint64-step {
-			if steps < leastCore {
-				return math.MaxUint64
-			}
-			break
+			return math.MaxUint64
 		}
-		for edge += step; len(distances) > 0 && distances[0] <= edge; distances = distances[1:] {
-			if !c.Has(distances[0]) {
-				count++
-			}
-		}
-		if c.Has(edge - step/2) {
-			continue
-		}
-		if steps++; steps == leastCore || count >= steps+suspectAt*math.Sqrt(steps) {
-			core = edge
+		if edge += step; !c.Has(edge - step/2) {
+			steps++
 		}
 	}
-	return core
+	return edge
 }

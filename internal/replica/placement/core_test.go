@@ -10,12 +10,22 @@ import (
 	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
-// places returns the distances that have them, if all these peers serve, and the size of the network takes all in.
+// places returns the distances that have them, if all these peers serve and have ample room, and the size of the network takes all in.
 func places(all []uint64) []uint64 {
-	crowds := placement.FindCrowds(all, routing.Radius(len(all), item.Copies))
-	outside := slices.DeleteFunc(slices.Clone(all), crowds.Has)
-	inCore, _ := slices.BinarySearch(outside, crowds.Core(all))
-	return outside[:min(max(inCore, item.Copies), len(outside))]
+	return placesBy(all, routing.Radius(len(all), item.Copies))
+}
+
+func placesBy(all []uint64, radius uint64) []uint64 {
+	crowds, outside := placement.FindCrowds(all, radius), 0
+	inner := crowds.InnerCore(radius)
+	return slices.DeleteFunc(slices.Clone(all), func(d uint64) bool {
+		if !crowds.Has(d) {
+			if outside++; outside <= item.Copies || d <= inner {
+				return false
+			}
+		}
+		return d > placement.Core(radius)
+	})
 }
 
 func allAmong(some, ground []uint64) bool {
@@ -36,7 +46,15 @@ func takenByALooseCrowd(points int) (taken int) {
 
 func TestALooseCrowdSeldomHidesInEveryPlace(t *testing.T) {
 	const points = 20_000
-	if taken := takenByALooseCrowd(points); taken > points/1000 {
+	taken := takenByALooseCrowd(points)
+	if t.Logf("at %d points of %d, one crowd has every place", taken, points); taken > points/1000 {
+		t.Fail()
+	}
+}
+
+func TestALooseCrowdNeverHidesInEveryPlace(t *testing.T) {
+	const points = 2000
+	if taken := takenByALooseCrowd(points); taken > 0 {
 		t.Errorf("at %d points of %d, one crowd has every place", taken, points)
 	}
 }
@@ -44,7 +62,7 @@ func TestALooseCrowdSeldomHidesInEveryPlace(t *testing.T) {
 // The crowd knows where the honest peers are, and spreads evenly over the space before the first.
 func TestEightNearestIdentitiesSeldomHaveEveryPlace(t *testing.T) {
 	const points = 10_000
-	for peers, most := range map[int]int{48: points / 150, 500: points / 250} {
+	for peers, most := range map[int]int{48: points / 2000, 500: points / 5000} {
 		random, nearest, taken := rand.New(rand.NewPCG(7, 7)), 0, 0
 		for range points {
 			honest, ground := surrounded(random, peers, 0, 1)
@@ -65,13 +83,31 @@ func TestEightNearestIdentitiesSeldomHaveEveryPlace(t *testing.T) {
 	}
 }
 
-func TestCoresCostUnderATwelfthMoreCopies(t *testing.T) {
+func TestAShardHasAtMostElevenPlacesOnAverage(t *testing.T) {
 	const points = 10_000
-	for _, peers := range []int{12, 48, 100, 160, 500} {
+	for _, peers := range []int{12, 48, 100, 160, 500, 2000} {
 		random, copies := rand.New(rand.NewPCG(8, 8)), 0
 		for range points {
 			all, _ := surrounded(random, peers, 0, 1)
 			copies += len(places(all))
+		}
+		if t.Logf("%d peers: %.2f places", peers, float64(copies)/points); copies > points*11 {
+			t.Fail()
+		}
+	}
+}
+
+// On tight disks only these are kept.
+func TestInnerCoresCostUnderATwelfthMoreCopies(t *testing.T) {
+	const points = 10_000
+	for _, peers := range []int{12, 48, 100, 160, 500} {
+		random, radius, copies := rand.New(rand.NewPCG(8, 8)), routing.Radius(peers, item.Copies), 0
+		for range points {
+			all, _ := surrounded(random, peers, 0, 1)
+			crowds := placement.FindCrowds(all, radius)
+			outside := slices.DeleteFunc(all, crowds.Has)
+			inner, _ := slices.BinarySearch(outside, crowds.InnerCore(radius))
+			copies += min(max(inner, item.Copies), len(outside))
 		}
 		if t.Logf("%d peers: %.2f places", peers, float64(copies)/points); copies > points*item.Copies*13/12 {
 			t.Fail()

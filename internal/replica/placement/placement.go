@@ -18,14 +18,14 @@ type Duty uint8
 const (
 	// None means that the shard belongs on others.
 	None Duty = iota
-	// InRadius means that the peer is within the [routing.Radius] where 8 are expected. It holds the
-	// shard however many are nearer, so identities that were ground to surround a point displace nobody.
-	InRadius
-	// Chosen means that the peer is needed as one of the eight, or lies in the shard's [Crowds.Core].
+	// InCore means that the peer lies in the shard's [Core]. It holds the shard however many
+	// are nearer, so identities that were ground to surround a point displace nobody.
+	InCore
+	// Chosen means that the peer is needed as one of the eight, or lies in the shard's [Crowds.InnerCore].
 	Chosen
 )
 
-// MaxInRadius bounds the peers that hold a shard for being [InRadius]. It is more than chance puts there.
+// MaxInRadius bounds the peers within the [routing.Radius] to which a bridge offers a shard. It is more than chance puts there.
 // Of too many, the farthest are taken, which are honest if a crowd is packed around the point.
 const MaxInRadius = 3 * item.Copies
 

@@ -43,7 +43,7 @@ func TestBlocksInAgreesWithSharding(t *testing.T) {
 
 func TestFitYieldsTheWeakestDutyAndThenTheFarthest(t *testing.T) {
 	needs := []Need{
-		{Shard: 1, Duty: InRadius, Taken: true, Distance: 1, Size: 300},
+		{Shard: 1, Duty: InCore, Taken: true, Distance: 1, Size: 300},
 		{Shard: 2, Duty: Chosen, Taken: true, Distance: 9, Size: 300},
 		{Shard: 3, Duty: Chosen, Taken: true, Distance: 5, Size: 300},
 		{Shard: 4, Duty: Chosen, Distance: 2, Copies: 7, Size: 300},

@@ -8,7 +8,6 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
-	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
 // MaxHosts is where an extent stops counting. Once a third of them answer, a shard has all its places.
@@ -135,7 +134,8 @@ func (p *Planner) hasRetired(host netip.Prefix) bool {
 }
 
 func (p *Planner) listedHosts() (listed hostList) {
-	for _, c := range p.Overlay.Nearest(uint64(p.Self.ID), placement.SmallNetwork) {
+	const mostListed = 160
+	for _, c := range p.Overlay.Nearest(uint64(p.Self.ID), mostListed) {
 		if q, host := p.byID[c.ID], p.Overlay.Host(c); host != p.host && (q == nil || !p.wakeAt(q.leavingUntil)) {
 			listed.add(hostOf{c, host})
 		}

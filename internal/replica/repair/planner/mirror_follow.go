@@ -53,7 +53,7 @@ func (p *Planner) follow(s *shard) bool {
 		s.trustUntil = p.now
 	}
 	safe := vouched || s.held.All.Count() == 0 || len(s.sources) > 0 && p.wakeAt(s.trustUntil)
-	mayOwn := s.point^uint64(p.Self.ID) <= p.radius || s.choice != nil && s.choice.standIn || p.wakeAt(s.consideredUntil)
+	mayOwn := s.point^uint64(p.Self.ID) <= placement.Core(p.radius) || s.choice != nil && s.choice.standIn || p.wakeAt(s.consideredUntil)
 	if s.followed = safe && !mayOwn; s.followed {
 		s.likely, s.places, s.duty, s.redundant, s.homeless = item.Copies, s.places[:0], placement.None, false, false
 		for _, t := range s.candidates {

@@ -21,14 +21,16 @@ type neighbourhood struct {
 	look     int
 	complete bool
 	crowds   placement.Crowds
-	// core goes by the table, and steadyCore by the size that is remembered. Between them an
-	// owner keeps its place and no other gains one, or every death would set off copying.
-	core, steadyCore uint64
+	// core is the farthest that a peer holds the shard for its distance alone.
+	core uint64
+	// inner is the inner core by the table, and steadyInner by the size that is remembered. Between
+	// them an owner keeps its place and no other gains one, or every death would set off copying.
+	inner, steadyInner uint64
 	// candidates are those outside crowds, nearest first, this peer included.
 	candidates []transport.Contact
-	// inRadius are the others that should hold the shard for being within its radius.
+	// inCore are the others that should hold the shard for lying in its core, in a crowd or not.
 	// crowded are those in crowds, which are asked to hold it if the candidates are too few.
-	inRadius, crowded []transport.Contact
+	inCore, crowded []transport.Contact
 }
 
 // updateNeighbourhood brings a shard's neighbourhood up to date.
@@ -41,9 +43,6 @@ func (p *Planner) updateNeighbourhood(s *shard) {
 // look fills a shard's neighbourhood from so many of the nearest peers.
 func (p *Planner) look(s *shard, count int) {
 	distance := func(c transport.Contact) uint64 { return s.point ^ uint64(c.ID) }
-	if p.peers <= placement.SmallNetwork {
-		count = max(count, placement.SmallNetwork)
-	}
 	near := p.Overlay.Nearest(s.point, count)
 	n := &s.near
 	n.version, n.radius, n.look, n.complete = p.version, p.radius, count, len(near) < count
@@ -59,8 +58,9 @@ func (p *Planner) look(s *shard, count int) {
 	// A crowd is dense beside the table as it is now. Beside a larger one that is only remembered, it could pass for chance.
 	shell := routing.Radius(p.peers, item.Copies)
 	n.crowds = placement.FindCrowds(distances, shell)
-	n.core, n.steadyCore = n.crowds.Core(distances), n.crowds.CoreBy(p.radius, distances)
-	n.candidates, n.inRadius, n.crowded = n.candidates[:0], n.inRadius[:0], n.crowded[:0]
+	n.inner, n.steadyInner = n.crowds.InnerCore(shell), n.crowds.InnerCore(p.radius)
+	n.core = max(n.inner, placement.Core(p.radius))
+	n.candidates, n.inCore, n.crowded = n.candidates[:0], n.inCore[:0], n.crowded[:0]
 	lastShell := distances[len(distances)-1] / shell
 	for i, c := range near {
 		if !n.complete && distances[i]/shell+1 >= lastShell {
@@ -71,8 +71,8 @@ func (p *Planner) look(s *shard, count int) {
 		} else if c != p.Self {
 			n.crowded = append(n.crowded, c)
 		}
-		if distances[i] <= p.radius && c != p.Self {
-			n.inRadius = append(n.inRadius, c)
+		if distances[i] <= placement.Core(p.radius) && c != p.Self {
+			n.inCore = append(n.inCore, c)
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxReserves is how many newcomers beyond the radius are left without a shard
+	// maxReserves is how many newcomers beyond the core are left without a shard
 	// until it loses a holder. With more, clients would not find the holders at once.
 	maxReserves = 2
 	// A walk watches maxPassed of the peers that it passes over. It goes by its
@@ -59,12 +59,12 @@ func (p *Planner) walk(s *shard) {
 	if w.unsure && (s.urgent() || w.passed >= item.Copies) {
 		p.lookAhead(s, i, min(w.passed, maxPassed))
 	} else if s.bridgePlaces { // a bridge gives these what the owners are slow to take, so their deaths matter
-		p.lookAhead(s, max(i, min(len(s.near.inRadius)+1, placement.MaxInRadius)), item.Quorum-1)
+		p.lookAhead(s, max(i, min(len(s.near.inCore)+1, placement.MaxInRadius)), item.Quorum-1)
 	}
 	ranOut := w.hosts.len < w.want
 	s.homeless = ranOut && p.hostsWithRoom(s, w.hosts) < w.want
-	if p.ask(s, s.near.inRadius, 0); ranOut {
-		p.ask(s, s.near.crowded, maxPassed)
+	if p.ask(s, s.near.inCore, placement.MaxInCore, 0); ranOut {
+		p.ask(s, s.near.crowded, placement.MaxInRadius, maxPassed)
 	}
 	for _, t := range s.candidates {
 		if t.met != p.round && t.placed { // one that has run out of time gets no more if the walk returns to it
@@ -80,14 +80,20 @@ func (p *Planner) walk(s *shard) {
 	}
 }
 
-// hasCorePlace reports whether a peer has a place however many are nearer.
+// hasCorePlace reports whether a peer has a place however many are nearer. Past the inner core a peer may decline
+// a shard for want of ample room, so nobody waits for it: it has its place once it owns the shard.
 func (p *Planner) hasCorePlace(s *shard, c transport.Contact) bool {
-	if distance := s.point ^ uint64(c.ID); distance > s.near.core || s.near.crowds.Has(distance) {
-		return false
-	} else if distance <= s.near.steadyCore {
+	switch distance := s.point ^ uint64(c.ID); {
+	case c == p.Self && distance <= (placement.Crowds{}).InnerCore(p.radius): // or a crowd could drive it out
 		return true
+	case distance > s.near.core || s.near.crowds.Has(distance):
+		return false
+	case distance <= s.near.steadyInner:
+		return true
+	case c == p.Self:
+		return distance <= s.near.inner && s.taken()
 	}
-	return c == p.Self && s.taken() || slices.ContainsFunc(s.candidates, func(t *candidate) bool { return t.Contact == c && t.owns() })
+	return slices.ContainsFunc(s.candidates, func(t *candidate) bool { return t.Contact == c && t.owns() })
 }
 
 // watchDisplaced watches the holders that have lost their places, or their copies would not count. They
@@ -106,11 +112,11 @@ func (p *Planner) watchDisplaced(s *shard) {
 	}
 }
 
-// ask has the farthest of some peers nudged to hold a shard, without a place.
+// ask has the farthest so many of some peers nudged to hold a shard, without a place.
 // It goes one nearer for each that is known not to deliver, up to so many further.
-func (p *Planner) ask(s *shard, peers []transport.Contact, further int) {
-	count := placement.MaxInRadius
-	for i := 1; i <= min(count, len(peers)) && count < placement.MaxInRadius+further; i++ {
+func (p *Planner) ask(s *shard, peers []transport.Contact, most, further int) {
+	count := most
+	for i := 1; i <= min(count, len(peers)) && count < most+further; i++ {
 		if q := p.byID[peers[len(peers)-i].ID]; q != nil && (q.failing() || p.denies(q)) {
 			count++
 		}
@@ -168,7 +174,7 @@ func (p *Planner) visit(s *shard, t *candidate, w *walker) {
 
 // inReserve reports whether a peer would have to copy a shard that has all its holders without it.
 func (p *Planner) inReserve(s *shard, t *candidate) bool {
-	return s.kept >= item.Copies && t.claim == nil && s.distance(t.partner) > max(p.radius, s.near.core) && !t.failing() && (t.summary == nil || s.fits(t))
+	return s.kept >= item.Copies && t.claim == nil && s.distance(t.partner) > s.near.core && !t.failing() && (t.summary == nil || s.fits(t))
 }
 
 func (s *shard) fits(t *candidate) bool { return t.summary.Spare > s.size }
@@ -244,8 +250,8 @@ func (p *Planner) judgeDuty(s *shard, placed bool) {
 	switch {
 	case placed, p.wakeAt(s.joinedUntil), committed && !p.displaced(s, distance):
 		s.duty = placement.Chosen
-	case distance <= p.radius, p.succeeds(s, distance):
-		s.duty = placement.InRadius
+	case distance <= placement.Core(p.radius), p.succeeds(s, distance):
+		s.duty = placement.InCore
 	default:
 		s.duty = placement.None
 	}
@@ -255,7 +261,7 @@ func (p *Planner) judgeDuty(s *shard, placed bool) {
 // displaced reports whether eight nearer hosts, or a nearer peer on this one,
 // have proved that they hold the shard. If this peer's copy is not whole, it
 // is enough that they pass audits and are getting theirs, unless the shard is scarce.
-// Other hosts displace nobody from the core.
+// Other hosts displace nobody from the inner core.
 func (p *Planner) displaced(s *shard, distance uint64) bool {
 	var nearer hostSet
 	inCrowd := s.near.crowds.Has(distance)

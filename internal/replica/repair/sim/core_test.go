@@ -3,11 +3,13 @@ package sim
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/placement"
+	"github.com/larchain/tracewell/internal/replica/repair/planner"
 )
 
 // infiltrate finds a shard at which eight identities can come first on the walk, and not be seen as a crowd, and has them join.
@@ -82,6 +84,59 @@ func TestNobodyRetiresOnTheProofOfAnUnseenCrowdAlone(t *testing.T) {
 		}
 		if !slices.ContainsFunc(holders[1:], func(n *node) bool { return shown[showing{shard, n.ID}].items == firstItems }) {
 			t.Errorf("only the crowd has shown shard %d%s", shard, w.describe(shard))
+		}
+	})
+}
+
+// joinAt has a peer join so many steps from a shard's point. One peer is expected in each step.
+func (w *world) joinAt(shard item.Shard, steps float64) *node {
+	s := w.draw()
+	s.id = transport.ID(w.shardBits.Point(shard) ^ uint64(steps*float64(routing.Radius(w.size, 1))))
+	return w.join(s)
+}
+
+func TestANewcomerAnywhereInTheCoreGetsTheShard(t *testing.T) {
+	for name, c := range map[string]struct {
+		crowd int
+		steps float64
+	}{"at its edge": {0, 10}, "nearer than a hundred of one owner's": {100, 0.01}} {
+		t.Run(name, func(t *testing.T) {
+			each(t, 2, options{peers: 200, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
+				const shard = 5
+				for i := range item.Copies {
+					w.joinAt(shard, 0.5*float64(1+i))
+				}
+				w.surround(shard, c.crowd, 1, honest)
+				w.run(repairTime)
+				newcomer := w.joinAt(shard, c.steps*200/209)
+				if w.run(repairTime); newcomer.has(shard) != firstItems {
+					t.Errorf("%v lacks it%s", newcomer, w.describe(shard))
+				}
+			})
+		})
+	}
+}
+
+// Any liar can list names on an honest peer's host that rank before it.
+func TestOnlyRivalsThatAnswerTakeAPeersPlaces(t *testing.T) {
+	each(t, 2, options{peers: 40, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		const shard = 5
+		holder := w.joinAt(shard, 0.01)
+		w.run(repairTime)
+		var rivals []*node
+		for range 4 {
+			s := w.draw()
+			s.host, s.capacity = holder.host, 1
+			rivals = append(rivals, w.join(s))
+			holder.rivals = append(holder.rivals, rivals[len(rivals)-1].Contact)
+		}
+		holder.planSoon(0)
+		if w.run(time.Minute); holder.notice.Standing(shard).State != planner.Surplus {
+			t.Errorf("past its host's bound, it stands so: %+v", holder.notice.Standing(shard))
+		}
+		rivals[0].stop()
+		if w.run(time.Minute); holder.notice.Standing(shard).State != planner.Owned {
+			t.Errorf("with a rival that does not answer, it stands so: %+v", holder.notice.Standing(shard))
 		}
 	})
 }

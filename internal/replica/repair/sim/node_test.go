@@ -69,6 +69,8 @@ type node struct {
 	disk  map[item.Shard]items
 	used  int64
 	hosts []transport.Contact // that it knows the network to have
+	// rivals are what its table says of its own host.
+	rivals []transport.Contact
 	// up is false while it is stopped, and gone true once it will not be back.
 	up, gone, apart, paused          bool
 	faulty, full, retiring, strained bool

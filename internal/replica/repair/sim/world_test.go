@@ -224,6 +224,6 @@ func (n *node) Nearest(point uint64, count int) []transport.Contact {
 func (n *node) Version() uint64 { return n.w.version }
 func (n *node) Size() int       { return n.w.size }
 
-func (n *node) Rivals() []transport.Contact { return nil }
+func (n *node) Rivals() []transport.Contact { return n.rivals }
 
 func (n *node) Host(c transport.Contact) netip.Prefix { return netip.PrefixFrom(c.Addr.Addr(), 32) }
