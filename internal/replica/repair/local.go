@@ -57,7 +57,7 @@ func (r *Repairer) local() (planner.Local, time.Time) {
 	local := planner.Local{
 		Addr: r.cfg.Member.Addr(), Below: in.below, Grain: grain, Held: in.held, Capacity: stats.Capacity, Free: stats.Free - stats.Over,
 		Damaged: stats.Damaged + uint64(stats.Unread+stats.SetAside)<<32,
-		Hidden:  r.cfg.Member.Reach() == wire.Unreachable, Faulty: st.Fault() != nil, NoMirrors: r.cfg.NoMirrors || r.cfg.Table.Rivals() != nil,
+		Hidden:  r.cfg.Member.Reach() == wire.Unreachable, Faulty: st.Fault() != nil, NoMirrors: r.cfg.NoMirrors || r.pastBound,
 		Downlink: r.cfg.Endpoint.Downlink(), Strained: r.cfg.Endpoint.Lateness() > strainedLateness || r.cfg.Endpoint.HeldBack(),
 	}
 	stale := r.service.describe(&local, r.overlay.clock)
