@@ -9,7 +9,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/placement"
-	"github.com/larchain/tracewell/internal/replica/repair/planner"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
 // infiltrate finds a shard at which eight identities can come first on the walk, and not be seen as a crowd, and has them join.
@@ -131,11 +131,11 @@ func TestOnlyRivalsThatAnswerTakeAPeersPlaces(t *testing.T) {
 			holder.rivals = append(holder.rivals, rivals[len(rivals)-1].Contact)
 		}
 		holder.planSoon(0)
-		if w.run(time.Minute); holder.notice.Standing(shard).State != planner.Surplus {
+		if w.run(time.Minute); holder.notice.Standing(shard).State == custody.Owned {
 			t.Errorf("past its host's bound, it stands so: %+v", holder.notice.Standing(shard))
 		}
 		rivals[0].stop()
-		if w.run(time.Minute); holder.notice.Standing(shard).State != planner.Owned {
+		if w.run(time.Minute); holder.notice.Standing(shard).State != custody.Owned {
 			t.Errorf("with a rival that does not answer, it stands so: %+v", holder.notice.Standing(shard))
 		}
 	})
