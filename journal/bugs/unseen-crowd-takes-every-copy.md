@@ -32,7 +32,7 @@ An item is stored when the slowest prompt peer of about six has signed, and a si
 
 **What cannot be mended.** Where the core has no honest peer, eight identities that are spread over it are drawn just as eight honest ones would be. Whatever a holder sees there, it also sees at many honest points, so a rule that keeps
 the copy keeps it at those too. Each further peer's worth of core divides the risk by 2.7 and costs up to a copy, and none makes it zero. Nor can any rule keep a shard on honest peers that have no room for it.
-`TestALooseCrowdNeverHidesInEveryPlace` still fails, at 1 point of 2,000.
+[A bound on each host and a wider core](../identities.md) later made it far rarer.
 
 A crowd whose honest neighbours are all late or busy can still be a bridge's five, until those have signed. A partner's receipts [get the same check](partner-chooses-the-signers.md).
 
