@@ -58,4 +58,5 @@ and the core holds the shard whether it is seen or not. The test of shells for d
 A table works out who counts at its first use after a change. For 20,000 peers that is 0.75 ms and 160 KB (`BenchmarkSize`), or 4.9 ms and 3.3 MB if every host is past its bound.
 A map of hosts took 3.2 ms and 1.1 MB, on a busier machine.
 
-A bridge offers an item no further than the radius. Until repair has filled the core, a shard's risk is that of a core of 8.
+A backfill goes no further than the radius, so until repair has filled the core, a shard's risk is that of a core of 8.
+I first left new blocks to repair too. A fifth of their copies then came by pulls (2,293 of 11,451), for as long as the chain grew, so the bridge now offers those to the whole core.

@@ -300,7 +300,7 @@ func TestTipCatchesUpAfterAPartition(t *testing.T) {
 func TestLostBlocksAndLocatorsArePublishedAgain(t *testing.T) {
 	for name, interval := range map[string]time.Duration{"still chain": 0, "growing chain": 5 * time.Second} {
 		t.Run(name, func(t *testing.T) {
-			simulate(t, layout{peers: 24, blocks: 130, shardBits: 4}, func(t *testing.T, n *network) {
+			simulate(t, layout{peers: 32, blocks: 130, shardBits: 4}, func(t *testing.T, n *network) {
 				r := n.bridge(bridge.Config{})
 				n.archive.SetInterval(interval)
 				time.Sleep(20 * time.Second)

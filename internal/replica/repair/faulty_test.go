@@ -54,7 +54,7 @@ func TestOwnersWhoseDisksHaveFailedGiveUpTheirPlaces(t *testing.T) {
 
 // A network has grown, so the displaced copies are mirrors. Then only three owners of a shard take writes.
 func TestMirrorsTakeNewItemsThatOwnersCannot(t *testing.T) {
-	o := peertest.Options{Seed: 61, Peers: 8, ShardBits: 2, Blocks: 320, BundleSize: 1000, Locators: 1}
+	o := peertest.Options{Seed: 61, Peers: 12, ShardBits: 2, Blocks: 320, BundleSize: 1000, Locators: 1}
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
 		for range 4 {
 			n.Join()
@@ -64,7 +64,8 @@ func TestMirrorsTakeNewItemsThatOwnersCannot(t *testing.T) {
 		if len(mirrorsOf(n, key)) < 3 {
 			t.Fatalf("no item has over %d mirrors", len(mirrorsOf(n, key)))
 		}
-		failWrites(t, n.Sweep()[key][:5]...)
+		working := slices.Concat(n.Sweep()[key][:3], mirrorsOf(n, key))
+		failWrites(t, slices.DeleteFunc(n.Live(), func(node *peertest.Node) bool { return slices.Contains(working, node) })...)
 		began := time.Now()
 		// No owner gives up its place so soon.
 		if addBlocks(t, n, 4); time.Since(began) > 30*time.Second {

@@ -70,6 +70,7 @@ func TestAGrowingTipIsLeftToTheBridge(t *testing.T) {
 func TestABackfillIsLeftToTheBridge(t *testing.T) {
 	simulate(t, peertest.Options{Seed: 33, Peers: 20, ShardBits: 4, Blocks: 16, Locators: 2, BundleSize: 400}, func(t *testing.T, n *peertest.Network) {
 		const batches, blocks = 60, 8
+		time.Sleep(2 * time.Minute) // repair fills the cores after the first load
 		first := n.Chain.Size()
 		n.Chain.Grow(4000)
 		listedBefore, pulledBefore, storedBefore := n.Total(listings), n.Total(repaired), n.Total(placed)

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -56,14 +57,18 @@ func (p *Planner) walk(s *shard) {
 			p.visit(s, s.candidate(q), &w)
 		}
 	}
+	inCore := s.near.inCore
+	if s.bridgePlaces { // a backfill goes no further than the radius, and the rest waits until it is over
+		inCore = inCore[:sort.Search(len(inCore), func(i int) bool { return s.point^uint64(inCore[i].ID) > p.radius })]
+	}
 	if w.unsure && (s.urgent() || w.passed >= item.Copies) {
 		p.lookAhead(s, i, min(w.passed, maxPassed))
 	} else if s.bridgePlaces { // a bridge gives these what the owners are slow to take, so their deaths matter
-		p.lookAhead(s, max(i, min(len(s.near.inCore)+1, placement.MaxInRadius)), item.Quorum-1)
+		p.lookAhead(s, max(i, min(len(inCore)+1, placement.MaxInRadius)), item.Quorum-1)
 	}
 	ranOut := w.hosts.len < w.want
 	s.homeless = ranOut && p.hostsWithRoom(s, w.hosts) < w.want
-	if p.ask(s, s.near.inCore, placement.MaxInCore, 0); ranOut {
+	if p.ask(s, inCore, placement.MaxInCore, 0); ranOut {
 		p.ask(s, s.near.crowded, placement.MaxInRadius, maxPassed)
 	}
 	for _, t := range s.candidates {
@@ -92,6 +97,8 @@ func (p *Planner) hasCorePlace(s *shard, c transport.Contact) bool {
 		return true
 	case c == p.Self:
 		return distance <= s.near.inner && s.taken()
+	case s.bridgePlaces && distance > max(p.radius, s.near.inner): // a backfill passes it over
+		return false
 	}
 	return slices.ContainsFunc(s.candidates, func(t *candidate) bool { return t.Contact == c && t.owns() })
 }
