@@ -70,9 +70,13 @@ func TestAGrowingTipIsLeftToTheBridge(t *testing.T) {
 func TestABackfillIsLeftToTheBridge(t *testing.T) {
 	simulate(t, peertest.Options{Seed: 33, Peers: 20, ShardBits: 4, Blocks: 16, Locators: 2, BundleSize: 400}, func(t *testing.T, n *peertest.Network) {
 		const batches, blocks = 60, 8
-		time.Sleep(2 * time.Minute) // repair fills the cores after the first load
 		first := n.Chain.Size()
 		n.Chain.Grow(4000)
+		// Peers take writes past their horizon for new blocks, which the whole core is due at once. So they learn of the chain first.
+		if err := n.Publish(t.Context(), n.Chain.Size()-1, n.Chain.Size()-1); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * time.Minute)
 		listedBefore, pulledBefore, storedBefore := n.Total(listings), n.Total(repaired), n.Total(placed)
 		var bridges sync.WaitGroup
 		for i := range uint64(batches) { // for longer than any wait of repair's
