@@ -20,13 +20,18 @@ def start_all(program):
     for p in PEERS:
         start(name(p), "peer", "--root", "root.json", "--data", name(p), "--listen", "%s:%d" % (ip(p[0]), p[1]),
               "--http", "%s:%d" % (ip(p[0]), p[1] + 1), "--no-port-mapping", program=program)
+
+
+def await_all():
     wait("peers to serve", lambda: all(ask(p, "ready")[0] == 200 for p in PEERS), 300)
 
 
 def body():
     node(*network(HOSTS, bits=6), blocks=BLOCKS, program=OLD)
     start_all(OLD)
+    time.sleep(30)  # they are ready only once a bridge has brought the history
     bridge(program=OLD)
+    await_all()
     settled(1, BLOCKS, seconds=300)
     targets = hashes(range(1, BLOCKS + 1))
     want = [trace(t, program=OLD)[1] for t in targets]
@@ -36,6 +41,7 @@ def body():
         return sum(trace(t)[:2] != (0, out) for t, out in zip(targets, want))
 
     start_all(TW)
+    await_all()
     if n := wrong():
         return True, "%d of %d traces fail just after the upgrade" % (n, len(targets))
     say("all", len(targets), "traces are as before")
