@@ -15,6 +15,7 @@ import (
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
 // Of the dials by which the bridge checks each peer, one is lost in each of the first two rounds.
@@ -59,11 +60,11 @@ func TestLostDialsMakeNoExtraCopies(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		stop()
 		running.Wait()
-		holders, radius := n.Sweep(), routing.Radius(len(n.Nodes), item.Copies)
+		holders, core := n.Sweep(), placement.Core(routing.Radius(len(n.Nodes), item.Copies))
 		for _, key := range n.Keys()[old:] {
 			want := item.Copies
 			for _, node := range n.Nearest(key)[item.Copies:] {
-				if n.Sharding.Point(n.Sharding.Of(key))^uint64(node.Contact.ID) <= radius {
+				if n.Sharding.Point(n.Sharding.Of(key))^uint64(node.Contact.ID) <= core {
 					want++
 				}
 			}

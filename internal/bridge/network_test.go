@@ -100,7 +100,7 @@ func start(tb testing.TB, l layout) *network {
 	n.archive = must(archive.Open(tb.Context(), archive.Config{
 		Seed: 1, Blocks: uint64(l.blocks), BlockScale: l.blockScale, StateScale: l.blockScale * l.blockScale,
 	}))
-	n.root = n.archive.Root(l.shardBits, history.ByAddress, []string{l.addr(0).String(), l.addr(1).String()})
+	n.root = n.archive.Root(l.shardBits, history.ByAddress.WithPeersPerHost(l.perHost), []string{l.addr(0).String(), l.addr(1).String()})
 	tb.Cleanup(func() {
 		for i := range n.peers {
 			n.stopPeer(i)
