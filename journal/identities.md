@@ -53,6 +53,13 @@ Invented names can also rank before an honest peer on its own host. The peer the
 The scan for a crowd that outnumbers a small network ([wide-crowds](wide-crowds.md)) went, with the core that grew where it was dense, and the look at every peer of a small network. Such a crowd now needs a quarter as many hosts as there are honest peers,
 and the core holds the shard whether it is seen or not. The test of shells for density stays: it gives a shard 8 copies beyond a crowd of many hosts, which the core does not promise.
 
+Shells can still mislead in a small network. When 14 neighbours of 26 peers died, the survivors lay close together, and one could not retire. By reading, they passed for a crowd. The test that showed it now has 32 peers, and the rule is unchanged.
+
+## The upgrade
+
+`test/system/cases/operator/twenty_peers_a_host.py` loads 160 real peers of the third release on 8 hosts, and upgrades them with no bridge and the old root file. In its one run, all 39 traces were as before at once.
+After 150 s it killed the 128 peers past the bound. All 64 shards still had 8 copies, and every trace passed.
+
 ## Cost
 
 A table works out who counts at its first use after a change. For 20,000 peers that is 0.75 ms and 160 KB (`BenchmarkSize`), or 4.9 ms and 3.3 MB if every host is past its bound.
@@ -60,3 +67,4 @@ A map of hosts took 3.2 ms and 1.1 MB, on a busier machine.
 
 A backfill goes no further than the radius, so until repair has filled the core, a shard's risk is that of a core of 8.
 I first left new blocks to repair too. A fifth of their copies then came by pulls (2,293 of 11,451), for as long as the chain grew, so the bridge now offers those to the whole core.
+A backfill of blocks that peers have yet to hear of looks like new blocks for its first minute, and repair copies those to the rest of the core at once: 1 to 3.4% of a four-minute backfill's copies.
