@@ -2,6 +2,8 @@
 package main
 
 import (
+	"errors"
+
 	"github.com/larchain/tracewell/experiments/storage/trial"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -10,7 +12,11 @@ import (
 
 type engine struct{ *store.Store }
 
-func (e engine) Drop(shard item.Shard) error { return e.Store.Drop(shard) }
+func (e engine) Drop(shard item.Shard) error {
+	bundles, err := e.Summary(shard, item.Bundle, store.All)
+	locators, err2 := e.Summary(shard, item.Locator, store.All)
+	return errors.Join(err, err2, e.DropProved(store.Proof{Shard: shard, Bundles: bundles, Locators: locators}))
+}
 
 func (e engine) Get(key item.Key) error {
 	_, err := e.Store.Get(key)

@@ -83,10 +83,6 @@ func (s *Store) unaccounted() []string {
 func (s *Store) doubt(shard item.Shard) Doubt {
 	strays := s.strays()
 	d := Doubt{Shard: shard, Items: slices.Clone(strays.items[shard]), Files: slices.Clone(strays.files[shard])}
-	// An unread journal may have the heads of bodies that a file does not list.
-	if len(strays.unread) > 0 && !s.lookIn(tableOf(item.Bundle, shard)).whole() {
-		d.Unknown = true
-	}
 	for _, kind := range itemKinds {
 		t := s.lookIn(tableOf(kind, shard))
 		for block := range s.blocksAt(shard, t.missing) {

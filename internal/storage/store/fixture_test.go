@@ -224,10 +224,7 @@ func outside(items []item.Verified, shards ...item.Shard) []item.Verified {
 // age makes it seem that all unread bytes have been so for longer.
 func age(s *Store, by time.Duration) {
 	for _, t := range s.troubledTables() {
-		for i := range t.omitted {
-			t.omitted[i].since = t.omitted[i].since.Add(-by)
-		}
-		t.reviewAt = t.reviewAt.Add(-by)
+		t.unreadSince, t.reviewAt = t.unreadSince.Add(-by), t.reviewAt.Add(-by)
 	}
 }
 
@@ -255,4 +252,22 @@ func (s *Store) eachBundle(visit func(*table, entry) error) error {
 		}
 	}
 	return nil
+}
+
+// Drop empties the journal, and drops shards as if others had proved all that each lists.
+func (s *Store) Drop(shards ...item.Shard) error {
+	err := s.change(s.settle)
+	for i := 0; i < len(shards) && err == nil; {
+		bundles, err1 := s.Summary(shards[i], item.Bundle, All)
+		locators, err2 := s.Summary(shards[i], item.Locator, All)
+		if err = errors.Join(err1, err2); err == nil {
+			err = s.DropProved(Proof{Shard: shards[i], Bundles: bundles, Locators: locators})
+		}
+		if errors.Is(err, ErrChanged) {
+			err = nil
+		} else {
+			i++
+		}
+	}
+	return err
 }

@@ -104,6 +104,10 @@ func (f *folder) indexOf(id tableID) string {
 	return f.stem(id) + ".v" + tableVersion + "-" + f.tag + ".index"
 }
 
+func (f *folder) isNamed(name, prefix string) bool {
+	return strings.HasPrefix(name, prefix) && strings.HasSuffix(name, f.tag)
+}
+
 // findFolder takes its tag from the files in fsys. If there are none, the tag is empty.
 func findFolder(fsys disk.FS) (folder, error) {
 	f, journals := folder{fs: fsys}, map[string]int64{}
@@ -168,8 +172,10 @@ func parseHex(digits string) uint32 {
 // A listing is the store's files in a folder.
 type listing struct {
 	// data is in order.
-	data      []sizedFile
-	manifests []string
+	data               []sizedFile
+	manifests, salvage []string
+	// journal is its size.
+	journal int64
 	// litter is what a crash left half made or half removed.
 	litter []string
 	// current says that a file was made by this version, after its manifest.
@@ -198,10 +204,14 @@ func (f *folder) list() (l listing, err error) {
 	journal := f.journalOf(folderVersion)
 	err = f.fs.Walk(func(name string, size int64) {
 		l.digest += digestOfFile(name, size)
-		if l.current = l.current || name == journal; f.isManifest(name) {
+		switch l.current = l.current || name == journal; {
+		case name == f.journalFile:
+			l.journal = size
+		case f.isNamed(name, manifestPrefix):
 			l.manifests = append(l.manifests, name)
-		}
-		if name == "neighbours" { // which peers kept in version 4
+		case f.isNamed(name, salvagePrefix):
+			l.salvage = append(l.salvage, name)
+		case name == "neighbours": // which peers kept in version 4
 			l.litter = append(l.litter, name)
 		}
 		m := filePattern.FindStringSubmatch(name)

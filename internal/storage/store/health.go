@@ -98,8 +98,10 @@ func (s *Store) checkFolder() error {
 		err = cmp.Or(err, s.refresh(id, found.filesOf(id)))
 		lostCode = lostCode || id.isCode() && s.lookIn(id).total.Count < had
 	}
-	if lostCode {
-		err = cmp.Or(err, s.strandBundles())
+	for g := range s.gistsOf(item.Bundle) {
+		if lostCode {
+			err = cmp.Or(err, s.strand(g.id))
+		}
 	}
 	if err == nil && !s.manifest.lost.Load() {
 		s.checked = &check{s.Version(), found.digest}
@@ -159,22 +161,17 @@ func (s *Store) refresh(id tableID, files []segment) error {
 	return err
 }
 
-// strandBundles sets aside every bundle that lacks a blob.
-func (s *Store) strandBundles() error {
-	for g := range s.gistsOf(item.Bundle) {
-		entries, err := mending(s, func() ([]entry, error) { return s.table(g.id).entries(All) })
-		for i := 0; i < len(entries) && err == nil; i++ {
-			_, err = mending(s, func() (listed bool, err error) {
-				t := s.table(g.id)
-				if listed, err = t.lists(entries[i]); listed {
-					err = s.checkBlobs(t, entries[i])
-				}
-				return listed, err
-			})
-		}
-		if err != nil {
-			return err
-		}
+// strand sets aside every bundle of a table that lacks a blob.
+func (s *Store) strand(id tableID) error {
+	entries, err := mending(s, func() ([]entry, error) { return s.table(id).entries(All) })
+	for i := 0; i < len(entries) && err == nil; i++ {
+		_, err = mending(s, func() (listed bool, err error) {
+			t := s.table(id)
+			if listed, err = t.lists(entries[i]); listed {
+				err = s.checkBlobs(t, entries[i])
+			}
+			return listed, err
+		})
 	}
-	return nil
+	return err
 }

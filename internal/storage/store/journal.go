@@ -71,10 +71,9 @@ type journal struct {
 	doubtful bool
 
 	// unfinished is why the disk has not let the start do its work. Anyone may read it. Meanwhile
-	// late has the files that a replay has changed, and litter the files to remove.
+	// late has the files that a replay has changed.
 	unfinished atomic.Pointer[error]
 	late       map[fileID]bool
-	litter     []string
 
 	// salvaged has the names of the files of salvage, and adoptions counts the calls of [Store.adopt] since the last was made.
 	salvaged  []string

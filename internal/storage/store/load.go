@@ -36,15 +36,8 @@ func (s *Store) loadTable(id tableID, files []segment) (*table, error) {
 	}
 	slices.SortFunc(found, byID)
 
-	// Of two frames with one name, the earlier was damaged and fetched again. It
-	// is not in the index, since a stale one is written before its file grows.
-	latest := found[:0]
-	for i, e := range found {
-		if !slices.ContainsFunc(sharingID(found[i:]), func(later entry) bool { return t.sameName(e, later) }) {
-			latest = append(latest, e)
-		}
-	}
-	return t.with(latest, t.end), nil
+	// Of frames that share an id, a review finds out which are copies.
+	return t.with(slices.CompactFunc(found, func(a, b entry) bool { return a.id == b.id }), t.end), nil
 }
 
 // beliesIndex reports whether the data file may be another than was indexed, as after a restore over the folder.
@@ -64,21 +57,4 @@ func (t *table) beliesIndex() bool {
 		return damaged && !d.unreadable
 	}
 	return isWrong(slices.MaxFunc(page, byOffset)) || isWrong(slices.MinFunc(page, byOffset))
-}
-
-// sharingID returns the entries that follow the first and have its id.
-func sharingID(entries []entry) []entry {
-	end := 1
-	for end < len(entries) && entries[end].id == entries[0].id {
-		end++
-	}
-	return entries[1:end]
-}
-
-// sameName reports whether two frames have one name. If it cannot tell, both
-// stay listed until a read finds out which is damaged.
-func (t *table) sameName(a, b entry) bool {
-	first, errA := t.readHead(a)
-	second, errB := t.readHead(b)
-	return errA == nil && errB == nil && first.name == second.name
 }

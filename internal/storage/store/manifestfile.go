@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
@@ -20,12 +19,8 @@ type manifestCopy struct {
 }
 
 // openManifest reads all the manifests of a folder. One of an earlier version is given its files.
-func openManifest(f *folder) (*manifest, error) {
+func openManifest(f *folder, found listing) *manifest {
 	m := &manifest{folder: f, pages: map[tableID][]byte{}}
-	found, err := f.list()
-	if err != nil {
-		return nil, err
-	}
 	whole, sound, damaged := m.read(found.manifests)
 	// Version 4 had none if it had no bundles, and earlier versions never. Version 5 saves one before any other file.
 	first := len(sound) == 0 && !found.current && !slices.Contains(found.manifests, f.manifestOfVersion4())
@@ -47,7 +42,7 @@ func openManifest(f *folder) (*manifest, error) {
 	// A crash may have come between the two writes.
 	m.dirty = true
 	m.retire(found.manifests)
-	return m, nil
+	return m
 }
 
 // read merges those of some files that are sound, and reports whether any of them has lost nothing.
@@ -160,7 +155,3 @@ func (m *manifest) write(c *manifestCopy, b []byte) error {
 }
 
 func (f *folder) manifestOfVersion4() string { return manifestPrefix + "v3-" + f.tag }
-
-func (f *folder) isManifest(name string) bool {
-	return strings.HasPrefix(name, manifestPrefix) && strings.HasSuffix(name, f.tag)
-}

@@ -2,7 +2,6 @@ package store
 
 import (
 	"slices"
-	"time"
 
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -31,8 +30,6 @@ type omission struct {
 	cause cause
 	// missing is a blob that a bundle was set aside for, or nil until a start has found out.
 	missing *item.BlobHash
-	// since is when the disk first refused this process the bytes.
-	since time.Time
 	// accounted says that the manifest names every item that a gap may have.
 	accounted bool
 }

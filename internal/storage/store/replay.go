@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"strings"
 
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -14,25 +13,10 @@ import (
 // openJournal finishes the writes that a crash interrupted. It believes nothing
 // that the last process left to be durable, whatever reads show: that process
 // may have ended before an fsync, or after one that failed.
-func openJournal(f *folder, m *manifest) (*journal, error) {
-	j := &journal{folder: f, manifest: m, unsynced: map[fileID]bool{}, doubtful: true}
-	err := f.fs.Walk(func(name string, size int64) {
-		if name == f.journalFile {
-			j.size = size
-		} else if strings.HasPrefix(name, salvagePrefix) && strings.HasSuffix(name, j.tag) {
-			j.addSalvage(name)
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	j.length.Store(j.size)
-	if j.size > 0 {
+func openJournal(f *folder, m *manifest, found listing) *journal {
+	j := &journal{folder: f, manifest: m, size: found.journal, salvaged: found.salvage, unsynced: map[fileID]bool{}, doubtful: true}
+	if j.length.Store(j.size); j.size > 0 {
 		// Which files a damaged frame named is unknown, so all are synced.
-		found, err := f.list()
-		if err != nil {
-			return nil, err
-		}
 		for _, id := range found.data {
 			j.unsynced[id.fileID] = true
 		}
@@ -53,7 +37,7 @@ func openJournal(f *folder, m *manifest) (*journal, error) {
 	} else {
 		j.create()
 	}
-	return j, nil
+	return j
 }
 
 // create makes an empty journal if there is none, since its name tells earlier programs to
@@ -61,16 +45,6 @@ func openJournal(f *folder, m *manifest) (*journal, error) {
 func (j *journal) create() {
 	if _, err := j.fs.Size(j.journalFile); errors.Is(err, fs.ErrNotExist) && j.fs.WriteAt(j.journalFile, nil, 0) == nil {
 		_ = j.fs.SyncDir()
-	}
-}
-
-// clearAway removes files that a crash left behind. Until that has worked, the start is unfinished.
-func (j *journal) clearAway(litter []string) {
-	for j.litter = litter; len(j.litter) > 0; j.litter = j.litter[1:] {
-		if err := disk.IgnoreMissing(j.fs.Remove(j.litter[0])); err != nil {
-			j.unfinished.Store(&err)
-			return
-		}
 	}
 }
 
@@ -112,20 +86,12 @@ func (j *journal) replay() error {
 		case err != nil:
 			return err
 		case again:
-		case unread > j.surelyMended():
+		case unread > 1, unread > 0 && j.journalFile == j.journalOf(tableVersion): // which had no parity
 			return j.salvageWhole()
 		default:
 			return j.salvage(frames)
 		}
 	}
-}
-
-// surelyMended returns how many sectors the journal can do without, whichever program of its version wrote it.
-func (j *journal) surelyMended() int {
-	if j.journalFile != j.journalOf(tableVersion) {
-		return 1
-	}
-	return 0
 }
 
 // rewrite makes the journal's writes again, syncs them, and leaves none in the cache.
@@ -280,9 +246,6 @@ func (j *journal) fault() error {
 
 // catchUp finishes a start, once the journal is empty. It lists what has reached the data files since they were loaded.
 func (s *Store) catchUp() error {
-	if s.journal.clearAway(s.journal.litter); len(s.journal.litter) > 0 {
-		return s.journal.fault()
-	}
 	for id := range s.journal.late {
 		if err := s.relist(id.table, []segment{{gen: id.gen}}); err != nil {
 			return err

@@ -191,7 +191,7 @@ func (r *review) judge(o omission, checked bool) error {
 	case copied:
 		r.left = append(r.left, omission{entry: o.entry, cause: replaced})
 	case err != nil:
-		r.left = append(r.left, omission{entry: o.entry, cause: unreadable, since: o.since})
+		r.left = append(r.left, omission{entry: o.entry, cause: unreadable})
 	case missing != nil:
 		r.left = append(r.left, omission{entry: o.entry, cause: setAside, missing: missing})
 	default:
@@ -267,11 +267,7 @@ func (r *review) search(hole entry) error {
 		return err
 	}
 	for _, e := range uncovered(hole.off, hole.end(), frames) {
-		o := omission{entry: e, cause: gap}
-		if i := slices.IndexFunc(r.omitted, func(old omission) bool { return old.entry == e }); i >= 0 {
-			o.since = r.omitted[i].since
-		}
-		r.left = append(r.left, o)
+		r.left = append(r.left, omission{entry: e, cause: gap})
 	}
 	return nil
 }

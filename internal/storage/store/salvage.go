@@ -122,7 +122,7 @@ func (s *Store) dropStrays(shards []item.Shard) {
 // adoptFile reports whether the store has, or has disowned, all that a file holds. It adds what it has not to left.
 func (s *Store) adoptFile(name string, left *strays) (done bool) {
 	b, stored := batch{sound: map[frameName]bool{}}, true
-	var bundles []frameName
+	bundles := map[tableID]bool{}
 	disowned := func(n frameName) bool {
 		return !n.table.isCode() && slices.Contains(s.journal.disowned, n.table.shard())
 	}
@@ -145,7 +145,7 @@ func (s *Store) adoptFile(name string, left *strays) (done bool) {
 			return nil
 		}
 		if n.table.kind() == item.Bundle {
-			bundles = append(bundles, n)
+			bundles[n.table] = true
 		}
 		if lacking, err := s.lacks(&b, n); !lacking {
 			return err
@@ -173,7 +173,9 @@ func (s *Store) adoptFile(name string, left *strays) (done bool) {
 		unread, err = s.eachWrite(name, size, func(w write) error { return s.eachFrameOf(w, adopter) }, adopter)
 	}
 	flush()
-	s.checkAdopted(bundles)
+	for id := range bundles {
+		_ = s.strand(id) // Their code may have been in the damage. A read finds that out too.
+	}
 	if err == nil && unread == 0 {
 		return stored && !bodiless
 	}
@@ -185,20 +187,6 @@ func (s *Store) adoptFile(name string, left *strays) (done bool) {
 		left.readErr = fmt.Errorf("%s: %w", name, err)
 	}
 	return false
-}
-
-// checkAdopted sets aside the bundles whose code was in the damage, or is not yet in place.
-func (s *Store) checkAdopted(bundles []frameName) {
-	for _, n := range bundles {
-		_, _ = mending(s, func() (entry, error) {
-			t := s.table(n.table)
-			e, err := t.find(n.name)
-			if err == nil {
-				err = s.checkBlobs(t, e)
-			}
-			return e, err
-		})
-	}
 }
 
 // homeOf returns the table in which a sound frame belongs.

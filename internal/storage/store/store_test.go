@@ -156,7 +156,7 @@ func TestDropGivesTheRoomBack(t *testing.T) {
 	names, err := disk.List(mem)
 	must(t, err)
 	for name := range names {
-		if !strings.HasPrefix(name, "blobs") && !s.isManifest(name) && name != s.journalFile {
+		if !strings.HasPrefix(name, "blobs") && !s.isNamed(name, manifestPrefix) && name != s.journalFile {
 			t.Errorf("%s is left", name)
 		}
 	}

@@ -46,9 +46,9 @@ type table struct {
 	// missing has the bundles that the manifest has and the table does not list, and gone its files that are away or cut.
 	missing blockset.Set
 	gone    []segment
-	// readErr is why some of that is unread, and reviewAt is when to try it again.
-	readErr  error
-	reviewAt time.Time
+	// readErr is why some of that is unread. The disk last refused new bytes at unreadSince, and reviewAt is when to try again.
+	readErr               error
+	unreadSince, reviewAt time.Time
 }
 
 func (f *folder) emptyTable(id tableID) *table {

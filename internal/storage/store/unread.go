@@ -20,7 +20,6 @@ func (s *Store) reviewDue() (err error) {
 		}
 		// A failed read may be slow, so a file that still gives nothing is only sampled.
 		sampled := *s.table(t.id)
-		sampled.omitted = slices.Clone(sampled.omitted)
 		if s.ageUnread(&sampled); t.spotty || sampled.spotty || errors.Is(sampled.readErr, errPassed) {
 			err = cmp.Or(err, s.review(t.id))
 		} else {
@@ -32,22 +31,13 @@ func (s *Store) reviewDue() (err error) {
 
 // ageUnread works out when to try an unpublished table's unread bytes again.
 func (s *Store) ageUnread(t *table) {
-	now, wait := time.Now(), longestWait
-	t.readErr = nil
-	for i := range t.omitted {
-		o := &t.omitted[i]
-		if !o.unread() {
-			continue
-		}
-		if t.readErr == nil {
-			s.diagnose(t, o.entry)
-		}
-		if o.since.IsZero() {
-			o.since = now
-		}
-		wait = min(wait, now.Sub(o.since)/8)
+	if i := slices.IndexFunc(t.omitted, omission.unread); i >= 0 {
+		s.diagnose(t, t.omitted[i].entry)
+		t.unreadSince = cmp.Or(t.unreadSince, time.Now())
+		t.reviewAt = time.Now().Add(min(time.Since(t.unreadSince)/8, longestWait))
+	} else {
+		t.readErr, t.unreadSince = nil, time.Time{}
 	}
-	t.reviewAt = now.Add(wait)
 }
 
 // diagnose finds out, for an unpublished table, why and how widely the disk refuses bytes, of which e is some.
