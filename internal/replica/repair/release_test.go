@@ -358,7 +358,7 @@ func TestALastHolderDoesNotRetireWithDataThatItCannotRead(t *testing.T) {
 }
 
 func TestALastHolderDoesNotRetireOverFilesThatWereAway(t *testing.T) {
-	for name, hasRoll := range map[string]bool{"still away": true, "back, and on no roll": false} {
+	for name, hasRoll := range map[string]bool{"still away": true, "and the manifest too": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
@@ -380,9 +380,8 @@ func TestALastHolderDoesNotRetireOverFilesThatWereAway(t *testing.T) {
 					node.Disk = disktest.NewMem()
 				}
 				n.Start(n.Nodes...)
-				if time.Sleep(time.Minute); hasRoll {
-					mustWait(t, last, 5*time.Minute, custody.Unread)
-				}
+				time.Sleep(time.Minute)
+				mustWait(t, last, 5*time.Minute, custody.Unread)
 				for name := range files {
 					data, unread := disk.ReadFile(backup, name)
 					err = errors.Join(err, unread, last.Disk.WriteAt(name, data, 0))

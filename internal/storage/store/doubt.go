@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -73,8 +74,12 @@ func (s *Store) unaccounted() []string {
 	if s.manifest.lost.Load() {
 		files = append(files, manifestPrefix+"*")
 	}
-	if s.unlisted() != nil {
-		files = append(files, ".")
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.listErr != nil {
+		return append(files, ".")
+	} else if s.foreign != "" {
+		return append(files, s.foreign)
 	}
 	return files
 }
@@ -135,6 +140,8 @@ type Omissions struct {
 	SetAside int
 	// Awaited names a file that is missing or has lost bundles, if there is one.
 	Awaited string
+	// Unaccounted names the files, if any, for want of which the store cannot tell what it has held. No shard can then be dropped.
+	Unaccounted string
 }
 
 func (s *Store) omissions() (n Omissions) {
@@ -142,9 +149,7 @@ func (s *Store) omissions() (n Omissions) {
 	if n.Unread = len(strays.unread); strays.readErr != nil {
 		n.ReadError = strays.readErr.Error()
 	}
-	if s.manifest.lost.Load() {
-		n.Awaited = manifestPrefix + "*"
-	}
+	n.Unaccounted = strings.Join(s.unaccounted(), ", ")
 	for _, t := range s.troubledTables() {
 		aside, unread := map[uint64]bool{}, 0 // by block
 		for _, o := range t.omitted {

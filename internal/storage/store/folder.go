@@ -118,7 +118,7 @@ func findFolder(fsys disk.FS) (folder, error) {
 		case m[4] != tableVersion && (m[1] != "" || !slices.Contains(folderVersions, m[4])):
 			refusal = fmt.Errorf("%s has format %s, and this program reads formats %s to %s", name, m[4], tableVersion, folderVersion)
 		case f.tag != "" && f.tag != m[5]:
-			refusal = fmt.Errorf("the folder mixes the files of two peers, %s and %s", f.tag, m[5])
+			refusal = fmt.Errorf("the folder mixes the files of two peers, %s and %s: move those of one to a folder of their own, where a second peer can serve or retire them", f.tag, m[5])
 		default:
 			if f.tag, f.salt = m[5], salt(parseHex(m[6])); m[1] == "" {
 				journals[name] = size
@@ -174,8 +174,10 @@ type listing struct {
 	// data is in order.
 	data               []sizedFile
 	manifests, salvage []string
-	// journal is its size.
-	journal int64
+	hasJournal         bool
+	journalSize        int64
+	// foreign names a file of another store, if there is one.
+	foreign string
 	// litter is what a crash left half made or half removed.
 	litter []string
 	// current says that a file was made by this version, after its manifest.
@@ -186,9 +188,9 @@ type listing struct {
 
 var fileSeed = maphash.MakeSeed()
 
-// digestOfFile is zero but for data files and the journal.
+// digestOfFile is zero but for data files, the journal and manifests.
 func digestOfFile(name string, size int64) uint64 {
-	if !strings.HasSuffix(name, ".data") {
+	if !strings.HasSuffix(name, ".data") && !strings.HasPrefix(name, manifestPrefix) {
 		return 0
 	}
 	return scramble(maphash.String(fileSeed, name) + uint64(size))
@@ -206,7 +208,7 @@ func (f *folder) list() (l listing, err error) {
 		l.digest += digestOfFile(name, size)
 		switch l.current = l.current || name == journal; {
 		case name == f.journalFile:
-			l.journal = size
+			l.hasJournal, l.journalSize = true, size
 		case f.isNamed(name, manifestPrefix):
 			l.manifests = append(l.manifests, name)
 		case f.isNamed(name, salvagePrefix):
@@ -215,6 +217,9 @@ func (f *folder) list() (l listing, err error) {
 			l.litter = append(l.litter, name)
 		}
 		m := filePattern.FindStringSubmatch(name)
+		if m != nil && m[5] != f.tag && m[7] == ".data" {
+			l.foreign = max(l.foreign, name)
+		}
 		if m == nil || m[1] == "" || !slices.Contains(kindNames[:], m[1]) {
 			return
 		}

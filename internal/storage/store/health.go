@@ -73,10 +73,10 @@ func (s *Store) checkFolder() error {
 		err = cmp.Or(probeErr, err)
 	}
 	s.mu.Lock()
-	if (err == nil) != (s.listErr == nil) {
+	if (err == nil) != (s.listErr == nil) || found.foreign != s.foreign {
 		s.version.Add(1)
 	}
-	s.listErr = err
+	s.listErr, s.foreign = err, found.foreign
 	s.mu.Unlock()
 	if err != nil {
 		return err
@@ -87,10 +87,13 @@ func (s *Store) checkFolder() error {
 		}
 		if err == nil {
 			s.manifest.lost.Store(false)
-			s.manifest.retire(found.manifests)
-			s.manifest.dirty = true
+			s.manifest.obsolete, s.manifest.dirty = s.manifest.others(found.manifests), true
 			s.version.Add(1)
 		}
+	}
+	if len(found.manifests)-len(s.manifest.others(found.manifests)) < len(s.manifest.copies) {
+		s.manifest.dirty = true // Memory may have the last record.
+		_ = s.manifest.save()   // The quota keeps the fault.
 	}
 	lostCode := false
 	for _, id := range found.tables(s.tableIDs) {

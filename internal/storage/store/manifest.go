@@ -75,8 +75,10 @@ type manifest struct {
 	// size bounds that of the pages in a file.
 	size  int
 	dirty bool
-	// lost says that an earlier manifest is missing or unreadable, so the store may have held anything.
+	// lost says that an earlier manifest is missing or unreadable, or its journal was missing, so the store may have held anything.
 	lost atomic.Bool
+	// journaled says that a journal may have writes that the files lack. It is false once a store is closed.
+	journaled bool
 
 	// copies are written in place and in this order, which needs no room and leaves one whole in a crash.
 	copies [2]manifestCopy
@@ -145,11 +147,17 @@ func (m *manifest) tables() iter.Seq[tableID] {
 
 const manifestHeadSize = sumSize + 4 + 1
 
-// encode returns a checksum, the length that it covers, whether an earlier manifest is lost, and the pages.
+// The bits of the last byte of that head.
+const lostBit, journaledBit = 1, 2
+
+// encode returns a checksum, the length that it covers, those bits, and the pages.
 func (m *manifest) encode() []byte {
 	b := make([]byte, manifestHeadSize, manifestHeadSize+m.size)
 	if m.lost.Load() {
-		b[manifestHeadSize-1] = 1
+		b[manifestHeadSize-1] |= lostBit
+	}
+	if m.journaled {
+		b[manifestHeadSize-1] |= journaledBit
 	}
 	for _, page := range slices.Sorted(maps.Keys(m.pages)) {
 		b = codec.AppendBytes(appendUvarints(b, uint64(page)), m.pages[page])
@@ -180,7 +188,8 @@ func (m *manifest) merge(b []byte) (lost, sound bool) {
 			}
 		}
 	}
-	return b[manifestHeadSize-1] != 0, true
+	m.journaled = m.journaled || b[manifestHeadSize-1]&journaledBit != 0
+	return b[manifestHeadSize-1]&lostBit != 0, true
 }
 
 // mergeVersion4 is merge for the file in which version 4 listed its bundles.

@@ -230,12 +230,20 @@ func TestAGoodCopyOfAFileBringsEveryBlockBack(t *testing.T) {
 				if err := s.DropProved(listed(t, s, awayShard)); !errors.Is(err, ErrUnproved) || len(s.Doubts()) == 0 {
 					t.Errorf("it lists %d of %d blocks, drops them with %v, and doubts %v", len(served(t, s, mine)), len(mine), err, s.Doubts())
 				}
-				must(t, errors.Join(s.Drop(allButAway...), s.Tidy(), s.Close()))
+				lost := c.manifest == "damaged" || c.manifest == "away"
+				if err := s.Drop(allButAway...); lost != errors.Is(err, ErrUnproved) || !lost && err != nil {
+					t.Errorf("dropping the other shards gives %v", err)
+				}
+				must(t, errors.Join(s.Tidy(), s.Close()))
+				want := mine
+				if lost {
+					want = items
+				}
 				if len(open(t, mem, roomy).Doubts()) == 0 {
 					t.Error("a restart ends the doubt")
 				}
 				must(t, disk.Replace(mem, name, good))
-				holdsExactly(t, open(t, mem, roomy), mine)
+				holdsExactly(t, open(t, mem, roomy), want)
 			})
 		})
 	}
@@ -254,7 +262,7 @@ func TestALostManifestStopsEveryDropUntilItIsBack(t *testing.T) {
 		must(t, open(t, mem, roomy).Put(fresh))
 		mem = mem.PowerLoss(nil)
 		s := open(t, mem, roomy)
-		if err := s.DropProved(listed(t, s, 1)); !errors.Is(err, ErrUnproved) || len(s.Doubts()) != 8 || s.Stats().Awaited != "roll.*" {
+		if err := s.DropProved(listed(t, s, 1)); !errors.Is(err, ErrUnproved) || len(s.Doubts()) != 8 || s.Stats().Unaccounted != "roll.*" {
 			t.Fatalf("the drop gives %v, with the doubts %v", err, s.Doubts())
 		}
 		if must(t, disk.Replace(mem, name, saved)); restart {

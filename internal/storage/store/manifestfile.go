@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 
@@ -24,7 +25,8 @@ func openManifest(f *folder, found listing) *manifest {
 	whole, sound, damaged := m.read(found.manifests)
 	// Version 4 had none if it had no bundles, and earlier versions never. Version 5 saves one before any other file.
 	first := len(sound) == 0 && !found.current && !slices.Contains(found.manifests, f.manifestOfVersion4())
-	m.lost.Store(!whole && !first)
+	// A journal that cannot be read becomes a file of salvage.
+	m.lost.Store(!whole && !first || m.journaled && !found.hasJournal && len(found.salvage) == 0)
 	if !found.current {
 		for _, file := range found.data {
 			if file.gen == 0 {
@@ -41,7 +43,9 @@ func openManifest(f *folder, found listing) *manifest {
 	m.room = max(m.copies[0].size, m.copies[1].size)
 	// A crash may have come between the two writes.
 	m.dirty = true
-	m.retire(found.manifests)
+	if whole || first {
+		m.obsolete = m.others(found.manifests) // none of which is the lost one
+	}
 	return m
 }
 
@@ -66,13 +70,6 @@ func (m *manifest) read(names []string) (whole bool, sound, damaged []manifestCo
 // others returns the names that are not those of the copies.
 func (m *manifest) others(names []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == m.copies[0].name || name == m.copies[1].name })
-}
-
-// retire has the next save remove other manifests, unless one of them may be the lost one.
-func (m *manifest) retire(names []string) {
-	if !m.lost.Load() {
-		m.obsolete = m.others(names)
-	}
 }
 
 // regain looks for the lost manifest among a folder's, and reports whether it is back.
@@ -131,6 +128,11 @@ func (m *manifest) save() error {
 }
 
 func (m *manifest) write(c *manifestCopy, b []byte) error {
+	if c.name != "" {
+		if _, err := m.fs.Size(c.name); errors.Is(err, fs.ErrNotExist) {
+			*c = manifestCopy{}
+		}
+	}
 	c.name = cmp.Or(c.name, fmt.Sprintf("%s%08x.v%s-%s", manifestPrefix, rand.Uint32(), folderVersion, m.tag))
 	if c.size < max(len(b), m.room) {
 		b = append(b, make([]byte, max(m.room, int(sectorEnd(int64(len(b)))))-len(b))...)

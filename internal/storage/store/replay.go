@@ -14,7 +14,7 @@ import (
 // that the last process left to be durable, whatever reads show: that process
 // may have ended before an fsync, or after one that failed.
 func openJournal(f *folder, m *manifest, found listing) *journal {
-	j := &journal{folder: f, manifest: m, size: found.journal, salvaged: found.salvage, unsynced: map[fileID]bool{}, doubtful: true}
+	j := &journal{folder: f, manifest: m, size: found.journalSize, salvaged: found.salvage, unsynced: map[fileID]bool{}, doubtful: true}
 	if j.length.Store(j.size); j.size > 0 {
 		// Which files a damaged frame named is unknown, so all are synced.
 		for _, id := range found.data {

@@ -53,6 +53,7 @@ func (j *journal) salvageWhole() error {
 	}
 	j.addSalvage(name)
 	j.size = 0
+	j.create()
 	return j.fs.SyncDir()
 }
 

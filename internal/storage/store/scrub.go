@@ -37,8 +37,10 @@ func (s *Store) Scrub(budget int64) (passed bool, err error) {
 func (s *Store) scrubTable(id tableID, budget *int64) (finished bool, err error) {
 	if s.scrubbed.table != id || !s.scrubbed.begun {
 		s.scrubbed = scrubCursor{table: id, begun: true}
-		if err := s.lookAgain(id); err != nil {
-			return false, err
+		if !s.table(id).whole() {
+			if err := s.change(func() error { return s.review(id) }); err != nil {
+				return false, err
+			}
 		}
 	}
 	return view(s, func() (finished bool, err error) {
@@ -92,14 +94,6 @@ func (s *Store) scrubSpan(t *table, entries []entry, budget *int64) ([]entry, er
 		s.scrubbed.off = e.end()
 	}
 	return entries[n:], nil
-}
-
-// lookAgain reviews a table that does not list all its file.
-func (s *Store) lookAgain(id tableID) error {
-	if s.table(id).whole() {
-		return nil
-	}
-	return s.change(func() error { return s.review(id) })
 }
 
 func (s *Store) checkBlobs(t *table, e entry) error {

@@ -136,7 +136,7 @@ func (s *Store) survey(id tableID, found []segment) (*table, error) {
 // left it, or else a new one. So a good copy can replace a harmed file, and a file can take its time to arrive.
 func (s *Store) appendable(t *table) (*table, error) {
 	written := s.manifest.holding(t.id).files
-	if n := len(written); n > 0 && t.dataFile != "" && t.last() == written[n-1] && !t.harmed && t.last().size < maxFileSize {
+	if n := len(written); n > 0 && t.dataFile != "" && t.last() == written[n-1] && !t.harmed && t.last().size < cmp.Or(s.config.fileSize, maxFileSize) {
 		if size, err := s.sizeOf(t.dataFile); err != nil || size == t.last().size {
 			return t, err
 		}

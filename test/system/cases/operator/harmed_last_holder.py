@@ -55,7 +55,6 @@ def body():
     node(*network(PEERS, 1), blocks=BLOCKS)
     for i in PEERS:
         peer(i)
-    ready(PEERS)
     bridge("--to", BLOCKS).wait(150)
     wait("the last holder to have all", lambda: status(last).get("bundles", 0) >= BLOCKS)
     stop(*names(others))

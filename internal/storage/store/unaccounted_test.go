@@ -1,0 +1,122 @@
+package store
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
+)
+
+// Whenever the power goes, a journal that is then removed takes no confirmed bundle along unnoticed.
+func TestAJournalThatIsGoneAfterACrashIsMissed(t *testing.T) {
+	for n, reached := 0, new(true); *reached; n++ {
+		mem, l := disktest.NewMem(), newLife()
+		s := open(t, mem, roomy)
+		reached = failAt(mem, n, forever, disktest.ErrPowerLost)
+		l.run(s)
+		mem = mem.PowerLoss(rand.New(rand.NewPCG(uint64(n), 8)))
+		if lost := open(t, mem.Clone(), roomy).Stats().Unaccounted; lost != "" {
+			t.Fatalf("after change %d, with its journal, the store misses %s", n, lost)
+		}
+		takeOut(t, mem, "journal")
+		must(t, open(t, mem, roomy).Close())
+		s = open(t, mem, roomy)
+		if len(served(t, s, l.confirmed)) < len(l.confirmed) && !errors.Is(s.Drop(0), ErrUnproved) {
+			t.Fatalf("after change %d, confirmed items are gone, and the doubts are %v", n, s.Doubts())
+		}
+	}
+}
+
+func TestAClosedStoreDoesWithoutItsJournal(t *testing.T) {
+	items := newMaker(96).blocks(0, 16, 500, 2)
+	mem := filled(t, items, false)
+	takeOut(t, mem, "journal")
+	s := open(t, mem, roomy)
+	if holdsExactly(t, s, items); len(s.Doubts()) > 0 {
+		t.Errorf("the doubts are %v", s.Doubts())
+	}
+}
+
+func TestARunningStoreSavesAManifestThatIsHarmed(t *testing.T) {
+	for _, how := range []string{"removed, and a kill", "removed", "damaged"} {
+		mem := filled(t, newMaker(97).blocks(0, 32, 500, 0), false)
+		takeOut(t, mem, "bundles-000003")
+		s := open(t, mem, roomy)
+		if must(t, s.Tidy()); how == "damaged" {
+			flip(t, mem, s.manifest.copies[0].name, 12)
+			flip(t, mem, s.manifest.copies[1].name, 12)
+		} else {
+			takeOut(t, mem, "roll")
+		}
+		if strings.HasSuffix(how, "kill") {
+			must(t, s.Tidy())
+		} else {
+			must(t, s.Close())
+		}
+		if d := open(t, mem.PowerLoss(nil), roomy).Doubts(); len(d) != 1 || d[0].Unknown || len(d[0].Items) != 4 {
+			t.Errorf("%s: the doubts are %+v", how, d)
+		}
+	}
+}
+
+// A peer that has found none of its store's files begins another store. Then they are put back.
+func TestTheFilesOfAnotherStoreAreInDoubt(t *testing.T) {
+	mem := filled(t, newMaker(98).blocks(0, 16, 500, 2), false)
+	putBack := takeOut(t, mem, "")
+	s := open(t, mem, roomy)
+	must(t, s.Tidy())
+	own, version := mustList(t, mem), s.Version()
+	putBack(1)
+	if must(t, s.Tidy()); s.Version() == version || !slices.ContainsFunc(s.Doubts(), func(d Doubt) bool { return d.Unknown }) {
+		t.Errorf("the doubts are %v", s.Doubts())
+	}
+	for name := range mustList(t, mem) {
+		if _, ok := own[name]; !ok {
+			must(t, mem.Remove(name))
+		}
+	}
+	if must(t, s.Tidy()); len(s.Doubts()) > 0 {
+		t.Errorf("with the files moved out, the doubts are %v", s.Doubts())
+	}
+}
+
+func TestAFullFileIsFollowedByAnother(t *testing.T) {
+	config, items := testConfig, outside(newMaker(99).blocks(0, 96, 5000, 16), allButAway...)
+	config.fileSize = 2000
+	for n, reached := 0, new(true); *reached; n++ {
+		mem, confirmed := disktest.NewMem(), 0
+		s, err := tryOpen(mem, roomy, config)
+		must(t, err)
+		reached = failAt(mem, n, forever, disktest.ErrPowerLost)
+		for batch := range slices.Chunk(items, 9) {
+			if errors.Join(s.Put(batch), indexAll(s)) != nil {
+				break
+			}
+			confirmed += len(batch)
+		}
+		mem = mem.PowerLoss(rand.New(rand.NewPCG(uint64(n), 9)))
+		s, err = tryOpen(mem, roomy, config)
+		must(t, err)
+		servesAll(t, s, items[:confirmed])
+		for batch := range slices.Chunk(items, 9) {
+			must(t, s.Put(batch))
+		}
+		scrubAll(t, s)
+		if holdsExactly(t, s, items); len(s.Doubts()) > 0 || len(s.table(tableOf(item.Bundle, awayShard)).files()) < 2 {
+			t.Fatalf("after change %d, the doubts are %v, and the files %v", n, s.Doubts(), mustList(t, mem))
+		}
+		must(t, s.Drop(awayShard))
+		names, err := disk.List(mem)
+		must(t, err)
+		for name := range names {
+			if strings.HasPrefix(name, "bundles") || strings.HasPrefix(name, "locators") {
+				t.Fatalf("after change %d, a drop leaves %s", n, name)
+			}
+		}
+	}
+}
