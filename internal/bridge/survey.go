@@ -36,6 +36,7 @@ func (b *Bridge) followPeers(ctx context.Context, formed func()) error {
 		}
 		before := b.table.Len()
 		answered = b.table.Survey(ctx, logsync.Native(b.endpoint, b.cfg.Root), b.cfg.Root.Bootstrap, saved)
+		b.table.VetRivals(ctx, b.endpoint)
 		b.placer.meet()
 		peers := b.table.Len()
 		pause = min(2*pause, 5*time.Second+time.Duration(peers)*4*time.Millisecond)

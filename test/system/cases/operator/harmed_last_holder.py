@@ -47,7 +47,7 @@ def retire(folder, *flags):
         if since and time.time() - since > 10:
             return kill("retire")
         time.sleep(0.2)
-    raise Setup("retire neither ends nor names missing data: " + health(PEERS[0]) + "\n" + log("retire"))
+    raise Setup("retire neither ends nor names missing data: " + health(PEERS[0]))
 
 
 def body():
@@ -57,6 +57,7 @@ def body():
         peer(i)
     bridge("--to", BLOCKS).wait(150)
     wait("the last holder to have all", lambda: status(last).get("bundles", 0) >= BLOCKS)
+    wait("its count of hosts", lambda: os.path.exists(folder + "/hosts"))  # without which it gives them 5 minutes
     stop(*names(others))
     stop(folder, sig=signal.SIGKILL if WHEN == "killed" else signal.SIGTERM)
     sh("rm " + " ".join(name + "/*.v[2-5]-*" for name in names(others)))
