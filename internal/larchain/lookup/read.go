@@ -105,7 +105,7 @@ func (r *read) run(ctx context.Context) error {
 			steps, err = r.pass(ctx, nil, term, 1)
 		}
 		if err == nil {
-			_, err = each(ctx, r.plan(steps, t), r.askPiece)
+			err = r.askPieces(ctx, r.plan(steps, t))
 		}
 	}
 	if err != nil {
@@ -122,7 +122,7 @@ func (r *read) pass(ctx context.Context, questions []chainindex.PieceQuestion, t
 	var wg sync.WaitGroup
 	var hintErr error
 	wg.Go(func() { steps, hintErr = r.steps(hinting, term, r.state.block+1, r.poll(holders)) })
-	_, err = each(ctx, questions, r.askPiece)
+	err = r.askPieces(ctx, questions)
 	if _, lacking := r.next(); err != nil || !lacking {
 		stop()
 		wg.Wait()
@@ -180,6 +180,22 @@ func (r *read) plan(steps []step, t target) (questions []chainindex.PieceQuestio
 		}
 	}
 	return append(questions, chainindex.PieceQuestion{From: from, Code: code})
+}
+
+// askPieces asks side by side, and stops waiting once the read is complete.
+func (r *read) askPieces(ctx context.Context, questions []chainindex.PieceQuestion) error {
+	errComplete := errors.New("the read is complete")
+	_, err := each(ctx, questions, func(ctx context.Context, q chainindex.PieceQuestion) (larchain.Header, error) {
+		header, err := r.askPiece(ctx, q)
+		if _, lacking := r.next(); !lacking {
+			err = errComplete
+		}
+		return header, err
+	})
+	if errors.Is(err, errComplete) {
+		return nil
+	}
+	return err
 }
 
 // askPiece files one holder's piece, if it has one.

@@ -36,7 +36,7 @@ var (
 // A Builder keeps the index of a chain from block 0 on. One goroutine may call
 // [Builder.Add] and [Builder.Commit], while any others read committed tables.
 //
-// Its memory does not depend on the blocks: under 32 MB while it merges the largest table.
+// Its memory does not depend on the blocks. Most of it is the tree of a table of the top level: 19 MB, while that is merged.
 type Builder struct {
 	fs        disk.FS
 	committed atomic.Uint64
