@@ -20,7 +20,7 @@ import (
 // Verify checks an evidence file against a root. It calls link, which may be nil, only if the file is too old
 // to reach the root's pin. The result shares the file's memory. Every error is a [*query.Refusal], unless link was cancelled.
 func Verify(root *history.Root, file []byte, link evidence.Linker) (*query.Result, error) {
-	claim, err := evidence.VerifyLinking(root, file, link)
+	claim, err := evidence.Verify(root, file, link)
 	if short, ok := errors.AsType[*history.Unlinked](err); ok {
 		return nil, query.Refuse(query.Unavailable, "the evidence is older than the root file: %v. "+
 			"It verifies offline with the root file that it was made with, or any of this network that pins block %d or an earlier one", err, short.Size()-1)
