@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -111,13 +112,13 @@ func (c *larchainNodeCmd) Run(ctx context.Context) (err error) {
 	return tasks.Wait()
 }
 
-// open builds the chain, and returns it with the root file that was at --root-out, or nil.
+// open builds the chain, and returns it with the root file that was last published, or nil.
 func (c *larchainNodeCmd) open(ctx context.Context) (*archive.Archive, *history.Root, error) {
 	attesters, err := c.attesters()
 	if err != nil {
 		return nil, nil, err
 	}
-	published, _, err := c.Root.published()
+	published, err := c.lastRoot(attesters)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -142,6 +143,29 @@ func (c *larchainNodeCmd) open(ctx context.Context) (*archive.Archive, *history.
 	return a, published, err
 }
 
+// rootCopy describes the folder's copy of the root file.
+func (c *larchainNodeCmd) rootCopy() rootFlags {
+	kept := c.Root
+	if kept.RootOut = filepath.Join(c.Data, "published.json"); c.Data == "" || c.Root.RootOut == "" {
+		kept.RootOut = ""
+	}
+	return kept
+}
+
+// lastRoot returns the file at --root-out or, if that is gone, the folder's copy under today's flags. A newer pin would
+// hide blocks that their holders cannot link to it, so only "tracewell pin" makes one. Other attesters have no root yet.
+func (c *larchainNodeCmd) lastRoot(attesters []ed25519.PublicKey) (*history.Root, error) {
+	root, found, err := c.Root.published()
+	if found || err != nil {
+		return root, err
+	}
+	if root, found, err = c.rootCopy().published(); !found || !root.HasAttesters(attesters) {
+		return nil, err
+	}
+	root.ShardBits, root.Hosts = c.Root.ShardBits, c.Root.hostRule()
+	return root, nil
+}
+
 // checkRoot refuses a root file that is not this node's.
 func (c *larchainNodeCmd) checkRoot(published *history.Root, attesters []ed25519.PublicKey) error {
 	switch {
@@ -155,5 +179,9 @@ func (c *larchainNodeCmd) checkRoot(published *history.Root, attesters []ed25519
 
 // publish writes the root file, in place of old unless that is nil.
 func (c *larchainNodeCmd) publish(a *archive.Archive, old *history.Root) error {
-	return c.Root.write(*a.Root(c.Root.ShardBits, c.Root.hostRule(), nil), old)
+	root := *a.Root(c.Root.ShardBits, c.Root.hostRule(), nil)
+	if err := c.rootCopy().write(root, old); err != nil {
+		return err
+	}
+	return c.Root.write(root, old)
 }

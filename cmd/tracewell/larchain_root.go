@@ -70,7 +70,7 @@ func (f rootFlags) write(root history.Root, old *history.Root) error {
 	if root.Bootstrap = f.Bootstrap; old != nil && len(f.Bootstrap) == 0 {
 		root.Bootstrap = old.Bootstrap
 	}
-	if f.RootOut == "" || old != nil && bytes.Equal(old.Marshal(), root.Marshal()) {
+	if there, found, _ := f.published(); f.RootOut == "" || found && bytes.Equal(there.Marshal(), root.Marshal()) {
 		return nil
 	}
 	return disk.Publish(f.RootOut, root.Marshal())

@@ -118,6 +118,35 @@ func TestARestartedNodeKeepsItsRootFile(t *testing.T) {
 	})
 }
 
+// Nobody has been given the link to a newer pin.
+func TestARemovedRootFileComesBackWithItsPin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := smallNode(t)
+		wantPin := func(size uint64) {
+			t.Helper()
+			noError(t, os.Remove(node.Root.RootOut))
+			_, err := runNode(t, node, func(a *archive.Archive) { noError(t, a.Mine(20)) })
+			noError(t, err)
+			if root, err := history.LoadRoot(node.Root.RootOut); err != nil || root.Anchor().Size() != size || root.Hosts != node.Root.hostRule() {
+				t.Fatalf("got %+v, %v; want a pin of %d blocks", root, err, size)
+			}
+		}
+		_, err := runNode(t, node, func(a *archive.Archive) { noError(t, a.Mine(20)) })
+		noError(t, err)
+		wantPin(6)
+		node.Root.Hosts = history.BySubnet
+		wantPin(6)
+
+		a, err := startNode(t, node)
+		noError(t, err)
+		renewed := a.Root(node.Root.ShardBits, node.Root.hostRule(), nil)
+		noError(t, os.WriteFile(node.Root.RootOut, renewed.Marshal(), 0o600))
+		_, err = runNode(t, node, func(a *archive.Archive) { noError(t, a.Mine(20)) })
+		noError(t, err)
+		wantPin(renewed.Anchor().Size())
+	})
+}
+
 func TestANodeReplacesNoOtherNetworksRootFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for want, mistake := range map[string]func(*larchainNodeCmd){

@@ -45,7 +45,8 @@ func keyFile(attester int) string { return fmt.Sprintf("attester-%d.key", attest
 func holdsNoKey(dir disk.FS) error {
 	for i := range UsualAttesters {
 		if _, err := dir.Size(keyFile(i)); err == nil {
-			return fmt.Errorf(`it holds %s, and a node's folder must hold no key; "tracewell larchain move-keys" gives the keys to attesters`, keyFile(i))
+			return fmt.Errorf(`it holds %s, and a node's folder must hold no key. If attesters have these keys already, as when this is a backup, `+
+				`delete the key files. If not, "tracewell larchain move-keys" hands them over`, keyFile(i))
 		} else if disk.IgnoreMissing(err) != nil {
 			return err
 		}
