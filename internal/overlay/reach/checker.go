@@ -88,8 +88,9 @@ type Checker struct {
 	mu      sync.Mutex
 	addr    netip.AddrPort // in use, or last tried
 	verdict verdict
-	// visitor is a host that got through although this peer had not called it. A verdict of unreachable clears it.
-	visitor netip.AddrPort
+	// visitor is the last host that got through, at visitedAt, although this peer had not called it. A verdict of unreachable clears it.
+	visitor   netip.AddrPort
+	visitedAt time.Time
 	// stalled counts the observations since the last new voter that elected no address.
 	stalled int
 	turn    int // among the ports to try
@@ -144,16 +145,12 @@ func (k *Checker) State() (netip.AddrPort, wire.Reach) {
 	return k.addr, k.verdict.reach
 }
 
-// Visited reports whether a stranger has got through. A peer can be reachable
+// Visited reports whether a stranger has got through within [passHolds], since a port may be closed at any time. A peer can be reachable
 // without that: where there are no strangers, hosts that it has called have to do.
 func (k *Checker) Visited() bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.visited()
-}
-
-func (k *Checker) visited() bool {
-	return k.visitor.IsValid() && k.addr.IsValid() && isOutside(k.visitor, k.addr)
+	return k.visitor.IsValid() && k.addr.IsValid() && isOutside(k.visitor, k.addr) && time.Since(k.visitedAt) < passHolds
 }
 
 // nudge has a peer without a verdict try again soon, since it has heard of another.
@@ -227,7 +224,7 @@ func (k *Checker) dialed(number wire.Dial, from netip.AddrPort) {
 		}
 		beat.Signal(d.arrived)
 		if k.isStranger(from, d.addr, RouterMemory) {
-			k.addr, k.visitor = d.addr, from
+			k.addr, k.visitor, k.visitedAt = d.addr, from, time.Now()
 			k.verdict.reached()
 			d.pass()
 		}
@@ -245,8 +242,8 @@ func (k *Checker) CalledBy(from netip.AddrPort) {
 	if k.addr.IsValid() && !k.isStranger(from, k.addr, LongestMemory) || time.Now().Before(k.cfg.FilteredUntil) {
 		return
 	}
-	if k.verdict.reach != wire.Unreachable && !k.visited() {
-		k.visitor = from
+	if k.verdict.reach != wire.Unreachable {
+		k.visitor, k.visitedAt = from, time.Now()
 	}
 	switch {
 	case k.verdict.reach == wire.Unchecked:

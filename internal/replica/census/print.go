@@ -7,7 +7,7 @@ import (
 	"text/tabwriter"
 )
 
-const unconfirmedAdvice = "that no stranger is known to have reached. This machine runs a peer, so it is no stranger: run this once on one that does not"
+const unconfirmedAdvice = "that no stranger has reached lately. This machine runs a peer, so it is no stranger: run this on one that does not"
 
 // Print writes the census for a person to read.
 func (c *Census) Print(w io.Writer) error {

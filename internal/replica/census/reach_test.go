@@ -93,6 +93,33 @@ func TestACheckFromBesideAPeerPassesOnlyOnCopiesThatStrangersHaveReached(t *test
 	}
 }
 
+// checkAfterAPortCloses checks five hosts from beside a peer, some time after the fifth has lost its port at the router.
+func checkAfterAPortCloses(t *testing.T, wait time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		var socket *netsim.Conn
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 5, ShardBits: 2, Blocks: 8, Configure: func(node *peertest.Node, cfg *peer.Config) {
+			if cfg.Wrap = namingNoDialers; node.Index == 4 {
+				socket = cfg.Conn.(*netsim.Conn)
+			}
+		}})
+		time.Sleep(5 * time.Minute)
+		beside, limits := takerBeside(t, n), census.Limits{Grace: 30 * time.Second}
+		if c, err := beside.Check(t.Context(), limits); err != nil || len(c.Problems) > 0 {
+			t.Fatalf("while the port is open: %+v, %v", c, err)
+		}
+		socket.BehindRouter()
+		time.Sleep(wait)
+		if c, err := beside.Check(t.Context(), limits); err == nil && len(c.Problems) == 0 {
+			t.Errorf("the check passes, with copies %v", c.Copies)
+		}
+	})
+}
+
+func TestAStrangersVisitIsNotBelievedForGood(t *testing.T) {
+	t.Parallel()
+	checkAfterAPortCloses(t, 30*time.Minute)
+}
+
 // It has had its visitors, and then admits only the machine of the census.
 func TestDialersFindAPeerThatHasShutStrangersOut(t *testing.T) {
 	t.Parallel()

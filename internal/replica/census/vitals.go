@@ -20,7 +20,7 @@ type Vitals struct {
 	Quiet time.Duration
 	// Free is its room for more items, in bytes.
 	Free int64
-	// Visited says that a host which it had not called has got through to it, and that it has not found itself unreachable since.
+	// Visited says that a host which it had not called has lately got through to it, and that it has not found itself unreachable since.
 	Visited bool
 }
 

@@ -1,0 +1,12 @@
+//go:build open
+
+package census_test
+
+import (
+	"testing"
+	"time"
+)
+
+func TestACheckFromBesideAPeerFailsSoonAfterAPortCloses(t *testing.T) {
+	checkAfterAPortCloses(t, 5*time.Minute)
+}
