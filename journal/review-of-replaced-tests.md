@@ -136,3 +136,48 @@ A third model, which wrote none of the changes, read every hunk that takes a lin
 Four tests left the `open` tag with their steps and limits unchanged: `TestTheFolderThatAMoveLeavesBehindSignsNoSecondHistory`, `TestTheTriesOfTwoStaggeredCallersAddUp`,
 `TestASettledNewcomerHidesNoLostHolders` and `TestANewcomerJustAfterALongLoadIsFilledInAMinute`. The first passes only because both folders are on one machine, and its twin for two machines is open.
 The remaining changes follow a new signature, or add cases.
+
+## A fourth review: refusals, keys, the pin, the gateway and `status`
+
+A model that wrote none of these changes read their replaced and deleted tests, from `ba63e99` to `24c8011f`, and tried the fixes on real processes. It did not review the store, retirement or placement.
+
+### Eased
+
+| test | how it was eased | now |
+| --- | --- | --- |
+| the tests that an unknown hash is denied after an outage, or after eight retirements | They were deleted with the rules on who may deny. But they were also the only ones to show that real peers end such a search before its deadline | `TestAnUnknownHashIsRefusedEarlyAfterPeersHaveGone` has three of those cases, and a limit of 4 s |
+| the reproduction of a restored node's reorg | It restarted the node with `--blocks` at the signed size, which puts the signed blocks out of the reorg's reach | It first tries the reorg at the backup's own length. The node refuses that |
+| `TestNoSyncedByteIsLostUnnoticed` | A journal that lacks only whole lines of growth opens | Left. A copy of a growing file looks the same, those blocks follow from the seed, and the node takes no change until it has grown back to what is signed |
+| `TestPeersServeAndRepairUnderAPinThatNoneOfThemHasReached`, and its twin for a lost epoch | They read under the first pin | Left: the new rule demands it. The old form is the known issue `missing-link` |
+
+### As strict
+
+| test | why |
+| --- | --- |
+| `not_found` to `unavailable`, in the client, gateway, devnet and outside checks | The same steps and limits. The lab and the judge now fail on any `not_found`, in a partition too |
+| proofs and evidence under a newer pin | A link is allowed only where the pin is newer than the proof, and must then give the same header |
+| the node's restores, marks and words | The five ways of restoring stay, and must get no second history signed. The rest tested deleted code |
+| the move of keys | It uses folders that the releases wrote |
+| the gateway's miner, logs past the tip, and the page | Each asks more: both URLs, and real keys and clicks |
+| `TestAPeerBehindARouterIsNoCopy` | Its excuse is gone |
+
+### What was tried
+
+| trial | outcome |
+| --- | --- |
+| 10 peers and 169 blocks of each of the three releases, upgraded by the changelog's steps, with no bridge | Every block equals the old node's trace, under the old root file and a renewed one. Old evidence verifies |
+| `move-keys` killed at each write, sync, rename and removal, and run again | The same four keys in each of 53 to 58 cases a release |
+| a devnet's folder of each release: its first starts killed, and the folder then copied | The same root file. All 149 blocks trace, and a new transaction does |
+| a fork by the same keys, against six pins that contradict it, with a new state folder and the fork's | 48 refusals of 48 |
+| `pin` with no peers, with peers of the third release that lack the hashes, with no node, and with another network's | It fails, and the file is unchanged |
+| `pin` while every holder is away, and then a kill of all keepers | Evidence verifies by a link, and the holders serve 1 s after their return |
+| 1,629 calls for blocks, state and logs, at three paths of a gateway | Each equals the node's answer, or is refused |
+| a node whose root file is removed | [It wrote a pin with no link](bugs/removed-root-file-moved-the-pin.md). Fixed |
+| a port that closes after a stranger's visit, simulated | [The check passed for good](bugs/visit-believed-for-good.md). Now for 30 minutes, which is a known issue |
+
+The first runs shared a saturated disk. In two of them the last step, a bridge after the upgrade, settled nothing within 400 s. That was not traced; with the folders in memory it took 5 s.
+
+By reading: attesters from `move-keys` begin with no history. The manual said to run it again on a restored backup, and four such attesters would sign a second history. It now says to delete the key files, as does the node's refusal.
+A first move on a backup is still not noticed.
+
+Little in the code for the pin was needless: one wrapper went. The request for a link and the read of the block's head [each cover what the other cannot](two-histories.md#getting-the-link).
