@@ -12,6 +12,7 @@ import (
 	"github.com/larchain/tracewell/internal/larchain/ledger"
 	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
 func must[T any](v T, err error) T {
@@ -37,7 +38,7 @@ func small(tb testing.TB) (*workload.Workload, *archive.Index, []byte) {
 func TestOnlyTruePartsInTheirPlacesPass(t *testing.T) {
 	w, x, file := small(t)
 	r := must(Decode(bytes.NewReader(file), w))
-	chain := must(x.Extract(t.Context(), must(ledger.New(x.Config())), 1, w.Blocks))
+	chain := must(x.Extract(t.Context(), must(ledger.New(x.Config())), 1, w.Blocks, disktest.NewMem()))
 	var block uint64
 	var parts []item.Part
 	for i := 0; len(parts) < 3; i++ {

@@ -13,6 +13,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
 	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
 func buildIndex(t testing.TB, blocks uint64) *Index {
@@ -40,7 +41,7 @@ func TestRangesMeetInTheArchivesHistory(t *testing.T) {
 		verifyItems(t, root, r, ends[:]...)
 		l, err := ledger.New(x.config)
 		check(t, errors.Join(err, l.Skip(t.Context(), BeforeEpoch(ends[0])/2)))
-		extract, err := x.Extract(t.Context(), l, ends[0], ends[1])
+		extract, err := x.Extract(t.Context(), l, ends[0], ends[1], disktest.NewMem())
 		check(t, err)
 		verifyItems(t, root, extract, ends[:]...)
 		got, err := r.TraceBlockJSON(ends[1], "prestateTracer")
