@@ -8,11 +8,14 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/base/metrics"
 	"github.com/larchain/tracewell/internal/base/occupant"
 	"github.com/larchain/tracewell/internal/base/progress"
@@ -150,7 +153,18 @@ func (c *bridgeCmd) Run(ctx context.Context) error {
 	if err := c.listen(ctx, &cfg); err != nil {
 		return err
 	}
+	limitHeap()
 	return runBridge(ctx, cfg, monitor)
+}
+
+// limitHeap gives the collector a bridge's limit, on top of what a source in this process has taken. GOMEMLIMIT overrides it.
+func limitHeap() {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		var stats runtime.MemStats
+		debug.FreeOSMemory()
+		runtime.ReadMemStats(&stats)
+		debug.SetMemoryLimit(int64(stats.HeapInuse)*3/2 + bridge.HeapLimit)
+	}
 }
 
 // runBridge runs a bridge to its end, and shows its status on monitor unless that is nil.
@@ -175,7 +189,7 @@ func runBridge(ctx context.Context, cfg bridge.Config, monitor net.Listener) err
 	err = watchBridge(b, cfg, done)
 	p := b.Progress()
 	if last := cmp.Or(cfg.To, p.Final); last >= cfg.From && (err == nil || errors.Is(err, context.Canceled)) {
-		fmt.Fprintf(stdout, "stored %d of blocks %d to %d\n", p.Stored.Count(cfg.From, last), cfg.From, last)
+		fmt.Fprintf(stdout, "stored %d of blocks %d to %d\n", p.Stored.Within(blockset.Through(cfg.From, last)).Len(), cfg.From, last)
 	}
 	switch {
 	case !errors.Is(err, context.Canceled):
@@ -195,7 +209,7 @@ func watchBridge(b *bridge.Bridge, cfg bridge.Config, done <-chan error) error {
 		select {
 		case err := <-done:
 			if bar != nil {
-				bar.Set(int64(b.Progress().Stored.Count(cfg.From, last)))
+				bar.Set(int64(b.Progress().Stored.Within(blockset.Through(cfg.From, last)).Len()))
 				bar.Stop()
 			}
 			return err
@@ -206,7 +220,7 @@ func watchBridge(b *bridge.Bridge, cfg bridge.Config, done <-chan error) error {
 			last = 0
 			continue
 		}
-		stored, total := p.Stored.Count(cfg.From, last), last-cfg.From+1
+		stored, total := p.Stored.Within(blockset.Through(cfg.From, last)).Len(), last-cfg.From+1
 		if bar == nil {
 			bar = progress.Start(barOutput(), "blocks stored", int64(total))
 		}

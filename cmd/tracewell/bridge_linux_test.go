@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/node/archive/heavy"
@@ -68,7 +69,9 @@ func BenchmarkLargestBlocks(b *testing.B) {
 		check(a.Mine(large + 1))
 		await(func(p bridge.Progress) bool { return p.Stored.Has(first + large) })
 		b.ReportMetric(time.Since(began).Seconds(), "ordinary-s")
-		await(func(p bridge.Progress) bool { return p.Settled.Count(first, first+large) > large })
+		await(func(p bridge.Progress) bool {
+			return p.Settled.Within(blockset.Through(first, first+large)).Len() > large
+		})
 		b.ReportMetric(time.Since(began).Seconds(), "all-s")
 		began = time.Now()
 		start("trace", "--json", "--state", "client", fmt.Sprint(first))

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/blockset"
 )
 
 // A backlog is read in stretches from the newest back, but each stretch rises,
@@ -16,27 +17,22 @@ type backlog struct {
 	added chan struct{} // is signalled by add
 
 	mu      sync.Mutex
-	blocks  Ranges
-	current [2]uint64 // what is left of a stretch: its next block, and the one after its last
+	blocks  blockset.Set
+	current blockset.Range // what is left of a stretch
 	stretch uint64
 }
 
 func newBacklog() *backlog { return &backlog{added: make(chan struct{}, 1)} }
 
 // add enters blocks, which go before all older ones that have not been taken.
-func (b *backlog) add(blocks Ranges) {
+func (b *backlog) add(blocks blockset.Set) {
 	if len(blocks) == 0 {
 		return
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if next, end := b.current[0], b.current[1]; next < end {
-		b.blocks.addRun(next, end-1)
-	}
-	for _, run := range blocks {
-		b.blocks.addRun(run[0], run[1])
-	}
-	b.current, b.stretch = [2]uint64{}, tipDepth
+	b.blocks.Add(b.current)
+	b.blocks, b.current, b.stretch = b.blocks.Union(blocks), blockset.Range{}, tipDepth
 	beat.Signal(b.added)
 }
 
@@ -44,19 +40,16 @@ func (b *backlog) add(blocks Ranges) {
 func (b *backlog) take() (uint64, bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.current[0] == b.current[1] {
+	if b.current.Len() == 0 {
 		if len(b.blocks) == 0 {
 			return 0, false
 		}
-		run := &b.blocks[len(b.blocks)-1]
-		first := run[1] - min(run[1]-run[0], b.stretch-1)
-		b.current, b.stretch = [2]uint64{first, run[1] + 1}, min(2*b.stretch, maxStretch)
-		if run[1] = first - 1; first == run[0] {
-			b.blocks = b.blocks[:len(b.blocks)-1]
-		}
+		run := b.blocks[len(b.blocks)-1]
+		b.current, b.stretch = blockset.Range{From: run.To - min(run.Len(), b.stretch), To: run.To}, min(2*b.stretch, maxStretch)
+		b.blocks = b.blocks.Minus(blockset.Of(b.current))
 	}
-	b.current[0]++
-	return b.current[0] - 1, true
+	b.current.From++
+	return b.current.From - 1, true
 }
 
 // drain takes and yields blocks until there are none.

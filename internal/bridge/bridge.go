@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/overlay/addressbook"
 	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/overlay/reach"
@@ -99,6 +100,8 @@ type Bridge struct {
 	unsettled *backlog // stored blocks that were let go before a slow peer had them
 	placer    *placer
 	packer    *packer
+	spool     *spool
+	faults    chan error // has the first that ends the run
 	warner    warner
 	vitals    *vitals
 	reads     atomic.Int32             // of blocks from the source, under way
@@ -124,6 +127,7 @@ func Open(cfg Config) (*Bridge, error) {
 	now := time.Now()
 	b.vitals = &vitals{folder: folder, finalAt: now, storedAt: now, waitingSince: now, failing: map[*sourceFailure]struct{}{}}
 	b.log = historydisk.Open(cfg.Root, cfg.FS)
+	b.faults, b.spool = make(chan error, 1), &spool{fsys: cfg.FS, fail: b.fail}
 	var err error
 	switch {
 	case b.log.Fault() != nil:
@@ -133,7 +137,9 @@ func Open(cfg Config) (*Bridge, error) {
 	case len(cfg.Partners) > 0 && (cfg.To == 0 || cfg.Self < 0 || cfg.Self >= len(cfg.Partners)):
 		err = errors.New("a bridge with partners needs a last block, and a place among them")
 	default:
-		b.journal, err = openJournal(&b.cfg, b.vitals)
+		if b.journal, err = openJournal(&b.cfg, b.vitals); err == nil {
+			err = b.spool.clear()
+		}
 	}
 	if err != nil {
 		if cfg.Stranger != nil {
@@ -158,6 +164,7 @@ func (b *Bridge) Progress() Progress { return b.journal.durable.Load().clone() }
 // nil; or until ctx ends, and returns its error unless the range is settled. It fails if the source is not of the root file's
 // chain, or the folder cannot be written. Anything else it waits out.
 func (b *Bridge) Run(ctx context.Context) error {
+	defer func() { _ = b.spool.clear() }() // the next start tries again
 	var mux wire.Mux
 	mux.Handle(b.syncer, logsync.Types...)
 	mux.Handle(b.sender, admit.SenderTypes...)
@@ -166,7 +173,7 @@ func (b *Bridge) Run(ctx context.Context) error {
 		mux.Handle(transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 			<-ready
 			return b.depot.Serve(ctx, req)
-		}), admit.TypeHandOver, admit.TypeFarewell)
+		}), depotTypes...)
 		defer b.shuffler.tasks.Wait()
 		defer b.depot.receiver.Close()
 	}
@@ -194,9 +201,6 @@ func (b *Bridge) Run(ctx context.Context) error {
 	tasks.Go(func() error { b.watchFolder(running); return nil })
 	tasks.Go(func() error {
 		defer stop()
-		if b.shuffler != nil {
-			b.shuffler.farewell(running)
-		}
 		for _, done := range []chan struct{}{b.journal.complete, rechecked} {
 			select {
 			case <-done:
@@ -205,6 +209,7 @@ func (b *Bridge) Run(ctx context.Context) error {
 			}
 		}
 		if b.depot != nil {
+			b.shuffler.farewell(running)
 			b.depot.drain(running)
 		}
 		return nil
@@ -219,13 +224,21 @@ func (b *Bridge) Run(ctx context.Context) error {
 	})
 	start(b.placer.run)
 	start(func(ctx context.Context) error {
+		select {
+		case err := <-b.faults:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+	start(func(ctx context.Context) error {
 		if err := b.meetSource(ctx); err != nil {
 			return err
 		}
 		settled, tip := b.Progress().Settled, b.log.Size()
 		if b.cfg.To != 0 {
 			// What is final already is all backfill, so that it goes in few, large batches.
-			b.backlog.add(settled.lacking(b.cfg.From, min(tip-1, b.cfg.To)))
+			b.backlog.add(lacking(settled, b.cfg.From, min(tip-1, b.cfg.To)))
 		} else {
 			tip = 0
 			start(b.republish) // the many bridges of a backfill would each audit every peer
@@ -242,7 +255,7 @@ func (b *Bridge) Run(ctx context.Context) error {
 		start(b.settleLate)
 		if b.cfg.To != 0 {
 			start(func(ctx context.Context) error {
-				err := b.recheck(ctx, settled.within(b.cfg.From, b.cfg.To))
+				err := b.recheck(ctx, settled.Within(blockset.Through(b.cfg.From, b.cfg.To)))
 				if err == nil {
 					close(rechecked)
 				}
@@ -251,7 +264,6 @@ func (b *Bridge) Run(ctx context.Context) error {
 		}
 		if b.depot != nil {
 			start(b.depot.run)
-			start(b.shuffler.run)
 		}
 		return b.followTip(ctx, max(tip, b.cfg.From), settled)
 	})
@@ -268,17 +280,25 @@ func (b *Bridge) Run(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// fail ends the run with an error.
+func (b *Bridge) fail(err error) {
+	select {
+	case b.faults <- err:
+	default:
+	}
+}
+
 // last returns the newest block that is final and in the bridge's range.
 func (b *Bridge) last() uint64 { return min(b.log.Size()-1, cmp.Or(b.cfg.To, math.MaxUint64)) }
 
 // followTip publishes the blocks from next on, as they become final. If it has
 // fallen behind, it takes only the newest, and leaves the rest to the backfill.
-func (b *Bridge) followTip(ctx context.Context, next uint64, settled Ranges) error {
-	for l := newLane(b, urgent); ; {
+func (b *Bridge) followTip(ctx context.Context, next uint64, settled blockset.Set) error {
+	for l := newLane(b, urgent, tipShare); ; {
 		grown, last := b.log.Grown(), b.last()
 		tip := max(next, last+1-min(last, tipDepth))
-		b.backlog.add(settled.lacking(next, tip-1))
-		if err := l.publish(ctx, settled.lacking(tip, last).all, everything); err != nil {
+		b.backlog.add(lacking(settled, next, tip-1))
+		if err := l.publish(ctx, lacking(settled, tip, last).Values(), everything); err != nil {
 			return err
 		}
 		next = max(next, last+1)
@@ -292,14 +312,17 @@ func (b *Bridge) followTip(ctx context.Context, next uint64, settled Ranges) err
 
 // backfill publishes the backlog, newest first.
 func (b *Bridge) backfill(ctx context.Context) error {
-	l := newLane(b, backfill)
-	l.shuffles = b.shuffler != nil
+	if b.shuffler == nil {
+		return newLane(b, backfill, backfillShare+partnersShare).follow(ctx, b.backlog)
+	}
+	l := newLane(b, backfill, backfillShare)
+	l.shuffles = true
 	return l.follow(ctx, b.backlog)
 }
 
 // settleLate offers again the blocks that were let go, at the slow peers' pace, with memory of its own.
 func (b *Bridge) settleLate(ctx context.Context) error {
-	l := newLane(b, backfill)
+	l := newLane(b, backfill, againShare)
 	l.patient = true
 	return l.follow(ctx, b.unsettled)
 }

@@ -2,7 +2,10 @@ package bridge_test
 
 import (
 	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"os"
@@ -14,6 +17,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
@@ -59,7 +63,7 @@ func TestOnlyTheRangeIsPublished(t *testing.T) {
 		if err := errors.Join(n.archive.Mine(10), r.wait(10*time.Second)); err != nil {
 			t.Fatal(err)
 		}
-		if got := r.Progress().Stored; !slices.Equal(got, bridge.Ranges{{20, 35}}) {
+		if got := r.Progress().Stored; !slices.Equal(got, blockset.Of(blockset.Through(20, 35))) {
 			t.Errorf("stored %v", got)
 		}
 	})
@@ -176,7 +180,7 @@ func TestPowerLossEverywhereLosesNothingThatWasCounted(t *testing.T) {
 	simulate(t, layout{peers: 10, blocks: 60, model: slow}, func(t *testing.T, n *network) {
 		random, folder := rand.New(rand.NewPCG(1, 2)), disktest.NewMem()
 		n.archive.SetInterval(200 * time.Millisecond)
-		var before bridge.Ranges
+		var before blockset.Set
 		for range 4 {
 			r := n.bridge(bridge.Config{FS: folder})
 			r.until(t, n.archive.Final()+3, time.Minute)
@@ -189,10 +193,8 @@ func TestPowerLossEverywhereLosesNothingThatWasCounted(t *testing.T) {
 			counted := r.Progress().Stored
 			n.wantHosts("saved receipts", n.savedReceipts(folder), counted, item.Quorum)
 			n.wantHosts("copies", n.copies(), counted, item.Quorum)
-			for _, run := range before {
-				if counted.Count(run[0], run[1]) != run[1]-run[0]+1 {
-					t.Fatalf("progress went from %v back to %v", before, counted)
-				}
+			if !counted.Covers(before) {
+				t.Fatalf("progress went from %v back to %v", before, counted)
 			}
 			before = counted
 			for i := range n.peers {
@@ -247,7 +249,7 @@ func TestTipGoesBeforeBackfill(t *testing.T) {
 			t.Fatal(err)
 		}
 		r.until(t, 501, 10*time.Second)
-		if done := r.Progress().Stored.Count(1, 500); done == 500 {
+		if done := r.Progress().Stored.Within(blockset.Through(1, 500)).Len(); done == 500 {
 			t.Error("the backfill finished first")
 		}
 	})
@@ -272,7 +274,7 @@ func TestTipThroughReorgsAndAnEpochsEnd(t *testing.T) {
 				t.Errorf("block %d: stored is %v, after %v", block, ok, at.Sub(final))
 			}
 		}
-		n.wantHosts("copies", n.copies(), bridge.Ranges{{501, n.archive.Final()}}, item.Copies)
+		n.wantHosts("copies", n.copies(), blockset.Of(blockset.Through(501, n.archive.Final())), item.Copies)
 	})
 }
 
@@ -289,7 +291,7 @@ func TestTipCatchesUpAfterAPartition(t *testing.T) {
 		}
 		n.sim.Heal()
 		time.Sleep(30 * time.Second)
-		whole := bridge.Ranges{{1, n.archive.Final()}}
+		whole := blockset.Of(blockset.Through(1, n.archive.Final()))
 		if got := r.Progress().Settled; !slices.Equal(got, whole) {
 			t.Fatalf("after the heal it has settled %v, want %v", got, whole)
 		}
@@ -441,7 +443,12 @@ func BenchmarkBackfillOnWAN(b *testing.B) {
 
 // The first release wrote this folder, after it had stored two blocks.
 func TestAReleasedFolderOpensWhole(t *testing.T) {
-	simulate(t, layout{peers: 5, blocks: 2}, func(t *testing.T, n *network) {
+	var attesters []ed25519.PrivateKey
+	for i := range 4 {
+		secret := sha256.Sum256(fmt.Appendf(nil, "larchain 1 attester %d", i))
+		attesters = append(attesters, ed25519.NewKeyFromSeed(secret[:]))
+	}
+	simulate(t, layout{peers: 5, blocks: 2, attesters: attesters}, func(t *testing.T, n *network) {
 		folder := disktest.NewMem()
 		for _, path := range must(filepath.Glob("testdata/v1/*")) {
 			if err := disk.Replace(folder, filepath.Base(path), must(os.ReadFile(path))); err != nil {
@@ -452,6 +459,6 @@ func TestAReleasedFolderOpensWhole(t *testing.T) {
 		if err := errors.Join(n.archive.Mine(1), r.wait(10*time.Second)); err != nil || len(r.stored()) != 1 {
 			t.Fatalf("it stored %v: %v", r.stored(), err)
 		}
-		n.wantHosts("saved receipts", n.savedReceipts(folder), bridge.Ranges{{1, 3}}, item.Quorum)
+		n.wantHosts("saved receipts", n.savedReceipts(folder), blockset.Of(blockset.Through(1, 3)), item.Quorum)
 	})
 }

@@ -103,12 +103,9 @@ func TestEachOfAPartnersSignersIsChecked(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, layout{peers: good + 1, blocks: 20, behaviours: []workload.Behaviour{behaviour}}, func(t *testing.T, n *network) {
 				var sender *admit.Sender
-				sender = n.owner(bridgeAddr(2), historydisk.Open(n.root, disktest.NewMem()), func() {},
-					func(ctx context.Context, e *transport.Endpoint, fetch func() ([]item.Verified, error)) (receipts []admit.Receipt) {
-						var all []*item.Record
-						for _, v := range must(fetch()) {
-							all = append(all, v.Item().Pack(v.Stub(), item.Blob.Pack))
-						}
+				sender = n.owner(bridgeAddr(2), historydisk.Open(n.root, disktest.NewMem()),
+					impostor{place: func(ctx context.Context, e *transport.Endpoint, c *admit.Consignment) (receipts []admit.Receipt) {
+						all := fetchAll(ctx, c)
 						last := len(all) - 1
 						for i, records := range map[int][]*item.Record{0: all, 1: all, 2: all, 3: all, 4: all[:last], good: all[last:]} {
 							result, err := sender.Offer(ctx, e, n.peers[i].Contact(), admit.Batch{Lots: []admit.Lot{{Records: records}}, Form: admit.Tree})
@@ -121,7 +118,7 @@ func TestEachOfAPartnersSignersIsChecked(t *testing.T) {
 							n.sim.Block(func(from, to netip.AddrPort) bool { return to == n.addr(good) && from.Addr().As4()[1] == 0 })
 						}
 						return receipts
-					})
+					}})
 				r := n.share(1, 2)[0]
 				for block := range uint64(n.blocks) {
 					r.until(t, block+1, time.Minute)

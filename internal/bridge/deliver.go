@@ -50,7 +50,7 @@ func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 		p.keep(ctx, o, result)
 	}
 	loaded := time.Since(o.began) > minPatience
-	if rec := sample(o.batch, result.Held); rec != nil && o.check != noProof && beat.Send(ctx, p.answered, o) {
+	if rec := sample(o, result.Held); rec != nil && beat.Send(ctx, p.answered, o) {
 		readBack := func(extra time.Duration) { beat.Send(ctx, p.readBack, step{o, extra}) }
 		out.verdict, out.shown = p.check(ctx, o.peer.Contact, rec, readBack), proofFor(rec.Key)
 		if out.verdict == withheld && loaded { // it may have been as slow over everything
@@ -88,7 +88,7 @@ func (p *placer) keep(ctx context.Context, o *offer, result admit.Result) {
 		var own []item.Key
 		for _, l := range o.lots {
 			for i, t := range l.tickets {
-				if t.group.origin == nil {
+				if t.group.delivery == nil {
 					own = append(own, l.records[i].Key)
 				}
 			}
@@ -100,18 +100,25 @@ func (p *placer) keep(ctx context.Context, o *offer, result admit.Result) {
 	}
 }
 
-// sample returns one of the records that a peer has signed for, a bundle if there is one, or nil.
-func sample(batch admit.Batch, held []bool) *item.Record {
-	var best []*item.Record
+// sample returns the record for an offer's spot check: one that the peer has signed for, and a bundle if there is one. It returns nil if none is due.
+func sample(o *offer, held []bool) *item.Record {
+	if o.check == noProof {
+		return nil
+	}
+	var best *lot
 	for _, i := range rand.Perm(len(held)) {
-		if records := batch.Lots[i].Records; held[i] && (best == nil || proofFor(records[0].Key) > proofFor(best[0].Key)) {
-			best = records
+		if l := o.lots[i]; held[i] && (best == nil || proofFor(l.records[0].Key) > proofFor(best.records[0].Key)) {
+			best = l
 		}
 	}
 	if best == nil {
 		return nil
 	}
-	return best[rand.IntN(len(best))]
+	rec, err := best.held(rand.IntN(len(best.records))).load()
+	if err != nil {
+		return nil
+	}
+	return rec
 }
 
 // check is all that a signer must pass. It reads some of a record back as a stranger would: from a socket, and

@@ -3,11 +3,10 @@ package bridge
 import (
 	"context"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -22,61 +21,90 @@ const (
 	ownerWave = 96 << 20
 	// A wave that is not full goes once no parcel has come for waveIdle, or for [maxPatience] while more are on their way.
 	waveIdle = time.Second
-	// parallelFetches is how many parcels an owner fetches at once. A small one is three round trips, each of which may take a second on a full machine.
-	parallelFetches = 16
+	// parallelFetches is how many parcels an owner fetches at once. A small one is three round trips, and its first packet may take seconds.
+	parallelFetches = 32
 )
+
+// depotTypes lists the requests that a [depot] serves.
+var depotTypes = []wire.Type{admit.TypeHandOver, admit.TypeFarewell, admit.TypeInquiry}
 
 // A depot is the owner's side of a [shuffler]: it takes partners' parcels, merges
 // them into waves for the placer, and answers each with its receipts.
 type depot struct {
 	*Bridge
 	receiver *admit.Receiver
-	arrivals chan []*lot
-	// memory is taken by the bytes of partners' unsettled items.
-	memory   *semaphore.Weighted
+	arrivals chan arrival
+	// room is taken by each parcel from before it is fetched until all of it is settled.
+	room     *room
 	fetching chan struct{} // has a value for each parcel that is being fetched
 	origins  map[netip.AddrPort]*origin
 	coming   atomic.Int32  // parcels that have yet to arrive
+	unplaced atomic.Int32  // those, and the arrivals that the placer has yet to be given
 	change   chan struct{} // is signalled when a partner's call or parcel ends
 
 	mu sync.Mutex
-	// busy says for each other partner whether it has yet to say farewell.
+	// busy has the other partners that have yet to say farewell.
 	busy  map[netip.AddrPort]bool
 	open  int // parcels
 	heard time.Time
 }
 
+// An arrival is a partner's items, or else lots of this bridge's own.
+type arrival struct {
+	items []held
+	group *group
+	lots  []*lot
+}
+
+// A delivery is a partner's parcel, as its owner places it. Only the placer touches its shares.
+type delivery struct {
+	from   *origin
+	shares []share
+}
+
+// A share is a parcel's items in one lot.
+type share struct {
+	lot  *lot
+	keys []item.Key
+	// reported are the receipts for them that the partner has been given.
+	reported []*admit.Cutter
+}
+
 func newDepot(b *Bridge) *depot {
 	d := &depot{
-		Bridge: b, arrivals: make(chan []*lot), memory: semaphore.NewWeighted(maxWave), fetching: make(chan struct{}, parallelFetches),
+		Bridge: b, arrivals: make(chan arrival), room: newRoom(weight{maxWave, partnersShare}), fetching: make(chan struct{}, parallelFetches),
 		origins: map[netip.AddrPort]*origin{}, change: make(chan struct{}, 1), busy: map[netip.AddrPort]bool{}, heard: time.Now(),
 	}
 	d.receiver = admit.NewReceiver(b.log, headsOnly{b.cfg.Verifier}, b.packer.blob, d.place)
 	for i, partner := range b.cfg.Partners {
 		if i != b.cfg.Self {
-			d.busy[partner], d.origins[partner] = true, &origin{turns: make(chan struct{}, max(parallelFetches/len(b.cfg.Partners), 1))}
+			d.busy[partner], d.origins[partner] = true, &origin{index: i, turns: make(chan struct{}, max(parallelFetches/len(b.cfg.Partners), 1))}
 		}
 	}
 	return d
 }
 
+// add has some items placed with the next wave. It reports false if ctx has ended.
+func (d *depot) add(ctx context.Context, a arrival) bool {
+	d.unplaced.Add(1)
+	return beat.Send(ctx, d.arrivals, a)
+}
+
 func (d *depot) run(ctx context.Context) error {
 	var (
-		due     <-chan time.Time
-		arrived time.Time
+		due      <-chan time.Time
+		arrived  time.Time
+		arrivals int32
 	)
 	for w, full := d.newWave(backfill), minWave; ; {
 		select {
-		case lots := <-d.arrivals:
+		case a := <-d.arrivals:
 			before := w.size
-			for _, l := range lots {
-				if l.voucher != nil { // that is of these records alone
-					w.lots, w.size = append(w.lots, l), w.size+l.size
-					continue
-				}
-				for i, rec := range l.records {
-					w.add(rec, l.tickets[i])
-				}
+			if arrivals++; a.group != nil {
+				a.group.delivery.spread(w, a)
+			}
+			for _, l := range a.lots {
+				w.merge(l)
 			}
 			if w.size/minWave > before/minWave {
 				clear(w.filling) // a peer now has about a batch of these parcels' locators
@@ -85,85 +113,169 @@ func (d *depot) run(ctx context.Context) error {
 				continue
 			}
 		case <-due:
-			if due = time.After(waveIdle); d.coming.Load() > 0 && time.Since(arrived) < maxPatience {
+			if due = time.After(waveIdle); d.coming.Load() > 0 && d.cramped[backfill].Load() == 0 && time.Since(arrived) < maxPatience {
 				continue
 			}
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 		beat.Send(ctx, d.placer.arrivals, w.inOrder())
-		w, full, due = d.newWave(backfill), max(ownerWave, d.waveSize()/len(d.cfg.Partners)), nil
+		d.unplaced.Add(-arrivals)
+		w, full, due, arrivals = d.newWave(backfill), max(ownerWave, d.waveSize()/len(d.cfg.Partners)), nil, 0
 	}
 }
 
+// merge adds the items of one of this bridge's own lots.
+func (w *wave) merge(l *lot) {
+	if l.counted { // its items must not be counted again
+		w.lots, w.size = append(w.lots, l), w.size+l.size
+		return
+	}
+	for i, t := range l.tickets {
+		w.add(l.held(i), t)
+	}
+}
+
+// spread adds a parcel's items to a wave, and notes where they are.
+func (v *delivery) spread(w *wave, a arrival) {
+	places := map[*lot]int{}
+	for _, it := range a.items {
+		l := w.add(it, ticket{group: a.group})
+		i, seen := places[l]
+		if !seen {
+			i, places[l], v.shares = len(v.shares), len(v.shares), append(v.shares, share{lot: l})
+		}
+		v.shares[i].keys = append(v.shares[i].keys, it.record.Key)
+	}
+}
+
+// unreported returns the keys for which each batch has a receipt that counts, and that it has not returned before.
+func (v *delivery) unreported() map[*admit.Cutter][]item.Key {
+	batches := map[*admit.Cutter][]item.Key{}
+	for i := range v.shares {
+		s := &v.shares[i]
+		for _, at := range s.lot.placings {
+			if s.lot.counts(at) && !at.void() && !slices.Contains(s.reported, at.batch) {
+				s.reported, batches[at.batch] = append(s.reported, at.batch), append(batches[at.batch], s.keys...)
+			}
+		}
+	}
+	v.shares = slices.DeleteFunc(v.shares, func(s share) bool { return s.lot.settled })
+	return batches
+}
+
 // Serve implements [transport.Handler], for partners alone.
-func (d *depot) Serve(_ context.Context, req transport.Request) transport.Response {
+func (d *depot) Serve(ctx context.Context, req transport.Request) transport.Response {
 	if !req.Proved {
 		return transport.Response{NeedProof: true}
 	}
-	farewell := wire.Type(req.Body[0]) == admit.TypeFarewell
-	d.mu.Lock()
-	_, partner := d.busy[req.From]
-	if partner {
-		d.busy[req.From] = !farewell
-	}
-	d.mu.Unlock()
-	if !partner {
+	from, kind := d.origins[req.From], wire.Type(req.Body[0])
+	if from == nil {
 		return transport.Response{}
 	}
-	if d.hear(0); farewell {
+	d.mu.Lock()
+	if d.busy[req.From] = true; kind == admit.TypeFarewell {
+		delete(d.busy, req.From)
+	}
+	d.mu.Unlock()
+	d.hear(0)
+	d.shuffler.partners[from.index].hear()
+	switch kind {
+	case admit.TypeFarewell:
 		return transport.Response{Body: []byte{}}
+	case admit.TypeInquiry:
+		return d.answerInquiry(ctx, req.Body[1:])
 	}
 	return d.receiver.Serve(d.endpoint, req)
 }
 
-// place is an [admit.Placer].
-func (d *depot) place(ctx context.Context, from netip.AddrPort, fetch func() ([]item.Verified, error)) (receipts []admit.Receipt, err error) {
+// place is an [admit.Placer]. It reports once the parcel is stored, once it is settled, and between those when it is asked.
+func (d *depot) place(ctx context.Context, c *admit.Consignment) error {
 	d.hear(+1)
 	defer d.hear(-1)
-	stored := make(chan map[*admit.Cutter][]item.Key, 1)
-	if ok, err := d.gather(ctx, from, fetch, stored); !ok {
-		return nil, err
+	var (
+		stored, settled = make(chan struct{}), make(chan struct{})
+		taken           weight
+	)
+	c.OnEnd = func() { d.room.release(taken) }
+	parcel, err := d.gather(ctx, c, &taken, func() { close(stored) }, func() { close(settled) })
+	if parcel == nil {
+		return err
 	}
-	select {
-	case batches := <-stored:
+	for asked := (<-chan struct{})(stored); ; asked = c.Asked {
+		select {
+		case <-asked:
+		case <-settled:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		var batches map[*admit.Cutter][]item.Key
+		if err := d.placer.do(ctx, func(*planner) { batches = parcel.unreported() }); err != nil {
+			return err
+		}
+		receipts := make([]admit.Receipt, 0, len(batches))
 		for batch, keys := range batches {
 			receipts = append(receipts, batch.Cut(keys))
 		}
-		return receipts, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
+		if len(parcel.shares) == 0 {
+			d.shrink(&taken, weight{heap: int64(c.Report(receipts))})
+			return nil
+		} else if len(receipts) > 0 {
+			c.Report(receipts)
+		}
 	}
 }
 
-// gather fetches a parcel in its turn, and adds it to the next wave. It reports false if that fails, or if it has no items.
-func (d *depot) gather(ctx context.Context, from netip.AddrPort, fetch func() ([]item.Verified, error), stored chan<- map[*admit.Cutter][]item.Key) (bool, error) {
-	d.coming.Add(1)
-	defer d.coming.Add(-1)
-	for _, turn := range []chan struct{}{d.origins[from].turns, d.fetching} {
+// shrink gives back the room that a parcel has taken beyond what it needs.
+func (d *depot) shrink(taken *weight, needed weight) {
+	needed = weight{min(needed.data, taken.data), min(needed.heap, taken.heap)}
+	d.room.release(taken.minus(needed))
+	*taken = needed
+}
+
+// gather fetches a parcel once there is room for it, and adds it to the next wave. It returns nil if that fails, or if it has no items.
+func (d *depot) gather(ctx context.Context, c *admit.Consignment, taken *weight, onStored, onSettled func()) (*delivery, error) {
+	for _, count := range []*atomic.Int32{&d.coming, &d.unplaced} {
+		count.Add(1)
+		defer count.Add(-1)
+	}
+	for _, turn := range []chan struct{}{d.origins[c.From].turns, d.fetching} {
 		if !beat.Send(ctx, turn, struct{}{}) {
-			return false, ctx.Err()
+			return nil, ctx.Err()
 		}
 		defer func() { <-turn }()
 	}
-	items, err := fetch()
+	// This bridge may pack code in another way than the sender did.
+	most := weight{data: 2 * int64(c.Bytes), heap: int64(2*c.Bytes + c.Keys*receivedOverhead)}
+	if err := d.reserve(ctx, d.room, most, backfill); err != nil {
+		return nil, err
+	}
+	*taken = most
+	var (
+		items  []held
+		needed weight
+	)
+	err := c.Fetch(ctx, func(v item.Verified) error {
+		it := d.hold(v.Item().Pack(v.Stub(), d.packer.pack))
+		items, needed = append(items, it), needed.plus(weight{int64(it.size()), int64(heapOf(it.record) + receivedOverhead)})
+		if needed.data > most.data {
+			return admit.ErrFull
+		}
+		return nil
+	})
 	if err != nil || len(items) == 0 {
-		return false, err
+		for _, it := range items {
+			it.spooled.release()
+		}
+		d.shrink(taken, weight{})
+		return nil, err
 	}
-	parcel, w := newGroup(len(items), d.memory, nil, func() {}), d.newWave(backfill)
-	parcel.origin, parcel.onStored = d.origins[from], func() { stored <- parcel.receipts() }
-	for _, v := range items {
-		rec := v.Item().Pack(v.Stub(), d.packer.pack)
-		w.add(rec, ticket{parcel, int64(admit.Size(rec))})
+	d.shrink(taken, needed)
+	g := newGroup(len(items), nil, onStored, onSettled)
+	if g.delivery = (&delivery{from: d.origins[c.From]}); !d.add(ctx, arrival{items: items, group: g}) {
+		return nil, ctx.Err()
 	}
-	if err := d.reserve(ctx, d.memory, w.weight, backfill); err != nil {
-		return false, err
-	}
-	if !beat.Send(ctx, d.arrivals, w.lots) {
-		d.memory.Release(w.weight)
-		return false, ctx.Err()
-	}
-	return true, nil
+	return g.delivery, nil
 }
 
 // hear notes a sign of the partners, and a change in their open parcels.
@@ -178,13 +290,11 @@ func (d *depot) hear(parcels int) {
 func (d *depot) needed() time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.open > 0 {
+	switch {
+	case d.open > 0:
 		return partnerPatience
-	}
-	for _, busy := range d.busy {
-		if busy {
-			return partnerPatience - time.Since(d.heard)
-		}
+	case len(d.busy) > 0:
+		return partnerPatience - time.Since(d.heard)
 	}
 	return 0
 }
@@ -198,5 +308,4 @@ func (d *depot) drain(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-	_ = d.memory.Acquire(ctx, maxWave) // it fails only once ctx has ended
 }

@@ -8,8 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"pgregory.net/rapid"
-
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/admit"
@@ -17,40 +16,10 @@ import (
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
-func TestRangesActAsASet(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		var ranges Ranges
-		var set []uint64
-		block := rapid.Uint64Range(1, 30)
-		for _, b := range rapid.SliceOf(block).Draw(t, "blocks") {
-			if isNew := !slices.Contains(set, b); ranges.add(b) != isNew {
-				t.Fatalf("adding %d to %v", b, ranges)
-			} else if isNew {
-				set = append(set, b)
-			}
-		}
-		first, last := block.Draw(t, "first"), block.Draw(t, "last")
-		slices.Sort(set)
-		if !slices.Equal(slices.Collect(ranges.all), set) {
-			t.Fatalf("%v is not %v", ranges, set)
-		}
-		var lacking []uint64
-		for b := first; b <= last; b++ {
-			if !slices.Contains(set, b) {
-				lacking = append(lacking, b)
-			}
-		}
-		set = slices.DeleteFunc(set, func(b uint64) bool { return b < first || b > last })
-		if !ranges.valid() || ranges.Count(first, last) != uint64(len(set)) || !slices.Equal(slices.Collect(ranges.lacking(first, last).all), lacking) {
-			t.Fatalf("%v from %d to %d is not %v", ranges, first, last, set)
-		}
-	})
-}
-
 func TestNoFlippedBitInProgressCountsABlock(t *testing.T) {
-	p := Progress{Version: progressVersion, Network: "n", Final: 30, Stored: Ranges{{1, 12}, {15, 15}}, Settled: Ranges{{1, 10}}}
+	p := Progress{Version: progressVersion, Network: "n", Final: 30, Stored: blockset.Of(blockset.Through(1, 12), blockset.Through(15, 15)), Settled: blockset.Of(blockset.Through(1, 10))}
 	sealed, _ := p.encode()
-	released, _ := json.Marshal(p)
+	released, _ := json.Marshal(savedProgress{p.Version, p.Network, p.Final, toRuns(p.Stored), toRuns(p.Settled)})
 	for _, text := range [][]byte{sealed, append(released, '\n')} {
 		if got, err := parseProgress(text); err != nil || !slices.Equal(got.Settled, p.Settled) {
 			t.Fatalf("%s reads as %+v: %v", text, got, err)
@@ -59,7 +28,7 @@ func TestNoFlippedBitInProgressCountsABlock(t *testing.T) {
 			damaged := slices.Clone(text)
 			damaged[bit/8] ^= 1 << (bit % 8)
 			got, err := parseProgress(damaged)
-			if !p.Stored.covers(got.Stored) || !p.Stored.covers(got.Settled) || got.Final > p.Final || bytes.Equal(text, sealed) && !errors.Is(err, errDamaged) {
+			if !p.Stored.Covers(got.Stored) || !p.Stored.Covers(got.Settled) || got.Final > p.Final || bytes.Equal(text, sealed) && !errors.Is(err, errDamaged) {
 				t.Errorf("%s reads as %+v: %v", damaged, got, err)
 			}
 		}
@@ -96,7 +65,7 @@ func FuzzFolder(f *testing.F) {
 	f.Add(codec.AppendBytes([]byte{byte(admit.Flat)}, unsigned.Append(nil)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if p, err := parseProgress(data); err == nil {
-			p.Stored.add(4)
+			p.Stored.Add(blockset.One(4))
 			text, _ := p.encode()
 			if again, err := parseProgress(text); err != nil || !again.equal(p) {
 				t.Fatalf("%s does not read back: %v", text, err)

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/replica/admit"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
@@ -97,7 +98,7 @@ func (j *journal) run(ctx context.Context) error {
 }
 
 func (j *journal) finished() bool {
-	return j.cfg.To != 0 && j.durable.Load().Settled.Count(j.cfg.From, j.cfg.To) > j.cfg.To-j.cfg.From
+	return j.cfg.To != 0 && j.durable.Load().Settled.Covers(blockset.Of(blockset.Through(j.cfg.From, j.cfg.To)))
 }
 
 func (j *journal) flush(entries []entry) error {
@@ -110,10 +111,11 @@ func (j *journal) flush(entries []entry) error {
 		switch {
 		case e.receipt != nil:
 			receipts = append(receipts, *e.receipt)
-		case e.stored != 0 && p.Stored.add(e.stored):
+		case e.stored != 0 && !p.Stored.Has(e.stored):
+			p.Stored.Add(blockset.One(e.stored))
 			stored = append(stored, e.stored)
 		case e.settled != 0:
-			p.Settled.add(e.settled)
+			p.Settled.Add(blockset.One(e.settled))
 		}
 		p.Final = max(p.Final, e.final)
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/node/archive"
@@ -215,7 +216,7 @@ func eightHosts() layout {
 func (n *network) storeAndThenSettle(slowFor time.Duration, speedUp func()) {
 	last := uint64(n.blocks)
 	r := n.bridge(bridge.Config{To: last})
-	if time.Sleep(slowFor); len(r.stored()) < n.blocks || r.Progress().Settled.Count(1, last) == last {
+	if time.Sleep(slowFor); len(r.stored()) < n.blocks || r.Progress().Settled.Within(blockset.Through(1, last)).Len() == last {
 		n.tb.Fatalf("after %v: %+v", slowFor, r.Progress())
 	}
 	speedUp()

@@ -23,6 +23,7 @@ const (
 type lot struct {
 	records  []*item.Record
 	tickets  []ticket // of each record
+	spooled  *spooled // if not nil, has the parts of its one record
 	size     int
 	point    uint64
 	priority priority
@@ -30,8 +31,8 @@ type lot struct {
 	direct bool
 	// patient says that no unstored block waits for its memory.
 	patient bool
-	// voucher is nil unless a partner has placed it.
-	voucher *voucher
+	// stray says that it lies outside this bridge's part of the key space, and counted that its groups know it as stored.
+	stray, counted bool
 	// vetting is the one field that those who deliver it may change.
 	vetting vetting
 
@@ -39,6 +40,10 @@ type lot struct {
 	stored, settled bool
 	// letGo says that it is settled only for the planner: a slow peer still lacks it.
 	letGo bool
+	// watched says that it is among the stragglers, and quorate that it waits for its core alone.
+	watched, quorate bool
+	// tardy are the peers in whose queues it has outlasted [queuePatience].
+	tardy []*peer
 	// misses counts its offers that got no answer.
 	misses int
 	// short is when it ran out of peers to try, and parked says that it waits to be planned again.
@@ -46,6 +51,27 @@ type lot struct {
 	parked, starved bool
 	region          region
 	resort          resort
+}
+
+// need ranks how much the lot needs another receipt, from 0 to 2.
+func (l *lot) need() int {
+	switch {
+	case l.stored:
+		return 0
+	case l.quorate:
+		return 1
+	}
+	return 2
+}
+
+func (l *lot) held(i int) held { return held{l.records[i], l.spooled} }
+
+// offered returns the lot for a batch.
+func (l *lot) offered() admit.Lot {
+	if l.spooled == nil {
+		return admit.Lot{Records: l.records}
+	}
+	return admit.Lot{Records: l.records, Spooled: l.spooled}
 }
 
 // A resort is how far a lot has turned to crowds and aloof peers, for want of a quorum of other hosts.
@@ -76,7 +102,7 @@ func (l *lot) awaitsCore(now time.Time) bool {
 
 func (l *lot) awaits(at placing, now time.Time) bool {
 	p := at.peer
-	soon := at.pending() && p.prompt() && p.behind.IsZero() && !p.lags(now)
+	soon := at.pending() && p.prompt() && p.behind.IsZero() && !p.lags(now) && !slices.Contains(l.tardy, p)
 	return soon && l.resort == crowdsPassed && l.inCore(p)
 }
 
@@ -166,21 +192,6 @@ func (l *lot) holders() int {
 		}
 	}
 	return len(set)
-}
-
-// receipts yields those that make the lot stored, which are its core's and a quorum, and a spare if it has one.
-// A partner may not know every signer, and would then offer the item to all its hosts again.
-func (l *lot) receipts(yield func(*admit.Cutter) bool) {
-	set := make(hostSet, 0, 2*item.Copies)
-	for _, spares := range []bool{false, true} {
-		for _, at := range l.placings {
-			if l.counts(at) && !at.void() && !set.has(at.peer.host.prefix) && (l.inCore(at.peer) || spares && len(set) <= item.Quorum) {
-				if set = set.with(at.peer.host.prefix); !yield(at.batch) {
-					return
-				}
-			}
-		}
-	}
 }
 
 // void reports whether a receipt has lost its worth: its peer has failed a spot check since, or is not at that address.

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/lab/dishonest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
@@ -57,6 +58,8 @@ type layout struct {
 	onOffer func(ctx context.Context, peer int) (transport.Response, bool)
 	// unreadable, if not nil, says whether all peers break off reads just now.
 	unreadable func() bool
+	// attesters, if not nil, are the chain's keys.
+	attesters []ed25519.PrivateKey
 	// shedding is how many of the last peers tell every client that they are busy.
 	shedding int
 }
@@ -98,7 +101,7 @@ func start(tb testing.TB, l layout) *network {
 	}
 	n := &network{layout: l, tb: tb, sim: netsim.New(l.model, 1), peers: make([]*peer.Peer, l.peers)}
 	n.archive = must(archive.Open(tb.Context(), archive.Config{
-		Seed: 1, Blocks: uint64(l.blocks), BlockScale: l.blockScale, StateScale: l.blockScale * l.blockScale,
+		Seed: 1, Blocks: uint64(l.blocks), BlockScale: l.blockScale, StateScale: l.blockScale * l.blockScale, Keys: l.attesters,
 	}))
 	n.root = n.archive.Root(l.shardBits, history.ByAddress.WithPeersPerHost(l.perHost), []string{l.addr(0).String(), l.addr(1).String()})
 	tb.Cleanup(func() {
@@ -218,20 +221,18 @@ func (n *network) copies() hostsByKey {
 	return found
 }
 
-func (n *network) wantHosts(what string, at hostsByKey, blocks bridge.Ranges, least int) {
+func (n *network) wantHosts(what string, at hostsByKey, blocks blockset.Set, least int) {
 	n.tb.Helper()
-	for _, run := range blocks {
-		for block := run[0]; block <= run[1]; block++ {
-			for _, key := range n.keys(block) {
-				if len(at[key]) < least {
-					n.tb.Fatalf("%v of block %d has %s at %d hosts, want %d", key, block, what, len(at[key]), least)
-				}
+	for block := range blocks.Values() {
+		for _, key := range n.keys(block) {
+			if len(at[key]) < least {
+				n.tb.Fatalf("%v of block %d has %s at %d hosts, want %d", key, block, what, len(at[key]), least)
 			}
 		}
 	}
 }
 
-func (n *network) all() bridge.Ranges { return bridge.Ranges{{1, uint64(n.blocks)}} }
+func (n *network) all() blockset.Set { return blockset.Of(blockset.Through(1, uint64(n.blocks))) }
 
 // A run is one life of a bridge. It checks that no block is counted too soon.
 type run struct {

@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,9 +18,6 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/proof/item"
-	"github.com/larchain/tracewell/internal/replica/admit"
-	"github.com/larchain/tracewell/internal/storage/disk/disktest"
-	"github.com/larchain/tracewell/internal/storage/historydisk"
 )
 
 var (
@@ -42,46 +38,6 @@ type loadedMachines struct{ netsim.Uniform }
 
 func (loadedMachines) Between(from, to netip.AddrPort) netsim.Path {
 	return netsim.Path{Delay: 50 * time.Millisecond * (slowness(from) + slowness(to))}
-}
-
-// One builder has a parcel for each of a thousand owners. They take 8 s to fetch it, and a minute to answer.
-func TestAThousandOwnersFetchEachItemOnceAndHearFarewell(t *testing.T) {
-	const owners = 1000
-	simulate(t, layout{peers: 8, blocks: owners / 2, shardBits: 12, onOffer: func(context.Context, int) (transport.Response, bool) {
-		return admit.Busy(), true
-	}}, func(t *testing.T, n *network) {
-		var (
-			partners       = []netip.AddrPort{bridgeAddr(1)}
-			fetched, heard sync.Map
-			parcels, left  atomic.Int32
-			log            = historydisk.Open(n.root, disktest.NewMem())
-		)
-		left.Store(owners)
-		for i := range owners {
-			partners = append(partners, bridgeAddr(i+2))
-			n.owner(bridgeAddr(i+2), log, func() {
-				if _, again := heard.LoadOrStore(i, true); !again {
-					left.Add(-1)
-				}
-			}, func(ctx context.Context, _ *transport.Endpoint, fetch func() ([]item.Verified, error)) []admit.Receipt {
-				_ = beat.Sleep(ctx, 8*time.Second)
-				items, _ := fetch() // it fails once the test has ended
-				for _, v := range items {
-					if _, again := fetched.LoadOrStore(v.Item().Key, true); again {
-						t.Errorf("%v was fetched twice", v.Item().Key)
-						break
-					}
-				}
-				parcels.Add(1)
-				_ = beat.Sleep(ctx, time.Minute)
-				return nil
-			})
-		}
-		n.bridge(bridge.Config{To: uint64(n.blocks), Partners: partners})
-		if time.Sleep(6 * time.Minute); left.Load() > 0 || parcels.Load() < owners*9/10 {
-			t.Errorf("%d parcels were fetched, and %d owners have heard no farewell", parcels.Load(), left.Load())
-		}
-	})
 }
 
 // Each machine takes seconds over a batch, paths take up to 3 s to set up, and a sixth of the peers lie.

@@ -95,6 +95,8 @@ type peer struct {
 	behind time.Time
 	// overdue says that this has outlasted patience and a pause.
 	overdue bool
+	// trails says that a lot in whose core it is has been stored without it, since it last had nothing to take.
+	trails bool
 	// lagsUntil is when it ceases to be a laggard: one of a few slow peers that have brought a backfill to a stop.
 	lagsUntil time.Time
 }
@@ -130,18 +132,25 @@ func (p *peer) toils() bool { return p.late > 0 && p.takesOffers() }
 // signed before is given longer, since standing in for it only adds to a general load.
 func (p *peer) keepsUp() bool { return p.standing == working && !p.overdue && (p.late == 0 || p.signs) }
 
-// queued yields a queue's lots: those that still lack a quorum, and then the rest. So a
-// slow peer spends its time on the few shards that faster ones cannot store without it.
+// queued yields a queue's lots: those that still lack a quorum, those that wait for their cores, and then the
+// rest. So a slow peer spends its time on the few shards that faster ones cannot store without it.
 func (p *peer) queued(pr priority) iter.Seq[*lot] {
 	return func(yield func(*lot) bool) {
-		for _, stored := range []bool{false, true} {
+		for need := 2; need >= 0; need-- {
 			for _, l := range p.queues[pr] {
-				if l.stored == stored && !yield(l) {
+				if l.need() == need && !yield(l) {
 					return
 				}
 			}
 		}
 	}
+}
+
+func (p *peer) queuedBytes() (size int) {
+	for _, l := range p.queues[backfill] {
+		size += l.size
+	}
+	return size
 }
 
 func (p *peer) idle() bool { return p.idleAt(urgent) && p.idleAt(backfill) }

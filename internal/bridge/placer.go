@@ -19,12 +19,13 @@ type placer struct {
 	answered  chan *offer // have their receipts, and wait for a spot check
 	readBack  chan step   // have been read back, and begin a further step of it
 	outcomes  chan outcome
+	errands   chan func(*planner)
 }
 
 func newPlacer(b *Bridge) *placer {
 	p := &placer{
 		Bridge: b, surveyed: make(chan struct{}, 1), arrivals: make(chan []*lot),
-		answered: make(chan *offer), readBack: make(chan step), outcomes: make(chan outcome, maxOffers),
+		answered: make(chan *offer), readBack: make(chan step), outcomes: make(chan outcome, maxOffers), errands: make(chan func(*planner)),
 	}
 	p.directory.Store(newDirectory(nil, 0))
 	return p
@@ -34,6 +35,22 @@ func newPlacer(b *Bridge) *placer {
 func (p *placer) meet() {
 	p.directory.Store(newDirectory(p.table.Counted(), p.table.Size()))
 	beat.Signal(p.surveyed)
+}
+
+// do returns once the placer has run a function, which may read the planner and its lots.
+func (p *placer) do(ctx context.Context, errand func(*planner)) error {
+	done := make(chan struct{})
+	if !beat.Send(ctx, p.errands, func(pl *planner) { errand(pl); close(done) }) {
+		return ctx.Err()
+	}
+	<-done
+	return nil
+}
+
+func (o *offer) eachSpooled(do func(*spooled)) {
+	for _, l := range o.lots {
+		do(l.spooled)
+	}
 }
 
 func (p *placer) run(ctx context.Context) error {
@@ -62,6 +79,10 @@ func (p *placer) run(ctx context.Context) error {
 			pl.readBack(s, time.Now())
 		case o := <-p.outcomes:
 			pl.conclude(o, time.Now())
+		case errand := <-p.errands:
+			pl.now = time.Now()
+			errand(pl)
+			continue
 		case <-tick:
 			tick = nil
 			waiting := p.endpoint.Waiting()
@@ -78,26 +99,22 @@ func (p *placer) run(ctx context.Context) error {
 		speed, _ := p.endpoint.Load()
 		do := pl.take(line.budget(speed, p.endpoint.Stats().Sent, time.Now()))
 		for _, o := range do.offers {
-			deliveries.Go(func() { beat.Send(ctx, p.outcomes, p.deliver(ctx, o)) })
+			o.eachSpooled((*spooled).retain) // an offer may outlast its lots
+			deliveries.Go(func() {
+				defer o.eachSpooled((*spooled).release)
+				beat.Send(ctx, p.outcomes, p.deliver(ctx, o))
+			})
 		}
 		if len(do.stored) > 0 && p.shuffler != nil {
 			p.shuffler.placed.Store(int64(time.Since(p.shuffler.started)))
 		}
 		for _, l := range do.stored {
-			for i, t := range l.tickets {
-				if g := t.group; g.origin != nil {
-					g.placed = append(g.placed, placedItem{l.records[i].Key, l})
-				}
-				t.stored()
+			if l.countStored(); l.stray {
+				<-p.shuffler.strays
 			}
 		}
 		for _, l := range do.settled {
-			for _, t := range l.tickets {
-				if l.letGo {
-					t.group.letGo.Store(true)
-				}
-				t.settled()
-			}
+			l.countSettled()
 		}
 		if tick == nil && pl.busy() {
 			tick = time.After(firstRest) // the shortest time that the planner waits
@@ -109,6 +126,8 @@ func (p *placer) run(ctx context.Context) error {
 func (p *placer) report(stuck shortage) {
 	p.vitals.update(func(v *vitals) { v.stuck = stuck })
 	if stuck.state != "" {
-		p.warner.warn("waiting for peers to take an item", "why", stuck.advice)
+		if p.warner.warn("waiting for peers to take an item", "why", stuck.advice); p.shuffler != nil {
+			p.shuffler.excuse()
+		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -275,14 +276,14 @@ func TestFiveHostsWithRoomAreFoundAmongThousands(t *testing.T) {
 
 func TestTheBacklogGivesNewerStretchesFirstAndEachBlockOnce(t *testing.T) {
 	b := newBacklog()
-	b.add(Ranges{{1, 5000}})
+	b.add(blockset.Of(blockset.Through(1, 5000)))
 	first, _ := b.take()
-	b.add(Ranges{{5001, 5003}, {5010, 5010}})
+	b.add(blockset.Of(blockset.Through(5001, 5003), blockset.Through(5010, 5010)))
 	got := slices.Collect(b.drain)
 	if first != 5001-tipDepth || got[0] != 5010 || slices.Index(got, 5001) > 2*tipDepth || slices.Index(got, 1) < 5000-maxStretch {
 		t.Errorf("after %d came %v...", first, got[:2*tipDepth])
 	}
-	if got = slices.Sorted(slices.Values(append(got, first))); !slices.Equal(got, slices.Collect(Ranges{{1, 5003}, {5010, 5010}}.all)) {
+	if got = slices.Sorted(slices.Values(append(got, first))); !slices.Equal(got, slices.Collect(blockset.Of(blockset.Through(1, 5003), blockset.Through(5010, 5010)).Values())) {
 		t.Errorf("%d blocks were given", len(got))
 	}
 }

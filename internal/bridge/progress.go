@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
@@ -21,28 +22,58 @@ const (
 
 // Progress is what a bridge has durably achieved.
 type Progress struct {
-	Version int `json:"version"`
+	Version int
 	// Network is that of the root file.
-	Network string `json:"network"`
+	Network string
 	// Final is the newest block that the attesters have signed.
-	Final uint64 `json:"final"`
+	Final uint64
 	// Stored holds the blocks of which every item has receipts from [item.Quorum] hosts.
-	Stored Ranges `json:"stored"`
+	Stored blockset.Set
 	// Settled holds the blocks that the bridge has finished with: every item
 	// is on eight hosts, or on all that would take it.
-	Settled Ranges `json:"settled"`
+	Settled blockset.Set
+}
+
+// savedProgress is [Progress] in its file, where a set is runs of first and last.
+type savedProgress struct {
+	Version int         `json:"version"`
+	Network string      `json:"network"`
+	Final   uint64      `json:"final"`
+	Stored  [][2]uint64 `json:"stored"`
+	Settled [][2]uint64 `json:"settled"`
+}
+
+func toRuns(s blockset.Set) [][2]uint64 {
+	runs := make([][2]uint64, len(s))
+	for i, r := range s {
+		runs[i] = [2]uint64{r.From, r.To - 1}
+	}
+	return runs
+}
+
+// fromRuns returns a set that may not be valid.
+func fromRuns(runs [][2]uint64) (s blockset.Set) {
+	for _, run := range runs {
+		s = append(s, blockset.Range{From: run[0], To: run[1] + 1})
+	}
+	return s
+}
+
+// lacking returns those of the blocks from first to last that are not in a set.
+func lacking(s blockset.Set, first, last uint64) blockset.Set {
+	return blockset.Of(blockset.Through(first, last)).Minus(s)
 }
 
 func (p Progress) clone() Progress {
-	p.Stored, p.Settled = append(Ranges{}, p.Stored...), append(Ranges{}, p.Settled...)
+	p.Stored, p.Settled = slices.Clone(p.Stored), slices.Clone(p.Settled)
 	return p
 }
 
 // count returns how many blocks of a bridge's range are stored, and how many are final but not stored.
 func (p Progress) count(cfg *Config) (stored, waiting uint64) {
-	last := min(p.Final, cmp.Or(cfg.To, p.Final))
-	stored = p.Stored.Count(cfg.From, last)
-	return stored, max(last+1, cfg.From) - cfg.From - stored
+	final := blockset.Through(cfg.From, min(p.Final, cmp.Or(cfg.To, p.Final)))
+	stored = p.Stored.Within(final).Len()
+	return stored, blockset.Of(final).Len() - stored
 }
 
 func (p Progress) equal(q Progress) bool {
@@ -75,7 +106,7 @@ func seal(fields []byte) []byte {
 }
 
 func (p Progress) encode() ([]byte, error) {
-	text, err := json.Marshal(p)
+	text, err := json.Marshal(savedProgress{p.Version, p.Network, p.Final, toRuns(p.Stored), toRuns(p.Settled)})
 	return seal(bytes.TrimSuffix(text, []byte("}"))), err
 }
 
@@ -87,18 +118,20 @@ func parseProgress(text []byte) (Progress, error) {
 		}
 		text = append(slices.Clip(fields), '}')
 	}
-	var p Progress
+	var saved savedProgress
 	strict := json.NewDecoder(bytes.NewReader(text))
 	strict.DisallowUnknownFields() // such as a checksum whose name is damaged
-	switch err := strict.Decode(&p); {
+	err := strict.Decode(&saved)
+	p := Progress{saved.Version, saved.Network, saved.Final, fromRuns(saved.Stored), fromRuns(saved.Settled)}
+	switch {
 	case p.Version > progressVersion:
 		return Progress{}, fmt.Errorf("%s has version %d, and this program reads version %d", progressFile, p.Version, progressVersion)
-	case err != nil, p.Version != progressVersion, !p.Stored.valid(), !p.Settled.valid(), !p.Stored.covers(p.Settled):
+	case err != nil, p.Version != progressVersion, !p.Stored.Valid(), !p.Settled.Valid(), !p.Stored.Covers(p.Settled):
 		return Progress{}, errDamaged
 	}
 	if !sealed {
 		// Without a checksum, only what both lists say is believed. The rest was to be offered again anyway.
-		p.Stored, p.Final = slices.Clone(p.Settled), min(p.Final, p.Settled.last())
+		p.Stored, p.Final = slices.Clone(p.Settled), min(p.Final, max(p.Settled.Span().To, 1)-1)
 	}
 	return p, nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/census"
@@ -50,7 +51,7 @@ func newWatch(b *Bridge) *watch { return &watch{Bridge: b, rescanned: map[item.S
 // and publishes them again. A census is not one moment, and writes and repairs go on
 // during it. So only what two in a row have missed counts as lost.
 func (b *Bridge) republish(ctx context.Context) error {
-	for w, l := newWatch(b), newLane(b, backfill); ; {
+	for w, l := newWatch(b), newLane(b, backfill, againShare); ; {
 		w.expected = max(w.expected, b.table.Len())
 		if err := beat.Sleep(ctx, censusEvery+time.Duration(w.expected)*censusPerPeer); err != nil {
 			return err
@@ -69,11 +70,11 @@ func (b *Bridge) republish(ctx context.Context) error {
 }
 
 // recheck returns once some blocks that earlier runs settled have been found by a census, or are settled again.
-func (b *Bridge) recheck(ctx context.Context, settled Ranges) error {
+func (b *Bridge) recheck(ctx context.Context, settled blockset.Set) error {
 	if len(settled) == 0 {
 		return nil
 	}
-	w, l := newWatch(b), newLane(b, backfill)
+	w, l := newWatch(b), newLane(b, backfill, againShare)
 	for w.expected = b.table.Len(); ; {
 		if lost, whole := w.look(ctx, settled); whole {
 			if err := w.restore(ctx, l, lost, settled); err != nil {
@@ -89,7 +90,7 @@ func (b *Bridge) recheck(ctx context.Context, settled Ranges) error {
 }
 
 // restore publishes what is lost of some settled blocks.
-func (w *watch) restore(ctx context.Context, l *lane, lost loss, settled Ranges) error {
+func (w *watch) restore(ctx context.Context, l *lane, lost loss, settled blockset.Set) error {
 	if lost.empty() {
 		return nil
 	}
@@ -106,7 +107,7 @@ func (w *watch) restore(ctx context.Context, l *lane, lost loss, settled Ranges)
 	for _, shard := range lost.shards {
 		w.rescanned[shard] = time.Now()
 	}
-	return l.publish(ctx, settled.all, func(key item.Key) bool {
+	return l.publish(ctx, settled.Values(), func(key item.Key) bool {
 		_, found := slices.BinarySearch(lost.shards, w.sharding.Of(key))
 		return key.Kind == item.Locator && (found || anyShard)
 	})
@@ -122,7 +123,7 @@ func common[T cmp.Ordered](a, b []T) []T {
 
 // look takes a census, through peers that the bridge knows as well as the root file's.
 // It returns what is missing of some settled blocks, and whether it could tell of them all.
-func (w *watch) look(ctx context.Context, settled Ranges, again ...uint64) (l loss, whole bool) {
+func (w *watch) look(ctx context.Context, settled blockset.Set, again ...uint64) (l loss, whole bool) {
 	root := *w.cfg.Root
 	root.Bootstrap = slices.Clip(root.Bootstrap)
 	for _, c := range w.addresses() {
@@ -139,14 +140,14 @@ func (w *watch) look(ctx context.Context, settled Ranges, again ...uint64) (l lo
 	}
 	w.expected = c.Peers
 	// A census sees no block past the peers' checkpoint, and those that are back with old disks hear of no newer one by themselves.
-	if whole = settled.last() <= c.Newest; !whole {
+	if whole = settled.Span().To <= c.Newest+1; !whole {
 		w.announce(ctx)
 	}
-	var gaps Ranges
+	var gaps blockset.Set
 	for _, span := range c.Lost {
-		gaps = append(gaps, [2]uint64{span.First, span.Last})
+		gaps.Add(blockset.Through(span.First, span.Last))
 	}
-	for block := range settled.all {
+	for block := range settled.Values() {
 		if block <= c.Newest && (c.Stored == nil || block < c.Stored.First || block > c.Stored.Last || gaps.Has(block)) {
 			l.blocks = append(l.blocks, block)
 		}
@@ -155,13 +156,13 @@ func (w *watch) look(ctx context.Context, settled Ranges, again ...uint64) (l lo
 		l.incomplete = slices.DeleteFunc(c.Incomplete, func(block uint64) bool { return !settled.Has(block) })
 	}
 	// While many blocks are on their way, some shards are far behind others.
-	arriving := settled.lacking(w.cfg.From, min(c.Newest, cmp.Or(w.cfg.To, c.Newest)))
-	if c.Loading || arriving.Count(1, c.Newest) > 2*tipDepth {
+	arriving := lacking(settled, w.cfg.From, min(c.Newest, cmp.Or(w.cfg.To, c.Newest)))
+	if c.Loading || arriving.Len() > 2*tipDepth {
 		return l, whole
 	}
 	maps.DeleteFunc(w.rescanned, func(_ item.Shard, at time.Time) bool { return time.Since(at) > rescanAfter })
 	l.shards = slices.DeleteFunc(c.LostLocators, func(shard item.Shard) bool {
-		for block := range arriving.all { // a census takes a shard that lacks a block for one that has lost locators
+		for block := range arriving.Values() { // a census takes a shard that lacks a block for one that has lost locators
 			if w.sharding.Of(item.BundleKey(block)) == shard {
 				return true
 			}

@@ -3,9 +3,11 @@ package bridge_test
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/netip"
 	"slices"
 	"strings"
@@ -13,12 +15,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/overlay/logsync"
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
@@ -30,13 +33,17 @@ import (
 )
 
 // share starts the first bridges of some partners, with equal ranges.
-func (n *network) share(started, partners int) (runs []*run) {
+func (n *network) share(started, partners int) []*run {
+	return n.shareBlocks(started, partners, n.blocks)
+}
+
+func (n *network) shareBlocks(started, partners, blocks int) (runs []*run) {
 	var addrs []netip.AddrPort
 	for i := range partners {
 		addrs = append(addrs, bridgeAddr(i+1))
 	}
 	for i := range started {
-		from, to := uint64(i*n.blocks/started+1), uint64((i+1)*n.blocks/started)
+		from, to := uint64(i*blocks/started+1), uint64((i+1)*blocks/started)
 		runs = append(runs, n.bridge(bridge.Config{From: from, To: to, Partners: addrs, Self: i}))
 	}
 	return runs
@@ -107,7 +114,7 @@ func TestASlowPartnerIsNotGivenUpWhileParcelsComeBack(t *testing.T) {
 				if time.Now().Before(free) {
 					return admit.Busy()
 				}
-				return transport.Response{Body: []byte{0}} // with no receipts
+				return transport.Response{Body: []byte{0, 1}} // final, with no receipts
 			})
 			defer transport.New(must(n.sim.Listen(addr, netsim.Peer)), transport.Config{Handler: handler}).Close()
 		}
@@ -145,7 +152,7 @@ func TestAnOwnerThatStartsAgainIsHandedItsParcelsAgain(t *testing.T) {
 // spoilt is a source with a wrong byte in one part of some bundles.
 type spoilt struct {
 	bridge.Source
-	blocks bridge.Ranges
+	blocks blockset.Set
 	head   bool // or else the last part
 }
 
@@ -170,7 +177,7 @@ func TestAWrongBundleStopsItsBuilderWhoeverOwnsIt(t *testing.T) {
 			t.Run(fmt.Sprint(block, head), func(t *testing.T) {
 				simulate(t, layout{peers: 8, blocks: 4}, func(t *testing.T, n *network) {
 					partners := []netip.AddrPort{bridgeAddr(1), bridgeAddr(2)}
-					builder := n.bridge(bridge.Config{To: 2, Partners: partners, Source: spoilt{n.archive, bridge.Ranges{{block, block}}, head}})
+					builder := n.bridge(bridge.Config{To: 2, Partners: partners, Source: spoilt{n.archive, blockset.Of(blockset.Through(block, block)), head}})
 					owner := n.bridge(bridge.Config{From: 3, To: 4, Partners: partners, Self: 1})
 					if err := builder.wait(within); err == nil || !strings.Contains(err.Error(), fmt.Sprint("the source gave a wrong bundle ", block)) {
 						t.Errorf("the builder ended with %v", err)
@@ -195,7 +202,7 @@ func TestAPartnersJunkHasAnOwnerShunnedOnlyOnce(t *testing.T) {
 		for block := uint64(5); block <= 40; block += 3 {
 			parcel := wrap(block, block+2)
 			time.Sleep(20 * time.Second)
-			if receipts, err := parcel.HandOver(t.Context()); err != nil || len(receipts) > 0 {
+			if receipts, _, err := parcel.HandOver(t.Context()); err != nil || len(receipts) > 0 {
 				t.Fatalf("block %d: %d receipts, %v", block, len(receipts), err)
 			}
 			rejections = cmp.Or(rejections, strings.Count(log.String(), "refused a batch"))
@@ -242,8 +249,8 @@ func (n *network) junkSender(from, owner netip.AddrPort) func(first, last uint64
 				records = append(records, it.Pack(must(headers.Header(block)).Stub(), item.Blob.Pack))
 			}
 		}
-		parcel := sender.Wrap(e, owner, records)
-		if _, err := parcel.HandOver(ctx); !errors.Is(err, admit.ErrBusy) {
+		parcel := sender.Wrap(e, owner, []admit.Lot{{Records: records}})
+		if _, _, err := parcel.HandOver(ctx); !errors.Is(err, admit.ErrBusy) {
 			n.tb.Fatalf("the owner did not take the parcel in hand: %v", err)
 		}
 		return parcel
@@ -283,12 +290,9 @@ func (n *network) lyingOwner(addr netip.AddrPort, signers []int) (parcels *atomi
 		sender *admit.Sender
 	)
 	parcels = new(atomic.Int32)
-	sender = n.owner(addr, log, func() {}, func(ctx context.Context, e *transport.Endpoint, fetch func() ([]item.Verified, error)) (receipts []admit.Receipt) {
+	sender = n.owner(addr, log, impostor{place: func(ctx context.Context, e *transport.Endpoint, c *admit.Consignment) (receipts []admit.Receipt) {
 		parcels.Add(1)
-		var lot admit.Lot
-		for _, v := range must(fetch()) {
-			lot.Records = append(lot.Records, v.Item().Pack(v.Stub(), item.Blob.Pack))
-		}
+		lot := admit.Lot{Records: fetchAll(ctx, c)}
 		for _, i := range signers {
 			result, err := sender.Offer(ctx, e, n.peers[i].Contact(), admit.Batch{Lots: []admit.Lot{lot}, Form: admit.Tree})
 			if err != nil {
@@ -297,14 +301,30 @@ func (n *network) lyingOwner(addr netip.AddrPort, signers []int) (parcels *atomi
 			receipts = append(receipts, result.Receipt)
 		}
 		return receipts
-	})
+	}})
 	return parcels
 }
 
-// owner starts a partner that has each parcel placed by a function, and adds junk to its receipts.
-func (n *network) owner(addr netip.AddrPort, log *history.Log, onFarewell func(),
-	place func(context.Context, *transport.Endpoint, func() ([]item.Verified, error)) []admit.Receipt,
-) *admit.Sender {
+// fetchAll returns a parcel's records, or those that came before the test ended.
+func fetchAll(ctx context.Context, c *admit.Consignment) (all []*item.Record) {
+	_ = c.Fetch(ctx, func(v item.Verified) error {
+		all = append(all, v.Item().Pack(v.Stub(), item.Blob.Pack))
+		return nil
+	})
+	return all
+}
+
+// An impostor is what a test's own partner does.
+type impostor struct {
+	// place returns a parcel's receipts, to which junk is added.
+	place func(context.Context, *transport.Endpoint, *admit.Consignment) []admit.Receipt
+	// opinion, if not nil, answers inquiries.
+	opinion    func(transport.ID) byte
+	onFarewell func()
+}
+
+// owner starts an impostor.
+func (n *network) owner(addr netip.AddrPort, log *history.Log, acts impostor) *admit.Sender {
 	var (
 		sender   = admit.NewSender(n.root.ChainID, log)
 		mux      wire.Mux
@@ -313,22 +333,153 @@ func (n *network) owner(addr netip.AddrPort, log *history.Log, onFarewell func()
 	mux.Handle(sender, admit.SenderTypes...)
 	mux.Handle(logsync.New(logsync.Config{Log: log}), logsync.Types...)
 	noBlobs := func(item.BlobHash) (item.PackedBlob, error) { return item.PackedBlob{}, errors.ErrUnsupported }
-	receiver := admit.NewReceiver(log, bundle.Verifier{}, noBlobs, func(ctx context.Context, _ netip.AddrPort, fetch func() ([]item.Verified, error)) ([]admit.Receipt, error) {
-		return place(ctx, endpoint.Load(), fetch), nil
+	receiver := admit.NewReceiver(log, bundle.Verifier{}, noBlobs, func(ctx context.Context, c *admit.Consignment) error {
+		c.Report(append(acts.place(ctx, endpoint.Load(), c), admit.Receipt{Holder: n.peers[0].Contact()}))
+		return nil
 	})
 	n.tb.Cleanup(receiver.Close)
 	mux.Handle(transport.HandlerFunc(func(_ context.Context, req transport.Request) transport.Response {
-		if !req.Proved {
+		reply := []byte{}
+		switch kind := wire.Type(req.Body[0]); {
+		case !req.Proved:
 			return transport.Response{NeedProof: true}
-		} else if wire.Type(req.Body[0]) == admit.TypeFarewell {
-			onFarewell()
-			return transport.Response{Body: []byte{}}
+		case kind == admit.TypeHandOver:
+			return receiver.Serve(endpoint.Load(), req)
+		case kind == admit.TypeFarewell && acts.onFarewell != nil:
+			acts.onFarewell()
+		case kind == admit.TypeInquiry && acts.opinion != nil:
+			for id := range slices.Chunk(req.Body[1:], 8) {
+				reply = append(reply, acts.opinion(transport.ID(binary.BigEndian.Uint64(id))))
+			}
 		}
-		resp := receiver.Serve(endpoint.Load(), req)
-		resp.Body = codec.AppendBytes(slices.Clip(resp.Body), []byte("not a receipt"))
-		return resp
-	}), admit.TypeHandOver, admit.TypeFarewell)
+		return transport.Response{Body: reply}
+	}), admit.TypeHandOver, admit.TypeFarewell, admit.TypeInquiry)
 	endpoint.Store(transport.New(must(n.sim.Listen(addr, netsim.Peer)), transport.Config{Handler: &mux}))
 	n.tb.Cleanup(func() { endpoint.Load().Close() })
 	return sender
+}
+
+// signedBy has a peer store records, and returns its receipt.
+func (n *network) signedBy(ctx context.Context, sender *admit.Sender, e *transport.Endpoint, peer transport.Contact, records []*item.Record) admit.Receipt {
+	result, err := sender.Offer(ctx, e, peer, admit.Batch{Lots: []admit.Lot{{Records: records}}, Form: admit.Tree})
+	if err != nil {
+		n.tb.Error(err)
+	}
+	return result.Receipt
+}
+
+// Of four partners, the second and the fourth are a team. The second gives one item in a hundred only
+// to the peers that are farthest from it, which pass every check. Its deputy is a real bridge.
+func TestAnOwnerThatCheatsOnOneItemInAHundredLeavesNoneWithoutItsHolders(t *testing.T) {
+	simulate(t, layout{peers: 20, blocks: 200}, func(t *testing.T, n *network) {
+		var (
+			partners = []netip.AddrPort{bridgeAddr(1), bridgeAddr(9), bridgeAddr(2), bridgeAddr(3)}
+			sharding = item.Sharding(n.root.ShardBits)
+			sender   *admit.Sender
+			items    atomic.Int64
+		)
+		sender = n.owner(partners[1], historydisk.Open(n.root, disktest.NewMem()), impostor{
+			opinion: func(transport.ID) byte { return bridge.Sound },
+			place: func(ctx context.Context, e *transport.Endpoint, c *admit.Consignment) (receipts []admit.Receipt) {
+				shares := map[transport.Contact][]*item.Record{}
+				for _, rec := range fetchAll(ctx, c) {
+					peers := n.contacts()
+					if routing.SortByDistance(peers, sharding.Point(sharding.Of(rec.Key))); items.Add(1)%100 == 1 {
+						peers = peers[len(peers)-item.Copies:]
+					}
+					for _, peer := range peers {
+						shares[peer] = append(shares[peer], rec)
+					}
+				}
+				for peer, records := range shares {
+					receipts = append(receipts, n.signedBy(ctx, sender, e, peer, records))
+				}
+				return receipts
+			},
+		})
+		var runs []*run
+		for i, self := range []int{0, 2, 3} {
+			runs = append(runs, n.bridge(bridge.Config{From: []uint64{1, 199, 200}[i], To: []uint64{198, 199, 200}[i], Partners: partners, Self: self}))
+		}
+		n.await(runs, 5*time.Minute)
+		for _, r := range runs {
+			n.wantWithin(r.receipts, routing.Radius(len(n.peers), item.Quorum)) // repair would hide a lack of copies
+		}
+		if items.Load() < 200 {
+			t.Errorf("the cheat was handed only %d items", items.Load())
+		}
+	})
+}
+
+// Both of a team leave everything to the same five peers, and say that all others have failed.
+func TestATeamThatLiesTogetherIsFoundOut(t *testing.T) {
+	const honest = 19
+	for _, accomplices := range []workload.Behaviour{workload.Forget, workload.Honest} {
+		t.Run(string(accomplices), func(t *testing.T) {
+			simulate(t, layout{peers: honest + item.Quorum, blocks: 30, behaviours: slices.Repeat([]workload.Behaviour{accomplices}, item.Quorum)}, func(t *testing.T, n *network) {
+				partners, theirs := []netip.AddrPort{bridgeAddr(1), bridgeAddr(8), bridgeAddr(2), bridgeAddr(9)}, n.contacts()[honest:]
+				for _, addr := range []netip.AddrPort{partners[1], partners[3]} {
+					var sender *admit.Sender
+					sender = n.owner(addr, historydisk.Open(n.root, disktest.NewMem()), impostor{
+						opinion: func(id transport.ID) byte {
+							if slices.ContainsFunc(theirs, func(c transport.Contact) bool { return c.ID == id }) {
+								return bridge.Sound
+							}
+							return bridge.PassedOver
+						},
+						place: func(ctx context.Context, e *transport.Endpoint, c *admit.Consignment) (receipts []admit.Receipt) {
+							records := fetchAll(ctx, c)
+							for _, peer := range theirs {
+								receipts = append(receipts, n.signedBy(ctx, sender, e, peer, records))
+							}
+							return receipts
+						},
+					})
+				}
+				var log lockedBuffer
+				r := n.bridge(bridge.Config{To: 29, Partners: partners, Logger: slog.New(slog.NewTextHandler(&log, nil))})
+				n.bridge(bridge.Config{From: 30, To: 30, Partners: partners, Self: 2})
+				for block := range uint64(29) {
+					r.until(t, block+1, time.Minute)
+				}
+				r.stop()
+				n.wantHosts("honest receipts", n.below(honest, r), blockset.Of(blockset.Through(1, 29)), 1)
+				if !strings.Contains(log.String(), "its samples have failed") {
+					t.Error("the log does not name the liars:", log.String())
+				}
+			})
+		})
+	}
+}
+
+// One of four partners is killed while it has everybody's parcels in hand, some of them stored, and starts again on its folder.
+func TestAKilledPartnerCarriesOnAndTheOthersLoseNothing(t *testing.T) {
+	for _, down := range []time.Duration{20 * time.Second, 5 * time.Minute} {
+		t.Run(down.String(), func(t *testing.T) {
+			var free time.Time
+			simulate(t, layout{peers: 12, blocks: 40, onOffer: func(_ context.Context, peer int) (transport.Response, bool) {
+				return admit.Busy(), peer < 4 && time.Now().Before(free)
+			}}, func(t *testing.T, n *network) {
+				free = time.Now().Add(time.Minute)
+				runs, folder := n.shareBlocks(3, 4, 30), disktest.NewMem()
+				cfg := bridge.Config{From: 31, To: 40, Partners: []netip.AddrPort{bridgeAddr(1), bridgeAddr(2), bridgeAddr(3), bridgeAddr(4)}, Self: 3, FS: folder}
+				first := n.bridge(cfg)
+				first.until(t, 40, 50*time.Second)
+				first.conn.SetPaused(true)
+				cfg.FS = folder.Clone()
+				first.stop()
+				if p := first.Progress(); p.Settled.Len() == 10 {
+					t.Fatal("it was killed too late")
+				}
+				time.Sleep(down)
+				n.bridges-- // the same address
+				n.await(append(runs, n.bridge(cfg)), 12*time.Minute)
+				receipts := n.savedReceipts(cfg.FS)
+				for _, r := range runs {
+					maps.Copy(receipts, r.receipts)
+				}
+				n.wantHosts("receipts", receipts, n.all(), item.Copies)
+			})
+		})
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/peer"
@@ -58,7 +59,7 @@ func TestABridgeOverSettledBlocksEndsOnlyOnceTheyAreThere(t *testing.T) {
 		if err := r.wait(3 * time.Minute); err != nil {
 			t.Fatal(err)
 		}
-		n.wantHosts("copies", n.copies(), bridge.Ranges{{4, 6}}, item.Quorum)
+		n.wantHosts("copies", n.copies(), blockset.Of(blockset.Through(4, 6)), item.Quorum)
 		if r.receipts[item.BundleKey(7)] != nil {
 			t.Error("a block outside the range was offered")
 		}
@@ -102,7 +103,7 @@ func TestPeersThatAreAllRestoredAreRefilledOnAStillChain(t *testing.T) {
 		restore()
 		time.Sleep(3 * time.Minute)
 		r.stop()
-		n.wantHosts("copies", n.copies(), bridge.Ranges{{1, 15}}, item.Copies)
+		n.wantHosts("copies", n.copies(), blockset.Of(blockset.Through(1, 15)), item.Copies)
 	})
 }
 

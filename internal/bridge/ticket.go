@@ -1,67 +1,58 @@
 package bridge
 
-import (
-	"sync/atomic"
+import "sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
-	"github.com/larchain/tracewell/internal/proof/item"
-	"github.com/larchain/tracewell/internal/replica/admit"
-)
-
-// A group is items that count only together, such as a block's. It is safe for concurrent use.
+// A group is items that count only together: a block's, or a parcel's. It is safe for concurrent use.
 type group struct {
 	unstored, unsettled atomic.Int32
 	// letGo says that some item has been let go before it was settled.
 	letGo atomic.Bool
 	// onStored and onSettled are each called once, in that order.
 	onStored, onSettled func()
-	// memory is taken by the weights of its unsettled items.
-	memory *semaphore.Weighted
-	// origin is nil unless the items are a partner's. The placer then notes in placed where each is, before it calls stored.
-	origin *origin
-	placed []placedItem
+	// room, if not nil, is taken by the weights of its unsettled items.
+	room *room
+	// delivery is nil unless the items are a partner's.
+	delivery *delivery
 }
 
-type placedItem struct {
-	key item.Key
-	lot *lot
-}
-
-// receipts returns which batches store each of a partner's items. Only the placer may call it, as from onStored.
-func (g *group) receipts() map[*admit.Cutter][]item.Key {
-	batches := map[*admit.Cutter][]item.Key{}
-	for _, it := range g.placed {
-		for batch := range it.lot.receipts {
-			batches[batch] = append(batches[batch], it.key)
-		}
-	}
-	g.placed = nil
-	return batches
-}
-
-func newGroup(items int, memory *semaphore.Weighted, onStored, onSettled func()) *group {
-	g := &group{onStored: onStored, onSettled: onSettled, memory: memory}
+func newGroup(items int, r *room, onStored, onSettled func()) *group {
+	g := &group{onStored: onStored, onSettled: onSettled, room: r}
 	g.unstored.Store(int32(items))
 	g.unsettled.Store(int32(items))
 	return g
 }
 
-// A ticket is one item's place in its group. Whoever has the item calls stored, and later settled.
+// A ticket is one item's place in its group.
 type ticket struct {
 	group  *group
-	weight int64
+	weight weight
 }
 
-func (t ticket) stored() {
-	if t.group.unstored.Add(-1) == 0 {
-		t.group.onStored()
+// countStored tells the groups of a lot's items that it is stored, unless they have been told.
+func (l *lot) countStored() {
+	if l.counted {
+		return
+	}
+	l.counted = true
+	for _, t := range l.tickets {
+		if t.group.unstored.Add(-1) == 0 {
+			t.group.onStored()
+		}
 	}
 }
 
-func (t ticket) settled() {
-	t.group.memory.Release(t.weight)
-	if t.group.unsettled.Add(-1) == 0 {
-		t.group.onSettled()
+// countSettled tells them that the bridge has finished with it, and gives up its room.
+func (l *lot) countSettled() {
+	l.spooled.release()
+	for _, t := range l.tickets {
+		if l.letGo {
+			t.group.letGo.Store(true)
+		}
+		if t.group.room != nil {
+			t.group.room.release(t.weight)
+		}
+		if t.group.unsettled.Add(-1) == 0 {
+			t.group.onSettled()
+		}
 	}
 }

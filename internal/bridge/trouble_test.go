@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -45,7 +46,7 @@ func TestNewestBlocksGoFirstAfterARestart(t *testing.T) {
 				for block := uint64(1501); block <= 1503; block++ {
 					r.until(t, block, 15*time.Second)
 				}
-				if done := r.Progress().Stored.Count(1, 1000); done > 0 {
+				if done := r.Progress().Stored.Within(blockset.Through(1, 1000)).Len(); done > 0 {
 					t.Errorf("%d old blocks were stored before the newest", done)
 				}
 			})

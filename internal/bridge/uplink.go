@@ -60,4 +60,4 @@ func (u *uplink) budget(guess int, sent uint64, now time.Time) [priorities]int {
 }
 
 // wideBudget is that of a line on which new blocks need wait for nothing.
-func wideBudget(old int) [priorities]int { return [priorities]int{urgent: laneMemory, backfill: old} }
+func wideBudget(old int) [priorities]int { return [priorities]int{urgent: laneData, backfill: old} }

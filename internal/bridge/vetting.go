@@ -17,6 +17,7 @@ import (
 
 // An origin is a partner, as the sender of parcels.
 type origin struct {
+	index int // among the partners
 	// turns has a value for each of its parcels that is being fetched, so that one which stalls holds up no other.
 	turns chan struct{}
 	// distrusted says that it has sent a wrong bundle.
@@ -45,13 +46,13 @@ type vetting struct {
 // it has gone wrong. A bridge without partners has no such bundles, and no shuffler.
 func (s *shuffler) vet(ctx context.Context, o *offer, all bool) (wrong []*lot) {
 	for _, l := range o.lots {
-		from, rec := l.tickets[0].group.origin, l.records[0]
-		if from == nil || rec.Key.Kind != item.Bundle || !all && !from.distrusted.Load() {
+		parcel := l.tickets[0].group.delivery
+		if parcel == nil || l.records[0].Key.Kind != item.Bundle || !all && !parcel.from.distrusted.Load() {
 			continue
 		}
-		l.vetting.once.Do(func() { l.vetting.wrong = s.replay(ctx, rec) != nil && ctx.Err() == nil })
+		l.vetting.once.Do(func() { l.vetting.wrong = s.replay(ctx, l.held(0)) != nil && ctx.Err() == nil })
 		if l.vetting.wrong {
-			from.distrusted.Store(true)
+			parcel.from.distrusted.Store(true)
 			wrong = append(wrong, l)
 		}
 	}
@@ -59,11 +60,15 @@ func (s *shuffler) vet(ctx context.Context, o *offer, all bool) (wrong []*lot) {
 }
 
 // replay verifies a bundle, when a processor is free.
-func (s *shuffler) replay(ctx context.Context, rec *item.Record) error {
+func (s *shuffler) replay(ctx context.Context, bundle held) error {
 	if !beat.Send(ctx, s.replays, struct{}{}) {
 		return ctx.Err()
 	}
 	defer func() { <-s.replays }()
+	rec, err := bundle.load()
+	if err != nil {
+		return err
+	}
 	it, err := rec.Unpack()
 	header, unproved := s.log.Check(rec.Block, rec.Stub)
 	if err = errors.Join(err, unproved); err != nil {

@@ -243,7 +243,7 @@ func TestAFalseInvitationEarnsNoReceipt(t *testing.T) {
 		defer done()
 		theirs := other.endpoint.Invite(h.Addr)
 		copy(o.invitation[:len(transport.PublicKey{})], theirs[:])
-		reply := must(s.endpoint.Do(context.Background(), h.Contact, transport.Ask{Body: o.encode(TypeOffer), Slow: true}))
+		reply := must(s.endpoint.Do(context.Background(), h.Contact, transport.Ask{Body: o.encode(), Slow: true}))
 		if _, err := decodeAnswer(reply.Body, manifest{}); !errors.Is(err, ErrUnreachable) {
 			t.Errorf("in another's name: %v", err)
 		}
@@ -465,7 +465,8 @@ func FuzzMessages(f *testing.F) {
 	keys := []item.Key{item.BundleKey(300), item.LocatorKey([32]byte{1})}
 	m := manifest{[]transport.Contact{{}, source}, []entry{{keys[0], 0, 1, true}, {keys[1], 1, 0, false}}}
 	f.Add(m.encode())
-	f.Add(offer{form: Flat, size: 9}.encode(TypeOffer))
+	f.Add(offer{form: Flat, size: 9}.encode())
+	f.Add(handover{offer{form: Flat, size: 9}, 3, 900, 2}.encode()[1:])
 	f.Add(encodePull(m.entries))
 	f.Add(answer{held: bitmap{3}, poor: bitmap{2}}.encode())
 	f.Add(Receipt{Holder: source, Keys: keys}.Append(nil))
@@ -491,7 +492,10 @@ func FuzzMessages(f *testing.F) {
 			same(a.encode(), message)
 		}
 		if o, err := decodeOffer(codec.NewReader(message)); err == nil {
-			same(o.encode(TypeOffer)[1:], message)
+			same(o.encode()[1:], message)
+		}
+		if h, err := decodeHandover(append([]byte{byte(TypeHandOver)}, message...)); err == nil {
+			same(h.encode()[1:], message)
 		}
 		if keys, err := DecodePull(message); err == nil {
 			same(appendKeys([]byte{byte(TypePull)}, keys), message)

@@ -35,16 +35,17 @@ func TestAParcelIsFetchedOnceHoweverLongItsOwnerTakes(t *testing.T) {
 		s, h := w.sender(nil), w.holder(nil, nil)
 		receipt := must(s.Offer(w.t.Context(), s.endpoint, h.Contact, Batch{Lots: []Lot{{Records: w.all}}, Form: Tree})).Receipt
 		var fetched atomic.Int64
-		owner := w.owner(func(_ context.Context, _ netip.AddrPort, fetch func() ([]item.Verified, error)) ([]Receipt, error) {
+		owner := w.owner(func(ctx context.Context, c *Consignment) error {
 			time.Sleep(queued)
-			fetched.Add(int64(len(must(fetch()))))
+			err := c.Fetch(ctx, func(item.Verified) error { fetched.Add(1); return nil })
 			time.Sleep(placing)
-			return []Receipt{receipt}, nil
+			c.Report([]Receipt{receipt})
+			return err
 		})
-		parcel, began := s.Wrap(s.endpoint, owner, w.all), time.Now()
+		parcel, began := s.Wrap(s.endpoint, owner, []Lot{{Records: w.all}}), time.Now()
 		defer parcel.Close()
 		for range 2 {
-			if _, err := parcel.HandOver(w.t.Context()); !errors.Is(err, ErrBusy) {
+			if _, _, err := parcel.HandOver(w.t.Context()); !errors.Is(err, ErrBusy) {
 				w.t.Fatalf("before the parcel is placed: %v", err)
 			}
 		}
@@ -57,32 +58,82 @@ func TestAParcelIsFetchedOnceHoweverLongItsOwnerTakes(t *testing.T) {
 			t.Error("the wait was not silent")
 		}
 		<-parcel.Ready
-		for range 2 { // as if the first answer were lost
-			if got, err := parcel.HandOver(w.t.Context()); err != nil || len(got) != 1 || fetched.Load() != int64(len(w.all)) {
+		time.Sleep(time.Second)
+		for range 2 {
+			parcel.handover.have = 0 // as if the first answer were lost
+			if got, final, err := parcel.HandOver(w.t.Context()); err != nil || !final || len(got) != 1 || fetched.Load() != int64(len(w.all)) {
 				t.Errorf("%d receipts, %v, after %d items were fetched of %d", len(got), err, fetched.Load(), len(w.all))
 			}
 		}
 	})
 }
 
-func TestOneSenderHasOnlySoManyParcelsInHand(t *testing.T) {
+func TestSendersHaveOnlySoManyParcelsInHandBeyondOneEach(t *testing.T) {
 	simulate(t, func(w *world) {
 		var inHand atomic.Int64
-		owner := w.owner(func(ctx context.Context, _ netip.AddrPort, _ func() ([]item.Verified, error)) ([]Receipt, error) {
+		owner := w.owner(func(ctx context.Context, _ *Consignment) error {
 			inHand.Add(1)
 			<-ctx.Done()
-			return nil, ctx.Err()
+			return ctx.Err()
 		})
 		hand := func(s *sender, parcels int) {
 			for range parcels {
-				if _, err := s.Wrap(s.endpoint, owner, w.bundles[:1]).HandOver(w.t.Context()); !errors.Is(err, ErrBusy) {
+				if _, _, err := s.Wrap(s.endpoint, owner, []Lot{{Records: w.bundles[:1]}}).HandOver(w.t.Context()); !errors.Is(err, ErrBusy) {
 					w.t.Fatal(err)
 				}
 			}
 		}
 		hand(w.sender(nil), maxParcels+10)
-		if hand(w.sender(nil), 1); inHand.Load() != maxParcels+1 {
+		if hand(w.sender(nil), 10); inHand.Load() != maxParcels+2 {
 			t.Errorf("%d parcels are in hand", inHand.Load())
+		}
+	})
+}
+
+func TestEachReportReachesTheSenderOnce(t *testing.T) {
+	simulate(t, func(w *world) {
+		s := w.sender(nil)
+		receipt := must(s.Offer(w.t.Context(), s.endpoint, w.holder(nil, nil).Contact, Batch{Lots: []Lot{{Records: w.all}}, Form: Tree})).Receipt
+		ended := make(chan struct{})
+		owner := w.owner(func(_ context.Context, c *Consignment) error {
+			c.OnEnd = func() { close(ended) }
+			c.Report([]Receipt{receipt, receipt})
+			<-c.Asked
+			c.Report([]Receipt{receipt})
+			return nil
+		})
+		parcel := s.Wrap(s.endpoint, owner, []Lot{{Records: w.all}})
+		defer parcel.Close()
+		for i, want := range []struct {
+			receipts int
+			final    bool
+			err      error
+		}{{err: ErrBusy}, {receipts: 2}, {}, {receipts: 1, final: true}, {final: true}} {
+			got, final, err := parcel.HandOver(w.t.Context())
+			if time.Sleep(time.Second); len(got) != want.receipts || final != want.final || !errors.Is(err, want.err) {
+				t.Errorf("call %d: %d receipts, final: %v, %v", i, len(got), final, err)
+			}
+		}
+		<-ended
+		time.Sleep(time.Second)
+		if _, _, err := parcel.HandOver(w.t.Context()); !errors.Is(err, ErrUnreachable) {
+			t.Errorf("once the owner has forgotten the parcel: %v", err)
+		}
+	})
+}
+
+func TestAParcelWithMoreItemsThanItsSenderSaidIsRefused(t *testing.T) {
+	simulate(t, func(w *world) {
+		s := w.sender(nil)
+		parcel := s.Wrap(s.endpoint, w.owner(func(ctx context.Context, c *Consignment) error {
+			return c.Fetch(ctx, func(item.Verified) error { return nil })
+		}), []Lot{{Records: w.all}})
+		defer parcel.Close()
+		parcel.handover.keys--
+		_, _, _ = parcel.HandOver(w.t.Context()) // it is busy
+		<-parcel.Ready
+		if _, _, err := parcel.HandOver(w.t.Context()); !errors.Is(err, ErrRejected) {
+			t.Error(err)
 		}
 	})
 }

@@ -21,26 +21,43 @@ func parentHash(left, right hash) hash {
 	return sha256.Sum256(b[:])
 }
 
-// A tree is the Merkle tree of RFC 6962 over some keys, level by level from the
-// leaves up. A last node without a sibling goes up as it is.
-type tree [][]hash
+// prunedLevels is how many of a tree's lowest levels are hashed again when they are needed. They would be three quarters of its memory.
+const prunedLevels = 2
+
+// A tree is the Merkle tree of RFC 6962 over some keys. A last node without a sibling goes up as it is.
+type tree struct {
+	keys []item.Key
+	// levels go from the lowest that is kept up to the root.
+	levels [][]hash
+}
 
 func newTree(keys []item.Key) tree {
-	level := make([]hash, len(keys))
-	for i, key := range keys {
-		level[i] = leafHash(key)
-	}
-	t := tree{level}
-	for len(level) > 1 {
-		above := make([]hash, (len(level)+1)/2)
-		for i := range above {
-			if above[i] = level[2*i]; 2*i+1 < len(level) {
-				above[i] = parentHash(level[2*i], level[2*i+1])
-			}
+	t := tree{keys: keys}
+	for level := prunedLevels; len(t.levels) == 0 || t.width(level-1) > 1; level++ {
+		hashes := make([]hash, t.width(level))
+		for i := range hashes {
+			hashes[i] = t.at(level, i)
 		}
-		level, t = above, append(t, above)
+		t.levels = append(t.levels, hashes)
 	}
 	return t
+}
+
+func (t tree) width(level int) int { return (len(t.keys) + 1<<level - 1) >> level }
+
+func (t tree) root() hash { return t.levels[len(t.levels)-1][0] }
+
+// at returns the hash at a place in a level, counted from the leaves.
+func (t tree) at(level, place int) hash {
+	switch {
+	case level >= prunedLevels && level-prunedLevels < len(t.levels):
+		return t.levels[level-prunedLevels][place]
+	case level == 0:
+		return leafHash(t.keys[place])
+	case 2*place+1 == t.width(level-1):
+		return t.at(level-1, 2*place)
+	}
+	return parentHash(t.at(level-1, 2*place), t.at(level-1, 2*place+1))
 }
 
 // A node is a hash, and its place in its level.

@@ -1,6 +1,8 @@
 package admit
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -151,29 +153,39 @@ func DecodeReceipt(b []byte, form Form) (Receipt, error) {
 
 // A Cutter makes receipts for some of the keys of a whole one. It is not changed by use.
 type Cutter struct {
-	whole  Receipt
-	tree   tree
-	places map[item.Key]int
+	whole Receipt
+	tree  tree
+	// byKey has the places of the keys, in the keys' order.
+	byKey []uint16
 }
+
+// CutterBytes is about the memory that a [Cutter] takes for each key.
+const CutterBytes = len(item.Key{}.Name) + 1 + 2*sha256.Size>>prunedLevels + 2
 
 // Cutter prepares a [Tree] receipt that is whole to be cut many times.
 func (r Receipt) Cutter() *Cutter {
-	c := &Cutter{r, newTree(r.Keys), make(map[item.Key]int, len(r.Keys))}
-	for i, key := range r.Keys {
-		c.places[key] = i
+	c := &Cutter{r, newTree(r.Keys), make([]uint16, len(r.Keys))}
+	for i := range c.byKey {
+		c.byKey[i] = uint16(i)
 	}
+	slices.SortFunc(c.byKey, func(a, b uint16) int { return c.compare(a, r.Keys[b]) })
 	return c
 }
 
-func (c *Cutter) root() (hash, bool) { return c.tree[len(c.tree)-1][0], true }
+func (c *Cutter) compare(place uint16, key item.Key) int {
+	at := &c.whole.Keys[place]
+	return cmp.Or(bytes.Compare(at.Name[:], key.Name[:]), cmp.Compare(at.Kind, key.Kind))
+}
+
+func (c *Cutter) root() (hash, bool) { return c.tree.root(), true }
 
 // Cut returns the receipt for those of the keys that the whole one has.
 func (c *Cutter) Cut(keys []item.Key) Receipt {
 	r := c.whole
 	r.Keys, r.places = nil, make([]int, 0, len(keys))
 	for _, key := range keys {
-		if place, ok := c.places[key]; ok {
-			r.places = append(r.places, place)
+		if i, ok := slices.BinarySearchFunc(c.byKey, key, c.compare); ok {
+			r.places = append(r.places, int(c.byKey[i]))
 		}
 	}
 	slices.Sort(r.places)
@@ -184,7 +196,7 @@ func (c *Cutter) Cut(keys []item.Key) Receipt {
 	}
 	unneeded := func(hash, hash) hash { return hash{} }
 	climb(known, r.leaves, unneeded, func(level, place int) hash {
-		r.siblings = append(r.siblings, c.tree[level][place])
+		r.siblings = append(r.siblings, c.tree.at(level, place))
 		return hash{}
 	})
 	return r

@@ -52,6 +52,22 @@ type Lot struct {
 	Records []*item.Record
 	// Source is a peer that holds them. If it is zero or fails, the sender serves them.
 	Source transport.Contact
+	// Spooled, if not nil, has the lot's one record. The entry in Records then needs no parts.
+	Spooled Spooled
+}
+
+// A Spooled record is kept out of memory, and read each time that it is sent.
+type Spooled interface {
+	// Size returns the record's [Size].
+	Size() int
+	Load() (*item.Record, error)
+}
+
+func (l Lot) size(rec *item.Record) int {
+	if l.Spooled != nil {
+		return l.Spooled.Size()
+	}
+	return Size(rec)
 }
 
 // A Result is a peer's answer to a batch.
@@ -86,14 +102,13 @@ type openBatch struct {
 	// prepare fills the other fields. It waits for their first use, since a busy node has none.
 	prepare  func()
 	manifest manifest
-	preface  []byte   // the manifest, and the items that come with it
 	records  []listed // of its entries
+	lots     []Lot
 	class    transport.Class
 	heard    atomic.Pointer[func()] // once it is on offer
 	long     longSlot
 	// These are signalled by a recall, and once as many records as the batch has have been asked for.
 	recalled, fetched chan struct{}
-	enclosed          int
 	served            atomic.Int64
 	credit            atomic.Int64 // the bytes that may still be sent
 }
@@ -121,7 +136,7 @@ func (s *Sender) open(e *transport.Endpoint, to netip.AddrPort, batch Batch) (o 
 	o.form, o.invitation = cmp.Or(batch.Form, Flat), e.Invite(to)
 	o.patience = byte(min(batch.Patience, senderPatience) / time.Second)
 	_, _ = rand.Read(o.ticket[:]) // it never fails
-	b = &openBatch{class: batch.class(), recalled: make(chan struct{}, 1), fetched: make(chan struct{}, 1)}
+	b = &openBatch{lots: batch.Lots, class: batch.class(), recalled: make(chan struct{}, 1), fetched: make(chan struct{}, 1)}
 	b.prepare = sync.OnceFunc(func() { s.prepare(b, batch) })
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -135,15 +150,14 @@ func (s *Sender) open(e *transport.Endpoint, to netip.AddrPort, batch Batch) (o 
 }
 
 // prepare lists a batch. Locators go first, by block: neighbours then share most of a stub, and one
-// builder's keys lie together in a receipt's tree, so that a cut needs few hashes. Some go with
-// the manifest: they are small, so sending some that the peer has is cheaper than a call for the rest.
+// builder's keys lie together in a receipt's tree, so that a cut needs few hashes.
 func (s *Sender) prepare(b *openBatch, batch Batch) {
 	count := 0
 	for _, lot := range batch.Lots {
 		count += len(lot.Records)
 	}
 	b.records = make([]listed, 0, count)
-	m, enclosed, total := manifest{[]transport.Contact{{}}, make([]entry, 0, count)}, wire.NewItemWriter(), 0
+	m, total, locators := manifest{[]transport.Contact{{}}, make([]entry, 0, count)}, 0, 0
 	for i, lot := range batch.Lots {
 		source := slices.Index(m.sources, lot.Source)
 		if source < 0 {
@@ -159,15 +173,27 @@ func (s *Sender) prepare(b *openBatch, batch Batch) {
 	}
 	slices.SortFunc(b.records, func(x, y listed) int { return cmp.Or(cmp.Compare(x.rank, y.rank), cmp.Compare(x.lot, y.lot)) })
 	for _, rec := range b.records {
-		size := Size(rec.Record)
+		size := b.lots[rec.lot].size(rec.Record)
 		m.entries, total = append(m.entries, entry{key: rec.Key, source: rec.source, long: size > pullBytes}), total+size
-		if rec.source == 0 && rec.Key.Kind == item.Locator && enclosed.Size()+size <= maxEnclosed {
-			enclosed.Add(rec.Record, s.stub(rec.Record))
-			b.enclosed++
+		if rec.Key.Kind == item.Locator {
+			locators += size
 		}
 	}
-	b.manifest, b.preface = m, enclosed.Append(codec.AppendBytes(nil, m.encode()))
-	b.credit.Store(servings * int64(len(b.preface)+total))
+	b.manifest = m
+	b.credit.Store(servings * int64(count*entryBytes+min(locators, maxEnclosed)+total))
+}
+
+// preface returns a batch's manifest, and some of its locators: they are small, so sending some that
+// the peer has is cheaper than a call for the rest. It is not kept, since a parcel may be out for many minutes.
+func (s *Sender) preface(b *openBatch) []byte {
+	enclosed := wire.NewItemWriter()
+	for _, rec := range b.records {
+		if rec.source == 0 && rec.Key.Kind == item.Locator && b.lots[rec.lot].Spooled == nil && enclosed.Size()+Size(rec.Record) <= maxEnclosed {
+			enclosed.Add(rec.Record, s.stub(rec.Record))
+			b.serve(1)
+		}
+	}
+	return enclosed.Append(codec.AppendBytes(nil, b.manifest.encode()))
 }
 
 // Offer has a peer store a batch, and waits for its receipt for as long as ctx
@@ -175,7 +201,7 @@ func (s *Sender) prepare(b *openBatch, batch Batch) {
 func (s *Sender) Offer(ctx context.Context, e *transport.Endpoint, to transport.Contact, batch Batch) (Result, error) {
 	o, b, done := s.open(e, to.Addr, batch)
 	defer done()
-	call := e.Open(ctx, to, transport.Ask{Body: o.encode(TypeOffer), Class: batch.class(), Limit: maxAnswer, Slow: true})
+	call := e.Open(ctx, to, transport.Ask{Body: o.encode(), Class: batch.class(), Limit: maxAnswer, Slow: true})
 	b.heard.Store(new(func() {
 		if call.Heard(); batch.Heard != nil {
 			batch.Heard()
@@ -256,15 +282,15 @@ func (s *Sender) Serve(_ context.Context, req transport.Request) transport.Respo
 	if kind == TypeCollect {
 		return s.collect(req, b, r.Take(r.Len()))
 	}
-	b.serve(b.enclosed)
-	b.credit.Add(-int64(len(b.preface)))
-	return transport.Response{Body: b.preface, Class: b.class}
+	preface := s.preface(b)
+	b.credit.Add(-int64(len(preface)))
+	return transport.Response{Body: preface, Class: b.class}
 }
 
 // collect answers a request for some of a batch's items or blobs.
 func (s *Sender) collect(req transport.Request, b *openBatch, body []byte) transport.Response {
 	if blobs, err := wire.DecodeBlobs(body); err == nil {
-		reply := blobs.Reply(b.blob)
+		reply := blobs.Reply(b.blobs())
 		if buffer := b.claim(req, len(reply)); buffer != nil {
 			reply = append(buffer, reply...)
 		}
@@ -281,10 +307,14 @@ func (s *Sender) collect(req transport.Request, b *openBatch, body []byte) trans
 	for i, rec := range b.records[:min(len(b.records), 8*len(picked))] {
 		if !picked.has(i) {
 			continue
-		} else if w.Size() > 0 && w.Size()+Size(rec.Record) > pullBytes {
+		} else if w.Size() > 0 && w.Size()+b.lots[rec.lot].size(rec.Record) > pullBytes {
 			break
 		}
-		w.Add(rec.Record, s.stub(rec.Record))
+		whole, err := b.load(rec)
+		if err != nil {
+			break
+		}
+		w.Add(whole, s.stub(whole))
 		b.serve(1)
 	}
 	if w.Size() > pullBytes {
@@ -310,15 +340,32 @@ func (b *openBatch) serve(records int) {
 	}
 }
 
-func (b *openBatch) blob(hash item.BlobHash) (item.PackedBlob, error) {
-	for _, rec := range b.records {
-		for _, p := range rec.Parts {
-			for i := range p.Blobs {
-				if p.Blobs[i].Hash == hash {
-					return p.Blobs[i], nil
+func (b *openBatch) load(rec listed) (*item.Record, error) {
+	if spooled := b.lots[rec.lot].Spooled; spooled != nil {
+		return spooled.Load()
+	}
+	return rec.Record, nil
+}
+
+// blobs returns a source of the batch's blobs, for one request. It reads each record once at most.
+func (b *openBatch) blobs() func(item.BlobHash) (item.PackedBlob, error) {
+	found, unread := map[item.BlobHash]item.PackedBlob{}, b.records
+	return func(hash item.BlobHash) (item.PackedBlob, error) {
+		for ; ; unread = unread[1:] {
+			if blob, ok := found[hash]; ok {
+				return blob, nil
+			} else if len(unread) == 0 {
+				return item.PackedBlob{}, errWithheld
+			}
+			rec, err := b.load(unread[0])
+			if err != nil {
+				return item.PackedBlob{}, err
+			}
+			for _, p := range rec.Parts {
+				for _, blob := range p.Blobs {
+					found[blob.Hash] = blob
 				}
 			}
 		}
 	}
-	return item.PackedBlob{}, errWithheld
 }

@@ -32,8 +32,10 @@ const (
 	TypeHandOver wire.Type = 0x2c
 	// TypeFarewell tells another bridge that no more will be handed over.
 	TypeFarewell wire.Type = 0x2d
-	// TypeRecall tells a sender that a handover has its answer.
+	// TypeRecall tells a sender that a handover has news.
 	TypeRecall wire.Type = 0x2e
+	// TypeInquiry asks another bridge how some peers have done with its offers.
+	TypeInquiry wire.Type = 0x2f
 )
 
 // Limits on a batch.
@@ -102,8 +104,10 @@ type offer struct {
 	invitation transport.Invitation
 }
 
-func (o offer) encode(as wire.Type) []byte {
-	return append(binary.AppendUvarint(append(o.ticket.request(as), byte(o.form), o.patience), o.size), o.invitation[:]...)
+func (o offer) encode() []byte { return o.append([]byte{byte(TypeOffer)}) }
+
+func (o offer) append(b []byte) []byte {
+	return append(binary.AppendUvarint(append(append(b, o.ticket[:]...), byte(o.form), o.patience), o.size), o.invitation[:]...)
 }
 
 func (t ticket) request(as wire.Type) []byte { return append([]byte{byte(as)}, t[:]...) }

@@ -1,0 +1,35 @@
+package bridge
+
+import (
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// Around returns a function that lists the nearest peers to a point that are in no crowd.
+func Around(contacts []transport.Contact, size int) func(point uint64) []transport.Contact {
+	d := newDirectory(contacts, size)
+	return func(point uint64) (near []transport.Contact) {
+		r := d.region(point, nearShells)
+		for i, distance := range d.nearest(point) {
+			if len(near) == nearShells*item.Copies {
+				break
+			} else if !r.crowds.Has(distance) {
+				near = append(near, d.contacts[i])
+			}
+		}
+		return near
+	}
+}
+
+// TeamOf returns the owner and the deputy of a shard among n partners, as the first sees them.
+func TeamOf(sharding item.Sharding, shard item.Shard, n int) (owner, deputy int) {
+	t := teamOf(sharding, sharding.Point(shard), n, 0)
+	return t.owner, t.deputy
+}
+
+// What a partner may answer to an inquiry.
+const (
+	Sound      = byte(bundleProof)
+	Lagging    = Sound | byte(pending|lagging)
+	PassedOver = byte(passedOver)
+)

@@ -1,0 +1,205 @@
+package bridge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/admit"
+	"github.com/larchain/tracewell/internal/replica/audit"
+)
+
+// These are all the calls that a builder makes to its owners' peers. Their number follows its parcels and items, and not the peers.
+const (
+	// An owner's samples have passed once those that came back lead the refuted ones by passLead,
+	// and it is dropped once they trail by failLead. One round takes maxSamples at most.
+	passLead, failLead, maxSamples = 2, 3, 6
+	// strangerTries is how often a peer is tried that does not answer in time. The first packet on a new path may take seconds.
+	strangerTries = 2
+	// A builder may examine firstExams signers, and one more for each itemsPerExam items.
+	firstExams, itemsPerExam = 256, 256
+)
+
+// A trial is Wald's sequential test of a partner: the samples that have borne it out, less those that have refuted it.
+type trial int
+
+func (t trial) passed() bool { return t >= passLead }
+
+// run takes samples until the partner has passed, or the round is over, or there is none to take. It returns
+// [errFalse] if the partner has failed. A sample whose peer does not answer decides nothing.
+func (t *trial) run(sample func() verdict) error {
+	for i := 0; i < maxSamples && !t.passed(); i++ {
+		switch sample() {
+		case unchecked:
+			return nil
+		case passed:
+			*t++
+		case refuted:
+			if *t--; *t <= -failLead {
+				return errFalse
+			}
+		}
+	}
+	return nil
+}
+
+// sampleSigners reads random items back from random signers. That finds out an owner whose deputy lies too.
+func (h *handover) sampleSigners(ctx context.Context, hearings []hearing) error {
+	return h.signersTrial.run(func() verdict {
+		it, from := h.draw(hearings)
+		if from == nil {
+			return unchecked
+		}
+		v := h.callPeer(ctx, it, func(rec *item.Record) verdict { return h.readBack(ctx, from.Contact, rec) })
+		from.refuted = v == refuted
+		return v
+	})
+}
+
+// sampleExcuses offers items to random peers that the deputy has passed over, if those have most of the parcel's
+// places. That finds out a team which leaves everything to accomplices who pass every check.
+func (h *handover) sampleExcuses(ctx context.Context, hearings []hearing, opinions map[transport.ID]opinion) error {
+	var (
+		places  int
+		excused []func() verdict
+	)
+	for _, c := range hearings {
+		places += c.places
+		for _, peer := range c.absent {
+			if opinions[peer.ID].is(passedOver) && !c.counted {
+				excused = append(excused, func() verdict {
+					return h.callPeer(ctx, c.held(0), func(rec *item.Record) verdict { return h.refuteExcuse(ctx, peer, rec) })
+				})
+			}
+		}
+	}
+	if 2*len(excused) <= places {
+		h.doubtsExcuses = false
+		return nil
+	}
+	err := h.excusesTrial.run(func() verdict { return excused[rand.IntN(len(excused))]() })
+	if h.doubtsExcuses = !h.excusesTrial.passed(); err != nil {
+		h.partners[h.to.deputy].dropped.Store(true)
+	}
+	return err
+}
+
+// refuteExcuse returns refuted if a peer takes an item and passes its check, and otherwise passed.
+func (b *Bridge) refuteExcuse(ctx context.Context, peer transport.Contact, rec *item.Record) verdict {
+	offer, cancel := context.WithTimeout(ctx, grace)
+	defer cancel()
+	result, err := b.sender.Offer(offer, b.endpoint, peer, admit.Batch{Lots: []admit.Lot{{Records: []*item.Record{rec}}}})
+	if err == nil && result.Held[0] && b.check(ctx, peer, rec, func(time.Duration) {}) == passed {
+		return refuted
+	}
+	return passed
+}
+
+// draw returns a random item and a signer of it that counts, or nil. Each lot is as likely as any other.
+func (h *handover) draw(hearings []hearing) (held, *signer) {
+	for _, i := range rand.Perm(len(hearings)) {
+		c := hearings[i]
+		at := rand.IntN(len(c.records))
+		for _, j := range rand.Perm(len(c.signed[at])) {
+			if s := h.signers[c.signed[at][j]]; c.near(s) && c.counts(s) {
+				return c.held(at), s
+			}
+		}
+	}
+	return held{}, nil
+}
+
+// readBack is the first step of [Bridge.check] alone.
+func (b *Bridge) readBack(ctx context.Context, from transport.Contact, rec *item.Record) verdict {
+	spot, err := audit.DrawSpot(b.log, rec)
+	if err == nil {
+		err = spot.Check(ctx, b.stranger, from)
+	}
+	switch {
+	case audit.Delivered(err):
+		return passed
+	case errors.Is(err, audit.ErrRefuted):
+		return refuted
+	}
+	return unreachable
+}
+
+// callPeer makes a check of an item in its turn, and again if that decides nothing.
+func (s *shuffler) callPeer(ctx context.Context, it held, check func(*item.Record) verdict) (v verdict) {
+	if !beat.Send(ctx, s.checks, struct{}{}) {
+		return unchecked
+	}
+	defer func() { <-s.checks }()
+	rec, err := it.load()
+	for try := 0; try < strangerTries && err == nil && v != passed && v != refuted; try++ {
+		v = check(rec)
+	}
+	return v
+}
+
+// examine checks the signers with which the deputy has no dealings, for the lots that need them, as far as the
+// allowance goes. It returns the signers that may yet count: those of which the deputy will soon know more.
+func (h *handover) examine(ctx context.Context, hearings []hearing, opinions map[transport.ID]opinion) (doubted map[*signer]bool) {
+	doubted = map[*signer]bool{}
+	due := map[*signer]held{}
+	for _, c := range hearings {
+		if c.hosts(h.signers, c.counts) >= item.Quorum {
+			continue
+		}
+		for s := range c.uncounted(h.signers) {
+			o, needed := opinions[s.ID], proofFor(c.records[0].Key)
+			if s.proof = max(s.proof, h.proofOf(s.Contact)); s.proof >= needed || o.is(passedOver) && o.proof() == noProof {
+				continue
+			} else if o.is(pending) && s.by != h.to.deputy {
+				doubted[s] = true
+				continue
+			}
+			if it, ok := due[s]; !ok || needed > proofFor(it.record.Key) {
+				due[s] = c.held(slices.IndexFunc(c.signed, func(list []uint16) bool {
+					return slices.ContainsFunc(list, func(i uint16) bool { return h.signers[i] == s })
+				}))
+			}
+		}
+	}
+	var exams sync.WaitGroup
+	defer exams.Wait()
+	for s, it := range due {
+		exams.Go(func() {
+			// Parcels come back together, and share most of their signers.
+			needed := proofFor(it.record.Key)
+			v, _, _ := h.checking.Do(fmt.Sprint(s.Contact, needed), func() (any, error) { return h.examineOne(ctx, s.Contact, it), nil })
+			if v == passed {
+				s.proof = needed
+			} else if v != unchecked {
+				s.refuted = true
+			}
+		})
+	}
+	return doubted
+}
+
+func (s *shuffler) proofOf(c transport.Contact) proof {
+	shown, _ := s.proofs.Load(c)
+	had, _ := shown.(proof)
+	return had
+}
+
+// examineOne makes all of a signer's check, and remembers a pass.
+func (s *shuffler) examineOne(ctx context.Context, c transport.Contact, it held) verdict {
+	if s.allowance.Add(-itemsPerExam) < 0 {
+		s.allowance.Add(itemsPerExam)
+		return unchecked
+	}
+	v := s.callPeer(ctx, it, func(rec *item.Record) verdict { return s.check(ctx, c, rec, func(time.Duration) {}) })
+	if v == passed {
+		s.proofs.Store(c, max(s.proofOf(c), proofFor(it.record.Key)))
+	}
+	return v
+}

@@ -1,0 +1,73 @@
+package bridge
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/replica/admit"
+)
+
+// A backfill sends a lot to further hosts when its own are late or busy. If most are, that would only make
+// them later. So stand-ins are paid for by receipts, as gRPC's retries are by calls that succeed.
+const (
+	// standInShare is how many bytes must be signed for, to earn one for a stand-in.
+	standInShare = 16
+	// mostStandIns is the bytes that may be saved up, and that a bridge starts with: a first wave's worth.
+	mostStandIns = minWave
+	// standInTrickle, in bytes a second, is earned by waiting. So hosts that stay busy only delay a lot.
+	standInTrickle = admit.BatchBytes / 30
+)
+
+// standIns is the bytes that a backfill has spent on stand-ins, and not yet earned. The zero value has the most saved up.
+type standIns struct {
+	spent int
+	at    time.Time // of the last trickle
+}
+
+func (s *standIns) earn(bytes int) { s.spent = max(s.spent-bytes, 0) }
+
+func (s *standIns) trickle(now time.Time) {
+	s.earn(int(min(now.Sub(s.at), time.Minute).Seconds() * standInTrickle))
+	s.at = now
+}
+
+// spend reports whether there is anything left, and if so takes some bytes, which may be more.
+func (s *standIns) spend(bytes int) bool {
+	left := s.spent < mostStandIns
+	if left {
+		s.spent += bytes
+	}
+	return left
+}
+
+// queuePatience is how long a lot waits in some peers' queues after another has signed for it. A host
+// that is further behind the others is late, however prompt it is over each offer.
+const queuePatience = time.Minute
+
+// A straggler is a backfill's lot that some peer has signed for, and when to look at it next.
+type straggler struct {
+	*lot
+	due time.Time
+}
+
+// markTardy stops lots from waiting for the queues that they have been in too long. Other hosts then stand
+// in, like MapReduce's backup tasks. Of thousands of shards some have mostly slow hosts, and every block waits for those.
+func (pl *planner) markTardy() {
+	for len(pl.stragglers) > 0 && (pl.stragglers[0].stored || !pl.now.Before(pl.stragglers[0].due)) {
+		l := pl.stragglers[0].lot
+		if pl.stragglers[0], pl.stragglers = (straggler{}), pl.stragglers[1:]; l.stored {
+			continue
+		}
+		for _, at := range l.placings {
+			if at.stage == queued && !slices.Contains(l.tardy, at.peer) {
+				l.tardy = append(l.tardy, at.peer)
+			}
+		}
+		pl.watch(l)
+		pl.plan(l)
+	}
+}
+
+func (pl *planner) watch(l *lot) {
+	l.watched, pl.stragglers = true, append(pl.stragglers, straggler{l, pl.now.Add(queuePatience)})
+}
