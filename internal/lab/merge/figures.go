@@ -128,7 +128,9 @@ func (f *Figures) Summarize(w io.Writer) {
 	}
 	fmt.Fprintf(w, "memory     the lab and its bridge: median %.0f MB, most %.0f; the largest peer: %.0f MB\n", f.OwnPeakMB.Median, f.OwnPeakMB.Max, f.PeerPeakMB.Max)
 	fmt.Fprintf(w, "join       median %.0f s, longest %.0f s; all were ready after %.0f s\n", f.JoinS.Median, f.JoinS.Max, f.ReadyS.Max)
-	fmt.Fprintf(w, "backfill   %.0f s, %.1f blocks a second; %.0f s from the start\n", f.BackfillS, f.BlocksPerS, f.LoadS)
+	if f.BlocksPerS > 0 {
+		fmt.Fprintf(w, "backfill   %.0f s, %.1f blocks a second; %.0f s from the start\n", f.BackfillS, f.BlocksPerS, f.LoadS)
+	}
 	if f.Unstored > 0 {
 		fmt.Fprintf(w, "unstored   %d blocks, so the copies of locators are estimates\n", f.Unstored)
 	}

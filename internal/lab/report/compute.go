@@ -176,7 +176,7 @@ func (h *history) safety() Safety {
 	if len(fewest) > 0 {
 		s.MinCopies = Figure(slices.Min(fewest))
 	}
-	if unknown := Figure(math.NaN()); s.Uncounted > 0 {
+	if unknown := Figure(math.NaN()); s.Uncounted > 0 || len(h.copies) == 0 {
 		s.LostBlocks, s.LostLocators, s.MinCopies, s.MeanCopies, s.MeanMirrors = unknown, unknown, unknown, unknown, unknown
 	}
 

@@ -3,6 +3,7 @@ package report
 import (
 	"fmt"
 	"io"
+	"math"
 )
 
 // Summarize writes the main figures and the verdict for a person to read.
@@ -41,8 +42,8 @@ func (r *Report) Summarize(w io.Writer) {
 	if r.First > 0 {
 		row("first", "p50 %.0f ms, p99 %.0f ms (%d requests)", r.FirstP50MS, r.FirstP99MS, r.First)
 	}
-	if r.Uncounted > 0 {
-		row("copies", "%d blocks stored, %d not counted", r.StoredBlocks, r.Uncounted)
+	if math.IsNaN(float64(r.LostBlocks)) {
+		row("copies", "not counted, for %d of %d stored blocks", r.Uncounted, r.StoredBlocks)
 	} else {
 		row("copies", "%d blocks stored, %.0f lost; fewest %.0f, mean %.1f, and %.1f mirrors", r.StoredBlocks, r.LostBlocks, r.MinCopies, r.MeanCopies, r.MeanMirrors)
 	}

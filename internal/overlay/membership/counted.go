@@ -32,7 +32,7 @@ func (m *Member) CheckReach(ctx context.Context, c routing.Caller, peer transpor
 // checkReachIfDue has dialers test a counted peer that has just answered a ping, unless they have lately.
 func (m *Member) checkReachIfDue(ctx context.Context, c routing.Caller, p *peer) {
 	m.mu.Lock()
-	due := p.counted && p.state == live && m.strain() == 1 && m.checks < maxChecks && time.Since(p.checked) > reach.LongestMemory
+	due := p.counted && p.state == live && !m.strained() && m.checks < maxChecks && time.Since(p.checked) > reach.LongestMemory
 	if due {
 		m.checks, p.checked = m.checks+1, time.Now()
 	}

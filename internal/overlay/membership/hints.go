@@ -46,7 +46,7 @@ const hintCopyRate, hintCopyBurst = 100, 40_000
 func (m *Member) spendOnHints(length int) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return (length < largeTable || m.landmarks.calm()) && m.strain() == 1 && m.hintCopies.AllowN(time.Now(), min(length, hintCopyBurst))
+	return (length < largeTable || m.landmarks.calm()) && !m.strained() && m.hintCopies.AllowN(time.Now(), min(length, hintCopyBurst))
 }
 
 func newHints(cfg Config) hints {

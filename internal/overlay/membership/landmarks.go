@@ -76,7 +76,7 @@ func (m *Member) measure(ctx context.Context, c routing.Caller) {
 		if !ls.Place().Known() || m.changeShare > maxChangeShare || m.table.Len() > 2*ls.drawnFrom {
 			ls.passes, m.changeShare = calmPasses, 0
 		}
-		pass := member && !ls.calm() && m.strain() == 1 && budget.Allow()
+		pass := member && !ls.calm() && !m.strained() && budget.Allow()
 		m.mu.Unlock()
 
 		if pass {

@@ -1,11 +1,14 @@
 package membership_test
 
 import (
+	"net/netip"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
 func TestOverloadNeitherEmptiesTablesNorAddsTraffic(t *testing.T) {
@@ -42,6 +45,50 @@ func TestOverloadNeitherEmptiesTablesNorAddsTraffic(t *testing.T) {
 					t.Errorf("%v still takes a dead peer for alive", p.Contact)
 				}
 			}
+		}
+	})
+}
+
+// late is a model in which all that some hosts send is late.
+type late struct {
+	netsim.Model
+	hosts []*node
+	by    time.Duration
+}
+
+func (l late) Between(from, to netip.AddrPort) netsim.Path {
+	path := l.Model.Between(from, to)
+	if slices.ContainsFunc(l.hosts, func(p *node) bool { return p.Addr == from }) {
+		path.Delay += l.by
+	}
+	return path
+}
+
+// The late ones may be on a full machine, or may be liars that want deaths to go unseen.
+func TestALateMinorityGainsPatienceOnlyForItself(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n, nodes := network(t, 20)
+		watcher, dead, slow := nodes[0], nodes[1], nodes[14:]
+		var watched []transport.Contact
+		for _, p := range nodes[1:] {
+			watched = append(watched, p.Contact)
+		}
+		watcher.member.Watch(watched)
+		time.Sleep(2 * time.Minute)
+		n.SetModel(late{netsim.WAN{Seed: 1}, slow, 7 * time.Second})
+		time.Sleep(time.Minute)
+		dead.stop()
+		for range 15 {
+			time.Sleep(time.Second)
+			for _, p := range slow {
+				if _, silent := watcher.member.Silent(p.Contact); silent {
+					t.Fatalf("%v is late, and is called silent", p.ID)
+				}
+			}
+		}
+		if _, silent := watcher.member.Silent(dead.Contact); !silent || watcher.member.Overloaded() {
+			t.Errorf("the dead peer is silent: %v; the watcher is overloaded: %v", silent, watcher.member.Overloaded())
 		}
 	})
 }

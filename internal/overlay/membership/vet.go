@@ -23,37 +23,37 @@ const sampled = 3
 func (m *Member) vet(ctx context.Context, c routing.Caller, home, s wire.Slice, copied []hint.Entry) bool {
 	unknown := routing.Without(copied, m.table.EntriesIn(s), home)
 	// Under strain silence says little, and more calls would make it worse.
-	return len(unknown) < sampled || 4*len(unknown) < len(copied) || m.strained() || m.pingSample(ctx, c, unknown, sampled/2+1)
+	return len(unknown) < sampled || 4*len(unknown) < len(copied) || m.isStrained() || m.pingSample(ctx, c, unknown, sampled/2+1)
 }
 
 // overlooked returns the peers that a copy leaves out, if they are more than churn explains
 // and some still answer. Its source may have just started, as all have after a power cut.
 func (m *Member) overlooked(ctx context.Context, c routing.Caller, home wire.Slice, copied, believed []hint.Entry) []hint.Entry {
 	missing := routing.Without(believed, copied, home)
-	if 32*len(missing) <= len(believed) || !m.strained() && !m.pingSample(ctx, c, missing, 1) {
+	if 32*len(missing) <= len(believed) || !m.isStrained() && !m.pingSample(ctx, c, missing, 1) {
 		return nil
 	}
 	return missing
 }
 
-func (m *Member) strained() bool {
+func (m *Member) isStrained() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.strain() > 1
+	return m.strained()
 }
 
 // pingSample pings a few of some peers. It reports whether so many answer, and do not deny being reachable there.
 func (m *Member) pingSample(ctx context.Context, c routing.Caller, peers []hint.Entry, needed int) bool {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	ctx, cancel := context.WithTimeout(ctx, routing.PingTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sample := rand.Perm(len(peers))[:min(len(peers), sampled)]
 	alive := make(chan bool, sampled)
 	for _, i := range sample {
 		calls.Go(func() {
 			// A ping that names no sender is not returned.
-			_, pong, err := m.askPing(ctx, c, peers[i].Contact, wire.Ping{})
+			pong, err := m.pingOnce(ctx, c, peers[i].Contact)
 			alive <- err == nil && (pong.Reach == wire.Reachable || pong.Reach == wire.Unchecked) || errors.Is(err, transport.ErrBusy)
 		})
 	}

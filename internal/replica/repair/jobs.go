@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/audit"
@@ -40,7 +39,7 @@ func (r worker) do(ctx context.Context, job planner.Job) (result planner.Result)
 	var err error
 	switch j := job.(type) {
 	case *planner.Ping:
-		err = routing.Ping(ctx, r.cfg.Endpoint, j.Peer)
+		err = r.cfg.Member.Ping(ctx, r.cfg.Endpoint, j.Peer)
 	case *planner.Poll:
 		result, err = r.poll(ctx, j)
 	case *planner.Nudge:
@@ -59,6 +58,9 @@ func (r worker) do(ctx context.Context, job planner.Job) (result planner.Result)
 		result.Retired, err = r.remote(j.Peer).Farewell(ctx)
 	}
 	result.Outcome = outcome(err)
+	if _, audited := job.(*planner.Audit); audited && (result.Outcome == planner.Unanswered || result.Outcome == planner.Late) && r.cfg.Member.Overloaded() {
+		result.Outcome = planner.Paused
+	}
 	return result
 }
 

@@ -129,7 +129,7 @@ func (b *rebuilder) pay(ctx context.Context) {
 
 // oriented reports whether the peer knows the chain and the network, so that it can tell which locators are its concern.
 func (b *rebuilder) oriented() bool {
-	return b.horizon() > 1 && b.cfg.Member.CaughtUp() && !b.service.Stats().CutOff
+	return b.horizon() > 1 && b.cfg.Member.CaughtUp() && !b.service.Stats().CutOff && !b.cfg.Member.Overloaded()
 }
 
 func (b *rebuilder) horizon() uint64 {
