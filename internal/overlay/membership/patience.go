@@ -22,6 +22,8 @@ const (
 	lastListen = 15 * time.Second
 	// A member is strained if most answers are strainedAt late. That is over twice a home line's queue.
 	strainedAt = 250 * time.Millisecond
+	// What a round trip takes beyond longestPath is a queue, however steady.
+	longestPath = time.Second
 	// latenessLife is how long an answer counts in the member's lateness.
 	latenessLife = 3 * round
 )
@@ -39,7 +41,7 @@ type delay struct {
 // peers', so a slow or dishonest minority gains patience only for itself.
 func (r *roster) noteDelay(p *peer, took time.Duration, inUse bool) {
 	rtt, _ := p.rtt.Get()
-	late := max(took-rtt, 0)
+	late := max(took-min(rtt, longestPath), 0)
 	if p.delay.worst = max(late, p.delay.worst/2); !inUse {
 		return
 	}
