@@ -43,13 +43,19 @@ type Strain struct {
 	debt        int
 	tried       time.Time // when a fetch last began
 	fed         time.Time // when parts of a bundle were last coming
+	shunned     bool
 }
+
+// Shunned reports whether the root file's peers have turned away a client that has no table, and so no canaries, since it was last served.
+// Each of its searches would ask those same few, so one at a time is as good as many.
+func (s *Strain) Shunned() bool { return s.shunned }
 
 // Add takes what a fetch has heard since it last did.
 func (s *Strain) Add(p *Planner, now time.Time) {
 	if len(p.goal.Sizes) > 1 && slices.ContainsFunc(p.calls, func(c *call) bool { return c.begun }) {
 		s.fed = now
 	}
+	s.shunned = s.shunned || p.search.hasEntries && len(p.search.canaries) == 0 && p.turnedAway()
 	s.debt = min(s.debt+p.debt, mostDebt)
 	if p.strain != 0 {
 		s.count(p.strain, now)
@@ -103,7 +109,7 @@ func (s *Strain) Served(p *Planner, now time.Time) {
 		s.count(2, now)
 		s.level = min(s.level, swampedAt-1)
 	}
-	s.debt = max(s.debt-2, 0)
+	s.debt, s.shunned = max(s.debt-2, 0), false
 }
 
 // Load returns what the canaries have shown, to a client that is fetching so many bundles.
