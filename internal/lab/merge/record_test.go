@@ -3,13 +3,16 @@ package merge
 import (
 	"bytes"
 	"compress/gzip"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/catalog"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/reference"
 	"github.com/larchain/tracewell/internal/lab/workload"
@@ -133,4 +136,47 @@ func FuzzDecode(f *testing.F) {
 		repairs(in, measure(in))
 		_ = errors.Join(m.takeStored(r), m.take(r)) // they may refuse, and must not panic
 	})
+}
+
+// The machine has the full test's weight, a load of 25 minutes, and figures that vary as much as a real one's.
+func TestAThousandRecordsFitIn64MiB(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	bytesOf := func(n int) (b []byte) {
+		for range n {
+			b = append(b, byte(random.Uint32()))
+		}
+		return b
+	}
+	ms := func(mean float64) record.MS { return record.MS(mean * random.ExpFloat64()) }
+	r := &Record{Version: record.Version, Machine: record.Machine{Of: 1000}}
+	for range 700 {
+		r.add(record.Entry{Request: &record.Request{
+			ID: random.IntN(2000), Digest: hex.EncodeToString(bytesOf(digestBytes)), Late: ms(20),
+			Cost:  record.Cost{Peers: random.IntN(30), SentBytes: random.IntN(20_000), ArrivedBytes: random.IntN(400_000)},
+			Spent: record.Spent{Lag: ms(3), Locator: ms(80), Holders: ms(80), FirstByte: ms(50), Transfer: ms(40), Verify: ms(7), Bytes: random.IntN(300_000), Asked: random.IntN(30)},
+		}})
+	}
+	for range 2000 {
+		r.add(record.Entry{At: ms(300), Stored: &record.Stored{Block: random.Uint64N(64), Hosts: 5 + random.IntN(4), Print: catalog.Print(random.IntN(1 << 24))}})
+	}
+	for i := range 240 {
+		r.add(record.Entry{At: record.MS(10_000*i) + ms(50), Pulse: &record.Pulse{
+			Serving: 17, Items: random.Int64N(1e6), Known: 340_000 + random.Int64N(100), Signed: min(7*i, 1000), Span: 10_000 + random.Int64N(200), UpkeepKB: random.Int64N(80_000),
+			Repaired: random.Int64N(500), PeersCPU: random.Int64N(6000), OwnCPU: random.Int64N(2000), OwnMB: random.Int64N(500), PeersMB: 800 + random.Int64N(100), OwnPeakMB: 500, PeerPeakMB: 60,
+		}})
+	}
+	for peer := range 17 {
+		h := &record.Holdings{Peer: peer}
+		for range 60 {
+			h.Shards, h.Locators = append(h.Shards, item.Shard(3000*peer+random.IntN(128))), append(h.Locators, 1600+random.IntN(150))
+			h.Bundles, h.Prints = append(h.Bundles, "ffffff7f"), append(h.Prints, catalog.Print(random.IntN(1<<24)))
+		}
+		r.add(record.Entry{Holdings: h})
+	}
+	const others = 6000 // bans, suspects, probes and the peers' usage took 5,500 bytes on a real machine
+	var file bytes.Buffer
+	if err := r.Encode(&file); err != nil || file.Len()+others > 60_000 {
+		t.Errorf("the record takes %d bytes: %v", file.Len()+others, err)
+	}
+	t.Log(file.Len()+others, "bytes")
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -55,4 +57,35 @@ func TestAFetchOutlastsAMomentInWhichNobodyServes(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Many such clients once kept the root file's peers so busy saying "busy" that they served nobody.
+func TestANewClientThatIsTurnedAwayAsksOneSearchAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, delayed(40*time.Millisecond), 12, listItem(0, 2000))
+		w.place(0, w.ranked(0)[:8])
+		w.root.Bootstrap = nil
+		var turnedAway atomic.Int64
+		until := time.Now().Add(4 * time.Second)
+		for _, p := range w.peers {
+			w.root.Bootstrap = append(w.root.Bootstrap, p.Addr.String())
+			p.behave(func(_ context.Context, _ wire.Read, honest []byte) []byte {
+				if time.Now().After(until) {
+					return honest
+				}
+				turnedAway.Add(1)
+				return wire.Answer{Status: wire.StatusBusy}.Encode()
+			})
+		}
+		c := w.client()
+		var fetches sync.WaitGroup
+		for range 16 {
+			fetches.Go(func() { w.mustGet(c, 0, 0) })
+			time.Sleep(250 * time.Millisecond)
+		}
+		fetches.Wait()
+		if asks := turnedAway.Load(); asks > 3*int64(len(w.peers)) {
+			t.Errorf("%d asks were turned away", asks)
+		}
+	})
 }
