@@ -75,6 +75,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [slow-holders](slow-holders.md) | A slow last copy has slots and turns of its own | by [repair-planner](repair-planner.md) |
 | [tight-disks](tight-disks.md) | Shards spill to the nearest 88 hosts, and liars' receipts alone store nothing | that limit, by [repair-planner](repair-planner.md) |
 | [backfill-and-repair](backfill-and-repair.md) | In a backfill only deaths are signs of danger. Peers that bridges passed over had stalled the load | |
+| [lateness-and-silence](lateness-and-silence.md) | A ping's patience follows how late the answers are, those that come too late included | |
 | [hundred-machines](hundred-machines.md) | The first whole run at full weight, and new clients that never asked a busy peer again | |
 | [small-machines](small-machines.md) | Bulk senders watch queues, and repair stands aside for a backfill | by [placer](placer.md), [one-queue](one-queue.md) and [repair-planner](repair-planner.md) |
 
