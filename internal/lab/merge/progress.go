@@ -9,15 +9,15 @@ import (
 )
 
 const (
-	// A load's rate is taken over the last rateSpan. It has stalled if the rest would take over longestRest, which is all that the full test allows.
+	// A load's rate is taken over the last rateSpan, and compared with longestLoad, which is what the full test allows.
 	rateSpan    = time.Minute
-	longestRest = 20 * time.Minute
+	longestLoad = 20 * time.Minute
 )
 
 // A level is how far a load had come at some time, in thousandths.
 type level struct {
-	at     record.MS
-	signed int
+	at             record.MS
+	placed, signed int
 }
 
 // Progress says in one line how the machine stands, given its [Failure]. The
@@ -36,7 +36,7 @@ func (r *Record) Progress(now time.Time, failure error) string {
 				load = []level{{at: e.At}}
 			}
 		case e.Pulse != nil:
-			pulse, load = *e.Pulse, append(load, level{e.At, e.Pulse.Signed})
+			pulse, load = *e.Pulse, append(load, level{e.At, e.Pulse.Placed, e.Pulse.Signed})
 		}
 	}
 	at, peers := record.Millis(now.Sub(time.UnixMilli(r.Machine.Zero))), int64(max(pulse.Serving, 1))
@@ -52,7 +52,7 @@ func (r *Record) Progress(now time.Time, failure error) string {
 	case record.Joining, record.Joined, record.Ready:
 		return line + fmt.Sprintf("%s, knows %d", state, pulse.Known/peers)
 	case record.Publishing:
-		return line + fmt.Sprintf("%d blocks stored; %.1f%%, %s", len(r.Stored[storedBlock]), float64(pulse.Signed)/10, outlook(load, at))
+		return line + fmt.Sprintf("%d blocks stored, %d%% signed, %d%% placed, %s", len(r.Stored[storedBlock]), pulse.Signed/10, pulse.Placed/10, outlook(load, at))
 	case record.Published:
 		return line + "published"
 	case record.Mirroring, record.Mirrored:
@@ -61,7 +61,7 @@ func (r *Record) Progress(now time.Time, failure error) string {
 	return line + fmt.Sprintf("%d answered, %d refused", len(r.Digests)/digestBytes, r.Refused)
 }
 
-// outlook says when a load will end at its present rate. It goes by the present time, so a machine whose pulses have ceased has stalled too.
+// outlook says whether a load is fast enough. It goes by the present time, so a machine whose pulses have ceased has stalled too.
 func outlook(load []level, now record.MS) string {
 	from, last := load[0], load[len(load)-1]
 	for _, l := range load {
@@ -69,12 +69,12 @@ func outlook(load []level, now record.MS) string {
 			from = l
 		}
 	}
-	left := record.MS(1000-last.signed) * (now - from.at) / record.MS(last.signed-from.signed)
+	spans := float64(record.Millis(longestLoad) / (now - from.at))
 	switch {
 	case last.signed >= 1000:
 		return "last copies"
-	case left >= 0 && left <= record.Millis(longestRest):
-		return fmt.Sprintf("%.0f s left", left/1000)
+	case spans*float64(last.placed-from.placed) >= 1000, spans*float64(last.signed-from.signed) >= float64(1000-last.signed):
+		return "moving"
 	case now-from.at < record.Millis(rateSpan):
 		return "starting"
 	}

@@ -161,7 +161,7 @@ func TestAThousandRecordsFitIn64MiB(t *testing.T) {
 	}
 	for i := range 240 {
 		r.add(record.Entry{At: record.MS(10_000*i) + ms(50), Pulse: &record.Pulse{
-			Serving: 17, Items: random.Int64N(1e6), Known: 340_000 + random.Int64N(100), Signed: min(7*i, 1000), Span: 10_000 + random.Int64N(200), UpkeepKB: random.Int64N(80_000),
+			Serving: 17, Items: random.Int64N(1e6), Known: 340_000 + random.Int64N(100), Signed: min(7*i, 1000), Placed: 5 * i, Span: 10_000 + random.Int64N(200), UpkeepKB: random.Int64N(80_000),
 			Repaired: random.Int64N(500), PeersCPU: random.Int64N(6000), OwnCPU: random.Int64N(2000), OwnMB: random.Int64N(500), PeersMB: 800 + random.Int64N(100), OwnPeakMB: 500, PeerPeakMB: 60,
 		}})
 	}

@@ -60,7 +60,10 @@ type Pulse struct {
 	// CutOff counts those that take most of the network for silent.
 	CutOff int64 `json:"cut_off,omitempty"`
 	// Signed is how many thousandths its bridge has of the receipts that would make its whole range stored.
+	// Most of them come only when partners have placed all their share, so Placed shows a load sooner. It is
+	// the items that a peer holds, in thousandths of an even share of eight copies. It ends over 1,000, since others stand in for liars.
 	Signed int `json:"signed,omitempty"`
+	Placed int `json:"placed,omitempty"`
 
 	// Span is the milliseconds since the last pulse. A busy machine's pulses come late.
 	Span int64 `json:"span_ms"`
