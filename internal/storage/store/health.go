@@ -101,8 +101,8 @@ func (s *Store) checkFolder() error {
 		err = cmp.Or(err, s.refresh(id, found.filesOf(id)))
 		lostCode = lostCode || id.isCode() && s.lookIn(id).total.Count < had
 	}
-	for g := range s.gistsOf(item.Bundle) {
-		if lostCode {
+	if lostCode {
+		for g := range s.gistsOf(item.Bundle) {
 			err = cmp.Or(err, s.strand(g.id))
 		}
 	}

@@ -252,9 +252,8 @@ func (s *Store) catchUp() error {
 		}
 		delete(s.journal.late, id)
 	}
-	if s.journal.late != nil {
+	if s.journal.unfinished.Swap(nil) != nil {
 		s.journal.late, s.journal.adoptions = nil, 0
 	}
-	s.journal.unfinished.Store(nil)
 	return nil
 }

@@ -7,16 +7,8 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// review looks again at all that a table does not list, and lists what has become sound.
+// review looks again at all that a table does not list, and lists what has become sound. It also holds the table against the manifest.
 func (s *Store) review(id tableID) error {
-	if s.table(id).whole() {
-		return nil
-	}
-	return s.reconcile(id)
-}
-
-// reconcile is review for any table. It also holds the table against the manifest.
-func (s *Store) reconcile(id tableID) error {
 	_, err := mending(s, func() (struct{}, error) { return struct{}{}, s.publishReviewed(s.table(id)) })
 	return err
 }

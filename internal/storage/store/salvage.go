@@ -107,19 +107,6 @@ func (s *Store) adopt() {
 	}
 }
 
-// dropStrays gives up those of shards that were dropped with proof, and removes the files that were kept only for them.
-func (s *Store) dropStrays(shards []item.Shard) {
-	j, strays := s.journal, s.strays()
-	for _, shard := range shards {
-		if len(strays.items[shard]) > 0 {
-			j.disowned, j.adoptions = append(j.disowned, shard), 0
-		}
-	}
-	if j.adoptions == 0 {
-		s.adopt()
-	}
-}
-
 // adoptFile reports whether the store has, or has disowned, all that a file holds. It adds what it has not to left.
 func (s *Store) adoptFile(name string, left *strays) (done bool) {
 	b, stored := batch{sound: map[frameName]bool{}}, true

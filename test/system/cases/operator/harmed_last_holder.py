@@ -4,11 +4,13 @@ If it waits, it gets its good files back, and must then retire with nothing lost
 
 FILES is a pattern, or several: bundles, locators, blobs, journal, roll, history, store (all but the identity and the history).
 HARM is away, empty, half, zeros, bit or folder. WHEN is stopped, killed or running. CONTROL=1 harms nothing.
-THEN=abandon gives the data up instead, and what the others lack must be just what the command lists."""
+THEN=abandon gives the data up instead, and what the others lack must be just what the command lists. A journal that was away needs that.
+FULL=1 leaves its device no room. With TRACEWELL_OLD, that program loads the network, so the start is an upgrade."""
 import glob, re
 from lib import *
 
 FILES, HARM, WHEN, THEN = (os.environ.get(k, v) for k, v in (("FILES", "bundles"), ("HARM", "away"), ("WHEN", "stopped"), ("THEN", "")))
+OLD, FULL = os.environ.get("TRACEWELL_OLD"), os.environ.get("FULL") == "1"
 PEERS, BLOCKS = range(11, 17), 24
 PATTERNS = {"bundles": "bundles-000001*.data", "locators": "locators-000001*.data", "blobs": "blobs-*.data", "journal": "journal.*",
             "roll": "roll.*", "history": "history.*", "store": "*.v[2-5]-*"}
@@ -52,10 +54,13 @@ def retire(folder, *flags):
 
 def body():
     last, others, folder = PEERS[0], PEERS[1:], names(PEERS)[0]
-    node(*network(PEERS, 1), blocks=BLOCKS)
+    node(*network(PEERS, 1), blocks=BLOCKS, program=OLD)
+    if FULL:
+        sh("mkdir -m 700 %s && mount -t tmpfs -o size=200m,mode=700 none %s" % (folder, folder))
+        mounts.append(os.path.abspath(folder))
     for i in PEERS:
-        peer(i)
-    bridge("--to", BLOCKS).wait(150)
+        peer(i, program=OLD)
+    bridge("--to", BLOCKS, program=OLD).wait(150)
     wait("the last holder to have all", lambda: status(last).get("bundles", 0) >= BLOCKS)
     wait("its count of hosts", lambda: os.path.exists(folder + "/hosts"))  # without which it gives them 5 minutes
     stop(*names(others))
@@ -68,6 +73,8 @@ def body():
         wait("the last holder", lambda: status(last))
     for f in files:
         harm(f)
+    if FULL:
+        sh("cat /dev/zero > %s/filler || true" % folder)
     if WHEN != "running":
         peer(last)
     for i in others:
@@ -81,6 +88,7 @@ def body():
         said, story = retire(folder, "--abandon"), "it waited, and abandoned"
     elif said is None:
         stop(folder)
+        sh("rm -f %s/filler" % folder)
         for f in files:
             if os.path.isdir(f):
                 os.rmdir(f)
