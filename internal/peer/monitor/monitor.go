@@ -72,6 +72,9 @@ func (m *Monitor) Status() Status {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	status.State, status.Advice = m.judge(stats)
+	if status.State == DiskFailing && stats.Repair.Obstacle != 0 { // The command to retire cannot say so, if the folder takes no writes.
+		status.Advice += fmt.Sprintf(" It is waiting to retire: %v.", stats.Repair.Obstacle)
+	}
 	status.Advice = withFolderTroubles(status.Advice, stats.Store)
 	status.Traffic = append([]Sample{}, m.traffic...)
 	return status

@@ -69,12 +69,14 @@ func TestAVolunteerIsToldWhatHappens(t *testing.T) {
 			{func() { stats.Store = store.Stats{} }, time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},
 			{func() { stats.Store.Awaited = "a.data" }, time.Minute, monitor.Serving, 200, 200, "WARN.*a.data is missing"},
 			{func() { stats.Store.Awaited = "" }, time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},
+			{func() { stats.Store.Unaccounted = "roll.*" }, time.Minute, monitor.Serving, 200, 200, "WARN.*cannot tell what it has held.*--abandon"},
+			{func() { stats.Store.Unaccounted = "" }, time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},
 			{func() { stats.LogFault = errors.New("no room") }, time.Minute, monitor.DiskFailing, 503, 503, "WARN.*history cannot be saved .no room"},
 			{func() { stats.LogFault = nil }, time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},
 			{func() { stats.Reach = wire.Unreachable }, time.Minute, monitor.Unreachable, 200, 503, "WARN.*cannot reach this peer"},
 			{func() { stats.Repair.Retiring = true }, time.Minute, monitor.Retiring, 200, 503, "INFO.*handing its data over"},
 			{func() { stats.Repair.Obstacle = custody.Silence }, time.Minute, monitor.Retiring, 200, 503, "INFO.*waiting to retire.*a line may be down"},
-			{func() { stats.Store.WriteError = "no space" }, time.Minute, monitor.DiskFailing, 503, 503, "WARN.*folder is failing .no space"},
+			{func() { stats.Store.WriteError = "no space" }, time.Minute, monitor.DiskFailing, 503, 503, "WARN.*folder is failing .no space.*waiting to retire.*a line may be down"},
 			{func() { stats.Store.WriteError = "the folder is gone" }, 50 * time.Minute, monitor.DiskFailing, 503, 503, ""},
 		} {
 			mu.Lock()

@@ -44,7 +44,7 @@ type Status struct {
 	Damaged      uint64 `json:"damaged" counter:"Items, contracts and indexes found damaged on disk."`
 	Unread       int    `json:"unread" gauge:"Items, contracts and parts of files that the disk would not give, and that are not back."`
 	SetAside     int    `json:"set_aside" gauge:"Blocks on disk that wait for a damaged or unread contract."`
-	// awaited names a file of bundles that is away.
+	// awaited names a file that is away, or that leaves the store's holdings unknown.
 	awaited string
 	Over    int64 `json:"over_capacity_bytes" gauge:"Size of the folder beyond the capacity."`
 
@@ -87,7 +87,7 @@ func describe(s peer.Stats) Status {
 		Peers:     s.Peers, Neighbours: s.Neighbours, NewestBlock: max(s.LogSize, 1) - 1,
 
 		Capacity: s.Store.Capacity, Used: s.Store.Used, Free: s.Store.Free, Damaged: s.Store.Damaged,
-		Unread: s.Store.Unread, SetAside: s.Store.SetAside, Over: s.Store.Over, awaited: s.Store.Awaited,
+		Unread: s.Store.Unread, SetAside: s.Store.SetAside, Over: s.Store.Over, awaited: cmp.Or(s.Store.Awaited, s.Store.Unaccounted),
 		Bundles: s.Store.Bundles.Count, BundleBytes: s.Store.Bundles.Bytes,
 		Locators: s.Store.Locators.Count, LocatorBytes: s.Store.Locators.Bytes,
 		Blobs: s.Store.Blobs.Count, BlobBytes: s.Store.Blobs.Bytes,

@@ -22,3 +22,7 @@ func TestAPartitionOfHalfAMinuteCopiesNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestABackfillPastThePeersHorizonIsLeftToTheBridge(t *testing.T) {
+	backfillIsLeftToTheBridge(t, false)
+}

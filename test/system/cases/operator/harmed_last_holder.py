@@ -44,7 +44,7 @@ def retire(folder, *flags):
             if p.returncode:
                 raise Setup("retire failed:\n" + log("retire") + "\n" + log(folder))
             return open("retire.log").read()
-        held = not flags and os.path.exists(folder + "/retire-waits") and "missing" in sh("cat %s/retire-waits || true" % folder)
+        held = not flags and re.search("waiting to retire.*data is missing", health(PEERS[0]))
         since = (since or time.time()) if held else None
         if since and time.time() - since > 10:
             return kill("retire")
@@ -98,6 +98,8 @@ def body():
         said, story = retire(folder), "it waited for its files"
     if said is None:
         return True, "with its good files back, it still waits: " + health(last)
+    if "the peer's log lists" in said:
+        said = re.search("gave up data.*", open(folder + ".log").read())[0].replace(";", "\n")
     say(said)
     lost = sorted(map(int, sweep([str(b) for b in range(1, BLOCKS + 1)], "--timeout", "5s")))
     named = re.search(r"bundles of blocks (.*)", said)
