@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,6 +38,8 @@ type node struct {
 	member *membership.Member
 	ep     *transport.Endpoint
 	stop   func()
+	// reword, once it is set, changes each reply.
+	reword atomic.Pointer[func(request, reply []byte) []byte]
 }
 
 func keyOf(i int) ed25519.PrivateKey {
@@ -81,7 +84,11 @@ func start(t *testing.T, conn transport.Conn, i int, behaviour workload.Behaviou
 	}).SetLying(true)
 	serve := transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 		p.member.CalledBy(req.From)
-		return p.member.Serve(ctx, req)
+		response := p.member.Serve(ctx, req)
+		if reword := p.reword.Load(); reword != nil {
+			response.Body = (*reword)(req.Body, response.Body)
+		}
+		return response
 	})
 	p.ep = transport.New(conduct.Conn, transport.Config{Key: keyOf(i), Handler: conduct.Wrap(serve), OnSend: cfg.Sent.Record})
 	ctx, cancel := context.WithCancel(context.Background())
