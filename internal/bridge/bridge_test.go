@@ -299,10 +299,12 @@ func TestTipCatchesUpAfterAPartition(t *testing.T) {
 	})
 }
 
-func TestLostBlocksAndLocatorsArePublishedAgain(t *testing.T) {
+func TestLostBlocksAndLocatorsArePublishedAgain(t *testing.T) { publishesAgain(t, 32) }
+
+func publishesAgain(t *testing.T, peers int) {
 	for name, interval := range map[string]time.Duration{"still chain": 0, "growing chain": 5 * time.Second} {
 		t.Run(name, func(t *testing.T) {
-			simulate(t, layout{peers: 32, blocks: 130, shardBits: 4}, func(t *testing.T, n *network) {
+			simulate(t, layout{peers: peers, blocks: 130, shardBits: 4}, func(t *testing.T, n *network) {
 				r := n.bridge(bridge.Config{})
 				n.archive.SetInterval(interval)
 				time.Sleep(20 * time.Second)

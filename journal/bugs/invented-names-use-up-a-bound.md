@@ -13,5 +13,6 @@ A bridge takes a name that two copies share. After about one survey in 30, no ho
 
 **Cost.** Four pings in each survey for a host that is past its bound, and 4.5 s for each round in which one is silent. None in a network that keeps the bound.
 
-**Left.** Peers' tables and `status` do not vet names on other hosts. A peer takes up to a quarter of a copy untested, until its next copy of that slice, and passes over those hosts meanwhile. Nobody has tried to get a drop that way.
+**Left.** Peers' tables and `status` do not vet names on other hosts. A peer takes up to a quarter of a copy untested, until its next copy of that slice, and passes over those hosts meanwhile. With 32 liars among 232, a table did not count a given victim 11% of the time, and at worst 4 of 11 victims at once (`invented-names`). Nobody has tried to get a drop that way.
+Having such names answer a ping first would close it, at about 6 pings a host for each peer that joins a network of 20 peers a host with a bound of 4. That was not built.
 Two liars who are both drawn for a slice can still leave honest peers out of that sixteenth for one survey.

@@ -79,9 +79,11 @@ func keysOf(n *peertest.Network, node *peertest.Node) []item.Key {
 }
 
 // The proof of one shard is held up. Meanwhile the holders of another die, which was proved long before, and nobody can copy that.
-func TestARetirementDoesNotEndOnTheProofsOfTheDead(t *testing.T) {
+func TestARetirementDoesNotEndOnTheProofsOfTheDead(t *testing.T) { retiresAfterDeaths(t, 32) }
+
+func retiresAfterDeaths(t *testing.T, peers int) {
 	var heldUp, stranded atomic.Pointer[item.Shard]
-	o := peertest.Options{Seed: 47, Peers: 32, Configure: refusing(func(_ *peertest.Node, req transport.Request) bool {
+	o := peertest.Options{Seed: 47, Peers: peers, Configure: refusing(func(_ *peertest.Node, req transport.Request) bool {
 		if pull, err := holdings.ParsePull(req.Body); err == nil {
 			return stranded.Load() != nil && pull.Shard == *stranded.Load()
 		}
