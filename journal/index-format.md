@@ -101,9 +101,10 @@ Hops, calls and KB are means for a key that the chain writes at some time, with 
 | **ask two holders for all that is left, and for the hints in the same hop; follow the commonest** | 3.4 / 8 | 17.5 / 59 | 3.8 / 10 |
 | and end a pass once the key is proved | 3.3 / 8 | 17.7 / 59 | 3.8 / 9.5 |
 | two holders from the first hop on: not kept | 3.3 / 8 | 22.6 / 72 | 5.7 / 14 |
+| leave a malformed answer to the next pass, and do not ask again at once: not kept | 3.3 / 7 | 17.4 / 56 | 3.8 / 9.3 |
 
-I expected two holders from the start to bring most reads back to two hops. It gained nothing, and doubles the calls of honest reads. The likely reasons are that two hints that differ are a tie,
-and that a pass waits while a malformed hint is asked for again. Neither was measured apart. That is for tuning on a real clock.
+I expected two holders from the start to bring most reads back to two hops. It gained nothing, and doubles the calls of honest reads. A likely reason is that two hints that differ are a tie.
+I also suspected that passes wait on malformed answers, but mending that gains only one hop at the p99, for one more rule. Both are for tuning on a real clock.
 
 Deleted keys were the worst: one read in ten fell back on bundles, for a mean of 27 KB. A false origin replaced the true one, and forgetting all origins lost the true one too. Keeping every claim, and dropping only the one that led nowhere, gave 4.3 KB.
 
