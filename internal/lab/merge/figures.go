@@ -24,6 +24,8 @@ type Figures struct {
 	// OwnPeakMB is the most memory that each machine's lab process has had, which holds its bridge, and PeerPeakMB that of its largest peer.
 	OwnPeakMB  Spread `json:"lab_peak_mb"`
 	PeerPeakMB Spread `json:"peer_peak_mb"`
+	// LoadMB is the most that a pulse saw the lab process have while its bridge ran. Building the blocks beforehand can take more.
+	LoadMB Spread `json:"lab_load_mb"`
 	// JoinS runs from the start of a machine's peers until they know nearly all others,
 	// and PublishS from the start of its bridge until that has settled its range.
 	JoinS    Spread `json:"join_s"`
@@ -65,17 +67,20 @@ func measure(in Input) *Figures {
 	var joins, readies, publishes []float64
 	firstBridge, lastStored, stored := never, -never, map[uint64]bool{}
 	line, swept := timeline{}, map[int]bool{}
-	var ownPeaks, peerPeaks []float64
+	var ownPeaks, loadPeaks, peerPeaks []float64
 	for _, r := range in.Records {
 		f.Restarts, f.Receipts = f.Restarts+r.Lives-1, f.Receipts+r.Receipts
 		var started, publishing record.MS
-		var ownPeak, peerPeak int64
+		var ownPeak, loadPeak, peerPeak int64
+		loading := false
 		for _, e := range r.Entries {
 			switch {
 			case e.Machine != nil:
 				started, f.began = e.At, min(f.began, e.At)
 			case e.Pulse != nil:
-				line.add(e.At, e.Pulse)
+				if line.add(e.At, e.Pulse); loading {
+					loadPeak = max(loadPeak, e.Pulse.OwnMB)
+				}
 				ownPeak, peerPeak = max(ownPeak, e.Pulse.OwnPeakMB), max(peerPeak, e.Pulse.PeerPeakMB)
 			case e.Milestone == nil:
 			case *e.Milestone == record.Joining:
@@ -85,15 +90,15 @@ func measure(in Input) *Figures {
 			case *e.Milestone == record.Ready:
 				readies = append(readies, float64(e.At-started)/1000)
 			case *e.Milestone == record.Publishing:
-				publishing, firstBridge = e.At, min(firstBridge, e.At)
+				publishing, firstBridge, loading = e.At, min(firstBridge, e.At), true
 			case *e.Milestone == record.Published:
-				publishes = append(publishes, float64(e.At-publishing)/1000)
+				publishes, loading = append(publishes, float64(e.At-publishing)/1000), false
 			case *e.Milestone == record.Swept:
 				swept[r.Machine.Index] = true
 			}
 		}
 		ownPeaks, peerPeaks = append(ownPeaks, float64(ownPeak)), append(peerPeaks, float64(peerPeak))
-		if r.Killed {
+		if loadPeaks = append(loadPeaks, float64(loadPeak)); r.Killed {
 			f.Killed = append(f.Killed, r.Machine.Index)
 		}
 		for at, s := range r.stored {
@@ -111,7 +116,7 @@ func measure(in Input) *Figures {
 	f.BackfillS = report.Figure(lastStored-firstBridge) / 1000
 	f.Unstored = int(in.Workload.Blocks) - len(stored)
 	f.BlocksPerS = report.Figure(len(stored)) / f.BackfillS
-	f.OwnPeakMB, f.PeerPeakMB = spreadOf(ownPeaks), spreadOf(peerPeaks)
+	f.OwnPeakMB, f.LoadMB, f.PeerPeakMB = spreadOf(ownPeaks), spreadOf(loadPeaks), spreadOf(peerPeaks)
 	f.Timeline = line.moments(float64(in.Workload.Peers) / float64(f.Machines))
 	return f
 }
@@ -126,7 +131,8 @@ func (f *Figures) Summarize(w io.Writer) {
 	if len(f.Killed) > 0 {
 		fmt.Fprintf(w, "killed     the process of %d\n", len(f.Killed))
 	}
-	fmt.Fprintf(w, "memory     the lab and its bridge: median %.0f MB, most %.0f; the largest peer: %.0f MB\n", f.OwnPeakMB.Median, f.OwnPeakMB.Max, f.PeerPeakMB.Max)
+	fmt.Fprintf(w, "memory     the lab with its bridge: median %.0f MB, most %.0f, and %.0f at any time; the largest peer: %.0f MB\n",
+		f.LoadMB.Median, f.LoadMB.Max, f.OwnPeakMB.Max, f.PeerPeakMB.Max)
 	fmt.Fprintf(w, "join       median %.0f s, longest %.0f s; all were ready after %.0f s\n", f.JoinS.Median, f.JoinS.Max, f.ReadyS.Max)
 	if f.BlocksPerS > 0 {
 		fmt.Fprintf(w, "backfill   %.0f s, %.1f blocks a second; %.0f s from the start\n", f.BackfillS, f.BlocksPerS, f.LoadS)
