@@ -40,10 +40,8 @@ type lot struct {
 	stored, settled bool
 	// letGo says that it is settled only for the planner: a slow peer still lacks it.
 	letGo bool
-	// watched says that it is among the stragglers, and quorate that it waits for its core alone.
-	watched, quorate bool
-	// tardy are the peers in whose queues it has outlasted [queuePatience].
-	tardy []*peer
+	// quorate says that it waits for its core alone.
+	quorate bool
 	// misses counts its offers that got no answer.
 	misses int
 	// short is when it ran out of peers to try, and parked says that it waits to be planned again.
@@ -102,7 +100,7 @@ func (l *lot) awaitsCore(now time.Time) bool {
 
 func (l *lot) awaits(at placing, now time.Time) bool {
 	p := at.peer
-	soon := at.pending() && p.prompt() && p.behind.IsZero() && !p.lags(now) && !slices.Contains(l.tardy, p)
+	soon := at.pending() && p.prompt() && p.behind.IsZero() && !p.lags(now)
 	return soon && l.resort == crowdsPassed && l.inCore(p)
 }
 

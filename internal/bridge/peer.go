@@ -95,6 +95,8 @@ type peer struct {
 	behind time.Time
 	// overdue says that this has outlasted patience and a pause.
 	overdue bool
+	// deferred says that copies of stored lots wait in its queue until the planner resumes them.
+	deferred bool
 	// trails says that a lot in whose core it is has been stored without it, since it last had nothing to take.
 	trails bool
 	// lagsUntil is when it ceases to be a laggard: one of a few slow peers that have brought a backfill to a stop.

@@ -1,7 +1,6 @@
 package bridge
 
 import (
-	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/replica/admit"
@@ -38,36 +37,4 @@ func (s *standIns) spend(bytes int) bool {
 		s.spent += bytes
 	}
 	return left
-}
-
-// queuePatience is how long a lot waits in some peers' queues after another has signed for it. A host
-// that is further behind the others is late, however prompt it is over each offer.
-const queuePatience = time.Minute
-
-// A straggler is a backfill's lot that some peer has signed for, and when to look at it next.
-type straggler struct {
-	*lot
-	due time.Time
-}
-
-// markTardy stops lots from waiting for the queues that they have been in too long. Other hosts then stand
-// in, like MapReduce's backup tasks. Of thousands of shards some have mostly slow hosts, and every block waits for those.
-func (pl *planner) markTardy() {
-	for len(pl.stragglers) > 0 && (pl.stragglers[0].stored || !pl.now.Before(pl.stragglers[0].due)) {
-		l := pl.stragglers[0].lot
-		if pl.stragglers[0], pl.stragglers = (straggler{}), pl.stragglers[1:]; l.stored {
-			continue
-		}
-		for _, at := range l.placings {
-			if at.stage == queued && !slices.Contains(l.tardy, at.peer) {
-				l.tardy = append(l.tardy, at.peer)
-			}
-		}
-		pl.watch(l)
-		pl.plan(l)
-	}
-}
-
-func (pl *planner) watch(l *lot) {
-	l.watched, pl.stragglers = true, append(pl.stragglers, straggler{l, pl.now.Add(queuePatience)})
 }
