@@ -32,10 +32,10 @@ By a model that wrote none of [the rule](deleting.md) or [the bound](identities.
 With 10 honest hosts and 8 that run 10 peers each, all 128 shards were on an honest host when the bridge ended, and 32 on just one. With the third release, 120 were, and 77 on just one. No ID was chosen.
 `twenty_peers_a_host.py` upgraded 160 peers on 8 hosts from the third release. With no bridge, every sampled hash gave the same trace, also once the 128 peers past the bound were killed.
 
-Of the 24 older scripts on lost data, 22 passed. Two first ended in their set-up for want of disk time, and passed in memory. The other two:
+Of the 24 older scripts on lost data, 22 passed before these changes and 23 after. Two first ended in their set-up on the loaded disk, and passed in memory. The others:
 
 - Read errors in a file of code, and then a wait for a drop. No verdict, since no shard may go meanwhile. `FILE=blobs HARM=eio lowered_capacity.py` replaces it.
-- Read errors under a running peer, and then `retire`. It waited past the script's 200 s for hosts in two runs of three, and passed in the third. That fits the 5 minutes that a peer gives others when its first run was too short to count them, which was not confirmed.
+- Read errors under a running peer, and then `retire`. It waited past the script's 200 s for hosts in two runs of four, and passed in the others. That fits the 5 minutes that a peer gives others when its first run was too short to count them, which was not confirmed.
 
 ## Changed tests
 
@@ -47,6 +47,7 @@ Of the 24 older scripts on lost data, 22 passed. Two first ended in their set-up
 | `TestARetirementDoesNotEndOnTheProofsOfTheDead`, `TestLostBlocksAndLocatorsArePublishedAgain` | given more peers. With the old numbers the first fails, and the second in 1 case of 4. Both are open tests |
 | `TestACrowdThatOutnumbersASmallNetworkGetsNoMajority` | deleted with its rule. Such a crowd needs only a quarter as many hosts as there are honest peers, and nothing as strict replaces the test |
 | `TestAnOwnerOfFewHostsCanTakeAlmostNoShard` | holds 100 seeds to the aim for ten. The first ten give 5.8 for an aim of 5. On full disks, 8 hosts among 200 can take 216 shards |
+| the simulation's check of copies in a partition | now allows for squatters and for the 6% that a peer keeps free, as documented. For a shard that the peer holds already, the documented share is 4% |
 | the others of repair and placement | as strict |
 
 ## Left as it is
