@@ -53,3 +53,6 @@ With no lateness, a death is noticed as before. In an overload it takes at most 
 - An overload that begins at once makes peers silent for the few seconds until their first late answers, and a few items are copied.
 - A partition of 30 s, or a restart of all peers, still sets off some copying. Nothing is late there, so this does not reach it.
 - A strained peer still takes copies of slices unvetted. On the 500 machines tables grew 4% past the truth, perhaps for that reason.
+- A real partition on full cores may cost clients more than before. 132 real peers on 11 hosts had three hosts cut off for 25 s, and 1,154 requests. On three cores, 182 were refused before and 384 after.
+  On four it was 1 and 23, with a profiler on the second. All were in the partition. Each is one run on a shared machine, and a build from before the wider core refused 9 on three cores.
+  Audits took 22% of the processor. My guess is that the old strain hid so short a partition, and that walks now go on to audit strangers. That was not traced.
