@@ -44,7 +44,7 @@ func (r Range) String() string {
 }
 
 // A Set is ranges that are in order, are not empty, and do not touch. So equal sets are equal slices.
-// Only [Set.Add] changes one, and no other method returns memory that it shares.
+// Only [Set.Add] changes one, and no method returns memory that it shares with its operands.
 type Set []Range
 
 // Of returns the set of all that some ranges have, in whatever order they come.
@@ -123,8 +123,11 @@ func (s Set) Overlaps(o Set) bool {
 }
 
 // Union returns the numbers that are in either set.
-func (s Set) Union(o Set) Set {
-	both := slices.Grow(Set(nil), len(s)+len(o))
+func (s Set) Union(o Set) Set { return s.UnionInto(nil, o) }
+
+// UnionInto is [Set.Union] in the memory of a third set, which it overwrites.
+func (s Set) UnionInto(room, o Set) Set {
+	both := slices.Grow(room[:0], len(s)+len(o))
 	for len(s)+len(o) > 0 {
 		if len(s) == 0 || len(o) > 0 && o[0].From < s[0].From {
 			s, o = o, s

@@ -36,7 +36,7 @@ func (a *Actor) clog(ctx context.Context, x exchange) []byte {
 	case holdings.TypeSummary:
 		a.puller.meet(x.req.From)
 		return a.restated(x, func(s *holdings.Summary) {
-			s.Fresh = holdings.Blocks{store.All}
+			s.Fresh = blockset.Set{store.All}
 			for i := range s.Claims {
 				s.Claims[i].Filling = true
 			}

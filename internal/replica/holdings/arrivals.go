@@ -57,7 +57,7 @@ type write struct {
 	shards []item.Shard
 	items  []arrived // by block
 	// fresh is empty unless a bridge has made the write.
-	fresh Blocks
+	fresh blockset.Set
 }
 
 type arrived struct {
@@ -81,7 +81,7 @@ func newWrite(now time.Time, items []Arrival) write {
 }
 
 // tally adds the write's items in some blocks to the sums of their groups.
-func (w write) tally(sums map[item.Shard]Contents, grain item.Grain, blocks Blocks) {
+func (w write) tally(sums map[item.Shard]Contents, grain item.Grain, blocks blockset.Set) {
 	var room [64]Contents
 	parts := slices.Grow(room[:0], len(w.shards))[:len(w.shards)]
 	for _, it := range w.items {
@@ -109,7 +109,7 @@ func (a *Arrivals) Written(now time.Time, items []Arrival, horizon uint64) {
 		a.backfill, a.filledAt = map[item.Shard]Contents{}, map[item.Shard]time.Time{}
 	}
 	w, old := newWrite(now, items), map[item.Shard]Contents{}
-	w.tally(old, a.grain, Blocks{{To: horizon}})
+	w.tally(old, a.grain, blockset.Set{{To: horizon}})
 	if a.backfill = maps.Clone(a.backfill); len(old) > 0 && now.Sub(a.backfilledAt) > longestWritePause {
 		a.began = now
 	}
@@ -117,10 +117,10 @@ func (a *Arrivals) Written(now time.Time, items []Arrival, horizon uint64) {
 		a.backfill[shard], a.filledAt[shard], a.backfilledAt = a.backfill[shard].Plus(part), now, now
 	}
 	for _, it := range w.items {
-		w.fresh = w.fresh.with(store.Range{From: it.block, To: it.block + 1})
+		w.fresh.Add(blockset.One(it.block))
 	}
 	// Every summary joins these, and a shared backfill has a block for each locator.
-	w.fresh = w.fresh.coarsen(maxFresh)
+	w.fresh = w.fresh.Coarsen(maxFresh)
 	a.add(w)
 }
 
@@ -172,22 +172,18 @@ func (a *Arrivals) BackfillEnds() time.Time {
 }
 
 // Fresh returns the blocks under a horizon that are fresh here. Past [maxFresh] ranges, it adds the shortest gaps.
-func (a *Arrivals) Fresh(now time.Time, below uint64) Blocks {
-	var fresh, spare Blocks
+func (a *Arrivals) Fresh(now time.Time, below uint64) blockset.Set {
+	var fresh, spare blockset.Set
 	for _, w := range a.writes {
 		if now.Sub(w.at) < FreshFor && len(w.fresh) > 0 {
-			fresh, spare = union(spare, fresh, w.fresh), fresh
+			fresh, spare = fresh.UnionInto(spare, w.fresh), fresh
 		}
 	}
-	fresh = slices.DeleteFunc(fresh, func(r store.Range) bool { return r.From >= below })
-	if n := len(fresh); n > 0 {
-		fresh[n-1].To = min(fresh[n-1].To, below)
-	}
-	return fresh.coarsen(maxFresh)
+	return fresh.Within(blockset.Range{To: below}).Coarsen(maxFresh)
 }
 
 // within sums up the arrivals in some blocks, by shard.
-func (a *Arrivals) within(now time.Time, grain item.Grain, blocks Blocks) map[item.Shard]Contents {
+func (a *Arrivals) within(now time.Time, grain item.Grain, blocks blockset.Set) map[item.Shard]Contents {
 	if len(blocks) == 0 {
 		return nil
 	}
@@ -204,7 +200,7 @@ func (a *Arrivals) within(now time.Time, grain item.Grain, blocks Blocks) map[it
 // are filling, and which part of each claim is in flight.
 func (a *Arrivals) Mark(now time.Time, q SummaryRequest, s *Summary) {
 	s.Fresh = a.Fresh(now, q.Below)
-	inFlight := a.within(now, q.Grain, union(nil, q.Fresh, s.Fresh))
+	inFlight := a.within(now, q.Grain, q.Fresh.Union(s.Fresh))
 	for i, c := range s.Claims {
 		s.Claims[i].Filling = a.fillingAt(now, q.Grain, c.Shard)
 		if part := inFlight[c.Shard]; !c.Contents.Fewer(part) { // unless it has been lost or dropped since
@@ -219,73 +215,9 @@ func (a *Arrivals) Mark(now time.Time, q SummaryRequest, s *Summary) {
 // peer would hold if it had just the same items in flight as this one. Call it on a copy
 // of the arrivals from when the request was made, which later writes do not change.
 func (a *Arrivals) Baselines(now time.Time, q SummaryRequest, s *Summary) []Contents {
-	ours, baselines := a.within(now, q.Grain, union(nil, q.Fresh, s.Fresh)), make([]Contents, len(s.Claims))
+	ours, baselines := a.within(now, q.Grain, q.Fresh.Union(s.Fresh)), make([]Contents, len(s.Claims))
 	for i, c := range s.Claims {
 		baselines[i] = c.Contents.Minus(c.InFlight).Plus(ours[c.Shard]).Minus(a.backfill[c.Shard])
 	}
 	return baselines
-}
-
-// Blocks is a set of blocks, as ranges that are in order and do not overlap.
-type Blocks []store.Range
-
-// union returns the blocks that are in either of two sets. It overwrites room, which may be nil.
-func union(room, a, b Blocks) Blocks {
-	both := slices.Grow(room[:0], len(a)+len(b))
-	for len(a)+len(b) > 0 {
-		if len(a) == 0 || len(b) > 0 && b[0].From < a[0].From {
-			a, b = b, a
-		}
-		both, a = both.with(a[0]), a[1:]
-	}
-	return both
-}
-
-// with adds a range that begins no sooner than any of b's.
-func (b Blocks) with(r store.Range) Blocks {
-	if n := len(b); n > 0 && r.From <= b[n-1].To {
-		b[n-1].To = max(b[n-1].To, r.To)
-		return b
-	}
-	return append(b, r)
-}
-
-func (b Blocks) has(block uint64) bool {
-	i := sort.Search(len(b), func(i int) bool { return b[i].To > block })
-	return i < len(b) && b[i].From <= block
-}
-
-func (b Blocks) overlaps(other Blocks) bool {
-	return slices.ContainsFunc(b, func(r store.Range) bool {
-		return slices.ContainsFunc(other, func(o store.Range) bool { return r.From < o.To && o.From < r.To })
-	})
-}
-
-// coarsen fills the shortest gaps, until so many ranges are left.
-func (b Blocks) coarsen(limit int) Blocks {
-	if len(b) <= limit {
-		return b
-	}
-	gaps := make([]uint64, len(b)-1)
-	for i := range gaps {
-		gaps[i] = b[i+1].From - b[i].To
-	}
-	slices.Sort(gaps)
-	filled := gaps[:len(b)-limit]
-	longest := filled[len(filled)-1]
-	equals := len(filled) - slices.Index(filled, longest) // the gaps of just that length to fill
-	coarse := append(make(Blocks, 0, limit), b[0])
-	for _, r := range b[1:] {
-		last := &coarse[len(coarse)-1]
-		switch gap := r.From - last.To; {
-		case gap == longest && equals > 0:
-			equals--
-			fallthrough
-		case gap < longest:
-			last.To = r.To
-		default:
-			coarse = append(coarse, r)
-		}
-	}
-	return coarse
 }

@@ -70,7 +70,7 @@ func TestOnlyItemsThatHaveSatOnOneHolderMakeADifference(t *testing.T) {
 func TestCallingEveryBlockFreshHidesNoOldItem(t *testing.T) {
 	var ours, liar holder
 	ours.write(second(0), 7)
-	compare := ours.poll(second(0).Add(rememberFor), &liar, func(s *Summary) { s.Fresh = Blocks{store.All} })
+	compare := ours.poll(second(0).Add(rememberFor), &liar, func(s *Summary) { s.Fresh = blockset.Set{store.All} })
 	if more, _ := compare(); more != -1 {
 		t.Errorf("the liar seems to have %d more", more)
 	}
@@ -82,7 +82,7 @@ func TestArrivalsAreBounded(t *testing.T) {
 		h.write(second(0), 3*i)
 	}
 	fresh := h.Fresh(second(0), testHorizon)
-	if h.count != maxArrivals || len(fresh) != maxFresh || !fresh.has(3*(2*maxArrivals-1)) {
+	if h.count != maxArrivals || len(fresh) != maxFresh || !fresh.Has(3*(2*maxArrivals-1)) {
 		t.Errorf("%d arrivals in %d ranges", h.count, len(fresh))
 	}
 }

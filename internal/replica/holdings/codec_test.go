@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	sampleSummary = &Summary{LogSize: 1000, Newer: true, Doubts: true, Spare: 1 << 30, Suspects: []transport.ID{7}, Fresh: Blocks{{From: 4, To: 90}}, Claims: []Claim{
+	sampleSummary = &Summary{LogSize: 1000, Newer: true, Doubts: true, Spare: 1 << 30, Suspects: []transport.ID{7}, Fresh: blockset.Set{{From: 4, To: 90}}, Claims: []Claim{
 		{Shard: 0, Surplus: true, Contents: Contents{{Count: 3, Bytes: 450_000, Digest: 9}, {}}, InFlight: Contents{{Count: 1, Digest: 4}, {}}},
 		{Shard: 200, Filling: true},
 	}}

@@ -160,7 +160,7 @@ func readRange(r *codec.Reader, base uint64) store.Range {
 	return store.Range{From: from, To: readAfter(r, from)}
 }
 
-func (b Blocks) append(to []byte) []byte {
+func appendBlocks(to []byte, b blockset.Set) []byte {
 	to = binary.AppendUvarint(to, uint64(len(b)))
 	var base uint64
 	for _, blocks := range b {

@@ -24,7 +24,7 @@ type Pull struct {
 	Shard  item.Shard
 	Grain  item.Grain
 	Kind   item.Kind
-	Blocks Blocks
+	Blocks blockset.Set
 	// Mirror asks for only the capacity that nothing else needs.
 	Mirror bool
 	// Skip is how many of the first locators to leave out, in the order of the peer's
@@ -34,7 +34,7 @@ type Pull struct {
 
 // Asks reports whether an item is among those that the pull asks for.
 func (p Pull) Asks(it item.Item, sharding item.Sharding) bool {
-	return it.Key.Kind == p.Kind && p.Grain.Group(sharding.Of(it.Key)) == p.Shard && p.Blocks.has(it.Block)
+	return it.Key.Kind == p.Kind && p.Grain.Group(sharding.Of(it.Key)) == p.Shard && p.Blocks.Has(it.Block)
 }
 
 // overlaps reports whether two pulls have a shard in common.
@@ -46,13 +46,13 @@ func (p Pull) overlaps(q Pull) bool {
 // repeats reports whether two pulls of a shard ask for any of the same items.
 func (p Pull) repeats(q Pull) bool {
 	const leastInReply = 512 // locators, if they fill it
-	return p.Kind == q.Kind && p.Blocks.overlaps(q.Blocks) && max(p.Skip-q.Skip, q.Skip-p.Skip) < leastInReply
+	return p.Kind == q.Kind && p.Blocks.Overlaps(q.Blocks) && max(p.Skip-q.Skip, q.Skip-p.Skip) < leastInReply
 }
 
 // Append appends the request, with its type.
 func (p Pull) Append(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, byte(TypePull)), uint64(p.Shard))
-	if b = p.Blocks.append(append(b, byte(p.Kind), flags(p.Mirror, p.Skip > 0))); p.Skip > 0 {
+	if b = appendBlocks(append(b, byte(p.Kind), flags(p.Mirror, p.Skip > 0)), p.Blocks); p.Skip > 0 {
 		b = binary.AppendUvarint(b, uint64(p.Skip))
 	}
 	return appendGrain(b, p.Grain)

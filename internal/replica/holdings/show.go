@@ -34,7 +34,7 @@ const (
 var ErrUnshown = errors.New("peer does not show an item")
 
 // A nonce names the peer that is to show, after [addressed], and the rest is random. Other peers refuse it, so one
-// that lacks the items cannot have a holder make its marks. Those of earlier releases are all random.
+// that lacks the items cannot have a holder make its marks.
 type nonce [32]byte
 
 const addressed = "show to:"
@@ -46,7 +46,7 @@ func (n nonce) to(peer transport.ID) nonce {
 }
 
 func (n nonce) isFor(peer transport.ID) bool {
-	return string(n[:len(addressed)]) != addressed || n == n.to(peer)
+	return n == n.to(peer)
 }
 
 // A mark stands for an item in one showing. The name is the low half of its key's digest.

@@ -30,7 +30,7 @@ type SummaryRequest struct {
 	Limit int
 	Near  item.Shard
 	// Fresh holds the blocks that are fresh at the asker: see [Arrivals].
-	Fresh Blocks
+	Fresh blockset.Set
 	Grain item.Grain
 }
 
@@ -55,7 +55,7 @@ func (q SummaryRequest) Select(shards []item.Shard) []item.Shard {
 // Append appends the request, with its type.
 func (q SummaryRequest) Append(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, byte(TypeSummary)), q.Below)
-	return appendGrain(q.Fresh.append(binary.AppendUvarint(binary.AppendUvarint(b, uint64(q.Limit)), uint64(q.Near))), q.Grain)
+	return appendGrain(appendBlocks(binary.AppendUvarint(binary.AppendUvarint(b, uint64(q.Limit)), uint64(q.Near)), q.Fresh), q.Grain)
 }
 
 // ParseSummaryRequest reads what [SummaryRequest.Append] wrote.
@@ -98,7 +98,7 @@ type Summary struct {
 	// and no more.
 	Suspects []transport.ID
 	// Fresh holds the blocks that are fresh at this peer: see [Arrivals].
-	Fresh Blocks
+	Fresh blockset.Set
 	// Claims are in order of shard.
 	Claims []Claim
 }
@@ -110,21 +110,6 @@ func (s *Summary) Claim(shard item.Shard) (Claim, bool) {
 		return Claim{}, false
 	}
 	return s.Claims[i], true
-}
-
-// Group joins claims to single shards into those of their groups. A group is surplus if any of its items are.
-func (s *Summary) Group(grain item.Grain) {
-	var groups []Claim
-	for _, c := range s.Claims {
-		if c.Shard = grain.Group(c.Shard); len(groups) == 0 || groups[len(groups)-1].Shard != c.Shard {
-			groups = append(groups, c)
-			continue
-		}
-		g := &groups[len(groups)-1]
-		g.Surplus, g.Mirror, g.Filling = g.Surplus || c.Surplus, g.Mirror && c.Mirror, g.Filling || c.Filling
-		g.Contents, g.InFlight = g.Contents.Plus(c.Contents), g.InFlight.Plus(c.InFlight)
-	}
-	s.Claims = groups
 }
 
 // Mirrors returns the claims of mirrors.
@@ -155,7 +140,7 @@ func (s *Summary) Append(b []byte) []byte {
 	for _, id := range s.Suspects {
 		b = binary.BigEndian.AppendUint64(b, uint64(id))
 	}
-	b = binary.AppendUvarint(s.Fresh.append(b), uint64(len(s.Claims)))
+	b = binary.AppendUvarint(appendBlocks(b, s.Fresh), uint64(len(s.Claims)))
 	var next item.Shard
 	for _, c := range s.Claims {
 		b = append(binary.AppendUvarint(b, uint64(c.Shard-next)), flags(c.Surplus, c.Filling, c.Mirror, c.InFlight.Count() > 0))

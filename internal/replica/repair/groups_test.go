@@ -92,34 +92,6 @@ func TestPeersOfDifferentGrainsKeepEveryCopy(t *testing.T) {
 	})
 }
 
-// The last holder is of a release that knows no groups.
-func TestAPeerThatRefusesGroupsIsCopiedFrom(t *testing.T) {
-	o := peertest.Options{Seed: 74, Peers: item.Quorum, ShardBits: publicBits, Blocks: 6, Locators: 10, BundleSize: 400}
-	o.Configure = func(node *peertest.Node, cfg *peer.Config) {
-		cfg.Wrap = func(h transport.Handler) transport.Handler {
-			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
-				q, _ := holdings.ParseSummaryRequest(req.Body)
-				pull, _ := holdings.ParsePull(req.Body)
-				if node.Index == 0 && q.Grain+pull.Grain > 0 {
-					return transport.Response{}
-				}
-				return h.Serve(ctx, req)
-			})
-		}
-	}
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		n := peertest.New(t, o)
-		time.Sleep(time.Minute)
-		loseAllButOne(t, n)
-		awaitHolders(t, n, n.Keys(), item.Quorum, rescueTime)
-		time.Sleep(30 * time.Second)
-		if repair := n.Nodes[1].Peer.Stats().Repair; repair.FewestCopies != item.Quorum || repair.Failing > 0 {
-			t.Errorf("a peer reports %+v", repair.Counts)
-		}
-	})
-}
-
 func TestNewShardsAreNotReportedAsScarce(t *testing.T) {
 	o := peertest.Options{Seed: 73, Peers: item.Copies, ShardBits: publicBits, Blocks: 4, Locators: 2, BundleSize: 400}
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {

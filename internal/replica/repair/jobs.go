@@ -18,6 +18,9 @@ import (
 // longItem is the mean size from which a routine audit is a spot check: it then reads a third as much at most.
 const longItem = 48 << 10
 
+// longestPoll brings the claims to 50,000 shards at 100 kbit/s. A peer has few polls in flight, which drippers must not keep.
+const longestPoll = time.Minute
+
 var (
 	errLacking   = errors.New("the holder lacks items that this peer has")
 	errUnwritten = errors.New("this peer's disk has refused")
@@ -43,7 +46,7 @@ func (r worker) do(ctx context.Context, job planner.Job) (result planner.Result)
 	case *planner.Poll:
 		result, err = r.poll(ctx, j)
 	case *planner.Nudge:
-		err = r.nudge(ctx, j)
+		err = r.remote(j.Peer).Nudge(ctx, j.Shards)
 	case *planner.Audit:
 		if err = r.audit(ctx, j); err == nil && !j.Mirrors {
 			r.cfg.Member.Count(j.Peer)
@@ -97,25 +100,17 @@ func (r worker) poll(ctx context.Context, j *planner.Poll) (result planner.Resul
 	r.service.withArrivals(func(a *holdings.Arrivals) { arrivals = *a })
 	q, now := j.Request, time.Now()
 	q.Fresh = arrivals.Fresh(now, q.Below)
-	if result.Summary, err = r.summary(ctx, j.Peer, q); err == nil {
+	ctx, cancel := context.WithTimeout(ctx, longestPoll)
+	defer cancel()
+	if result.Summary, err = r.remote(j.Peer).Summary(ctx, q); err == nil {
 		result.Baselines = arrivals.Baselines(now, q, result.Summary)
 		r.cfg.HeardOfLog(j.Peer, result.Summary.LogSize)
 	}
 	return result, err
 }
 
-func (r worker) nudge(ctx context.Context, j *planner.Nudge) error {
-	if single, needed := r.byShard(j.Peer); needed {
-		return single.remote(j.Peer).Nudge(ctx, r.someShardsOf(j.Shards))
-	}
-	return r.remote(j.Peer).Nudge(ctx, j.Shards)
-}
-
 // audit draws from this peer's own disk where the tallies match, which saves a listing.
 func (r worker) audit(ctx context.Context, j *planner.Audit) error {
-	if single, needed := r.byShard(j.Peer); needed {
-		return r.auditByShard(ctx, single, j)
-	}
 	a := audit.Draw(j.Claims, j.Below)
 	if j.Mirrors {
 		a.Parts = audit.HeadAndOnePart
