@@ -50,6 +50,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | --- | --- | --- |
 | [repair-planner](repair-planner.md) | Repair is a pure planner, and one ranking by copies orders all its work | |
 | [custody](custody.md) | One function decides every drop and retirement, and one changes a shard's custody. Only the operator gives data up | |
+| [exact-counts](exact-counts.md) | A claim gives the positions of its bundles, and a shard has as many copies as its rarest. Medians stay for locators | |
 | [rescue-in-a-backfill](rescue-in-a-backfill.md) | Holders leave out only the items in flight, and leave a gap to the bridge until a peer dies | its rule for overload, by [backfill-and-repair](backfill-and-repair.md) |
 | [partitions-and-floods](partitions-and-floods.md) | Fresh pings tell deaths from a partition, and a scarce shard goes ahead of a flood | |
 | [late-rescues](late-rescues.md) | A test of heavy shards gives their lines time, and why rescues are late in a flood | |

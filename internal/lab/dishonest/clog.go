@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/admit"
@@ -36,6 +37,7 @@ func (a *Actor) clog(ctx context.Context, x exchange) []byte {
 	case holdings.TypeSummary:
 		a.puller.meet(x.req.From)
 		return a.restated(x, func(s *holdings.Summary) {
+			a.overclaim(x.req.Body, s)
 			s.Fresh = blockset.Set{store.All}
 			for i := range s.Claims {
 				s.Claims[i].Filling = true

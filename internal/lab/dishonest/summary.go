@@ -4,8 +4,10 @@ import (
 	"context"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
@@ -17,6 +19,20 @@ func (a *Actor) restated(x exchange, change func(*holdings.Summary)) []byte {
 	}
 	change(summary)
 	return summary.Append(nil)
+}
+
+// overclaim adds to each claim with positions a bundle that the peer lacks, if the chain has one. Its shard may then look scarce.
+func (a *Actor) overclaim(request []byte, s *holdings.Summary) {
+	q, _ := holdings.ParseSummaryRequest(request) // or there would be no summary
+	for i := range s.Claims {
+		c := &s.Claims[i]
+		expected, _ := holdings.Expected(item.Bundle, a.sharding.At(q.Grain), c.Shard, q.Below)
+		if lacking := (blockset.Set{expected}).Minus(c.Positions[0]); c.Positions[0] != nil && len(lacking) > 0 {
+			extra := lacking[0].From
+			c.Positions[0].Add(blockset.One(extra))
+			c.Contents[0].Count, c.Contents[0].Digest = c.Contents[0].Count+1, c.Contents[0].Digest+extra+1
+		}
+	}
 }
 
 // slander names honest neighbours as suspects, and tells the asker that its own copies do not count.

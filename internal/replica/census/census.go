@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/overlay/routing"
@@ -95,7 +96,7 @@ type Census struct {
 	QuietSeconds int64 `json:"checkpoint_age_s"`
 	// Stored runs from the lowest block found to the highest, or is nil.
 	Stored *Span `json:"stored"`
-	// Copies[n] counts the shards that have whole copies on n hosts, among
+	// Copies[n] counts the shards whose rarest block is on n hosts, among
 	// those that hold anything or should. All the hosts in a crowd count as one.
 	Copies []int `json:"shards_by_copies"`
 	// Scarce lists the shards that have a copy, but fewer than [item.Quorum].
@@ -122,6 +123,7 @@ type Census struct {
 type member struct {
 	remote  holdings.Remote
 	claims  []holdings.Claim
+	fresh   blockset.Set
 	spare   int64
 	sound   bool
 	unheard bool
@@ -236,7 +238,7 @@ func (t inquiry) question(ctx context.Context, c transport.Contact, size uint64)
 	for range 2 {
 		summary, err := t.summary(ctx, m.remote, size)
 		if err == nil {
-			m.claims, m.spare, err = summary.Claims, summary.Spare, t.audit(ctx, m.remote, summary.Audited(), size)
+			m.claims, m.fresh, m.spare, err = summary.Claims, summary.Fresh, summary.Spare, t.audit(ctx, m.remote, summary.Audited(), size)
 		}
 		if m.sheds = errors.Is(err, audit.ErrShed); m.sheds {
 			err = nil
@@ -258,14 +260,17 @@ func (t inquiry) question(ctx context.Context, c transport.Contact, size uint64)
 
 func (t inquiry) summary(ctx context.Context, remote holdings.Remote, below uint64) (summary *holdings.Summary, err error) {
 	err = t.line.ask(ctx, func() error {
-		summary, err = remote.Summary(ctx, holdings.SummaryRequest{Below: below})
+		summary, err = remote.Summary(ctx, holdings.SummaryRequest{Below: below, Positions: true})
 		return err
 	})
 	return summary, err
 }
 
 func (t inquiry) audit(ctx context.Context, remote holdings.Remote, claims []holdings.Claim, size uint64) error {
-	a := audit.Draw(claims, size)
+	return t.run(ctx, audit.Draw(claims, size), remote)
+}
+
+func (t inquiry) run(ctx context.Context, a audit.Audit, remote holdings.Remote) error {
 	a.Parts, a.Patient = audit.HeadAndOnePart, true
 	return t.line.ask(ctx, func() error { return a.Run(ctx, t.fetcher, remote) })
 }

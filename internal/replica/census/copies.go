@@ -6,26 +6,30 @@ import (
 	"slices"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
-// wholeCopies counts the hosts of some whole copies of the shard at a point. One
+// rarestCopies counts the hosts that have the rarest of some bundles, of the shard at a point. One
 // owner may run every peer in a crowd, so those count as one, and it says if there are any.
 //
 // Of a faint crowd it takes the holders' own view, which shows in where they have put the shard: on
 // eight hosts beyond the crowd if they see it, and on all of the inner core that has room if they do not.
-func (t *Taker) wholeCopies(members []member, whole []copyOf, point uint64) (count int, crowded bool) {
+func (t *Taker) rarestCopies(members []member, copies []copyOf, bundles blockset.Set, point uint64) (count int, crowded bool) {
 	distances, radius := t.distancesFrom(point), t.table.Radius(item.Copies)
 	crowds := placement.FindPlainCrowds(distances, t.table.Size())
 	hosts, owners := map[netip.Prefix]bool{}, map[netip.Prefix]bool{}
 	var sizes []int64
-	for _, c := range whole {
-		owner := t.table.Host(c.remote.Peer)
-		if hosts[owner] = true; crowds.Has(uint64(c.remote.Peer.ID) ^ point) {
-			owner, crowded = netip.Prefix{}, true
+	owner := func(c copyOf) netip.Prefix {
+		if crowds.Has(uint64(c.remote.Peer.ID) ^ point) {
+			return netip.Prefix{}
 		}
-		owners[owner], sizes = true, append(sizes, c.contents.Bytes())
+		return t.table.Host(c.remote.Peer)
+	}
+	for _, c := range withRarest(bundles, copies, owner).copies {
+		hosts[t.table.Host(c.remote.Peer)], owners[owner(c)] = true, true
+		sizes, crowded = append(sizes, c.contents.Bytes()), crowded || !owner(c).IsValid()
 	}
 	if !crowded || len(owners) > item.Copies || !placement.Faint(distances, radius) {
 		return len(owners), crowded
@@ -39,28 +43,23 @@ func (t *Taker) wholeCopies(members []member, whole []copyOf, point uint64) (cou
 	return len(hosts), false
 }
 
-// wholeAmong returns the copies of a shard that count. If nobody owns it, most parts
-// may be stale, and only the fullest have its newest blocks.
-func wholeAmong(copies []copyOf) []copyOf {
-	bundles, locators := reference(copies, 0), reference(copies, 1)
+// counted returns the copies of a shard that clients can read, and that have its locators. If nobody
+// owns it, most parts may be stale, and only the fullest have the newest.
+func counted(copies []copyOf) []copyOf {
+	locators := usualLocators(copies)
 	if !isOwned(copies) {
 		for _, c := range copies {
-			bundles, locators = max(bundles, c.contents[0].Count), max(locators, c.contents[1].Count)
+			locators = max(locators, c.contents[1].Count)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(copies), func(c copyOf) bool { return c.unserved || !c.isWhole(bundles, locators) })
+	return slices.DeleteFunc(slices.Clone(copies), func(c copyOf) bool {
+		has := c.contents[1].Count
+		return c.unserved || c.mirror || !placement.Whole(has, locators) || c.surplus && has < locators // which will not catch up
+	})
 }
 
 func isOwned(copies []copyOf) bool {
 	return slices.ContainsFunc(copies, func(c copyOf) bool { return !c.surplus })
-}
-
-// isWhole reports whether a copy counts, of a shard with so many items.
-func (c copyOf) isWhole(bundles, locators int) bool {
-	if c.surplus { // it will not catch up
-		return !c.mirror && c.contents[0].Count >= bundles && c.contents[1].Count >= locators
-	}
-	return placement.Whole(c.contents[0].Count, bundles) && placement.Whole(c.contents[1].Count, locators)
 }
 
 // wouldTake reports whether holders give the member a place for a shard of some size.

@@ -4,19 +4,20 @@ import (
 	"context"
 	"net/netip"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/replica/placement"
-	"github.com/larchain/tracewell/internal/storage/store"
 )
 
 // A copyOf is one sound peer's claim to one shard.
 type copyOf struct {
 	remote   holdings.Remote
 	contents holdings.Contents
+	// bundles has the positions of its bundles, and fresh those that a bridge has just written to.
+	bundles, fresh blockset.Set
 	// mirror says that it shows that the blocks exist, and counts as no copy.
 	mirror bool
 	// surplus says that it is not kept current.
@@ -50,7 +51,9 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 		}
 		for _, claim := range m.claims {
 			if c.Loading = c.Loading || claim.Filling; claim.Contents.Count() > 0 {
-				shards[claim.Shard] = append(shards[claim.Shard], copyOf{m.remote, claim.Contents, claim.Mirror, claim.Surplus, m.sheds || m.hidden, m.unconfirmed})
+				shards[claim.Shard] = append(shards[claim.Shard], copyOf{
+					m.remote, claim.Contents, claim.Positions[0], t.freshIn(claim.Shard, m.fresh), claim.Mirror, claim.Surplus, m.sheds || m.hidden, m.unconfirmed,
+				})
 			}
 		}
 	}
@@ -79,7 +82,7 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 	}
 	locators := make([]int, t.sharding.Count())
 	for shard, copies := range shards {
-		locators[shard] = reference(copies, 1)
+		locators[shard] = usualLocators(copies)
 	}
 	usual := placement.Median(slices.Clone(locators))
 	for shard := range item.Shard(t.sharding.Count()) {
@@ -88,10 +91,10 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 			c.LostLocators = append(c.LostLocators, shard)
 		}
 		if thin || len(shards[shard]) > 0 {
-			whole := wholeAmong(shards[shard])
-			atMost, _ := t.wholeCopies(members, whole, t.sharding.Point(shard))
+			whole, bundles := counted(shards[shard]), stored(shards[shard])
+			atMost, _ := t.rarestCopies(members, whole, bundles, t.sharding.Point(shard))
 			whole = slices.DeleteFunc(whole, func(c copyOf) bool { return c.unconfirmed })
-			n, crowded := t.wholeCopies(members, whole, t.sharding.Point(shard))
+			n, crowded := t.rarestCopies(members, whole, bundles, t.sharding.Point(shard))
 			if crowded {
 				c.Crowded = append(c.Crowded, shard)
 			}
@@ -107,14 +110,14 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 	return c
 }
 
-// reference returns how many items of the kth kind a whole copy has. Surplus
-// may be any part of one, so as in repair it counts only if nobody owns the shard.
-func reference(copies []copyOf, k int) int {
+// usualLocators returns how many locators a whole copy has. No list says, so it is the median, which a minority cannot move.
+// Surplus may be any part of a copy, so it counts only if nobody owns the shard.
+func usualLocators(copies []copyOf) int {
 	owned := isOwned(copies)
 	var counts []int
 	for _, c := range copies {
 		if !c.surplus || !owned {
-			counts = append(counts, c.contents[k].Count)
+			counts = append(counts, c.contents[1].Count)
 		}
 	}
 	return placement.Median(counts)
@@ -134,47 +137,6 @@ func (t *Taker) sumVitals(members []member) (hostsWithRoom int, quiet int64) {
 		}
 	}
 	return len(hosts), placement.Median(seconds)
-}
-
-// blocksFound says for each block whether a sound peer claims it. Block numbers
-// say what a shard should hold, so only one that falls short need be listed.
-func (t inquiry) blocksFound(ctx context.Context, shards map[item.Shard][]copyOf, size uint64) []bool {
-	found := make([]bool, size)
-	step := uint64(t.sharding.Count())
-	var short []item.Shard
-	for shard, copies := range shards {
-		if reference(copies, 0) != placement.BlocksIn(t.sharding, shard, size) {
-			short = append(short, shard)
-			continue
-		}
-		for block := t.sharding.FirstBlock(shard); block < size; block += step {
-			found[block] = true
-		}
-	}
-	var mu sync.Mutex
-	each(len(short), func(i int) {
-		var listed []holdings.Tally
-		for _, c := range shards[short[i]] {
-			if c.contents[0].Count == 0 || slices.ContainsFunc(listed, c.contents[0].Same) {
-				continue
-			}
-			var entries []store.Entry
-			err := t.line.ask(ctx, func() (err error) {
-				entries, err = c.remote.Entries(ctx, holdings.Section{Shard: short[i], Kind: item.Bundle, Blocks: store.Range{To: size}})
-				return err
-			})
-			if err != nil || len(entries) < c.contents[0].Count {
-				continue // another with the same tally may answer
-			}
-			listed = append(listed, c.contents[0])
-			mu.Lock()
-			for _, e := range entries {
-				found[e.Block] = true
-			}
-			mu.Unlock()
-		}
-	})
-	return found
 }
 
 // spans returns the blocks from the first found to the last, and the gaps between.

@@ -74,7 +74,7 @@ func (t *Taker) choose(locators []item.Item, shards map[item.Shard][]copyOf, blo
 		if it, shard := locators[i], t.sharding.Of(locators[i].Key); slices.Contains(blocks, it.Block) {
 			chosen = append(chosen, it)
 		} else {
-			rest = append(rest, ranked{it, turns[shard], reference(shards[shard], 1)})
+			rest = append(rest, ranked{it, turns[shard], usualLocators(shards[shard])})
 			turns[shard]++
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/store"
@@ -14,6 +15,7 @@ import (
 var (
 	sampleSummary = &Summary{LogSize: 1000, Newer: true, Doubts: true, Spare: 1 << 30, Suspects: []transport.ID{7}, Fresh: blockset.Set{{From: 4, To: 90}}, Claims: []Claim{
 		{Shard: 0, Surplus: true, Contents: Contents{{Count: 3, Bytes: 450_000, Digest: 9}, {}}, InFlight: Contents{{Count: 1, Digest: 4}, {}}},
+		{Shard: 9, Contents: Contents{{Count: 5, Bytes: 1, Digest: 2}}, Positions: Positions{{{From: 0, To: 4}, {From: 7, To: 8}}}},
 		{Shard: 200, Filling: true},
 	}}
 	samplePull = Pull{
@@ -80,6 +82,7 @@ func sameAgain(t *testing.T, in []byte, err error, encode func([]byte) []byte) {
 
 func FuzzRequests(f *testing.F) {
 	f.Add(SummaryRequest{Below: 500, Limit: 9, Near: 3, Fresh: sampleSummary.Fresh}.Append(nil))
+	f.Add(SummaryRequest{Below: 500, Near: 3, Grain: 2, Positions: true}.Append(nil))
 	f.Add(Nudge{From: 1, Shards: []item.Shard{3, 900}}.Append(nil))
 	f.Add(samplePull.Append(nil))
 	f.Add(Farewell{From: 1}.Append(nil))

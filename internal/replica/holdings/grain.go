@@ -61,7 +61,14 @@ func readGrain(r *codec.Reader, groups ...item.Shard) item.Grain {
 		return 0
 	}
 	grain := item.Grain(r.Byte())
-	if grain == 0 || grain > item.MaxGrain {
+	if grain == 0 {
+		r.Fail("a grain of zero is left out")
+	}
+	return checkGrain(r, grain, groups...)
+}
+
+func checkGrain(r *codec.Reader, grain item.Grain, groups ...item.Shard) item.Grain {
+	if grain > item.MaxGrain {
 		r.Fail("no such grain")
 	}
 	for _, group := range groups {

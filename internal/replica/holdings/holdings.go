@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -169,7 +170,7 @@ func appendBlocks(to []byte, b blockset.Set) []byte {
 	return to
 }
 
-func readBlocks(r *codec.Reader, limit int) (b Blocks) {
+func readBlocks(r *codec.Reader, limit int) (b blockset.Set) {
 	var base uint64
 	for range r.Int(limit) {
 		blocks := readRange(r, base)

@@ -64,10 +64,20 @@ func awaitOverdue(ctx context.Context, reply *transport.Stream) error {
 func (r Remote) Summary(ctx context.Context, q SummaryRequest) (*Summary, error) {
 	q.Grain = r.Grain
 	body, err := r.call(ctx, transport.Ask{Body: q.Append(nil), Limit: q.replySize()})
+	if q.Positions && errors.Is(err, transport.ErrReset) { // any claim may come without them
+		q.Positions = false
+		return r.Summary(ctx, q)
+	} else if err != nil {
+		return nil, err
+	}
+	s, err := ParseSummary(body, r.Sharding.At(r.Grain))
+	if err == nil {
+		err = s.check(q, r.Sharding.At(r.Grain))
+	}
 	if err != nil {
 		return nil, err
 	}
-	return ParseSummary(body, r.Sharding.At(r.Grain))
+	return s, nil
 }
 
 // Nudge asks the peer to look at this one's claims to some shards.

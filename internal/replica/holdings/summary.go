@@ -3,8 +3,10 @@ package holdings
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -32,6 +34,8 @@ type SummaryRequest struct {
 	// Fresh holds the blocks that are fresh at the asker: see [Arrivals].
 	Fresh blockset.Set
 	Grain item.Grain
+	// Positions asks for [Claim.Positions].
+	Positions bool
 }
 
 func (q SummaryRequest) limit() int { return cmp.Or(q.Limit, MaxClaims) }
@@ -39,8 +43,19 @@ func (q SummaryRequest) limit() int { return cmp.Or(q.Limit, MaxClaims) }
 // replySize bounds the reply.
 func (q SummaryRequest) replySize() int {
 	const header, claim = 128 + 20*maxFresh, 76
-	return header + claim*q.limit()
+	return header + claim*q.limit() + 2*binary.MaxVarintLen32*q.maxRuns()
 }
+
+// maxRuns bounds the ranges in all the positions of a reply, and so the memory that it takes.
+func (q SummaryRequest) maxRuns() int {
+	if !q.Positions {
+		return 0
+	}
+	return 1024 + q.limit()
+}
+
+// positionsFlag, in a request's byte for the grain, asks for positions.
+const positionsFlag = 0x80
 
 // Select returns those of a peer's shards that the request asks about, in order.
 func (q SummaryRequest) Select(shards []item.Shard) []item.Shard {
@@ -55,14 +70,22 @@ func (q SummaryRequest) Select(shards []item.Shard) []item.Shard {
 // Append appends the request, with its type.
 func (q SummaryRequest) Append(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, byte(TypeSummary)), q.Below)
-	return appendGrain(appendBlocks(binary.AppendUvarint(binary.AppendUvarint(b, uint64(q.Limit)), uint64(q.Near)), q.Fresh), q.Grain)
+	b = appendBlocks(binary.AppendUvarint(binary.AppendUvarint(b, uint64(q.Limit)), uint64(q.Near)), q.Fresh)
+	if q.Positions {
+		return append(b, positionsFlag|byte(q.Grain))
+	}
+	return appendGrain(b, q.Grain)
 }
 
 // ParseSummaryRequest reads what [SummaryRequest.Append] wrote.
 func ParseSummaryRequest(body []byte) (SummaryRequest, error) {
 	r := wire.OpenRequest(body, TypeSummary)
 	q := SummaryRequest{Below: r.Uvarint(), Limit: r.Int(MaxClaims), Near: readShard(r), Fresh: readBlocks(r, maxFresh)}
-	q.Grain = readGrain(r, q.Near)
+	if r.Len() == 1 && body[len(body)-1] >= positionsFlag {
+		q.Positions, q.Grain = true, checkGrain(r, item.Grain(r.Byte()-positionsFlag), q.Near)
+	} else {
+		q.Grain = readGrain(r, q.Near)
+	}
 	return q, r.Finish()
 }
 
@@ -79,6 +102,8 @@ type Claim struct {
 	Contents Contents
 	// InFlight is the part of Contents that has just arrived in blocks that are fresh here or at the asker. It has no sizes.
 	InFlight Contents
+	// Positions are those of Contents, if they were asked for and the shard is not filling.
+	Positions Positions
 }
 
 // IsMirror reports whether the claim is of a mirror that has items.
@@ -130,7 +155,44 @@ func (s *Summary) Audited() []Claim {
 // Same reports whether another summary, which may be nil, says the same of its peer's holdings.
 func (s *Summary) Same(t *Summary) bool {
 	return t != nil && s.Newer == t.Newer && s.Doubts == t.Doubts && s.Spare == t.Spare &&
-		slices.Equal(s.Suspects, t.Suspects) && slices.Equal(s.Claims, t.Claims)
+		slices.Equal(s.Suspects, t.Suspects) && slices.EqualFunc(s.Claims, t.Claims, Claim.same)
+}
+
+// same leaves out what the positions are, which the digests stand for.
+func (c Claim) same(d Claim) bool {
+	return c.Shard == d.Shard && c.flags() == d.flags() && c.Contents == d.Contents && c.InFlight == d.InFlight
+}
+
+func (c Claim) flags() byte {
+	return flags(c.Surplus, c.Filling, c.Mirror, c.InFlight.Count() > 0, c.Positions.runs() > 0)
+}
+
+// AddPositions completes the answer to a request, as far as a reply has room. It comes after [Arrivals.Mark].
+func (s *Summary) AddPositions(q SummaryRequest, of func(Claim) Positions) {
+	room := q.maxRuns()
+	for i, c := range s.Claims {
+		if room == 0 || c.Filling {
+			continue
+		}
+		if at := of(c); at.runs() <= room {
+			s.Claims[i].Positions, room = at, room-at.runs()
+		}
+	}
+}
+
+// check refuses an answer that claims more than the chain has, or than its request allows.
+func (s *Summary) check(q SummaryRequest, sharding item.Sharding) error {
+	room := q.maxRuns()
+	for _, c := range s.Claims {
+		room -= c.Positions.runs()
+		for k, kind := range Kinds {
+			expected, listed := Expected(kind, sharding, c.Shard, q.Below)
+			if room < 0 || listed && uint64(c.Contents[k].Count) > expected.Len() || !(blockset.Set{expected}).Covers(c.Positions[k]) {
+				return fmt.Errorf("%w: a claim to items that do not exist", codec.ErrMalformed)
+			}
+		}
+	}
+	return nil
 }
 
 // Append appends the summary, as a reply.
@@ -143,9 +205,12 @@ func (s *Summary) Append(b []byte) []byte {
 	b = binary.AppendUvarint(appendBlocks(b, s.Fresh), uint64(len(s.Claims)))
 	var next item.Shard
 	for _, c := range s.Claims {
-		b = append(binary.AppendUvarint(b, uint64(c.Shard-next)), flags(c.Surplus, c.Filling, c.Mirror, c.InFlight.Count() > 0))
+		b = append(binary.AppendUvarint(b, uint64(c.Shard-next)), c.flags())
 		if b = c.Contents.append(b); c.InFlight.Count() > 0 {
 			b = c.InFlight.append(b)
+		}
+		if c.Positions.runs() > 0 {
+			b = c.Positions.append(b)
 		}
 		next = c.Shard + 1
 	}
@@ -169,14 +234,17 @@ func ParseSummary(body []byte, sharding item.Sharding) (*Summary, error) {
 		if c.Shard = next + readShard(r); uint32(c.Shard) >= sharding.Count() {
 			r.Fail("no such shard")
 		}
-		var inFlight bool
-		if readFlags(r, &c.Surplus, &c.Filling, &c.Mirror, &inFlight); c.Mirror && !c.Surplus {
+		var inFlight, positions bool
+		if readFlags(r, &c.Surplus, &c.Filling, &c.Mirror, &inFlight, &positions); c.Mirror && !c.Surplus {
 			r.Fail("a mirror that is not surplus")
 		}
 		if c.Contents = readContents(r); inFlight {
 			if c.InFlight = readContents(r); c.InFlight.Count() == 0 || c.Contents.Fewer(c.InFlight) {
 				r.Fail("what is in flight is no part of the claim")
 			}
+		}
+		if positions {
+			c.Positions = readPositions(r, c.Contents)
 		}
 		next = c.Shard + 1
 	}

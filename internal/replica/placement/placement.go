@@ -54,12 +54,3 @@ func Whole(count, reference int) bool { return count >= reference-reference/32 }
 func TooFew(locators, usual int) bool {
 	return float64(locators) < float64(usual)-5*math.Sqrt(float64(usual))
 }
-
-// BlocksIn returns how many of the blocks below a number have their bundles in a shard.
-func BlocksIn(sharding item.Sharding, shard item.Shard, below uint64) int {
-	first := sharding.FirstBlock(shard)
-	if first >= below {
-		return 0
-	}
-	return int((below-1-first)/uint64(sharding.Count())) + 1
-}

@@ -28,19 +28,6 @@ func TestAMinorityCannotMoveTheMedian(t *testing.T) {
 	}
 }
 
-func TestBlocksInAgreesWithSharding(t *testing.T) {
-	const sharding, below = item.Sharding(4), 75
-	counts := map[item.Shard]int{}
-	for block := range uint64(below) {
-		counts[sharding.Of(item.BundleKey(block))]++
-	}
-	for shard, want := range counts {
-		if got := BlocksIn(sharding, shard, below); got != want {
-			t.Errorf("shard %d has %d blocks, want %d", shard, got, want)
-		}
-	}
-}
-
 func TestFitYieldsTheWeakestDutyAndThenTheFarthest(t *testing.T) {
 	needs := []Need{
 		{Shard: 1, Duty: InCore, Taken: true, Distance: 1, Size: 300},

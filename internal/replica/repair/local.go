@@ -61,6 +61,11 @@ func (r *Repairer) local() (planner.Local, time.Time) {
 		Downlink: r.cfg.Endpoint.Downlink(), Strained: r.cfg.Endpoint.Lateness() > strainedLateness || r.cfg.Endpoint.HeldBack(),
 	}
 	stale := r.service.describe(&local, r.overlay.clock)
+	for i, h := range local.Held {
+		if local.Held[i].Positions = (holdings.Positions{}); !h.Filling {
+			local.Held[i].Positions = r.service.positions.of(st, grain, h.Shard, in.below, h.Settled)
+		}
+	}
 	if in.next > in.below && in.at.Before(stale) {
 		stale = in.at
 	}

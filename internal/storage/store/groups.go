@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -88,6 +89,25 @@ func (g Groups) Summary(group item.Shard, kind item.Kind, blocks Range) (Summary
 			sum.merge(t.total)
 		}
 		return sum, nil
+	})
+}
+
+// Positions returns the numbers of a group's blocks that have bundles here, without the bits that name the group.
+func (g Groups) Positions(group item.Shard) (blockset.Set, error) {
+	shardBits, groupBits := g.store.config.Sharding, g.store.config.Sharding.At(g.grain)
+	return vouch(g.store, func() (blockset.Set, error) {
+		var runs []Range
+		add := func(block uint64) { runs = append(runs, blockset.One(block>>groupBits)) }
+		for t := range g.gists(group, item.Bundle, All) {
+			if uint64(t.total.Count) == (t.blocks.Len()-1)>>shardBits+1 { // it has no gap
+				for block := t.blocks.From; block < t.blocks.To; block += 1 << shardBits {
+					add(block)
+				}
+			} else if err := g.store.lookIn(t.id).eachIn(All, func(e entry) { add(e.block) }); err != nil {
+				return nil, err
+			}
+		}
+		return blockset.Of(runs...), nil
 	})
 }
 

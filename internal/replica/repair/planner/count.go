@@ -1,11 +1,237 @@
 package planner
 
-import "github.com/larchain/tracewell/internal/replica/holdings"
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/placement"
+)
+
+// Copies are counted for each item, and a shard has as many as its rarest item. That needs the positions
+// that each holder has. Locators have no list, and nobody gives positions while a bridge fills a shard.
+// Those items are compared by their counts, with slack for tallies that were taken a little apart in time.
+
+// A target is all that a shard is taken to contain.
+type target struct {
+	positions holdings.Positions
+	// counts stand for the items whose positions are not known.
+	counts [len(holdings.Kinds)]int
+}
+
+func (g *target) addPositions(at holdings.Positions) {
+	for k, set := range at {
+		if !g.positions[k].Covers(set) {
+			g.positions[k] = g.positions[k].Union(set)
+		}
+	}
+}
+
+// addCounts takes in how many items a copy has, of the kinds in which it may have any that the positions lack.
+func (g *target) addCounts(has holdings.Contents, at holdings.Positions) {
+	for k, set := range at {
+		if set == nil || !g.positions[k].Covers(set) {
+			g.counts[k] = max(g.counts[k], has[k].Count)
+		}
+	}
+}
+
+// A share is how much of a target a copy has.
+type share uint8
+
+const (
+	// none means that it counts for no item.
+	none share = iota
+	// some means that it counts for its positions.
+	some
+	entire
+)
+
+// shareOf compares a copy with the target. Where it has only counts to go by, enough decides.
+func (g *target) shareOf(has holdings.Contents, at holdings.Positions, enough func(count, of int) bool) share {
+	found := entire
+	for k, set := range at {
+		switch count := has[k].Count; {
+		case !enough(count, g.counts[k]), set == nil && !enough(count, int(g.positions[k].Len())):
+			return none
+		case set != nil && !set.Covers(g.positions[k]):
+			found = some
+		}
+	}
+	return found
+}
+
+// isMost allows for claims that were taken some seconds apart in a backfill.
+func isMost(count, of int) bool { return 4*count >= 3*of }
+
+// A coverage counts the hosts that have a target's rarest item.
+type coverage struct {
+	whole hostSet
+	parts []partialCopy
+}
+
+type partialCopy struct {
+	host netip.Prefix
+	at   holdings.Positions
+}
+
+func (c *coverage) add(host netip.Prefix, has share, at holdings.Positions) {
+	if has == entire {
+		c.whole.add(host)
+	} else if has == some {
+		c.parts = append(c.parts, partialCopy{host, at})
+	}
+}
+
+func (c *coverage) hosts(of *target) int {
+	fewest := len(c.parts)
+	for k := 0; k < len(of.positions) && fewest > 0; k++ {
+		var parts []holdings.Part
+		for _, part := range c.parts {
+			if part.at[k] == nil { // its count was enough
+				part.at[k] = of.positions[k]
+			}
+			if !c.whole.has(part.host) {
+				parts = append(parts, holdings.Part{Host: part.host, Has: part.at[k]})
+			}
+		}
+		_, hosts := holdings.Rarest(of.positions[k], parts)
+		fewest = min(fewest, hosts)
+	}
+	return c.whole.len + fewest
+}
+
+// credits reports whether the items that a partner claims, and this peer lacks, are taken to exist. They are until they have
+// been asked for and have not come. A peer that is not about to ask goes by its own copy, which nobody can inflate.
+func (p *Planner) credits(s *shard, t *candidate) bool {
+	asks := (p.pulls(s) && p.now >= p.settledAt || s.invitedUntil > p.now) && !s.leftToBridge && !t.summary.Doubts
+	return asks && t.promising() && !p.hasAbsorbed(t)
+}
+
+// median returns the middle of the sound claims to a shard, which a minority cannot move. It stands for what no list
+// says: the size, and the count of locators. Surplus falls behind, so it counts only if no sound peer owns the shard.
+func (s *shard) median(of func(holdings.Contents) int64) int64 {
+	var buffer [2][hostSetSize]int64
+	claims := [...][]int64{buffer[0][:0], buffer[1][:0]}
+	for _, t := range s.candidates {
+		if t.isSound() {
+			i := bit(!t.owns())
+			claims[i] = append(claims[i], of(t.has))
+		}
+	}
+	return placement.Median(claims[bit(len(claims[0]) == 0)])
+}
+
+func (t *candidate) isSound() bool {
+	return t.claim != nil && t.has.Count() > 0 && t.record.Sound() && !t.claim.Mirror
+}
+
+// measures are what copies are compared with. None is less than this peer's own copy.
+type measures struct {
+	// place is what a holder needs to keep its place, and no liar can raise it: this peer's positions, and the medians.
+	place target
+	// known has the credited positions too. claimed has those, and the count of any other claim. A false one only hurries repair.
+	known, claimed target
+	// largest has only the largest counts.
+	largest target
+}
+
+// measure sets a shard's size, and returns its measures.
+func (p *Planner) measure(s *shard) (m measures) {
+	m.place.positions, m.known.positions = s.held.Positions, s.held.Positions
+	var unproved int64
+	for _, t := range s.candidates {
+		if t.claim != nil {
+			unproved = max(unproved, t.has.Bytes())
+		}
+		if t.isSound() && p.credits(s, t) {
+			m.known.addPositions(t.at)
+		}
+	}
+	// An unproved word gets a shard room for one pull, since it may be the last copy's.
+	s.size = max(s.held.All.Bytes(), s.median(holdings.Contents.Bytes), min(unproved, holdings.PullSize))
+	for k, ours := range s.held.Settled {
+		m.place.counts[k] = max(ours.Count, int(s.median(func(c holdings.Contents) int64 { return int64(c[k].Count) })))
+		if m.known.positions[k].Len() < uint64(m.place.counts[k]) {
+			m.known.counts[k] = m.place.counts[k]
+		}
+	}
+	m.claimed.positions = m.known.positions
+	m.claimed.addCounts(s.held.Settled, s.held.Positions)
+	m.largest.addCounts(s.held.Settled, holdings.Positions{})
+	for _, t := range s.candidates {
+		if t.claim != nil && !t.discredited() {
+			m.claimed.addCounts(t.has, t.at)
+			m.largest.addCounts(t.has, holdings.Positions{})
+		}
+	}
+	return m
+}
+
+func (m *measures) hasMost(has holdings.Contents) bool {
+	return m.largest.shareOf(has, holdings.Positions{}, isMost) == entire
+}
+
+// weigh works out how large a shard is, and who has it.
+func (p *Planner) weigh(s *shard) {
+	m := p.measure(s)
+	var copies, likely, reported coverage
+	var kept hostSet
+	has, at, holds := s.held.Settled, s.held.Positions, s.held.All.Count() > 0
+	ours := m.known.shareOf(has, at, placement.Whole)
+	s.mostHere = holds && m.hasMost(has)
+	s.whole = holds && ours == entire
+	if lately := s.lastWhole.update(p, s.whole, s.held.All); holds && !p.local.Hidden {
+		copies.add(p.host, ours, at)
+		reported.add(p.host, max(ours, lately), at)
+		likely.add(p.host, m.claimed.shareOf(has, at, isMost), at)
+		if s.whole && s.state.Owns() {
+			kept.add(p.host)
+		}
+	}
+	s.awaited, s.lostAt = 0, 0
+	for _, t := range s.candidates {
+		if t.liveness == silent && t.placed {
+			p.await(s, t)
+		}
+		if t.claim == nil {
+			t.whole, t.complete = false, false
+			continue
+		}
+		theirs, seeming := m.known.shareOf(t.has, t.at, placement.Whole), m.claimed.shareOf(t.has, t.at, isMost)
+		// A claim from before the horizon moved stands until it has been asked for again.
+		if t.complete && !t.current {
+			theirs, seeming = entire, entire
+		}
+		t.complete = theirs == entire && (s.mostHere || m.hasMost(t.has))
+		t.whole = m.place.shareOf(t.has, t.at, placement.Whole) == entire || t.whole && !t.current
+		if t.liveness != live || t.hidden || p.bars(t) || s.near.crowds.Has(s.distance(t.partner)) {
+			continue
+		}
+		if t.claim.Mirror {
+			theirs, seeming = none, none
+		}
+		// A holder gives way, and may become a mirror, on its own view of the new owners. This peer's follows a little later.
+		if lately := t.lastWhole.update(p, theirs == entire, t.claim.Contents); t.record.Sound() {
+			copies.add(t.host, theirs, t.at)
+			reported.add(t.host, max(theirs, lately), t.at)
+		}
+		if t.counts() {
+			kept.add(t.host)
+		}
+		if !t.record.Faulted() && t.misses == 0 {
+			likely.add(t.host, seeming, t.at)
+		}
+	}
+	s.copies, s.kept, s.likely, s.reported = copies.hosts(&m.known), kept.len, likely.hosts(&m.claimed), reported.hosts(&m.known)
+	p.weighBackfill(s)
+}
 
 // A lastWhole is the last plan in which a copy was whole, and what it had then.
 //
-// A growing shard leaves each holder that the bridge has passed over without its newest items, until
-// the next sync. Where different holders lack different ones, few copies are whole although every item
+// A growing shard leaves each holder that the bridge has passed over without its newest locators, until
+// the next sync. Where different holders lack different ones, few copies are whole although every locator
 // has its eight. So the count that is reported is of the items that holders have had time to get.
 type lastWhole struct {
 	wholeIn uint64
@@ -14,12 +240,32 @@ type lastWhole struct {
 	catchUpBy Time
 }
 
-// keepsUp reports whether a copy is whole, or lately was and has lost nothing since.
-func (p *Planner) keepsUp(l *lastWhole, whole bool, has holdings.Contents) bool {
+// update returns [entire] if a copy lately was whole, and has lost nothing since.
+func (l *lastWhole) update(p *Planner, whole bool, has holdings.Contents) share {
 	if whole {
-		l.wholeIn, l.had = p.round, has
+		l.wholeIn, l.had, l.catchUpBy = p.round, has, 0
 	} else if l.wholeIn != 0 && l.wholeIn == p.round-1 {
 		l.catchUpBy = p.now.Add(usualPatience)
 	}
-	return whole || !has.Fewer(l.had) && p.wakeAt(l.catchUpBy)
+	if has.Fewer(l.had) || !p.wakeAt(l.catchUpBy) {
+		return none
+	}
+	return entire
+}
+
+const hostSetSize = 2 * item.Copies
+
+// A hostSet counts distinct hosts, up to its size.
+type hostSet struct {
+	hosts [hostSetSize]netip.Prefix
+	len   int
+}
+
+func (h *hostSet) has(host netip.Prefix) bool { return slices.Contains(h.hosts[:h.len], host) }
+
+func (h *hostSet) add(host netip.Prefix) {
+	if h.len < len(h.hosts) && !h.has(host) {
+		h.hosts[h.len] = host
+		h.len++
+	}
 }

@@ -286,13 +286,9 @@ func (p *Planner) displaced(s *shard, distance uint64) bool {
 	return nearer.len >= item.Copies && !p.hasCorePlace(s, p.Self) || nearer.has(p.host)
 }
 
-// suffices reports whether a nearer owner's copy makes this peer's needless. Where most
-// holders are stuck with a part, that passes for whole, and must keep nobody from the rest.
+// suffices reports whether a nearer owner's copy makes this peer's needless: it is complete, or may soon be.
 func (s *shard) suffices(t *candidate) bool {
-	if t.whole {
-		return t.most || s.mostHere
-	}
-	return !s.whole && t.placed && !s.urgent()
+	return t.complete || !t.whole && !s.whole && t.placed && !s.urgent()
 }
 
 // rescuing reports whether this peer is being sent more of a shard than a partner has, by what may

@@ -162,8 +162,8 @@ func (n *node) read(shard item.Shard, wanted items) (planner.Outcome, time.Durat
 func (w *world) oneOf(set items) (drawn items) {
 	for _, kind := range [...]items{set & bundles, set &^ bundles} {
 		if kind != 0 {
-			for range w.random.IntN(kind.count()) {
-				kind &= kind - 1
+			for skip := w.random.IntN(w.sizeOf(kind)); skip >= w.sizeOf(kind&-kind); kind &= kind - 1 {
+				skip -= w.sizeOf(kind & -kind)
 			}
 			drawn |= kind & -kind
 		}

@@ -42,8 +42,9 @@ const (
 	pester            // serves, and nudges peers about any shard
 	behaviours
 	// The rest are drawn only on purpose.
-	shirk // offers mirrors, and claims none
-	feign // claims mirrors, and serves none
+	shirk  // offers mirrors, and claims none
+	feign  // claims mirrors, and serves none
+	invent // serves what it has, and claims a bundle more
 )
 
 func (b behaviour) serves() bool { return b == honest || b >= boast }
@@ -294,6 +295,9 @@ func (n *node) planSoon(wait time.Duration) {
 func (n *node) holding(shard item.Shard) planner.Holding {
 	h := planner.Holding{Shard: shard, All: n.w.contents(n.has(shard))}
 	h.Settled, h.Filling = h.All, n.arrivals.Filling(n.w.time(), shard)
+	if !h.Filling {
+		h.Positions = n.w.positions(n.has(shard))
+	}
 	return h
 }
 
@@ -371,6 +375,9 @@ func (n *node) store(shard item.Shard, more items, byBridge bool) bool {
 	for rest := more &^ n.has(shard); rest != 0; rest &= rest - 1 {
 		i := bits.TrailingZeros64(uint64(rest))
 		arrivals = append(arrivals, holdings.Arrival{Shard: shard, Kind: holdings.Kinds[i/32], Block: uint64(i % 32), Digest: 1 << i})
+		for range n.w.runOf(i) - 1 {
+			arrivals = append(arrivals, holdings.Arrival{Shard: shard, Kind: holdings.Kinds[i/32], Block: uint64(i % 32)})
+		}
 	}
 	if !n.set(shard, n.has(shard)|more) {
 		return false
@@ -396,7 +403,12 @@ func (n *node) summary(q holdings.SummaryRequest, asker *node) *holdings.Summary
 		for i := range s.Claims {
 			s.Claims[i].Contents = n.w.contents(itemsOf(s.Claims[i].Contents) | invented)
 		}
+	case invent:
+		for i := range s.Claims {
+			s.Claims[i].Contents = n.w.contents(itemsOf(s.Claims[i].Contents) | invented>>32)
+		}
 	}
+	s.AddPositions(q, func(c holdings.Claim) holdings.Positions { return n.w.positions(itemsOf(c.Contents)) })
 	return s
 }
 

@@ -10,6 +10,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
@@ -17,6 +18,7 @@ import (
 )
 
 // items is a set of one shard's items. The low half are bundles, and the high half locators.
+// Each bit is one item, or a run of them: see [options].
 type items uint64
 
 const (
@@ -34,6 +36,10 @@ type options struct {
 	peers      int
 	shardBits  item.Sharding
 	bundleSize int64
+	// runs says how many items each of the first bits of a kind stands for. Those come and go together.
+	runs []int
+	// blind is the share of the table that each peer lacks. Which part changes every ten minutes.
+	blind float64
 	// liars is the share of peers that are, and tight the share with room for little more than their part.
 	liars, tight float64
 	// capacity, unless it is zero, is what every peer offers.
@@ -65,6 +71,8 @@ type world struct {
 	nearest  [][]transport.Contact // by shard, for this version
 	splitOff bool                  // there is a partition
 
+	sets map[items]blockset.Set // remembers [world.positions]
+
 	checker
 	// digest sums up every job that was started, and when.
 	digest         uint64
@@ -94,10 +102,14 @@ func newWorld(o options) *world {
 	w := &world{
 		options: o, random: rand.New(rand.NewPCG(o.seed, 1)), epoch: time.Unix(1e9, 0),
 		byID: map[transport.ID]*node{}, nearest: make([][]transport.Contact, o.shardBits.Count()), traced: *traceFlag,
+		sets: map[items]blockset.Set{},
 	}
 	w.shards = make([]shardRecord, o.shardBits.Count())
 	for range o.peers {
 		w.join(w.draw())
+	}
+	if o.blind > 0 {
+		w.reshuffle()
 	}
 	w.run(tableLag)
 	for shard := range w.shards {
@@ -142,15 +154,48 @@ func (w *world) trace(shard item.Shard, format string, args ...any) {
 	}
 }
 
+// runOf returns how many items a bit stands for.
+func (o *options) runOf(bit int) int {
+	if bit %= 32; bit < len(o.runs) {
+		return o.runs[bit]
+	}
+	return 1
+}
+
+// sizeOf returns how many items a set stands for.
+func (o *options) sizeOf(s items) int {
+	n := s.count()
+	for i, run := range o.runs {
+		n += (run - 1) * (s & ((1<<32 + 1) << i)).count()
+	}
+	return n
+}
+
 func (w *world) bytes(s items) int64 {
-	return int64((s&bundles).count())*w.bundleSize + int64((s&^bundles).count())*locatorSize
+	return int64(w.sizeOf(s&bundles))*w.bundleSize + int64(w.sizeOf(s&^bundles))*locatorSize
 }
 
 func (w *world) contents(s items) (c holdings.Contents) {
 	for k, part := range [...]items{s & bundles, s &^ bundles} {
-		c[k] = holdings.Tally{Count: part.count(), Bytes: w.bytes(part), Digest: uint64(part)}
+		c[k] = holdings.Tally{Count: w.sizeOf(part), Bytes: w.bytes(part), Digest: uint64(part)}
 	}
 	return c
+}
+
+// positions returns those of a set's bundles.
+func (w *world) positions(s items) holdings.Positions {
+	s &= bundles
+	set, known := w.sets[s]
+	if !known {
+		var next blockset.Range
+		for i := range 32 {
+			if next = (blockset.Range{From: next.To, To: next.To + uint64(w.runOf(i))}); s>>i&1 == 1 {
+				set.Add(next)
+			}
+		}
+		w.sets[s] = set
+	}
+	return holdings.Positions{set}
 }
 
 // itemsOf undoes contents. A real peer learns as much from listings.
@@ -205,7 +250,10 @@ func closest(found, contacts []transport.Contact, point uint64, bit, n int) []tr
 // Nearest, Version, Size and Host implement [planner.Overlay].
 func (n *node) Nearest(point uint64, count int) []transport.Contact {
 	w, shard := n.w, point>>(64-n.w.shardBits)
-	near := w.nearest[shard]
+	near, wanted := w.nearest[shard], count
+	if w.blind > 0 {
+		count = len(w.table)
+	}
 	if point != w.shardBits.Point(item.Shard(shard)) {
 		near = closest(nil, w.table, point, 0, count+1)
 	} else if len(near) <= count && len(near) < len(w.table) {
@@ -214,11 +262,23 @@ func (n *node) Nearest(point uint64, count int) []transport.Contact {
 	}
 	others := make([]transport.Contact, 0, min(count, len(near))+1)
 	for _, c := range near {
-		if c.ID != n.ID && len(others) < count {
+		if c.ID != n.ID && len(others) < wanted && n.knows(c) {
 			others = append(others, c)
 		}
 	}
 	return others
+}
+
+// blindSpell is how long a peer's table lacks the same peers.
+const blindSpell = 10 * time.Minute
+
+func (n *node) knows(c transport.Contact) bool {
+	return n.w.blind == 0 || rand.New(rand.NewPCG(uint64(n.ID)+uint64(n.w.now/blindSpell), uint64(c.ID))).Float64() >= n.w.blind
+}
+
+func (w *world) reshuffle() {
+	w.version++
+	w.after(blindSpell, w.reshuffle)
 }
 
 func (n *node) Version() uint64 { return n.w.version }
