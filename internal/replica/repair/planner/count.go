@@ -182,7 +182,7 @@ func (p *Planner) weigh(s *shard) {
 	ours := m.known.shareOf(has, at, placement.Whole)
 	s.mostHere = holds && m.hasMost(has)
 	s.whole = holds && ours == entire
-	if lately := s.lastWhole.update(p, s.whole, s.held.All); holds && !p.local.Hidden {
+	if lately := s.lastWhole.update(p.now, p.round, s.whole, s.held.All); holds && !p.local.Hidden {
 		copies.add(p.host, ours, at)
 		reported.add(p.host, max(ours, lately), at)
 		likely.add(p.host, m.claimed.shareOf(has, at, isMost), at)
@@ -213,7 +213,7 @@ func (p *Planner) weigh(s *shard) {
 			theirs, seeming = none, none
 		}
 		// A holder gives way, and may become a mirror, on its own view of the new owners. This peer's follows a little later.
-		if lately := t.lastWhole.update(p, theirs == entire, t.claim.Contents); t.record.Sound() {
+		if lately := t.lastWhole.update(p.now, p.round, theirs == entire, t.claim.Contents); t.record.Sound() {
 			copies.add(t.host, theirs, t.at)
 			reported.add(t.host, max(theirs, lately), t.at)
 		}
@@ -241,13 +241,13 @@ type lastWhole struct {
 }
 
 // update returns [entire] if a copy lately was whole, and has lost nothing since.
-func (l *lastWhole) update(p *Planner, whole bool, has holdings.Contents) share {
+func (l *lastWhole) update(now Time, round uint64, whole bool, has holdings.Contents) share {
 	if whole {
-		l.wholeIn, l.had, l.catchUpBy = p.round, has, 0
-	} else if l.wholeIn != 0 && l.wholeIn == p.round-1 {
-		l.catchUpBy = p.now.Add(usualPatience)
+		l.wholeIn, l.had, l.catchUpBy = round, has, 0
+	} else if l.wholeIn != 0 && l.wholeIn == round-1 {
+		l.catchUpBy = now.Add(usualPatience)
 	}
-	if has.Fewer(l.had) || !p.wakeAt(l.catchUpBy) {
+	if has.Fewer(l.had) || now >= l.catchUpBy {
 		return none
 	}
 	return entire

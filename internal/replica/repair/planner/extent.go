@@ -70,7 +70,7 @@ func (p *Planner) cutOff() bool {
 
 // isUncounted reports whether this peer has lately started with items and no count of hosts, as after an upgrade. Most may not be back yet.
 func (p *Planner) isUncounted() bool {
-	return p.restarted && len(p.Hosts) == 0 && p.wakeAt(p.startedAt.Add(censusTime))
+	return p.restarted && len(p.Hosts) == 0 && p.before(p.startedAt.Add(censusTime))
 }
 
 // Leaving tells the planner of a [Farewell] that has come from a proved address. The
@@ -136,7 +136,7 @@ func (p *Planner) hasRetired(host netip.Prefix) bool {
 func (p *Planner) listedHosts() (listed hostList) {
 	const mostListed = 160
 	for _, c := range p.Overlay.Nearest(uint64(p.Self.ID), mostListed) {
-		if q, host := p.byID[c.ID], p.Overlay.Host(c); host != p.host && (q == nil || !p.wakeAt(q.leavingUntil)) {
+		if q, host := p.byID[c.ID], p.Overlay.Host(c); host != p.host && (q == nil || !p.before(q.leavingUntil)) {
 			listed.add(hostOf{c, host})
 		}
 	}

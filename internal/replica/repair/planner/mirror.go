@@ -98,6 +98,7 @@ func (p *Planner) observeMirrors() {
 		if room -= size; room < 0 || !m.offered {
 			break
 		}
+		p.wakeAt(c.since.Add(usualPatience))
 		// What is here already costs nothing to keep.
 		if s != nil && s.held.All.Count() > 0 || count > 0 && !m.pressed && p.isLasting(c) {
 			p.shard(c.shard).choice = c
@@ -139,7 +140,7 @@ func (p *Planner) isOwnedNearby(id item.Shard) bool {
 }
 
 // isLasting reports whether a choice has outlasted any brief change of the hints.
-func (p *Planner) isLasting(c *choice) bool { return !p.wakeAt(c.since.Add(usualPatience)) }
+func (p *Planner) isLasting(c *choice) bool { return !p.before(c.since.Add(usualPatience)) }
 
 // HasAmpleRoom reports whether a peer that owns so many bytes would begin to offer mirrors.
 func HasAmpleRoom(owned, capacity int64) bool { return owned < capacity/100*amplePercent }
@@ -157,7 +158,7 @@ func (p *Planner) offerMirrors(owned int64) {
 		m.offerAt = p.startedAt.Add(probation)
 	}
 	ample := HasAmpleRoom(owned, p.local.Capacity) || m.offered && owned < p.local.Capacity/100*crampedPercent
-	m.offered = !p.wakeAt(m.offerAt) && !p.local.leaving() && !p.local.Faulty && !p.local.NoMirrors && ample
+	m.offered = !p.before(m.offerAt) && !p.local.leaving() && !p.local.Faulty && !p.local.NoMirrors && ample
 }
 
 // releaseMirrors makes surplus of the mirrors that are not wanted, farthest first, as far as their room is needed.

@@ -54,7 +54,8 @@ func (p *Planner) planMirrorAudits() {
 			continue
 		}
 		wait, _ := q.mirrorRecord.Retry()
-		if wait > 0 && !p.wakeAt(q.mirrorAuditedAt.Add(wait)) || wait == 0 && q.suspectedAt > q.mirrorAuditedAt {
+		p.wakeAt(q.mirrorAuditedAt.Add(wait))
+		if wait > 0 && !p.before(q.mirrorAuditedAt.Add(wait)) || wait == 0 && q.suspectedAt > q.mirrorAuditedAt {
 			p.auditMirrors(q)
 		} else if seen++; p.now >= m.auditAt && p.random.IntN(seen) == 0 {
 			next = q

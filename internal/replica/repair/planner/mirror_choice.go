@@ -49,7 +49,7 @@ func (p *Planner) watchHints() {
 	self.Settled, self.Mirrors = true, m.offered
 	version, stands := p.Hints.HintsVersion(), self.Hint == m.own && p.now.Sub(m.lookedAt) < recordLife
 	// Nothing signals a change, and one is likely soon after another.
-	if stands && (p.wakeAt(m.restUntil) || version == m.version) {
+	if stands && (p.before(m.restUntil) || version == m.version) {
 		return
 	}
 	region, depth := p.region(self)
@@ -58,7 +58,6 @@ func (p *Planner) watchHints() {
 	}
 	count := item.Shard(1) << max(int(p.Sharding)-depth, 0)
 	m.seen, m.own, m.lookedAt, m.restUntil = region, self.Hint, p.now, p.now.Add(max(urgentPatience, time.Duration(count)*restPerShard))
-	p.wakeAt(m.restUntil)
 
 	expected, offering := p.chooseMirrors(self, region, count), 0
 	for _, e := range region {

@@ -52,8 +52,8 @@ func (p *Planner) follow(s *shard) bool {
 	if vouched {
 		s.trustUntil = p.now
 	}
-	safe := vouched || s.held.All.Count() == 0 || len(s.sources) > 0 && p.wakeAt(s.trustUntil)
-	mayOwn := s.point^uint64(p.Self.ID) <= placement.Core(p.radius) || s.choice != nil && s.choice.standIn || p.wakeAt(s.consideredUntil)
+	safe := vouched || s.held.All.Count() == 0 || len(s.sources) > 0 && p.before(s.trustUntil)
+	mayOwn := s.point^uint64(p.Self.ID) <= placement.Core(p.radius) || s.choice != nil && s.choice.standIn || p.before(s.consideredUntil)
 	if s.followed = safe && !mayOwn; s.followed {
 		s.likely, s.places, s.duty, s.redundant, s.homeless = item.Copies, s.places[:0], placement.None, false, false
 		for _, t := range s.candidates {

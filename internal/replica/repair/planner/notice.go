@@ -131,9 +131,14 @@ func (p *Planner) mayHaveMore(s *shard) bool {
 // isNew reports whether a bridge is still placing a shard's first items, which its other holders have yet to claim.
 // They are above the horizon, unless that has jumped or the bridge is behind. Then they have just come, with no nudge.
 func (p *Planner) isNew(s *shard) bool {
-	unclaimed := func(t *candidate) bool { return t.claim == nil }
-	return s.whole && (s.held.Settled.Count() == 0 ||
-		s.since > p.startedAt && s.inviter == nil && slices.ContainsFunc(s.places, unclaimed) && p.wakeAt(s.since.Add(usualPatience)))
+	return s.whole && (s.held.Settled.Count() == 0 || p.before(p.newUntil(s)))
+}
+
+func (p *Planner) newUntil(s *shard) Time {
+	if s.since <= p.startedAt || s.inviter != nil || !slices.ContainsFunc(s.places, func(t *candidate) bool { return t.claim == nil }) {
+		return 0
+	}
+	return s.since.Add(usualPatience)
 }
 
 // announce fills in the notice, but for its spare room.
@@ -148,7 +153,7 @@ func (p *Planner) announce() {
 	}
 	n.Mirrors, c.MirrorsDue = p.mirrors.offered, p.mirrors.missing
 	c.Obstacle, n.Hosts, n.Retired = p.obstacle(), p.extent.known.contacts(), p.extent.retired.contacts()
-	c.Retiring, c.CutOff, c.Partners = p.local.Retiring, p.partition.cutOff() && !p.wakeAt(p.partition.drawnAt.Add(urgentPatience)), len(p.ready.Watch)
+	c.Retiring, c.CutOff, c.Partners = p.local.Retiring, p.partition.cutOff() && !p.before(p.partition.drawnAt.Add(urgentPatience)), len(p.ready.Watch)
 	for _, s := range p.shards {
 		if s.state.Claim() != custody.Surplus || s.held.any() {
 			n.Shards = append(n.Shards, Standing{s.id, s.state.Claim(), s.likely, s.followed && s.state == custody.Mirror && s.choice != nil, s.behind})
@@ -178,7 +183,7 @@ func (p *Planner) announce() {
 		n.Accepts = farRadii * p.radius
 	}
 	for _, q := range p.partners {
-		if len(n.Suspects) < holdings.MaxSuspects && p.suspects(q) {
+		if len(n.Suspects) < holdings.MaxSuspects && p.before(q.suspectUntil()) {
 			n.Suspects = append(n.Suspects, q.ID)
 		}
 		if q.watched != p.round {

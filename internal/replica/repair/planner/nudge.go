@@ -90,7 +90,7 @@ func (p *Planner) isFar(id item.Shard) bool {
 
 // planNudges tells partners of the shards that they should look at.
 func (p *Planner) planNudges() {
-	if p.wakeAt(p.settledAt) {
+	if p.before(p.settledAt) {
 		return
 	}
 	for _, s := range p.shards {
@@ -113,7 +113,12 @@ func (p *Planner) planNudges() {
 					p.beginNudge(t.partner)
 				}
 			}
-			if t.liveness == live && !p.wakeAt(due) && (t.nudge != nil || !p.wakeAt(t.nudgedAt.Add(step))) {
+			if t.nudge == nil {
+				due = max(due, t.nudgedAt.Add(step))
+			}
+			if t.liveness == live && p.before(due) {
+				p.wakeAt(due)
+			} else if t.liveness == live {
 				p.nudge(s, t)
 			}
 		}

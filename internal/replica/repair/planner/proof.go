@@ -76,7 +76,7 @@ func (t *testimony) revoke() { t.shown = holdings.Contents{} }
 
 func (t *candidate) failsProofs() bool { return t.testimony != nil && t.failingSince != 0 }
 
-func (p *Planner) bars(t *candidate) bool { return t.testimony != nil && p.wakeAt(t.barredUntil) }
+func (p *Planner) bars(t *candidate) bool { return t.testimony != nil && p.before(t.barredUntil) }
 
 // redundant reports whether all places are held by whole, audited copies. They are eight at least, unless this peer is retiring.
 func (p *Planner) redundant(s *shard) bool {
@@ -130,8 +130,9 @@ func (p *Planner) planProofs() {
 		s.witnesses = p.findWitnesses(s)
 		// Old proofs are made again only for a release, or a retirement that waits would repeat them all for ever.
 		_, s.obstacle = custody.MayGo(p.caseOf(s, math.MaxInt64))
+		p.wakeAt(s.restUntil)
 		switch {
-		case p.proofs >= maxProofs, !p.copyOf(s).Provable(), p.wakeAt(s.restUntil):
+		case p.proofs >= maxProofs, !p.copyOf(s).Provable(), p.before(s.restUntil):
 			continue
 		case s.obstacle != 0 && len(p.unshown(s)) > 0:
 			p.prove(s)

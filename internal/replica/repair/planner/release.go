@@ -70,7 +70,7 @@ func (p *Planner) release(shards []*shard) {
 		}
 	}
 	if len(j.Shards) < len(shards) {
-		p.ready.Wake = p.now
+		p.planAgain()
 		return
 	}
 	if len(shards) == 1 {

@@ -46,16 +46,18 @@ func (p *Planner) planRetirement() {
 		r.since = p.now
 	}
 	for _, q := range p.partners {
-		if q.liveness == live && !p.wakeAt(q.farewellAt.Add(urgentPatience)) {
+		if q.liveness == live && !p.before(q.farewellAt.Add(urgentPatience)) {
 			q.farewellAt = p.now
 			p.start(&Farewell{q.Contact, q})
 		}
+		p.wakeAt(q.farewellAt.Add(urgentPatience))
 	}
+	p.wakeAt(r.restUntil, r.since.Add(urgentPatience))
 	switch left := slices.ContainsFunc(p.shards, (*shard).left); {
 	case left && r.release != nil:
 		p.stop(r.release)
 		r.release = nil
-	case !left && r.release == nil && !p.wakeAt(r.restUntil):
+	case !left && r.release == nil && !p.before(r.restUntil):
 		p.release(slices.DeleteFunc(slices.Clone(p.shards), func(s *shard) bool { return !s.held.any() }))
 	}
 }
@@ -66,7 +68,7 @@ func (p *Planner) succeeds(s *shard, distance uint64) bool {
 	if q := s.inviter; s.invitedUntil > p.now && q.leavingUntil > p.now && q.record.Sound() && s.candidate(q).claim != nil {
 		s.leaver = q
 	}
-	if s.leaver == nil || distance/heirRadii > p.radius || !p.wakeAt(s.leaver.leavingUntil) {
+	if s.leaver == nil || distance/heirRadii > p.radius || !p.before(s.leaver.leavingUntil) {
 		s.leaver = nil
 		return false
 	}
@@ -93,7 +95,7 @@ func (p *Planner) terms(s *shard) *custody.Terms {
 
 // obstacle returns what a retirement waits for, once it has had the time that it usually needs.
 func (p *Planner) obstacle() (worst custody.Obstacle) {
-	if !p.local.Retiring || p.wakeAt(p.retirement.since.Add(urgentPatience)) {
+	if !p.local.Retiring || p.before(p.retirement.since.Add(urgentPatience)) {
 		return 0
 	}
 	for _, s := range p.shards {

@@ -142,7 +142,7 @@ func (p *Planner) keepsThroughFault(s *shard) bool {
 	ahead := func(t *candidate) bool {
 		return t.claim != nil && t.record.Sound() && (t.summary.Newer || s.held.Settled.Fewer(t.has))
 	}
-	return s.state.Owns() && s.whole && (p.wakeAt(p.faultyAt.Add(usualPatience)) || !slices.ContainsFunc(s.candidates, ahead))
+	return s.state.Owns() && s.whole && (p.before(p.faultyAt.Add(usualPatience)) || !slices.ContainsFunc(s.candidates, ahead))
 }
 
 func (p *Planner) isNeeded(s *shard) bool {

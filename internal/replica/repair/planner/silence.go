@@ -64,9 +64,9 @@ const longestCutOff = (item.Copies - item.Quorum) * lease
 
 func (p *Planner) testForPartition() {
 	r := &p.partition
-	if !r.needed && (!r.cutOff() || !p.wakeAt(r.drawnAt.Add(longestCutOff))) {
+	if !r.needed && (!r.cutOff() || !p.before(r.drawnAt.Add(longestCutOff))) {
 		*r = partitionTest{}
-	} else if r.needed = false; r.last.pending == 0 && !p.wakeAt(r.last.at.Add(urgentPatience)) {
+	} else if r.needed = false; r.last.pending == 0 && !p.before(r.last.at.Add(urgentPatience)) {
 		p.pingSample()
 	}
 }
@@ -121,16 +121,18 @@ func (j *Ping) finish(p *Planner, result Result) bool {
 	return true
 }
 
-// outlastsPartition reports whether the silence around a shard has lasted longer than a short partition.
+// waitOutPartition returns true once the silence around a shard has lasted longer than a short partition.
 // The sample is pinged just before that is decided, since the holders' next pings may be ten seconds off.
-func (p *Planner) outlastsPartition(s *shard) bool {
+func (p *Planner) waitOutPartition(s *shard) bool {
 	r := &p.partition
 	ends := min(s.lostAt, r.silentSince).Add(partitionWait)
-	if lastLook := ends.Add(-step / 2); !p.wakeAt(lastLook) && r.last.at < lastLook {
+	lastLook := ends.Add(-step / 2)
+	p.wakeAt(lastLook, ends)
+	if !p.before(lastLook) && r.last.at < lastLook {
 		p.pingSample()
 	}
 	comingBack := r.healing() && p.mayBeBack(s)
-	return !p.wakeAt(ends) && !comingBack
+	return !p.before(ends) && !comingBack
 }
 
 // mayBeBack pings a shard's silent holders, and reports true until most have missed that.
@@ -156,9 +158,10 @@ func (p *Planner) await(s *shard, t *candidate) {
 	if !t.owned {
 		since = s.since
 	}
-	if !p.wakeAt(since.Add(usualPatience)) {
+	if !p.before(since.Add(usualPatience)) {
 		return
 	}
+	p.wakeAt(since.Add(usualPatience))
 	if s.awaited++; s.lostAt == 0 || t.since < s.lostAt {
 		s.lostAt = t.since
 	}
@@ -177,7 +180,7 @@ func (p *Planner) want(s *shard) int {
 		// Of just five, some would be liars that pass audits, or have yet to fail them.
 		if r.certain() {
 			want = item.Copies
-		} else if r.clear() || p.outlastsPartition(s) {
+		} else if r.clear() || p.waitOutPartition(s) {
 			want = item.Quorum
 		}
 	}

@@ -19,7 +19,7 @@ func (t Time) Add(d time.Duration) Time { return t + Time(d) }
 // Sub returns how long after u it is.
 func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
 
-// Every duration of the planner. A last copy must have five again within 45 s,
+// The planner's main durations. A last copy must have five again within 45 s,
 // and any shard eight within five minutes. Pings find a death in 5 to 15 s.
 const (
 	// step is the least gap between two polls or nudges of one peer, and the first step of a backoff.

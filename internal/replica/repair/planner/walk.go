@@ -113,7 +113,8 @@ func (p *Planner) watchDisplaced(s *shard) {
 		s.uncountedAt = p.now
 	}
 	for _, t := range s.candidates {
-		if t.met != p.round && t.claim != nil && !t.claim.Mirror && t.record.Sound() && p.wakeAt(s.uncountedAt.Add(usualPatience)) {
+		if t.met != p.round && t.claim != nil && !t.claim.Mirror && t.record.Sound() && p.before(s.uncountedAt.Add(usualPatience)) {
+			p.wakeAt(s.uncountedAt.Add(usualPatience))
 			p.watch(t.partner)
 		}
 	}
@@ -200,19 +201,20 @@ func (p *Planner) judgePlace(s *shard, t *candidate, w *walker) bool {
 		t.waitingSince = p.now
 	}
 	// If one after another gets nowhere, the fault is probably not theirs.
-	if p.progresses(s, t, w.laggards/item.Copies) {
+	if until := p.placeUntil(s, t, w.laggards/item.Copies); p.before(until) {
+		p.wakeAt(until)
 		return true
 	}
 	w.laggards++
 	return false
 }
 
-// progresses reports whether a peer that should get a whole copy is still in
+// placeUntil returns when a peer that should get a whole copy runs out of
 // time. It has a patience, doubled so many times, from when it last grew.
 //
 // Growth is the peer's own word. So a holder of a scarce shard goes by its own line instead:
 // once that has carried nothing as scarce for long enough to send the shard, nobody is waiting for it.
-func (p *Planner) progresses(s *shard, t *candidate, doublings int) bool {
+func (p *Planner) placeUntil(s *shard, t *candidate, doublings int) Time {
 	patience := usualPatience
 	if s.urgent() {
 		patience = urgentPatience
@@ -222,15 +224,15 @@ func (p *Planner) progresses(s *shard, t *candidate, doublings int) bool {
 	patience = backoff(patience, 1+doublings)
 	switch {
 	case !t.owns():
-		return p.wakeAt(t.waitingSince.Add(patience))
+		return t.waitingSince.Add(patience)
 	case s.urgent() && s.whole:
 		since := t.waitingSince
 		if t.placed { // or the rescue of another shard would give places back to those that have run out of time
 			since = max(since, p.local.rescueEnds[s.likely])
 		}
-		return p.wakeAt(since.Add(patience + time.Duration(s.size/usualSpeed)*time.Second))
+		return since.Add(patience + time.Duration(s.size/usualSpeed)*time.Second)
 	}
-	return p.wakeAt(max(t.waitingSince, t.grewAt).Add(patience)) && p.wakeAt(t.waitingSince.Add(mostPatiences*patience))
+	return min(max(t.waitingSince, t.grewAt).Add(patience), t.waitingSince.Add(mostPatiences*patience))
 }
 
 // lookAhead watches the peers to which a walk may come next. It would otherwise
@@ -253,9 +255,9 @@ func (p *Planner) lookAhead(s *shard, from, count int) {
 // take the shard: whoever nudged it has done that. It counts only those that have.
 func (p *Planner) judgeDuty(s *shard, placed bool) {
 	distance := s.point ^ uint64(p.Self.ID)
-	committed := s.state.Owns() || s.invitedUntil > p.now && !p.wakeAt(s.since.Add(checkTime))
+	committed := s.state.Owns() || s.invitedUntil > p.now && !p.before(s.since.Add(checkTime))
 	switch {
-	case placed, p.wakeAt(s.joinedUntil), committed && !p.displaced(s, distance):
+	case placed, p.before(s.joinedUntil), committed && !p.displaced(s, distance):
 		s.duty = placement.Chosen
 	case distance <= placement.Core(p.radius), p.succeeds(s, distance):
 		s.duty = placement.InCore
@@ -278,7 +280,7 @@ func (p *Planner) displaced(s *shard, distance uint64) bool {
 			continue
 		}
 		// Before it begins, a peer gives its first audits a moment more.
-		proved := t.record.Sound() || !s.state.Owns() && !t.record.Faulted() && p.wakeAt(s.since.Add(urgentPatience))
+		proved := t.record.Sound() || !s.state.Owns() && !t.record.Faulted() && p.before(s.since.Add(urgentPatience))
 		if (d < distance || inCrowd) && !s.near.crowds.Has(d) && proved && s.suffices(t) && !s.rescuing(t) {
 			nearer.add(t.host)
 		}

@@ -27,11 +27,11 @@ var plants = []plant{
 		"ACrowdNeverCounts/20_packed", "other copies"},
 	{"a full peer has a place", "walk.go", "known && !t.owns() && !s.fits(t),", "!PLANTED && known && !t.owns() && !s.fits(t),",
 		"FullPeers", "copies, want 5"},
-	{"a peer that does nothing keeps its place", "walk.go", "if p.progresses(s, t,", "if PLANTED || p.progresses(s, t,",
+	{"a peer that does nothing keeps its place", "walk.go", "w.laggards/item.Copies); p.before(until) {", "w.laggards/item.Copies); PLANTED || p.before(until) {",
 		"Days", "for too long"},
 	{"failed audits are forgiven", "audit.go", "case q.liveness != live, outcome == Paused:", "case PLANTED, q.liveness != live, outcome == Paused:",
 		"Days", "for too long"},
-	{"a slow sync keeps its slot", "sync.go", "case !j.salvage && !p.wakeAt(j.deadline()):", "case !PLANTED && !j.salvage && !p.wakeAt(j.deadline()):",
+	{"a slow sync keeps its slot", "sync.go", "case !j.salvage && !p.before(j.deadline()):", "case !PLANTED && !j.salvage && !p.before(j.deadline()):",
 		"Tricklers", "copies, want 5"},
 }
 

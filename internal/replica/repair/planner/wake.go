@@ -1,0 +1,69 @@
+package planner
+
+import "github.com/larchain/tracewell/internal/replica/placement"
+
+// A condition that depends on the time asks [Planner.before], which changes nothing. A plan must be made when its answer
+// changes. A step that waits for a time says so with [Planner.wakeAt], and [Planner.bookDeadlines] lists all the rest.
+
+func (p *Planner) before(t Time) bool { return p.now < t }
+
+// wakeAt asks for a plan at the first of some times that is still to come.
+func (p *Planner) wakeAt(times ...Time) {
+	for _, t := range times {
+		if t > p.now {
+			p.ready.Wake = min(p.ready.Wake, t)
+		}
+	}
+}
+
+// planAgain asks for another plan at once.
+func (p *Planner) planAgain() { p.ready.Wake = p.now }
+
+// bookDeadlines asks for a plan when any state of the peer, a partner or a shard runs out.
+func (p *Planner) bookDeadlines() {
+	p.wakeAt(p.settledAt, p.strainedAt.Add(usualPatience), p.faultyAt.Add(usualPatience), p.mirrors.offerAt, p.mirrors.restUntil)
+	if p.local.Retiring {
+		p.wakeAt(p.startedAt.Add(censusTime))
+	}
+	if r := &p.partition; r.drawnAt != 0 {
+		p.wakeAt(r.last.at.Add(urgentPatience), r.drawnAt.Add(urgentPatience), r.drawnAt.Add(longestCutOff))
+	}
+	for _, q := range p.partners {
+		p.wakeAt(q.suspectUntil(), q.ignoredSince.Add(usualPatience), q.leavingUntil)
+		if q.shedSince != 0 {
+			p.wakeAt(q.auditedAt.Add(usualPatience))
+		}
+	}
+	for _, s := range p.shards {
+		p.bookShard(s)
+	}
+}
+
+func (p *Planner) bookShard(s *shard) {
+	p.wakeAt(s.joinedUntil, s.trustUntil, s.catchUpBy, p.newUntil(s))
+	if !s.state.Owns() {
+		p.wakeAt(s.consideredUntil)
+	}
+	if !s.state.Owns() && p.before(s.invitedUntil) {
+		p.wakeAt(s.since.Add(checkTime), s.since.Add(urgentPatience))
+	}
+	loading := p.loading || s.held.Filling
+	if loading {
+		p.wakeAt(p.backAt.Add(placement.BridgeWait))
+	}
+	for _, t := range s.candidates {
+		p.wakeAt(t.catchUpBy)
+		if t.testimony != nil {
+			p.wakeAt(t.barredUntil)
+		}
+		if t.claim != nil && p.pulls(s) && !t.has.Same(s.held.Settled) {
+			p.wakeAt(t.grewAt.Add(longestPause))
+		}
+		if loading {
+			p.wakeAt(t.shrankAt.Add(placement.BridgeWait))
+		}
+		if loading && t.liveness == silent {
+			p.wakeAt(t.since.Add(placement.BridgeWait))
+		}
+	}
+}
