@@ -1,0 +1,97 @@
+package planner
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/blockset"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/replica/audit"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
+)
+
+// A scene is a planner in the middle of a plan, with one shard. The peer owns 200 of its bundles, and has one
+// locator for each. Seven nearer partners own the same, answer pings and pass audits. A table's row changes that.
+type scene struct {
+	*Planner
+	s *shard
+	// t is the first partner.
+	t *candidate
+}
+
+func newScene() scene {
+	p := &Planner{now: Start.Add(time.Hour), round: 9, host: netip.MustParsePrefix("10.0.0.0/32"), byID: map[transport.ID]*partner{}}
+	p.ready.Wake, p.local = p.now.Add(longestPause), Local{Below: 1000, Capacity: 100 << 20, Free: 50 << 20}
+	s := &shard{state: custody.Owned, since: Start}
+	p.shards = []*shard{s}
+	c := scene{Planner: p, s: s}
+	c.hold(0, 200)
+	for range 7 {
+		c.add(0, 200)
+	}
+	c.t = s.candidates[0]
+	return c
+}
+
+// run returns a copy of the bundles in a range.
+func run(from, to uint64) (holdings.Contents, holdings.Positions) {
+	tally := holdings.Tally{Count: int(to - from), Bytes: int64(to-from) * 1000, Digest: to*to - from*from}
+	return holdings.Contents{tally, tally}, holdings.Positions{blockset.Of(blockset.Range{From: from, To: to})}
+}
+
+func (c scene) hold(from, to uint64) {
+	c.s.held.All, c.s.held.Positions = run(from, to)
+	c.s.held.Settled = c.s.held.All
+}
+
+// add returns one more partner, which owns some bundles.
+func (c scene) add(from, to uint64) *candidate {
+	n := len(c.partners) + 1
+	q := &partner{Contact: transport.Contact{ID: transport.ID(n)}, host: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(n)}), 32), liveness: live}
+	q.summary, q.record, q.watched = &holdings.Summary{Spare: 1 << 30}, audit.Record{}.Pass(), c.round
+	c.partners, c.byID[q.ID] = append(c.partners, q), q
+	t := c.s.candidate(q)
+	t.current, t.placed, t.met, c.s.places = true, true, c.round, append(c.s.places, t)
+	t.claims(from, to)
+	return t
+}
+
+func (t *candidate) claims(from, to uint64) {
+	t.has, t.at = run(from, to)
+	t.claim = &holdings.Claim{Contents: t.has, Positions: t.at}
+}
+
+func (c scene) others(change func(*candidate)) {
+	for _, t := range c.s.candidates {
+		change(t)
+	}
+}
+
+func (c scene) ago(d time.Duration) Time { return c.now.Add(-d) }
+
+// A table has, for each case, a change to the scene and the answer of a rule.
+type table[A comparable] map[string]struct {
+	change func(scene)
+	want   A
+}
+
+// check weighs each row's shard, and asks a rule. No question may book a timer.
+func (rows table[A]) check(t *testing.T, rule func(scene) A) {
+	t.Helper()
+	for name, row := range rows {
+		c := newScene()
+		row.change(c)
+		c.weigh(c.s)
+		wake := c.ready.Wake
+		if got := rule(c); got != row.want {
+			t.Errorf("%s: %+v, want %+v", name, got, row.want)
+		}
+		if c.ready.Wake != wake {
+			t.Errorf("%s: the rule has booked a timer", name)
+		}
+	}
+}
+
+func asItIs(scene) {}
