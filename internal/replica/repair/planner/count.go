@@ -77,10 +77,12 @@ type partialCopy struct {
 }
 
 func (c *coverage) add(host netip.Prefix, has share, at holdings.Positions) {
-	if has == entire {
+	switch has {
+	case entire:
 		c.whole.add(host)
-	} else if has == some {
+	case some:
 		c.parts = append(c.parts, partialCopy{host, at})
+	case none:
 	}
 }
 
@@ -182,7 +184,7 @@ func (p *Planner) weigh(s *shard) {
 	ours := m.known.shareOf(has, at, placement.Whole)
 	s.mostHere = holds && m.hasMost(has)
 	s.whole = holds && ours == entire
-	if lately := s.lastWhole.update(p.now, p.round, s.whole, s.held.All); holds && !p.local.Hidden {
+	if lately := s.keepUp(p.now, p.round, s.whole, s.held.All); holds && !p.local.Hidden {
 		copies.add(p.host, ours, at)
 		reported.add(p.host, max(ours, lately), at)
 		likely.add(p.host, m.claimed.shareOf(has, at, isMost), at)
@@ -213,7 +215,7 @@ func (p *Planner) weigh(s *shard) {
 			theirs, seeming = none, none
 		}
 		// A holder gives way, and may become a mirror, on its own view of the new owners. This peer's follows a little later.
-		if lately := t.lastWhole.update(p.now, p.round, theirs == entire, t.claim.Contents); t.record.Sound() {
+		if lately := t.keepUp(p.now, p.round, theirs == entire, t.claim.Contents); t.record.Sound() {
 			copies.add(t.host, theirs, t.at)
 			reported.add(t.host, max(theirs, lately), t.at)
 		}
@@ -240,8 +242,8 @@ type lastWhole struct {
 	catchUpBy Time
 }
 
-// update returns [entire] if a copy lately was whole, and has lost nothing since.
-func (l *lastWhole) update(now Time, round uint64, whole bool, has holdings.Contents) share {
+// keepUp returns [entire] if a copy lately was whole, and has lost nothing since.
+func (l *lastWhole) keepUp(now Time, round uint64, whole bool, has holdings.Contents) share {
 	if whole {
 		l.wholeIn, l.had, l.catchUpBy = round, has, 0
 	} else if l.wholeIn != 0 && l.wholeIn == round-1 {

@@ -27,9 +27,9 @@ func newScene() scene {
 	s := &shard{state: custody.Owned, since: Start}
 	p.shards = []*shard{s}
 	c := scene{Planner: p, s: s}
-	c.hold(0, 200)
+	c.hold(200)
 	for range 7 {
-		c.add(0, 200)
+		c.add(200)
 	}
 	c.t = s.candidates[0]
 	return c
@@ -41,20 +41,20 @@ func run(from, to uint64) (holdings.Contents, holdings.Positions) {
 	return holdings.Contents{tally, tally}, holdings.Positions{blockset.Of(blockset.Range{From: from, To: to})}
 }
 
-func (c scene) hold(from, to uint64) {
-	c.s.held.All, c.s.held.Positions = run(from, to)
+func (c scene) hold(to uint64) {
+	c.s.held.All, c.s.held.Positions = run(0, to)
 	c.s.held.Settled = c.s.held.All
 }
 
-// add returns one more partner, which owns some bundles.
-func (c scene) add(from, to uint64) *candidate {
+// add returns one more partner, which owns the first so many bundles.
+func (c scene) add(to uint64) *candidate {
 	n := len(c.partners) + 1
 	q := &partner{Contact: transport.Contact{ID: transport.ID(n)}, host: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(n)}), 32), liveness: live}
 	q.summary, q.record, q.watched = &holdings.Summary{Spare: 1 << 30}, audit.Record{}.Pass(), c.round
 	c.partners, c.byID[q.ID] = append(c.partners, q), q
 	t := c.s.candidate(q)
 	t.current, t.placed, t.met, c.s.places = true, true, c.round, append(c.s.places, t)
-	t.claims(from, to)
+	t.claims(0, to)
 	return t
 }
 

@@ -19,8 +19,8 @@ func TestCopiesAreThoseOfTheRarestBundle(t *testing.T) {
 	}
 	table[counts]{
 		"all are alike":               {asItIs, counts{8, 8}},
-		"this peer has 275":           {func(c scene) { c.hold(0, 275) }, counts{1, 1}},
-		"this peer has one more":      {func(c scene) { c.hold(0, 201) }, counts{1, 1}},
+		"this peer has 275":           {func(c scene) { c.hold(275) }, counts{1, 1}},
+		"this peer has one more":      {func(c scene) { c.hold(201) }, counts{1, 1}},
 		"a partner has 275":           {func(c scene) { c.t.claims(0, 275) }, counts{1, 1}},
 		"it has not sent them":        {func(c scene) { c.t.claims(0, 210); c.t.letdowns = 1 }, counts{8, 8}},
 		"it keeps refusing to":        {func(c scene) { c.t.claims(0, 275); c.t.refusals = 2 }, counts{8, 1}},
@@ -46,7 +46,7 @@ func TestAWholeCopy(t *testing.T) {
 		"one bundle less":                {func(c scene) { c.t.claims(0, 199) }, false},
 		"as many, but others":            {func(c scene) { c.t.claims(1, 201) }, false},
 		"another claims more":            {func(c scene) { c.s.candidates[1].claims(0, 999) }, true},
-		"it has only this peer's part":   {func(c scene) { c.hold(0, 10); c.t.claims(0, 10) }, false},
+		"it has only this peer's part":   {func(c scene) { c.hold(10); c.t.claims(0, 10) }, false},
 		"it was, before the horizon":     {func(c scene) { c.t.claims(0, 199); c.t.whole, c.t.current = true, false }, true},
 		"it was not, before the horizon": {func(c scene) { c.t.claims(0, 199); c.t.current = false }, false},
 	}.check(t, func(c scene) bool { return c.t.whole })
@@ -73,7 +73,7 @@ func TestHowLongAPlaceIsKept(t *testing.T) {
 }
 
 func TestWhoIsDisplaced(t *testing.T) {
-	eighth := func(c scene) *candidate { return c.add(0, 200) }
+	eighth := func(c scene) *candidate { return c.add(200) }
 	table[bool]{
 		"seven are nearer":             {asItIs, false},
 		"eight are":                    {func(c scene) { eighth(c) }, true},
@@ -81,9 +81,9 @@ func TestWhoIsDisplaced(t *testing.T) {
 		"one fails audits":             {func(c scene) { fail(eighth(c)) }, false},
 		"one has surplus":              {func(c scene) { eighth(c).claim.Surplus = true }, false},
 		"one lacks a bundle":           {func(c scene) { eighth(c).claims(0, 199) }, false},
-		"all lack what a far one has":  {func(c scene) { eighth(c); c.add(0, 201).ID = 1 << 63 }, false},
+		"all lack what a far one has":  {func(c scene) { eighth(c); c.add(201).ID = 1 << 63 }, false},
 		"a nearer one is on this host": {func(c scene) { c.t.host = c.host }, true},
-		"one is ahead of this recruit": {func(c scene) { c.hold(0, 0); eighth(c).claims(0, 50) }, true},
+		"one is ahead of this recruit": {func(c scene) { c.hold(0); eighth(c).claims(0, 50) }, true},
 	}.check(t, func(c scene) bool {
 		c.Self.ID = 1 << 62
 		return c.displaced(c.s, 1<<62)
@@ -100,7 +100,7 @@ func TestWhoOffersItems(t *testing.T) {
 		"all of that has been copied": {func(c scene) { c.t.claims(0, 201); c.t.absorbed = c.t.has }, false},
 		"but damage has come since":   {func(c scene) { c.t.claims(0, 201); c.t.absorbed, c.local.Damaged = c.t.has, 1 }, true},
 		"this peer has surplus":       {func(c scene) { c.t.claims(0, 201); c.s.state = custody.Counted }, false},
-		"it doubts this recruit":      {func(c scene) { c.hold(0, 0); c.t.summary.Doubts = true }, false},
+		"it doubts this recruit":      {func(c scene) { c.hold(0); c.t.summary.Doubts = true }, false},
 	}.check(t, func(c scene) bool { return c.offers(c.s, c.t) })
 }
 
@@ -114,7 +114,7 @@ func TestWhoNeedsANudge(t *testing.T) {
 		"one with room and nothing": {func(c scene) { c.t.claim = nil }, true},
 		"one with no room":          {func(c scene) { c.t.claim, c.t.summary.Spare = nil, 0 }, false},
 		"one that fails audits":     {func(c scene) { c.t.claim = nil; fail(c.t) }, false},
-		"this peer has nothing":     {func(c scene) { c.t.claim = nil; c.hold(0, 0) }, false},
+		"this peer has nothing":     {func(c scene) { c.t.claim = nil; c.hold(0) }, false},
 	}.check(t, func(c scene) bool { return c.needsNudge(c.s, c.t) })
 }
 
@@ -141,7 +141,7 @@ func TestWhatIsLeftToABridge(t *testing.T) {
 func TestWhatAFaultyDiskKeeps(t *testing.T) {
 	table[bool]{
 		"a whole copy":            {asItIs, true},
-		"a part":                  {func(c scene) { c.hold(0, 100) }, false},
+		"a part":                  {func(c scene) { c.hold(100) }, false},
 		"others have new blocks":  {func(c scene) { c.t.summary.Newer = true }, false},
 		"the fault has just come": {func(c scene) { c.t.summary.Newer, c.faultyAt = true, c.ago(time.Second) }, true},
 	}.check(t, func(c scene) bool { return c.keepsThroughFault(c.s) })
@@ -150,11 +150,11 @@ func TestWhatAFaultyDiskKeeps(t *testing.T) {
 func TestWhoIsAskedForAProof(t *testing.T) {
 	table[int]{
 		"seven places":                 {asItIs, 0},
-		"eight":                        {func(c scene) { c.add(0, 200) }, 8},
-		"nine":                         {func(c scene) { c.add(0, 200); c.add(0, 200) }, 9},
-		"one is still copying":         {func(c scene) { c.add(0, 100) }, 0},
-		"it has more than this peer":   {func(c scene) { c.hold(0, 50); c.add(0, 100) }, 8},
-		"one fails audits":             {func(c scene) { fail(c.add(0, 200)) }, 0},
+		"eight":                        {func(c scene) { c.add(200) }, 8},
+		"nine":                         {func(c scene) { c.add(200); c.add(200) }, 9},
+		"one is still copying":         {func(c scene) { c.add(100) }, 0},
+		"it has more than this peer":   {func(c scene) { c.hold(50); c.add(100) }, 8},
+		"one fails audits":             {func(c scene) { fail(c.add(200)) }, 0},
 		"a retiring peer asks the few": {func(c scene) { c.local.Retiring = true }, 7},
 	}.check(t, func(c scene) int {
 		c.s.state, c.s.redundant = custody.Counted, c.redundant(c.s)

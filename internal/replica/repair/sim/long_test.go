@@ -16,8 +16,9 @@ const (
 	oneBundle items = 1 << 11
 )
 
-// give stores items on some peers behind every bridge's back.
-func (w *world) give(shard item.Shard, more items, nodes ...*node) {
+// give stores items of shard 0 on some peers behind every bridge's back.
+func (w *world) give(more items, nodes ...*node) {
+	const shard = 0
 	for _, n := range nodes {
 		n.store(shard, more, false)
 	}
@@ -31,11 +32,11 @@ func TestCopiesAreCountedForEachBundle(t *testing.T) {
 		give func(w *world, owners []*node)
 		want int
 	}{
-		"one has 275, and the rest 200": {func(w *world, owners []*node) { w.give(0, next75, owners[0]) }, 1},
-		"two have one more":             {func(w *world, owners []*node) { w.give(0, oneBundle, owners[:2]...) }, 2},
+		"one has 275, and the rest 200": {func(w *world, owners []*node) { w.give(next75, owners[0]) }, 1},
+		"two have one more":             {func(w *world, owners []*node) { w.give(oneBundle, owners[:2]...) }, 2},
 		"five have one, and five another": {func(w *world, owners []*node) {
-			w.give(0, oneBundle, owners[:5]...)
-			w.give(0, oneBundle<<1, owners[0], owners[4], owners[5], owners[6], owners[7])
+			w.give(oneBundle, owners[:5]...)
+			w.give(oneBundle<<1, owners[0], owners[4], owners[5], owners[6], owners[7])
 		}, 5},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -63,7 +64,7 @@ func TestOneBundleOfHundredsIsRescuedPastOwnersThatNeverCopyIt(t *testing.T) {
 		for _, n := range owners[1:] {
 			n.behaviour = squat
 		}
-		w.give(0, oneBundle, owners[0])
+		w.give(oneBundle, owners[0])
 		w.await(t, item.Quorum, rescueTime)
 		w.await(t, item.Copies, repairTime)
 	})
