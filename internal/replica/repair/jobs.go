@@ -103,7 +103,7 @@ func (r worker) poll(ctx context.Context, j *planner.Poll) (result planner.Resul
 	ctx, cancel := context.WithTimeout(ctx, longestPoll)
 	defer cancel()
 	if result.Summary, err = r.remote(j.Peer).Summary(ctx, q); err == nil {
-		result.Baselines = arrivals.Baselines(now, q, result.Summary)
+		result.Baselines, result.Fresh = arrivals.Baselines(now, q, result.Summary), len(q.Fresh) > 0
 		r.cfg.HeardOfLog(j.Peer, result.Summary.LogSize)
 	}
 	return result, err

@@ -53,7 +53,7 @@ func (n *node) begin(started planner.Job) {
 		q.Fresh = arrivals.Fresh(asked, q.Below)
 		j.call(peer, func(other *node) {
 			s := other.summary(q, n)
-			j.end(planner.Result{Summary: s, Baselines: arrivals.Baselines(asked, q, s)})
+			j.end(planner.Result{Summary: s, Baselines: arrivals.Baselines(asked, q, s), Fresh: len(q.Fresh) > 0})
 		})
 	case *planner.Nudge:
 		peer = job.Peer
