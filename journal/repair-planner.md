@@ -170,3 +170,18 @@ The machine's load was the first guess, until the simulation gave the same figur
 - Seed 2045 fails, at `852d6f0` too: a shard stays at 7 copies. Eight stale surplus copies pull the median down, so a holder that lacks the newest block passes for whole with the peers that are nudged, and they stay out.
   Leaving surplus out of the median mended that seed. It was not kept, since a shard that is held only as surplus would then have no measure, and it was tried on no other seed.
 - On real peers a loose crowd also swells the present size of a small network. The simulation does not model that.
+
+## Timers out of conditions
+
+About 60 conditions asked for a plan as a side effect of asking the time, so their order decided when the planner ran. Conditions now only ask. A step that waits says so in a statement, and `wake.go` lists every other deadline.
+
+| option | why not |
+| --- | --- |
+| a fixed tick, as in raft | a rescue needs quarter seconds, and a peer at rest plans every 90 s |
+| a heap of timers, booked when a time is set | some times are set in every plan, and each timer would then book the next |
+
+A list can miss a deadline, which only shows as a late repair. So for one run of the whole simulation, every question about a future time was recorded and compared with the plan's wake.
+Five places asked about a sooner time. By reading, each was about a shard or a round of pings whose state the same plan then changed. The list is less choosy than the conditions were: 24 days made 8% more plans.
+
+Any such change sends each seed down another path. Over 24 days, one left a shard short for too long before it, and two after. In the one that was traced, seed 2, no legal move gave an eighth copy
+to the small side of a partition: the checker had taken a squatter for a host with room, and forgotten the 6% that a peer keeps free. It now allows for both. Seed 22 looks alike, and was not traced.

@@ -12,4 +12,7 @@ a block from the tip just before the asker's horizon passed it. So it seemed to 
 The outside check once had a peer that never retired, and logged nothing. That was never traced, and did not repeat on its seed. Its cause may have been another: a holder
 that passes audits and fails every proof, as one behind a newly closed router does. Such a holder gives up its place, and a peer that waits says why.
 
+**The other half.** The asker's own fresh blocks do the same. A poll in the last plan of a backfill took its partner to have them, and was never repeated, so a last holder counted 8 copies.
+`TestBundlesThatOnePeerHasAreOneCopy`, in `census`, met that in most runs. Such a summary is now asked for again too.
+
 **Test.** `TestAProofCoversItemsPastThePeersHistory`, in `internal/replica/repair`.

@@ -49,7 +49,7 @@ const (
 )
 
 // shareOf compares a copy with the target. Where it has only counts to go by, enough decides.
-func (g *target) shareOf(has holdings.Contents, at holdings.Positions, enough func(count, of int) bool) share {
+func (g *target) shareOf(has *holdings.Contents, at *holdings.Positions, enough func(count, of int) bool) share {
 	found := entire
 	for k, set := range at {
 		switch count := has[k].Count; {
@@ -111,18 +111,28 @@ func (p *Planner) credits(s *shard, t *candidate) bool {
 	return asks && t.promising() && !p.hasAbsorbed(t)
 }
 
-// median returns the middle of the sound claims to a shard, which a minority cannot move. It stands for what no list
-// says: the size, and the count of locators. Surplus falls behind, so it counts only if no sound peer owns the shard.
-func (s *shard) median(of func(holdings.Contents) int64) int64 {
-	var buffer [2][hostSetSize]int64
-	claims := [...][]int64{buffer[0][:0], buffer[1][:0]}
+// median returns the middle size and counts of the sound claims to a shard, which a minority cannot move. It stands
+// for what no list says. Surplus falls behind, so it counts only if no sound peer owns the shard.
+func (s *shard) median() (size int64, counts [len(holdings.Kinds)]int) {
+	var buffer [2 * hostSetSize]*holdings.Contents
+	claims, owned := buffer[:0], slices.ContainsFunc(s.candidates, func(t *candidate) bool { return t.isSound() && t.owns() })
 	for _, t := range s.candidates {
-		if t.isSound() {
-			i := bit(!t.owns())
-			claims[i] = append(claims[i], of(t.has))
+		if t.isSound() && (t.owns() || !owned) {
+			claims = append(claims, &t.has)
 		}
 	}
-	return placement.Median(claims[bit(len(claims[0]) == 0)])
+	var room [len(buffer)]int64
+	median := func(of func(*holdings.Contents) int64) int64 {
+		values := room[:0]
+		for _, c := range claims {
+			values = append(values, of(c))
+		}
+		return placement.Median(values)
+	}
+	for k := range counts {
+		counts[k] = int(median(func(c *holdings.Contents) int64 { return int64(c[k].Count) }))
+	}
+	return median((*holdings.Contents).Bytes), counts
 }
 
 func (t *candidate) isSound() bool {
@@ -147,14 +157,15 @@ func (p *Planner) measure(s *shard) (m measures) {
 		if t.claim != nil {
 			unproved = max(unproved, t.has.Bytes())
 		}
-		if t.isSound() && p.credits(s, t) {
+		if t.isSound() && !t.has.Same(s.held.Settled) && p.credits(s, t) {
 			m.known.addPositions(t.at)
 		}
 	}
+	size, counts := s.median()
 	// An unproved word gets a shard room for one pull, since it may be the last copy's.
-	s.size = max(s.held.All.Bytes(), s.median(holdings.Contents.Bytes), min(unproved, holdings.PullSize))
+	s.size = max(s.held.All.Bytes(), size, min(unproved, holdings.PullSize))
 	for k, ours := range s.held.Settled {
-		m.place.counts[k] = max(ours.Count, int(s.median(func(c holdings.Contents) int64 { return int64(c[k].Count) })))
+		m.place.counts[k] = max(ours.Count, counts[k])
 		if m.known.positions[k].Len() < uint64(m.place.counts[k]) {
 			m.known.counts[k] = m.place.counts[k]
 		}
@@ -163,7 +174,7 @@ func (p *Planner) measure(s *shard) (m measures) {
 	m.claimed.addCounts(s.held.Settled, s.held.Positions)
 	m.largest.addCounts(s.held.Settled, holdings.Positions{})
 	for _, t := range s.candidates {
-		if t.claim != nil && !t.discredited() {
+		if t.claim != nil && !t.has.Same(s.held.Settled) && !t.discredited() {
 			m.claimed.addCounts(t.has, t.at)
 			m.largest.addCounts(t.has, holdings.Positions{})
 		}
@@ -171,8 +182,17 @@ func (p *Planner) measure(s *shard) (m measures) {
 	return m
 }
 
-func (m *measures) hasMost(has holdings.Contents) bool {
-	return m.largest.shareOf(has, holdings.Positions{}, isMost) == entire
+// A grade is how a copy compares with each of the measures.
+type grade struct {
+	known, claimed share
+	place, most    bool
+}
+
+func (m *measures) grade(has *holdings.Contents, at *holdings.Positions) grade {
+	return grade{
+		known: m.known.shareOf(has, at, placement.Whole), claimed: m.claimed.shareOf(has, at, isMost),
+		place: m.place.shareOf(has, at, placement.Whole) == entire, most: m.largest.shareOf(has, &holdings.Positions{}, isMost) == entire,
+	}
 }
 
 // weigh works out how large a shard is, and who has it.
@@ -180,14 +200,13 @@ func (p *Planner) weigh(s *shard) {
 	m := p.measure(s)
 	var copies, likely, reported coverage
 	var kept hostSet
-	has, at, holds := s.held.Settled, s.held.Positions, s.held.All.Count() > 0
-	ours := m.known.shareOf(has, at, placement.Whole)
-	s.mostHere = holds && m.hasMost(has)
-	s.whole = holds && ours == entire
+	at, holds := s.held.Positions, s.held.All.Count() > 0
+	ours := m.grade(&s.held.Settled, &at)
+	s.mostHere, s.whole = holds && ours.most, holds && ours.known == entire
 	if lately := s.keepUp(p.now, p.round, s.whole, s.held.All); holds && !p.local.Hidden {
-		copies.add(p.host, ours, at)
-		reported.add(p.host, max(ours, lately), at)
-		likely.add(p.host, m.claimed.shareOf(has, at, isMost), at)
+		copies.add(p.host, ours.known, at)
+		reported.add(p.host, max(ours.known, lately), at)
+		likely.add(p.host, ours.claimed, at)
 		if s.whole && s.state.Owns() {
 			kept.add(p.host)
 		}
@@ -201,29 +220,31 @@ func (p *Planner) weigh(s *shard) {
 			t.whole, t.complete = false, false
 			continue
 		}
-		theirs, seeming := m.known.shareOf(t.has, t.at, placement.Whole), m.claimed.shareOf(t.has, t.at, isMost)
+		theirs := ours // as it is for nearly all
+		if !t.has.Same(s.held.Settled) {
+			theirs = m.grade(&t.has, &t.at)
+		}
 		// A claim from before the horizon moved stands until it has been asked for again.
 		if t.complete && !t.current {
-			theirs, seeming = entire, entire
+			theirs.known, theirs.claimed = entire, entire
 		}
-		t.complete = theirs == entire && (s.mostHere || m.hasMost(t.has))
-		t.whole = m.place.shareOf(t.has, t.at, placement.Whole) == entire || t.whole && !t.current
+		t.complete, t.whole = theirs.known == entire && (s.mostHere || theirs.most), theirs.place || t.whole && !t.current
 		if t.liveness != live || t.hidden || p.bars(t) || s.near.crowds.Has(s.distance(t.partner)) {
 			continue
 		}
 		if t.claim.Mirror {
-			theirs, seeming = none, none
+			theirs = grade{}
 		}
 		// A holder gives way, and may become a mirror, on its own view of the new owners. This peer's follows a little later.
-		if lately := t.keepUp(p.now, p.round, theirs == entire, t.claim.Contents); t.record.Sound() {
-			copies.add(t.host, theirs, t.at)
-			reported.add(t.host, max(theirs, lately), t.at)
+		if lately := t.keepUp(p.now, p.round, theirs.known == entire, t.claim.Contents); t.record.Sound() {
+			copies.add(t.host, theirs.known, t.at)
+			reported.add(t.host, max(theirs.known, lately), t.at)
 		}
 		if t.counts() {
 			kept.add(t.host)
 		}
 		if !t.record.Faulted() && t.misses == 0 {
-			likely.add(t.host, seeming, t.at)
+			likely.add(t.host, theirs.claimed, t.at)
 		}
 	}
 	s.copies, s.kept, s.likely, s.reported = copies.hosts(&m.known), kept.len, likely.hosts(&m.claimed), reported.hosts(&m.known)

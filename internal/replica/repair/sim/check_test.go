@@ -166,14 +166,14 @@ func (w *world) everyHostHas(shard item.Shard) bool {
 	}
 	serving := map[netip.Addr]bool{}
 	for _, n := range w.nodes {
-		if n.up && !n.apart && n.behaviour.serves() {
+		if n.up && !n.apart && n.behaviour.serves() && n.behaviour != squat {
 			serving[n.host] = true
 		}
 	}
 	return !slices.ContainsFunc(w.nodes, func(n *node) bool {
 		lacking := r.published &^ r.unreachable &^ held[n.host]
-		// It needs eight others to drop anything but a mirror.
-		stuck := w.bytes(lacking) > n.capacity-n.used+n.notice.Counts.MirrorBytes && len(serving) <= item.Copies
+		// It keeps 6% free, and needs eight others that copy to drop anything but a mirror.
+		stuck := w.bytes(lacking) > n.capacity*94/100-n.used+n.notice.Counts.MirrorBytes && len(serving) <= item.Copies
 		return n.counts(shard) && n.behaviour != squat && lacking != 0 && !stuck
 	})
 }
