@@ -143,12 +143,8 @@ func (w *watch) look(ctx context.Context, settled blockset.Set, again ...uint64)
 	if whole = settled.Span().To <= c.Newest+1; !whole {
 		w.announce(ctx)
 	}
-	var gaps blockset.Set
-	for _, span := range c.Lost {
-		gaps.Add(blockset.Through(span.First, span.Last))
-	}
 	for block := range settled.Values() {
-		if block <= c.Newest && (c.Stored == nil || block < c.Stored.First || block > c.Stored.Last || gaps.Has(block)) {
+		if block <= c.Newest && (!c.Stored.Has(block) || c.Lost.Has(block)) {
 			l.blocks = append(l.blocks, block)
 		}
 	}

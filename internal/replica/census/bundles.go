@@ -13,8 +13,8 @@ import (
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
-// blocksFound says for each block whether a sound peer has it. It first completes each shard's copies, and removes the false ones.
-func (t inquiry) blocksFound(ctx context.Context, shards map[item.Shard][]copyOf, size uint64) []bool {
+// blocksFound returns the blocks that a sound peer has. It first completes each shard's copies, and removes the false ones.
+func (t inquiry) blocksFound(ctx context.Context, shards map[item.Shard][]copyOf, size uint64) (blocks blockset.Set) {
 	ids := slices.Collect(maps.Keys(shards))
 	checked := make([][]copyOf, len(ids))
 	each(len(ids), func(i int) {
@@ -31,7 +31,12 @@ func (t inquiry) blocksFound(ctx context.Context, shards map[item.Shard][]copyOf
 		}
 		shards[shard] = checked[i]
 	}
-	return found
+	for block, ok := range found { // in order, or the set would have a run for each block on the way
+		if ok {
+			blocks.Add(blockset.One(uint64(block)))
+		}
+	}
+	return blocks
 }
 
 func (t *Taker) blockAt(shard item.Shard, position uint64) uint64 {

@@ -58,22 +58,6 @@ func New(root *history.Root, endpoint *transport.Endpoint, verifier item.Verifie
 // Close waits for what the Taker has started.
 func (t *Taker) Close() { t.fetcher.Close() }
 
-// A Span is the blocks from First to Last, both included.
-type Span struct {
-	First uint64 `json:"first"`
-	Last  uint64 `json:"last"`
-}
-
-// Len returns the number of blocks in the span.
-func (s Span) Len() uint64 { return s.Last - s.First + 1 }
-
-func (s Span) String() string {
-	if s.First == s.Last {
-		return fmt.Sprint(s.First)
-	}
-	return fmt.Sprintf("%d-%d", s.First, s.Last)
-}
-
 // A Census is how a network stands. Only the copies of peers that have just
 // passed an audit count in it.
 type Census struct {
@@ -94,8 +78,8 @@ type Census struct {
 	// QuietSeconds is the median time for which sound peers say they have seen no
 	// new checkpoint. A new peer counts from when it caught up, so the truth may be longer.
 	QuietSeconds int64 `json:"checkpoint_age_s"`
-	// Stored runs from the lowest block found to the highest, or is nil.
-	Stored *Span `json:"stored"`
+	// Stored runs from the lowest block found to the highest, or is empty.
+	Stored blockset.Range `json:"-"`
 	// Copies[n] counts the shards whose rarest block is on n hosts, among
 	// those that hold anything or should. All the hosts in a crowd count as one.
 	Copies []int `json:"shards_by_copies"`
@@ -106,7 +90,7 @@ type Census struct {
 	// Loading says that a bridge was writing, so what seems lost may be on its way.
 	Loading bool `json:"loading"`
 	// Lost lists the blocks of which no copy was found: those within Stored, and those below it from the first that has left a locator.
-	Lost []Span `json:"lost_blocks"`
+	Lost blockset.Set `json:"-"`
 	// Incomplete lists, in order, the blocks of a sample whose heads name a locator of which no copy was found.
 	Incomplete []uint64 `json:"-"`
 	// LostLocators lists the shards of those locators. On a long chain the sample misses most shards, so it also lists

@@ -1,6 +1,7 @@
 package census_test
 
 import (
+	"encoding/json"
 	"errors"
 	"net/netip"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/lab/dishonest"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -58,6 +60,17 @@ func take(t *testing.T, taker *census.Taker) (*census.Census, string) {
 	return c, strings.Join(strings.Fields(text.String()), " ")
 }
 
+func TestBlocksInJSONIncludeTheirLast(t *testing.T) {
+	for want, c := range map[string]*census.Census{
+		`"stored":null,"lost_blocks":[]}`:                                     {},
+		`"stored":{"first":3,"last":9},"lost_blocks":[{"first":4,"last":4}]}`: {Stored: blockset.Through(3, 9), Lost: blockset.Set{blockset.One(4)}},
+	} {
+		if got, err := json.Marshal(c); err != nil || !strings.HasPrefix(string(got), `{"peers":0,`) || !strings.HasSuffix(string(got), want) {
+			t.Errorf("%s, %v; want it to end in %s", got, err, want)
+		}
+	}
+}
+
 func TestAWholeNetwork(t *testing.T) {
 	observe(t, func(t *testing.T, n *peertest.Network, taker *census.Taker) {
 		c, text := take(t, taker)
@@ -86,7 +99,7 @@ func TestASlowHolderOfALongPartIsACopy(t *testing.T) {
 		n.Kill(n.Nodes...)
 		limit = 64_000
 		n.Start(n.Nodes[0])
-		if c, text := take(t, newTaker(t, n)); c.Peers != 1 || c.Failing != 0 || c.Stored == nil {
+		if c, text := take(t, newTaker(t, n)); c.Peers != 1 || c.Failing != 0 || c.Stored.Len() == 0 {
 			t.Error(text)
 		}
 	})
@@ -115,8 +128,8 @@ func TestLossesAreReported(t *testing.T) {
 		n.KillHolders(item.BundleKey(30))
 		c, text := take(t, taker)
 		holders := n.Sweep()
-		for block := c.Stored.First; block <= c.Stored.Last; block++ {
-			reported := slices.ContainsFunc(c.Lost, func(s census.Span) bool { return s.First <= block && block <= s.Last })
+		for block := c.Stored.From; block < c.Stored.To; block++ {
+			reported := c.Lost.Has(block)
 			if lost := len(holders[item.BundleKey(block)]) == 0; reported != lost {
 				t.Errorf("block %d: reported %v, lost %v", block, reported, lost)
 			}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -64,8 +65,8 @@ func problems(before, now *Census, maxAge time.Duration) []Problem {
 	add := func(kind, format string, args ...any) {
 		found = append(found, Problem{kind, fmt.Sprintf(format, args...)})
 	}
-	if lost := overlap(append(slices.Clip(before.Lost), before.unstored()...), now.Lost); len(lost) > 0 {
-		add("lost", "blocks of which no copy was found: %s", some(total(lost), lost))
+	if lost := now.Lost.Minus(now.Lost.Minus(before.Lost.Union(blockset.Of(before.unstored())))); len(lost) > 0 {
+		add("lost", "blocks of which no copy was found: %s", some(lost.Len(), lost))
 	}
 	if shards := common(before.LostLocators, now.LostLocators); len(shards) > 0 {
 		add("lost", "shards that lost locators: %s", some(uint64(len(shards)), shards))
@@ -73,8 +74,8 @@ func problems(before, now *Census, maxAge time.Duration) []Problem {
 	if shards := common(before.Scarce, now.Scarce); len(shards) > 0 {
 		add("scarce", "shards on fewer than %d hosts: %s", item.Quorum, some(uint64(len(shards)), shards))
 	}
-	if late := overlap(before.unstored(), now.unstored()); len(late) > 0 {
-		add("stale", "final blocks that are not stored: %s", some(total(late), late))
+	if late := blockset.Of(before.unstored()).Within(now.unstored()); len(late) > 0 {
+		add("stale", "final blocks that are not stored: %s", some(late.Len(), late))
 	}
 	if maxAge > 0 && now.quiet() > maxAge {
 		add("stale", "no new checkpoint for %v; check the bridge and its archive node", now.quiet())
@@ -85,36 +86,12 @@ func problems(before, now *Census, maxAge time.Duration) []Problem {
 	return found
 }
 
-// unstored returns the final blocks after the last that was found, as one span or none.
-func (c *Census) unstored() []Span {
-	first := uint64(1) // block 0 is never stored
-	if c.Stored != nil {
-		first = c.Stored.Last + 1
-	}
-	if first > c.Newest {
-		return nil
-	}
-	return []Span{{first, c.Newest}}
-}
+// unstored returns the final blocks after the last that was found. Block 0 is never stored.
+func (c *Census) unstored() blockset.Range { return blockset.Through(max(c.Stored.To, 1), c.Newest) }
 
 func (c *Census) quiet() time.Duration { return time.Duration(c.QuietSeconds) * time.Second }
 
 func (c *Census) full() bool { return c.HostsWithRoom < item.Quorum }
-
-// overlap returns the blocks that are in both of two ordered lists.
-func overlap(a, b []Span) (both []Span) {
-	for len(a) > 0 && len(b) > 0 {
-		if s := (Span{max(a[0].First, b[0].First), min(a[0].Last, b[0].Last)}); s.First <= s.Last {
-			both = append(both, s)
-		}
-		if a[0].Last < b[0].Last {
-			a = a[1:]
-		} else {
-			b = b[1:]
-		}
-	}
-	return both
-}
 
 // common returns the shards that are in both of two ordered lists.
 func common(a, b []item.Shard) []item.Shard {
@@ -122,11 +99,4 @@ func common(a, b []item.Shard) []item.Shard {
 		_, found := slices.BinarySearch(b, s)
 		return !found
 	})
-}
-
-func total(spans []Span) (blocks uint64) {
-	for _, s := range spans {
-		blocks += s.Len()
-	}
-	return blocks
 }

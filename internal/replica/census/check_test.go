@@ -134,7 +134,7 @@ func TestCheckFailsOnBlocksLostAtTheLowEndButNotOnALateStart(t *testing.T) {
 		file := func(block uint64) string { return fmt.Sprintf("bundles-%06x.", n.Sharding.Of(item.BundleKey(block))) }
 		restartWithout(t, n, file(4), file(5))
 		taker := newTaker(t, n)
-		if c, _ := take(t, taker); !slices.Equal(c.Lost, []census.Span{{First: 4, Last: 5}}) {
+		if c, _ := take(t, taker); c.Lost.String() != "4-5" {
 			t.Errorf("the lost blocks are %v, and the stored %v", c.Lost, c.Stored)
 		}
 		if got := kinds(t, taker, census.Limits{Grace: limits.Grace}); !slices.Contains(got, "lost") {

@@ -31,7 +31,7 @@ type copyOf struct {
 // count works out a census from what the members have proved.
 func (t inquiry) count(ctx context.Context, members []member, size uint64, again []uint64) *Census {
 	c := &Census{
-		Peers: len(members), Newest: size - 1, Lost: []Span{}, Copies: []int{},
+		Peers: len(members), Newest: size - 1, Copies: []int{},
 		LostLocators: []item.Shard{}, Scarce: []item.Shard{}, Crowded: []item.Shard{},
 	}
 	c.HostsWithRoom, c.QuietSeconds = t.sumVitals(members)
@@ -64,10 +64,8 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 	}
 	c.Hosts = len(hosts)
 	found := t.blocksFound(ctx, shards, size)
-	if c.Stored, c.Lost = spans(found); c.Stored != nil {
-		if first := t.firstLocated(ctx, members, c.Stored.First); first < c.Stored.First {
-			c.Lost = slices.Insert(c.Lost, 0, Span{first, c.Stored.First - 1})
-		}
+	if c.Stored = found.Span(); len(found) > 0 {
+		c.Lost = blockset.Set{{From: t.firstLocated(ctx, members, c.Stored.From), To: c.Stored.To}}.Minus(found)
 	}
 
 	holed := map[item.Shard]bool{}
@@ -77,7 +75,7 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 	c.Incomplete = slices.Compact(slices.Sorted(slices.Values(c.Incomplete)))
 	for _, span := range c.Lost {
 		for i := range min(span.Len(), uint64(t.sharding.Count())) {
-			holed[t.sharding.Of(item.BundleKey(span.First+i))] = true
+			holed[t.sharding.Of(item.BundleKey(span.From+i))] = true
 		}
 	}
 	locators := make([]int, t.sharding.Count())
@@ -137,22 +135,4 @@ func (t *Taker) sumVitals(members []member) (hostsWithRoom int, quiet int64) {
 		}
 	}
 	return len(hosts), placement.Median(seconds)
-}
-
-// spans returns the blocks from the first found to the last, and the gaps between.
-func spans(found []bool) (stored *Span, lost []Span) {
-	lost = []Span{}
-	for i, ok := range found {
-		switch block := uint64(i); {
-		case !ok:
-		case stored == nil:
-			stored = &Span{block, block}
-		default:
-			if block > stored.Last+1 {
-				lost = append(lost, Span{stored.Last + 1, block - 1})
-			}
-			stored.Last = block
-		}
-	}
-	return stored, lost
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -21,7 +22,7 @@ const (
 )
 
 // lostLocators returns the locators that a sample of heads name, and that no peer delivers.
-func (t inquiry) lostLocators(ctx context.Context, shards map[item.Shard][]copyOf, found []bool, again []uint64) (lost []item.Item) {
+func (t inquiry) lostLocators(ctx context.Context, shards map[item.Shard][]copyOf, found blockset.Set, again []uint64) (lost []item.Item) {
 	if t.maker == nil {
 		return nil
 	}
@@ -46,16 +47,13 @@ func (t inquiry) lostLocators(ctx context.Context, shards map[item.Shard][]copyO
 }
 
 // sample draws [sampledHeads] of the blocks that were found.
-func sample(found []bool) (blocks []uint64) {
+func sample(found blockset.Set) (blocks []uint64) {
 	seen := 0
-	for block, ok := range found {
-		if !ok {
-			continue
-		}
+	for block := range found.Values() {
 		if seen++; len(blocks) < sampledHeads {
-			blocks = append(blocks, uint64(block))
+			blocks = append(blocks, block)
 		} else if i := rand.IntN(seen); i < sampledHeads {
-			blocks[i] = uint64(block)
+			blocks[i] = block
 		}
 	}
 	return blocks

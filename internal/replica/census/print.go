@@ -1,6 +1,7 @@
 package census
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"strings"
@@ -24,7 +25,7 @@ func (c *Census) Print(w io.Writer) error {
 		fmt.Fprintf(t, "; too few to store a new block")
 	}
 	fmt.Fprintf(t, "\nNewest final block\t%d, for at least %v\n", c.Newest, c.quiet())
-	if c.Stored == nil {
+	if c.Stored.Len() == 0 {
 		fmt.Fprintf(t, "Stored blocks\tnone\n")
 	} else {
 		c.printStored(t)
@@ -36,8 +37,8 @@ func (c *Census) Print(w io.Writer) error {
 }
 
 func (c *Census) printStored(t io.Writer) {
-	fmt.Fprintf(t, "Stored blocks\t%v", *c.Stored)
-	if behind := total(c.unstored()); behind > 0 {
+	fmt.Fprintf(t, "Stored blocks\t%v", c.Stored)
+	if behind := c.unstored().Len(); behind > 0 {
 		fmt.Fprintf(t, "; %s behind", plural(behind, "block"))
 	}
 	fmt.Fprintln(t)
@@ -49,11 +50,32 @@ func (c *Census) printStored(t io.Writer) {
 	if len(c.Crowded) > 0 {
 		fmt.Fprintf(t, "Crowded shards\t%s; a crowd counts as one host\n", some(uint64(len(c.Crowded)), c.Crowded))
 	}
-	fmt.Fprintf(t, "Lost blocks\t%s\n", some(total(c.Lost), c.Lost))
+	fmt.Fprintf(t, "Lost blocks\t%s\n", some(c.Lost.Len(), c.Lost))
 	fmt.Fprintf(t, "Shards that lost locators\t%s\n", some(uint64(len(c.LostLocators)), c.LostLocators))
 	if c.Loading {
 		fmt.Fprintf(t, "Note\ta bridge is writing, so what seems lost may be on its way\n")
 	}
+}
+
+// MarshalJSON gives ranges of blocks by their first and last.
+func (c *Census) MarshalJSON() ([]byte, error) {
+	type span struct {
+		First uint64 `json:"first"`
+		Last  uint64 `json:"last"`
+	}
+	type rest Census
+	all := struct {
+		*rest
+		Stored *span  `json:"stored"`
+		Lost   []span `json:"lost_blocks"`
+	}{rest: (*rest)(c), Lost: []span{}}
+	if c.Stored.Len() > 0 {
+		all.Stored = &span{c.Stored.From, c.Stored.To - 1}
+	}
+	for _, r := range c.Lost {
+		all.Lost = append(all.Lost, span{r.From, r.To - 1})
+	}
+	return json.Marshal(all)
 }
 
 func plural(n uint64, noun string) string {

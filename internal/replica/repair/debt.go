@@ -100,7 +100,7 @@ func (d *debt) willTry(block uint64) bool {
 }
 
 func covers(ranges []store.Range, block uint64) bool {
-	return slices.ContainsFunc(ranges, func(r store.Range) bool { return r.From <= block && block < r.To })
+	return slices.ContainsFunc(ranges, func(r store.Range) bool { return r.Has(block) })
 }
 
 // retry puts the missed blocks first among the unread.
