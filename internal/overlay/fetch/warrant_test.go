@@ -139,6 +139,67 @@ func TestAClientThatGoesOnTracesInThreeLegs(t *testing.T) {
 	})
 }
 
+// Without the challenge it would take six: for the locator, for a token, and for the bundle.
+func TestAClientThatNoHolderKnowsTracesInFiveLegs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newPassingWorld(t).stranger()
+		if took := c.trace(1); took >= 6*oneWay {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+// stranger returns a client that has a table, at an address which no peer has proved.
+func (w *world) stranger() *tracer {
+	c := w.tracer()
+	c.trace(0)
+	time.Sleep(transport.TokenLife + time.Minute)
+	c.restart()
+	return c
+}
+
+// A peer on the internet, whose table need not agree with the pusher's, can name any client.
+func TestNoPeerChallengesAnAddressThatItsCarrierMayNotName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newPassingWorld(t)
+		carrier := transport.New(w.listen(netip.MustParseAddrPort("44.0.0.1:1"), netsim.Peer), transport.Config{})
+		defer carrier.Close()
+		for addr, want := range map[string]uint64{"44.0.1.1:1": 1, "127.4.0.1:1": 0, "10.0.0.1:1": 0, "169.254.0.1:1": 0, "100.64.0.1:1": 0, "[fd00::1]:1": 0} {
+			p := wire.Pass{Client: netip.MustParseAddrPort(addr), Block: 1, Read: wire.Read{Key: w.locator(1), To: 1}}
+			named := w.listen(p.Client, netsim.Peer).(*netsim.Conn)
+			p.Read.Warrant = carrier.Warrant(p.Read.Terms())
+			carrier.Tell(w.ranked(1)[0].Addr, p.Encode())
+			if time.Sleep(time.Second); named.Stats().ArrivedPackets != want {
+				t.Errorf("%s was sent %d packets", addr, named.Stats().ArrivedPackets)
+			}
+			named.Close()
+		}
+	})
+}
+
+// Each carrier goes by its own table, and a liar by none.
+func TestAnotherPeersChallengeDoesNotEndAPush(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newPassingWorld(t)
+		c := w.stranger()
+		for _, p := range w.peers {
+			p.behave(func(_ context.Context, q wire.Read, honest []byte) []byte {
+				if a, _, _ := wire.CutAnswer(honest); q.Warrant != nil {
+					for _, other := range w.ranked(1)[:8] {
+						if other.ID != a.Pusher {
+							p.ep.Tell(other.Addr, wire.Pass{Client: c.addr(), Block: 1, Read: q}.Encode())
+						}
+					}
+				}
+				return honest
+			})
+		}
+		if took := c.trace(1); took >= 6*oneWay {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
+
 func TestACommandThatEndsWithEachTraceComesToThreeLegs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newPassingWorld(t).tracer()
@@ -211,9 +272,13 @@ func TestAWarrantDrawsOnlyItsOwnBlockToItsOwnHostOnce(t *testing.T) {
 				time.Sleep(5 * time.Second)
 			}
 			const prefix = (passedParts - 1) * 4000
-			drawn := c.conn.Stats().ArrivedBytes - before + other.Stats().ArrivedBytes
-			if change != nil && drawn > 0 || change == nil && (drawn < item.Copies*prefix || drawn > item.Copies*prefix*5/4) {
-				t.Errorf("%s, it drew %d bytes", name, drawn)
+			drawn, sent := c.conn.Stats().ArrivedBytes-before+other.Stats().ArrivedBytes, carrier.ep.Stats().Sent
+			if change == nil {
+				drawn -= min(drawn, item.Copies*prefix)
+			}
+			// Each pass that starts no call draws a challenge of 51 bytes.
+			if challenges := uint64(10 * len(w.peers) * 51); 3*challenges > sent || change != nil && drawn > challenges || change == nil && (drawn == 0 || drawn > item.Copies*prefix/4) {
+				t.Errorf("%s, %d bytes drew %d more than are due", name, sent, drawn)
 			}
 		})
 	}
