@@ -76,6 +76,7 @@ func TestANarrowSearchGetsPastTheDead(t *testing.T) {
 	})
 }
 
+// Every new client meets them, so each is asked the way once, and never for a table.
 func TestANewClientSparesTheBootstrapPeers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, delayed(20*time.Millisecond), 100, listItem(0, 2000, someBlobs(40)...))
@@ -96,7 +97,7 @@ func TestANewClientSparesTheBootstrapPeers(t *testing.T) {
 			w.mustGet(c, 0, 0)
 			time.Sleep(time.Second)
 		}
-		if asked.Load() > 3 || c.Table().Len() < len(w.peers) {
+		if asked.Load() > int64(len(w.root.Bootstrap)) || c.Table().Len() < len(w.peers) {
 			t.Errorf("bootstrap peers got %d datagrams, and the client knows %d peers", asked.Load(), c.Table().Len())
 		}
 	})
