@@ -36,6 +36,11 @@ They can go when locators have a list.
 A block that every one of its holders calls fresh is left out, or the newest block would make some shard scarce in most censuses. A block that under five of a shard's holders claim is read from one of them.
 If it does not come, their copies of that shard are not counted.
 
+## Cost
+
+In one profile of 600 simulated peers that lose a fifth, weighing took 7.2 s where it had taken 4.8, and all of planning 36.8 s against 31.7. That includes the new list of deadlines, at 0.7 s.
+The code grew too: exact counts were added beside the rules for locators, and replaced none of them. No load on many machines has been run with them.
+
 ## Tests
 
 `TestBundlesThatOnePeerHasAreOneCopy` and `TestAClaimedBundleCountsOnlyIfItComes` in `census`; `long_test.go` in the simulation.
