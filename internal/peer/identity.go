@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
@@ -15,6 +16,7 @@ import (
 const (
 	// identityFile holds identityMagic, the key's seed and a checksum of both,
 	// twice over, so that one damaged byte does not change who the peer is.
+	// Once the folder has had a store, its tag and a checksum follow.
 	// spareFile has the same, in another sector.
 	identityFile, spareFile = "identity", "identity.spare"
 	identityMagic           = "twid\x01"
@@ -41,7 +43,7 @@ func Identity(folder disk.FS) (ed25519.PrivateKey, error) {
 		seed = make([]byte, ed25519.SeedSize)
 		rand.Read(seed)
 	}
-	sound := bytes.Repeat(encodeIdentity(seed), 2)
+	sound := encodeIdentityFile(seed, savedTag(folder))
 	if known && disk.IgnoreMissing(savedErr) == nil && !bytes.Equal(saved, sound) {
 		// Only a new peer, which has nothing to serve, needs this to work.
 		if err := disk.Replace(folder, identityFile, sound); err != nil && savedErr != nil {
@@ -52,6 +54,38 @@ func Identity(folder disk.FS) (ed25519.PrivateKey, error) {
 		_ = disk.Replace(folder, spareFile, sound) // The next start tries again.
 	}
 	return ed25519.NewKeyFromSeed(seed), nil
+}
+
+// savedTag returns the tag of the store that a peer has had, or "" for a new peer.
+func savedTag(folder disk.FS) string {
+	saved, err := disk.ReadFile(folder, identityFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return ""
+	}
+	spare, _ := disk.ReadFile(folder, spareFile)
+	return cmp.Or(decodeTag(saved), decodeTag(spare))
+}
+
+// saveTag adds a store's tag to those files of the identity that are sound. If a disk takes no writes, the next start tries again.
+func saveTag(folder disk.FS, tag string) {
+	for _, name := range []string{identityFile, spareFile} {
+		saved, _ := disk.ReadFile(folder, name)
+		if seed, ok := decodeIdentity(saved); ok && decodeTag(saved) != tag {
+			_ = disk.Replace(folder, name, encodeIdentityFile(seed, tag))
+		}
+	}
+}
+
+func encodeIdentityFile(seed []byte, tag string) []byte {
+	b := bytes.Repeat(encodeIdentity(seed), 2)
+	if tag == "" {
+		return b
+	}
+	return append(b, codec.Seal([]byte(tag))...)
+}
+
+func decodeTag(saved []byte) string {
+	return string(codec.Unseal(saved[min(len(saved), 2*identitySize):]).Rest())
 }
 
 func encodeIdentity(seed []byte) []byte { return codec.Seal(append([]byte(identityMagic), seed...)) }

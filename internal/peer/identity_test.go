@@ -83,9 +83,35 @@ func TestRemovingTheIdentityMakesANewOne(t *testing.T) {
 	}
 }
 
+func TestTheStoresTagLastsAsLongAsTheIdentity(t *testing.T) {
+	const tag = "3e3302c8-0c609e71"
+	folder := disktest.NewMem()
+	start := func() string {
+		if _, err := Identity(folder); err != nil {
+			t.Fatal(err)
+		}
+		return savedTag(folder)
+	}
+	if start() != "" {
+		t.Fatal("a new peer has a tag")
+	}
+	saveTag(folder, tag)
+	for _, name := range []string{identityFile, spareFile, identityFile} {
+		if err := folder.WriteAt(name, []byte{0}, int64(2*identitySize)); err != nil || start() != tag {
+			t.Fatalf("damage to %s lost the tag (%v)", name, err)
+		}
+	}
+	if err := folder.Remove(identityFile); err != nil || start() != "" {
+		t.Errorf("a new identity has the old tag (%v)", err)
+	}
+}
+
 func FuzzIdentity(f *testing.F) {
 	f.Add(encodeIdentity(make([]byte, 32)))
 	f.Fuzz(func(t *testing.T, in []byte) {
+		if tag := decodeTag(in); !bytes.Contains(in, []byte(tag)) {
+			t.Errorf("%x gives the tag %q", in, tag)
+		}
 		if seed, ok := decodeIdentity(in); ok && !bytes.Contains(in, encodeIdentity(seed)) {
 			t.Errorf("%x gives the seed %x", in, seed)
 		}

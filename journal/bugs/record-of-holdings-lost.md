@@ -1,4 +1,4 @@
-# Three ways to lose the record of what a peer held
+# Four ways to lose the record of what a peer held
 
 Found by a checker (a model) that had not written [the manifest](../deleting.md), by reading, and shown by tests of the store. None was released.
 
@@ -7,9 +7,13 @@ Found by a checker (a model) that had not written [the manifest](../deleting.md)
 | after a power loss the journal was removed. Confirmed items were gone, and nothing held back a retirement | a missing journal passed for an empty one | the manifest says whether the store was closed. If not, a missing journal is a lost record | `TestAJournalThatIsGoneAfterACrashIsMissed`, `TestAClosedStoreDoesWithoutItsJournal` |
 | a peer that had found none of its files began a new store. The old files were put back while it ran, and it would have retired over them | files with another tag were passed over in silence | they hold back drops and a retirement | `TestTheFilesOfAnotherStoreAreInDoubt` |
 | both files of the manifest were removed or damaged under a running peer. After a restart it could never drop again | the manifest was saved only when it changed | it is saved again when a file is missing, and at a stop | `TestARunningStoreSavesAManifestThatIsHarmed` |
+| with all of the store's files moved out, a peer retired at once, and 24 of 24 blocks were on no peer | the folder passed for new | `identity` records the store's tag. An empty folder with that tag has a lost manifest | `TestAnEmptiedFolderDoesNotPassForNew`, `FILES=store harmed_last_holder.py` |
 
 The advice for a lost manifest said that the wait ends once others have the data, which is false. It now names the way out.
 
 **Cost.** Two more fsyncs at a stop, and three at a start.
 
-**Left.** A folder from which all of the store's files are gone looks like a new disk with an old identity, so such a peer retires at once. Its folder has nothing to lose, but "others hold its data" is then untrue.
+**Why in `identity`.** A file of its own could be moved out with the rest. A folder with no identity is another peer, which has promised nothing. The bare presence of an identity would not do: a first start can crash after writing it,
+and under a new tag the old files could not be put back. Such a store still drops shards, since a drop removes only files that its new manifest names.
+
+**Left.** An earlier release's folder that is emptied before this version first opens it has no tag, and passes for new.

@@ -68,14 +68,23 @@ func (s *Store) Doubts() (doubts []Doubt) {
 	return doubts
 }
 
+// Retire says that the whole folder is to go. Doubts then cover what it held before all of the store's files were
+// taken out, if they ever were. No drop can touch that, so until then such a store works like a new one.
+func (s *Store) Retire() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.retiring = true
+	s.version.Add(1)
+}
+
 // unaccounted names the files for want of which the store cannot tell what it has held.
 func (s *Store) unaccounted() []string {
 	files := slices.Clip(s.strays().unread)
-	if s.manifest.lost.Load() {
-		files = append(files, manifestPrefix+"*")
-	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
+	if s.manifest.lost.Load() && (s.retiring || !s.manifest.emptied.Load()) {
+		files = append(files, manifestPrefix+"*")
+	}
 	if s.listErr != nil {
 		return append(files, ".")
 	} else if s.foreign != "" {

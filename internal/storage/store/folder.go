@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -143,7 +142,7 @@ func CheckFolder(fsys disk.FS, config Config) error {
 	return err
 }
 
-// openFolder checks that the files in fsys are of this network, or draws a new tag.
+// openFolder checks that the files in fsys are of this network, or finds a tag for an empty folder.
 func openFolder(fsys disk.FS, config Config) (folder, error) {
 	f, err := findFolder(fsys)
 	if err != nil {
@@ -154,14 +153,19 @@ func openFolder(fsys disk.FS, config Config) (folder, error) {
 	if f.tag == "" {
 		var b [4]byte
 		rand.Read(b[:])
-		f.tag, f.salt = fmt.Sprintf("%s%x", prefix, b), salt(binary.BigEndian.Uint32(b[:]))
-		f.journalFile = f.journalOf(folderVersion)
+		if f.tag = config.Tag; !strings.HasPrefix(f.tag, prefix) {
+			f.tag = fmt.Sprintf("%s%x", prefix, b)
+		}
+		f.salt, f.journalFile = salt(parseHex(f.tag[len(prefix):])), f.journalOf(folderVersion)
 	}
 	if f.sharding = config.Sharding; !strings.HasPrefix(f.tag, prefix) {
 		return folder{}, ErrOtherNetwork
 	}
 	return f, nil
 }
+
+// Tag returns the network and the salt, which are in the names of the store's files.
+func (f *folder) Tag() string { return f.tag }
 
 // parseHex reads digits that filePattern has matched.
 func parseHex(digits string) uint32 {

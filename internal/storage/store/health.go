@@ -106,7 +106,7 @@ func (s *Store) checkFolder() error {
 			err = cmp.Or(err, s.strand(g.id))
 		}
 	}
-	if err == nil && !s.manifest.lost.Load() {
+	if err == nil && (!s.manifest.lost.Load() || len(s.manifest.others(found.manifests)) == 0) {
 		s.checked = &check{s.Version(), found.digest}
 	}
 	return cmp.Or(probeErr, err)

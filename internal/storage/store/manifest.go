@@ -67,7 +67,7 @@ func readRuns(r *codec.Reader) (set blockset.Set) {
 // become of the bytes. Only a drop takes anything from it.
 //
 // It is saved before the journal forgets a write, so the two together name every confirmed bundle.
-// Only the store's writer uses it, but for lost.
+// Only the store's writer uses it, but for lost and emptied.
 type manifest struct {
 	*folder
 	// pages has, under id/pageTables, a record for each table: id%pageTables and the bytes of its holding.
@@ -77,6 +77,8 @@ type manifest struct {
 	dirty bool
 	// lost says that an earlier manifest is missing or unreadable, or its journal was missing, so the store may have held anything.
 	lost atomic.Bool
+	// emptied says that it was lost along with every other file. So this one is complete for the files that it names.
+	emptied atomic.Bool
 	// journaled says that a journal may have writes that the files lack. It is false once a store is closed.
 	journaled bool
 
@@ -111,6 +113,12 @@ func (m *manifest) set(id tableID, h holding) {
 }
 
 func (m *manifest) add(id tableID, h holding) { m.set(id, m.holding(id).and(h)) }
+
+// names reports whether it has all of a table's files.
+func (m *manifest) names(t *table) bool {
+	own := m.holding(t.id).files
+	return !slices.ContainsFunc(t.files(), func(f segment) bool { return indexOf(own, f.gen) < 0 && indexOf(own, f.gen&^standIn) < 0 })
+}
 
 // maxGrowth bounds what a new file or bundle adds to a manifest.
 const maxGrowth = 32
@@ -148,13 +156,16 @@ func (m *manifest) tables() iter.Seq[tableID] {
 const manifestHeadSize = sumSize + 4 + 1
 
 // The bits of the last byte of that head.
-const lostBit, journaledBit = 1, 2
+const lostBit, journaledBit, emptiedBit = 1, 2, 4
 
 // encode returns a checksum, the length that it covers, those bits, and the pages.
 func (m *manifest) encode() []byte {
 	b := make([]byte, manifestHeadSize, manifestHeadSize+m.size)
 	if m.lost.Load() {
 		b[manifestHeadSize-1] |= lostBit
+		if m.emptied.Load() {
+			b[manifestHeadSize-1] |= emptiedBit
+		}
 	}
 	if m.journaled {
 		b[manifestHeadSize-1] |= journaledBit
@@ -167,17 +178,17 @@ func (m *manifest) encode() []byte {
 	return b
 }
 
-// merge adds the holdings in a manifest's file, if it is sound.
-func (m *manifest) merge(b []byte) (lost, sound bool) {
+// merge adds the holdings in a manifest's file, if it is sound, and returns its bits.
+func (m *manifest) merge(b []byte) (bits byte, sound bool) {
 	if len(b) < manifestHeadSize {
-		return false, false
+		return 0, false
 	}
 	size := int64(binary.BigEndian.Uint32(b[sumSize:]))
 	if size < manifestHeadSize || size > int64(len(b)) {
-		return false, false
+		return 0, false
 	}
 	if _, ok := m.salt.unseal(b[:size]); !ok {
-		return false, false
+		return 0, false
 	}
 	for pages := codec.NewReader(b[manifestHeadSize:size]); pages.Len() > 0 && pages.Err() == nil; {
 		page := tableID(pages.Uvarint())
@@ -189,7 +200,7 @@ func (m *manifest) merge(b []byte) (lost, sound bool) {
 		}
 	}
 	m.journaled = m.journaled || b[manifestHeadSize-1]&journaledBit != 0
-	return b[manifestHeadSize-1]&lostBit != 0, true
+	return b[manifestHeadSize-1], true
 }
 
 // mergeVersion4 is merge for the file in which version 4 listed its bundles.

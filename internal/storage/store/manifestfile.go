@@ -17,16 +17,27 @@ const manifestPrefix = "roll."
 type manifestCopy struct {
 	name string
 	size int
+	// bits are those that it had when it was read.
+	bits byte
 }
 
+func (c manifestCopy) emptied() bool { return c.bits&emptiedBit != 0 }
+
+// crashed reports whether the copy is complete only together with the journal of its time.
+func (c manifestCopy) crashed() bool { return c.bits&(lostBit|journaledBit) == journaledBit }
+
 // openManifest reads all the manifests of a folder. One of an earlier version is given its files.
-func openManifest(f *folder, found listing) *manifest {
+// openedBefore says that this version has saved one there.
+func openManifest(f *folder, found listing, openedBefore bool) *manifest {
 	m := &manifest{folder: f, pages: map[tableID][]byte{}}
 	whole, sound, damaged := m.read(found.manifests)
 	// Version 4 had none if it had no bundles, and earlier versions never. Version 5 saves one before any other file.
-	first := len(sound) == 0 && !found.current && !slices.Contains(found.manifests, f.manifestOfVersion4())
-	// A journal that cannot be read becomes a file of salvage.
-	m.lost.Store(!whole && !first || m.journaled && !found.hasJournal && len(found.salvage) == 0)
+	blank := len(sound) == 0 && !found.current && !slices.Contains(found.manifests, f.manifestOfVersion4())
+	first, emptied := blank && !openedBefore, slices.ContainsFunc(sound, manifestCopy.emptied)
+	// A journal that cannot be read becomes a file of salvage. In a folder that was emptied, the journal may be a new one.
+	noJournal := m.journaled && !found.hasJournal && len(found.salvage) == 0 || emptied && slices.ContainsFunc(sound, manifestCopy.crashed)
+	m.lost.Store(!whole && !first || noJournal)
+	m.emptied.Store(!noJournal && (emptied || blank && openedBefore && len(found.data) == 0))
 	if !found.current {
 		for _, file := range found.data {
 			if file.gen == 0 {
@@ -58,10 +69,10 @@ func (m *manifest) read(names []string) (whole bool, sound, damaged []manifestCo
 		}
 		if name == m.manifestOfVersion4() {
 			whole = m.mergeVersion4(b) || whole
-		} else if lost, ok := m.merge(b); ok {
-			whole, sound = whole || !lost, append(sound, manifestCopy{name, len(b)})
+		} else if bits, ok := m.merge(b); ok {
+			whole, sound = whole || bits&lostBit == 0, append(sound, manifestCopy{name, len(b), bits})
 		} else {
-			damaged = append(damaged, manifestCopy{name, len(b)})
+			damaged = append(damaged, manifestCopy{name: name, size: len(b)})
 		}
 	}
 	return whole, sound, damaged
@@ -77,8 +88,8 @@ func (m *manifest) regain(names []string) bool {
 	if !m.lost.Load() {
 		return false
 	}
-	whole, _, _ := m.read(m.others(names))
-	return whole
+	whole, sound, _ := m.read(m.others(names))
+	return whole && (!m.emptied.Load() || !slices.ContainsFunc(sound, manifestCopy.crashed))
 }
 
 // reserve makes room in the files for so many more files and bundles, so that the journal can be emptied on a full disk.

@@ -120,3 +120,64 @@ func TestAFullFileIsFollowedByAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptiedFolderDoesNotPassForNew(t *testing.T) {
+	for _, c := range []struct {
+		name             string
+		crashed, restart bool
+		back             string // the prefix of the files that return
+		waits            bool
+	}{
+		{name: "nothing returns", back: "none", restart: true, waits: true},
+		{name: "all returns to a running store"},
+		{name: "all returns to a stopped store", restart: true},
+		{name: "the bundles return", back: "bundles", restart: true, waits: true},
+		{name: "a manifest returns that needs its journal", crashed: true, back: "roll", waits: true},
+		{name: "the same, to a stopped store", crashed: true, back: "roll", restart: true, waits: true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			m, old, mem, config := newMaker(100), disktest.NewMem(), disktest.NewMem(), testConfig
+			items, s := m.blocks(0, 16, 500, 2), open(t, old, roomy)
+			if must(t, s.Put(items)); !c.crashed {
+				must(t, s.Close())
+			}
+			old, config.Tag = old.PowerLoss(nil), s.Tag()
+			start := func() {
+				var err error
+				s, err = tryOpen(mem, roomy, config)
+				must(t, err)
+			}
+			start()
+			must(t, s.Put(m.blocks(16, 32, 500, 2)))
+			mem = mem.PowerLoss(nil)
+			start()
+			if err := s.Drop(1); err != nil || len(s.Doubts()) > 0 {
+				t.Fatalf("it does not work like a new store: %v, %v", err, s.Doubts())
+			}
+			if s.Retire(); s.Stats().Unaccounted == "" {
+				t.Fatal("it could retire")
+			}
+			if c.restart {
+				must(t, s.Close())
+			}
+			for name := range mustList(t, old) {
+				if strings.HasPrefix(name, c.back) && (c.restart || !strings.HasPrefix(name, "journal")) {
+					data, err := disk.ReadFile(old, name)
+					must(t, errors.Join(err, disk.Replace(mem, name, data)))
+				}
+			}
+			if c.restart {
+				start()
+			}
+			if must(t, s.Tidy()); c.back == "bundles" && !errors.Is(s.Drop(2), ErrUnproved) {
+				t.Error("it drops a shard that is partly back")
+			}
+			if s.Retire(); (len(s.Doubts()) > 0) != c.waits {
+				t.Fatalf("the doubts are %v", s.Doubts())
+			}
+			if !c.waits {
+				servesAll(t, s, items)
+			}
+		})
+	}
+}
