@@ -107,6 +107,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [keyless-node](keyless-node.md) | A node with a folder holds no key, and no key follows from a seed |
 | [two histories](two-histories.md) | A block below the pin verifies only through the pin, and the link is published first |
 | [ledger](ledger.md) | A model beside the contracts lets a small machine start at any block |
+| [index-format](index-format.md) | Signed tables of terms, cut into pages, give state, histories and absence at any block |
 
 ## The gateway and the command line
 

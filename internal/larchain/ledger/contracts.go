@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/larchain/tracewell/internal/api/abi"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
@@ -116,15 +115,4 @@ func appendArguments(b []byte, args []any) []byte {
 		b = append(b, head[:]...)
 	}
 	return append(b, tail...)
-}
-
-// Names returns a dictionary of common interfaces, the ledger's contracts, and then any more ABIs.
-func Names(more ...[]byte) (*abi.Dictionary, error) {
-	names := abi.NewDictionary()
-	for _, text := range append([][]byte{ABI()}, more...) {
-		if err := names.Add(text); err != nil {
-			return nil, err
-		}
-	}
-	return names, nil
 }

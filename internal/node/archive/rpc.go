@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/larchain/tracewell/internal/api/abi"
 	"github.com/larchain/tracewell/internal/api/gateway"
 	"github.com/larchain/tracewell/internal/api/view"
 	"github.com/larchain/tracewell/internal/base/jsonrpc"
@@ -22,7 +23,7 @@ const maxMined = 2000
 // that a [Remote] reads. Hosts are the names by which the archive may be
 // called, besides localhost and IP addresses.
 func (a *Archive) Handler(hosts ...string) http.Handler {
-	names, err := ledger.Names()
+	names, err := abi.Load(ledger.ABI())
 	if err != nil {
 		panic(err) // it is part of the program
 	}
