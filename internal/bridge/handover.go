@@ -61,6 +61,9 @@ func (s *shuffler) handOver(ctx context.Context, p *parcel, to team) {
 	h.wrap()
 	defer func() { h.out.Close() }()
 	err := h.run(ctx)
+	for _, c := range p.claims {
+		s.vitals.update(func(v *vitals) { v.returned += uint64(len(c.records)) })
+	}
 	if err == nil || ctx.Err() != nil || errors.Is(err, errUnusable) {
 		return
 	}

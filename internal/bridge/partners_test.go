@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"log/slog"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"strings"
@@ -87,5 +88,46 @@ func TestManyPartnersOnUnevenMachines(t *testing.T) {
 			t.Error("the bridges outstayed the load")
 		}
 		n.wantHosts("copies", n.copies(), n.all(), item.Copies)
+	})
+}
+
+var coldSeed = flag.Uint64("cold", 0, "a seed for TestRealPartnersOnColdPathsAndFullProcessors, which takes minutes")
+
+// Every peer and bridge is real, so this has what the model assumes: that honest owners and their deputies agree.
+func TestRealPartnersOnColdPathsAndFullProcessors(t *testing.T) {
+	if *coldSeed == 0 {
+		t.Skip("it needs -cold")
+	}
+	const hosts, perHost, partners = 30, 3, 8
+	var (
+		random, processors = rand.New(rand.NewPCG(*coldSeed, 0)), make([]processor, hosts)
+		offers             atomic.Int64
+	)
+	simulate(t, layout{
+		peers: hosts * perHost, perHost: perHost, blocks: 50 * partners, blockScale: 0.3, shardBits: 8, age: time.Minute,
+		behaviours: slices.Repeat([]workload.Behaviour{workload.Forget, workload.Stall, workload.Drip, workload.Junk, workload.Deny}, hosts*perHost/30),
+		configure: func(i int, cfg *peer.Config) {
+			if i%perHost == 0 {
+				processors[i/perHost] = processor{cfg.Verifier, make(chan struct{}, 1), time.Duration((1 + random.Float64()) * 900e6)}
+			}
+			cfg.Verifier, cfg.NoMirrors = processors[i/perHost], true
+		},
+		onOffer: func(context.Context, int) (transport.Response, bool) {
+			offers.Add(1)
+			return transport.Response{}, false
+		},
+	}, func(t *testing.T, n *network) {
+		n.sim.SetModel(tunnels{netsim.Cold(loadedMachines{}, 3*time.Second)})
+		began, runs := time.Now(), n.share(partners, partners)
+		n.await(runs, 30*time.Minute)
+		var items, returned uint64
+		for _, r := range runs {
+			items, returned = items+uint64(len(r.receipts)), returned+r.Status().Returned
+		}
+		t.Logf("stored in %v, ended in %v; %d offers; %d of %d items returned",
+			lastStored(runs).Sub(began).Round(time.Second), time.Since(began).Round(time.Second), offers.Load(), returned, items)
+		if returned > items/10 {
+			t.Error("owners and deputies disagree")
+		}
 	})
 }

@@ -62,6 +62,7 @@ type Status struct {
 	Peers     int    `json:"peers" gauge:"Peers that it knows of."`
 	Receipts  uint64 `json:"receipts" counter:"Receipts that it has saved."`
 	Lost      uint64 `json:"lost_blocks" counter:"Blocks that it has published again, since no copy was left."`
+	Returned  uint64 `json:"returned_items" counter:"Items that a partner was handed and left unsettled, for another to place."`
 }
 
 // Health implements [metrics.Status].
@@ -84,7 +85,7 @@ type vitals struct {
 	// finalAt is when the newest block came, and storedAt when one was stored.
 	// waitingSince is when a block last came while none was waiting.
 	finalAt, storedAt, waitingSince time.Time
-	receipts, lost                  uint64
+	receipts, lost, returned        uint64
 	// failing holds the first error of each call to the source that is being repeated.
 	failing map[*sourceFailure]struct{}
 	stuck   shortage
@@ -107,7 +108,7 @@ func (b *Bridge) Status() Status {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	s := Status{
-		Version: b.cfg.Version, State: Storing, Final: p.Final, Peers: b.table.Len(), Receipts: v.receipts, Lost: v.lost,
+		Version: b.cfg.Version, State: Storing, Final: p.Final, Peers: b.table.Len(), Receipts: v.receipts, Lost: v.lost, Returned: v.returned,
 		FinalAge: int64(time.Since(v.finalAt).Seconds()), StoredAge: int64(time.Since(v.storedAt).Seconds()),
 	}
 	s.Stored, s.Waiting = p.count(&b.cfg)
