@@ -63,7 +63,11 @@ func (m *model) startPartner(ctx context.Context, index int) {
 		return transport.Response{Body: reply}
 	})})
 	close(ready)
-	m.tb.Cleanup(func() { p.endpoint.Close(); receiver.Close() })
+	m.tasks.Go(func() {
+		<-ctx.Done()
+		p.endpoint.Close()
+		receiver.Close()
+	})
 	m.tasks.Go(func() { p.build(ctx) })
 }
 

@@ -49,6 +49,7 @@ type layout struct {
 	shardBits     uint8   // default 6
 	model         netsim.Model
 	age           time.Duration // at which the test begins; default 10 s
+	tick          time.Duration // on which packets move; default 1 ms
 	// behaviours is that of the last peers; the rest are honest.
 	behaviours []workload.Behaviour
 	capacity   func(peer int) int64
@@ -99,7 +100,7 @@ func start(tb testing.TB, l layout) *network {
 	if l.model == nil {
 		l.model = netsim.Uniform{Path: netsim.Path{Delay: 2 * time.Millisecond}}
 	}
-	n := &network{layout: l, tb: tb, sim: netsim.New(l.model, 1), peers: make([]*peer.Peer, l.peers)}
+	n := &network{layout: l, tb: tb, sim: netsim.NewCoarse(l.model, 1, max(l.tick, time.Millisecond)), peers: make([]*peer.Peer, l.peers)}
 	n.archive = must(archive.Open(tb.Context(), archive.Config{
 		Seed: 1, Blocks: uint64(l.blocks), BlockScale: l.blockScale, StateScale: l.blockScale * l.blockScale, Keys: l.attesters,
 	}))

@@ -104,7 +104,7 @@ func TestRealPartnersOnColdPathsAndFullProcessors(t *testing.T) {
 		offers             atomic.Int64
 	)
 	simulate(t, layout{
-		peers: hosts * perHost, perHost: perHost, blocks: 50 * partners, blockScale: 0.3, shardBits: 8, age: time.Minute,
+		peers: hosts * perHost, perHost: perHost, blocks: 50 * partners, blockScale: 0.3, shardBits: 8, age: time.Minute, tick: 50 * time.Millisecond,
 		behaviours: slices.Repeat([]workload.Behaviour{workload.Forget, workload.Stall, workload.Drip, workload.Junk, workload.Deny}, hosts*perHost/30),
 		configure: func(i int, cfg *peer.Config) {
 			if i%perHost == 0 {
