@@ -46,9 +46,9 @@ func (pl *planner) opinionOf(id transport.ID, expecting bool) opinion {
 	p := pl.listing[i]
 	o := opinion(p.proof)
 	switch atWork := !p.idleAt(backfill); {
-	case p.standing != working:
+	case p.standing != working, p.lags(pl.now):
 		return o | passedOver
-	case p.lags(pl.now), atWork && (p.trails || !p.prompt() || !p.behind.IsZero()):
+	case atWork && (p.trails || !p.prompt() || !p.behind.IsZero()):
 		return o | pending | lagging
 	case atWork, expecting:
 		return o | pending

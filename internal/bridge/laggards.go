@@ -15,13 +15,18 @@ func (pl *planner) markLaggards() {
 	if !pl.pressed[backfill] || pl.now.Sub(pl.storedAt[backfill]) < max(minPatience, pl.storedAt[backfill].Sub(pl.fedAt))/2 {
 		return
 	}
-	var atWork []*peer
+	var (
+		atWork []*peer
+		others int // an owner has dealings with few of the table's peers
+	)
 	for _, p := range pl.listing {
 		if !p.idleAt(backfill) && p.standing == working {
 			atWork = append(atWork, p)
+		} else if p.signs || p.standing != working {
+			others++
 		}
 	}
-	if len(atWork)*laggardsOneIn > len(pl.listing) {
+	if len(atWork)*laggardsOneIn > len(atWork)+others {
 		return
 	}
 	for _, p := range atWork {

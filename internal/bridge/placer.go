@@ -110,7 +110,7 @@ func (p *placer) run(ctx context.Context) error {
 		}
 		for _, l := range do.stored {
 			if l.countStored(); l.stray {
-				<-p.shuffler.strays
+				p.shuffler.strays.Release(1)
 			}
 		}
 		for _, l := range do.settled {

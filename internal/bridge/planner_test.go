@@ -336,3 +336,54 @@ func TestALotWaitsForALaggardThatNobodyCanStandInFor(t *testing.T) {
 		}
 	}
 }
+
+// An owner offers to a few dozen of the table's peers. If all of those are slow, that is the network's pace.
+func TestAnOwnerOutOfRoomLeavesBehindOnlyAFewOfItsOwnPeers(t *testing.T) {
+	const peers = 2000
+	m := newModel(1)
+	for i := range peers {
+		m.addPeer(m.random.Uint64(), i, honestly)
+	}
+	for range 20 {
+		m.addLot(m.random.Uint64()>>7, backfill)
+	}
+	pl, now := newPlanner(history.ByAddress, m.random), time.Unix(1e9, 0)
+	pl.meet(newDirectory(m.contacts, peers), now)
+	pl.add(m.lots, now)
+	pl.press(backfill, true)
+	pl.tick(now.Add(minPatience))
+	if slices.ContainsFunc(pl.listing, func(p *peer) bool { return p.lags(pl.now) }) {
+		t.Error("all of its peers are laggards")
+	}
+}
+
+func TestLatePeersCostOnlySoManyStandIns(t *testing.T) {
+	const peers, lots = 2000, 400
+	m := newModel(1)
+	for i := range peers {
+		m.addPeer(m.random.Uint64(), i, honestly)
+	}
+	for range lots {
+		m.addLot(m.random.Uint64()>>7, backfill)
+	}
+	pl, now := newPlanner(history.ByAddress, m.random), time.Unix(1e9, 0)
+	pl.meet(newDirectory(m.contacts, peers), now)
+	pl.add(m.lots, now)
+	queued := func() (size int) {
+		for _, l := range m.lots {
+			size += l.size * len(l.placings)
+		}
+		return size
+	}
+	before := queued()
+	const waited = 10 * time.Minute
+	for end := now.Add(waited); now.Before(end); now = now.Add(time.Second) {
+		for _, o := range pl.take(wideBudget(4 << 20)).offers {
+			pl.conclude(outcome{offer: o, answer: tooBusy}, now)
+		}
+		pl.tick(now)
+	}
+	if added, most := queued()-before, 2*(mostStandIns+int(waited.Seconds())*standInTrickle); added > most {
+		t.Errorf("%d MB were queued, and %d MB more since every peer was busy", before>>20, added>>20)
+	}
+}

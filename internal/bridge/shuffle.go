@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,8 +34,8 @@ type shuffler struct {
 	parcels   atomic.Int64 // that are out
 	// answered is when partners were last excused, and placed when this bridge last stored anything itself, as times since started.
 	answered, placed atomic.Int64
-	replays          chan struct{} // has a value for each bundle that is being replayed here
-	strays           chan struct{} // has a value for each lot that counts toward maxStrays
+	replays          chan struct{}       // has a value for each bundle that is being replayed here
+	strays           *semaphore.Weighted // counts up to maxStrays
 	tasks            sync.WaitGroup
 
 	// proofs has the [proof] of each signer that this bridge has examined, and that has passed.
@@ -57,7 +58,7 @@ func (p *partner) usable() bool { return !p.dropped.Load() && !p.absent.Load() }
 func newShuffler(b *Bridge) *shuffler {
 	s := &shuffler{
 		Bridge: b, started: time.Now(), unfetched: semaphore.NewWeighted(maxUnfetched), partners: make([]partner, len(b.cfg.Partners)),
-		replays: make(chan struct{}, runtime.GOMAXPROCS(0)), strays: make(chan struct{}, maxStrays), checks: make(chan struct{}, maxOffers),
+		replays: make(chan struct{}, runtime.GOMAXPROCS(0)), strays: semaphore.NewWeighted(maxStrays), checks: make(chan struct{}, maxOffers),
 	}
 	s.allowance.Store(firstExams * itemsPerExam)
 	return s
@@ -121,8 +122,11 @@ func (s *shuffler) place(ctx context.Context, p *parcel) {
 		return
 	}
 	s.handOver(ctx, p, team{owner: p.deputy, deputy: p.owner})
-	for _, l := range p.lots() {
-		if l.stray = true; !beat.Send(ctx, s.strays, struct{}{}) || !beat.Send(ctx, s.placer.arrivals, []*lot{l}) {
+	for lots := range slices.Chunk(p.lots(), maxStrays) {
+		for _, l := range lots {
+			l.stray = true
+		}
+		if s.strays.Acquire(ctx, int64(len(lots))) != nil || !beat.Send(ctx, s.placer.arrivals, lots) {
 			return
 		}
 	}
