@@ -164,6 +164,15 @@ func (l *lot) move(p *peer, s stage) {
 	}
 }
 
+// markStale has the lot taken out of the queues in which it is no longer to be offered.
+func (l *lot) markStale() {
+	for _, at := range l.placings {
+		if at.stage == dropped || at.stage == queued && l.settled {
+			at.peer.stale[l.priority] = true
+		}
+	}
+}
+
 func (l *lot) sign(p *peer, batch *admit.Cutter) {
 	l.move(p, sound)
 	l.placings[l.find(p)] = placing{p, sound, batch, p.lapses}

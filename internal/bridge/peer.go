@@ -3,6 +3,7 @@ package bridge
 import (
 	"iter"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -88,6 +89,7 @@ type peer struct {
 	pullers  []*peer
 
 	queues [priorities][]*lot
+	stale  [priorities]bool // the queue may have lots that are dropped or settled
 	open   [priorities]int  // offers
 	listed [priorities]bool // as ready, as unfed, or as waiting at its host
 	late   int              // open offers that have outlasted patience
@@ -95,8 +97,6 @@ type peer struct {
 	behind time.Time
 	// overdue says that this has outlasted patience and a pause.
 	overdue bool
-	// deferred says that copies of stored lots wait in its queue until the planner resumes them.
-	deferred bool
 	// trails says that a lot in whose core it is has been stored without it, since it last had nothing to take.
 	trails bool
 	// lagsUntil is when it ceases to be a laggard: one of a few slow peers that have brought a backfill to a stop.
@@ -146,6 +146,20 @@ func (p *peer) queued(pr priority) iter.Seq[*lot] {
 			}
 		}
 	}
+}
+
+// prune takes the lots out of a queue that are no longer to be offered.
+func (p *peer) prune(pr priority) {
+	if !p.stale[pr] {
+		return
+	}
+	p.stale[pr], p.queues[pr] = false, slices.DeleteFunc(p.queues[pr], func(l *lot) bool {
+		gone := l.settled || l.stage(p) == dropped
+		if gone {
+			l.move(p, untried)
+		}
+		return gone
+	})
 }
 
 func (p *peer) queuedBytes() (size int) {

@@ -10,7 +10,7 @@ import (
 // them later. So stand-ins are paid for by receipts, as gRPC's retries are by calls that succeed.
 const (
 	// standInShare is how many bytes must be signed for, to earn one for a stand-in.
-	standInShare = 16
+	standInShare = 8
 	// mostStandIns is the bytes that may be saved up, and that a bridge starts with: a first wave's worth.
 	mostStandIns = minWave
 	// standInTrickle, in bytes a second, is earned by waiting. So hosts that stay busy only delay a lot.
