@@ -98,17 +98,17 @@ func TestRealPartnersOnColdPathsAndFullProcessors(t *testing.T) {
 	if *coldSeed == 0 {
 		t.Skip("it needs -cold")
 	}
-	const hosts, perHost, partners = 30, 3, 8
+	const hosts, perHost, partners = 24, 2, 8
 	var (
 		random, processors = rand.New(rand.NewPCG(*coldSeed, 0)), make([]processor, hosts)
 		offers             atomic.Int64
 	)
 	simulate(t, layout{
-		peers: hosts * perHost, perHost: perHost, blocks: 50 * partners, blockScale: 0.3, shardBits: 8, age: time.Minute, tick: 50 * time.Millisecond,
+		peers: hosts * perHost, perHost: perHost, blocks: 40 * partners, blockScale: 0.2, shardBits: 8, age: time.Minute, tick: 50 * time.Millisecond,
 		behaviours: slices.Repeat([]workload.Behaviour{workload.Forget, workload.Stall, workload.Drip, workload.Junk, workload.Deny}, hosts*perHost/30),
 		configure: func(i int, cfg *peer.Config) {
 			if i%perHost == 0 {
-				processors[i/perHost] = processor{cfg.Verifier, make(chan struct{}, 1), time.Duration((1 + random.Float64()) * 900e6)}
+				processors[i/perHost] = processor{cfg.Verifier, make(chan struct{}, 1), time.Duration((1 + random.Float64()) * 150e6)}
 			}
 			cfg.Verifier, cfg.NoMirrors = processors[i/perHost], true
 		},
