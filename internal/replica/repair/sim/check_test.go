@@ -172,8 +172,12 @@ func (w *world) everyHostHas(shard item.Shard) bool {
 	}
 	return !slices.ContainsFunc(w.nodes, func(n *node) bool {
 		lacking := r.published &^ r.unreachable &^ held[n.host]
-		// It keeps 6% free, and needs eight others that copy to drop anything but a mirror.
-		stuck := w.bytes(lacking) > n.capacity*94/100-n.used+n.notice.Counts.MirrorBytes && len(serving) <= item.Copies
+		// It keeps 4% free, or 6% to take a shard, and needs eight others that copy to drop anything but a mirror.
+		usable := n.capacity * 94 / 100
+		if n.notice.Standing(shard).State.Owns() {
+			usable = n.capacity * 96 / 100
+		}
+		stuck := w.bytes(lacking) > usable-n.used+n.notice.Counts.MirrorBytes && len(serving) <= item.Copies
 		return n.counts(shard) && n.behaviour != squat && lacking != 0 && !stuck
 	})
 }
