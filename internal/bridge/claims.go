@@ -1,7 +1,6 @@
 package bridge
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"maps"
@@ -85,10 +84,13 @@ func (h *handover) absorb(ctx context.Context, receipts []admit.Receipt) {
 type hearing struct {
 	*claim
 	region region
-	// places counts the peers that have one, and absent are those whose hosts have not signed for all of it.
-	places int
+	// places counts the peers that have one, and corePlaces those of them in the inner core.
+	places, corePlaces int
+	// absent are those whose hosts have not signed for all of it.
 	absent []transport.Contact
 }
+
+func (c hearing) inCore(peer transport.Contact) bool { return uint64(peer.ID)^c.point <= c.region.core }
 
 // near reports whether this bridge might have chosen a signer itself.
 func (c hearing) near(s *signer) bool {
@@ -120,6 +122,9 @@ func (h *handover) hear(d *directory, c *claim) hearing {
 	at := hearing{claim: c, region: d.ample(c.point)}
 	for peer := range at.region.places(c.point, h.cfg.Root.Hosts) {
 		host := h.table.Host(peer)
+		if at.inCore(peer) {
+			at.corePlaces++
+		}
 		if at.places++; slices.ContainsFunc(c.signed, func(list []uint16) bool {
 			return !slices.ContainsFunc(list, func(i uint16) bool { return h.signers[i].listed && h.signers[i].host == host })
 		}) {
@@ -155,12 +160,21 @@ func (h *handover) judge(ctx context.Context) (left outlook, err error) {
 	}
 	opinions := h.consult(ctx, hearings)
 	doubted := h.examine(ctx, hearings, opinions)
-	if err := cmp.Or(h.sampleSigners(ctx, hearings), h.sampleExcuses(ctx, hearings, opinions)); err != nil {
+	// Samples are of just the lots that are about to count, or a decoy could pass for all that follow it.
+	due := slices.DeleteFunc(slices.Clone(hearings), func(c hearing) bool {
+		stored, _ := h.weigh(c, opinions, doubted)
+		return c.counted || stored != yes
+	})
+	borneOut, err := h.sample(ctx, due, opinions)
+	if err != nil {
 		return left, err
 	}
 	h.claims = h.claims[:0]
 	for _, c := range hearings {
 		stored, settled := h.weigh(c, opinions, doubted)
+		if !c.counted && !borneOut {
+			stored, settled = min(stored, later), min(settled, later)
+		}
 		if stored == yes && !c.counted || settled == yes {
 			c.countStored()
 			h.advance()
@@ -187,7 +201,7 @@ const (
 	yes
 )
 
-// weigh finds whether a lot is stored and whether it is settled. The doubted signers may yet count.
+// weigh finds whether a lot is stored and whether it is settled, if its samples pass. The doubted signers may yet count.
 func (h *handover) weigh(c hearing, opinions map[transport.ID]opinion, doubted map[*signer]bool) (stored, settled finding) {
 	enough := func(hosts int) finding {
 		switch {
@@ -198,11 +212,9 @@ func (h *handover) weigh(c hearing, opinions map[transport.ID]opinion, doubted m
 		}
 		return no
 	}
-	if stored, settled = enough(item.Quorum), yes; !h.signersTrial.passed() || h.doubtsExcuses {
-		stored, settled = min(stored, later), later
-	}
+	stored, settled = enough(item.Quorum), yes
 	for _, peer := range c.absent {
-		switch o, inCore := opinions[peer.ID], uint64(peer.ID)^c.point <= c.region.core; {
+		switch o, inCore := opinions[peer.ID], c.inCore(peer); {
 		case o.is(passedOver):
 		case o.is(lagging), !inCore && o.is(pending):
 			settled = min(settled, later)

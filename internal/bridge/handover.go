@@ -46,8 +46,6 @@ type handover struct {
 	advanced time.Time
 
 	signersTrial, excusesTrial trial
-	// doubtsExcuses says that the deputy has passed over most of the peers, and its trial has not ended.
-	doubtsExcuses bool
 }
 
 // handOver has an owner place a parcel's lots, and returns once it can do no more for those that are left.

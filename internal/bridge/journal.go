@@ -61,7 +61,11 @@ func openJournal(cfg *Config, v *vitals) (*journal, error) {
 	return j, nil
 }
 
+// record drops every entry once ctx has ended, so that no block is counted after one of its receipts was dropped.
 func (j *journal) record(ctx context.Context, e entry) {
+	if ctx.Err() != nil {
+		return
+	}
 	select {
 	case j.entries <- e:
 	case <-ctx.Done():

@@ -50,6 +50,16 @@ func (t *trial) run(sample func() verdict) error {
 	return nil
 }
 
+// sample reports whether some lots may count as stored. Only refutations carry over from other lots' samples.
+func (h *handover) sample(ctx context.Context, due []hearing, opinions map[transport.ID]opinion) (borneOut bool, err error) {
+	h.signersTrial, h.excusesTrial = min(h.signersTrial, 0), min(h.excusesTrial, 0)
+	if excused, err := h.sampleExcuses(ctx, due, opinions); !excused {
+		return false, err
+	}
+	err = h.sampleSigners(ctx, due)
+	return h.signersTrial.passed(), err
+}
+
 // sampleSigners reads random items back from random signers. That finds out an owner whose deputy lies too.
 func (h *handover) sampleSigners(ctx context.Context, hearings []hearing) error {
 	return h.signersTrial.run(func() verdict {
@@ -63,32 +73,39 @@ func (h *handover) sampleSigners(ctx context.Context, hearings []hearing) error 
 	})
 }
 
-// sampleExcuses offers items to random peers that the deputy has passed over, if those have most of the parcel's
-// places. That finds out a team which leaves everything to accomplices who pass every check.
-func (h *handover) sampleExcuses(ctx context.Context, hearings []hearing, opinions map[transport.ID]opinion) error {
+// sampleExcuses reports whether the places that have not signed may be done without. If they are most of all, or of
+// the inner core, it offers items to random ones that the deputy has passed over. That finds out a team which leaves everything
+// to accomplices who pass every check. No offer can refute that a peer is slow, so at most half of the core may lag.
+func (h *handover) sampleExcuses(ctx context.Context, hearings []hearing, opinions map[transport.ID]opinion) (excused bool, err error) {
 	var (
-		places  int
-		excused []func() verdict
+		places, core, absentCore, laggingCore int
+		offers                                []func() verdict
 	)
 	for _, c := range hearings {
-		places += c.places
+		places, core = places+c.places, core+c.corePlaces
 		for _, peer := range c.absent {
-			if opinions[peer.ID].is(passedOver) && !c.counted {
-				excused = append(excused, func() verdict {
+			if c.inCore(peer) {
+				absentCore++
+			}
+			if opinions[peer.ID].is(passedOver) {
+				offers = append(offers, func() verdict {
 					return h.callPeer(ctx, c.held(0), func(rec *item.Record) verdict { return h.refuteExcuse(ctx, peer, rec) })
 				})
+			} else if c.inCore(peer) {
+				laggingCore++
 			}
 		}
 	}
-	if 2*len(excused) <= places {
-		h.doubtsExcuses = false
-		return nil
+	switch {
+	case 2*laggingCore > core:
+		return false, nil
+	case 2*len(offers) <= places && 2*absentCore <= core:
+		return true, nil
 	}
-	err := h.excusesTrial.run(func() verdict { return excused[rand.IntN(len(excused))]() })
-	if h.doubtsExcuses = !h.excusesTrial.passed(); err != nil {
+	if err = h.excusesTrial.run(func() verdict { return offers[rand.IntN(len(offers))]() }); err != nil {
 		h.partners[h.to.deputy].dropped.Store(true)
 	}
-	return err
+	return h.excusesTrial.passed(), err
 }
 
 // refuteExcuse returns refuted if a peer takes an item and passes its check, and otherwise passed.
