@@ -12,6 +12,9 @@ Each of these had blocks counted as stored with no honest holder of some item. I
 
 **Fix.** Samples are of just the lots that are about to count, and only refutations carry over. While over half of those lots' core places lag, none counts.
 
+**Cost.** In the model of 100 machines, on two seeds, a bridge's blocks were stored at the same second, with as many calls. Small parcels pay, since two failed peers are most of one lot's core, and an offer to a staller takes 10 s.
+`TestManyPartnersOnUnevenMachines`, whose parcels have a lot or two, stored all in 95, 122 and 128 s with 1,569 to 1,666 offers. Before, that was 80, 90 and 114 s, and 1,378 to 1,548. The rule on lagging never applied there.
+
 **What was not done.** Offering an item to a lagging peer would refute nothing: an honest slow peer may well take one item, and an overload would then drop honest teams.
 Judging each lot by itself would catch a team that cheats on one item. With a fifth of the peers lying, about one lot in a hundred has most of its places passed over, so nearly every large parcel would cost further offers. That was computed, not run.
 
