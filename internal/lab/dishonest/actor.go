@@ -36,8 +36,9 @@ type Actor struct {
 	config   Config
 	sharding item.Sharding
 	lying    atomic.Bool
-	puller   *puller  // of a peer that clogs
-	boaster  *boaster // of a peer that misroutes
+	puller   *puller     // of a peer that clogs
+	boaster  *boaster    // of a peer that misroutes
+	replays  *replayConn // likewise
 
 	mu     sync.Mutex
 	random *rand.Rand
@@ -64,7 +65,8 @@ func Infect(p *peer.Config, c Config) *Actor {
 		p.Conn = newDripConn(p.Conn, a.isLured, a.lead)
 	case workload.Misroute:
 		a.boaster = newBoaster(p.Conn, p.Key, a.sharding)
-		p.Conn = a.boaster.shared
+		a.replays = &replayConn{Conn: a.boaster.shared, actor: a}
+		p.Conn = a.replays
 	case workload.Clog:
 		a.puller = newPuller(a, p.Conn, p.Key)
 		p.Conn = a.puller.shared

@@ -13,8 +13,8 @@ import (
 	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
-// misroute replaces the contacts in every reply that has some.
-func (a *Actor) misroute(_ context.Context, x exchange) []byte {
+// misroute replaces the contacts in every reply that has some, and replays warrants.
+func (a *Actor) misroute(ctx context.Context, x exchange) []byte {
 	a.boaster.meet(x)
 	reply := x.resp.Body
 	if nearest, err := wire.DecodeNearest(x.req.Body); err == nil {
@@ -37,6 +37,9 @@ func (a *Actor) misroute(_ context.Context, x exchange) []byte {
 		return wire.Observation{Addr: a.config.Dead(0), Dialers: a.around(uint64(a.intN(math.MaxInt))<<1, wire.MaxDialers)}.Encode()
 	}
 	if read, err := wire.DecodeRead(x.req.Body); err == nil {
+		if read.Warrant != nil {
+			a.replays.replay(ctx, x, read)
+		}
 		return reworded(reply, func(answer *wire.Answer) {
 			point := a.sharding.Point(a.sharding.Of(read.Key))
 			if answer.Status == wire.StatusNotHere { // it invents pointers

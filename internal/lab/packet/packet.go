@@ -4,6 +4,7 @@ package packet
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -49,8 +50,29 @@ func Body(b []byte) []byte {
 	return b[requestOffset:min(len(b), requestOffset+int(binary.BigEndian.Uint16(b[requestOffset-2:])))]
 }
 
-// ClearToken takes the token out of a datagram that has a request.
-func ClearToken(b []byte) { clear(b[tokenOffset:][:8]) }
+// WithBody returns a copy of a datagram, with another request of the same length.
+func WithBody(b, body []byte) []byte {
+	b = slices.Clone(b)
+	copy(Body(b), body)
+	return b
+}
+
+// afterBody returns what follows the request in a datagram: padding, or a warrant with a certificate.
+func afterBody(b []byte) []byte {
+	if body := Body(b); body != nil {
+		return b[requestOffset+len(body):]
+	}
+	return nil
+}
+
+// IsCertified reports whether a datagram is an ask with a certificate.
+func IsCertified(b []byte) bool { return len(afterBody(b)) > 0 && afterBody(b)[0] != 0 }
+
+// ClearProof takes the token and any certificate out of a datagram that has a request.
+func ClearProof(b []byte) {
+	clear(b[tokenOffset:][:8])
+	clear(afterBody(b))
+}
 
 // Piece returns which of how many pieces of a reply a datagram is. The total is 0 if it holds none.
 func Piece(b []byte) (number, total uint16) {

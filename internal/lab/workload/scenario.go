@@ -58,6 +58,7 @@ type Scenario struct {
 	ReturnAfter     Seconds     `json:"return_after_s"`
 	NoMirrors       bool        `json:"no_mirrors,omitempty"`
 	MirrorFault     MirrorFault `json:"mirror_fault,omitempty"`
+	NotaryFault     NotaryFault `json:"notary_fault,omitempty"`
 	HeadStart       bool        `json:"head_start,omitempty"`
 	LoadSettle      Seconds     `json:"load_settle_s,omitempty"` // 0: no limit
 	ClientAge       Seconds     `json:"client_age_s,omitempty"`
@@ -126,6 +127,9 @@ func (s *Scenario) Validate() error {
 	spell(&p, "network", &s.Network, LAN, WAN, Cities)
 	if s.MirrorFault != "" {
 		spell(&p, "mirror_fault", &s.MirrorFault, MirrorsDeleted, MirrorsFalse)
+	}
+	if s.NotaryFault != "" {
+		spell(&p, "notary_fault", &s.NotaryFault, NotariesUnnamed, NotariesDead, NotariesLying)
 	}
 	p.add(s.Dishonest.Validate())
 	for i := range s.Events {

@@ -18,10 +18,11 @@ import (
 // A light client keeps three things between runs, each as its own byte string.
 // None is trusted: a false one costs time, and never changes an answer.
 
-// The versions of the formats. Bans of version 1 have no keys, those of 2 an address for each, and those of 3 no counts of lies. All still load.
+// The versions of the formats. Bans of version 1 have no keys, those of 2 an address for each, and those of 3 no counts of lies.
+// Routes of version 3 have no certificates. All still load.
 const (
 	bansVersion   = 4
-	routesVersion = 3
+	routesVersion = 4
 	blobsVersion  = 1
 )
 
@@ -137,7 +138,7 @@ func (f *Fetcher) LoadBans(scope Scope, saved []byte) error {
 	return r.Finish()
 }
 
-// SaveRoutes returns a light client's table, its tokens and the round trips that it has measured.
+// SaveRoutes returns a light client's table, its tokens and certificates, and the round trips that it has measured.
 func (f *Fetcher) SaveRoutes() []byte {
 	b := f.table.Append(nil)
 	f.directory.mu.Lock()
@@ -145,7 +146,7 @@ func (f *Fetcher) SaveRoutes() []byte {
 		b = appendTime(b, at)
 	}
 	f.directory.mu.Unlock()
-	b = f.enlistment.append(codec.AppendBytes(b, f.cfg.Endpoint.Tokens()))
+	b = f.appendCertificates(codec.AppendBytes(b, f.cfg.Endpoint.Tokens()))
 	f.experience.mu.Lock()
 	defer f.experience.mu.Unlock()
 	for _, t := range f.experience.timed {
@@ -158,7 +159,7 @@ func (f *Fetcher) SaveRoutes() []byte {
 
 // LoadRoutes adds saved routes to a light client's.
 func (f *Fetcher) LoadRoutes(saved []byte) error {
-	r := unseal(saved, routesVersion)
+	r := unseal(saved, 3, routesVersion)
 	f.table.Load(r)
 	f.directory.mu.Lock()
 	for i := range f.directory.copied {
@@ -166,7 +167,11 @@ func (f *Fetcher) LoadRoutes(saved []byte) error {
 	}
 	f.directory.mu.Unlock()
 	tokens := r.Bytes()
-	f.enlistment.load(r)
+	if r.Err() == nil && saved[0] == 3 { // 12 bytes and two times, which nothing needs
+		_, _, _ = r.Take(12), r.Uvarint(), r.Uvarint()
+	} else {
+		f.loadCertificates(r)
+	}
 	for r.Len() > 0 {
 		if e, rtt := wire.ReadEntries(r, nil), r.Int(math.MaxInt32); r.Err() == nil && len(e) == 1 {
 			f.experience.time(timing{e[0].Contact, time.Duration(rtt) * time.Microsecond, e[0].Place, e[0].Settled})

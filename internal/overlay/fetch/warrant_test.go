@@ -21,7 +21,9 @@ import (
 const (
 	oneWay = 40 * time.Millisecond
 	// passedParts of a block of the toy chain are what its locator needs.
-	passedParts = 20
+	passedParts   = 20
+	prefixSize    = (passedParts - 1) * 4000
+	challengeSize = 51
 )
 
 func (listVerifier) PartsFor(locator item.Key, _ uint64, head []byte) int {
@@ -34,8 +36,14 @@ func (listVerifier) PartsFor(locator item.Key, _ uint64, head []byte) int {
 func (listVerifier) PartsAfter(uint64, []byte) int { return passedParts }
 
 // newPassingWorld has fast peers at one site, and two blocks with their locators.
-func newPassingWorld(t *testing.T) *world {
-	w := newWorld(t, delayed(oneWay), 40, listItem(0, 4000, someBlobs(30)...), listItem(1, 4000, someBlobs(30)...))
+func newPassingWorld(t *testing.T) *world { return newPassingWorldOf(t, 2) }
+
+func newPassingWorldOf(t *testing.T, blocks uint64) *world {
+	var items []item.Item
+	for block := range blocks {
+		items = append(items, listItem(block, 4000, someBlobs(30)...))
+	}
+	w := newWorld(t, delayed(oneWay), 40, items...)
 	near := hint.From([hint.Size]byte{3: byte(oneWay / time.Millisecond)})
 	near.Settled, near.Uplink = true, hint.SpeedOf(100_000_000/8)
 	for _, p := range w.peers {
@@ -44,7 +52,7 @@ func newPassingWorld(t *testing.T) *world {
 			p.table.SetHint(other.Contact, near)
 		}
 	}
-	for block := range uint64(2) {
+	for block := range blocks {
 		holder := w.place(block, w.ranked(block)[:8])[0]
 		locator := *holder.held[item.BundleKey(block)]
 		locator.Key, locator.Parts = w.locator(block), locator.Parts[:1]
@@ -114,10 +122,11 @@ func (c *tracer) trace(block uint64) time.Duration {
 	return time.Since(start)
 }
 
-// age makes enough traces to enlist with every peer.
+// age makes enough traces for each block's pusher to have kept the client's token.
 func (c *tracer) age() {
 	for range 30 {
 		c.trace(0)
+		c.trace(1)
 		time.Sleep(20 * time.Second)
 	}
 }
@@ -167,7 +176,7 @@ func TestNoPeerChallengesAnAddressThatItsCarrierMayNotName(t *testing.T) {
 		for addr, want := range map[string]uint64{"44.0.1.1:1": 1, "127.4.0.1:1": 0, "10.0.0.1:1": 0, "169.254.0.1:1": 0, "100.64.0.1:1": 0, "[fd00::1]:1": 0} {
 			p := wire.Pass{Client: netip.MustParseAddrPort(addr), Block: 1, Read: wire.Read{Key: w.locator(1), To: 1}}
 			named := w.listen(p.Client, netsim.Peer).(*netsim.Conn)
-			p.Read.Warrant = carrier.Warrant(p.Read.Terms())
+			p.Read.Warrant = carrier.Warrant(p.Read.Terms(), transport.IPv4)
 			carrier.Tell(w.ranked(1)[0].Addr, p.Encode())
 			if time.Sleep(time.Second); named.Stats().ArrivedPackets != want {
 				t.Errorf("%s was sent %d packets", addr, named.Stats().ArrivedPackets)
@@ -202,7 +211,9 @@ func TestAnotherPeersChallengeDoesNotEndAPush(t *testing.T) {
 
 func TestACommandThatEndsWithEachTraceComesToThreeLegs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newPassingWorld(t).tracer()
+		w := newPassingWorld(t)
+		w.notarize(truthful)
+		c := w.tracer()
 		for range 50 {
 			c.trace(0)
 			c.restart()
@@ -246,40 +257,53 @@ func TestAWarrantDrawsOnlyItsOwnBlockToItsOwnHostOnce(t *testing.T) {
 		"for another block":   func(_ *world, p *wire.Pass) { p.Block = 0 },
 		"for another locator": func(w *world, p *wire.Pass) { p.Block, p.Read.Key = 0, w.locator(0) },
 		"with fewer blobs":    func(_ *world, p *wire.Pass) { p.Read.Have = nil },
+		"for another place":   func(_ *world, p *wire.Pass) { p.Read.Place = hint.Place{} },
 		"as another call":     func(_ *world, p *wire.Pass) { p.Read.Warrant.Call++ },
 		"much later":          func(*world, *wire.Pass) { time.Sleep(3 * time.Minute) },
 		"with a later time":   func(_ *world, p *wire.Pass) { p.Read.Warrant.Made++ },
 		"signed by its carrier": func(w *world, p *wire.Pass) {
-			p.Read.Warrant = w.peers[0].ep.Warrant(p.Read.Terms())
+			certificate := p.Read.Warrant.Certificate
+			p.Read.Warrant = w.peers[0].ep.Warrant(p.Read.Terms(), transport.IPv4)
+			p.Read.Warrant.Certificate = certificate
 		},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			w := newPassingWorld(t)
-			c := w.tracer()
-			c.age()
-			p := wire.Pass{Client: c.addr(), Block: 1, Read: wire.Read{Key: w.locator(1), Known: 2, To: 1, Have: []wire.ShortHash{7}}}
-			p.Read.Warrant = c.ep.Warrant(p.Read.Terms())
-			if change != nil {
-				change(w, &p)
-			}
-			other := w.listen(victim, netsim.Peer).(*netsim.Conn)
-			defer other.Close()
-			before, carrier := c.conn.Stats().ArrivedBytes, w.client()
-			for range 10 {
-				for _, peer := range w.peers {
-					carrier.ep.Tell(peer.Addr, p.Encode())
+		for _, proof := range []string{"a kept token", "a certificate"} {
+			synctest.Test(t, func(t *testing.T) {
+				w := newPassingWorld(t)
+				if proof == "a certificate" {
+					w.notarize(truthful)
 				}
-				time.Sleep(5 * time.Second)
-			}
-			const prefix = (passedParts - 1) * 4000
-			drawn, sent := c.conn.Stats().ArrivedBytes-before+other.Stats().ArrivedBytes, carrier.ep.Stats().Sent
-			if change == nil {
-				drawn -= min(drawn, item.Copies*prefix)
-			}
-			// Each pass that starts no call draws a challenge of 51 bytes.
-			if challenges := uint64(10 * len(w.peers) * 51); 3*challenges > sent || change != nil && drawn > challenges || change == nil && (drawn == 0 || drawn > item.Copies*prefix/4) {
-				t.Errorf("%s, %d bytes drew %d more than are due", name, sent, drawn)
-			}
-		})
+				c := w.tracer()
+				if c.trace(0); proof == "a kept token" {
+					c.age()
+				}
+				time.Sleep(time.Minute)
+				p := wire.Pass{Client: c.addr(), Block: 1, Read: wire.Read{Key: w.locator(1), Known: 2, To: 1, Have: []wire.ShortHash{7}, Place: w.peers[0].hint.Place}}
+				p.Read.Warrant = c.ep.Warrant(p.Read.Terms(), transport.IPv4)
+				if change != nil {
+					change(w, &p)
+				}
+				other := w.listen(victim, netsim.Peer).(*netsim.Conn)
+				defer other.Close()
+				port := w.listen(netip.AddrPortFrom(c.addr().Addr(), 99), netsim.Peer).(*netsim.Conn)
+				defer port.Close()
+				before, carrier := c.conn.Stats().ArrivedBytes, w.client()
+				for range 10 {
+					for _, peer := range w.peers {
+						carrier.ep.Tell(peer.Addr, p.Encode())
+					}
+					if time.Sleep(5 * time.Second); p.Client != victim {
+						p.Client = netip.AddrPortFrom(p.Client.Addr(), 99)
+					}
+				}
+				drawn, sent := int(c.conn.Stats().ArrivedBytes-before+other.Stats().ArrivedBytes+port.Stats().ArrivedBytes), int(carrier.ep.Stats().Sent)
+				t.Logf("%s, with %s: %d passes of %d bytes drew %d, and %d packets at a third address", name, proof, 10*len(w.peers), sent, drawn, other.Stats().ArrivedPackets)
+				// Each pass that starts no call draws a challenge.
+				challenges := 10 * len(w.peers) * challengeSize
+				if 3*challenges > sent || change != nil && drawn > challenges || change == nil && (drawn < prefixSize || drawn-challenges > 2*prefixSize*9/8) {
+					t.Fail()
+				}
+			})
+		}
 	}
 }

@@ -180,7 +180,7 @@ func (w *world) startPeer(c transport.Contact, key ed25519.PrivateKey, all []tra
 	p := &testPeer{Contact: c, table: table, held: map[item.Key]*item.Record{}}
 	table.Merge(wire.Slice{}, all)
 	mux := &wire.Mux{}
-	p.ep = transport.New(w.listen(c.Addr, netsim.Peer), transport.Config{Key: key, Handler: mux})
+	p.ep = transport.New(w.listen(c.Addr, netsim.Peer), transport.Config{Key: key, Handler: mux, Notaries: notaryKeys()})
 	f := fetch.New(fetch.Config{Root: w.root, Endpoint: p.ep, Verifier: listVerifier{}, Table: table, Log: w.log})
 	p.keeper = pointer.NewKeeper(item.Sharding(w.root.ShardBits), w.root.Hosts)
 	mux.Handle(p.keeper, pointer.Types...)

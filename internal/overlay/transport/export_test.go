@@ -7,5 +7,7 @@ import (
 
 // HoldLapsedToken leaves a caller that has heard from a peer long ago, and must pay.
 func (e *Endpoint) HoldLapsedToken(from netip.AddrPort) {
-	e.keepToken(from, 1, time.Now().Add(-TokenLife))
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.tokens.Put(pack(from), hold(1, time.Now().Add(-TokenLife)))
 }

@@ -44,7 +44,11 @@ func serveClass(_ context.Context, req transport.Request) transport.Response {
 }
 
 // Every caller is a stranger that expects a third of its reply at once, and gives up after two seconds.
-func TestGoodputStaysFlatWhenTheUplinkIsTheLimit(t *testing.T) {
+func TestGoodputStaysFlatWhenTheUplinkIsTheLimit(t *testing.T) { goodputStaysFlat(t, false) }
+
+func TestGoodputStaysFlatWhenCallersHaveCertificates(t *testing.T) { goodputStaysFlat(t, true) }
+
+func goodputStaysFlat(t *testing.T, certified bool) {
 	const size, replies = 130_000, 100
 	for _, c := range []struct {
 		up   netsim.Rate
@@ -54,7 +58,8 @@ func TestGoodputStaysFlatWhenTheUplinkIsTheLimit(t *testing.T) {
 			up, load := c.up*netsim.Mbit, c.load
 			n := netsim.New(slowPeer{link(100, netsim.Path{Delay: 30 * time.Millisecond, Loss: 0.003}), up}, 1)
 			var handled atomic.Int64
-			server := start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+			notary := start(t, n, clientAddr, transport.Config{}, nil)
+			server := start(t, n, serverAddr, transport.Config{Notaries: [][32]byte{notary.Key()}, Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 				handled.Add(1)
 				return serveClass(ctx, req)
 			})}, nil)
@@ -64,7 +69,10 @@ func TestGoodputStaysFlatWhenTheUplinkIsTheLimit(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 				defer cancel()
 				caller, began := start(t, n, crowdAddr(i), transport.Config{}, nil), time.Now()
-				if _, err := caller.Do(ctx, transport.Contact{Addr: serverAddr}, transport.Ask{Body: sized(size), Expect: size / 3, Class: transport.Client}); err == nil {
+				if certified {
+					caller.Hold(transport.IPv4, notary.Certify(crowdAddr(i).Addr(), caller.Key()), began)
+				}
+				if _, err := caller.Do(ctx, transport.Contact{ID: server.ID(), Addr: serverAddr}, transport.Ask{Body: sized(size), Expect: size / 3, Class: transport.Client}); err == nil {
 					mu.Lock()
 					defer mu.Unlock()
 					waits = append(waits, time.Since(began))

@@ -5,6 +5,7 @@
 package way
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -34,7 +35,17 @@ const LongestShortlist = 48
 // then those nearer the point who may hold it though their hints do not say so.
 // Where the hints know too little, it is the nearest hosts.
 func Shortlist(t *routing.Table, point uint64) []hint.Entry {
+	return shortlist(t, t.Walk(point, hint.Depth))
+}
+
+// Others returns the [Shortlist] of a table that had its own peer, without that peer. A holder's own shortlist names another in its place.
+func Others(t *routing.Table, point uint64, self hint.Entry) []hint.Entry {
 	walk := t.Walk(point, hint.Depth)
+	at, _ := slices.BinarySearchFunc(walk, uint64(self.ID)^point, func(e hint.Entry, distance uint64) int { return cmp.Compare(uint64(e.ID)^point, distance) })
+	return slices.DeleteFunc(shortlist(t, slices.Insert(walk, at, self)), func(e hint.Entry) bool { return e.ID == self.ID })
+}
+
+func shortlist(t *routing.Table, walk []hint.Entry) []hint.Entry {
 	durable, mirrors := hint.Holders(walk, t.Host)
 	if len(durable) == item.Copies {
 		passed := slices.DeleteFunc(walk[:slices.Index(walk, durable[item.Copies-1])], func(e hint.Entry) bool { return e.Sound() })

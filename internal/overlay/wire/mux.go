@@ -21,6 +21,7 @@ const (
 	TypeBlobs   Type = 0x05
 	TypePass    Type = 0x06
 	TypeKeep    Type = 0x07
+	TypeCertify Type = 0x10
 )
 
 // A Mux is a handler that routes requests by their first byte, which it leaves

@@ -10,12 +10,15 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// MaxPassedHave is the most blobs that a read with a warrant can name. That many fit a [Pass].
-const MaxPassedHave = 240
+// MaxPassedHave is the most blobs that a read with a warrant can name. That many fit a [Pass], and any read beside a certificate.
+const MaxPassedHave = 228
 
 func appendWarrant(b []byte, t *transport.Warrant, place hint.Place) []byte {
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(append(b, t.Key[:]...), t.Call), t.Made)
-	return hint.Hint{Place: place}.Append(append(b, t.Signature[:]...))
+	if b = (hint.Hint{Place: place}).Append(append(b, t.Signature[:]...)); t.Certificate != nil {
+		b = t.Certificate.Append(b)
+	}
+	return b
 }
 
 func readWarrant(r *codec.Reader) (*transport.Warrant, hint.Place) {
@@ -27,11 +30,16 @@ func readWarrant(r *codec.Reader) (*transport.Warrant, hint.Place) {
 	if h != (hint.Hint{Place: h.Place}) {
 		r.Fail("more than a place")
 	}
+	if r.Len() > 0 {
+		t.Certificate = transport.ReadCertificate(r)
+	}
 	return t, h.Place
 }
 
 // Terms returns what the warrant of a locator's read signs.
-func (q Read) Terms() []byte { return Read{Key: q.Key, Known: q.Known, To: 1, Have: q.Have}.Encode() }
+func (q Read) Terms() []byte {
+	return hint.Hint{Place: q.Place}.Append(Read{Key: q.Key, Known: q.Known, To: 1, Have: q.Have}.Encode())
+}
 
 // Bundle returns the read that the warrant of a locator's read stands for.
 func (q Read) Bundle(block uint64, parts int) Read {

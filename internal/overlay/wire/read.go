@@ -121,8 +121,8 @@ func DecodeRead(body []byte) (q Read, err error) {
 		q.Have = append(q.Have, ShortHash(r.Uint32()))
 	}
 	if warrant {
-		if q.Warrant, q.Place = readWarrant(r); q.Key.Kind != item.Locator || count > MaxPassedHave {
-			r.Fail("a warrant for no locator, or with too many blobs")
+		if q.Warrant, q.Place = readWarrant(r); q.Key.Kind != item.Locator {
+			r.Fail("a warrant for no locator")
 		}
 	} else if q.Named && r.Len() > 0 {
 		if q.Skip = r.Int(transport.MaxReply); q.Skip == 0 {

@@ -22,13 +22,17 @@ func (r *Root) WithBootstrap(entries ...string) (*Root, error) {
 func (r *Root) addBootstrap(entries []string) error {
 	for _, entry := range entries {
 		entry = strings.TrimSpace(entry)
-		host, port, err := net.SplitHostPort(entry)
-		number, portErr := strconv.ParseUint(port, 10, 16)
-		odd := strings.ContainsFunc(host, func(c rune) bool { return c == ' ' || !unicode.IsPrint(c) })
-		if err != nil || portErr != nil || number == 0 || host == "" || odd {
+		if !isHostPort(entry) {
 			return fmt.Errorf("bootstrap address %q is not HOST:PORT", entry)
 		}
 		r.Bootstrap = append(r.Bootstrap, entry)
 	}
 	return nil
+}
+
+func isHostPort(entry string) bool {
+	host, port, err := net.SplitHostPort(entry)
+	number, portErr := strconv.ParseUint(port, 10, 16)
+	odd := strings.ContainsFunc(host, func(c rune) bool { return c == ' ' || !unicode.IsPrint(c) })
+	return err == nil && portErr == nil && number != 0 && host != "" && !odd
 }

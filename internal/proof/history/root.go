@@ -31,6 +31,7 @@ type Root struct {
 	Hosts     HostRule
 	// Bootstrap holds untrusted addresses of peers, as HOST:PORT.
 	Bootstrap []string
+	Notaries  []Notary
 
 	attesters []ed25519.PublicKey
 	quorum    int
@@ -58,6 +59,7 @@ type rootFile struct {
 	// The default is left out, so that releases which lack the field can read the file.
 	PeersPerHost *int     `json:"peers_per_host,omitempty"`
 	Bootstrap    []string `json:"bootstrap"`
+	Notaries     []string `json:"notaries,omitempty"`
 	Attesters    []string `json:"attesters"`
 	Quorum       int      `json:"quorum"`
 	Pin          struct {
@@ -75,6 +77,9 @@ func (r *Root) Marshal() []byte {
 	}
 	if r.Hosts.peers != 0 {
 		f.PeersPerHost = &r.Hosts.peers
+	}
+	for _, n := range r.Notaries {
+		f.Notaries = append(f.Notaries, n.String())
 	}
 	for _, key := range r.attesters {
 		f.Attesters = append(f.Attesters, fmt.Sprintf("%#x", []byte(key)))
@@ -153,7 +158,7 @@ func parseRootJSON(text []byte) (f rootFile, err error) {
 	return f, err
 }
 
-func (r *Root) readNetwork(f rootFile) error {
+func (r *Root) readNetwork(f rootFile) (err error) {
 	if f.ShardBits < 1 || f.ShardBits > maxShardBits {
 		return fmt.Errorf(`"shard_bits" is %d, but must be from 1 to %d`, f.ShardBits, maxShardBits)
 	}
@@ -162,6 +167,9 @@ func (r *Root) readNetwork(f rootFile) error {
 			return fmt.Errorf(`"peers_per_host" is %d, but must be from 1 to %d`, *n, maxPeersPerHost)
 		}
 		r.Hosts = r.Hosts.WithPeersPerHost(*n)
+	}
+	if r.Notaries, err = ParseNotaries(f.Notaries); err != nil {
+		return err
 	}
 	return r.addBootstrap(f.Bootstrap)
 }
