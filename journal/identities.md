@@ -46,7 +46,7 @@ The places past the inner core use the duty that the radius had: they are filled
 | ask only the 24 farthest in the core, as the radius did | 24 IDs at its edge would keep every honest newcomer from being asked. It is now 128, and an owner of more hosts than that can still do it |
 | leave peers past the bound out of a client's search | names that a liar invents on an honest host would hide that holder. So a flood lengthens the search for a hash that nobody has: about 1,100 peers, computed for 16,384 IDs among 200 |
 
-Invented names can also rank before an honest peer on its own host. The peer therefore pings its rivals, and keeps its places unless all answer. Other tables that hold such names pass it over until their next copy of that slice.
+Invented names can also rank before an honest peer on its own host. So [only names that have answered are ranked](bugs/invented-names-use-up-a-bound.md).
 
 ## What went, and what stayed
 

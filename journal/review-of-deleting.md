@@ -6,7 +6,7 @@ By a model that wrote none of [the rule](deleting.md) or [the bound](identities.
 
 | fault | state |
 | --- | --- |
-| [invented names used up every host's bound](bugs/invented-names-use-up-a-bound.md), so a bridge wrote only to liars | fixed for bridges. In peers' tables it is the known issue `invented-names` |
+| [invented names used up every host's bound](bugs/invented-names-use-up-a-bound.md), so a bridge wrote only to liars | fixed |
 | [a journal that is gone after a crash, another store's files, and a manifest that is harmed under a running peer](bugs/record-of-holdings-lost.md) | fixed |
 | a folder with none of the store's files passes for new, and retires: 24 of 24 blocks were on no peer | [fixed](bugs/record-of-holdings-lost.md) |
 | on a full disk, nothing said that a retirement waited for missing data | `/health` says so. The command still cannot |

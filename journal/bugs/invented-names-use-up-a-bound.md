@@ -7,12 +7,14 @@ A bridge takes a name that two copies share. After about one survey in 30, no ho
 
 **Cause.** Who counts is decided over the whole table, from names that nobody had tested. Before the bound, a false slice spoilt only itself.
 
-**Fix.** After each survey, a bridge pings those that count on each host that is past its bound (`Table.VetRivals`). A silent one goes, with its host's unanswered names in that slice, so a survey takes at most 16 more rounds however many names are invented.
+**Fix.** The table ranks only names that have answered. The others fill what is left of a host's bound, first those that counted before. Peers and bridges ping the names that would count if they answered. `status` calls every peer anyway.
+A first fix had bridges remove silent names. That left peers' tables without a given victim a ninth of the time, with 32 liars among 232.
 
-**Tests.** `TestInventedNamesKeepNoTruePeerFromCounting`, `TestInventedNamesKeepNoHostFromGettingBlocks`.
+**Why not count every name that has not answered.** An owner would then gain by ignoring pings. As it is, no host ever has more than its bound.
 
-**Cost.** Four pings in each survey for a host that is past its bound, and 4.5 s for each round in which one is silent. None in a network that keeps the bound.
+**Tests.** `TestInventedNamesKeepNoTruePeerFromCounting`, `TestInventedNamesKeepNoHostFromGettingBlocks`, `TestInventedNamesKeepNoPeerFromCountingInPeersTables`, `TestANameThatHasNeverAnsweredDisplacesNobody`.
 
-**Left.** Peers' tables and `status` do not vet names on other hosts. A peer takes up to a quarter of a copy untested, until its next copy of that slice, and passes over those hosts meanwhile. With 32 liars among 232, a table did not count a given victim 11% of the time, and at worst 4 of 11 victims at once (`invented-names`). Nobody has tried to get a drop that way.
-Having such names answer a ping first would close it, at about 6 pings a host for each peer that joins a network of 20 peers a host with a bound of 4. That was not built.
-Two liars who are both drawn for a slice can still leave honest peers out of that sixteenth for one survey.
+**Cost.** About four pings, once, from each peer to each host that is past its bound. While invented names are in a table, up to 16 a host every 30 s. None in a network that keeps the bound.
+
+**Left.** A peer that is new to a table, on a host whose bound invented names have filled, counts only once it has answered. A client pings nobody for this: it reads from peers past the bound too.
+Liars who are the sources of a slice can still leave honest peers out of that sixteenth until its next copy.

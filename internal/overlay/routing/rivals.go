@@ -2,60 +2,101 @@ package routing
 
 import (
 	"context"
+	"net/netip"
+	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 )
 
-// maxRivalPings is how many pings [Table.VetRivals] has open at once.
-const maxRivalPings = 1024
+const (
+	// A survey waits for its pings, so it has many open at once. A peer waits for none.
+	surveyPings, backgroundPings = 1024, 32
+	// silentPause is how long a peer leaves names alone once some were silent. A lost ping and an invented name look the same.
+	silentPause = 30 * time.Second
+)
 
-// VetRivals pings the peers that count on each host which is past its bound, until all of those have answered.
-// Names that liars invent in one slice would otherwise keep the true peers of every slice from counting.
-//
-// A silent one leaves the table with the unanswered names of its host in the same slice of a survey. The
-// same sources gave those, and could as well have left them out. So there are at most as many rounds as slices.
+// VetRivals pings the names that contend for the bound of a host, until the lowest that answer have it.
+// It is for after a survey, and so also removes the names that it has given up, which the next survey can bring back.
 func (t *Table) VetRivals(ctx context.Context, c Caller) {
-	answered := map[transport.Contact]bool{}
-	for ctx.Err() == nil {
-		t.mu.RLock()
-		hosts, in := t.largeHosts(), t.tally()
-		t.mu.RUnlock()
-		var rivals []transport.Contact
-		for _, peers := range hosts {
-			for _, p := range peers {
-				if t.counts(in, p) && !answered[p] {
-					rivals = append(rivals, p)
-				}
-			}
+	for g := range t.vet(ctx, c, surveyPings) {
+		if ctx.Err() == nil {
+			t.update(g.slice, nil, func(o transport.Contact) bool { return t.groupOf(o) == g && !t.answered[o] })
 		}
-		if len(rivals) == 0 {
+	}
+}
+
+// KeepVetted pings as [Table.VetRivals] does whenever there is need, until ctx ends. It removes nobody.
+func (t *Table) KeepVetted(ctx context.Context, c Caller) {
+	for {
+		select {
+		case <-ctx.Done():
 			return
+		case <-t.challenged:
 		}
-		live := pingAll(ctx, c, rivals)
-		for i, p := range rivals {
-			answered[p] = live[i]
-		}
-		for i, p := range rivals {
-			if s := wire.SliceOf(uint64(p.ID), SurveyBits); !live[i] && ctx.Err() == nil && t.Has(p) {
-				t.update(s, nil, func(o transport.Contact) bool { return s.Contains(o.ID) && t.Host(o) == t.Host(p) && !answered[o] })
+		for len(t.vet(ctx, c, backgroundPings)) > 0 {
+			if beat.Sleep(ctx, silentPause) != nil {
+				return
 			}
 		}
 	}
 }
 
-func pingAll(ctx context.Context, c Caller, peers []transport.Contact) (live []bool) {
-	var pings errgroup.Group
-	pings.SetLimit(maxRivalPings)
-	live = make([]bool, len(peers))
-	for i, p := range peers {
-		pings.Go(func() error {
-			live[i] = Ping(ctx, c, p) == nil
-			return nil
-		})
+// A nameGroup is the names of one host in one slice of a survey.
+type nameGroup struct {
+	host  netip.Prefix
+	slice wire.Slice
+}
+
+func (t *Table) groupOf(c transport.Contact) nameGroup {
+	return nameGroup{t.Host(c), wire.SliceOf(uint64(c.ID), SurveyBits)}
+}
+
+// vet returns the groups that were silent. It tries one name of a group at a time, and gives the group up if that is silent. The same
+// sources gave the others, and could as well have left them out. So a host costs at most 16 silent pings, however many names are invented.
+func (t *Table) vet(ctx context.Context, c Caller, parallel int) map[nameGroup]bool {
+	silent := map[nameGroup]bool{}
+	for ctx.Err() == nil {
+		due := t.dueForPing(silent)
+		if len(due) == 0 {
+			break
+		}
+		var pings errgroup.Group
+		pings.SetLimit(parallel)
+		live := make([]bool, len(due))
+		for i, p := range due {
+			pings.Go(func() error {
+				live[i] = Ping(ctx, c, p) == nil
+				return nil
+			})
+		}
+		_ = pings.Wait()
+		for i, p := range due {
+			if live[i] {
+				t.noteAnswer(p)
+			} else {
+				silent[t.groupOf(p)] = true
+			}
+		}
 	}
-	_ = pings.Wait()
-	return live
+	return silent
+}
+
+// dueForPing returns the first challenger of each group that is not silent, and of a host no more than its bound.
+func (t *Table) dueForPing(silent map[nameGroup]bool) (due []transport.Contact) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, challengers := range t.tally().challengers {
+		var groups []nameGroup
+		for _, c := range challengers {
+			if g := t.groupOf(c); len(groups) < t.hosts.PeersPerHost() && !silent[g] && !slices.Contains(groups, g) {
+				groups, due = append(groups, g), append(due, c)
+			}
+		}
+	}
+	return due
 }

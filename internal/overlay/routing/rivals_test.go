@@ -79,3 +79,33 @@ func TestTruePeersPastTheirHostsBoundStayInAVettedTable(t *testing.T) {
 		}
 	})
 }
+
+func TestANameThatHasNeverAnsweredDisplacesNobody(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := invaded{honest: sharing(rand.New(rand.NewPCG(5, 5)), 1, 5, 0)}
+		for i := range 64 {
+			at := netip.AddrPortFrom(n.honest[0].Addr.Addr(), uint16(100+i))
+			n.invented = append(n.invented, transport.Contact{ID: transport.ID(i+1) << 56, Addr: at})
+		}
+		table := tableOf(n.honest[:2])
+		want := func(when string, peers []transport.Contact) {
+			t.Helper()
+			if counted := table.Counted(); len(counted) != 4 || slices.ContainsFunc(peers, func(c transport.Contact) bool { return !table.Counts(c) }) {
+				t.Fatalf("%s, these count: %v", when, counted)
+			}
+		}
+		table.Size()
+		table.Merge(wire.Slice{}, n.invented)
+		want("before any ping", n.honest[:2])
+		table.Add(n.honest[2])
+		want("once a newcomer has answered", n.honest[:3])
+		go table.KeepVetted(t.Context(), n)
+		table.Remove(n.honest[2])
+		table.Merge(wire.Slice{}, n.honest)
+		want("after a copy", n.honest[:2])
+		table.ReplaceEntries(wire.Slice{}, routing.Entries(n.honest))
+		time.Sleep(time.Minute)
+		want("in the end", tableOf(n.honest).Counted())
+	})
+}

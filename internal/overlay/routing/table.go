@@ -44,17 +44,20 @@ type Table struct {
 	self    transport.ID
 	hosts   history.HostRule
 	tallied atomic.Pointer[tally]
+	// challenged is signalled when a tally has challengers.
+	challenged chan struct{}
 
 	mu                    sync.RWMutex
 	buckets               [1 << bucketBits]bucket
 	count                 int
-	addr                  netip.AddrPort // the owner's
+	answered              map[transport.Contact]bool // those of the contacts that have ever answered a call
+	addr                  netip.AddrPort             // the owner's
 	version, hintsVersion uint64
 }
 
 // NewTable returns an empty table, which never holds self. A client's self is zero.
 func NewTable(self transport.ID, hosts history.HostRule) *Table {
-	return &Table{self: self, hosts: hosts}
+	return &Table{self: self, hosts: hosts, challenged: make(chan struct{}, 1), answered: map[transport.Contact]bool{}}
 }
 
 func bucketOf(point uint64) int { return int(point >> (64 - bucketBits)) }
@@ -136,7 +139,7 @@ func (t *Table) Nearest(point uint64, n int) []transport.Contact {
 func (t *Table) nearest(point uint64, n int) []hint.Entry {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return t.walk(point, n, &tally{})
+	return t.walk(point, n, nil)
 }
 
 // walk runs with t.mu held.
@@ -151,7 +154,7 @@ func (t *Table) walk(point uint64, n int, in *tally) []hint.Entry {
 	for i := 0; len(found) < n && i < len(t.buckets); i++ {
 		b, order := bucketOf(point)^i, room[:0]
 		for r := range t.buckets[b].records() {
-			if len(in.lastRank) == 0 || t.counts(in, r.entry(b).Contact) {
+			if in == nil || len(in.counted) == 0 || t.counts(in, r.entry(b).Contact) {
 				order = append(order, ranked{uint64(r.id(b)) ^ point, r})
 			}
 		}
@@ -289,6 +292,7 @@ func (t *Table) Add(c transport.Contact) {
 		}
 		return old.ID == c.ID
 	})
+	t.noteAnswer(c)
 }
 
 // Remove forgets a contact.
@@ -349,6 +353,16 @@ func (t *Table) update(s wire.Slice, add []hint.Entry, drop func(transport.Conta
 		t.count += len(entries) - len(old)
 		if t.hintsVersion++; !slices.EqualFunc(old, entries, func(a, b hint.Entry) bool { return a.Contact == b.Contact }) {
 			t.version++
+			t.forgetAnswers(old, entries)
+		}
+	}
+}
+
+// forgetAnswers does so for those of some old entries that are not among the kept, which are in order of ID.
+func (t *Table) forgetAnswers(old, kept []hint.Entry) {
+	for _, e := range old {
+		if i, ok := slices.BinarySearchFunc(kept, e, byID); !ok || kept[i].Contact != e.Contact {
+			delete(t.answered, e.Contact)
 		}
 	}
 }

@@ -1,5 +1,3 @@
-//go:build open
-
 package membership_test
 
 import (
@@ -16,6 +14,7 @@ import (
 
 // As many liars as 8 hosts may have add names on the hosts of a few honest peers, which rank before those. They keep under a quarter of each copy.
 func TestInventedNamesKeepNoPeerFromCountingInPeersTables(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		_, nodes := network(t, 232)
 		time.Sleep(time.Minute)
