@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -158,38 +159,55 @@ func TestALastHolderIsReadThoughALiarHasBorrowedItsAddressOrItsID(t *testing.T) 
 	synctest.Test(t, func(t *testing.T) {
 		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 24, Blocks: 8})
 		for _, key := range []item.Key{item.BundleKey(3), n.Keys()[len(n.Keys())-1]} {
-			// Others have copies too. The client has caught them lying, so they are as good as gone.
-			var holders []*peertest.Node
-			for _, node := range n.Nearest(key) {
-				if node.Peer.Has(key) {
-					holders = append(holders, node)
-				}
-			}
-			last := holders[0].Contact
+			last := holdersOf(n, key)[0]
 			for name, forger := range map[string]transport.Contact{
 				"address": {ID: last.ID + 1, Addr: last.Addr}, "address and ID": last,
 				"ID": {ID: last.ID, Addr: netip.MustParseAddrPort("127.3.0.1:1")},
 			} {
-				endpoint := transport.New(n.Socket(), transport.Config{})
-				c := fetch.New(fetch.Config{Root: n.Root, Endpoint: endpoint, Verifier: n.Chain})
-				for _, other := range holders[1:] {
-					pong, err := c.Do(t.Context(), other.Contact, transport.Ask{Body: wire.Ping{}.Encode()})
-					if err != nil {
-						t.Fatal(err)
-					}
-					c.Ban(t.Context(), other.Contact, pong.Key, item.ErrInvalid)
+				if from, err := readAfterALie(t, n, key, last, forger); err != nil || from != last {
+					t.Errorf("%v, after a lie with its last holder's %s: from %v, %v", key, name, from, err)
 				}
-				c.Ban(t.Context(), forger, transport.PublicKey{1}, item.ErrInvalid)
-				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-				if got, err := c.Get(ctx, fetch.Want{Key: key}); err != nil || got.From != last {
-					t.Errorf("%v, after a lie with its last holder's %s: from %v, %v", key, name, got.From, err)
-				}
-				cancel()
-				c.Close()
-				endpoint.Close()
 			}
 		}
 	})
+}
+
+// holdersOf returns the peers that have an item, nearest first.
+func holdersOf(n *peertest.Network, key item.Key) (holders []transport.Contact) {
+	for _, node := range n.Nearest(key) {
+		if node.Peer.Has(key) {
+			holders = append(holders, node.Contact)
+		}
+	}
+	return holders
+}
+
+// readAfterALie returns who serves a new client that has caught a forger, and every holder but one, lying.
+// If it is a peer that repair has given a copy meanwhile, that one was not the last, and another client tries.
+func readAfterALie(t *testing.T, n *peertest.Network, key item.Key, last, forger transport.Contact) (transport.Contact, error) {
+	endpoint := transport.New(n.Socket(), transport.Config{})
+	defer endpoint.Close()
+	c := fetch.New(fetch.Config{Root: n.Root, Endpoint: endpoint, Verifier: n.Chain})
+	defer c.Close()
+	holders := holdersOf(n, key)
+	for _, other := range holders {
+		if other == last {
+			continue
+		}
+		pong, err := c.Do(t.Context(), other, transport.Ask{Body: wire.Ping{}.Encode()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.Ban(t.Context(), other, pong.Key, item.ErrInvalid)
+	}
+	c.Ban(t.Context(), forger, transport.PublicKey{1}, item.ErrInvalid)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	got, err := c.Get(ctx, fetch.Want{Key: key})
+	if err == nil && !slices.Contains(holders, got.From) && slices.Contains(holdersOf(n, key), got.From) {
+		return readAfterALie(t, n, key, last, forger)
+	}
+	return got.From, err
 }
 
 func TestAClientRejoinsThroughAnEntryWhoseAddressWasBorrowed(t *testing.T) {
