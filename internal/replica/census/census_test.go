@@ -110,13 +110,16 @@ func TestHoldersAreThoseThatProveIt(t *testing.T) {
 		onDisk := n.Sweep()
 		for _, block := range []uint64{1, 2, 3, 4, 999} {
 			key := item.BundleKey(block)
+			got, err := taker.Holders(t.Context(), key)
 			var want []transport.Contact
 			for _, node := range n.Nearest(key) {
-				if slices.Contains(onDisk[key], node) {
+				// Peers begin their mirrors at about this time, and one may be ready when it is asked.
+				gained := !node.Dishonest && node.Peer.Has(key) && slices.Contains(got, node.Contact)
+				if gained || slices.Contains(onDisk[key], node) {
 					want = append(want, node.Contact)
 				}
 			}
-			if got, err := taker.Holders(t.Context(), key); err != nil || !slices.Equal(got, want) {
+			if err != nil || !slices.Equal(got, want) {
 				t.Errorf("block %d: %v, %v; want %v", block, got, err, want)
 			}
 		}
