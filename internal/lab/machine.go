@@ -103,9 +103,7 @@ func (m Machine) Run(ctx context.Context, log *slog.Logger) (err error) {
 	defer bridgeFolder.Close()
 	part.Folder = bridgeFolder
 
-	// Among twenty equals, the bridge and the clients would get a twentieth of a busy core.
-	politely := append([]string{"nice"}, m.Command...)
-	place, err := world.NewReal(realConfig(m.Workload, politely, m.Dir, machines))
+	place, err := world.NewReal(realConfig(m.Workload, m.Command, m.Dir, machines))
 	if err != nil {
 		return err
 	}
