@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/peer/peertest"
-	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // Each side of a partition is given other blocks, so every shard is split
@@ -77,14 +76,17 @@ func TestSlowFirstPacketsSetOffNoStorm(t *testing.T) {
 			}
 			return (isNew(from) || isNew(to)) && time.Since(first[pair]) < 3*time.Second
 		})
-		before := n.Total(repaired)
+		before, copies := n.Total(repaired), 0
+		for _, holders := range n.Sweep() {
+			copies += len(holders)
+		}
 		for range 10 {
 			n.Join()
 		}
 		time.Sleep(2 * time.Minute)
 		checkFindable(t, n)
 		// The newcomers are a fifth of the network, and should take about that share.
-		if got, share := n.Total(repaired)-before, uint64(len(n.Keys())*item.Copies/5); got > share*3/2 {
+		if got, share := n.Total(repaired)-before, uint64(copies/5); got > share*7/5 {
 			t.Errorf("%d items were copied, for a share of %d", got, share)
 		}
 	})
