@@ -62,7 +62,8 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [load-half](load-half.md) | Owners leave replays to holders, and timers are slacker in a backfill | |
 | [large-items](large-items.md) | A peer's audits and pulls of large items take turns | |
 | [shuffle](shuffle.md) | Bridges that share a backfill each own a part of the key space | its handover, by [load-roofline](load-roofline.md) and [thousand-bridges](thousand-bridges.md) |
-| [thousand-bridges](thousand-bridges.md) | Only new parcels wait their turn, farewells go early, and slow peers get first what lacks a quorum | |
+| [thousand-bridges](thousand-bridges.md) | Only new parcels wait their turn, farewells go early, and slow peers get first what lacks a quorum | its farewells and checks of signers, by [load-redesign](load-redesign.md) |
+| [load-redesign](load-redesign.md) | Partners work in pairs and bear each other out, bundles wait on disk, and stand-ins are rationed. The tail is not cut | |
 | [receipts](receipts.md) | A crowd counts only once all of it has the item, and a partner is checked by whole quorums | |
 | [newcomers](newcomers.md) | A shard is copied to every nearer newcomer | |
 | [upkeep](upkeep.md) | Doubted peers stop copying, and newcomers beyond the radius wait in reserve | |

@@ -3,7 +3,7 @@
 **Decision.** Partners work in pairs on the same peers, and a builder weighs one's receipts by the other's opinions. Bundles wait on disk, and one budget bounds the rest.
 Stand-ins are paid for by receipts. [writing.md](../docs/protocol/writing.md#partners) has the rules.
 
-**In a model, offers no longer grow, and memory is bounded. The tail is not cut, and the first run on 100 real machines stalled.**
+**In a model, offers no longer grow, and memory is bounded. The tail is not cut, and an attempt to cut it stalled 100 real machines.**
 
 ## The problem
 
@@ -92,7 +92,8 @@ A shard whose hosts are mostly slow holds up every block. These are the times at
 Waiting only 30 s for the core, and stand-ins for a wave's last eighth, changed nothing beyond the noise. Stand-ins for queues spend their ration in mid-load, on lots that would have been stored anyway.
 
 I kept the third, and that was a mistake. On 100 real machines, with `2c1710a3`, 8,316 of 200,000 blocks were stored after 1,060 s, where the third release stored all in 689. Repair took a quarter of a fast machine's core.
-It fills a gap that a bridge leaves standing, and the model has no repair. The rule was taken out, though it is not shown to be the cause. Nothing yet relieves an owner on a slow machine.
+It fills a gap that a bridge leaves standing, and the model has no repair. The rule was taken out. The next run, of `87c62396`, had no repair until about 300 s, and 96% of its receipts at 477 s, so the rule was the likely cause.
+Repair then kept every core full while the last owners finished. Nothing yet relieves an owner on a slow machine.
 
 ## Repair joins a slow load
 
