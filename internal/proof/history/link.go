@@ -123,6 +123,23 @@ func (u *Unlinked) Match(pinned Proven) (Proven, error) {
 	return pinned, nil
 }
 
+// Neighbour returns a later block whose proof shows the node at which this one stops: the last block under
+// that node's sibling. Its proof reaches higher than this one, so a chain of neighbours is no longer than a path.
+func (u *Unlinked) Neighbour() uint64 { return sibling(u.Block(), len(u.header.path)).end() - 1 }
+
+// Join completes the proof with the header of its [Unlinked.Neighbour], which has been proved through the pin.
+// If the two contradict each other, it fails as [Unlinked.VerifyLink] does.
+func (u *Unlinked) Join(neighbour Proven) (Proven, error) {
+	if neighbour.under == nil || neighbour.number != u.Neighbour() {
+		return Proven{}, fmt.Errorf("%w: block %d does not link block %d", ErrInvalid, neighbour.number, u.Block())
+	}
+	start := u.Gap().nodes()[0]
+	if h, ok := neighbour.lookup(start); !ok || h != climb(u.Block(), u.header.hash, u.header.path) {
+		return Proven{}, u.forked(start)
+	}
+	return u.header, nil
+}
+
 func (u *Unlinked) forked(n node) error {
 	if !u.signed {
 		return fmt.Errorf("%w: the pin has another version of blocks %d to %d", ErrOffPin, n.start(), n.end()-1)

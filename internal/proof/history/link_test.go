@@ -107,3 +107,24 @@ func TestAPinIsRenewedOnlyByItsOwnHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestANeighbourLinksOnlyItsOwnHistory(t *testing.T) {
+	const size = 70
+	pin := anchorAt(size)
+	for old := uint64(1); old < 64; old++ {
+		for _, block := range []uint64{0, old / 2, old - 1} {
+			short := unlinked(t, pin, chain(old), block)
+			if n := short.Neighbour(); n < old || n >= size {
+				t.Fatalf("block %d of %d has the neighbour %d", block, old, n)
+			}
+			neighbour := historytest.Header(chain(size), short.Neighbour())
+			if p, err := short.Join(neighbour); err != nil || p.Hash() != header(block) {
+				t.Fatalf("block %d of %d: %v", block, old, err)
+			}
+			_, err := unlinked(t, pin, fork(block, old), block).Join(neighbour)
+			wantErr(t, "a fork", err, history.ErrConflict)
+			_, err = short.Join(historytest.Header(chain(size), size-1))
+			wantErr(t, "another block", err, history.ErrInvalid)
+		}
+	}
+}

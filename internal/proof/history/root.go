@@ -41,6 +41,14 @@ type Root struct {
 // Anchor returns the pinned checkpoint.
 func (r *Root) Anchor() Anchor { return Anchor{&policy{r.ChainID, r.attesters, r.quorum}, r.pin} }
 
+// PinOnly returns the root without its attesters, which accepts only paths through the pin.
+func (r *Root) PinOnly() *Root {
+	only := *r
+	only.attesters, only.quorum = nil, 0
+	only.pin = &checkpoint{size: r.pin.size, peaks: r.pin.peaks}
+	return &only
+}
+
 // Network names the chain and its sharding, so that a folder of one network is
 // not taken for another's. A newer pin does not change it.
 func (r *Root) Network() string {
