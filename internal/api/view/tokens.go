@@ -77,7 +77,8 @@ func movementOf(l larchain.Log) (movement, bool) {
 func borrowsCode(f *tracer.Frame) bool { return f.Type == vm.DELEGATECALL || f.Type == vm.CALLCODE }
 
 // movementsIn yields the movements of a frame that is part of call, and of those below it, in order.
-func movementsIn(f, call *tracer.Frame, yield func(movement)) {
+func movementsIn(f, call *tracer.Frame, depth int, yield func(movement)) {
+	vm.Unwind(depth)
 	if !borrowsCode(f) {
 		call = f
 	}
@@ -86,7 +87,7 @@ func movementsIn(f, call *tracer.Frame, yield func(movement)) {
 			m.call, m.code = call, f.To
 			yield(m)
 		}
-	}, func(_ int, below *tracer.Frame) { movementsIn(below, call, yield) })
+	}, func(_ int, below *tracer.Frame) { movementsIn(below, call, depth+1, yield) })
 }
 
 // coinsKept returns the coins that a call brought, less those that it paid out.
@@ -130,7 +131,7 @@ func movements(root *tracer.Frame, canTransfer func(larchain.Address) bool) (all
 		unbacked  = map[*tracer.Frame]*big.Int{}
 	)
 	eventOf := func(m movement) event { return event{m.call, m.from, m.to, m.amount.String()} }
-	movementsIn(root, root, func(m movement) {
+	movementsIn(root, root, 0, func(m movement) {
 		if all = append(all, m); !m.wraps {
 			isToken[m.token] = true
 			if m.from == nobody || m.to == nobody {
