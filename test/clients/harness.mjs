@@ -52,7 +52,7 @@ export async function publish(...hashes) {
   }
 }
 
-function browserPath() {
+export function browserPath() {
   const names = ["chromium", "chromium-browser", "google-chrome"];
   const onPath = process.env.PATH.split(delimiter).flatMap((dir) => names.map((name) => join(dir, name)));
   return process.env.CHROMIUM ?? onPath.find(existsSync) ?? assert.fail("install Chromium, or name it in $CHROMIUM");

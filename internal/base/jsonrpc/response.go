@@ -3,7 +3,6 @@ package jsonrpc
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -22,7 +21,7 @@ var errFull = Errorf(CodeResponseTooLarge, "response too large")
 type response struct {
 	ctx      context.Context // without the deadline
 	out      *sender
-	describe func(error) error
+	describe func(error) *Error
 	batch    bool
 	effects  bool // calls may have some
 	answers  int
@@ -99,9 +98,7 @@ func (r *response) add(o outcome) {
 		o.err = panics.Catch(func() error { return Encode(budget.With(r.ctx, o.task), r, o.result) })
 	}
 	if o.err != nil {
-		object := &Error{Code: CodeServer, Message: o.err.Error()}
-		errors.As(r.describe(o.err), &object)
-		text, err := json.Marshal(object)
+		text, err := json.Marshal(r.describe(o.err))
 		if r.sent > sent || err != nil {
 			panic(http.ErrAbortHandler)
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"log"
 	"net/http"
 	"net/netip"
@@ -132,15 +133,34 @@ func hostOf(r *http.Request) string {
 	return host.String()
 }
 
-func (s *Server) describe(err error) error {
+// Call answers one call that has not come over HTTP, within the server's timeout and outside its budget.
+// Params is a JSON array, or empty. After an error, w may have a part of the result.
+func (s *Server) Call(ctx context.Context, w io.Writer, method string, params json.RawMessage) *Error {
+	c := call{Method: method}
+	c.arguments, c.err = parseArguments(params)
+	limited, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	o := (&runner{Server: s}).call(limited, c, nil)
+	if o.err == nil {
+		o.err = panics.Catch(func() error { return Encode(ctx, w, o.result) })
+	}
+	if o.err != nil {
+		return s.describe(o.err)
+	}
+	return nil
+}
+
+func (s *Server) describe(err error) *Error {
 	if bug, ok := errors.AsType[*panics.Error](err); ok {
 		log.Print(bug)
 		return Errorf(CodeInternal, "method handler crashed")
 	}
-	if s.Describe == nil {
-		return err
+	object := &Error{Code: CodeServer, Message: err.Error()}
+	if s.Describe != nil {
+		err = s.Describe(err)
 	}
-	return s.Describe(err)
+	errors.As(err, &object)
+	return object
 }
 
 func readCalls(ctx context.Context, w http.ResponseWriter, r *http.Request) (calls []call, batch bool, err error) {
@@ -201,13 +221,16 @@ func parseCall(raw []byte) (c call) {
 		if c.err = Errorf(CodeInvalidRequest, "invalid request"); c.ID == nil {
 			c.ID = null
 		}
-	} else if c.Params != nil && !bytes.Equal(c.Params, null) {
+	} else {
 		c.arguments, c.err = parseArguments(c.Params)
 	}
 	return c
 }
 
 func parseArguments(params json.RawMessage) (Params, error) {
+	if len(params) == 0 || bytes.Equal(params, null) {
+		return nil, nil
+	}
 	if params[0] != '[' {
 		return nil, Errorf(CodeInvalidParams, "non-array args")
 	}

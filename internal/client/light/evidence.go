@@ -27,7 +27,9 @@ func Verify(root *history.Root, file []byte, link evidence.Linker) (*query.Resul
 	} else if err != nil {
 		return nil, refusal(err, "the root file does not prove this evidence")
 	}
-	return &query.Result{Block: blockOf(claim.Block, func(int) ([]byte, error) { return file, nil }), Index: claim.Index}, nil
+	result := claim.Result()
+	result.Block.Evidence = func(int) ([]byte, error) { return file, nil }
+	return result, nil
 }
 
 // Link completes a proof that stops short of the pin of the client's root file. It asks more peers for

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/logsync"
@@ -25,6 +26,17 @@ const (
 func (c *Client) Newest(ctx context.Context) (uint64, error) {
 	defer c.serve(ctx)()
 	return c.newest(ctx)
+}
+
+// Checkpoint returns the newest signed checkpoint, for [history.Anchor.Restore].
+func (c *Client) Checkpoint(ctx context.Context) ([]byte, error) {
+	if !c.fetcher.Anchor().Advances() {
+		return nil, query.Refuse(query.Unsupported, "the root file has no attesters, so no checkpoint is signed")
+	}
+	if _, err := c.Newest(ctx); err != nil {
+		return nil, err
+	}
+	return c.fetcher.Anchor().Marshal(), nil
 }
 
 func (c *Client) newest(ctx context.Context) (uint64, error) {

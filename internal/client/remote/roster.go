@@ -1,0 +1,161 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/base/panics"
+	"github.com/larchain/tracewell/internal/proof/history"
+)
+
+const (
+	// dropTime is how long a liar is not asked. It ends, since a gateway's operator may mend it while a wallet runs.
+	dropTime = time.Hour
+	// After the first checkpoint, the other gateways get as long again, and this much more.
+	stragglerWait = 50 * time.Millisecond
+)
+
+// A Gateway is a way to call one.
+type Gateway interface {
+	// Call makes a JSON-RPC call whose result is in base64, and returns its bytes. It returns when ctx ends.
+	// The gateway's own error is a [*Refused], and a result that is not base64 is [item.ErrInvalid].
+	Call(ctx context.Context, method string, params ...string) ([]byte, error)
+	// String names the gateway in refusals.
+	String() string
+}
+
+// A roster keeps the order in which gateways are asked, and which have lied.
+type roster struct {
+	dropped func(index int, lie error)
+
+	mu      sync.Mutex
+	members []*member
+}
+
+type member struct {
+	Gateway
+	index int
+	// lie is why it is not asked before until. The roster's lock guards both.
+	lie   error
+	until time.Time
+}
+
+func newRoster(gateways []Gateway, dropped func(int, error)) *roster {
+	r := &roster{dropped: dropped}
+	for i, g := range gateways {
+		r.members = append(r.members, &member{Gateway: g, index: i})
+	}
+	return r
+}
+
+func (r *roster) inOrder() []*member {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.members)
+}
+
+func (r *roster) promote(m *member) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	i := slices.Index(r.members, m)
+	copy(r.members[1:], r.members[:i])
+	r.members[0] = m
+}
+
+// ask runs f for a member that is not dropped, and drops the member if it lies.
+func (r *roster) ask(ctx context.Context, m *member, f func(context.Context, Gateway) error) error {
+	r.mu.Lock()
+	lie, dropped := m.lie, time.Now().Before(m.until)
+	r.mu.Unlock()
+	if dropped {
+		return fmt.Errorf("%v was dropped: %w", m.Gateway, lie)
+	}
+	if ctx.Err() != nil {
+		return fmt.Errorf("%v was not asked: %w", m.Gateway, ctx.Err())
+	}
+	err := f(ctx, m.Gateway)
+	if err == nil {
+		return nil
+	}
+	if isLie(err) {
+		r.mu.Lock()
+		dropped = time.Now().Before(m.until)
+		m.lie, m.until = err, time.Now().Add(dropTime)
+		r.mu.Unlock()
+		if !dropped && r.dropped != nil {
+			r.dropped(m.index, err)
+		}
+	}
+	return fmt.Errorf("%v: %w", m.Gateway, err)
+}
+
+// first returns the first thing that a gateway proves. The next one is asked when one fails, or
+// after a [query.Patience], since silence cannot be told from a slow line. The error is [failures].
+func first[T any](ctx context.Context, r *roster, prove func(context.Context, Gateway) (T, error)) (proved T, _ error) {
+	var calls panics.Group
+	defer calls.Wait()
+	asking, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	type answer struct {
+		from   *member
+		proved T
+		err    error
+	}
+	members := r.inOrder()
+	answers := make(chan answer, len(members))
+	var failed failures
+	for asked := 0; len(failed) < len(members); {
+		var overdue <-chan time.Time
+		if asked < len(members) {
+			a := answer{from: members[asked], err: errors.ErrUnsupported} // the error stands if prove panics
+			calls.Go(func() {
+				defer func() { answers <- a }()
+				a.err = r.ask(asking, a.from, func(ctx context.Context, g Gateway) (err error) {
+					a.proved, err = prove(ctx, g)
+					return err
+				})
+			})
+			asked, overdue = asked+1, time.After(query.Patience(ctx))
+		}
+		select {
+		case <-overdue:
+		case a := <-answers:
+			if a.err == nil {
+				r.promote(a.from)
+				return a.proved, nil
+			}
+			if failed = append(failed, a.err); errors.Is(a.err, history.ErrConflict) {
+				return proved, failed
+			}
+		}
+	}
+	return proved, failed
+}
+
+// poll runs f for all gateways at once. It fails with [failures] if it works for none, or if checkpoints conflict.
+func (r *roster) poll(ctx context.Context, f func(context.Context, Gateway) error) error {
+	asking, cancel := context.WithCancel(ctx)
+	defer cancel()
+	start, members := time.Now(), r.inOrder()
+	errs := make([]error, len(members))
+	var calls panics.Group
+	for i, m := range members {
+		calls.Go(func() {
+			if errs[i] = r.ask(asking, m, f); errs[i] == nil {
+				time.AfterFunc(min(time.Since(start)+stragglerWait, query.Patience(ctx)), cancel)
+			}
+		})
+	}
+	calls.Wait()
+	failed := failures(slices.DeleteFunc(errs, func(err error) bool { return err == nil }))
+	if len(failed) == len(members) || errors.Is(failed, history.ErrConflict) {
+		return failed
+	}
+	return nil
+}

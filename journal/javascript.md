@@ -1,0 +1,72 @@
+# Verifying in JavaScript
+
+**Problem.** A wallet's users run no second process, so they had to trust somebody's gateway. The aim was a provider of at most 4 MB
+that verifies a usual trace in 100 ms, with no logic written twice.
+
+**Decision.** `client/remote` is a `query.Backend` over gateways' evidence. The gateway's own methods run on it, compiled to WebAssembly.
+JavaScript only starts a worker and makes HTTP requests. So logs and the state that witnesses prove came with no work.
+
+All times are from a machine whose load average was 80 to 140, so runs differ by a half. They are in ms, for one transaction in each of 60 devnet blocks (`js/bench.js`).
+
+## Size
+
+| build | WebAssembly | gzip |
+| --- | --- | --- |
+| the methods called directly, by `jsonrpc.Server.Call` (chosen) | 8.49 MB | 2.30 MB |
+| the gateway's HTTP handler linked in, to be fed made-up requests | 9.93 MB | 2.68 MB |
+
+The packed package is 2.29 MB. I expected to have to split `gateway`, which imports `net/http`, and the linker made that needless.
+`storage/disk` does not build for WebAssembly, and is not imported. TinyGo and `wasm-opt` were not tried: either would be one more tool that `npm pack` needs.
+
+## Speed
+
+| variant | first request | later: median | p90 |
+| --- | --- | --- | --- |
+| as built, two runs | 68, 52 | 13, 12 | 22, 23 |
+| as built, alternating with the next row | 70, 65, 77 | 18, 19, 17 | 33, 32, 29 |
+| `GOGC=400` | 72, 70, 58 | 13, 18, 19 | 22, 28, 27 |
+| JSON and base64 decoded in Go, in place of the runtime | 75, 66 | 20, 15 | 37, 30 |
+| as built, in Chromium | 53, 58, 99, 91 | 18, 16, 22, 20 | 31, 28, 35, 40 |
+| as built, in Node, with evidence from a live gateway | 83, 135 | 26, 34 | 42, 52 |
+
+Neither variant is outside the noise. I had guessed that Go's JSON would be several times slower. The runtime still decodes, since WebAssembly's memory never shrinks and the text stays out of it.
+The first request is slower, probably because V8 compiles each function at its first call. The worst later ones took 41 to 92 ms, and 172 ms from a live gateway.
+Thirty million gas of jumps took 171 to 456 ms, and of hashing 970 to 1,690. Reaching the 128 MiB limit on an answer took Node's process to 760 MB.
+
+## Packaging
+
+A separate `.wasm` file and worker script would let a browser compile while it downloads, and cache the result. But each bundler has its own way to be told of them, and esbuild has none for workers.
+So the program is a gzipped base64 string in a module, and the worker is made from a blob. That costs a third more bytes before HTTP compression, and part of the start's 200 to 350 ms. The other way was not built.
+
+## The stack
+
+The deepest legal transaction has 530 calls. In Chromium, `tracewell_explain` of it overflowed the worker's stack and ended the program. Node, whose workers have 4 MB, showed nothing.
+Go keeps its own stack, but in WebAssembly each call also takes the engine's, until the goroutine yields. Now each recursion over calls yields at every 32nd level (`vm.Unwind`).
+The least of the stack sizes tried with which Node's worker got through:
+
+| | before | after |
+| --- | --- | --- |
+| a receipt, or `callTracer` | 500 KB | 100 KB |
+| `tracewell_explain` | 800 KB | 100 KB |
+| `erc7562Tracer` | over 800 KB | 100 KB |
+
+So plain traces had passed in Chromium with little to spare. A verifier that dies is now also started again.
+
+## A gateway whose checkpoint is older than the pin
+
+Its evidence stops short of the pin. Refreshing the gateway's checkpoint is not enough, since its cache keeps each block with the proof that it came with.
+
+| option | verdict |
+| --- | --- |
+| a method that passes a peer's link on | the gateway cannot check a link to a pin that it lacks, so a lying peer would make it look like a liar |
+| a method that bypasses the cache | any caller could make the gateway fetch afresh, and released gateways lack it |
+| the evidence of the first block past the old checkpoint, whose path shows all of that one's peaks | a gateway that follows the chain has each block under another checkpoint, so this could take a call for each cached block |
+| the evidence of the last block under the sibling (chosen) | each step gains a level. It needs no new method, but it fails while that block is unavailable |
+
+`eth_blockNumber` did get a method, `tracewell_getCheckpoint`. Evidence of the newest block would prove the number too, but that block is often not stored yet.
+
+## Left open
+
+- Requests for one hash that overlap each download its evidence.
+- WebAssembly has one thread and no preemption, so a heavy block delays the others, and their deadlines.
+- Only Chromium, Node 20 and esbuild were tried.

@@ -1,0 +1,60 @@
+// One run of the Go program, as its caller sees it.
+
+import program from "../dist/program.js";
+import { codes, ProviderRpcError } from "./error.js";
+import { startThread } from "./thread.js";
+
+/** The ID under which the start is awaited. */
+const starting = 0;
+
+export class Verifier {
+  /** @type {Map<number, { resolve: (result: any) => void, reject: (error: Error) => void }>} */
+  #pending = new Map();
+  #lastID = starting;
+  #thread;
+  /** @type {ProviderRpcError | undefined} */
+  ended;
+
+  /**
+   * @param {import("./engine.js").Setup} setup
+   * @param {(index: number, message: string) => void} dropped
+   */
+  constructor(setup, dropped) {
+    this.#thread = startThread((report) => {
+      if (report.type === "ready") this.#pending.get(starting)?.resolve(undefined);
+      else if (report.type === "failed") this.end(new ProviderRpcError({ code: codes.internal, message: report.message }));
+      else if (report.type === "dropped") dropped(report.index, report.message);
+      else if (report.ok) this.#pending.get(report.id)?.resolve(JSON.parse(report.json));
+      else this.#pending.get(report.id)?.reject(new ProviderRpcError(JSON.parse(report.json)));
+    });
+    this.#thread.send({ type: "start", program, ...setup });
+    this.ready = this.#outcome(starting);
+  }
+
+  /** @type {(method: string, params: string) => Promise<any>} */
+  async request(method, params) {
+    await this.ready;
+    if (this.ended) throw this.ended;
+    const id = ++this.#lastID;
+    this.#thread.send({ type: "request", id, method, params });
+    return this.#outcome(id);
+  }
+
+  /** @type {(id: number) => Promise<any>} */
+  #outcome(id) {
+    return new Promise((resolve, reject) => {
+      this.#pending.set(id, { resolve, reject });
+      this.#thread.keepAlive?.(true);
+    }).finally(() => {
+      this.#pending.delete(id);
+      this.#thread.keepAlive?.(this.#pending.size > 0);
+    });
+  }
+
+  /** @param {ProviderRpcError} error what open requests are rejected with */
+  end(error) {
+    this.ended ??= error;
+    this.#thread.stop?.();
+    for (const { reject } of this.#pending.values()) reject(this.ended);
+  }
+}

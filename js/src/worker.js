@@ -1,0 +1,8 @@
+// The worker's script, in Node or in a browser.
+
+import { createEngine } from "./engine.js";
+
+const parent = globalThis.process?.getBuiltinModule?.("node:worker_threads").parentPort;
+const order = createEngine((report) => (parent ?? globalThis).postMessage(report));
+if (parent) parent.on("message", order);
+else addEventListener("message", (event) => order(event.data));

@@ -1,0 +1,296 @@
+// The JavaScript package as its users get it: packed, and installed outside the checkout.
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { once } from "node:events";
+import { copyFileSync, mkdirSync, readFileSync, statSync, symlinkSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { join } from "node:path";
+import { json } from "node:stream/consumers";
+import { after, before, test } from "node:test";
+import { pathToFileURL } from "node:url";
+import { promisify } from "node:util";
+import { crc32 } from "node:zlib";
+import { buildSync } from "esbuild";
+import { ethers } from "ethers";
+import { chromium } from "playwright-core";
+import { browserPath, devnet, openPage, publish, rpc, scratch, startGateway, tracewell } from "./harness.mjs";
+
+const here = import.meta.dirname;
+const source = join(here, "../../js");
+const app = join(scratch, "app");
+const root = readFileSync(devnet.root, "utf8");
+const callTracer = { tracer: "callTracer" };
+const unknownHash = `0x${"ab".repeat(32)}`;
+/** Enough for a busy machine, since these tests are not about time. */
+const timeout = 120_000;
+
+async function run(cwd, command, ...args) {
+  const { stdout } = await promisify(execFile)(command, args, { cwd }).catch((error) => assert.fail(`${error.message}${error.stdout}`));
+  return stdout;
+}
+const tool = (name) => join(here, "node_modules/.bin", name);
+
+/** What the tests do with ethers and viem, wherever they run. */
+const journey = `
+import { BrowserProvider } from "ethers";
+import { createProvider } from "tracewell";
+import { createPublicClient, custom } from "viem";
+
+export { createProvider };
+globalThis.journey = async (options, hashes) => {
+  const provider = await createProvider(options);
+  const ethers = new BrowserProvider(provider), viem = createPublicClient({ transport: custom(provider) });
+  const seen = { traces: [], refusals: [] };
+  for (const hash of hashes) {
+    const params = [hash, { tracer: "callTracer" }];
+    // As text, since the browser's driver cannot pass on a deep object.
+    seen.traces.push(JSON.stringify(await ethers.send("debug_traceTransaction", params)), JSON.stringify(await viem.request({ method: "debug_traceTransaction", params })));
+  }
+  const deep = hashes.at(-1);
+  seen.deep = [
+    (await ethers.send("debug_traceTransaction", [deep, { tracer: "erc7562Tracer" }])).type, (await ethers.send("tracewell_explain", [deep])).transaction.root.type,
+  ];
+  const [hash] = hashes, receipt = await ethers.getTransactionReceipt(hash);
+  seen.blockHashes = [
+    receipt.blockHash, (await ethers.getTransaction(hash)).blockHash, (await ethers.getBlock(receipt.blockNumber, true)).hash,
+    (await viem.getTransactionReceipt({ hash })).blockHash, (await viem.getTransaction({ hash })).blockHash, (await viem.getBlock({ blockHash: receipt.blockHash })).hash,
+  ];
+  seen.newest = [await ethers.getBlockNumber(), Number(await viem.getBlockNumber())];
+  await ethers.getTransaction("${unknownHash}").catch(({ error }) => seen.refusals.push(error.code, error.data.reason));
+  await viem.getBlock({ blockNumber: 1000000n }).catch((error) => seen.refusals.push(error.code, error.walk().data.reason));
+  provider.close();
+  return seen;
+};`;
+
+let tarball, createProvider, bundle, gateway, hashes, expected;
+
+before(async () => {
+  mkdirSync(app);
+  tarball = join(scratch, (await run(source, "npm", "pack", "--silent", "--pack-destination", scratch)).trim());
+  writeFileSync(join(app, "package.json"), `{"type": "module"}`);
+  await run(app, "npm", "install", "--offline", "--no-audit", "--no-fund", tarball);
+  for (const name of ["ethers", "viem", "@types"]) symlinkSync(join(here, "node_modules", name), join(app, "node_modules", name));
+  writeFileSync(join(app, "journey.js"), journey);
+  ({ createProvider } = await import(pathToFileURL(join(app, "journey.js"))));
+  bundle = buildSync({ entryPoints: [join(app, "journey.js")], bundle: true, minify: true, write: false }).outputFiles[0].text;
+
+  // Code that calls itself until the gas is gone needs the deepest stack.
+  const archive = new ethers.JsonRpcProvider(devnet.archive_rpc);
+  const signer = await archive.getSigner(3);
+  const { contractAddress } = await (await signer.sendTransaction({ data: "0x675f5f5f5f5f305af15f5260086018f3", gasLimit: 300_000 })).wait();
+  const deep = await signer.sendTransaction({ to: contractAddress, gasLimit: 30_000_000 });
+  archive.destroy();
+  await publish(deep.hash);
+
+  gateway = await startGateway("--allow-origin", "*");
+  hashes = [devnet.sample_tx, deep.hash];
+  const traces = await Promise.all(hashes.map((hash) => rpc(devnet.archive_rpc, "debug_traceTransaction", hash, callTracer)));
+  const { blockHash } = await rpc(devnet.archive_rpc, "eth_getTransactionByHash", hashes[0]);
+  const final = Number((await rpc(devnet.archive_rpc, "eth_getBlockByNumber", "finalized", false)).number);
+  expected = {
+    traces: traces.flatMap((trace) => [JSON.stringify(trace), JSON.stringify(trace)]),
+    deep: ["CALL", "CALL"],
+    blockHashes: Array(6).fill(blockHash),
+    newest: [final, final],
+    refusals: [-32002, "unavailable", -32002, "too_recent"],
+  };
+});
+
+after(() => gateway?.stop());
+
+async function serve(t, handler) {
+  const server = createServer(handler);
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${server.address().port}`;
+}
+
+/** Returns a provider, and the URLs that it has dropped. */
+async function open(t, gateways, options) {
+  const provider = await createProvider({ root, gateways, timeout, ...options });
+  t.after(provider.close);
+  const dropped = [];
+  provider.on("message", ({ data }) => dropped.push(data.url));
+  return { provider, dropped, ask: (method, ...params) => provider.request({ method, params }) };
+}
+
+const refused = (reason) => ({ code: -32002, data: { reason } });
+const reply = (result) => JSON.stringify({ jsonrpc: "2.0", id: 1, result });
+
+test("the package is at most 4 MB, and its source passes the linter and the type checker", async () => {
+  assert(statSync(tarball).size <= 4_000_000);
+  await run(source, tool("oxlint"), "--deny-warnings", "--deny", "suspicious", "--allow", "unicorn/require-post-message-target-origin", "--ignore-pattern", "dist", ".", import.meta.filename);
+  await run(source, tool("tsc"));
+});
+
+test("the example of the docs runs to its end, and is right as TypeScript", async () => {
+  const [, example] = readFileSync(join(here, "../../docs/javascript.md"), "utf8").match(/```js\n(.*?)```/s);
+  for (const name of ["example.mjs", "example.ts"]) writeFileSync(join(app, name), example);
+  assert.match(await run(app, process.execPath, "example.mjs", devnet.root, gateway.url, devnet.sample_tx), /^(CALL|CREATE) (success|reverted)\n$/);
+  await run(app, tool("tsc"), "--noEmit", "--strict", "--skipLibCheck", "--module", "nodenext", "--types", "node", "example.ts");
+});
+
+test("ethers and viem trace in Node", async () => {
+  assert.deepEqual(await globalThis.journey({ root, gateways: [gateway.url], timeout }, hashes), expected);
+});
+
+for (const [where, workers] of [["blob:", 1], ["'none'", 0]]) {
+  test(`ethers and viem trace in a page with worker-src ${where}`, async (t) => {
+    const site = await serve(t, (request, response) => {
+      response.setHeader("Content-Security-Policy", `script-src 'self' 'wasm-unsafe-eval'; worker-src ${where}`);
+      response.setHeader("Content-Type", request.url === "/app.js" ? "text/javascript" : "text/html");
+      response.end(request.url === "/app.js" ? bundle : `<script src="app.js"></script>`);
+    });
+    const page = await openPage(t, site);
+    if (workers === 0) await page.removeAllListeners("console"); // the browser logs what it bars
+    const started = [];
+    page.on("worker", (worker) => started.push(worker));
+    assert.deepEqual(await page.evaluate((args) => globalThis.journey(...args), [{ root, gateways: [gateway.url], timeout }, hashes]), expected);
+    assert.equal(started.length, workers);
+  });
+}
+
+test("ethers and viem trace in an extension's service worker", async (t) => {
+  const extension = join(scratch, "extension");
+  mkdirSync(extension);
+  writeFileSync(join(extension, "app.js"), bundle);
+  writeFileSync(join(extension, "manifest.json"), JSON.stringify({
+    manifest_version: 3, name: "wallet", version: "1", background: { service_worker: "app.js" },
+    content_security_policy: { extension_pages: "script-src 'self' 'wasm-unsafe-eval'" },
+  }));
+  const browser = await chromium.launchPersistentContext(join(scratch, "profile"), {
+    executablePath: browserPath(), ignoreDefaultArgs: ["--disable-extensions"], args: ["--disable-gpu", "--disable-quic", `--load-extension=${extension}`],
+  });
+  t.after(() => browser.close());
+  const worker = browser.serviceWorkers()[0] ?? (await browser.waitForEvent("serviceworker"));
+  assert.deepEqual(await worker.evaluate((args) => globalThis.journey(...args), [{ root, gateways: [gateway.url], timeout }, hashes]), expected);
+});
+
+/** Returns offsets into some bytes: all of the first and last ones, and a spread of the rest. */
+const offsets = (length, first) => [...new Set([
+  ...Array(first).keys(), ...Array.from({ length: 150 }, (_, i) => Math.floor((i * length) / 150)), ...Array.from({ length: 8 }, (_, i) => length - 1 - i),
+])];
+
+test("each gateway that changes a byte of the evidence is dropped, and the next is asked", async (t) => {
+  const hash = (await rpc(devnet.rpc, "eth_getTransactionByBlockNumberAndIndex", "0x5", "0x1")).hash;
+  const file = Buffer.from(await rpc(devnet.rpc, "tracewell_getEvidence", hash), "base64");
+  const checksum = file.length - 4;
+  let asked = 0;
+  const mock = await serve(t, (request, response) => {
+    const [at, changed] = [Number(request.url.slice(1)), Buffer.from(file)];
+    changed[at] ^= 1 << at % 8;
+    if (at < checksum) changed.writeUInt32BE(crc32(changed.subarray(0, checksum)), checksum);
+    asked++;
+    response.end(reply(changed.toString("base64")));
+  });
+  const format = 19; // another format may be a newer gateway's, and is no lie
+  const liars = offsets(file.length, 80).filter((at) => at !== format).map((at) => `${mock}/${at}`);
+  const trace = ["debug_traceTransaction", hash, callTracer];
+
+  const mixed = await open(t, [...liars, `${mock}/${format}`, devnet.rpc]);
+  assert.deepEqual(await mixed.ask(...trace), await rpc(devnet.archive_rpc, ...trace));
+  assert.deepEqual(mixed.dropped, liars);
+
+  const alone = await open(t, [liars.at(-20)]);
+  asked = 0;
+  await assert.rejects(alone.ask(...trace), refused("invalid_proof"));
+  await assert.rejects(alone.ask("eth_blockNumber"), refused("invalid_proof"));
+  assert.equal(asked, 1);
+});
+
+test("a byte changed anywhere in a reply gives the right answer or a refusal", async (t) => {
+  const trace = ["debug_traceTransaction", devnet.sample_tx, callTracer];
+  for (const call of [trace, ["eth_blockNumber"]]) {
+    const right = await rpc(devnet.rpc, ...call);
+    const body = Buffer.from(reply(await (call === trace ? rpc(devnet.rpc, "tracewell_getEvidence", devnet.sample_tx) : rpc(devnet.rpc, "tracewell_getCheckpoint"))));
+    const mock = await serve(t, (request, response) => {
+      const [at, changed] = [Number(request.url.slice(1)), Buffer.from(body)];
+      changed[at] ^= 1 << at % 8;
+      response.end(changed);
+    });
+    // Last to first, since a change in the envelope may do no harm, and then the search ends.
+    const { ask, dropped } = await open(t, offsets(body.length, 40).toSorted((a, b) => b - a).map((at) => `${mock}/${at}`));
+    await ask(...call).then((answer) => assert.deepEqual(answer, right), (error) => assert.equal(error.code, -32002));
+    assert(call !== trace || dropped.length > 100, `${dropped.length} were dropped`);
+  }
+});
+
+test("a gateway's refusal, silence or junk proves nothing, and drops nobody", async (t) => {
+  let redirected = false;
+  const mock = await serve(t, (request, response) => ({
+    "/denies": () => response.end(JSON.stringify({ error: { code: -32002, message: "no\x1b[2J", data: { reason: "not_found" } } })),
+    "/null": () => response.end(reply(null)),
+    "/html": () => response.writeHead(502).end("<h1>Bad gateway</h1>"),
+    "/redirects": () => response.writeHead(307, { Location: "/elsewhere" }).end(),
+    "/elsewhere": () => response.end(String((redirected = true))),
+    "/huge": () => response.end(Buffer.alloc(40 << 20, " ")),
+    "/silent": () => {},
+  })[request.url]());
+  const useless = ["denies", "null", "html", "redirects", "huge"].map((path) => `${mock}/${path}`);
+  const receipt = ["eth_getTransactionReceipt", devnet.sample_tx];
+
+  const alone = await open(t, useless);
+  await assert.rejects(alone.ask(...receipt), { ...refused("unavailable"), message: /"no\\x1b\[2J".*no result.*502.*redirect.*larger than/ });
+  await assert.rejects(alone.ask("eth_getTransactionByBlockNumberAndIndex", "0x5", "0x0"), refused("unavailable"));
+  await assert.rejects((await open(t, [`${mock}/silent`], { timeout: 200 })).ask(...receipt), refused("unavailable"));
+
+  const mixed = await open(t, [`${mock}/silent`, useless[0], devnet.rpc], { timeout: 15_000 });
+  assert.deepEqual(await mixed.ask(...receipt), await rpc(devnet.archive_rpc, ...receipt));
+  assert.deepEqual([alone.dropped, mixed.dropped, redirected], [[], [], false]);
+});
+
+test("true evidence of another transaction is a lie", async (t) => {
+  const mock = await serve(t, async (request, response) => {
+    await json(request);
+    response.end(reply(await rpc(devnet.rpc, "tracewell_getEvidence", "5:0")));
+  });
+  await assert.rejects((await open(t, [mock])).ask("eth_getTransactionByBlockNumberAndIndex", "0x5", "0x1"), refused("invalid_proof"));
+});
+
+test("a gateway with an older root file serves a newer one, also from its cache", async (t) => {
+  const number = await rpc(gateway.url, "eth_blockNumber");
+  const block = await rpc(gateway.url, "eth_getBlockByNumber", number, true);
+  await publish(await rpc(devnet.archive_rpc, "eth_sendTransaction", { from: (await rpc(devnet.archive_rpc, "eth_accounts"))[3], to: unknownHash.slice(0, 42) }));
+  await rpc(devnet.archive_rpc, "larchain_mine", 64);
+  const newer = join(scratch, "newer.json");
+  copyFileSync(devnet.root, newer);
+  await run(scratch, process.env.TRACEWELL, "pin", "--root", newer, "--source", devnet.archive_rpc);
+  const { ask, dropped } = await open(t, [gateway.url], { root: readFileSync(newer, "utf8") });
+  assert.deepEqual(await ask("eth_getBlockByNumber", number, true), block);
+  assert.deepEqual(dropped, []);
+});
+
+test("its evidence is what the command line verifies", async (t) => {
+  const { ask } = await open(t, [devnet.rpc]);
+  writeFileSync(join(scratch, "saved"), await ask("tracewell_getEvidence", devnet.sample_tx));
+  assert.deepEqual(JSON.parse(tracewell("verify", "--json", join(scratch, "saved")).stdout), await ask("debug_traceTransaction", devnet.sample_tx, callTracer));
+});
+
+test("a verifier that dies fails its requests, and the next request starts another", async (t) => {
+  const workers = [];
+  const note = (worker) => workers.push(worker);
+  process.on("worker", note);
+  t.after(() => process.off("worker", note));
+  const { ask } = await open(t, [await serve(t, () => workers[0].emit("error", new Error("out of memory")))]);
+  await assert.rejects(ask("eth_blockNumber"), { code: -32603, message: /out of memory/ });
+  assert.equal(await ask("eth_chainId"), await rpc(devnet.rpc, "eth_chainId"));
+});
+
+test("wrong usage is named", async (t) => {
+  const gateways = [devnet.rpc];
+  await assert.rejects(createProvider({ root: JSON.parse(root), gateways }), /text of a root file/);
+  await assert.rejects(createProvider({ root: root.slice(0, -9), gateways }), /not a usable root file/);
+  await assert.rejects(createProvider({ root, gateways: [] }), /at least one URL/);
+  await assert.rejects(createProvider({ root, gateways: ["localhost:8545"] }), /http:\/\//);
+
+  const { provider, ask } = await open(t, gateways, { root: `\ufeff${root.replaceAll("\n", "\r\n")}` });
+  await assert.rejects(ask("eth_mine"), { code: -32601 });
+  await assert.rejects(ask("eth_getBlockByNumber", 5n), { code: -32602 });
+  await assert.rejects(ask("eth_getTransactionByHash", "0x12"), { code: -32602 });
+  await assert.rejects(ask("eth_call", {}), refused("unsupported"));
+  const interrupted = ask("eth_blockNumber");
+  provider.close();
+  await assert.rejects(interrupted, { code: 4900 });
+  await assert.rejects(ask("eth_chainId"), { code: 4900 });
+});
