@@ -65,6 +65,12 @@ Its evidence stops short of the pin. Refreshing the gateway's checkpoint is not 
 
 `eth_blockNumber` did get a method, `tracewell_getCheckpoint`. Evidence of the newest block would prove the number too, but that block is often not stored yet.
 
+## The page
+
+The page that verifies is a file of its own, made from the gateway page's modules with one of them exchanged. The page that a gateway serves still checks nothing:
+`go build` cannot put WebAssembly into the program unless a binary is committed, and a verifier that comes from the gateway proves nothing against it.
+Browsers load no modules from `file:`, so a linker of 30 lines joins them. With the page inside, the package was 4.58 MB, since gzip cannot see that it holds the program twice. So the page is built beside it.
+
 ## Left open
 
 - Requests for one hash that overlap each download its evidence.

@@ -28,12 +28,19 @@ export class Verifier {
       else this.#pending.get(report.id)?.reject(new ProviderRpcError(JSON.parse(report.json)));
     });
     this.#thread.send({ type: "start", program, ...setup });
-    this.ready = this.#outcome(starting);
+    /** Gives the subject of the evidence, if there is any. */
+    this.ready = this.#outcome(starting).then(() => setup.evidence && this.#send("tracewell_getSubject", ""));
+    this.ready.catch((error) => this.end(error));
   }
 
   /** @type {(method: string, params: string) => Promise<any>} */
   async request(method, params) {
     await this.ready;
+    return this.#send(method, params);
+  }
+
+  /** @type {(method: string, params: string) => Promise<any>} */
+  #send(method, params) {
     if (this.ended) throw this.ended;
     const id = ++this.#lastID;
     this.#thread.send({ type: "request", id, method, params });

@@ -14,7 +14,7 @@ import { crc32 } from "node:zlib";
 import { buildSync } from "esbuild";
 import { ethers } from "ethers";
 import { chromium } from "playwright-core";
-import { browserPath, devnet, openPage, publish, rpc, scratch, startGateway, tracewell } from "./harness.mjs";
+import { browserPath, devnet, openPage, publish, rpc, scratch, screens, startGateway, tracewell } from "./harness.mjs";
 
 const here = import.meta.dirname;
 const source = join(here, "../../js");
@@ -120,7 +120,7 @@ const reply = (result) => JSON.stringify({ jsonrpc: "2.0", id: 1, result });
 
 test("the package is at most 4 MB, and its source passes the linter and the type checker", async () => {
   assert(statSync(tarball).size <= 4_000_000);
-  await run(source, tool("oxlint"), "--deny-warnings", "--deny", "suspicious", "--allow", "unicorn/require-post-message-target-origin", "--ignore-pattern", "dist", ".", import.meta.filename);
+  await run(source, tool("oxlint"), "--deny-warnings", "--deny", "suspicious", "--allow", "unicorn/require-post-message-target-origin", ".", import.meta.filename);
   await run(source, tool("tsc"));
 });
 
@@ -265,6 +265,61 @@ test("its evidence is what the command line verifies", async (t) => {
   const { ask } = await open(t, [devnet.rpc]);
   writeFileSync(join(scratch, "saved"), await ask("tracewell_getEvidence", devnet.sample_tx));
   assert.deepEqual(JSON.parse(tracewell("verify", "--json", join(scratch, "saved")).stdout), await ask("debug_traceTransaction", devnet.sample_tx, callTracer));
+});
+
+/** Opens the page that verifies by itself, from the disk. */
+async function openFilePage(t, options) {
+  const page = await openPage(t, pathToFileURL(join(source, "tracewell.html")).href, options);
+  page.setDefaultTimeout(timeout);
+  const choose = async (label, path) => {
+    const [chooser] = await Promise.all([page.waitForEvent("filechooser"), page.getByLabel(label).click()]);
+    await chooser.setFiles(path);
+  };
+  return { page, choose, verdict: page.getByText("Verified in this browser") };
+}
+
+test("the page verifies an evidence file with no gateway, and refuses a changed one", async (t) => {
+  const file = Buffer.from(await rpc(devnet.rpc, "tracewell_getEvidence", devnet.sample_tx), "base64");
+  writeFileSync(join(scratch, "true.evidence"), file);
+  file[file.length >> 1] ^= 1;
+  file.writeUInt32BE(crc32(file.subarray(0, -4)), file.length - 4);
+  writeFileSync(join(scratch, "false.evidence"), file);
+  const { page, choose, verdict } = await openFilePage(t, { viewport: screens.phone, offline: true });
+
+  await choose("Evidence file", join(scratch, "true.evidence"));
+  await page.getByText("Choose a root file too").waitFor();
+  await choose("Root file", devnet.root);
+  await verdict.waitFor();
+  await page.getByText(devnet.sample_tx).waitFor();
+  await page.getByRole("button", { name: "details", exact: true }).first().click();
+  assert.equal(page.workers().length, 1);
+  assert(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth));
+
+  await page.getByRole("link", { name: "Tracewell" }).click();
+  await page.getByLabel("Transaction hash").click();
+  await page.keyboard.type(`${unknownHash}\n`);
+  await page.getByText("Refused: unavailable").waitFor();
+
+  await choose("Evidence file", join(scratch, "false.evidence"));
+  await page.getByText("Refused: invalid_proof").waitFor();
+  assert.equal(await verdict.count(), 0);
+});
+
+test("the page verifies what a gateway sends", async (t) => {
+  const { page, choose, verdict } = await openFilePage(t);
+  await choose("Root file", devnet.root);
+  await page.getByLabel("Gateway").click();
+  await page.keyboard.type(`${gateway.url}\t`);
+  await page.getByText("The newest block that can be traced").waitFor();
+  await page.getByLabel("Transaction hash").click();
+  await page.keyboard.type("5\n");
+  await page.getByRole("link", { name: "5:1", exact: true }).click();
+  await page.getByRole("heading", { name: "Transaction 5:1" }).waitFor();
+  await verdict.waitFor();
+
+  await choose("Root file", join(here, "../../internal/api/evidence/testdata/root.json")); // of another chain
+  await page.getByText("Refused: invalid_proof").waitFor();
+  assert.equal(await verdict.count(), 0);
 });
 
 test("a verifier that dies fails its requests, and the next request starts another", async (t) => {

@@ -34,6 +34,9 @@ func isLie(err error) bool {
 type failures []error
 
 func (f failures) Error() string {
+	if len(f) == 0 {
+		return "none is given, and the evidence file does not reach that far"
+	}
 	texts := make([]string, len(f))
 	for i, err := range f {
 		texts[i] = strings.Replace(err.Error(), context.DeadlineExceeded.Error(), "time ran out", 1)
@@ -53,6 +56,19 @@ func (f failures) allSay(reason query.Reason) bool {
 	return some && !slices.ContainsFunc(f, other)
 }
 
+// verdictOn returns the reason for evidence that does not verify though nobody has lied, or else nothing.
+func verdictOn(err error) query.Reason {
+	switch {
+	case errors.Is(err, history.ErrConflict):
+		return query.ConflictingCheckpoints
+	case errors.Is(err, history.ErrBeyondPin):
+		return query.TooRecent
+	case errors.Is(err, item.ErrUnsupported):
+		return query.Unsupported
+	}
+	return ""
+}
+
 // refusal says why something could not be had. Unless the verifier has found a reason, that is
 // fallback: a [query.Reason] or [query.ErrUnknownHash].
 func refusal(ctx context.Context, err, fallback error, format string, args ...any) error {
@@ -63,12 +79,8 @@ func refusal(ctx context.Context, err, fallback error, format string, args ...an
 	failed, _ := errors.AsType[failures](err)
 	reason, named := errors.AsType[query.Reason](fallback)
 	switch {
-	case errors.Is(err, history.ErrConflict):
-		reason = query.ConflictingCheckpoints
-	case errors.Is(err, history.ErrBeyondPin):
-		reason = query.TooRecent
-	case errors.Is(err, item.ErrUnsupported):
-		reason = query.Unsupported
+	case verdictOn(err) != "":
+		reason = verdictOn(err)
 	case len(failed) > 0 && !slices.ContainsFunc(failed, func(err error) bool { return !isLie(err) }):
 		reason = query.InvalidProof
 	case !named:
