@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/larchain/tracewell/internal/api/evidence"
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -56,19 +57,6 @@ func (f failures) allSay(reason query.Reason) bool {
 	return some && !slices.ContainsFunc(f, other)
 }
 
-// verdictOn returns the reason for evidence that does not verify though nobody has lied, or else nothing.
-func verdictOn(err error) query.Reason {
-	switch {
-	case errors.Is(err, history.ErrConflict):
-		return query.ConflictingCheckpoints
-	case errors.Is(err, history.ErrBeyondPin):
-		return query.TooRecent
-	case errors.Is(err, item.ErrUnsupported):
-		return query.Unsupported
-	}
-	return ""
-}
-
 // refusal says why something could not be had. Unless the verifier has found a reason, that is
 // fallback: a [query.Reason] or [query.ErrUnknownHash].
 func refusal(ctx context.Context, err, fallback error, format string, args ...any) error {
@@ -79,8 +67,8 @@ func refusal(ctx context.Context, err, fallback error, format string, args ...an
 	failed, _ := errors.AsType[failures](err)
 	reason, named := errors.AsType[query.Reason](fallback)
 	switch {
-	case verdictOn(err) != "":
-		reason = verdictOn(err)
+	case evidence.ReasonFor(err) != "":
+		reason = evidence.ReasonFor(err)
 	case len(failed) > 0 && !slices.ContainsFunc(failed, func(err error) bool { return !isLie(err) }):
 		reason = query.InvalidProof
 	case !named:
