@@ -75,4 +75,4 @@ Browsers load no modules from `file:`, so a linker of 30 lines joins them. With 
 
 - Requests for one hash that overlap each download its evidence.
 - WebAssembly has one thread and no preemption, so a heavy block delays the others, and their deadlines.
-- Only Chromium, Node 20 and esbuild were tried.
+- Only Chromium and Node 20 were tried. The tests bundle with esbuild; builds by Vite and webpack each ran once, with no settings.
