@@ -309,7 +309,7 @@ test("the page verifies what a gateway sends", async (t) => {
   const { page, choose, verdict } = await openFilePage(t);
   await choose("Root file", devnet.root);
   await page.getByLabel("Gateway").click();
-  await page.keyboard.type(`${gateway.url}\t`);
+  await page.keyboard.type(`${gateway.url}\n`);
   await page.getByText("The newest block that can be traced").waitFor();
   await page.getByLabel("Transaction hash").click();
   await page.keyboard.type("5\n");
