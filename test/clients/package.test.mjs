@@ -317,7 +317,11 @@ test("the page verifies what a gateway sends", async (t) => {
   await page.getByRole("heading", { name: "Transaction 5:1" }).waitFor();
   await verdict.waitFor();
 
-  await choose("Root file", join(here, "../../internal/api/evidence/testdata/root.json")); // of another chain
+  // A root file that pins 16 blocks of another history.
+  const peak = Buffer.alloc(32, 7);
+  const pin = { size: 16, root: `0x${peak.toString("hex")}`, checkpoint: Buffer.from([2, 16, 0, ...peak]).toString("base64") };
+  writeFileSync(join(scratch, "other.json"), JSON.stringify({ ...JSON.parse(root), attesters: [], pin }));
+  await choose("Root file", join(scratch, "other.json"));
   await page.getByText("Refused: invalid_proof").waitFor();
   assert.equal(await verdict.count(), 0);
 });
