@@ -32,6 +32,8 @@ const (
 	RouterMemory = 130 * time.Second
 	// LongestMemory allows for routers that remember longer. The RFC suggests five minutes.
 	LongestMemory = 10 * time.Minute
+	// LongestRest bounds how long a peer keeps quiet to get strangers back.
+	LongestRest = 2 * RouterMemory
 	// A settled verdict is checked by one dial in recheckEvery, so an owner who opens the port sees
 	// the change within a minute. An unsettled one is checked by rounds that double up to widestRound dials.
 	recheckEvery = 45 * time.Second
@@ -91,6 +93,7 @@ type Checker struct {
 	// visitor is the last host that got through, at visitedAt, although this peer had not called it. A verdict of unreachable clears it.
 	visitor   netip.AddrPort
 	visitedAt time.Time
+	resting   bool
 	// stalled counts the observations since the last new voter that elected no address.
 	stalled int
 	turn    int // among the ports to try
@@ -99,6 +102,8 @@ type Checker struct {
 	// did not answer and the dialers that could not be asked.
 	heard      []transport.Contact
 	passedOver *recent.Map[netip.AddrPort, time.Time]
+	// misled is how many more of the silent relays were heard of than known first hand.
+	misled int
 	// asked holds when each relay was last asked, by its IP address.
 	asked *recent.Map[netip.Addr, time.Time]
 	// callers holds the peers that have asked this one for a check, and when.
@@ -172,6 +177,9 @@ func (k *Checker) hasAsked(ip netip.Addr) bool {
 func (k *Checker) Vouch(addr netip.AddrPort) wire.Reach {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if k.resting && k.verdict.reach == wire.Unchecked { // so that others stop calling
+		return wire.Unreachable
+	}
 	if addr == k.addr {
 		return k.verdict.reach
 	}
@@ -272,11 +280,11 @@ func (k *Checker) Run(ctx context.Context, c routing.Caller) {
 		} else if answered && reach == wire.Unchecked {
 			pause, wait = 0, 0
 		}
-		gap := RoundGap
 		if next == rest {
-			width, gap = 1, RouterMemory+2*time.Second // the log counts whole seconds
+			k.rest(ctx)
+			width = widestRound / 2 // one relay tries several strangers, before later rounds use them up as relays
 		}
-		if beat.Sleep(ctx, beat.Align(gap)) != nil {
+		if beat.Sleep(ctx, beat.Align(RoundGap)) != nil {
 			return
 		}
 		select {
@@ -284,6 +292,23 @@ func (k *Checker) Run(ctx context.Context, c routing.Caller) {
 			return
 		case <-k.wake:
 		case <-time.After(beat.Align(wait)):
+		}
+	}
+}
+
+// rest waits until half of the latest relays are strangers again. That takes longer than a router's
+// memory if they call meanwhile, as those do that are still at their own checks.
+func (k *Checker) rest(ctx context.Context) {
+	k.change(func() { k.resting = true })
+	defer k.change(func() { k.resting = false })
+	end := time.Now().Add(LongestRest)
+	for wait := RouterMemory + time.Second; beat.Sleep(ctx, beat.Align(wait)) == nil && time.Now().Before(end); wait = time.Second {
+		k.mu.Lock()
+		voters := k.verdict.votes
+		called := slices.DeleteFunc(slices.Clone(voters), func(v vote) bool { return k.cfg.Sent.QuietFor(v.from, RouterMemory) })
+		k.mu.Unlock()
+		if 2*len(called) <= len(voters) {
+			return
 		}
 	}
 }
@@ -425,6 +450,11 @@ func (k *Checker) observe(ctx context.Context, c routing.Caller, relay transport
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		k.passedOver.Put(relay.Addr, time.Now())
+		if slices.Contains(k.heard, relay) {
+			k.misled++
+		} else {
+			k.misled--
+		}
 		return relay, seen, false
 	}
 	seen.Dialers = routing.Credible(relay.Addr, seen.Dialers)

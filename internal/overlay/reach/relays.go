@@ -26,7 +26,8 @@ func (k *Checker) relays(n int, callers []transport.Contact) draw {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if reach == wire.Unchecked {
+	// One liar can invent enough peers to hide all others, and to make strangers seem plentiful.
+	if reach == wire.Unchecked && (k.misled <= 0 || !slices.ContainsFunc(pool, k.isUntried)) {
 		pool = append(pool, k.heard...)
 	}
 	slices.SortFunc(pool, func(a, b transport.Contact) int { return a.Addr.Compare(b.Addr) })
@@ -52,7 +53,9 @@ func (k *Checker) relays(n int, callers []transport.Contact) draw {
 	// Some are drawn from all, in case those that it has called are liars.
 	relays := called[:min(n-1, len(called))]
 	distinct := len(relays) + 1
-	if len(pool)-len(called) >= missesToFail {
+	if v := &k.verdict; v.rests > 0 && v.passed+v.failed == 0 { // it has waited for these strangers
+		distinct = max(1, len(relays))
+	} else if len(pool)-len(called) >= missesToFail {
 		relays, distinct = relays[:min(n/2, len(relays))], n
 	}
 	var spares []transport.Contact
@@ -85,6 +88,11 @@ func putOff(contacts []transport.Contact, picks func(transport.Contact) bool) []
 	return append(first, last...)
 }
 
+// isUntried runs with k.mu held.
+func (k *Checker) isUntried(c transport.Contact) bool {
+	return !k.isPassedOver(c) && k.cfg.Sent.QuietFor(c.Addr.Addr(), RouterMemory)
+}
+
 // isPassedOver runs with k.mu held.
 func (k *Checker) isPassedOver(c transport.Contact) bool {
 	at, _ := k.passedOver.Get(c.Addr)
@@ -97,7 +105,7 @@ func (k *Checker) plan(d *dial, relay transport.Contact, seen wire.Observation) 
 	if !slices.ContainsFunc(k.verdict.votes, func(v vote) bool { return v.by == hostOf(relay) }) && len(k.verdict.votes) < votesKept {
 		k.stalled = 0
 	}
-	k.verdict.votes = k.verdict.votes.with(vote{by: hostOf(relay), seen: seen.Addr.Addr(), at: time.Now()})
+	k.verdict.votes = k.verdict.votes.with(vote{by: hostOf(relay), from: relay.Addr.Addr(), seen: seen.Addr.Addr(), at: time.Now()})
 	// A few from each relay, so that one cannot fill the list.
 	k.heard = append(k.heard[max(0, len(k.heard)-poolSize):], seen.Dialers[:min(len(seen.Dialers), widestRound)]...)
 	if !d.addr.IsValid() {

@@ -1,6 +1,7 @@
 package reach
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -40,4 +41,28 @@ func TestRelaysAfterAMissWasteNoStrangers(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Host 1 has answered and named many that do not exist. Host 2 is in the address book.
+func TestInventedPeersDoNotHideAKnownOne(t *testing.T) {
+	k := NewChecker(Config{Table: routing.NewTable(0, history.ByAddress), Known: []transport.Contact{host(1), host(2)}, Sent: NewSentLog()}, Owner{})
+	k.cfg.Sent.Record(host(1).Addr.Addr())
+	if k.cfg.Sent.entry(host(1).Addr.Addr()) == k.cfg.Sent.entry(host(2).Addr.Addr()) {
+		k.cfg.Known[1] = host(3) // the log takes the two for one
+	}
+	for i := range byte(poolSize) {
+		k.heard = append(k.heard, host(17+i))
+	}
+	k.observe(t.Context(), nobody{}, k.heard[0])
+	for range 20 {
+		if relays := k.relays(2, nil).relays; !slices.Contains(relays, k.cfg.Known[1]) {
+			t.Fatalf("the relays are %v", relays)
+		}
+	}
+}
+
+type nobody struct{}
+
+func (nobody) Do(context.Context, transport.Contact, transport.Ask) (transport.Reply, error) {
+	return transport.Reply{}, context.DeadlineExceeded
 }

@@ -288,6 +288,7 @@ type votes []vote
 
 type vote struct {
 	by   netip.Prefix
+	from netip.Addr
 	seen netip.Addr
 	at   time.Time
 	// later counts the votes that have been cast since.

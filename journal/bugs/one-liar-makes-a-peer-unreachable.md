@@ -1,0 +1,30 @@
+# One liar talked a starting peer out of being reachable
+
+**Found by** `TestLiarsCannotTalkAPeerOutOfBeingReachable`, which failed 2 of 150 runs. The rules concerned are those of `ba63e99`, whose own rate was not measured.
+
+**Causes**, from a trace of each round in the test's first three minutes:
+
+1. A liar names 8 invented peers in every reply. They filled the pool of relays, so five rounds could go by with no honest relay asked. They also made strangers seem plentiful.
+2. A rest was to make strangers of everyone, and lasted a fixed 132 s. Peers that were still at their own checks called during it, and were no strangers at its end.
+3. Every member pings the bootstrap entries that are not in its table. So a resting bootstrap peer never got a stranger.
+4. After a rest, one dial was tried. If that was the liar's, the next round used up the other strangers as relays.
+
+**Fix.** Once more relays that it has only heard of have been silent than ones it knows, a peer asks those that it knows first. A rest goes on until half of the latest relays are strangers, for 260 s at most.
+A resting peer answers pings with "unreachable", and members leave such an address alone for 260 s. The first round after a rest tries up to four strangers, and makes none a relay if a called host will do.
+
+| each row adds to the one before | failures with 5 peers |
+| --- | --- |
+| before | 10 of 1,000 |
+| known peers first, and four dials after a rest | 48 of 496: the invented names still made it ask every stranger at once |
+| invented names left out of the pool | 7 of 513 |
+| rest until most relays are strangers | 4 of 681 |
+| until half are, and none made a relay | 16 of 2,903 |
+| "unreachable" while resting | 29 of 3,211 |
+| members leave that address alone | 3 of 1,329 |
+| a rest lasts at least 131 s | 0 of 1,629 |
+
+With 10 peers, 3 of 683 failed before, and 1 of 971 with all but the last row.
+
+**What failed.** Keeping each relay's latest names apart, and distrusting a relay once one of them was silent: 104 of 1,962. The liar had replaced its names before the call timed out.
+
+**What is left.** In the three failures of the last row but one, late calls kept the peer resting past the test's three minutes. Nothing has ruled that out, so the test can probably still fail about once in 500 runs.
