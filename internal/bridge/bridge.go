@@ -25,6 +25,7 @@ import (
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/admit"
+	"github.com/larchain/tracewell/internal/replica/placement"
 	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/historydisk"
 )
@@ -38,9 +39,7 @@ const (
 	pollEvery = 500 * time.Millisecond
 	// firstContact is how long a source that has never answered is waited for: soon enough to show a wrong URL to whoever typed it.
 	firstContact = 10 * time.Second
-	// tipDepth is how many of the newest blocks go before the backfill: a few
-	// seconds of a slow line, so that they do not hold up the next one.
-	tipDepth = 16
+	tipDepth     = placement.TipDepth
 )
 
 // Config sets up a [Bridge].

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
 const (
@@ -42,7 +43,7 @@ type Arrival struct {
 type Arrivals struct {
 	writes []write // oldest first
 	count  int
-	// backfill sums up what bridges have written under the horizon, by groups of grain. They last did so to one at filledAt.
+	// backfill sums up what bridges have written under the horizon, by groups of grain. A backfill last wrote to one at filledAt.
 	grain    item.Grain
 	backfill map[item.Shard]Contents
 	filledAt map[item.Shard]time.Time
@@ -102,18 +103,22 @@ func (w write) tally(sums map[item.Shard]Contents, grain item.Grain, blocks bloc
 // Pulled notes items that repair has stored.
 func (a *Arrivals) Pulled(now time.Time, items []Arrival) { a.add(newWrite(now, items)) }
 
-// Written notes items that a bridge has stored. Those in blocks under the horizon are a backfill.
-func (a *Arrivals) Written(now time.Time, items []Arrival, horizon uint64) {
+// Written notes items that a bridge has stored, of a chain with so many blocks. They are a backfill if they are
+// under the horizon, or too old for a bridge to treat as new, as when this peer has only just heard of a long chain.
+func (a *Arrivals) Written(now time.Time, items []Arrival, horizon, blocks uint64) {
 	if a.backfill == nil {
 		a.backfill, a.filledAt = map[item.Shard]Contents{}, map[item.Shard]time.Time{}
 	}
 	w, old := newWrite(now, items), map[item.Shard]Contents{}
-	w.tally(old, a.grain, blockset.Set{{To: horizon}})
-	if a.backfill = maps.Clone(a.backfill); len(old) > 0 && now.Sub(a.backfilledAt) > longestWritePause {
+	a.backfill = maps.Clone(a.backfill)
+	w.tally(a.backfill, a.grain, blockset.Set{{To: horizon}})
+	// The chain may have grown while the items were on their way.
+	w.tally(old, a.grain, blockset.Set{{To: max(horizon, blocks-min(blocks, 2*placement.TipDepth))}})
+	if len(old) > 0 && now.Sub(a.backfilledAt) > longestWritePause {
 		a.began = now
 	}
-	for shard, part := range old {
-		a.backfill[shard], a.filledAt[shard], a.backfilledAt = a.backfill[shard].Plus(part), now, now
+	for shard := range old {
+		a.filledAt[shard], a.backfilledAt = now, now
 	}
 	for _, it := range w.items {
 		w.fresh.Add(blockset.One(it.block))

@@ -23,7 +23,7 @@ func second(n int) time.Time { return time.Unix(1e9+int64(n), 0) }
 func (h *holder) write(now time.Time, block uint64) {
 	a := Arrival{Kind: item.Bundle, Block: block, Digest: store.Digest(item.BundleKey(block))}
 	h.held = h.held.Plus(Contents{{Count: 1, Digest: a.Digest}})
-	h.Written(now, []Arrival{a}, testHorizon)
+	h.Written(now, []Arrival{a}, testHorizon, testHorizon)
 }
 
 // poll returns how many more items another holder seems to have at any later time, and whether it seems to have the same.

@@ -33,6 +33,10 @@ const MaxInRadius = 3 * item.Copies
 // leaves a gap to it. Shorter waits passed over hosts that were merely slow: see journal/write-path.md.
 const BridgeWait = 3 * time.Minute
 
+// TipDepth is how many of the newest blocks a bridge offers to the whole core, ahead of the backfill: a few
+// seconds of a slow line, so that they do not hold up the next one.
+const TipDepth = 16
+
 // Median returns the middle of what holders claim, which it sorts, or zero. It
 // is taken as the size of a whole copy: a minority can neither inflate it,
 // which would make honest copies look partial, nor hide it.

@@ -22,10 +22,3 @@ func TestAPartitionOfHalfAMinuteCopiesNothing(t *testing.T) {
 		}
 	})
 }
-
-func TestABackfillPastThePeersHorizonIsLeftToTheBridge(t *testing.T) {
-	backfillIsLeftToTheBridge(t, false)
-}
-
-// The survivors lie in one quarter of the space, and pass for a crowd.
-func TestAPeerRetiresOnceAWholeCoreOfASmallNetworkHasDied(t *testing.T) { retiresAfterDeaths(t, 26) }

@@ -67,14 +67,15 @@ func TestAGrowingTipIsLeftToTheBridge(t *testing.T) {
 	})
 }
 
-func TestABackfillIsLeftToTheBridge(t *testing.T) { backfillIsLeftToTheBridge(t, true) }
+func TestABackfillIsLeftToTheBridge(t *testing.T) { backfillIsLeftToTheBridge(t, false) }
+
+func TestABackfillOfAKnownChainIsLeftToTheBridge(t *testing.T) { backfillIsLeftToTheBridge(t, true) }
 
 func backfillIsLeftToTheBridge(t *testing.T, chainIsKnown bool) {
 	simulate(t, peertest.Options{Seed: 33, Peers: 20, ShardBits: 4, Blocks: 16, Locators: 2, BundleSize: 400}, func(t *testing.T, n *peertest.Network) {
 		const batches, blocks = 60, 8
 		first := n.Chain.Size()
 		n.Chain.Grow(4000)
-		// Peers take writes past their horizon for new blocks, which the whole core is due at once. So they learn of the chain first.
 		if chainIsKnown {
 			if err := n.Publish(t.Context(), n.Chain.Size()-1, n.Chain.Size()-1); err != nil {
 				t.Fatal(err)

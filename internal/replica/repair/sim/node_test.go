@@ -383,7 +383,7 @@ func (n *node) store(shard item.Shard, more items, byBridge bool) bool {
 		return false
 	}
 	if byBridge {
-		n.arrivals.Written(n.w.time(), arrivals, horizon)
+		n.arrivals.Written(n.w.time(), arrivals, horizon, horizon)
 		n.later(max(n.arrivals.BackfillEnds().Sub(n.w.time()), 0), func() { n.planSoon(0) })
 	} else {
 		n.arrivals.Pulled(n.w.time(), arrivals)
