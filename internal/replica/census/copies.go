@@ -67,9 +67,9 @@ func (m member) wouldTake(size int64) bool {
 	return m.sound && !m.sheds && len(m.claims) > 0 && m.spare > size
 }
 
-// distancesFrom returns those of the peers round a point, as far out as its holders may lie.
+// distancesFrom returns those of the peers round a point, as far out as all of a small network would lie.
 func (t *Taker) distancesFrom(point uint64) []uint64 {
-	const shells = 20
+	const shells = placement.SmallNetwork / item.Copies
 	near := t.table.Within(point, min(t.table.Radius(item.Copies), math.MaxUint64/shells)*shells)
 	near = slices.DeleteFunc(near, func(c transport.Contact) bool { return !t.table.Counts(c) })
 	distances := make([]uint64, len(near))

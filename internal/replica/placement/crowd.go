@@ -17,12 +17,38 @@ import (
 type Crowds struct {
 	radius uint64
 	shells []uint64
+	// inner is the number of shells, from the point, that are crowded when taken together.
+	inner uint64
 }
+
+// SmallNetwork is the most peers of which a crowd can be so large a share that no
+// shell is dense. In such a network, [FindCrowds] should be given so many identities, or all.
+const SmallNetwork = 160
+
+func isSmall(radius uint64) bool { return radius >= routing.Radius(SmallNetwork, item.Copies) }
 
 // FindCrowds looks at the distances of all identities near a point, in rising
 // order. It is sure of a shell only if they go on to the end of the next one.
 func FindCrowds(distances []uint64, radius uint64) Crowds {
-	c := Crowds{radius: radius}
+	c := Crowds{radius: radius, shells: denseShells(distances, radius), inner: lopsided(distances, radius)}
+	// The survivors of a small network may all lie close together. A false alarm would then leave a
+	// shard with too few places for good, and not merely cost it copies. So it takes the higher bar.
+	if len(c.shells) > 0 && c.inner == 0 && isSmall(radius) && c.outside(distances) < item.Copies && Faint(distances, radius) {
+		c.shells = nil
+	}
+	return c
+}
+
+func (c Crowds) outside(distances []uint64) (n int) {
+	for _, d := range distances {
+		if !c.Has(d) {
+			n++
+		}
+	}
+	return n
+}
+
+func denseShells(distances []uint64, radius uint64) (shells []uint64) {
 	for len(distances) > 0 {
 		shell := distances[0] / radius
 		// A crowd may lie across the edge of a shell, so a run goes on into the next.
@@ -32,7 +58,7 @@ func FindCrowds(distances []uint64, radius uint64) Crowds {
 				break
 			}
 			if tooMany(i+1, d-shell*radius, radius) {
-				c.shells = append(c.shells, shell, last)
+				shells = append(shells, shell, last)
 				break
 			}
 		}
@@ -40,7 +66,7 @@ func FindCrowds(distances []uint64, radius uint64) Crowds {
 			distances = distances[1:]
 		}
 	}
-	return c
+	return shells
 }
 
 // tooMany reports whether chance puts so many identities in so wide a run only
@@ -51,6 +77,44 @@ func tooMany(count int, width, radius uint64) bool {
 	return count >= item.Copies && float64(count) >= expected+3.5*math.Sqrt(expected)+2
 }
 
+const (
+	// A ball is lopsided at a likelihood ratio of lopsidedOdds for each identity, since
+	// each gives chance another ball to try. Chance passes that at one point in 400.
+	lopsidedOdds = 30
+	// fullShell identities make a shell crowded by [tooMany].
+	fullShell = 20
+)
+
+// lopsided returns how many shells around the point hold too large a share of
+// a small network. A crowd that outnumbers it shrinks the radius until no one
+// shell is dense, but leaves the rest of the space too empty.
+// This is Kulldorff's scan statistic, over the balls around the point.
+func lopsided(distances []uint64, radius uint64) (shells uint64) {
+	if len(distances) == 0 || !isSmall(radius) {
+		return 0
+	}
+	// A tight crowd must not condemn all that lies nearer. So a shell weighs no more than
+	// a full one, and a ball is passed over if its nearer half has under a third of it.
+	var counted []uint64
+	for _, d := range distances {
+		if n := len(counted); n < fullShell || counted[n-fullShell]/radius != d/radius {
+			counted = append(counted, d)
+		}
+	}
+	all, space := float64(len(counted)), float64(distances[len(distances)-1])
+	best := math.Log(lopsidedOdds * all)
+	for i, d := range counted[:len(counted)-1] {
+		inside, expected := float64(i+1), all*float64(d)/space
+		if hollow := counted[i/3] > d/2; i+1 < fullShell || inside <= expected || hollow {
+			continue
+		}
+		if ratio := inside*math.Log(inside/expected) + (all-inside)*math.Log((all-inside)/(all-expected)); ratio > best {
+			best, shells = ratio, d/radius+1
+		}
+	}
+	return shells
+}
+
 // Has reports whether a distance lies in a crowd, or within half a shell past
 // one. A loose crowd swells the size of a small network, and so spills over its radius.
 func (c Crowds) Has(distance uint64) bool {
@@ -58,7 +122,7 @@ func (c Crowds) Has(distance uint64) bool {
 		return false
 	}
 	shell, before := distance/c.radius, (distance-min(distance, c.radius/2))/c.radius
-	return slices.Contains(c.shells, shell) || slices.Contains(c.shells, before)
+	return before < c.inner || slices.Contains(c.shells, shell) || slices.Contains(c.shells, before)
 }
 
 // Faint reports whether chance could explain any crowds among some distances, by the far higher bar of
@@ -82,10 +146,10 @@ func Faint(distances []uint64, radius uint64) bool {
 // cases on its edge, and one who judged those otherwise would report a lack of copies that no holder mends.
 type PlainCrowds []Crowds
 
-// FindPlainCrowds is [FindCrowds] for an outsider that has found so many peers alive. Holders'
-// tables still have some that have left.
+// FindPlainCrowds is [FindCrowds] for an outsider that has found so many peers alive. Holders
+// may look no further than [SmallNetwork] others, and their tables still have some that have left.
 func FindPlainCrowds(distances []uint64, peers int) PlainCrowds {
-	var views PlainCrowds
+	views := PlainCrowds{FindCrowds(distances[:min(len(distances), SmallNetwork+1)], routing.Radius(peers, item.Copies))}
 	// The edges of shells move with the size, so it is tried in steps, up to an eighth more.
 	for step := range 5 {
 		views = append(views, FindCrowds(distances, routing.Radius(peers+step*peers/32, item.Copies)))

@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -75,6 +76,29 @@ func TestChanceSeldomMakesACrowd(t *testing.T) {
 	}
 }
 
+// No shell of such a crowd need be dense beside the size that it has swollen. The rest of the space shows it.
+func TestACrowdThatOutnumbersASmallNetworkGetsNoMajority(t *testing.T) {
+	const points = 1000
+	random := rand.New(rand.NewPCG(4, 4))
+	for _, peers := range []int{16, 24, 48} {
+		for _, crowd := range []int{peers + 8, 2 * peers} {
+			for _, parts := range []uint64{3, 4, 8} {
+				hidden := 0
+				for range points {
+					all, ground := surrounded(random, peers, crowd, math.MaxUint64/parts)
+					outside := slices.DeleteFunc(all, placement.FindCrowds(all, routing.Radius(len(all), item.Copies)).Has)
+					if len(slices.DeleteFunc(outside[:min(len(outside), item.Copies)], func(d uint64) bool { return !slices.Contains(ground, d) })) > item.Copies/2 {
+						hidden++
+					}
+				}
+				if t.Logf("%d round a point of %d peers, in 1/%d of the space: most places at %d points of %d", crowd, peers, parts, hidden, points); hidden > points/50 {
+					t.Fail()
+				}
+			}
+		}
+	}
+}
+
 func TestATightCrowdElsewhereSeldomTakesTheNearestPeersPlaces(t *testing.T) {
 	const peers, points = 48, 1000
 	random, radius := rand.New(rand.NewPCG(5, 5)), routing.Radius(peers, item.Copies)
@@ -107,7 +131,7 @@ func TestAnOutsiderSeldomSeesACrowdWhereHoldersGivePlaces(t *testing.T) {
 			slices.Sort(live)
 			listed, _ := surrounded(random, peers/12, 0, 1)
 			listed = slices.Sorted(slices.Values(append(listed, live...)))
-			seen := placement.FindCrowds(listed, routing.Radius(peers+peers/12, item.Copies))
+			seen := placement.FindCrowds(listed[:min(len(listed), placement.SmallNetwork+1)], routing.Radius(peers+peers/12, item.Copies))
 			places := slices.DeleteFunc(slices.Clone(live), seen.Has)[:item.Copies]
 			if slices.ContainsFunc(places, placement.FindCrowds(live, radius).Has) {
 				disputed++

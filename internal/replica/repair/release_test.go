@@ -79,11 +79,10 @@ func keysOf(n *peertest.Network, node *peertest.Node) []item.Key {
 }
 
 // The proof of one shard is held up. Meanwhile the holders of another die, which was proved long before, and nobody can copy that.
-func TestARetirementDoesNotEndOnTheProofsOfTheDead(t *testing.T) { retiresAfterDeaths(t, 32) }
-
-func retiresAfterDeaths(t *testing.T, peers int) {
+// The survivors lie in one quarter of the space, which must not make them a crowd.
+func TestARetirementDoesNotEndOnTheProofsOfTheDead(t *testing.T) {
 	var heldUp, stranded atomic.Pointer[item.Shard]
-	o := peertest.Options{Seed: 47, Peers: peers, Configure: refusing(func(_ *peertest.Node, req transport.Request) bool {
+	o := peertest.Options{Seed: 47, Peers: 26, Configure: refusing(func(_ *peertest.Node, req transport.Request) bool {
 		if pull, err := holdings.ParsePull(req.Body); err == nil {
 			return stranded.Load() != nil && pull.Shard == *stranded.Load()
 		}

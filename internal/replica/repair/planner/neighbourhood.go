@@ -43,6 +43,9 @@ func (p *Planner) updateNeighbourhood(s *shard) {
 // look fills a shard's neighbourhood from so many of the nearest peers.
 func (p *Planner) look(s *shard, count int) {
 	distance := func(c transport.Contact) uint64 { return s.point ^ uint64(c.ID) }
+	if p.peers <= placement.SmallNetwork {
+		count = max(count, placement.SmallNetwork)
+	}
 	near := p.Overlay.Nearest(s.point, count)
 	n := &s.near
 	n.version, n.radius, n.look, n.complete = p.version, p.radius, count, len(near) < count
