@@ -299,7 +299,9 @@ func TestTipCatchesUpAfterAPartition(t *testing.T) {
 	})
 }
 
-func TestLostBlocksAndLocatorsArePublishedAgain(t *testing.T) { publishesAgain(t, 32) }
+func TestLostBlocksAndLocatorsArePublishedAgain(t *testing.T) { publishesAgain(t, 24) }
+
+func TestLostBlocksArePublishedAgainInALargerNetwork(t *testing.T) { publishesAgain(t, 32) }
 
 func publishesAgain(t *testing.T, peers int) {
 	for name, interval := range map[string]time.Duration{"still chain": 0, "growing chain": 5 * time.Second} {

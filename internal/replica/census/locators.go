@@ -61,6 +61,7 @@ func sample(found blockset.Set) (blocks []uint64) {
 
 // choose returns the locators to read: all those of some blocks, and [sampledLocators] more.
 // These are from as many shards as can be, and first from those that have fewest.
+// One will do for a shard that nobody claims, since each search that fails takes its whole time.
 func (t *Taker) choose(locators []item.Item, shards map[item.Shard][]copyOf, blocks []uint64) (chosen []item.Item) {
 	type ranked struct {
 		item.Item
@@ -71,7 +72,7 @@ func (t *Taker) choose(locators []item.Item, shards map[item.Shard][]copyOf, blo
 	for _, i := range rand.Perm(len(locators)) {
 		if it, shard := locators[i], t.sharding.Of(locators[i].Key); slices.Contains(blocks, it.Block) {
 			chosen = append(chosen, it)
-		} else {
+		} else if len(shards[shard]) > 0 || turns[shard] == 0 {
 			rest = append(rest, ranked{it, turns[shard], usualLocators(shards[shard])})
 			turns[shard]++
 		}
