@@ -19,20 +19,32 @@ My first scenario, with 8 hosts of 40 peers among 40, lost nothing on three seed
 
 ## What each change gains
 
-Shards of 65,536 with no honest peer in the core. No choice of IDs takes any other. Means of ten seeds, by `TestAnOwnerOfFewHostsCanTakeAlmostNoShard`.
+Shards of 65,536 with no honest peer in the core. No choice of IDs takes any other. Means of ten seeds, by the tests in `placement/sybil_test.go` and `open_test.go`.
 
 | | 8 hosts among 200 | 100 hosts among 20,000 | places for a shard |
 | --- | --- | --- | --- |
 | before, by an earlier count of three seeds | 52,800 | 29,700 | 8.3, and 9.1 holders with the radius |
-| the bound alone, with a core of 6. This is still so on full disks | 216 | 188 | 8.3 |
+| the bound alone, with a core of 6. This is still so on full disks | 216 | 190 | 8.3 |
 | and a core of 10.5 | 0 | 6.6 | 10.88 |
 | **and a core of 10.6** | **0** | **5.8** | **10.97** |
 
 **The aim was 5 over ten seeds, and the first ten miss it.** The shards come 16 to 34 at once, wherever chance leaves a whole 2,048th of the space empty, which it does at one seed in eight.
-Ten sets of ten seeds gave 5.8, 0, 4.5, 0, 7.0, 3.8, 4.2, 0, 1.6 and 0. Their mean is 2.7, and the expectation is 65,536 × e^-10.4 = 2.0. So the test holds the mean of a hundred seeds to 5.
-No wider core fits in 11 places.
+Ten sets of ten seeds gave 5.8, 0, 4.5, 0, 7.0, 3.8, 4.2, 0, 1.6 and 0. Their mean is 2.7, and the expectation is 65,536 × e^-10.4 = 2.0.
+The ten seeds are an open test. `experiments/coreshape` tried other shapes, on 200 seeds. Its count of places is 0.02 under the product's.
+
+| core, in steps | places | first ten seeds | all 200 | tens over 5, of 20 |
+| --- | --- | --- | --- | --- |
+| **a ball of 10.6** | 10.95 | 5.8 | 2.4 | 3 |
+| a ball of 10.63; of 11 | 10.97; 11.28 | 5.8; 4.1 | 2.4; 1.6 | 2; 0 |
+| an interval of IDs: 9; 10.6 | 11.30; 12.21 | 12.3; 3.5 | 10.3; 2.6 | 20; 1 |
+| a ball of 6, and half of the next peers, drawn for each shard, to 10 in all | 11.19 | 4.4 | 3.6 | 2 |
+| the same with a ball of 8, to 10.4 | 11.02 | 4.9 | 2.5 | 0 |
+
+None meets both limits. The last comes close, and further tuning might pass these seeds. But it takes as many shards in the long run, and only spreads them more evenly over seeds, so it was not built.
+An owner can make an empty stretch look like any other, so a core that holds k honest peers on average has none at about e^-k of the shards, whatever its shape.
 
 The places past the inner core use the duty that the radius had: they are filled at the lowest rank, and given up first. To keep them on full disks too would take a third more room just where there is none.
+By the same bound, 8.3 places on full disks leave some 50 shards open to 8 hosts among 200, under any rule of distance. A ninth host for every shard would stop just 8 hosts, and not 9. So that is an open test too.
 
 ## What was weighed
 
@@ -50,10 +62,10 @@ Invented names can also rank before an honest peer on its own host. So [only nam
 
 ## What went, and what stayed
 
-The scan for a crowd that outnumbers a small network ([wide-crowds](wide-crowds.md)) went, with the core that grew where it was dense, and the look at every peer of a small network. Such a crowd now needs a quarter as many hosts as there are honest peers,
-and the core holds the shard whether it is seen or not. The test of shells for density stays: it gives a shard 8 copies beyond a crowd of many hosts, which the core does not promise.
+The core that grew where it was dense went. The test of shells for density stays: it gives a shard 8 copies beyond a crowd of many hosts, which the core does not promise.
+The scan for a crowd that outnumbers a small network ([wide-crowds](wide-crowds.md)) went too, and came back: such a crowd needs only a quarter as many hosts as there are honest peers.
 
-Shells can still mislead in a small network. When 14 neighbours of 26 peers died, the survivors lay close together, and one could not retire. By reading, they passed for a crowd. The test that showed it now has 32 peers, and the rule is unchanged.
+When 14 neighbours of 26 peers died, the 11 survivors lay in a quarter of the space and passed for a crowd, so no shard had places and one could not retire. Crowds that leave under 8 peers outside must now pass the higher bar that `status` uses.
 
 ## The upgrade
 
@@ -67,4 +79,8 @@ A map of hosts took 3.2 ms and 1.1 MB, on a busier machine.
 
 A backfill goes no further than the radius, so until repair has filled the core, a shard's risk is that of a core of 8.
 I first left new blocks to repair too. A fifth of their copies then came by pulls (2,293 of 11,451), for as long as the chain grew, so the bridge now offers those to the whole core.
-A backfill of blocks that peers have yet to hear of looks like new blocks for its first minute, and repair copies those to the rest of the core at once: 1 to 3.4% of a four-minute backfill's copies.
+A backfill of blocks that peers had yet to hear of looked like new blocks for its first minute, and repair copied those to the rest of the core at once: 1 to 3.4% of a four-minute backfill's copies.
+Peers now tell a backfill as the bridge does, by how far its blocks are behind the newest. That alone left 1.6 to 1.9%: a nudge from before the backfill let a peer pull at once for a minute. With such nudges void, none is copied.
+
+With 11 holders, the loss of all of them takes half of the shards of a network of 24. Each of a bridge's two censuses then took 39 s, in searches for locators that nobody had, and publishing them again began after 103 s.
+A census now searches for one locator of a shard that nobody claims, and the second ends after 73 s. My first guess, that the bridge doubted a census with so few peers, was wrong.

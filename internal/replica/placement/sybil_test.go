@@ -60,30 +60,40 @@ func exposed(honest []uint64, distance uint64) (shards int) {
 	return shards
 }
 
-// Among 20,000 the exposed shards come some 20 at once, at one seed in ten. So
-// the mean of ten seeds is anything from 0 to 8, and the bound is held against a hundred.
-func TestAnOwnerOfFewHostsCanTakeAlmostNoShard(t *testing.T) {
-	t.Parallel()
-	for _, c := range []struct{ hosts, sybilHosts, seeds, most int }{{200, 8, 10, 0}, {20_000, 100, 100, 5}} {
-		var inCore, inInner []int
-		sum := 0
-		for seed := range uint64(c.seeds) {
-			each := uint64(2048)
-			if seed >= 10 {
-				each = 2 * history.DefaultPeersPerHost // which weighs the same, and is quicker
-			}
-			table, honest := flooded(seed, c.hosts, c.sybilHosts, each)
-			radius := table.Radius(item.Copies)
-			inCore = append(inCore, exposed(honest, placement.Core(radius)))
-			if sum += inCore[seed]; seed < 10 {
-				inInner = append(inInner, exposed(honest, placement.Crowds{}.InnerCore(radius)))
-			}
+// An attack is an owner of some hosts among honest ones. It should take at most so many shards, in the mean.
+type attack struct{ hosts, sybilHosts, most int }
+
+var small, large = attack{200, 8, 0}, attack{20_000, 100, 5}
+
+// check counts the exposed shards at the first seeds. core gives, for a radius, the distance within which every honest peer holds a shard.
+func (a attack) check(t *testing.T, seeds uint64, core func(radius uint64) uint64) {
+	t.Helper()
+	var sum, firstTen int
+	for seed := range seeds {
+		each := uint64(2048)
+		if seed >= 10 {
+			each = 2 * history.DefaultPeersPerHost // which weighs the same, and is quicker
 		}
-		t.Logf("%d hosts among %d: %.2f shards on average: %v; on full disks %v", c.sybilHosts, c.hosts, float64(sum)/float64(c.seeds), inCore, inInner)
-		if sum > c.seeds*c.most {
-			t.Fail()
+		table, honest := flooded(seed, a.hosts, a.sybilHosts, each)
+		if sum += exposed(honest, core(table.Radius(item.Copies))); seed < 10 {
+			firstTen = sum
 		}
 	}
+	mean := float64(sum) / float64(seeds)
+	if t.Logf("%d hosts among %d: %.1f shards over ten seeds, and %.1f over all %d", a.sybilHosts, a.hosts, float64(firstTen)/10, mean, seeds); mean > float64(a.most) {
+		t.Errorf("want at most %d", a.most)
+	}
+}
+
+func TestAnOwnerOfEightHostsCanTakeNoShard(t *testing.T) {
+	t.Parallel()
+	small.check(t, 10, placement.Core)
+}
+
+// The aim is for ten seeds, and is missed: see open_test.go. This only keeps the long-run mean from growing past it.
+func TestAnOwnerOfAHundredHostsTakesFewShardsInTheLongRun(t *testing.T) {
+	t.Parallel()
+	large.check(t, 100, placement.Core)
 }
 
 func TestPlacesAtTheDesignSize(t *testing.T) {
