@@ -17,9 +17,11 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/placement"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
 	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/historydisk"
@@ -71,34 +73,30 @@ func (r *run) deal(ctx context.Context, peers []int) ([][]item.Verified, error) 
 		index[e.ID] = peers[i]
 	}
 	sharding, holdings := item.Sharding(root.ShardBits), make([][]item.Verified, r.plan.Peers)
-	shards := make([]dealt, sharding.Count())
+	shards, code := make([]dealt, sharding.Count()), map[item.BlobHash]int64{}
 	for block := range r.plan.Blocks + 1 {
 		items, err := r.verifiedItems(ctx, log, block)
 		if err != nil {
 			return nil, err
 		}
-		fewest := len(peers)
 		for _, it := range items {
-			// Peers that fail audits get their copies too, but like repair this does not count them.
-			hosts, counted := map[netip.Prefix]bool{}, map[netip.Prefix]bool{}
-			shard := &shards[sharding.Of(it.Item().Key)]
-			shard.items, shard.holders = append(shard.items, it), shard.holders[:0]
-			for _, c := range routing.Contacts(table.Walk(sharding.Point(sharding.Of(it.Item().Key)), 8*item.Copies)) {
-				peer, host := index[c.ID], table.Host(c)
-				if len(counted) == item.Copies || counted[host] {
-					continue
-				}
-				shard.holders, holdings[peer], hosts[host] = append(shard.holders, peer), append(holdings[peer], it), true
-				if r.plan.Cast[peer].Behaviour.PassesAudits() {
-					counted[host] = true
-				}
-			}
-			fewest = min(fewest, len(hosts))
+			shards[sharding.Of(it.Item().Key)].add(it, code)
 		}
-		if block > 0 {
-			r.feed.stored[block], r.feed.newest = true, block // no bridge runs yet
-			r.history.Add(record.Entry{Stored: &record.Stored{Block: block, Hosts: fewest}})
+	}
+	room := r.rooms(code)
+	r.place(table, index, shards, room)
+	fewest := slices.Repeat([]int{len(peers)}, int(r.plan.Blocks+1))
+	for _, shard := range shards {
+		for _, peer := range shard.holders {
+			holdings[peer] = append(holdings[peer], shard.items...)
 		}
+		for _, it := range shard.items {
+			fewest[it.Item().Block] = min(fewest[it.Item().Block], len(shard.hosts))
+		}
+	}
+	for block := uint64(1); block <= r.plan.Blocks; block++ {
+		r.feed.stored[block], r.feed.newest = true, block // no bridge runs yet
+		r.history.Add(record.Entry{Stored: &record.Stored{Block: block, Hosts: fewest[block]}})
 	}
 	for i, peer := range peers {
 		traits := r.plan.Cast[peer]
@@ -120,6 +118,38 @@ func (r *run) deal(ctx context.Context, peers []int) ([][]item.Verified, error) 
 		}
 	}
 	return holdings, nil
+}
+
+// place gives each shard to the nearest hosts with room. Peers choose by distance too, so a full one lacks its farthest shards.
+func (r *run) place(table *routing.Table, index map[transport.ID]int, shards []dealt, room []int64) {
+	type pair struct {
+		transport.Contact
+		shard    int
+		distance uint64
+	}
+	var pairs []pair
+	for id := range shards {
+		if shards[id].hosts = map[netip.Prefix]bool{}; len(shards[id].items) == 0 {
+			continue
+		}
+		point := item.Sharding(r.plan.Sharding()).Point(item.Shard(id))
+		for _, e := range table.Walk(point, way.MostNearest) {
+			pairs = append(pairs, pair{e.Contact, id, point ^ uint64(e.ID)})
+		}
+	}
+	slices.SortFunc(pairs, func(a, b pair) int { return cmp.Compare(a.distance, b.distance) })
+	counted := make([]int, len(shards))
+	for _, p := range pairs {
+		shard, peer, host := &shards[p.shard], index[p.ID], table.Host(p.Contact)
+		if counted[p.shard] == item.Copies || shard.hosts[host] || shard.size > placement.Room(room[peer], r.plan.Cast[peer].Capacity) {
+			continue
+		}
+		shard.holders, room[peer] = append(shard.holders, peer), room[peer]-shard.size
+		// Peers that fail audits get their copies too, but like repair this does not count them.
+		if shard.hosts[host] = r.plan.Cast[peer].Behaviour.PassesAudits(); shard.hosts[host] {
+			counted[p.shard]++
+		}
+	}
 }
 
 // A wantedMirror is a shard that the hints expect of a peer.
@@ -155,7 +185,37 @@ func wantedMirrors(table *routing.Table, sharding item.Sharding, shards []dealt)
 // dealt is a shard's items, and the peers that have its durable copies.
 type dealt struct {
 	items   []item.Verified
+	size    int64
 	holders []int
+	// hosts has those of the holders, and is true where one passes audits.
+	hosts map[netip.Prefix]bool
+}
+
+// add takes an item, and notes the packed size of each contract in it.
+func (d *dealt) add(v item.Verified, code map[item.BlobHash]int64) {
+	const framing = 96 // its frame's header, and its entry in the index
+	d.items, d.size = append(d.items, v), d.size+framing+int64(len(v.Stub()))
+	for _, part := range v.Item().Parts {
+		d.size += int64(len(part.Data))
+		for _, blob := range part.Blobs {
+			if code[blob.Hash()] == 0 {
+				code[blob.Hash()] = int64(len(blob.Pack().Packed))
+			}
+		}
+	}
+}
+
+// rooms returns about the bytes that each peer has for items, if it has all the contracts.
+func (r *run) rooms(code map[item.BlobHash]int64) []int64 {
+	taken := int64(3 << 19) // the store's working room, and the folder's small files
+	for _, size := range code {
+		taken += size
+	}
+	room := make([]int64, r.plan.Peers)
+	for peer := range room {
+		room[peer] = r.plan.Cast[peer].Capacity/100*97 - taken
+	}
+	return room
 }
 
 func sizeOf(items []item.Verified) (size int64) {
