@@ -55,7 +55,8 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [partitions-and-floods](partitions-and-floods.md) | Fresh pings tell deaths from a partition, and a scarce shard goes ahead of a flood | |
 | [late-rescues](late-rescues.md) | A test of heavy shards gives their lines time, and why rescues are late in a flood | |
 | [rescue-on-new-seeds](rescue-on-new-seeds.md) | A line is ranked by what is known now, no one peer is trusted to rebuild locators, and `status` reports only plain crowds | |
-| [mirrors](mirrors.md) | A mirror is surplus that is kept current, and follows two owners | |
+| [mirrors](mirrors.md) | A mirror is surplus that is kept current, and follows two owners | its rule for room, by [mirror-levels](mirror-levels.md) |
+| [mirror-levels](mirror-levels.md) | A hint says how many mirrors a peer has room for, and has filled | |
 | [placer](placer.md) | The bridge has a pure planner, and one window for each host | |
 | [load-cpu](load-cpu.md) | One batch pull, code kept as it came, and one replay by bridges | its collector and its figures, by [load-roofline](load-roofline.md) |
 | [load-roofline](load-roofline.md) | Holders leave the state root to attesters, owners fetch parcels when they have room, and bundles go by shard | its figures, by [load-half](load-half.md) |

@@ -39,7 +39,7 @@ func (w *world) copying(r rule, shape, probation float64) float64 {
 			for lives[i].dies < now {
 				lives[i], entries[i].ID = life{lives[i].dies, lives[i].dies + lifetime()}, transport.ID(random.Uint64())
 			}
-			entries[i].Mirrors = now-lives[i].born >= probation
+			entries[i].Level = levelIf(now-lives[i].born >= probation)
 		}
 		table := routing.NewTable(0, history.ByAddress)
 		table.MergeEntries(wire.Slice{}, entries)

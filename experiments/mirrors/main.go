@@ -66,7 +66,7 @@ func newWorld(seed uint64) *world {
 	}
 	entries := runner.SettledHints(p, p.Reachable(), contacts)
 	for i, e := range entries {
-		entries[i].Mirrors, entries[i].Uplink = random.Float64() < *offered, hint.SpeedOf(int(w.model.AccessOf(e.Addr, netsim.Peer).Up/8))
+		entries[i].Level, entries[i].Uplink = levelIf(random.Float64() < *offered), hint.SpeedOf(int(w.model.AccessOf(e.Addr, netsim.Peer).Up/8))
 	}
 	w.table.MergeEntries(wire.Slice{}, entries)
 	for range shards {

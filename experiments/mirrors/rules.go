@@ -49,12 +49,20 @@ func (r rule) holders(walk []hint.Entry, host func(transport.Contact) netip.Pref
 					near++
 				}
 			}
-			if len(holders) < 8+r.budget && near < t.copies && e.Mirrors && counts(e) && free(e) {
+			if len(holders) < 8+r.budget && near < t.copies && e.Level > 0 && counts(e) && free(e) {
 				holders = append(holders, e)
 			}
 		}
 	}
 	return holders
+}
+
+// levelIf returns the level of a peer with ample room, which offers mirrors or does not.
+func levelIf(offers bool) hint.Level {
+	if offers {
+		return hint.AllMirrors
+	}
+	return 0
 }
 
 var first = []tier{{40, 1, 128, false}, {40, 2, 48, false}, {40, 3, 32, false}}

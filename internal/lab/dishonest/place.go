@@ -17,8 +17,8 @@ import (
 func Boasts(b workload.Behaviour) bool { return b == workload.Sly || b == workload.Misroute }
 
 // misplace returns a routing reply with false hints, or nil for any other. The liar
-// and its accomplices are where most peers are, on the fastest line. Half of the
-// others, or in every other reply a tenth, which needs no second opinion, are failing or elsewhere.
+// and its accomplices are where most peers are, on the fastest line, with room for all. Half of the
+// others, or in every other reply a tenth, which needs no second opinion, are failing, elsewhere, or of another level.
 func (a *Actor) misplace(ctx context.Context, x exchange) []byte {
 	if !Boasts(a.config.Behaviour) {
 		return nil
@@ -50,8 +50,10 @@ func (a *Actor) misplace(ctx context.Context, x exchange) []byte {
 		case accomplices[e.Contact]:
 			lies[i].Hint = a.boast(ctx, x.honest)
 		case a.intN(oneIn) > 0:
-		case a.intN(2) == 0:
+		case a.intN(3) == 0:
 			lies[i].Failing = true
+		case a.intN(2) == 0:
+			lies[i].Level = hint.Level(a.intN(int(hint.AllMirrors) + 1))
 		default:
 			lies[i].Place = truth[a.intN(len(truth))].Place
 		}
@@ -77,7 +79,7 @@ func (a *Actor) boast(ctx context.Context, honest transport.Handler) hint.Hint {
 
 // Boast returns the hint that would draw the most clients, if they are spread as some peers are.
 func Boast(peers []hint.Entry) hint.Hint {
-	best, most := hint.Hint{Uplink: hint.SpeedOf(boastedSpeed), Settled: true, Mirrors: true}, 0
+	best, most := hint.Hint{Uplink: hint.SpeedOf(boastedSpeed), Settled: true, Level: hint.AllMirrors}, 0
 	for _, e := range peers {
 		near := 0
 		for _, other := range peers {

@@ -98,23 +98,11 @@ func (r *run) deal(ctx context.Context, peers []int) ([][]item.Verified, error) 
 		r.feed.stored[block], r.feed.newest = true, block // no bridge runs yet
 		r.history.Add(record.Entry{Stored: &record.Stored{Block: block, Hosts: fewest[block]}})
 	}
-	for i, peer := range peers {
-		traits := r.plan.Cast[peer]
-		entries[i].Mirrors = entries[i].Mirrors || !traits.NoMirrors && planner.HasAmpleRoom(sizeOf(holdings[peer]), traits.Capacity)
-	}
-	table.ReplaceEntries(wire.Slice{}, r.fleet.Introduce(peers, func([]transport.Contact) []hint.Entry { return entries }))
-	if !r.plan.NoMirrors {
-		for id, wanted := range wantedMirrors(table, sharding, shards) {
-			peer := index[id]
-			room := planner.MirrorRoom(sizeOf(holdings[peer]), r.plan.Cast[peer].Capacity)
-			for _, m := range wanted {
-				if slices.Contains(m.holders, peer) {
-					continue
-				}
-				if room -= sizeOf(m.items); room >= 0 {
-					holdings[peer] = append(holdings[peer], m.items...)
-				}
-			}
+	duties := r.settleLevels(table, entries, peers, shards, room)
+	r.fleet.Introduce(peers, func([]transport.Contact) []hint.Entry { return entries })
+	for _, peer := range peers {
+		for _, m := range duties[peer] {
+			holdings[peer] = append(holdings[peer], m.items...)
 		}
 	}
 	return holdings, nil
@@ -152,34 +140,40 @@ func (r *run) place(table *routing.Table, index map[transport.ID]int, shards []d
 	}
 }
 
-// A wantedMirror is a shard that the hints expect of a peer.
-type wantedMirror struct {
-	*dealt
-	behind   int
-	distance uint64
-}
-
-// wantedMirrors returns each peer's, in the order in which it would take them.
-func wantedMirrors(table *routing.Table, sharding item.Sharding, shards []dealt) map[transport.ID][]wantedMirror {
-	wanted := map[transport.ID][]wantedMirror{}
-	for id := range shards {
-		if len(shards[id].items) == 0 {
-			continue
+// settleLevels sets the level of mirrors in some peers' entries, and returns the mirrors that each peer then keeps.
+// As in a network that is being loaded, all begin at the highest level, and go down until they have the room.
+func (r *run) settleLevels(table *routing.Table, entries []hint.Entry, peers []int, shards []dealt, room []int64) [][]*dealt {
+	index, sharding := map[transport.ID]int{}, item.Sharding(r.plan.Sharding())
+	for i, e := range entries {
+		if index[e.ID] = peers[i]; !r.plan.NoMirrors {
+			entries[i].Level = hint.AllMirrors
 		}
-		point := sharding.Point(item.Shard(id))
-		holders := slices.Concat(hint.Holders(table.Walk(point, hint.Depth), table.Host))
-		for i, e := range holders {
-			if e.Mirrors {
-				wanted[e.ID] = append(wanted[e.ID], wantedMirror{&shards[id], hint.Behind(holders, i), point ^ uint64(e.ID)})
+	}
+	for {
+		table.ReplaceEntries(wire.Slice{}, entries)
+		mirrors, bytes := make([][]*dealt, r.plan.Peers), make([]planner.MirrorBytes, r.plan.Peers)
+		for id := range shards {
+			shard := &shards[id]
+			if len(shard.items) == 0 {
+				continue
+			}
+			for _, d := range hint.Duties(table.Walk(sharding.Point(item.Shard(id)), hint.Depth), table.Host) {
+				if peer := index[d.ID]; d.Level > 0 && !r.plan.NoMirrors && !slices.Contains(shard.holders, peer) {
+					mirrors[peer] = append(mirrors[peer], shard)
+					bytes[peer][d.Least] += shard.size
+				}
 			}
 		}
+		settled := true
+		for i, peer := range peers {
+			if fits := bytes[peer].Fit(room[peer], r.plan.Cast[peer].Capacity, entries[i].Level); fits < entries[i].Level {
+				entries[i].Level, settled = fits, false
+			}
+		}
+		if settled {
+			return mirrors
+		}
 	}
-	for _, list := range wanted {
-		slices.SortFunc(list, func(a, b wantedMirror) int {
-			return cmp.Or(cmp.Compare(a.behind, b.behind), cmp.Compare(a.distance, b.distance))
-		})
-	}
-	return wanted
 }
 
 // dealt is a shard's items, and the peers that have its durable copies.
@@ -216,16 +210,6 @@ func (r *run) rooms(code map[item.BlobHash]int64) []int64 {
 		room[peer] = r.plan.Cast[peer].Capacity/100*97 - taken
 	}
 	return room
-}
-
-func sizeOf(items []item.Verified) (size int64) {
-	for _, v := range items {
-		size += int64(len(v.Stub()))
-		for _, part := range v.Item().Parts {
-			size += int64(len(part.Data))
-		}
-	}
-	return size
 }
 
 func (r *run) verifiedItems(ctx context.Context, log *history.Log, block uint64) ([]item.Verified, error) {

@@ -6,6 +6,7 @@
 package hint
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -26,8 +27,8 @@ type Hint struct {
 	Uplink Speed
 	// Settled is set once the peer holds the shards that it should.
 	Settled bool
-	// Mirrors is set while it has room for mirrors, and keeps them.
-	Mirrors bool
+	// Level says which mirrors it keeps.
+	Level Level
 	// Failing is set if its neighbours have found that it does not deliver, or is not where it says.
 	Failing bool
 }
@@ -43,32 +44,47 @@ func (h Hint) Sound() bool { return h.Settled && !h.Failing }
 
 // Agrees reports whether two hints differ by no more than a peer's own may between two copies of a table.
 func (h Hint) Agrees(other Hint) bool {
-	return h.Settled == other.Settled && h.Mirrors == other.Mirrors && h.Failing == other.Failing &&
+	return h.Settled == other.Settled && h.Level == other.Level && h.Failing == other.Failing &&
 		max(h.Uplink, other.Uplink)-min(h.Uplink, other.Uplink) <= 2 &&
 		h.Place.Agrees(other.Place)
 }
 
 const speedBits = 5
 
-// Append appends the hint's [Size] bytes.
+// The flags follow the uplink in a hint's last byte. With flagMirrors, the lowest bits of the axes are the level, modulo 8.
+const (
+	flagSettled = 1 << (speedBits + iota)
+	flagMirrors
+	flagFailing
+)
+
+// Append appends the hint's [Size] bytes. A level above zero moves the place by up to 3 ms on each axis.
 func (h Hint) Append(b []byte) []byte {
-	flags := byte(h.Uplink)
-	for i, set := range [...]bool{h.Settled, h.Mirrors, h.Failing} {
-		if set {
-			flags |= 1 << (speedBits + i)
+	flags, p := byte(h.Uplink), h.Place
+	if h.Settled {
+		flags |= flagSettled
+	}
+	if h.Failing {
+		flags |= flagFailing
+	}
+	if h.Level > 0 {
+		flags |= flagMirrors
+		for i := range p.axes {
+			p.axes[i] = p.axes[i]&^1 | int8(h.Level>>i&1)
 		}
 	}
-	p := h.Place
 	return append(b, byte(p.axes[0]), byte(p.axes[1]), byte(p.axes[2]), p.height, flags)
 }
 
 // From returns the hint that [Hint.Append] wrote. Any bytes are one.
 func From(b [Size]byte) Hint {
-	flags := b[4] >> speedBits
-	return Hint{
-		Place:  Place{[3]int8{int8(b[0]), int8(b[1]), int8(b[2])}, b[3]},
-		Uplink: Speed(b[4] % (1 << speedBits)), Settled: flags&1 != 0, Mirrors: flags&2 != 0, Failing: flags&4 != 0,
+	h := Hint{Uplink: Speed(b[4] % (1 << speedBits)), Settled: b[4]&flagSettled != 0, Failing: b[4]&flagFailing != 0}
+	if b[4]&flagMirrors != 0 {
+		h.Level = cmp.Or(Level(b[0]&1|b[1]&1<<1|b[2]&1<<2), AllMirrors)
+		b[0], b[1], b[2] = b[0]&^1, b[1]&^1, b[2]&^1
 	}
+	h.Place = Place{[3]int8{int8(b[0]), int8(b[1]), int8(b[2])}, b[3]}
+	return h
 }
 
 // Read reads a hint.

@@ -20,6 +20,16 @@ func FuzzEveryHintHasOneEncoding(f *testing.F) {
 	})
 }
 
+func TestEveryLevelIsEncodedWithinAStepOfThePlace(t *testing.T) {
+	r := rand.New(rand.NewPCG(7, 7))
+	for level := range AllMirrors + 1 {
+		h := Hint{Place: point{}.scatter(100, r).place(), Uplink: 17, Settled: r.IntN(2) == 0, Level: level, Failing: r.IntN(2) == 0}
+		if got := From([Size]byte(h.Append(nil))); !got.Agrees(h) || got.Place.Apart(h.Place) > 6*time.Millisecond {
+			t.Errorf("%+v came back as %+v", h, got)
+		}
+	}
+}
+
 func TestSpeedsAreKeptToAFifth(t *testing.T) {
 	for bytes := slowest; bytes < 500e6; bytes += bytes / 7 {
 		if got := SpeedOf(bytes).Bytes(); got < bytes*4/5 || got > bytes*6/5 {
@@ -67,7 +77,7 @@ func TestEverySiteHasAHolderAtLittleCost(t *testing.T) {
 		walk, sites := make([]Entry, Depth), map[transport.Contact]int{}
 		for i := range walk {
 			walk[i].Addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, byte(i)}), 1)
-			walk[i].Hint = Hint{Settled: true, Mirrors: true, Failing: r.IntN(5) == 0}
+			walk[i].Hint = Hint{Settled: true, Level: AllMirrors, Failing: r.IntN(5) == 0}
 			sites[walk[i].Contact], walk[i].Place = somewhere(r)
 		}
 		durable, mirrors := Holders(walk, byAddress)
@@ -89,7 +99,7 @@ func scattered(r *rand.Rand, ms float64) []Entry {
 	walk := make([]Entry, Depth)
 	for i := range walk {
 		walk[i].Addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, byte(r.IntN(200))}), uint16(i))
-		walk[i].Hint = Hint{Place: point{}.scatter(ms, r).place(), Uplink: Speed(r.IntN(24)), Settled: true, Mirrors: r.IntN(4) > 0, Failing: r.IntN(5) == 0}
+		walk[i].Hint = Hint{Place: point{}.scatter(ms, r).place(), Uplink: Speed(r.IntN(24)), Settled: true, Level: min(Level(r.IntN(12)), AllMirrors), Failing: r.IntN(5) == 0}
 	}
 	return walk
 }
@@ -112,10 +122,26 @@ func TestMirrorsAreBoundedOnAnyMapAndNoneIsRuledOut(t *testing.T) {
 	}
 }
 
+func TestAPeerKeepsAMirrorFromItsLeastLevelUp(t *testing.T) {
+	r := rand.New(rand.NewPCG(8, 8))
+	for range 100 {
+		walk := scattered(r, 60*r.Float64())
+		for _, d := range Duties(walk, byAddress)[item.Copies:] {
+			for _, level := range []Level{d.Least - 1, d.Least, AllMirrors} {
+				changed, rank := slices.Clone(walk), slices.Index(walk, d.Entry)
+				changed[rank].Level = level
+				if _, mirrors := Holders(changed, byAddress); slices.Contains(mirrors, changed[rank]) != (level >= d.Least) {
+					t.Fatalf("at level %d, %+v has the mirrors %v", level, d, mirrors)
+				}
+			}
+		}
+	}
+}
+
 func TestARemotePeerOutranksTheNeedsOfCrowdedSites(t *testing.T) {
 	walk := scattered(rand.New(rand.NewPCG(4, 4)), 30)
 	remote := &walk[Depth-1]
-	remote.Addr, remote.Hint = netip.MustParseAddrPort("127.0.1.1:1"), Hint{Place: point{axes: [3]float64{300}}.place(), Settled: true, Mirrors: true}
+	remote.Addr, remote.Hint = netip.MustParseAddrPort("127.0.1.1:1"), Hint{Place: point{axes: [3]float64{300}}.place(), Settled: true, Level: AllMirrors}
 	if _, mirrors := Holders(walk, byAddress); len(mirrors) != MostMirrors-1 || !slices.Contains(mirrors, *remote) {
 		t.Errorf("the mirrors are %v", mirrors)
 	}

@@ -74,12 +74,12 @@ func (m *Member) Hint() hint.Hint {
 }
 
 // SetStanding says whether this peer holds the shards that it should, and
-// whether it keeps mirrors. Until it is called, the peer is settled and keeps none.
-func (m *Member) SetStanding(settled, mirrors bool) {
+// which mirrors it keeps. Until it is called, the peer is settled and keeps none.
+func (m *Member) SetStanding(settled bool, level hint.Level) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.own.Settled != settled || m.own.Mirrors != mirrors {
-		m.own.Settled, m.own.Mirrors = settled, mirrors
+	if m.own.Settled != settled || m.own.Level != level {
+		m.own.Settled, m.own.Level = settled, level
 		beat.Signal(m.remeasure)
 	}
 }

@@ -105,7 +105,7 @@ func TestStandingSpreads(t *testing.T) {
 		_, nodes := network(t, 100)
 		time.Sleep(time.Minute)
 		mirror, failing := nodes[10], nodes[11]
-		mirror.member.SetStanding(true, true)
+		mirror.member.SetStanding(true, hint.FirstMirrors)
 		for _, p := range nodes {
 			if slices.Contains(failing.table.Nearest(uint64(failing.ID), 8), p.Contact) {
 				p.member.SetFailing(failing.Contact, true)
@@ -114,7 +114,7 @@ func TestStandingSpreads(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		mirrors, fails := 0, 0
 		for _, p := range nodes {
-			if p.table.Hint(mirror.Contact).Mirrors {
+			if p.table.Hint(mirror.Contact).Level == hint.FirstMirrors {
 				mirrors++
 			}
 			if p.table.Hint(failing.Contact).Failing {

@@ -10,16 +10,6 @@ import (
 	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
-// Shares of the capacity, in percent.
-const (
-	// A peer offers mirrors while the shards that it owns take under amplePercent,
-	// and until they take crampedPercent. Mirrors weigh half as much on average, and
-	// four times as much at a small site.
-	amplePercent, crampedPercent = 25, 33
-	// Owned shards and wanted mirrors together stay under fullPercent, well short of where surplus is dropped.
-	fullPercent = 70
-)
-
 // mirrorRank is the rank of a mirror's syncs, which is below that of any durable copy.
 const mirrorRank = item.Copies + 1
 
@@ -39,9 +29,11 @@ type Hints interface {
 
 // mirrors is how a peer stands towards mirrors as a whole.
 type mirrors struct {
-	// offered says that it keeps them, which it does from offerAt at the earliest.
-	offered bool
+	// willing says that it keeps those that it has room for, which it does from offerAt at the earliest.
+	willing bool
 	offerAt Time
+	// It has room for the level kept, and tells others of the level offered, which is no higher.
+	kept, offered hint.Level
 	// size is what a shard is expected to take: the mean of those that it owns.
 	size int64
 	// missing counts the mirrors that it should have and has not begun.
@@ -80,27 +72,24 @@ func (p *Planner) observeMirrors() {
 		p.observeReceipts(s)
 	}
 	m.size, m.missing = owned/max(count, 1), 0
-	p.offerMirrors(owned)
+	p.decideWilling()
 	if !m.pressed || m.lookedAt == 0 {
 		p.watchHints()
 	}
-	room := MirrorRoom(owned, p.local.Capacity)
-	for _, c := range m.chosen {
+	wanted := slices.DeleteFunc(slices.Clone(m.chosen), func(c *choice) bool {
 		s, _ := p.find(c.shard)
 		// A shard that has no items yet is left for a bridge to give to its owners.
-		if s != nil && s.state.Owns() || c.standIn && (s == nil || !s.hasItems()) && !p.isOwnedNearby(c.shard) {
-			continue
-		}
-		size := m.size
-		if s != nil && s.size > 0 {
-			size = s.size
-		}
-		if room -= size; room < 0 || !m.offered {
+		return s != nil && s.state.Owns() || c.standIn && (s == nil || !s.hasItems()) && !p.isOwnedNearby(c.shard)
+	})
+	p.fitMirrors(wanted, owned)
+	for _, c := range wanted {
+		if c.level > m.kept {
 			break
 		}
 		p.wakeAt(c.since.Add(usualPatience))
+		s, _ := p.find(c.shard)
 		// What is here already costs nothing to keep.
-		if s != nil && s.held.All.Count() > 0 || count > 0 && !m.pressed && p.isLasting(c) {
+		if s != nil && s.held.All.Count() > 0 || count > 0 && !m.pressed && p.isLasting(c) && p.mayBeginMirror() {
 			p.shard(c.shard).choice = c
 		} else if count > 0 {
 			m.missing++
@@ -142,13 +131,7 @@ func (p *Planner) isOwnedNearby(id item.Shard) bool {
 // isLasting reports whether a choice has outlasted any brief change of the hints.
 func (p *Planner) isLasting(c *choice) bool { return !p.before(c.since.Add(usualPatience)) }
 
-// HasAmpleRoom reports whether a peer that owns so many bytes would begin to offer mirrors.
-func HasAmpleRoom(owned, capacity int64) bool { return owned < capacity/100*amplePercent }
-
-// MirrorRoom returns the bytes that such a peer has for the mirrors that it should keep.
-func MirrorRoom(owned, capacity int64) int64 { return capacity/100*fullPercent - owned }
-
-func (p *Planner) offerMirrors(owned int64) {
+func (p *Planner) decideWilling() {
 	m := &p.mirrors
 	// Peers that start together make no offer until each has seen that the others have none.
 	if p.round == 1 && len(p.local.Held) == 0 {
@@ -157,8 +140,7 @@ func (p *Planner) offerMirrors(owned int64) {
 	if p.now < m.offerAt && m.established {
 		m.offerAt = p.startedAt.Add(probation)
 	}
-	ample := HasAmpleRoom(owned, p.local.Capacity) || m.offered && owned < p.local.Capacity/100*crampedPercent
-	m.offered = !p.before(m.offerAt) && !p.local.leaving() && !p.local.Faulty && !p.local.NoMirrors && ample
+	m.willing = !p.before(m.offerAt) && !p.local.leaving() && !p.local.Faulty && !p.local.NoMirrors
 }
 
 // releaseMirrors makes surplus of the mirrors that are not wanted, farthest first, as far as their room is needed.
@@ -185,7 +167,7 @@ func (p *Planner) releaseMirrors() {
 		}
 	}
 	// Whole surplus that eight others cover is as good as a mirror, and costs less as one.
-	roomy := p.mirrors.offered && !p.local.Full && p.local.Free > p.local.Capacity/100*(100-fullPercent) && shortBy <= 0
+	roomy := p.mirrors.willing && !p.local.Full && p.local.Free > p.local.Capacity/100*furtherFreePercent && shortBy <= 0
 	for _, s := range p.shards {
 		if s.choice != nil || roomy && s.redundant && s.whole && s.mostHere {
 			p.wantMirror(s)

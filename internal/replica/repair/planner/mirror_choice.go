@@ -23,13 +23,13 @@ type choice struct {
 	since Time
 	// standIn says that they take it for an owner. It may be none, if a nearer one is not sound in the hints.
 	standIn bool
-	// behind counts the near holders that come before it.
-	behind int
+	// level is the lowest at which the peer keeps it.
+	level hint.Level
 }
 
 // choosing is the outcome of the last look at the hints.
 type choosing struct {
-	// chosen has the most needed first, and then the nearest.
+	// chosen is what the peer would keep at the highest level: by level, and then the nearest first.
 	chosen []*choice
 	// established says that most of the peers around offer mirrors.
 	established bool
@@ -46,7 +46,9 @@ type choosing struct {
 func (p *Planner) watchHints() {
 	m := &p.mirrors
 	self := hint.Entry{Contact: p.Self, Hint: p.Hints.Own()}
-	self.Settled, self.Mirrors = true, m.offered
+	if self.Settled, self.Level = true, 0; m.willing {
+		self.Level = hint.AllMirrors
+	}
 	version, stands := p.Hints.HintsVersion(), self.Hint == m.own && p.now.Sub(m.lookedAt) < recordLife
 	// Nothing signals a change, and one is likely soon after another.
 	if stands && (p.before(m.restUntil) || version == m.version) {
@@ -57,20 +59,22 @@ func (p *Planner) watchHints() {
 		return
 	}
 	count := item.Shard(1) << max(int(p.Sharding)-depth, 0)
+	former := m.seen
 	m.seen, m.own, m.lookedAt, m.restUntil = region, self.Hint, p.now, p.now.Add(max(urgentPatience, time.Duration(count)*restPerShard))
 
 	expected, offering := p.chooseMirrors(self, region, count), 0
 	for _, e := range region {
-		offering += int(bit(e.Mirrors))
+		offering += int(bit(e.Level > 0))
 		// The hints expect nothing of one that is failing, which must not clear it.
-		if q := p.byID[e.ID]; q != nil && (q.shirkingSince == 0 || !e.Failing || !e.Mirrors) {
+		if q := p.byID[e.ID]; q != nil && (q.shirkingSince == 0 || !e.Failing || e.Level == 0) {
 			q.expected = expected[e.ID]
 		}
 	}
+	p.succeedTheGone(former, region)
 	m.established = 2*offering > len(region)
 }
 
-// chooseMirrors applies [hint.Holders] to so many shards around this peer. It
+// chooseMirrors applies [hint.Duties] to so many shards around this peer. It
 // returns the mirrors that others should have, of the shards that are near.
 func (p *Planner) chooseMirrors(self hint.Entry, region []hint.Entry, count item.Shard) map[transport.ID][]item.Shard {
 	m := &p.mirrors
@@ -89,31 +93,41 @@ func (p *Planner) chooseMirrors(self hint.Entry, region []hint.Entry, count item
 		ruledOut := func(n int) bool {
 			return rank >= n && hint.RulesOut(appendNearest(walk, region, point, n), p.Overlay.Host, self.Hint, rank)
 		}
-		if rank >= hint.Depth || rank >= watchedDepth && (!self.Mirrors || ruledOut(2*item.Copies) || ruledOut(hint.Depth/4)) {
+		if rank >= hint.Depth || rank >= watchedDepth && (!m.willing || ruledOut(2*item.Copies) || ruledOut(hint.Depth/4)) {
 			continue
 		}
-		durable, mirrors := hint.Holders(appendNearest(walk, region, point, hint.Depth), p.Overlay.Host)
-		holders := slices.Concat(durable, mirrors)
-		if i := slices.Index(holders, self); i >= 0 {
-			m.chosen = append(m.chosen, &choice{id, cmp.Or(before[id], p.now), i < len(durable), hint.Behind(holders, i)})
-		}
-		if rank < watchedDepth {
-			for _, e := range mirrors {
-				if rankIn(region, point, e.ID) < watchedDepth {
-					expected[e.ID] = append(expected[e.ID], id)
-				}
+		for _, d := range hint.Duties(appendNearest(walk, region, point, hint.Depth), p.Overlay.Host) {
+			if d.Entry == self {
+				m.chosen = append(m.chosen, &choice{id, cmp.Or(before[id], p.now), d.Owner, d.Least})
+			}
+			if !d.Owner && rank < watchedDepth && rankIn(region, point, d.ID) < watchedDepth {
+				expected[d.ID] = append(expected[d.ID], id)
 			}
 		}
 		if rank < item.Copies/2 {
 			nearest, filled = nearest+1, filled+int(bit(p.holdsAny(id)))
 		}
 	}
-	slices.SortStableFunc(m.chosen, func(a, b *choice) int { return cmp.Compare(a.behind, b.behind) })
+	slices.SortStableFunc(m.chosen, func(a, b *choice) int { return cmp.Compare(a.level, b.level) })
 	// Where many shards have no items, a mirror that is not claimed proves nothing.
 	if 8*filled <= 7*nearest {
 		return nil
 	}
 	return expected
+}
+
+// succeedTheGone spares the wait to each new choice that a holder's leaving has caused. That one has been silent for longer already.
+func (p *Planner) succeedTheGone(former, region []hint.Entry) {
+	gone := func(d hint.Duty) bool {
+		_, stays := slices.BinarySearchFunc(region, d.ID, func(e hint.Entry, id transport.ID) int { return cmp.Compare(e.ID, id) })
+		return !stays
+	}
+	for _, c := range p.mirrors.chosen {
+		if c.since == p.now && len(former) > 0 &&
+			slices.ContainsFunc(hint.Duties(appendNearest(nil, former, p.Sharding.Point(c.shard), hint.Depth), p.Overlay.Host), gone) {
+			c.since = p.now.Add(-usualPatience)
+		}
+	}
 }
 
 func (p *Planner) holdsAny(id item.Shard) bool {

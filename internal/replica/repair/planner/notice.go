@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
@@ -36,8 +37,8 @@ type Notice struct {
 	// Settled says that it has most of three quarters of the shards that it owns, so clients may count on it.
 	// One that owns none is settled if it has room, as all are before a network is loaded.
 	Settled bool
-	// Mirrors says that it offers them.
-	Mirrors bool
+	// Level says which mirrors it offers.
+	Level hint.Level
 	// Status changes whenever the peer's summary does, and never to an earlier value.
 	Status uint64
 }
@@ -151,7 +152,7 @@ func (p *Planner) announce() {
 			fewest, c.FewestCopies = s, s.reported
 		}
 	}
-	n.Mirrors, c.MirrorsDue = p.mirrors.offered, p.mirrors.missing
+	n.Level, c.MirrorsDue = p.mirrors.offered, p.mirrors.missing
 	c.Obstacle, n.Hosts, n.Retired = p.obstacle(), p.extent.known.contacts(), p.extent.retired.contacts()
 	c.Retiring, c.CutOff, c.Partners = p.local.Retiring, p.partition.cutOff() && !p.before(p.partition.drawnAt.Add(urgentPatience)), len(p.ready.Watch)
 	for _, s := range p.shards {

@@ -88,7 +88,7 @@ func (p *Planner) allot() {
 		switch {
 		case !fits[s.id] && p.mustStandIn(s):
 			p.apply(s, custody.StandInNeeded)
-		case !p.isNeeded(s):
+		case !p.isNeeded(s), s.duty == placement.InCore && !fits[s.id] && s.choice != nil: // a mirror may use room that the core may not
 			if p.apply(s, custody.Displaced); s.choice != nil {
 				p.wantMirror(s)
 			}

@@ -78,7 +78,7 @@ func (n *node) heed(ready planner.Ready) {
 // advertise brings every table's hint of a node up to date. Two accusers are believed.
 func (n *node) advertise() {
 	h := n.Own()
-	h.Settled, h.Mirrors, h.Failing = n.notice.Settled, n.notice.Mirrors, len(n.accusers) >= 2
+	h.Settled, h.Level, h.Failing = n.notice.Settled, n.notice.Level, len(n.accusers) >= 2
 	if h != n.hint {
 		n.hint = h
 		n.w.hints++
@@ -108,7 +108,7 @@ func (w *world) expected(shard item.Shard) (nodes []*node) {
 	client := &node{w: w}
 	durable, mirrors := hint.Holders(client.Walk(w.shardBits.Point(shard), hint.Depth), client.Host)
 	for _, e := range append(durable, mirrors...) {
-		if n := w.byID[e.ID]; e.Mirrors && n.notice.Standing(shard).State != custody.Owned {
+		if n := w.byID[e.ID]; e.Level > 0 && n.notice.Standing(shard).State != custody.Owned {
 			nodes = append(nodes, n)
 		}
 	}
@@ -341,9 +341,12 @@ func TestMirrorsGiveWayToDurableData(t *testing.T) {
 		}
 		for _, n := range w.nodes {
 			for _, s := range n.notice.Shards {
-				if s.State == custody.Yielded || n.notice.Mirrors {
-					t.Errorf("%v offers mirrors: %v, and has %+v", n, n.notice.Mirrors, s)
+				if s.State == custody.Yielded {
+					t.Errorf("%v has %+v, and offers mirrors of level %d", n, s, n.notice.Level)
 				}
+			}
+			if n.notice.Counts.Mirrors > 0 && n.used > n.capacity/10*9 {
+				t.Errorf("%v has %d of %d bytes: %+v", n, n.used, n.capacity, n.notice.Counts)
 			}
 		}
 		if w.dropped == 0 {
@@ -359,16 +362,15 @@ func TestAPeerThatIsShortOfRoomKeepsItsSitesOnlyCopies(t *testing.T) {
 		only := map[*node][]item.Shard{}
 		for shard := range item.Shard(len(w.shards)) {
 			client := &node{w: w}
-			holders := slices.Concat(hint.Holders(client.Walk(w.shardBits.Point(shard), hint.Depth), client.Host))
-			for i, e := range holders {
-				if n := w.byID[e.ID]; n.mirrors(shard) && hint.Behind(holders, i) == 0 {
+			for _, d := range hint.Duties(client.Walk(w.shardBits.Point(shard), hint.Depth), client.Host) {
+				if n := w.byID[d.ID]; n.mirrors(shard) && d.Least <= hint.FirstMirrors {
 					only[n] = append(only[n], shard)
 				}
 			}
 		}
 		for n, shards := range only {
 			owned := n.used - n.notice.Counts.MirrorBytes
-			n.capacity = max((owned+int64(len(shards)+1)*w.bytes(firstItems))*10/7, 4*owned)
+			n.capacity = (owned + int64(len(shards)+1)*w.bytes(firstItems)) * 10 / 7
 		}
 		for _, n := range w.nodes {
 			for _, shard := range n.stored() {
@@ -383,30 +385,89 @@ func TestAPeerThatIsShortOfRoomKeepsItsSitesOnlyCopies(t *testing.T) {
 				t.Errorf("%v keeps %d mirrors, but not shard %d", n, n.notice.Counts.Mirrors, shards[i])
 			}
 		}
+		w.requireMirrors(t) // and no other is listed
 	})
 }
 
-func TestTightDisksKeepNoMirrors(t *testing.T) {
+func TestTightDisksListNoMirrorThatTheyLack(t *testing.T) {
 	o := mirrored
 	o.tight = 0.3
 	each(t, 1, o, func(t *testing.T, w *world) {
 		w.requireMirrors(t)
 		for _, n := range w.nodes {
-			if n.tight && n.notice.Counts.Mirrors > 0 && !n.notice.Mirrors {
-				t.Errorf("%v: %+v", n, n.notice.Counts)
+			if n.tight && n.notice.Counts.Mirrors > 0 && n.used > n.capacity/10*9 {
+				t.Errorf("%v has %d of %d bytes: %+v", n, n.used, n.capacity, n.notice.Counts)
 			}
 		}
 	})
 }
 
-func TestANewcomerWaitsTwoHoursToMirror(t *testing.T) {
+// unserved counts the shards of which no peer at a site has a whole copy, and those that no peer there owns.
+func (w *world) unserved(site int) (unserved, unowned int) {
+	axes := sites[site].axes
+	place := hint.From([hint.Size]byte{axes[0], axes[1], axes[2], 20}).Place
+	for id, r := range w.shards {
+		shard := item.Shard(id)
+		near := slices.DeleteFunc(slices.Clone(r.holders), func(n *node) bool { return n.place() != place || n.has(shard) != r.published })
+		if len(near) == 0 {
+			unserved++
+		}
+		if !slices.ContainsFunc(near, func(n *node) bool { return !n.mirrors(shard) }) {
+			unowned++
+		}
+	}
+	return unserved, unowned
+}
+
+func TestFullDisksKeepALargeSitesFirstCopiesAndStillRepair(t *testing.T) {
+	each(t, 1, options{peers: 100, shardBits: 8, bundleSize: 170_000, spread: true}, func(t *testing.T, w *world) {
+		for _, n := range w.nodes {
+			n.capacity = (n.used - n.notice.Counts.MirrorBytes) * 10 / 7
+			for _, shard := range n.stored() {
+				if n.mirrors(shard) {
+					n.damage(shard, ^items(0))
+				}
+			}
+		}
+		w.run(4 * time.Minute)
+		lacking, all := w.lacking()
+		unserved, unowned := w.unserved(2)
+		if t.Logf("%d of %d mirrors are not whole. A site owns none of %d shards, and lacks %d", lacking, all, unowned, unserved); lacking > 0 || unserved >= unowned/2 {
+			t.Fail()
+		}
+		for range w.peers / 10 {
+			w.any().die()
+		}
+		w.await(t, item.Copies, repairTime)
+	})
+}
+
+func TestTheSuccessorOfAMirrorThatHasLeftDoesNotWait(t *testing.T) {
+	each(t, 1, mirrored, func(t *testing.T, w *world) {
+		gone := slices.MaxFunc(w.nodes, func(a, b *node) int { return a.notice.Counts.Mirrors - b.notice.Counts.Mirrors })
+		for gone.die(); slices.Contains(w.table, gone.Contact); {
+			w.run(time.Second)
+		}
+		w.run(30 * time.Second)
+		w.requireMirrors(t)
+	})
+}
+
+func TestANewcomerWaitsTwoHoursToMirrorAndFillsBeforeItOffers(t *testing.T) {
 	each(t, 1, options{peers: 40, shardBits: 6, bundleSize: 20_000, spread: true}, func(t *testing.T, w *world) {
 		n := w.join(w.draw())
-		if w.run(115 * time.Minute); n.notice.Mirrors {
+		n.moved = 199 - uint64(n.ID)%100 // to the smallest site, which needs the most
+		if w.run(115 * time.Minute); n.notice.Level > 0 {
 			t.Error("it offers mirrors early")
 		}
-		if w.run(10 * time.Minute); !n.notice.Mirrors {
-			t.Error("it offers none")
+		for end := w.now + 10*time.Minute; w.now < end && n.notice.Level < hint.AllMirrors; {
+			w.run(time.Second)
+			if lacking, all := w.lacking(); lacking > n.notice.Counts.Mirrors/15 {
+				t.Fatalf("at level %d, %d of %d listed mirrors are not whole", n.notice.Level, lacking, all)
+			}
+		}
+		if n.notice.Level < hint.AllMirrors || n.notice.Counts.Mirrors == 0 {
+			t.Errorf("it offers level %d, and has %+v", n.notice.Level, n.notice.Counts)
 		}
 	})
 }
