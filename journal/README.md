@@ -137,6 +137,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [upgrade-drill](upgrade-drill.md) | Two probes that did not fit the second release | |
 | [review-of-replaced-tests](review-of-replaced-tests.md) | Which changed tests are as strict, and the strict forms of those that were eased | |
 | [review-of-deleting](review-of-deleting.md) | An outside check of the rule for deleting and of the bound on a host, and what left the store | |
+| [review-of-shuffle-and-certificates](review-of-shuffle-and-certificates.md) | An outside check of those, of what `retire --abandon` lists, and of the tests that changed with them | |
 | [four-sites](four-sites.md) | Today against the first release on 100 machines, and against the first version | |
 | [fewer-parts](fewer-parts.md) | One copier of tables. The size of the core, what stopped a newcomer, and where the tests' time goes | |
 | [first-version](first-version.md) | The baseline | |

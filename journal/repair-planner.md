@@ -184,4 +184,4 @@ A list can miss a deadline, which only shows as a late repair. So for one run of
 Five places asked about a sooner time. By reading, each was about a shard or a round of pings whose state the same plan then changed. The list is less choosy than the conditions were: 24 days made 8% more plans.
 
 Any such change sends each seed down another path. Over 24 days, one left a shard short for too long before it, and two after. In the one that was traced, seed 2, no legal move gave an eighth copy
-to the small side of a partition: the checker had taken a squatter for a host with room, and forgotten the 6% that a peer keeps free. It now allows for both. Seed 22 looks alike, and was not traced.
+to the small side of a partition: the checker had taken a squatter for a host with room, and forgotten the 6% that a peer keeps free. It now allows for both. [Seed 22 had the same cause](review-of-shuffle-and-certificates.md#changed-tests).

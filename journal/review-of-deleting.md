@@ -35,7 +35,7 @@ With 10 honest hosts and 8 that run 10 peers each, all 128 shards were on an hon
 Of the 24 older scripts on lost data, 22 passed before these changes and 23 after. Two first ended in their set-up on the loaded disk, and passed in memory. The others:
 
 - Read errors in a file of code, and then a wait for a drop. No verdict, since no shard may go meanwhile. `FILE=blobs HARM=eio lowered_capacity.py` replaces it.
-- Read errors under a running peer, and then `retire`. It waited past the script's 200 s for hosts in two runs of four, and passed in the others. That fits the 5 minutes that a peer gives others when its first run was too short to count them, which was not confirmed.
+- Read errors under a running peer, and then `retire`. It waited past the script's 200 s for hosts in two runs of four, and passed in the others. That fits the 5 minutes that a peer gives others when its first run was too short to count them, which was [confirmed later](review-of-shuffle-and-certificates.md#two-older-scripts-that-gave-no-verdict).
 
 ## Changed tests
 
