@@ -1,7 +1,7 @@
 # Faults that testers found, and that are still open
 
 The testers were models, and ran the program as separate processes. Each fault repeated, and its control passed. The causes are from reading the code. No fix has been tried, unless that is said.
-The scripts are in `blackbox/cases`.
+The scripts are in `test/system/cases`.
 
 | script | how it showed | cause |
 | --- | --- | --- |
