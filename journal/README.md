@@ -7,10 +7,11 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 
 | entry | decision | replaced |
 | --- | --- | --- |
+| [certificates](certificates.md) | A notary vouches for a client's address, so every warm trace takes three legs. A challenge is the fallback | |
 | [hot-items](hot-items.md) | Caches are asked, and named once they have the item. A locator's holder names its block's | |
 | [dead-tables](dead-tables.md) | A silent line is tested on peers that are known to answer, and guides cannot outvote a fresh table | |
 | [failed-holders](failed-holders.md) | After a failure, read the next holder unseen, and keep one peer of each list reading | |
-| [warrants](warrants.md) | A client that goes on enlists with near peers, and a locator's holder has one of them send the bundle unasked | |
+| [warrants](warrants.md) | A client that goes on enlists with near peers, and a locator's holder has one of them send the bundle unasked | enlisting, by [certificates](certificates.md) |
 | [slowest-traces](slowest-traces.md) | False slices of the table and third round trips make the tail. Asking twice does not cure it | |
 | [near-holders](near-holders.md) | Ask three near holders, for the parts at once. What each step gains | |
 | [fetch-planner](fetch-planner.md) | A pure planner widens a search by one peer for each failure, so no crowd stops it | |
