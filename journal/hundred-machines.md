@@ -3,7 +3,7 @@
 **Problem.** No run at full weight had reached its end on more than 50 machines since [the stall](backfill-and-repair.md). The full test costs too much to be the first try.
 
 **Outcome.** 100 machines ran `eaef0ae` from start to sweep. Nothing was lost or wrong, and the merge failed all the same: the sweep found a fault that no smaller run had.
-[scale.md](../docs/scale.md) has the figures.
+[Its reports](../experiments/scale/results/100-full-weight) have the figures: 654 s to the last stored block, and 282 / 958 ms outside the partition.
 
 ## New clients that never asked again
 
