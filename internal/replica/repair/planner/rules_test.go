@@ -187,6 +187,25 @@ func TestWhichAuditsAreExcused(t *testing.T) {
 	}
 }
 
+func TestOnlyTimeoutsAtAnOverloadsStartAreTakenBack(t *testing.T) {
+	audits := func(gap time.Duration, outcomes ...Outcome) func(scene) {
+		return func(c scene) {
+			for _, outcome := range outcomes {
+				c.judge(c.t.partner, outcome)
+				c.Planner.now = c.now.Add(gap)
+			}
+		}
+	}
+	table[bool]{
+		"two timeouts":             {audits(time.Second, Late, Late), true},
+		"and then an overload":     {audits(time.Second, Late, Late, Paused), false},
+		"long before it":           {audits(overloadOnset/2, Late, Late, Paused), true},
+		"a failure among them":     {audits(time.Second, Late, Failed, Late, Paused), true},
+		"a lie after one":          {audits(time.Second, Late, Lied, Paused), true},
+		"it was failing before it": {audits(time.Second, Failed, Failed, Late, Paused), true},
+	}.check(t, func(c scene) bool { return c.t.record.Failing() })
+}
+
 func TestCustodyStandsStillWhileACopyGoes(t *testing.T) {
 	for name, row := range map[string]struct {
 		job     handover
