@@ -70,3 +70,8 @@ It had 5,762 lines before the manifest and 5,849 with it. It has 5,754 with the 
 | a second way to set bundles aside, to review a table and to give up salvage; two listings at a start | one of each does |
 
 The rest of what an earlier review expected to go, some 900 lines, was the roll. The manifest took its place, so that a damaged bundle can be named, and others can prove just that one.
+
+## The size of all the fixes
+
+The fixes for lost data and wrong answers were meant to leave less code. Together they added about 860 lines, without tests and the lab.
+Removing denials took out 579, and removing the node's keys 340. The link to the pin added 627, the one rule for dropping 301, and the bound on a host about 440.

@@ -192,7 +192,7 @@ func TestOnlyTimeoutsAtAnOverloadsStartAreTakenBack(t *testing.T) {
 		return func(c scene) {
 			for _, outcome := range outcomes {
 				c.judge(c.t.partner, outcome)
-				c.Planner.now = c.now.Add(gap)
+				c.now = c.now.Add(gap)
 			}
 		}
 	}

@@ -1,0 +1,19 @@
+# An honest partner stayed "failing" for a whole overload
+
+Found by `TestAnOverloadIsTakenForNoDeathOrPartition`, which failed in CI.
+
+**Cause.** A peer learns of an overload from late answers, and those take 10 to 25 s to come. Two audits could time out before that, which marks a partner as failing.
+From then on timeouts were not counted, but neither could an audit pass, so the mark stayed until the overload ended.
+
+**Fix.** When an audit is set aside for an overload, every run of timeouts that began in the last 2 minutes is taken back. A lie or any other failure stands.
+A liar gains only if most of its auditor's peers answer late within 2 minutes of its first stall.
+
+| | runs with a partner marked as failing |
+| --- | --- |
+| before | 12 of 96 |
+| taking back only the strikes of the partner that was audited | 5 of 224. In the three that I traced, that partner was never audited again |
+| taking back every partner's | 0 of 128 |
+
+**Tests.** That one, unchanged, and `TestOnlyTimeoutsAtAnOverloadsStartAreTakenBack`.
+
+**Left.** In one run of these 448, the test's last step found a locator with no copy after 45 s. Killing all but one holder of a bundle had probably killed every holder of that locator's shard too. It was not traced.
