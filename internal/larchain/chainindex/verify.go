@@ -22,9 +22,9 @@ func (v Verifier) Open(key item.Key, header history.Proven, head item.Part) (ite
 	var check onePart
 	var err error
 	switch key.Kind {
-	case index.PageKind:
+	case item.Page:
 		err = v.checkPage(key, header, head)
-	case index.TileKind:
+	case item.Tile:
 		check.tile, err = checkTile(key, header, head)
 	default:
 		return v.Verifier.Open(key, header, head)

@@ -8,12 +8,6 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// The kinds of item that the index adds.
-const (
-	PageKind item.Kind = 3
-	TileKind item.Kind = 4
-)
-
 // A PageID names one page of a table.
 type PageID struct {
 	Table
@@ -36,7 +30,7 @@ func keyOf(kind item.Kind, serial uint64) item.Key {
 // Key returns the key under which the page is stored.
 func (p PageID) Key() item.Key {
 	column := p.Number>>p.Level.siblingBits()<<pageBits[p.Level] + uint64(p.Page)
-	k := keyOf(PageKind, column+uint64(p.Level)*levelStride)
+	k := keyOf(item.Page, column+uint64(p.Level)*levelStride)
 	k.Name[4] = byte(p.Level)
 	be.PutUint64(k.Name[5:], p.Number)
 	be.PutUint32(k.Name[13:], uint32(p.Page))
@@ -90,7 +84,7 @@ const (
 func TileOf(t Term) Tile { return Tile(t >> (TermBits - TileBits)) }
 
 // Key returns the key under which the tile is stored.
-func (t Tile) Key() item.Key { return keyOf(TileKind, uint64(t)) }
+func (t Tile) Key() item.Key { return keyOf(item.Tile, uint64(t)) }
 
 // TileOfKey is the inverse of [Tile.Key]. It reports false for a key that no tile has.
 func TileOfKey(k item.Key) (Tile, bool) {

@@ -12,7 +12,7 @@ import (
 	"strconv"
 )
 
-// A Kind tells the two sorts of item apart.
+// A Kind tells the sorts of item apart.
 type Kind uint8
 
 const (
@@ -20,13 +20,30 @@ const (
 	Bundle Kind = 1
 	// Locator maps the hash of a transaction or block to its position.
 	Locator Kind = 2
+	// Page is a piece of one table of the index. Its block is the table's last.
+	Page Kind = 3
+	// Tile is a piece of the state at block 0, which is its block.
+	Tile Kind = 4
 )
+
+// NameSize returns how many first bytes of a name the kind uses. The rest are zero.
+func (k Kind) NameSize() int {
+	switch k {
+	case Bundle:
+		return 8
+	case Page:
+		return 17
+	case Tile:
+		return 4
+	}
+	return 32
+}
 
 // A Key names one item.
 type Key struct {
 	Kind Kind
 	// Name is a locator's hash, or a bundle's block number in the first
-	// eight bytes, big-endian, and then zeros.
+	// eight bytes, big-endian, and then zeros. Package index names pages and tiles.
 	Name [32]byte
 }
 
@@ -47,8 +64,13 @@ func (k Key) String() string { return string(k.AppendTo(nil)) }
 
 // AppendTo appends what String returns.
 func (k Key) AppendTo(b []byte) []byte {
-	if k.Kind == Bundle {
+	switch k.Kind {
+	case Bundle:
 		return strconv.AppendUint(append(b, "bundle "...), k.Block(), 10)
+	case Page:
+		return hex.AppendEncode(append(b, "page 0x"...), k.Name[:k.Kind.NameSize()])
+	case Tile:
+		return hex.AppendEncode(append(b, "tile 0x"...), k.Name[:k.Kind.NameSize()])
 	}
 	return hex.AppendEncode(append(b, "locator 0x"...), k.Name[:])
 }
@@ -62,9 +84,9 @@ type Sharding uint8
 // Count returns the number of shards.
 func (s Sharding) Count() uint32 { return 1 << s }
 
-// Of returns the shard of a key. A locator's is the first bits of its hash. A
-// bundle's is the last bits of its block number, reversed: every shard gets
-// the same number of blocks, and consecutive blocks lie far apart.
+// Of returns the shard of a key. A bundle's is the last bits of its block number,
+// reversed: every shard gets the same number of blocks, and consecutive blocks
+// lie far apart. Any other item's is the first bits of its name.
 func (s Sharding) Of(k Key) Shard {
 	if k.Kind == Bundle {
 		return Shard(bits.Reverse64(k.Block()) >> (64 - s))
