@@ -21,7 +21,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/progress"
 	"github.com/larchain/tracewell/internal/base/textfile"
 	"github.com/larchain/tracewell/internal/bridge"
-	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/larchain/chainindex"
 	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/overlay/addressbook"
 	"github.com/larchain/tracewell/internal/overlay/host"
@@ -121,7 +121,7 @@ func (c *bridgeCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("%s lists no bootstrap address, so no peer can be found; name one with --bootstrap", c.Root)
 	}
 	cfg := bridge.Config{
-		Root: root, FS: folder, Verifier: bundle.ForHolder(),
+		Root: root, FS: folder, Verifier: chainindex.ForHolder(root),
 		From: max(c.From, 1), To: *cmp.Or(c.To, new(uint64)), Version: version(), Logger: slog.Default(),
 	}
 	if err := c.readPartners(ctx, &cfg); err != nil {

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchain/tracewell/internal/base/occupant"
-	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/larchain/chainindex"
 	"github.com/larchain/tracewell/internal/overlay/host"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/peer"
@@ -90,7 +90,7 @@ func (c *peerCmd) serve(ctx context.Context, adjust func(*peer.Config) error) er
 	}
 	defer conn.Close()
 	config := peer.Config{
-		Root: root, Conn: conn, FS: dir, Capacity: int64(c.Capacity), Verifier: bundle.ForHolder(), Logger: logger,
+		Root: root, Conn: conn, FS: dir, Capacity: int64(c.Capacity), Verifier: chainindex.ForHolder(root), Logger: logger,
 		UploadLimit: int64(c.UploadLimit), DownloadLimit: int64(c.DownloadLimit), MaxTransfers: c.MaxTransfers, NoMirrors: !c.Mirrors,
 	}
 	bound := conn.LocalAddr().(*net.UDPAddr).AddrPort()

@@ -14,7 +14,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
-	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/larchain/chainindex"
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -102,7 +102,7 @@ func Start(spec Spec, conn *netsim.Conn, fs disk.FS, log *slog.Logger) (*Node, e
 	n := &Node{root: root, fs: fs, meter: &meter{Conn: conn}, started: time.Now()}
 	config := peer.Config{
 		Root: root, Conn: n.meter, FS: fs, Capacity: spec.Capacity,
-		Verifier: bundle.ForHolder(), Key: spec.Key, Known: spec.Known, Measured: spec.Measured, NoMirrors: spec.NoMirrors, Logger: log,
+		Verifier: chainindex.ForHolder(root), Key: spec.Key, Known: spec.Known, Measured: spec.Measured, NoMirrors: spec.NoMirrors, Logger: log,
 	}
 	n.actor = dishonest.Infect(&config, dishonest.Config{
 		Behaviour: spec.Behaviour, Seed: uint64(spec.Contact().ID), Dead: plan.DeadAddr,

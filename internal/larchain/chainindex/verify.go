@@ -17,6 +17,9 @@ type Verifier struct {
 	Trust index.Trust
 }
 
+// ForHolder returns the verifier of a peer or a bridge in a root file's network.
+func ForHolder(root *history.Root) Verifier { return Verifier{bundle.ForHolder(), index.TrustOf(root)} }
+
 // Open implements [item.Verifier].
 func (v Verifier) Open(key item.Key, header history.Proven, head item.Part) (item.Check, error) {
 	var check onePart

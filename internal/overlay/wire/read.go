@@ -10,22 +10,23 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// AppendKey appends a key: its kind, and then a block number or a hash.
+// AppendKey appends a key: its kind, and then a block number or the bytes of the name that the kind uses.
 func AppendKey(b []byte, k item.Key) []byte {
 	b = append(b, byte(k.Kind))
 	if k.Kind == item.Bundle {
 		return binary.AppendUvarint(b, k.Block())
 	}
-	return append(b, k.Name[:]...)
+	return append(b, k.Name[:k.Kind.NameSize()]...)
 }
 
 // ReadKey reads what [AppendKey] wrote.
 func ReadKey(r *codec.Reader) item.Key {
-	switch item.Kind(r.Byte()) {
+	switch k := (item.Key{Kind: item.Kind(r.Byte())}); k.Kind {
 	case item.Bundle:
 		return item.BundleKey(r.Uvarint())
-	case item.Locator:
-		return item.LocatorKey(r.Hash())
+	case item.Locator, item.Page, item.Tile:
+		copy(k.Name[:], r.Take(k.Kind.NameSize()))
+		return k
 	}
 	r.Fail("unknown kind of item")
 	return item.Key{}
@@ -73,6 +74,9 @@ type Read struct {
 	// Warrant, if not nil, has the holder of a locator pass the read on to a holder of its block near Place.
 	Warrant *transport.Warrant
 	Place   hint.Place
+	// Question, in a read that is not Named and has no warrant, asks for an [item.Oracle]'s answer
+	// in place of the item. That comes as one part, after a history proof that may be empty.
+	Question []byte
 }
 
 // flags lists the fields that are sent as bits, lowest first.
@@ -100,7 +104,7 @@ func (q Read) Encode() []byte {
 	} else if q.Skip > 0 {
 		b = binary.AppendUvarint(b, uint64(q.Skip))
 	}
-	return b
+	return append(b, q.Question...)
 }
 
 // DecodeRead reads a request.
@@ -127,6 +131,10 @@ func DecodeRead(body []byte) (q Read, err error) {
 	} else if q.Named && r.Len() > 0 {
 		if q.Skip = r.Int(transport.MaxReply); q.Skip == 0 {
 			r.Fail("a skip of nothing")
+		}
+	} else if r.Len() > 0 {
+		if q.Question = r.Take(r.Len()); q.To != 1 {
+			r.Fail("an answer has one part")
 		}
 	}
 	return q, r.Finish()

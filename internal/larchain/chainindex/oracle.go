@@ -1,0 +1,57 @@
+package chainindex
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/proof/index"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// MaxReplayed bounds the bundle that a holder loads for a piece, with its code. The ledger's busiest blocks are half as large.
+const MaxReplayed = 4 << 20
+
+// Answer implements [item.Oracle].
+func (Verifier) Answer(key item.Key, question []byte, shelf item.Shelf) (item.Answer, error) {
+	q, err := ParseQuestion(question)
+	if err != nil {
+		return item.Answer{}, err
+	}
+	if q.Key() != key {
+		return item.Answer{}, fmt.Errorf("the question is about %v, not %v", q.Key(), key)
+	}
+	missing := fs.ErrNotExist
+	part, err := Holder{
+		Pages: func(id index.PageID) *index.Page {
+			data, err := shelf.Head(id.Key())
+			if err != nil {
+				return nil
+			}
+			missing = nil
+			page, _ := index.ParsePage(id, data) // it was verified before it was stored
+			return page
+		},
+		Source: func(key item.Key) (Source, error) {
+			missing = nil
+			return openFrom(shelf, key)
+		},
+	}.Answer(q)
+	piece, isPiece := q.(PieceQuestion)
+	return item.Answer{Part: part, Proved: isPiece && piece.Whole()}, errors.Join(err, missing)
+}
+
+func openFrom(shelf item.Shelf, key item.Key) (Source, error) {
+	maxSize := item.MaxSize
+	if key.Kind == item.Bundle {
+		maxSize = MaxReplayed
+	}
+	opened, err := shelf.Open(key, maxSize, func(it item.Item) (any, error) { return Open(it) })
+	if errors.Is(err, item.ErrTooLarge) {
+		return nil, bundle.ErrHeavy
+	} else if err != nil {
+		return nil, err
+	}
+	return opened.(Source), nil
+}

@@ -1,0 +1,178 @@
+package serve
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/store"
+)
+
+const (
+	// questionClass ranks a long answer below the parts of a trace on the uplink.
+	questionClass = transport.Urgent
+	// maxQuestions bounds those in hand, so that they leave most of the endpoint's handlers to traces.
+	maxQuestions = 16
+	// openedBytes bounds the sizes of the items that stay open for the next question. The newest stays whatever its size.
+	openedBytes = 1 << 20
+)
+
+// question answers a read that has one.
+func (s *Server) question(ctx context.Context, q wire.Read, req transport.Request) transport.Response {
+	say := func(a wire.Answer) transport.Response {
+		return transport.Response{Body: a.Encode(), Class: transport.Client}
+	}
+	if s.cfg.Oracle == nil {
+		return say(s.notHere(q))
+	}
+	defer s.questions.Add(-1)
+	if s.questions.Add(1) > maxQuestions {
+		return say(wire.Answer{Status: wire.StatusBusy})
+	}
+	shelf := &shelf{ctx: ctx, view: s.cfg.View, opener: s.opener}
+	answer, err := s.cfg.Oracle.Answer(q.Key, q.Question, shelf)
+	var proof []byte
+	if err == nil && answer.Proved {
+		proof, err = s.cfg.Log.Prove(shelf.last.block, shelf.last.stub, q.Known)
+	}
+	switch {
+	case ctx.Err() != nil:
+		return transport.Response{}
+	case errors.Is(err, history.ErrBehind):
+		return say(wire.Answer{Status: wire.StatusBehind})
+	case err != nil:
+		return say(s.notHere(q))
+	}
+	parts := []item.PackedPart{{Data: answer.Data}}
+	for _, blob := range answer.Blobs {
+		parts[0].Blobs = append(parts[0].Blobs, blob.Pack())
+	}
+	resp := say(s.directions(q, nil))
+	if resp.Body = q.AppendParts(resp.Body, proof, parts); len(resp.Body) < maxInline {
+		return resp
+	}
+	if !s.turns.admits(req, len(resp.Body)) {
+		return say(wire.Answer{Status: wire.StatusBusy})
+	}
+	resp.Class = questionClass
+	return resp
+}
+
+// A shelf is an [item.Shelf].
+type shelf struct {
+	ctx    context.Context
+	view   View
+	opener *opener
+	head   []byte
+	last   *opened
+}
+
+func (s *shelf) Head(key item.Key) ([]byte, error) {
+	err := s.view(key, store.Want{To: 1}, func(rec *item.Record, _ []int) { s.head = append(s.head[:0], rec.Parts[0].Data...) })
+	return s.head, err
+}
+
+func (s *shelf) Open(key item.Key, maxSize int, open func(item.Item) (any, error)) (_ any, err error) {
+	if s.last, err = s.opener.get(s.ctx, s.view, key, maxSize, open); err != nil {
+		return nil, err
+	}
+	return s.last.value, s.last.err
+}
+
+// An opener opens one item at a time, which bounds the memory and the cores that questions take from traces. It keeps the last few.
+type opener struct {
+	turn chan struct{} // has a value while an item is being opened
+
+	mu   sync.Mutex
+	kept []*opened // the one that was used last comes first
+}
+
+type opened struct {
+	key   item.Key
+	block uint64
+	stub  history.Stub
+	size  int
+	value any
+	err   error
+}
+
+func newOpener() *opener { return &opener{turn: make(chan struct{}, 1)} }
+
+func (o *opener) get(ctx context.Context, view View, key item.Key, maxSize int, open func(item.Item) (any, error)) (*opened, error) {
+	if kept := o.find(key); kept != nil {
+		return kept, nil
+	}
+	select {
+	case o.turn <- struct{}{}:
+		defer func() { <-o.turn }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if kept := o.find(key); kept != nil {
+		return kept, nil
+	}
+	next := &opened{key: key, size: recordOverhead + history.StubSize}
+	var it item.Item
+	if err := view(key, store.Want{To: item.MaxParts, Sized: item.MaxParts, Most: maxSize}, func(rec *item.Record, sizes []int) {
+		next.block, next.stub, next.err = rec.Block, slices.Clone(rec.Stub), item.ErrTooLarge
+		if sum(sizes) <= maxSize {
+			it, next.err = copyOut(rec, maxSize)
+		}
+	}); err != nil {
+		return nil, err
+	}
+	if next.err == nil {
+		if next.value, next.err = open(it); next.err == nil {
+			next.size += item.Size(it.Parts)
+		}
+	}
+	o.keep(next)
+	return next, nil
+}
+
+// copyOut unpacks a record that is only lent, and stops once it has more than room bytes. Its blobs keep their frames, to be sent on.
+func copyOut(rec *item.Record, room int) (item.Item, error) {
+	it := item.Item{Key: rec.Key, Block: rec.Block, Parts: make([]item.Part, len(rec.Parts))}
+	for i, p := range rec.Parts {
+		it.Parts[i].Data, room = slices.Clone(p.Data), room-len(p.Data)
+		for _, packed := range p.Blobs {
+			blob, err := item.UnpackToKeep(slices.Clone(packed.Packed))
+			if err != nil {
+				return item.Item{}, err
+			}
+			if room -= len(blob.Bytes()); room < 0 {
+				return item.Item{}, item.ErrTooLarge
+			}
+			it.Parts[i].Blobs = append(it.Parts[i].Blobs, blob)
+		}
+	}
+	return it, nil
+}
+
+func (o *opener) find(key item.Key) *opened {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for i, kept := range o.kept {
+		if kept.key == key {
+			copy(o.kept[1:], o.kept[:i])
+			o.kept[0] = kept
+			return kept
+		}
+	}
+	return nil
+}
+
+func (o *opener) keep(next *opened) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	size := next.size
+	o.kept = slices.Insert(slices.DeleteFunc(o.kept, func(old *opened) bool {
+		size += old.size
+		return size > openedBytes
+	}), 0, next)
+}
