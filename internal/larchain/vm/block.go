@@ -37,6 +37,8 @@ type Reader interface {
 type Env struct {
 	Number uint64
 	Time   uint64
+	// Simulated is nil for a transaction of the chain.
+	Simulated *Simulated
 }
 
 // A Block applies transactions in order, and keeps their writes to itself.

@@ -75,11 +75,11 @@ func validate(tx *larchain.Transaction, intrinsic uint64) error {
 	return nil
 }
 
-func validateSender(tx *larchain.Transaction, sender *account) error {
-	switch {
-	case tx.Nonce != sender.Nonce || tx.Nonce == math.MaxUint64:
+func (m *machine) validateSender(tx *larchain.Transaction, sender *account) error {
+	switch onChain := m.env.Simulated == nil; {
+	case onChain && (tx.Nonce != sender.Nonce || tx.Nonce == math.MaxUint64):
 		return invalid("nonce is %d, and that of %v is %d", tx.Nonce, tx.From, sender.Nonce)
-	case sender.code != nil:
+	case onChain && sender.code != nil:
 		return invalid("sender %v is a contract", tx.From)
 	case sender.Balance.Lt(&tx.Value):
 		return invalid("insufficient funds: %v has %s and sends %s", tx.From, sender.Balance.Dec(), tx.Value.Dec())
@@ -101,12 +101,12 @@ func (m *machine) transact(tx *larchain.Transaction) (Result, error) {
 	if m.state.err != nil {
 		return Result{}, m.state.err
 	}
-	if err := validateSender(tx, sender); err != nil {
+	if err := m.validateSender(tx, sender); err != nil {
 		return Result{}, err
 	}
 	call := Call{Type: CALL, From: tx.From, Value: tx.Value, Gas: tx.Gas - intrinsic, Input: tx.Input}
 	if tx.To == nil {
-		call.Type, call.To = CREATE, CreateAddress(tx.From, tx.Nonce)
+		call.Type, call.To = CREATE, CreateAddress(tx.From, sender.Nonce)
 	} else {
 		call.To = *tx.To
 		m.state.edit(sender).Nonce++
