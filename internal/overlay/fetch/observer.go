@@ -35,6 +35,8 @@ type Consumption struct {
 	// Broken means that there is no part to check: it does not decode, or the
 	// reply ended cleanly before it.
 	Broken bool
+	// Question is set if the part is an answer to it, which is judged only later, if at all.
+	Question []byte
 }
 
 // Unobserved is the Observer that does nothing. Embed it to watch only some events.

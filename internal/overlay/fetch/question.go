@@ -1,0 +1,128 @@
+package fetch
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/overlay/fetch/plan"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+const (
+	// questionWidth holders are asked a question at once. One answer takes about nine questions.
+	questionWidth = 1
+	// questionHave blobs are named in a question, at its first namingAttempts. Later ones name none, in case a short hash is another blob's too.
+	questionHave, namingAttempts = 128, 3
+)
+
+// A Question asks a holder of an item's shard for what an [item.Oracle] works out.
+type Question struct {
+	Key  item.Key
+	Text []byte
+	// Proved is set if the answer must come with a history proof, and Blobs if it may come with blobs.
+	Proved, Blobs bool
+	// Attempt counts the times that it has been asked before, and Answered has the holders that have answered those. Others are asked first.
+	Attempt  int
+	Answered []*Sender
+}
+
+// An Answer is one holder's word. Only its header is proved.
+type Answer struct {
+	// Part lacks the blobs that [Fetcher.Blob] has.
+	item.Part
+	Header history.Proven
+	From   *Sender
+}
+
+// A Sender is the sender of one [Answer].
+type Sender struct {
+	sender
+	ctx context.Context // of the call, for the observer
+}
+
+// Ask finds a holder as [Fetcher.Get] does, and returns the first answer that comes.
+func (f *Fetcher) Ask(ctx context.Context, q Question) (Answer, error) {
+	result, err := f.Get(ctx, Want{Key: q.Key, Parts: 1, Verifier: unchecked{}, question: &q})
+	if err != nil {
+		return Answer{}, err
+	}
+	part := result.Parts[0]
+	if q.names() {
+		part.Blobs = slices.DeleteFunc(slices.Clone(part.Blobs), func(b item.Blob) bool { return slices.ContainsFunc(result.have, sameAs(b)) })
+	}
+	return Answer{part, result.Header, &Sender{result.sender, context.WithoutCancel(ctx)}}, nil
+}
+
+func sameAs(b item.Blob) func(item.Blob) bool {
+	return func(other item.Blob) bool { return other.Hash() == b.Hash() }
+}
+
+// Blame bans the sender of an answer that has been proved false.
+func (f *Fetcher) Blame(liar *Sender, why error) { f.Ban(liar.ctx, liar.Contact, liar.key, why) }
+
+// Blob returns a blob that the Fetcher has kept.
+func (f *Fetcher) Blob(hash item.BlobHash) (item.Blob, bool) { return f.blobs.find(hash) }
+
+// Used counts a use of a blob, which the Fetcher may then keep.
+func (f *Fetcher) Used(b item.Blob) { f.blobs.Used([]item.Part{{Blobs: []item.Blob{b}}}) }
+
+// text returns nothing for a nil question.
+func (q *Question) text() []byte {
+	if q == nil {
+		return nil
+	}
+	return q.Text
+}
+
+// remnantFor returns what an earlier fetch has left of the item, which is of no use to a question.
+func (f *Fetcher) remnantFor(want Want) (left remnant, ok bool) {
+	if want.question != nil {
+		return left, false
+	}
+	return f.remnants.take(want.Key)
+}
+
+func (q *Question) names() bool { return q.Blobs && q.Attempt < namingAttempts }
+
+// have returns the blobs to name in the question.
+func (q *Question) have(c *BlobCache) []item.Blob {
+	if !q.names() {
+		return nil
+	}
+	return c.Best(questionHave)
+}
+
+// narrow puts last the holders that have answered, and those that attempts under way have likely gone to.
+func (q *Question) narrow(list plan.Shortlist, sure bool) plan.Shortlist {
+	var fresh, answered []plan.Peer
+	for _, p := range list.Peers {
+		if p.Banned || slices.ContainsFunc(q.Answered, func(s *Sender) bool { return s.Addr == p.Addr }) {
+			answered = append(answered, p)
+		} else {
+			fresh = append(fresh, p)
+		}
+	}
+	taken := min(q.Attempt-len(q.Answered), len(fresh)/2)
+	if list.Peers = slices.Concat(fresh[taken:], fresh[:taken], answered); sure || q.Attempt > 0 {
+		list.Width = questionWidth
+	}
+	return list
+}
+
+// takeUnproved takes an answer that needs no history proof.
+func (a *assembly) takeUnproved(d delivery) error {
+	if len(d.proof) > 0 {
+		return fmt.Errorf("%w: a history proof that was not asked for", item.ErrInvalid)
+	}
+	a.result = Result{From: d.from.Contact}
+	return nil
+}
+
+// unchecked is the verifier of answers, which their asker judges.
+type unchecked struct{}
+
+func (u unchecked) Open(item.Key, history.Proven, item.Part) (item.Check, error) { return u, nil }
+func (unchecked) Parts() int                                                     { return 1 }
+func (unchecked) Feed(item.Part) error                                           { return item.ErrInvalid }
