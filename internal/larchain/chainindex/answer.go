@@ -54,6 +54,14 @@ func (h Holder) Answer(q Question) (item.Part, error) {
 			return item.Part{}, err
 		}
 		return q.Answer(source), nil
+	case GuessQuestion:
+		source, err := h.Source(q.Key())
+		if errors.Is(err, bundle.ErrHeavy) {
+			return item.Part{}, nil
+		} else if err != nil {
+			return item.Part{}, err
+		}
+		return item.Part{Data: q.answer(source)}, nil
 	}
 	return item.Part{}, fmt.Errorf("no answer to a %T", q)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/larchain/tracewell/internal/larchain/chainindex"
@@ -18,6 +17,7 @@ import (
 // still be true of its block: the hint that named the block may have been false.
 type pieceClaim struct {
 	chainindex.PieceQuestion
+	read *read
 	from Holder
 	data []byte
 	top  *smt.Hash // nil if the holder gave no piece
@@ -25,6 +25,7 @@ type pieceClaim struct {
 
 type hintClaim struct {
 	index.Hint
+	read *read
 	from Holder
 }
 
@@ -61,35 +62,67 @@ func (s *State) blamePiece(c pieceClaim) {
 // judgePieces settles every claim about a bundle or a tile, since each question has one right answer.
 func (s *State) judgePieces(key item.Key, source chainindex.Source) {
 	for _, c := range s.takePieces(func(c pieceClaim) bool { return c.Key() == key }) {
-		if !bytes.Equal(c.data, c.Answer(source).Data) {
-			s.blamePiece(c)
-		}
+		s.judgePiece(c, source)
 	}
 }
 
-// judgeHints blames the sender of each hint for a column that a proved row contradicts.
-func (s *State) judgeHints(c index.Column, row *index.Row) {
-	s.mu.Lock()
-	claims := slices.Clone(s.hints[c])
-	s.mu.Unlock()
-	for _, h := range claims {
-		if err := h.Check(row); err != nil {
+func (s *State) judgePiece(c pieceClaim, source chainindex.Source) {
+	if !bytes.Equal(c.data, c.Answer(source).Data) {
+		s.blamePiece(c)
+	}
+}
+
+// judgeHints blames the sender of each hint that a proved row contradicts, and returns the other hints.
+func (s *State) judgeHints(claims []hintClaim, row *index.Row) []hintClaim {
+	return slices.DeleteFunc(claims, func(h hintClaim) bool {
+		err := h.Check(row)
+		if err != nil {
 			s.client.Network.Blame(h.from, err)
 		}
-	}
+		return err != nil
+	})
 }
 
-// Audit finds who lied during the reads so far, and blames them. No answer waits for it: call it after
-// the reads. It sends nothing unless a piece did not join, or two hints differed. No honest holder is blamed.
-func (s *State) Audit(ctx context.Context) error {
-	s.takePieces(func(c pieceClaim) bool { return c.top == nil || c.Whole() || s.header == nil || s.joins(c) })
+// Doubts are the answers of which some may be lies: pieces that did not join, and hints that differed.
+type Doubts struct {
+	state  *State
+	pieces []pieceClaim
+	hints  []dispute
+}
+
+// A dispute is the hints for a column, and the tables of that column on which they first differ.
+type dispute struct {
+	index.Column
+	claims []hintClaim
+}
+
+// Doubts takes the doubts that finished reads have left, or returns nil if there are none. It sends nothing.
+func (s *State) Doubts() *Doubts {
+	d := &Doubts{state: s, pieces: s.takePieces(func(c pieceClaim) bool { return c.read.ended.Load() })}
 	s.mu.Lock()
-	suspects, columns := slices.Clone(s.pieces), slices.Collect(maps.Keys(s.hints))
-	s.mu.Unlock()
-	// One that cannot be judged must not stop the others, so errors come back as results.
-	ofPieces, _ := each(ctx, suspects, func(ctx context.Context, c pieceClaim) (error, error) { return s.auditPiece(ctx, c), nil })
-	ofHints, _ := each(ctx, columns, func(ctx context.Context, c index.Column) (error, error) { return s.auditHints(ctx, c), nil })
-	return errors.Join(append(ofPieces, ofHints...)...)
+	defer s.mu.Unlock()
+	d.pieces = slices.DeleteFunc(d.pieces, func(c pieceClaim) bool { return c.top == nil || c.Whole() || s.header != nil && s.joins(c) })
+	for c, claims := range s.hints {
+		if slices.ContainsFunc(claims, func(h hintClaim) bool { return !h.read.ended.Load() }) {
+			continue
+		}
+		delete(s.hints, c)
+		var disputed []index.Table
+		for i, a := range claims {
+			for _, b := range claims[:i] {
+				if t, differ := c.Dispute(a.Hint, b.Hint); differ {
+					disputed = append(disputed, t)
+				}
+			}
+		}
+		if len(disputed) > 0 && s.client.Trust.HasAttesters() {
+			d.hints = append(d.hints, dispute{index.Columns(disputed, c.Term)[0], claims})
+		}
+	}
+	if len(d.pieces)+len(d.hints) == 0 {
+		return nil
+	}
+	return d
 }
 
 // joins reports whether a piece is true of the state that is being read. The mutex must be held.
@@ -98,52 +131,42 @@ func (s *State) joins(c pieceClaim) bool {
 	return proved && hash == *c.top
 }
 
+// Settle finds who has lied, and blames them. No honest holder is blamed, and no answer needs to wait for it. Nil doubts cost nothing.
+func (d *Doubts) Settle(ctx context.Context) error {
+	if d == nil {
+		return nil
+	}
+	// One that cannot be judged must not stop the others, so errors come back as results.
+	ofPieces, _ := each(ctx, d.pieces, func(ctx context.Context, c pieceClaim) (error, error) { return d.state.auditPiece(ctx, c), nil })
+	ofHints, _ := each(ctx, d.hints, func(ctx context.Context, h dispute) (error, error) { return d.state.auditHints(ctx, h), nil })
+	return errors.Join(append(ofPieces, ofHints...)...)
+}
+
 // auditPiece compares a piece with the whole path after its block, which that block's header proves.
 func (s *State) auditPiece(ctx context.Context, c pieceClaim) error {
-	r := s.newRead(c.From.Path, false)
-	whole := chainindex.PieceQuestion{Block: c.Block, From: smt.Prefix{Path: c.From.Path}}
-	header, err := r.askPiece(ctx, whole)
+	then := s.client.At(c.Block)
+	r := then.newRead(c.From.Path, false)
+	header, err := r.askPiece(ctx, chainindex.PieceQuestion{Block: c.Block, From: smt.Prefix{Path: c.From.Path}})
 	if err != nil {
 		return err
 	}
-	s.mu.Lock()
-	hash, proved := s.nodes.Hash(header.StateRoot, c.From)
-	s.mu.Unlock()
-	if !proved {
-		_, err := r.makePiece(ctx, whole)
-		return err
+	if hash, proved := then.nodes.Hash(header.StateRoot, c.From); proved {
+		if hash != *c.top {
+			s.blamePiece(c)
+		}
+		return nil
 	}
-	same := func(o pieceClaim) bool { return o.PieceQuestion == c.PieceQuestion && o.top == c.top }
-	if len(s.takePieces(same)) > 0 && hash != *c.top {
-		s.blamePiece(c)
+	source, _, err := r.source(ctx, c.PieceQuestion)
+	if err == nil {
+		s.judgePiece(c, source)
 	}
-	return nil
+	return err
 }
 
-// auditHints gets the row on which each two hints for a column first differ.
-func (s *State) auditHints(ctx context.Context, c index.Column) error {
-	s.mu.Lock()
-	claims := slices.Clone(s.hints[c])
-	s.mu.Unlock()
-	var disputed []index.Table
-	for i, a := range claims {
-		for _, b := range claims[:i] {
-			if t, differ := c.Dispute(a.Hint, b.Hint); differ {
-				disputed = append(disputed, t)
-			}
-		}
+func (s *State) auditHints(ctx context.Context, d dispute) error {
+	rows, err := s.client.search().rows(ctx, d.Column)
+	for _, row := range rows {
+		d.claims = s.judgeHints(d.claims, row)
 	}
-	if len(disputed) > 0 && s.client.Trust.HasAttesters() {
-		rows, err := s.client.search().rows(ctx, index.Columns(disputed, c.Term)[0])
-		if err != nil {
-			return err
-		}
-		for _, row := range rows {
-			s.judgeHints(c, row)
-		}
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.hints, c)
-	return nil
+	return err
 }

@@ -118,7 +118,7 @@ func (c Client) Confirm(ctx context.Context, subject chainindex.Subject, roles i
 		if last.WholeBlock {
 			count = larchain.MaxTransactions
 		}
-		block, err := c.Network.Block(ctx, last.Block, count)
+		block, _, err := c.Network.Block(ctx, last.Block, count)
 		if err != nil {
 			return nil, unavailable(err)
 		}
@@ -153,7 +153,8 @@ func (c Client) Find(ctx context.Context, hash larchain.Hash, size uint64) (bund
 			return bundle.Location{}, false, err
 		}
 		heads, err := each(ctx, lastOfEachBlock(candidates), func(ctx context.Context, at Candidate) (bundle.Block, error) {
-			return c.Network.Block(ctx, at.Block, 0)
+			head, _, err := c.Network.Block(ctx, at.Block, 0)
+			return head, err
 		})
 		if err != nil {
 			return bundle.Location{}, false, unavailable(err)

@@ -7,10 +7,13 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
+	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/larchain/chainindex"
+	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/smt"
 )
@@ -28,13 +31,18 @@ type read struct {
 	state    *State
 	path     smt.Path
 	withCode bool
+	// guessed, if it is not nil, is told of new guesses. If wantsGuesses is set, a holder is asked for some.
+	guessed      func()
+	wantsGuesses bool
+	// ended is set once the read's claims may be audited. Before that, a true piece may lack only those above it.
+	ended atomic.Bool
 	// The search's mutex guards the rest. Origins says where leaves lay that pieces did not open, and votes has all hints so far.
 	origins map[smt.Hash][]smt.Prefix
 	votes   map[index.Column][]index.Hint
 }
 
 func (s *State) newRead(path smt.Path, withCode bool) *read {
-	return &read{s.client.search(), s, path, withCode, map[smt.Hash][]smt.Prefix{}, map[index.Column][]index.Hint{}}
+	return &read{search: s.client.search(), state: s, path: path, withCode: withCode, origins: map[smt.Hash][]smt.Prefix{}, votes: map[index.Column][]index.Hint{}}
 }
 
 // A target is the subtree that a read lacks.
@@ -81,11 +89,12 @@ func (r *read) run(ctx context.Context) error {
 		return nil
 	}
 	var top []chainindex.PieceQuestion
-	if !r.state.hasHeader() {
+	if _, proved := r.state.Header(); !proved {
 		top = append(top, chainindex.PieceQuestion{Block: r.state.block, From: smt.Prefix{Path: r.path}, Code: r.withCode})
 	}
 	term, previous := index.TermOf(r.path), target{}
 	steps, err := r.pass(ctx, top, term, 1)
+	defer r.askGuesses(ctx, steps)()
 	for pass := 0; err == nil && pass < maxPasses; pass++ {
 		t, lacking := r.next()
 		if !lacking {
@@ -112,6 +121,29 @@ func (r *read) run(ctx context.Context) error {
 		return err
 	}
 	return r.runOnProofs(ctx)
+}
+
+// askGuesses asks the last block that touched the key for guesses, until the function that it returns is called.
+// The question goes just before the one for the last piece, and to the same holder, so its answer seldom comes later.
+func (r *read) askGuesses(ctx context.Context, steps []step) (stop func()) {
+	if !r.wantsGuesses || len(steps) == 0 || steps[len(steps)-1].Shared < index.TermBits {
+		return func() {}
+	}
+	var asking panics.Group
+	ctx, cancel := context.WithCancel(ctx)
+	q := chainindex.GuessQuestion{Block: steps[len(steps)-1].Block, Term: index.TermOf(r.path)}
+	asking.Go(func() {
+		_ = r.ask(ctx, q, func(reply Reply) error { // a call only takes longer without them
+			guesses, err := q.Read(reply.Part)
+			r.state.addGuesses(guesses)
+			r.guessed()
+			return err
+		})
+	})
+	return func() {
+		cancel()
+		asking.Wait()
+	}
 }
 
 // pass asks for pieces, and at the same time asks so many holders of each column for a term's steps.
@@ -206,9 +238,9 @@ func (r *read) askPiece(ctx context.Context, q chainindex.PieceQuestion) (header
 		switch {
 		case err == nil:
 			header = h
-			r.state.claim(pieceClaim{q, reply.From, reply.Data, new(r.file(q, piece, h, reply))})
+			r.state.claim(pieceClaim{q, r, reply.From, reply.Data, new(r.file(q, piece, h, reply))})
 		case errors.Is(err, chainindex.ErrNotReached):
-			r.state.claim(pieceClaim{q, reply.From, reply.Data, nil})
+			r.state.claim(pieceClaim{q, r, reply.From, reply.Data, nil})
 			return nil
 		case errors.Is(err, bundle.ErrHeavy):
 			if heavy++; heavy < maxDenials {
@@ -229,26 +261,27 @@ func (r *read) askPiece(ctx context.Context, q chainindex.PieceQuestion) (header
 
 // makePiece files a piece that it works out from the verified bundle or tile.
 func (r *read) makePiece(ctx context.Context, q chainindex.PieceQuestion) (larchain.Header, error) {
-	source, err := r.source(ctx, q)
+	source, proven, err := r.source(ctx, q)
 	if err != nil {
 		return larchain.Header{}, unavailable(err)
 	}
 	r.state.judgePieces(q.Key(), source)
 	if piece, ok := source.Piece(q.From); ok {
-		r.file(q, piece, source.Header(), Reply{Part: q.Answer(source)})
+		r.file(q, piece, source.Header(), Reply{Part: q.Answer(source), Header: proven})
 	}
 	return source.Header(), nil
 }
 
-func (s *search) source(ctx context.Context, q chainindex.PieceQuestion) (chainindex.Source, error) {
+func (s *search) source(ctx context.Context, q chainindex.PieceQuestion) (chainindex.Source, history.Proven, error) {
 	if q.Block == 0 {
 		return s.Network.Tile(ctx, q.Tile())
 	}
-	block, err := s.Network.Block(ctx, q.Block, larchain.MaxTransactions)
+	block, proven, err := s.Network.Block(ctx, q.Block, larchain.MaxTransactions)
 	if err != nil {
-		return nil, err
+		return nil, proven, err
 	}
-	return bundle.Rerun(block.Parts(), math.MaxInt)
+	outcome, err := bundle.Rerun(block.Parts(), math.MaxInt)
+	return outcome, proven, err
 }
 
 func (r *read) file(q chainindex.PieceQuestion, piece smt.Piece, header larchain.Header, reply Reply) smt.Hash {
@@ -257,5 +290,8 @@ func (r *read) file(q chainindex.PieceQuestion, piece smt.Piece, header larchain
 		r.origins[piece.End] = append(r.origins[piece.End], piece.Origin)
 	}
 	r.mu.Unlock()
-	return r.state.add(q, piece, header, reply.Blobs)
+	if r.guessed != nil && piece.Leaf != nil {
+		defer r.guessed() // a dry run need not wait for the other pieces
+	}
+	return r.state.add(q, piece, header, reply)
 }

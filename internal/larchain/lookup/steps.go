@@ -113,7 +113,7 @@ func (r *read) askHint(ctx context.Context, c index.Column) (h index.Hint, err e
 		if h, err = c.ReadHint(reply.Data); err != nil {
 			return err
 		}
-		r.state.claimHint(c, hintClaim{h, reply.From})
+		r.state.claimHint(c, hintClaim{h, r, reply.From})
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.votes[c] = append(r.votes[c], h)
@@ -131,9 +131,11 @@ func (r *read) askHint(ctx context.Context, c index.Column) (h index.Hint, err e
 // provedHint works out a column's hint from its proved rows.
 func (r *read) provedHint(ctx context.Context, c index.Column) (h index.Hint, err error) {
 	rows, err := r.rows(ctx, c)
+	r.state.mu.Lock()
+	defer r.state.mu.Unlock()
 	for t := range c.Tables() {
 		if h.Add(t, rows[t]); rows[t] != nil {
-			r.state.judgeHints(c, rows[t])
+			r.state.hints[c] = r.state.judgeHints(r.state.hints[c], rows[t])
 		}
 	}
 	return h, err

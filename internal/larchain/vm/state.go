@@ -65,6 +65,7 @@ type slot struct {
 	slotValue
 	stamps
 	slotKey
+	id      uint32      // its place among the block's reads
 	initial uint256.Int // before the block
 	before  uint256.Int // before the transaction that last touched it
 }
@@ -148,7 +149,7 @@ func (s *state) addAccount(address larchain.Address, value larchain.Account, cod
 
 func (s *state) addSlot(owner *account, word *uint256.Int, value larchain.Hash) *slot {
 	e := s.slots.add(owner.id, word)
-	e.owner = owner
+	e.owner, e.id = owner, uint32(len(s.reads))
 	move(&e.word, word)
 	move(&e.initial, e.value.SetBytes32(value[:]))
 	s.reads = append(s.reads, read{slot: e})
