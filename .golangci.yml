@@ -93,6 +93,7 @@ linters:
             - github.com/larchain/tracewell/internal/base
             - github.com/larchain/tracewell/internal/proof
             - github.com/larchain/tracewell/internal/storage/disk
+            - github.com/larchain/tracewell/internal/storage/indexdisk
             - github.com/larchain/tracewell/internal/larchain
             - github.com/larchain/tracewell/internal/api
             - github.com/larchain/tracewell/internal/node

@@ -53,6 +53,8 @@ type Config struct {
 	// FS is the folder for receipts, progress, history and addresses.
 	FS     disk.FS
 	Source Source
+	// Index, if not nil, gives the index, which the bridge places beside the blocks.
+	Index IndexSource
 	// Verifier checks the source's bundles before any peer is offered them, and makes their locators.
 	Verifier item.LocatorMaker
 	// From and To are the first and last block to publish. From is at least 1.
@@ -113,6 +115,9 @@ type Bridge struct {
 // Open reads the bridge's folder. The caller must then call Run.
 func Open(cfg Config) (*Bridge, error) {
 	cfg.From = max(cfg.From, 1)
+	if !cfg.Root.Anchor().Advances() {
+		cfg.Index = nil // no page could be verified
+	}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	if cfg.OnReceipt == nil {
 		cfg.OnReceipt = func(admit.Receipt) {}
@@ -251,6 +256,7 @@ func (b *Bridge) Run(ctx context.Context) error {
 			return ctx.Err()
 		}
 		start(b.backfill)
+		start(b.publishIndex)
 		start(b.settleLate)
 		if b.cfg.To != 0 {
 			start(func(ctx context.Context) error {

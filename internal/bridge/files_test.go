@@ -19,7 +19,7 @@ import (
 func TestNoFlippedBitInProgressCountsABlock(t *testing.T) {
 	p := Progress{Version: progressVersion, Network: "n", Final: 30, Stored: blockset.Of(blockset.Through(1, 12), blockset.Through(15, 15)), Settled: blockset.Of(blockset.Through(1, 10))}
 	sealed, _ := p.encode()
-	released, _ := json.Marshal(savedProgress{p.Version, p.Network, p.Final, toRuns(p.Stored), toRuns(p.Settled)})
+	released, _ := json.Marshal(savedProgress{p.Version, p.Network, p.Final, toRuns(p.Stored), toRuns(p.Settled), nil})
 	for _, text := range [][]byte{sealed, append(released, '\n')} {
 		if got, err := parseProgress(text); err != nil || !slices.Equal(got.Settled, p.Settled) {
 			t.Fatalf("%s reads as %+v: %v", text, got, err)

@@ -25,6 +25,9 @@ const (
 type entry struct {
 	receipt                *admit.Receipt
 	stored, settled, final uint64
+	indexed                *uint64
+	// noIndex says that the source has no index to wait for.
+	noIndex bool
 }
 
 // A journal makes receipts and progress durable, in that order, and only then
@@ -37,6 +40,7 @@ type journal struct {
 	durable  atomic.Pointer[Progress]
 	// complete is closed once the bridge's whole range is settled.
 	complete chan struct{}
+	noIndex  atomic.Bool
 }
 
 func openJournal(cfg *Config, v *vitals) (*journal, error) {
@@ -102,7 +106,9 @@ func (j *journal) run(ctx context.Context) error {
 }
 
 func (j *journal) finished() bool {
-	return j.cfg.To != 0 && j.durable.Load().Settled.Covers(blockset.Of(blockset.Through(j.cfg.From, j.cfg.To)))
+	p := j.durable.Load()
+	indexed := j.cfg.Index == nil || j.noIndex.Load() || p.Indexed.Covers(blockset.Of(j.cfg.indexRange(j.cfg.To)))
+	return j.cfg.To != 0 && indexed && p.Settled.Covers(blockset.Of(blockset.Through(j.cfg.From, j.cfg.To)))
 }
 
 func (j *journal) flush(entries []entry) error {
@@ -120,6 +126,10 @@ func (j *journal) flush(entries []entry) error {
 			stored = append(stored, e.stored)
 		case e.settled != 0:
 			p.Settled.Add(blockset.One(e.settled))
+		case e.indexed != nil:
+			p.Indexed.Add(blockset.One(*e.indexed))
+		case e.noIndex:
+			j.noIndex.Store(true)
 		}
 		p.Final = max(p.Final, e.final)
 	}

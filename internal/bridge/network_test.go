@@ -19,13 +19,14 @@ import (
 	"github.com/larchain/tracewell/internal/lab/dishonest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
-	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/larchain/chainindex"
 	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/admit"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -63,6 +64,8 @@ type layout struct {
 	attesters []ed25519.PrivateKey
 	// shedding is how many of the last peers tell every client that they are busy.
 	shedding int
+	// index has the archive build one.
+	index bool
 }
 
 // A network is an archive and real peers.
@@ -103,6 +106,7 @@ func start(tb testing.TB, l layout) *network {
 	n := &network{layout: l, tb: tb, sim: netsim.NewCoarse(l.model, 1, max(l.tick, time.Millisecond)), peers: make([]*peer.Peer, l.peers)}
 	n.archive = must(archive.Open(tb.Context(), archive.Config{
 		Seed: 1, Blocks: uint64(l.blocks), BlockScale: l.blockScale, StateScale: l.blockScale * l.blockScale, Keys: l.attesters,
+		Index: l.index, IndexFS: disktest.NewMem(),
 	}))
 	n.root = n.archive.Root(l.shardBits, history.ByAddress.WithPeersPerHost(l.perHost), []string{l.addr(0).String(), l.addr(1).String()})
 	tb.Cleanup(func() {
@@ -129,7 +133,7 @@ func peerKey(i int) ed25519.PrivateKey {
 func (n *network) startPeer(i int) {
 	cfg := peer.Config{
 		Root: n.root, Conn: must(n.sim.Listen(n.addr(i), netsim.Peer)), FS: n.disks[i], Capacity: 1 << 30,
-		Verifier: bundle.Verifier{}, Key: peerKey(i),
+		Verifier: chainindex.Verifier{Trust: index.TrustOf(n.root)}, Key: peerKey(i),
 	}
 	if n.capacity != nil {
 		cfg.Capacity = n.capacity(i)
@@ -260,7 +264,7 @@ func (n *network) bridge(cfg bridge.Config) *run {
 	r.addr = bridgeAddr(n.bridges)
 	r.conn = must(n.sim.Listen(r.addr, netsim.Peer))
 	cfg.Stranger = must(n.sim.Listen(netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 9, byte(128 + n.bridges>>8), byte(n.bridges)}), 7000), netsim.Peer))
-	cfg.Root, cfg.Conn, cfg.Verifier = n.root, r.conn, bundle.Verifier{}
+	cfg.Root, cfg.Conn, cfg.Verifier = n.root, r.conn, chainindex.Verifier{Trust: index.TrustOf(n.root)}
 	if cfg.FS == nil {
 		cfg.FS = disktest.NewMem()
 	}

@@ -32,6 +32,8 @@ type Progress struct {
 	// Settled holds the blocks that the bridge has finished with: every item
 	// is on eight hosts, or on all that would take it.
 	Settled blockset.Set
+	// Indexed holds the blocks for which it has finished with the pages of every table that they end. Block 0 needs the tiles too.
+	Indexed blockset.Set
 }
 
 // savedProgress is [Progress] in its file, where a set is runs of first and last.
@@ -41,6 +43,7 @@ type savedProgress struct {
 	Final   uint64      `json:"final"`
 	Stored  [][2]uint64 `json:"stored"`
 	Settled [][2]uint64 `json:"settled"`
+	Indexed [][2]uint64 `json:"indexed,omitempty"`
 }
 
 func toRuns(s blockset.Set) [][2]uint64 {
@@ -65,7 +68,7 @@ func lacking(s blockset.Set, first, last uint64) blockset.Set {
 }
 
 func (p Progress) clone() Progress {
-	p.Stored, p.Settled = slices.Clone(p.Stored), slices.Clone(p.Settled)
+	p.Stored, p.Settled, p.Indexed = slices.Clone(p.Stored), slices.Clone(p.Settled), slices.Clone(p.Indexed)
 	return p
 }
 
@@ -77,7 +80,7 @@ func (p Progress) count(cfg *Config) (stored, waiting uint64) {
 }
 
 func (p Progress) equal(q Progress) bool {
-	return p.Final == q.Final && slices.Equal(p.Stored, q.Stored) && slices.Equal(p.Settled, q.Settled)
+	return p.Final == q.Final && slices.Equal(p.Stored, q.Stored) && slices.Equal(p.Settled, q.Settled) && slices.Equal(p.Indexed, q.Indexed)
 }
 
 // ReadProgress reads the progress in a bridge's folder, even while the bridge
@@ -106,7 +109,7 @@ func seal(fields []byte) []byte {
 }
 
 func (p Progress) encode() ([]byte, error) {
-	text, err := json.Marshal(savedProgress{p.Version, p.Network, p.Final, toRuns(p.Stored), toRuns(p.Settled)})
+	text, err := json.Marshal(savedProgress{p.Version, p.Network, p.Final, toRuns(p.Stored), toRuns(p.Settled), toRuns(p.Indexed)})
 	return seal(bytes.TrimSuffix(text, []byte("}"))), err
 }
 
@@ -122,11 +125,11 @@ func parseProgress(text []byte) (Progress, error) {
 	strict := json.NewDecoder(bytes.NewReader(text))
 	strict.DisallowUnknownFields() // such as a checksum whose name is damaged
 	err := strict.Decode(&saved)
-	p := Progress{saved.Version, saved.Network, saved.Final, fromRuns(saved.Stored), fromRuns(saved.Settled)}
+	p := Progress{saved.Version, saved.Network, saved.Final, fromRuns(saved.Stored), fromRuns(saved.Settled), fromRuns(saved.Indexed)}
 	switch {
 	case p.Version > progressVersion:
 		return Progress{}, fmt.Errorf("%s has version %d, and this program reads version %d", progressFile, p.Version, progressVersion)
-	case err != nil, p.Version != progressVersion, !p.Stored.Valid(), !p.Settled.Valid(), !p.Stored.Covers(p.Settled):
+	case err != nil, p.Version != progressVersion, !p.Stored.Valid(), !p.Settled.Valid(), !p.Indexed.Valid(), !p.Stored.Covers(p.Settled):
 		return Progress{}, errDamaged
 	}
 	if !sealed {

@@ -17,10 +17,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 // Depth is the number of blocks that must follow a block before it is final.
@@ -49,6 +51,9 @@ type Config struct {
 	// Pin, if not nil, is a published checkpoint that the chain in Dir must extend. The chain grows as far as that
 	// needs. One that differs is refused with [history.ErrConflict], and a folder with no chain with [ErrNoChain].
 	Pin *history.Anchor
+	// Index has the archive build the index of its final blocks, for bridges to place. The files go in Dir, or in IndexFS if there is no Dir.
+	Index   bool
+	IndexFS disk.FS
 }
 
 // ErrNoChain says that a folder lacks the chain that was published from it.
@@ -63,6 +68,9 @@ type Archive struct {
 	*chain
 	attested attested
 	funded   []larchain.Address
+	// These are zero if the archive keeps no index.
+	indexing *indexing
+	genesis  ledger.Head
 
 	// unsigned is set while a new folder's chain awaits its first quorum, and stray once an
 	// attester has then claimed a size that is none of its proposals. Its real folder may be on a disk that is not mounted.
@@ -107,20 +115,22 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 	}()
 	switch {
 	case len(c.Attesters) > 0:
-		a.attested = history.NewTally(larchain.ChainID, c.Attesters)
+		a.attested, c.Keys = history.NewTally(larchain.ChainID, c.Attesters), nil
 	case c.Dir != "":
 		return nil, errors.New("a node with a folder holds no key, so it needs attesters")
-	case c.Keys != nil:
-		a.attested = history.NewBuilder(larchain.ChainID, c.Keys)
 	default:
-		a.attested = history.NewBuilder(larchain.ChainID, randomKeys())
+		if c.Keys == nil {
+			c.Keys = randomKeys()
+		}
+		a.attested = history.NewBuilder(larchain.ChainID, c.Keys)
 	}
 	if c.Dir != "" {
 		if a.journal, err = openJournal(c.Dir, l.Config()); err != nil {
 			return nil, err
 		}
+		c.IndexFS = a.journal.dir
 	}
-	if err := a.build(ctx, c.Blocks, c.Pin); err != nil {
+	if err := a.build(ctx, c.Blocks, c.Pin, c.Index); err != nil {
 		return nil, err
 	}
 	if a.journal != nil {
@@ -140,12 +150,17 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 	if err := a.settle(event{}); err != nil {
 		return nil, err
 	}
+	if c.Index {
+		if err := a.startIndexing(c.IndexFS, c.Attesters, c.Keys); err != nil {
+			return nil, err
+		}
+	}
 	a.SetInterval(c.Interval)
 	return a, nil
 }
 
 // build makes the chain, so that some blocks are final, and all that a pin covers.
-func (a *Archive) build(ctx context.Context, blocks uint64, pin *history.Anchor) error {
+func (a *Archive) build(ctx context.Context, blocks uint64, pin *history.Anchor, index bool) error {
 	var past []event
 	if a.journal != nil {
 		past = a.journal.events
@@ -158,6 +173,9 @@ func (a *Archive) build(ctx context.Context, blocks uint64, pin *history.Anchor)
 	}
 	state := a.ledger.State()
 	a.chain = newChain(ledger.Genesis(state), state)
+	if index {
+		a.genesis = a.head
+	}
 	if err := a.catchUp(ctx, state, past, blocks+Depth); err != nil {
 		return err
 	}
@@ -177,6 +195,9 @@ func checkBlocks(n uint64) error {
 // Close stops the chain's growth and releases its folder. What it holds can still be read.
 func (a *Archive) Close() error {
 	a.SetInterval(0)
+	if a.indexing != nil {
+		a.indexing.stop()
+	}
 	a.mining.Lock()
 	defer a.mining.Unlock()
 	a.closed = true
@@ -244,6 +265,9 @@ func (a *Archive) attest() {
 	}
 	a.clock.Unlock()
 	a.attested.Append(hashes...)
+	if a.indexing != nil {
+		beat.Signal(a.indexing.wake)
+	}
 }
 
 func (a *Archive) headerHash(block uint64) larchain.Hash { return a.headerHashes(block, block+1)[0] }

@@ -27,13 +27,14 @@ const statusBehind = http.StatusTooEarly
 const (
 	// holdVote is the longest that an attester waits for the next proposal. It is under the idle timeouts of usual proxies.
 	holdVote = 20 * time.Second
-	maxVote  = 1 << 10
+	maxVote  = 64 << 10
 )
 
 // FeedHandler serves what bridges and attesters need. Nothing there can change the chain.
 func (a *Archive) FeedHandler() *http.ServeMux {
 	mux, encoded := http.NewServeMux(), &itemCache{blocks: recent.New[uint64, func() ([]byte, error)](cachedBlocks)}
-	mux.HandleFunc("POST "+feedPath+"votes", a.serveVote)
+	mux.HandleFunc("POST "+feedPath+"votes", serveVotes(a.Cast))
+	a.routeIndex(mux)
 	route := func(pattern string, answer func(ctx context.Context, first, n uint64) ([]byte, error)) {
 		mux.HandleFunc("GET "+feedPath+pattern, func(w http.ResponseWriter, r *http.Request) {
 			first, err1 := strconv.ParseUint("0"+r.PathValue("first"), 10, 64)
@@ -43,16 +44,7 @@ func (a *Archive) FeedHandler() *http.ServeMux {
 				return
 			}
 			body, err := answer(r.Context(), first, n)
-			switch {
-			case errors.Is(err, history.ErrBehind):
-				http.Error(w, err.Error(), statusBehind)
-			case err != nil:
-				http.Error(w, err.Error(), http.StatusInternalServerError)
-			default:
-				w.Header().Set("Content-Type", "application/octet-stream")
-				w.Header().Set("Content-Length", strconv.Itoa(len(body)))
-				_, _ = w.Write(body) // a bridge that has gone will ask again
-			}
+			writeAnswer(w, body, err)
 		})
 	}
 	route("checkpoint", func(ctx context.Context, _, _ uint64) ([]byte, error) { return a.Checkpoint(ctx) })
@@ -71,6 +63,19 @@ func (a *Archive) FeedHandler() *http.ServeMux {
 		})
 	})
 	return mux
+}
+
+func writeAnswer(w http.ResponseWriter, body []byte, err error) {
+	switch {
+	case errors.Is(err, history.ErrBehind):
+		http.Error(w, err.Error(), statusBehind)
+	case err != nil:
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+	default:
+		w.Header().Set("Content-Type", "application/octet-stream")
+		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		_, _ = w.Write(body) // a bridge that has gone will ask again
+	}
 }
 
 // An itemCache builds a block's items once for all the attesters, which read the same blocks at about the same time.
@@ -102,20 +107,22 @@ func (c *itemCache) get(block uint64, build func() ([]byte, error)) ([]byte, err
 	return body, err
 }
 
-func (a *Archive) serveVote(w http.ResponseWriter, r *http.Request) {
-	var v history.Vote
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxVote)).Decode(&v); err != nil {
-		http.Error(w, "that is not a vote: "+err.Error(), http.StatusBadRequest)
-		return
-	}
-	ctx, cancel := context.WithTimeout(r.Context(), holdVote)
-	defer cancel()
-	if proposed, err := a.Cast(ctx, v); errors.Is(err, history.ErrConflict) {
-		http.Error(w, err.Error(), http.StatusConflict)
-	} else if err != nil {
-		http.Error(w, err.Error(), http.StatusForbidden)
-	} else {
-		fmt.Fprint(w, proposed)
+func serveVotes[Vote any](cast func(context.Context, Vote) (uint64, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var v Vote
+		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxVote)).Decode(&v); err != nil {
+			http.Error(w, "that is not a vote: "+err.Error(), http.StatusBadRequest)
+			return
+		}
+		ctx, cancel := context.WithTimeout(r.Context(), holdVote)
+		defer cancel()
+		if size, err := cast(ctx, v); errors.Is(err, history.ErrConflict) {
+			http.Error(w, err.Error(), http.StatusConflict)
+		} else if err != nil {
+			http.Error(w, err.Error(), http.StatusForbidden)
+		} else {
+			fmt.Fprint(w, size)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -34,6 +35,8 @@ type Index struct {
 	lastHeaders []larchain.Header
 	// tail has the hashes that a [history.Log] begins with: those of the last closed epoch and the open one.
 	tail [][32]byte
+	// keys are the attesters', and are never saved.
+	keys []ed25519.PrivateKey
 }
 
 // BuildIndex executes a ledger's first blocks, on every core. It tells progress how many are done.
@@ -43,7 +46,7 @@ func BuildIndex(ctx context.Context, c ledger.Config, blocks uint64, progress fu
 	if err != nil {
 		return nil, err
 	}
-	x := &Index{config: s.ledger.Config()}
+	x := &Index{config: s.ledger.Config(), keys: s.keys}
 	_, err = s.run(ctx, blocks, progress, func(blocks []*ledger.Block) error {
 		for _, b := range blocks {
 			if (b.Header.Number+1)%history.EpochSize == 0 {
@@ -69,7 +72,7 @@ func (x *Index) Adopt(root *history.Root) error {
 	if pin := root.Anchor(); root.ChainID != x.root.ChainID || pin.Size() != x.root.Anchor().Size() || pin.Hash() != x.root.Anchor().Hash() {
 		return fmt.Errorf("%w: blocks up to %d are pinned, and this chain has others", history.ErrConflict, pin.Size()-1)
 	}
-	x.root = root
+	x.root, x.keys = root, nil
 	return nil
 }
 

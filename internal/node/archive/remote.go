@@ -104,14 +104,19 @@ func (r *Remote) Items(ctx context.Context, block uint64) ([]item.Item, error) {
 // Cast sends an attester's vote, as [history.Tally.Cast] says.
 func (r *Remote) Cast(ctx context.Context, v history.Vote) (proposed uint64, err error) {
 	vote, _ := json.Marshal(v) // every field has a JSON form
-	body, err := r.call(ctx, http.MethodPost, "votes", vote, new(bytes.Buffer))
+	return r.number(ctx, http.MethodPost, "votes", vote)
+}
+
+// number makes a call whose answer is one.
+func (r *Remote) number(ctx context.Context, method, path string, content []byte) (n uint64, err error) {
+	body, err := r.call(ctx, method, path, content, new(bytes.Buffer))
 	if err != nil {
 		return 0, err
 	}
-	if proposed, err = strconv.ParseUint(string(body[:min(len(body), 32)]), 10, 64); err != nil {
-		return 0, notTheFeed("votes", body)
+	if n, err = strconv.ParseUint(string(body[:min(len(body), 32)]), 10, 64); err != nil {
+		return 0, notTheFeed(path, body)
 	}
-	return proposed, nil
+	return n, nil
 }
 
 func (r *Remote) getHashes(ctx context.Context, path string, count int) ([][32]byte, error) {
@@ -159,8 +164,12 @@ func (r *Remote) call(ctx context.Context, method, path string, content []byte, 
 	case response.StatusCode == http.StatusForbidden:
 		return nil, fmt.Errorf("%s refuses: %.200q", request.URL.Redacted(), bytes.TrimSpace(body.Bytes()))
 	case response.StatusCode != http.StatusOK:
-		return nil, fmt.Errorf("%s answered with status %d, %.200q; is it a Larchain archive node?",
+		err = fmt.Errorf("%s answered with status %d, %.200q; is it a Larchain archive node?",
 			request.URL.Redacted(), response.StatusCode, bytes.TrimSpace(body.Bytes()))
+		if response.StatusCode == http.StatusNotFound {
+			err = noSuchPath{err}
+		}
+		return nil, err
 	case body.Len() > maxAnswer:
 		return nil, fmt.Errorf("%s answered with more than %d bytes", request.URL.Redacted(), maxAnswer)
 	}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"crypto/ed25519"
 	"runtime"
 	"slices"
 
@@ -40,6 +41,7 @@ type sweep struct {
 	ledger   *ledger.Ledger
 	state    *ledger.State
 	attested *history.Builder
+	keys     []ed25519.PrivateKey
 }
 
 func newSweep(c ledger.Config, blocks uint64) (*sweep, error) {
@@ -50,7 +52,8 @@ func newSweep(c ledger.Config, blocks uint64) (*sweep, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &sweep{l, l.State(), history.NewBuilder(larchain.ChainID, randomKeys())}, nil
+	keys := randomKeys()
+	return &sweep{l, l.State(), history.NewBuilder(larchain.ChainID, keys), keys}, nil
 }
 
 // run shows visit blocks 1 to n, some at a time, and tells progress how many it has been shown.

@@ -38,6 +38,9 @@ type Status struct {
 	// Advice says what is wrong, if anything is.
 	Advice  string `json:"advice,omitempty"`
 	Checked uint64 `json:"checked_blocks" gauge:"Blocks that it has checked and saved, from block 0 on."`
+	Indexed uint64 `json:"indexed_blocks" gauge:"Blocks that it has put in the index, from block 0 on."`
+	// IndexAdvice says why the index is not being signed. Checkpoints do not depend on that.
+	IndexAdvice string `json:"index_advice,omitempty"`
 }
 
 // Health implements [metrics.Status].
@@ -55,6 +58,7 @@ func (s Status) WriteMetrics(w io.Writer) {
 // Status returns how the attester stands. It is safe at any time.
 func (a *Attester) Status() Status {
 	s := *a.status.Load()
+	s.Indexed, s.IndexAdvice = a.indexed.Load(), *cmp.Or(a.indexProblem.Load(), new(string))
 	if saving := a.saving.Load(); saving != nil && saving.Elapsed() > stallLimit {
 		s.State, s.Advice = DiskFailing, fmt.Sprintf("the disk has not saved the history in %v, so nothing new is signed", saving.Elapsed())
 	}

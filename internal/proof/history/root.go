@@ -205,6 +205,9 @@ func ParseAttesters(texts []string) (keys []ed25519.PublicKey, err error) {
 	return keys, nil
 }
 
+// Attesters returns the attesters' keys, in order. The caller must not change them.
+func (r *Root) Attesters() []ed25519.PublicKey { return r.attesters }
+
 // HasAttesters reports whether these are the root file's attesters, in its order.
 func (r *Root) HasAttesters(keys []ed25519.PublicKey) bool {
 	return slices.EqualFunc(r.attesters, keys, func(a, b ed25519.PublicKey) bool { return a.Equal(b) })
@@ -215,8 +218,8 @@ func (r *Root) readAttesters(f rootFile) (err error) {
 	if r.attesters, err = ParseAttesters(f.Attesters); n == 0 || err != nil {
 		return err
 	}
-	if r.quorum = f.Quorum; r.quorum < leastQuorum(n) || r.quorum > n {
-		return fmt.Errorf(`"quorum" is %d, but with %d attesters it must be from %d to %d`, r.quorum, n, leastQuorum(n), n)
+	if r.quorum = f.Quorum; r.quorum < LeastQuorum(n) || r.quorum > n {
+		return fmt.Errorf(`"quorum" is %d, but with %d attesters it must be from %d to %d`, r.quorum, n, LeastQuorum(n), n)
 	}
 	return nil
 }

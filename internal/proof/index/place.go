@@ -100,3 +100,21 @@ func TilesIn(s item.Sharding, shard item.Shard) iter.Seq[Tile] {
 		}
 	}
 }
+
+// KeysOf yields the items of the index that a block's header proves: the pages of each table that it ends, and for block 0 the tiles.
+func KeysOf(block uint64) iter.Seq[item.Key] {
+	return func(yield func(item.Key) bool) {
+		for t := Tile(0); block == 0 && t < Tiles; t++ {
+			if !yield(t.Key()) {
+				return
+			}
+		}
+		for t := range Ending(block) {
+			for page := range t.Level.Pages() {
+				if !yield(PageID{t, page}.Key()) {
+					return
+				}
+			}
+		}
+	}
+}

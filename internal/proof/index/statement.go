@@ -63,6 +63,9 @@ func (t Trust) HasAttesters() bool { return t.anchor != nil }
 // ErrNoAttesters means that no table can be proved under a root file. Nobody has lied.
 var ErrNoAttesters = errors.New("the root file names no attesters, so the index cannot be proved")
 
+// ErrNone means that a node keeps no index.
+var ErrNone = errors.New("the node keeps no index")
+
 // A seal is the start of every page and row: all of a signed statement that cannot be computed.
 type seal struct {
 	Signatures

@@ -169,3 +169,20 @@ func ReadColumn(r *codec.Reader) Column {
 	}
 	return c
 }
+
+// Ending yields the tables whose last block is the given one, smallest first.
+func Ending(block uint64) iter.Seq[Table] {
+	return func(yield func(Table) bool) {
+		for l := Level(0); l < Levels && (block+1)%l.Blocks() == 0 && yield(Table{l, l.Tables(block)}); {
+			l++
+		}
+	}
+}
+
+// TableCount returns the number of tables that a chain of size blocks has.
+func TableCount(size uint64) (tables uint64) {
+	for l := range Level(Levels) {
+		tables += l.Tables(size)
+	}
+	return tables
+}

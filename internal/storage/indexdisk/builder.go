@@ -28,13 +28,13 @@ const (
 
 var (
 	// ErrDamaged marks files that are not as they were written. The index follows from the chain, so it can be built again.
-	ErrDamaged = errors.New("the index's files are damaged; delete them to have the index built again")
+	ErrDamaged = errors.New("the index's files are damaged")
 	// ErrNotBuilt marks a table whose last block is not yet committed.
 	ErrNotBuilt = errors.New("the table is not built yet")
 )
 
 // A Builder keeps the index of a chain from block 0 on. One goroutine may call
-// [Builder.Add] and [Builder.Commit], while any others read committed tables.
+// [Builder.Add], [Builder.Commit] and [Builder.Truncate], while any others read committed tables.
 //
 // Its memory does not depend on the blocks. Most of it is the tree of a table of the top level: 19 MB, while that is merged.
 type Builder struct {
@@ -47,19 +47,50 @@ type Builder struct {
 
 // Open carries on with the index in a folder, or starts one. Its files' names begin with "index-".
 func Open(fsys disk.FS) (*Builder, error) {
+	b, err := Inspect(fsys)
+	if err != nil {
+		return nil, err
+	}
+	return b, b.Truncate(b.Size())
+}
+
+// Restart starts an index in place of whatever one a folder has.
+func Restart(fsys disk.FS) (*Builder, error) {
+	b := &Builder{fs: fsys, failed: errReadOnly}
+	return b, b.Truncate(0)
+}
+
+// Inspect opens an index only to read it, and changes nothing in the folder.
+func Inspect(fsys disk.FS) (*Builder, error) {
 	size, err := readSize(fsys)
 	if err != nil {
 		return nil, err
 	}
-	b := &Builder{fs: fsys, added: size}
+	b := &Builder{fs: fsys, failed: errReadOnly}
 	b.committed.Store(size)
-	for l := range index.Level(index.Levels) {
-		if err := b.levels[l].open(fsys, l, l.Tables(size)); err != nil {
-			return nil, fmt.Errorf("opening the index: %w", err)
-		}
+	return b, nil
+}
+
+var errReadOnly = errors.New("the index is open only for reading")
+
+// Truncate drops all but some first blocks, and any that are not committed. It clears an earlier failure.
+func (b *Builder) Truncate(size uint64) error {
+	if size = min(size, b.Size()); size == b.added && b.failed == nil {
+		return nil
 	}
-	// What a killed process left may be readable, and still not survive a power loss.
-	return b, b.Commit()
+	b.added, b.levels = size, [index.Levels]levelWriter{}
+	b.committed.Store(size)
+	// The size comes first, since it must never count on more than the files have. And
+	// what a killed process left may be readable, and still not survive a power loss.
+	b.failed = b.saveSize()
+	for l := index.Level(0); l < index.Levels && b.failed == nil; l++ {
+		b.failed = b.levels[l].open(b.fs, l, l.Tables(size))
+	}
+	return b.failed
+}
+
+func (b *Builder) saveSize() error {
+	return disk.Replace(b.fs, sizeFile, codec.Seal(binary.AppendUvarint([]byte{version}, b.added)))
 }
 
 func readSize(fsys disk.FS) (uint64, error) {
@@ -84,7 +115,7 @@ func readSize(fsys disk.FS) (uint64, error) {
 func (b *Builder) Size() uint64 { return b.committed.Load() }
 
 // Add adds the next block, and merges each table that ends with it. It reorders the notes.
-// After an error from Add or Commit, the folder must be opened again.
+// After an error from Add or Commit, only [Builder.Truncate] works.
 func (b *Builder) Add(ctx context.Context, block uint64, hash [32]byte, notes []index.Note) error {
 	if b.failed != nil {
 		return b.failed
@@ -133,7 +164,7 @@ func (b *Builder) commit() error {
 	if err := b.fs.SyncDir(); err != nil {
 		return err
 	}
-	if err := disk.Replace(b.fs, sizeFile, codec.Seal(binary.AppendUvarint([]byte{version}, b.added))); err != nil {
+	if err := b.saveSize(); err != nil {
 		return err
 	}
 	b.committed.Store(b.added)
