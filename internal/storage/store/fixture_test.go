@@ -117,7 +117,7 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func fingerprint(key item.Key) uint64 { return scramble(idOf(key.Name)) }
+func fingerprint(key item.Key) uint64 { return scramble(idOf(nameOf(key))) }
 
 func shardOf(v item.Verified) item.Shard { return testConfig.Sharding.Of(v.Item().Key) }
 
@@ -200,7 +200,7 @@ func checkRange(t testing.TB, s *Store, items []item.Verified, blocks Range) {
 		}
 	}
 	for shard := range item.Shard(testConfig.Sharding.Count()) {
-		for _, kind := range []item.Kind{item.Bundle, item.Locator} {
+		for _, kind := range itemKinds {
 			got, err := s.Summary(shard, kind, blocks)
 			must(t, err)
 			list, err := s.List(shard, kind, blocks, len(items)+1)
@@ -261,7 +261,9 @@ func (s *Store) Drop(shards ...item.Shard) error {
 		bundles, err1 := s.Summary(shards[i], item.Bundle, All)
 		locators, err2 := s.Summary(shards[i], item.Locator, All)
 		if err = errors.Join(err1, err2); err == nil {
-			err = s.DropProved(Proof{Shard: shards[i], Bundles: bundles, Locators: locators})
+			pages, _ := s.Summary(shards[i], item.Page, All)
+			tiles, _ := s.Summary(shards[i], item.Tile, All)
+			err = s.DropProved(Proof{Shard: shards[i], Bundles: bundles, Locators: locators, Pages: pages, Tiles: tiles})
 		}
 		if errors.Is(err, ErrChanged) {
 			err = nil

@@ -45,10 +45,9 @@ const (
 
 const blobTables = 16
 
-// A new kind of item needs only a place in these two.
 var (
-	kindNames = [...]string{blobKind: "blobs", item.Bundle: "bundles", item.Locator: "locators", codeKind: "code"}
-	itemKinds = [...]item.Kind{item.Bundle, item.Locator}
+	kindNames = [...]string{blobKind: "blobs", item.Bundle: "bundles", item.Locator: "locators", item.Page: "pages", item.Tile: "tiles", codeKind: "code"}
+	itemKinds = [...]item.Kind{item.Bundle, item.Locator, item.Page, item.Tile}
 )
 
 func tableOf(kind item.Kind, shard item.Shard) tableID { return tableID(kind)<<24 | tableID(shard) }
@@ -57,8 +56,9 @@ func blobTable(h item.BlobHash) tableID                { return tableOf(blobKind
 func (id tableID) kind() item.Kind   { return item.Kind(id >> 24) }
 func (id tableID) shard() item.Shard { return item.Shard(id & (1<<24 - 1)) }
 
-func (id tableID) isCode() bool { return id.kind() == blobKind || id.kind() == codeKind }
-func (id tableID) known() bool  { return id.kind() <= codeKind && kindNames[id.kind()] != "" }
+func (id tableID) isCode() bool    { return id.kind() == blobKind || id.kind() == codeKind }
+func (id tableID) needsCode() bool { return id.kind() == item.Bundle || id.kind() == item.Tile }
+func (id tableID) known() bool     { return id.kind() <= codeKind && kindNames[id.kind()] != "" }
 
 // A fileID names a data file.
 type fileID struct {

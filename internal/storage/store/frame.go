@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash/crc32"
 
+	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
@@ -45,6 +46,22 @@ type head struct {
 	size  int // of the whole frame
 	block uint64
 	name  [32]byte
+}
+
+// nameOf returns the name in an item's frame. The keys of pages and tiles end in zeros, and may
+// begin alike. Their names end with the kind and the middle of the key, so that their ids differ.
+func nameOf(key item.Key) [32]byte {
+	if key.Kind == item.Page || key.Kind == item.Tile {
+		key.Name[24] = byte(key.Kind)
+		copy(key.Name[27:], key.Name[8:13])
+	}
+	return key.Name
+}
+
+// keyOf is the inverse of [nameOf].
+func keyOf(kind item.Kind, name [32]byte) item.Key {
+	clear(name[kind.NameSize():])
+	return item.Key{Kind: kind, Name: name}
 }
 
 // appendFrame appends a frame, whose body is what appendBody appends.

@@ -96,9 +96,10 @@ func (s *Store) readItem(r *reading, key item.Key, want Want) error {
 // find reads the wanted parts of an item, without their blobs.
 func (r *reading) find(t *table, key item.Key, want Want) (entry, error) {
 	r.taken = 0
-	e, err := t.search(key.Name, func(e entry) (bool, error) {
+	name := nameOf(key)
+	e, err := t.search(name, func(e entry) (bool, error) {
 		h, err := r.read(t, e, want)
-		return h.name == key.Name, t.blame(err, e)
+		return h.name == name, t.blame(err, e)
 	})
 	r.Key, r.Block = key, e.block
 	return e, err
@@ -206,6 +207,6 @@ func (t *table) blameBlob(err error, e entry, blob item.BlobHash) error {
 // Has reports whether an item is listed. It does not read the item's body, so
 // a later Get may still find it damaged.
 func (s *Store) Has(key item.Key) bool {
-	_, err := vouch(s, func() (entry, error) { return s.tableFor(key).find(key.Name) })
+	_, err := vouch(s, func() (entry, error) { return s.tableFor(key).find(nameOf(key)) })
 	return err == nil
 }

@@ -119,7 +119,7 @@ type located struct {
 
 func (l located) name() (Entry, error) {
 	h, err := l.in.readHead(l.entry)
-	return Entry{item.Key{Kind: l.in.id.kind(), Name: h.name}, l.block, l.size}, err
+	return Entry{keyOf(l.in.id.kind(), h.name), l.block, l.size}, err
 }
 
 // eachIn calls visit for a group's entries in a range of blocks, in no particular order.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
@@ -102,8 +101,10 @@ func (s *Store) checkFolder() error {
 		lostCode = lostCode || id.isCode() && s.lookIn(id).total.Count < had
 	}
 	if lostCode {
-		for g := range s.gistsOf(item.Bundle) {
-			err = cmp.Or(err, s.strand(g.id))
+		for g := range s.gists(0, lastTable) {
+			if g.id.needsCode() {
+				err = cmp.Or(err, s.strand(g.id))
+			}
 		}
 	}
 	if err == nil && (!s.manifest.lost.Load() || len(s.manifest.others(found.manifests)) == 0) {

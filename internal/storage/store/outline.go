@@ -100,7 +100,7 @@ func (o *Outline) ReadData(p []byte, part, off int) error {
 	}
 	err := o.copyData(p, o.r.cuts[part].off+off)
 	if err != nil { // if it is damage, this has it mended
-		_, _ = view(o.s, func() (entry, error) { return o.s.tableFor(o.r.Key).verify(o.r.Key.Name) })
+		_, _ = view(o.s, func() (entry, error) { return o.s.tableFor(o.r.Key).verify(nameOf(o.r.Key)) })
 	}
 	return err
 }

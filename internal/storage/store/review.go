@@ -168,7 +168,7 @@ func (r *review) judge(o omission, checked bool) error {
 		_, err = r.checkBody(o.entry)
 	}
 	var missing *item.BlobHash
-	if err == nil && !copied && r.id.kind() == item.Bundle {
+	if err == nil && !copied && r.id.needsCode() {
 		missing, err = r.missingBlob(o)
 	}
 	if d, damaged := errors.AsType[*damage](err); damaged && d.location == (location{r.id, o.entry}) {

@@ -132,7 +132,7 @@ func (s *Store) adoptFile(name string, left *strays) (done bool) {
 		if disowned(n) {
 			return nil
 		}
-		if n.table.kind() == item.Bundle {
+		if n.table.needsCode() {
 			bundles[n.table] = true
 		}
 		if lacking, err := s.lacks(&b, n); !lacking {
@@ -184,7 +184,9 @@ func (s *Store) homeOf(h head, body []byte) tableID {
 		if h.block == 0 && new(parsed).parse(s.salt, body) != nil {
 			return blobTable(h.name)
 		}
-		key = item.LocatorKey(h.name)
+		if key = keyOf(item.Kind(h.name[24]), h.name); key.Kind != item.Page && key.Kind != item.Tile || nameOf(key) != h.name {
+			key = item.LocatorKey(h.name)
+		}
 	}
 	return tableOf(key.Kind, s.config.Sharding.Of(key))
 }

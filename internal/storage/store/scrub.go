@@ -2,8 +2,6 @@ package store
 
 import (
 	"slices"
-
-	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // A scrubCursor is the first byte that the present pass has yet to check.
@@ -84,7 +82,7 @@ func (s *Store) scrubSpan(t *table, entries []entry, budget *int64) ([]entry, er
 		if readErr != nil || err != nil || idOf(h.name) != e.id {
 			_, err = t.checkBody(e) // finds out which entry is at fault, and how
 		}
-		if err == nil && t.id.kind() == item.Bundle {
+		if err == nil && t.id.needsCode() {
 			err = s.checkBlobs(t, e)
 		}
 		if err != nil {

@@ -19,7 +19,7 @@ type Summary struct {
 	// Digest is the same for equal sets, in whatever order they were stored. It
 	// tells honest holders apart, and proves nothing. It is the sum, modulo
 	// 2^64, of one output of SplitMix64 for each item, seeded with the XOR of
-	// its name's first and last eight bytes, read big-endian.
+	// its [nameOf]'s first and last eight bytes, read big-endian.
 	Digest uint64
 }
 
@@ -30,7 +30,7 @@ func (s *Summary) add(e entry)    { s.merge(Summary{1, int64(e.size), scramble(e
 func (s *Summary) remove(e entry) { s.merge(Summary{-1, -int64(e.size), -scramble(e.id)}) }
 
 // Digest returns the [Summary.Digest] of one item.
-func Digest(key item.Key) uint64 { return scramble(idOf(key.Name)) }
+func Digest(key item.Key) uint64 { return scramble(idOf(nameOf(key))) }
 
 // scramble returns the first output of SplitMix64 with this seed.
 func scramble(x uint64) uint64 {

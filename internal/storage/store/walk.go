@@ -49,7 +49,7 @@ func Walk(fsys disk.FS, visit func(*item.Record) error) error {
 				packed[h.name] = body
 				return nil
 			}
-			p := parsed{Record: item.Record{Key: item.Key{Kind: id.kind(), Name: h.name}, Block: h.block}}
+			p := parsed{Record: item.Record{Key: keyOf(id.kind(), h.name), Block: h.block}}
 			if err := p.parse(f.salt, body); err != nil || seen[h.name] {
 				return ignoreCorrupt(err)
 			}

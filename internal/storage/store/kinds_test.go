@@ -1,0 +1,60 @@
+package store
+
+import (
+	"errors"
+	"testing"
+
+	chainindex "github.com/larchain/tracewell/internal/proof/index"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
+)
+
+// everyKind has a bundle, a page and a tile whose keys are all zeros, and pages whose keys begin alike.
+func (m *maker) everyKind() []item.Verified {
+	items := m.blocks(0, 3, 500, 2)
+	for n := range uint64(70) {
+		page := chainindex.PageID{Table: chainindex.Table{Number: n}}
+		items = append(items, verified(page.Key(), n, item.Part{Data: m.data(300)}))
+	}
+	for n := range 16 {
+		page := chainindex.PageID{Table: chainindex.Table{Level: 1}, Page: n}
+		items = append(items, verified(page.Key(), page.Last(), item.Part{Data: m.data(300)}),
+			verified(chainindex.Tile(n).Key(), 0, item.Part{Data: m.data(300), Blobs: []item.Blob{m.popular}}))
+	}
+	return items
+}
+
+func TestPagesAndTilesAreKept(t *testing.T) {
+	mem, items := disktest.NewMem(), newMaker(1).everyKind()
+	s := open(t, mem, roomy)
+	must(t, s.Put(items))
+	holdsExactly(t, s, items)
+	holdsExactly(t, open(t, mem.Clone().PowerLoss(nil), roomy), items)
+
+	digests := map[uint64]bool{}
+	must(t, Walk(mem, func(r *item.Record) error { digests[Digest(r.Key)] = true; return nil }))
+	if len(digests) != len(items) {
+		t.Errorf("%d items have %d digests", len(items), len(digests))
+	}
+	proof := listed(t, s, 0)
+	if err := s.DropProved(proof); !errors.Is(err, ErrChanged) {
+		t.Errorf("a proof without the pages and tiles gives %v", err)
+	}
+	proof.Pages, _ = s.Summary(0, item.Page, All)
+	proof.Tiles, _ = s.Summary(0, item.Tile, All)
+	must(t, s.DropProved(proof))
+	holdsExactly(t, s, outside(items, 0))
+}
+
+func TestSalvageTellsEveryKind(t *testing.T) {
+	mem, m := disktest.NewMem(), newMaker(1)
+	s, items := open(t, mem, roomy), m.everyKind()
+	must(t, errors.Join(s.Put(items), s.Drop(0, 1, 2, 3, 4, 5, 6, 7), s.Close()))
+	var frames []byte
+	for _, v := range items {
+		frames = s.salt.appendFrame(frames, nameOf(v.Item().Key), v.Item().Block, func(b []byte) []byte { return s.salt.appendItem(b, v.Item(), v.Stub()) })
+	}
+	must(t, disk.Replace(mem, s.salvageFile("test"), frames))
+	holdsExactly(t, open(t, mem, roomy), items)
+}
