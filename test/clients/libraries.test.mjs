@@ -116,5 +116,38 @@ test("viem reads and traces through the gateway", async () => {
   const refused = (reason) => (error) => error instanceof viem.ResourceUnavailableRpcError && error.walk().data.reason === reason;
   await assert.rejects(client.getTransaction({ hash: unknownHash }), refused("unavailable"));
   await assert.rejects(client.getBlock({ blockNumber: blockNumber + 1_000_000n }), refused("too_recent"));
-  await assert.rejects(client.getBalance({ address: friend }), refused("unsupported"));
+});
+
+test("viem reads state and calls at old blocks, and tells a refusal from a revert", async () => {
+  const client = viem.createPublicClient({ transport: viem.http(devnet.rpc) });
+  const { blockNumber, from: account } = await client.getTransactionReceipt({ hash: byViem.transfer });
+  const contract = viem.getContract({ abi: token.abi, address: byViem.address, client });
+  assert.equal(await client.getBalance({ address: friend }), 0n);
+  assert.equal(await contract.read.balanceOf([friend], { blockNumber: blockNumber - 1n }), 0n);
+  assert.equal(await contract.read.balanceOf([friend]), 250n);
+  assert.equal(BigInt(await client.getStorageAt({ address: byViem.address, slot: "0x1" })), 1000n);
+  assert(await contract.estimateGas.transfer([friend, 1n], { account }) > 21_000n);
+  const stateOverride = [{ address: byViem.address, stateDiff: [{ slot: viem.pad("0x1"), value: viem.pad("0x7") }] }];
+  assert.equal(await contract.read.totalSupply({ stateOverride }), 7n);
+
+  const revert = (error) => error.walk((cause) => cause instanceof viem.ContractFunctionRevertedError || cause instanceof viem.ExecutionRevertedError);
+  const refusal = (error) => !revert(error) && error.walk().data.reason === "too_recent";
+  await assert.rejects(contract.simulate.transfer([friend, 5000n], { account }), (error) => revert(error).data.errorName === "Short");
+  await assert.rejects(contract.read.balanceOf([friend], { blockNumber: 1_000_000n }), refusal);
+  await assert.rejects(contract.estimateGas.transfer([friend, 1n], { account, blockNumber: 1_000_000n }), refusal);
+});
+
+test("ethers reads state and calls at old blocks, and finds no revert in a refusal", async (t) => {
+  const provider = new ethers.JsonRpcProvider(devnet.rpc);
+  t.after(() => provider.destroy());
+  const { blockNumber, from } = await provider.getTransactionReceipt(byEthers.transfer);
+  const contract = new ethers.Contract(byEthers.address, token.abi, provider);
+  assert.deepEqual(await Promise.all([blockNumber - 1, "latest"].map((blockTag) => contract.balanceOf(friend, { blockTag }))), [0n, 250n]);
+  assert.equal(await provider.getCode(byEthers.address, 0), "0x");
+  assert.equal(await provider.getCode(byEthers.address), await rpc(devnet.archive_rpc, "eth_getCode", byEthers.address));
+  assert(await contract.transfer.estimateGas(friend, 1, { from }) > 21_000n);
+
+  await assert.rejects(contract.transfer.staticCall(friend, 5000, { from }), (error) => error.revert.name === "Short");
+  await assert.rejects(contract.balanceOf(friend, { blockTag: 1_000_000 }),
+    ({ revert, reason, data, info }) => [revert, reason, data].every((part) => part === null) && info.error.data.reason === "too_recent");
 });

@@ -347,7 +347,7 @@ test("wrong usage is named", async (t) => {
   await assert.rejects(ask("eth_mine"), { code: -32601 });
   await assert.rejects(ask("eth_getBlockByNumber", 5n), { code: -32602 });
   await assert.rejects(ask("eth_getTransactionByHash", "0x12"), { code: -32602 });
-  await assert.rejects(ask("eth_call", {}), refused("unsupported"));
+  await assert.rejects(ask("eth_sendRawTransaction", "0x"), refused("unsupported"));
   const interrupted = ask("eth_blockNumber");
   provider.close();
   await assert.rejects(interrupted, { code: 4900 });

@@ -144,7 +144,10 @@ func (p pair) traces(t *testing.T, index int, options string) (ours, theirs stri
 	if err != nil {
 		t.Fatalf("geth, transaction %d, %s: %v", index, options, err)
 	}
-	ours, theirs = strings.ReplaceAll(out.String(), x.Tx.Hash().String(), txHash.String()), string(raw)
+	return withoutAllowed(strings.ReplaceAll(out.String(), x.Tx.Hash().String(), txHash.String()), string(raw), options)
+}
+
+func withoutAllowed(ours, theirs, options string) (string, string) {
 	if strings.Contains(options, "prestate") {
 		return ours, feeRecipient.ReplaceAllString(theirs, "")
 	}

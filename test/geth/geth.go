@@ -9,10 +9,13 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/consensus"
+	"github.com/ethereum/go-ethereum/consensus/ethash"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/types"
 	gethvm "github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/eth/gasestimator"
 	"github.com/ethereum/go-ethereum/eth/tracers"
 	_ "github.com/ethereum/go-ethereum/eth/tracers/js"     // registers those that count opcodes
 	_ "github.com/ethereum/go-ethereum/eth/tracers/native" // registers callTracer and its kin
@@ -97,6 +100,34 @@ func (g *Geth) Trace(ctx context.Context, index int, options string) (json.RawMe
 	return result.(json.RawMessage), nil
 }
 
+// TraceCall returns geth's answer to debug_traceCall at this block, which it serves itself so that it reads the arguments too.
+func (g *Geth) TraceCall(ctx context.Context, request, options string) (result json.RawMessage, err error) {
+	server := rpc.NewServer()
+	defer server.Stop()
+	if err := server.RegisterName("debug", tracers.NewAPI(g)); err != nil {
+		return nil, err
+	}
+	client := rpc.DialInProc(server)
+	defer client.Close()
+	err = client.CallContext(ctx, &result, "debug_traceCall", json.RawMessage(request), "latest", json.RawMessage(options))
+	return result, err
+}
+
+// Estimate returns the least gas with which a transaction succeeds after the block, by geth's estimator.
+func (g *Geth) Estimate(ctx context.Context, tx *larchain.Transaction) (uint64, error) {
+	db, _, err := g.State(len(g.block.Transactions()))
+	if err != nil {
+		return 0, err
+	}
+	message, err := core.TransactionToMessage(convert(tx), types.LatestSigner(g.config), g.block.BaseFee())
+	if err != nil {
+		return 0, err
+	}
+	options := &gasestimator.Options{Config: g.config, Chain: chain{config: g.config}, Header: g.block.Header(), State: db}
+	gas, _, err := gasestimator.Estimate(ctx, message.SkipNonceCheck(), options, g.RPCGasCap())
+	return gas, err
+}
+
 // State returns geth's state after the block's first count transactions, and
 // the gas that each used before its refund.
 func (g *Geth) State(count int) (db *state.StateDB, gasUsed []uint64, err error) {
@@ -134,6 +165,20 @@ type chain struct {
 }
 
 func (c chain) Config() *params.ChainConfig { return c.config }
+
+func (chain) Engine() consensus.Engine { return ethash.NewFaker() }
+
+// Engine implements [tracers.Backend].
+func (g *Geth) Engine() consensus.Engine { return chain{}.Engine() }
+
+// RPCGasCap implements [tracers.Backend].
+func (g *Geth) RPCGasCap() uint64 { return larchain.MaxTransactionGas }
+
+// StateAtBlock implements [tracers.Backend].
+func (g *Geth) StateAtBlock(context.Context, *types.Block, *state.StateDB, bool, bool) (*state.StateDB, tracers.StateReleaseFunc, error) {
+	db, _, err := g.State(len(g.block.Transactions()))
+	return db, func() {}, err
+}
 
 // ChainConfig implements [tracers.Backend].
 func (g *Geth) ChainConfig() *params.ChainConfig { return g.config }

@@ -40,6 +40,8 @@ func parseSignature(text string) (entrySpec, error) {
 	if i := slices.Index(s, "returns"); ok && i >= 0 {
 		s = s[i+1:]
 		spec.Outputs, ok = s.params(0)
+	} else if ok && s.peek() == "(" { // as Foundry writes them
+		spec.Outputs, ok = s.params(0)
 	}
 	if !ok {
 		return entrySpec{}, fmt.Errorf("the parentheses in %.60q do not match", text)

@@ -192,3 +192,19 @@ func TestEntryThatHangsFailsNoLongAnswerOfItsBatch(t *testing.T) {
 		}
 	})
 }
+
+// A hangingBackend searches for one block until the time is up, as a light client does when many peers are silent.
+type hangingBackend struct {
+	query.Backend
+	block uint64
+}
+
+func (h hangingBackend) Replay(ctx context.Context, number uint64, txs int) (*query.Block, error) {
+	if number == h.block {
+		<-ctx.Done()
+	}
+	if ctx.Err() != nil {
+		return nil, query.Refuse(query.Unavailable, "block %d: no peer delivered it", number)
+	}
+	return h.Backend.Replay(ctx, number, txs)
+}

@@ -2,38 +2,46 @@ package gateway
 
 import (
 	"context"
-	"errors"
 
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/jsonrpc"
 	"github.com/larchain/tracewell/internal/larchain"
 )
 
-// stateMethods answer what a witness proves.
 func (a api) stateMethods() jsonrpc.Methods {
 	return jsonrpc.Methods{
-		"eth_getBalance":          a.account(func(a query.Account) any { return larchain.Amount(a.Balance) }),
-		"eth_getTransactionCount": a.account(func(a query.Account) any { return larchain.Quantity(a.Nonce) }),
-		"eth_getCode":             a.account(func(a query.Account) any { return larchain.Bytes(a.Code.Bytes()) }),
+		"eth_getBalance":          a.account(false, func(a *query.Answer) any { return larchain.Amount(a.Account.Balance) }),
+		"eth_getTransactionCount": a.account(false, func(a *query.Answer) any { return quantity(a.Account.Nonce) }),
+		"eth_getCode":             a.account(true, func(a *query.Answer) any { return larchain.Bytes(a.Code.Bytes()) }),
+		"eth_getAccountInfo":      a.account(true, func(a *query.Answer) any { return a.AccountInfo() }),
 		"eth_getStorageAt":        a.storage,
+		"eth_call":                a.call(false),
+		"eth_estimateGas":         a.call(true),
+		"debug_traceCall":         a.traceCall,
 	}
 }
 
-func (a api) account(field func(query.Account) any) jsonrpc.Method {
+// ask answers a question about the block that a tag names.
+func (a api) ask(ctx context.Context, tag BlockTag, q query.Question) (*query.Answer, error) {
+	block, err := tag.Resolve(ctx, a.backend)
+	if err != nil {
+		return nil, err
+	}
+	q.Block = quantity(block)
+	return query.Ask(ctx, a.backend, q)
+}
+
+func (a api) account(withCode bool, field func(*query.Answer) any) jsonrpc.Method {
 	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
-		var (
-			who address
-			tag BlockTag
-		)
-		if err := p.Read(1, &who, &tag); err != nil {
+		q, tag := query.Question{WithCode: withCode}, BlockTag{}
+		if err := p.Read(1, &q.Address, &tag); err != nil {
 			return nil, err
 		}
-		block, err := tag.Resolve(ctx, a.backend)
+		answer, err := a.ask(ctx, tag, q)
 		if err != nil {
 			return nil, err
 		}
-		account, err := query.AccountAfter(ctx, a.backend, block, who)
-		return field(account), stateError(err, tag, block)
+		return field(answer), nil
 	}
 }
 
@@ -46,18 +54,9 @@ func (a api) storage(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Read(2, &who, &slot, &tag); err != nil {
 		return nil, err
 	}
-	block, err := tag.Resolve(ctx, a.backend)
+	answer, err := a.ask(ctx, tag, query.Question{Address: who, Slot: new(slot.Word())})
 	if err != nil {
 		return nil, err
 	}
-	value, err := query.SlotAfter(ctx, a.backend, block, who, slot.Word())
-	return value, stateError(err, tag, block)
-}
-
-// stateError tells nobody to wait for the block after "latest", since the word will have moved on by then.
-func stateError(err error, tag BlockTag, block uint64) error {
-	if errors.Is(err, query.ErrNextToCome) && tag.number == nil && tag.hash == nil {
-		return query.Refuse(query.Unsupported, "no witness proves this at the newest block, %d: %v; ask a full node", block, query.ErrNextToCome)
-	}
-	return err
+	return answer.Word, nil
 }

@@ -3,11 +3,8 @@ package gateway_test
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"net/http"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -34,32 +31,30 @@ func (p pair) reads(t *testing.T, block uint64) (calls []string) {
 	return calls
 }
 
-func TestStateIsAnsweredWhereAWitnessProvesIt(t *testing.T) {
+// same requires the archive's answer or error from the gateway, and returns it.
+func (p pair) same(t *testing.T, call string) answer {
+	t.Helper()
+	got, want := ask(t, p.light, p.fill(call)), ask(t, p.full, p.fill(call))
+	if got.String() != want.String() || got.Error != nil && fmt.Sprint(got.Error.Data) != fmt.Sprint(want.Error.Data) {
+		t.Fatalf("%.300s: got %.200s (%v), want %.200s", call, got, got.Error, want)
+	}
+	return got
+}
+
+func TestStateEqualsTheArchivesAtEveryBlock(t *testing.T) {
 	withPair(t, func(t *testing.T, p pair) {
-		archive, answered := p.Archive.Handler(), 0
-		for _, touched := range []uint64{1, 5, p.Archive.Final()} {
-			reads := p.reads(t, touched)
-			if touched == p.Archive.Final() {
-				reads = reads[:2] // each asks the network whether there is a next block
-			}
-			for _, read := range reads {
-				for _, block := range []uint64{touched - 1, touched, 10} {
-					call := fmt.Sprintf(read, block)
-					if got, want := ask(t, p.light, call), ask(t, archive, call); got.String() == want.String() && want.Error == nil {
-						answered++
-					} else if block != 10 || got.String() != "unsupported" {
-						t.Fatalf("%s: got %.100s, want %.100s", call, got, want)
-					}
+		reads := slices.Concat(p.reads(t, 1), p.reads(t, 5), p.reads(t, p.Archive.Final()+1), []string{`eth_getBalance NOBODY,"%#x"`, `eth_getStorageAt NOBODY,"0x0","%#x"`})
+		for _, read := range reads {
+			for _, block := range []uint64{0, 1, 4, 5, 10, p.Archive.Final()} {
+				if got := p.same(t, fmt.Sprintf(read, block)); got.Error != nil {
+					t.Fatal(got)
 				}
 			}
 		}
-		if answered < 100 {
-			t.Errorf("only %d reads were answered", answered)
-		}
 		p.Lose(item.BundleKey(14))
 		for call, want := range map[string]string{
-			`eth_getBalance NOBODY,"0xd"`: "unavailable", `eth_getBalance NOBODY,"0x99"`: "too_recent",
-			`eth_getStorageAt NOBODY,"0x0","latest"`: "unsupported", `eth_getBalance NOBODY,"0xffffffffffffffff"`: "too_recent",
+			`eth_getBalance NOBODY,"0xe"`: "unavailable", `eth_getBalance NOBODY,"0x99"`: "too_recent",
+			`eth_getBalance NOBODY,"latest"`: `"0x0"`, `eth_getBalance NOBODY,"0xffffffffffffffff"`: "too_recent",
 		} {
 			if got := ask(t, p.light, p.fill(call)).String(); got != want {
 				t.Errorf("%s: got %.100s, want %s", call, got, want)
@@ -68,27 +63,29 @@ func TestStateIsAnsweredWhereAWitnessProvesIt(t *testing.T) {
 	})
 }
 
-func TestEveryPathProvesTheMinerAndNothingElse(t *testing.T) {
+func TestWithoutAnIndexStateIsAnsweredWhereAWitnessProvesIt(t *testing.T) {
 	withPair(t, func(t *testing.T, p pair) {
-		for _, path := range []string{"/", "/foundry"} {
-			light := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				r.URL.Path = path
-				p.light.ServeHTTP(w, r)
-			})
-			var block struct{ Miner string }
-			must(t, json.Unmarshal(ask(t, light, `eth_getBlockByNumber "0x5",false`).Result, &block))
-			for _, method := range []string{"eth_getBalance", "eth_getTransactionCount", "eth_getCode"} {
-				call := fmt.Sprintf(`%s "%s","0x4"`, method, block.Miner)
-				if got, want := ask(t, light, call), ask(t, p.Archive.Handler(), call); got.Error != nil || got.String() != want.String() {
-					t.Errorf("%s at %s: got %s, want %s", call, path, got, want)
-				}
-				for _, at := range []string{"0x4", "latest"} {
-					call = fmt.Sprintf(`%s "%v","%s"`, method, larchain.Address{}, at)
-					if got := ask(t, light, call).String(); got != "unsupported" {
-						t.Errorf("%s at %s: got %s, which no witness proves", call, path, got)
-					}
-				}
+		p.Unindexed.Store(true)
+		for _, touched := range []uint64{1, 5, p.Archive.Final()} {
+			for _, read := range p.reads(t, touched) {
+				p.same(t, fmt.Sprintf(read, touched-1))
+				p.same(t, fmt.Sprintf(read, touched))
 			}
+		}
+		var block struct{ Miner string }
+		must(t, json.Unmarshal(ask(t, p.light, `eth_getBlockByNumber "0x9",false`).Result, &block))
+		p.same(t, fmt.Sprintf(`eth_getBalance "%s","0x8"`, block.Miner))
+		refused := 0
+		for i, read := range slices.Concat(p.reads(t, 14), p.reads(t, 15), p.reads(t, 16)) {
+			call := fmt.Sprintf(read, i%4)
+			if got, want := ask(t, p.light, call).String(), ask(t, p.full, call).String(); got == "unavailable" {
+				refused++
+			} else if got != want {
+				t.Errorf("%s: got %.100s, want %.100s", call, got, want)
+			}
+		}
+		if refused == 0 {
+			t.Error("every read was answered, so there was an index")
 		}
 	})
 }
@@ -140,50 +137,23 @@ func TestParitysTracesAreOneListWithNetGas(t *testing.T) {
 	})
 }
 
-// A hangingBackend searches for one block until the time is up, as a light client does when many peers are silent.
-type hangingBackend struct {
-	query.Backend
-	block uint64
+// A silentIndex searches the index until the time is up, as a light client does when many peers are silent.
+type silentIndex struct{ query.Backend }
+
+func (silentIndex) State(ctx context.Context, q query.Question) (query.State, error) {
+	<-ctx.Done()
+	return nil, query.Refuse(query.Unavailable, "%v: no peer delivered it", q)
 }
 
-func (h hangingBackend) Replay(ctx context.Context, number uint64, txs int) (*query.Block, error) {
-	if number == h.block {
-		<-ctx.Done()
-	}
-	if ctx.Err() != nil {
-		return nil, query.Refuse(query.Unavailable, "block %d: no peer delivered it", number)
-	}
-	return h.Backend.Replay(ctx, number, txs)
-}
-
-func TestStateDoesNotWaitForANextBlockThatNeverComes(t *testing.T) {
+func TestAWitnessDoesNotWaitForAnIndexThatNeverComes(t *testing.T) {
 	withPair(t, func(t *testing.T, p pair) {
-		newest, err := p.Archive.Newest(t.Context())
-		must(t, err)
-		for block, within := range map[uint64]time.Duration{newest: time.Second, 5: 4 * time.Second} {
-			h := gateway.New(gateway.Config{Backend: query.Cached(hangingBackend{p.Archive, block + 1})})
-			call, start := fmt.Sprintf(p.reads(t, block)[0], block), time.Now()
-			if got, want := ask(t, h, call), ask(t, p.Archive.Handler(), call); got.Error != nil || got.String() != want.String() || time.Since(start) > within {
-				t.Errorf("%s: got %v after %v, want %v", call, got, time.Since(start), want)
-			}
+		p.light = gateway.New(gateway.Config{Backend: query.Cached(silentIndex{p.Archive})})
+		start := time.Now()
+		for _, read := range p.reads(t, 6) {
+			p.same(t, fmt.Sprintf(read, 5))
 		}
-	})
-}
-
-func TestStateThatTheNextBlockMayYetProveIsTooRecent(t *testing.T) {
-	withPair(t, func(t *testing.T, p pair) {
-		newest := p.Archive.Final()
-		own := p.reads(t, newest)
-		read := slices.DeleteFunc(p.reads(t, newest+1), func(read string) bool { return slices.Contains(own, read) })[0]
-		call := fmt.Sprintf(read, newest)
-		for call, want := range map[string]string{call: "too_recent", strings.Replace(read, "%#x", "latest", 1): "unsupported"} {
-			if got := ask(t, p.light, call); got.String() != want || strings.Contains(got.Error.Message, "nor the next") {
-				t.Errorf("%s: got %v, want %s", call, got.Error, want)
-			}
-		}
-		must(t, errors.Join(p.Archive.Mine(1), p.Publish()))
-		if got, want := ask(t, p.light, call), ask(t, p.Archive.Handler(), call); got.Error != nil || got.String() != want.String() {
-			t.Errorf("a block later: got %.100s, want %.100s", got, want)
+		if time.Since(start) > 2*time.Second {
+			t.Errorf("the reads took %v", time.Since(start))
 		}
 	})
 }

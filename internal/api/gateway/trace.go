@@ -58,7 +58,7 @@ func tracing[T any](find func(context.Context, T) (*query.Result, error)) jsonrp
 		}
 		t, err := tracer.FromRPC(options)
 		if err != nil {
-			return nil, tracerError(err)
+			return nil, tracerError(1, err)
 		}
 		result, err := find(ctx, target)
 		if err != nil {
@@ -68,11 +68,11 @@ func tracing[T any](find func(context.Context, T) (*query.Result, error)) jsonrp
 	}
 }
 
-func tracerError(err error) error {
+func tracerError(argument int, err error) error {
 	if errors.Is(err, tracer.ErrUnknown) {
 		return query.Refuse(query.Unsupported, "%v", err) // such as one in JavaScript
 	}
-	return jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid argument 1: %v", err)
+	return jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid argument %d: %v", argument, err)
 }
 
 func (a api) traceableTransaction(ctx context.Context, hash larchain.Hash) (*query.Result, error) {

@@ -25,7 +25,12 @@ type Backend interface {
 	// one; or for [AllTransactions], of them all. Block 0 has a header and no transactions; a
 	// backend that works from proofs refuses it as [Unsupported].
 	Replay(ctx context.Context, block uint64, txs int) (*Block, error)
+	// State returns the state after a question's [Question.StateBlock], in which all that the question needs can be proved.
+	State(ctx context.Context, q Question) (State, error)
 }
+
+// ErrNoEvidence is the refusal of a backend that does not work from proofs.
+var ErrNoEvidence = Refuse(Unsupported, "this node answers from its own state; ask a gateway for evidence")
 
 // ErrUnknown says that a block or a transaction certainly does not exist. Only
 // a backend that holds the whole chain can know that.

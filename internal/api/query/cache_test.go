@@ -152,18 +152,6 @@ func TestOverdueCallerIsServedByTheFetchUnderWay(t *testing.T) {
 	}
 }
 
-func TestStateLeavesTheLineToANextBlockThatIsComing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		line := &lineBackend{reports: true}
-		ctx, cancel := context.WithTimeout(t.Context(), requestTime)
-		defer cancel()
-		_, err := stateAfter(ctx, Cached(line), 63, larchain.AccountKey(larchain.Address{}), func(*vm.Execution) (before, after int, touched bool) { return 0, 0, true })
-		if err != nil || line.calls.Load() != 1 {
-			t.Errorf("got %v after %d fetches", err, line.calls.Load())
-		}
-	})
-}
-
 func TestLateCallersNeitherDoubleNorProlongAFetch(t *testing.T) {
 	onLine(t, func(t *testing.T, line *lineBackend, ask asker) {
 		line.reports = true

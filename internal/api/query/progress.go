@@ -38,16 +38,3 @@ func (c *cache) advanced(e *entry, f *flight, p Progress) {
 		e.wake()
 	}
 }
-
-// wellUnderWay reports whether a backend is a cache that has got a good part of a block that it is fetching.
-func wellUnderWay(b Backend, number uint64) bool {
-	c, ok := b.(*cache)
-	if !ok {
-		return false
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return slices.ContainsFunc(c.entries, func(e *entry) bool {
-		return e.number == number && slices.ContainsFunc(e.flights, func(f *flight) bool { return f.progress.Ran > f.progress.Of/4 })
-	})
-}

@@ -3,128 +3,157 @@ package query
 import (
 	"context"
 	"errors"
-	"slices"
-	"time"
+	"fmt"
 
-	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/budget"
-	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
 
-// The state after a block is known wherever the next block read it, and wherever
-// that block itself did. Nothing else is in a witness.
-
-// ErrNextToCome goes with a [TooRecent] refusal of state that only the block after the newest could prove.
-var ErrNextToCome = errors.New("that block did not touch it, and no checkpoint covers the next")
-
-// An Account is an account with its code.
-type Account struct {
-	larchain.Account
-	Code *vm.Code
+// A State is the state after one block, as far as it has been proved. It is safe for concurrent use.
+type State interface {
+	// Header returns the block's header, which is known once any key is proved.
+	Header() (larchain.Header, bool)
+	// Peek returns a key's value, and its account's code if that is wanted. It never
+	// waits. What is not yet proved is a guess, and may be nothing.
+	Peek(key larchain.Key, withCode bool) (value []byte, code *vm.Code, proved bool)
+	// Prove returns nil once Peek gives the key as proved. If guessed is not nil, it also
+	// looks for guesses at the keys that are used with this one, and calls guessed when it has some.
+	Prove(ctx context.Context, key larchain.Key, withCode bool, guessed func()) error
+	// Evidence returns a file that answers a question from some proved keys.
+	Evidence(q Question, keys []larchain.Key) ([]byte, error)
 }
 
-// AccountAfter returns an account as a block left it.
-func AccountAfter(ctx context.Context, b Backend, block uint64, address larchain.Address) (Account, error) {
-	return stateAfter(ctx, b, block, larchain.AccountKey(address), func(x *vm.Execution) (before, after Account, touched bool) {
-		for _, a := range x.Accounts {
-			if a.Address == address {
-				return Account{a.Before, a.CodeBefore}, Account{a.After, a.CodeAfter}, true
-			}
-		}
-		return before, after, false
-	})
+// ErrReplaced says that a block has left the chain while it was being read. A final block never does.
+var ErrReplaced = errors.New("the block was replaced")
+
+// A Question asks about the state after a block: for the outcome of a call if it has one, or
+// else for a slot if it has one, or else for an account. Evidence files hold its JSON.
+type Question struct {
+	Block   larchain.Quantity `json:"block"`
+	Address larchain.Address  `json:"address,omitzero"`
+	// WithCode asks for the account's code too.
+	WithCode bool           `json:"withCode,omitempty"`
+	Slot     *larchain.Hash `json:"slot,omitempty"`
+	Call     *Call          `json:"call,omitempty"`
+	// Estimate asks for the gas that the call needs too.
+	Estimate bool `json:"estimate,omitempty"`
 }
 
-// SlotAfter returns a storage slot as a block left it.
-func SlotAfter(ctx context.Context, b Backend, block uint64, address larchain.Address, slot larchain.Hash) (larchain.Hash, error) {
-	return stateAfter(ctx, b, block, larchain.SlotKey(address, slot), func(x *vm.Execution) (before, after larchain.Hash, touched bool) {
-		for _, s := range x.Slots {
-			if s.Slot == slot && s.Address == address {
-				return s.Before, s.After, true
-			}
-		}
-		return before, after, false
-	})
-}
-
-// A sighting is what one block says of a value.
-type sighting[T any] struct {
-	value   T
-	touched bool
-	err     error
-}
-
-func stateAfter[T any](ctx context.Context, b Backend, block uint64, key larchain.Key, find func(*vm.Execution) (before, after T, touched bool)) (zero T, err error) {
-	look := func(ctx context.Context, number uint64) sighting[T] {
-		if number == 0 { // which has no witness, and is also what follows the greatest number
-			return sighting[T]{}
-		}
-		ctx, task := budget.Fork(ctx) // one block's memory is free for the other
-		defer task.End()
-		replayed, err := b.Replay(ctx, number, AllTransactions)
-		if err != nil {
-			return sighting[T]{err: err}
-		}
-		order := slices.All(replayed.Executions)
-		if number == block {
-			order = slices.Backward(replayed.Executions)
-		}
-		for _, x := range order {
-			if before, after, touched := find(x); touched && number == block {
-				return sighting[T]{value: after, touched: true}
-			} else if touched {
-				return sighting[T]{value: before, touched: true}
-			}
-		}
-		return sighting[T]{}
+// StateBlock returns the block whose state root proves the answer.
+func (q Question) StateBlock() uint64 {
+	if q.Call != nil && q.Call.TxIndex != nil && q.Block > 0 {
+		return uint64(q.Block) - 1
 	}
-	// The next block comes first, since whoever runs a transaction again reads the state before its block.
-	// Its search may take all the time, so the block itself is tried beside it once that is overdue.
-	var beside panics.Group
-	defer beside.Wait()
-	racing, finish := context.WithCancel(ctx)
-	defer finish()
-	early := make(chan T, 1)
-	beside.Go(func() {
-		if !nextIsOverdue(racing, b, block) {
-			return
-		}
-		if own := look(racing, block); own.touched {
-			early <- own.value
-			finish()
-		}
-	})
-	next := look(racing, block+1)
-	var own sighting[T]
-	if !next.touched && len(early) == 0 {
-		own = look(racing, block)
+	return uint64(q.Block)
+}
+
+// NeedsCode reports whether the answer depends on the code of the accounts that it reads.
+func (q Question) NeedsCode() bool { return q.Call != nil || q.WithCode && q.Slot == nil }
+
+func (q Question) key() larchain.Key {
+	if q.Slot != nil {
+		return larchain.SlotKey(q.Address, *q.Slot)
 	}
+	return larchain.AccountKey(q.Address)
+}
+
+func (q Question) String() string {
 	switch {
-	case next.touched:
-		return next.value, nil
-	case len(early) > 0:
-		return <-early, nil
-	case own.touched || own.err != nil:
-		return own.value, own.err
-	case errors.Is(next.err, TooRecent):
-		return zero, errors.Join(Refuse(TooRecent, "no witness proves %v at block %d yet: %v", key, block, ErrNextToCome), ErrNextToCome)
-	case next.err != nil && !errors.Is(next.err, ErrUnknown):
-		return zero, next.err
+	case q.Call == nil:
+		return fmt.Sprintf("%v at block %d", q.key(), q.Block)
+	case q.Call.To == nil:
+		return fmt.Sprintf("a creation at block %d", q.Block)
 	}
-	return zero, Refuse(Unsupported, "no witness proves %v at block %d: neither that block nor the next touched it; ask a full node", key, block)
+	return fmt.Sprintf("a call to %v at block %d", q.Call.To, q.Block)
 }
 
-// nextIsOverdue waits while the block after one may still be on its way, and reports false if ctx ends first.
-// One that exists gets half of the time, in which it has the line to itself, and all of it if it is well under way by then.
-func nextIsOverdue(ctx context.Context, b Backend, block uint64) bool {
-	half, cancel := context.WithTimeout(ctx, time.Until(deadlineOf(ctx))/2)
-	defer cancel()
-	if beat.Sleep(half, Patience(half)) == nil {
-		if newest, err := b.Newest(half); err != nil || newest > block {
-			<-half.Done()
-		}
+// An Answer has the fields that its [Question] asks for. All rest on the state root of Header.
+type Answer struct {
+	Question
+	Header larchain.Header
+
+	Account larchain.Account
+	Code    *vm.Code // nil for none
+	Word    larchain.Hash
+	// Execution is the call's, which may have failed. If the call could not begin, as for
+	// lack of funds, it is nil, and Invalid matches [vm.ErrInvalidTransaction].
+	Execution *vm.Execution
+	Invalid   error
+	// Gas is enough for a call that did not fail, and within a 64th of the least that is.
+	Gas uint64
+
+	// Evidence returns a file that proves the answer. Only [Prove] is sure to set it.
+	Evidence func() ([]byte, error)
+}
+
+// An AccountInfo is an account as eth_getAccountInfo gives it.
+type AccountInfo struct {
+	Balance larchain.Amount   `json:"balance"`
+	Nonce   larchain.Quantity `json:"nonce"`
+	Code    larchain.Bytes    `json:"code,omitzero"`
+}
+
+// AccountInfo returns the answer's account, with its code if that was asked for.
+func (a *Answer) AccountInfo() AccountInfo {
+	info := AccountInfo{Balance: larchain.Amount(a.Account.Balance), Nonce: larchain.Quantity(a.Account.Nonce)}
+	if a.WithCode {
+		info.Code = append(larchain.Bytes{}, a.Code.Bytes()...)
 	}
-	return ctx.Err() == nil && !wellUnderWay(b, block+1)
+	return info
+}
+
+// Ask answers a question. Besides a backend's errors, it can fail with the answer's Invalid.
+func Ask(ctx context.Context, b Backend, q Question) (*Answer, error) {
+	if q.Call == nil {
+		return readKey(ctx, b, q)
+	}
+	a, err := Prove(ctx, b, q)
+	if err == nil && a.Invalid != nil {
+		return nil, a.Invalid
+	}
+	return a, err
+}
+
+// Prove answers a question with evidence.
+func Prove(ctx context.Context, b Backend, q Question) (a *Answer, err error) {
+	for err = ErrReplaced; errors.Is(err, ErrReplaced); {
+		a, err = prove(ctx, b, q)
+	}
+	if err != nil {
+		return nil, trueCause(err, budget.From(ctx).Blame())
+	}
+	return a, nil
+}
+
+func prove(ctx context.Context, b Backend, q Question) (*Answer, error) {
+	if q.Call != nil {
+		return runCall(ctx, b, q)
+	}
+	if err := beginSearch(budget.From(ctx), keyBytes); err != nil {
+		return nil, err
+	}
+	s, err := b.State(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.Prove(ctx, q.key(), q.NeedsCode(), nil); err != nil {
+		return nil, err
+	}
+	a := answerFrom(s, q, []larchain.Key{q.key()})
+	value, code, proved := s.Peek(q.key(), q.NeedsCode())
+	switch a.Code = code; {
+	case !proved:
+		err = ErrReplaced
+	case q.Slot != nil:
+		a.Word, err = larchain.ParseSlot(value)
+	default:
+		a.Account, err = larchain.ParseAccount(value)
+	}
+	return a, err
+}
+
+func answerFrom(s State, q Question, keys []larchain.Key) *Answer {
+	header, _ := s.Header()
+	return &Answer{Question: q, Header: header, Evidence: func() ([]byte, error) { return s.Evidence(q, keys) }}
 }

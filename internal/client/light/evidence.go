@@ -21,15 +21,20 @@ import (
 // to reach the root's pin. The result shares the file's memory. Every error is a [*query.Refusal], unless link was cancelled.
 func Verify(root *history.Root, file []byte, link evidence.Linker) (*query.Result, error) {
 	claim, err := evidence.Verify(root, file, link)
-	if short, ok := errors.AsType[*history.Unlinked](err); ok {
-		return nil, query.Refuse(query.Unavailable, "the evidence is older than the root file: %v. "+
-			"It verifies offline with the root file that it was made with, or any of this network that pins block %d or an earlier one", err, short.Size()-1)
-	} else if err != nil {
-		return nil, refusal(err, "the root file does not prove this evidence")
+	if err != nil {
+		return nil, evidenceRefusal(err)
 	}
 	result := claim.Result()
 	result.Block.Evidence = func(int) ([]byte, error) { return file, nil }
 	return result, nil
+}
+
+func evidenceRefusal(err error) error {
+	if short, ok := errors.AsType[*history.Unlinked](err); ok {
+		return query.Refuse(query.Unavailable, "the evidence is older than the root file: %v. "+
+			"It verifies offline with the root file that it was made with, or any of this network that pins block %d or an earlier one", err, short.Size()-1)
+	}
+	return refusal(err, "the root file does not prove this evidence")
 }
 
 // Link completes a proof that stops short of the pin of the client's root file. It asks more peers for

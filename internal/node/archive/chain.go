@@ -163,13 +163,10 @@ func (c *chain) Locate(_ context.Context, hash larchain.Hash) (query.Position, e
 	return at, nil
 }
 
-// errReorganised ends a replay whose block has left the chain.
-var errReorganised = errors.New("the block was replaced")
-
 // Replay implements [query.Backend], on the full state that the block's parent left. The context's [budget.Task] pays for it.
 func (c *chain) Replay(ctx context.Context, block uint64, txs int) (replayed *query.Block, err error) {
 	task := budget.From(ctx)
-	for err = errReorganised; errors.Is(err, errReorganised); {
+	for err = query.ErrReplaced; errors.Is(err, query.ErrReplaced); {
 		err = task.Run(0, func() (err error) {
 			replayed, err = c.replay(task, block, txs)
 			return err
@@ -198,7 +195,7 @@ func (c *chain) replay(task *budget.Task, block uint64, txs int) (*query.Block, 
 		err := wait()
 		c.mu.RLock()
 		if now, _ := c.find(block); err == nil && now != r {
-			return errReorganised
+			return query.ErrReplaced
 		}
 		return err
 	}

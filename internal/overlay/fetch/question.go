@@ -116,7 +116,7 @@ func (a *assembly) takeUnproved(d delivery) error {
 	if len(d.proof) > 0 {
 		return fmt.Errorf("%w: a history proof that was not asked for", item.ErrInvalid)
 	}
-	a.result = Result{From: d.from.Contact}
+	a.result = Result{Check: unchecked{}, From: d.from.Contact}
 	return nil
 }
 

@@ -16,6 +16,8 @@ export function currentPlace() {
 
 /** Returns the fragment for what someone has typed or pasted. What is not understood is kept, for the gateway to explain. */
 export function fragmentFor(text) {
+  const [, account, slot, at] = text.match(/(?<![\da-z])(0x[\da-f]{40})(?![\da-z])(:\w+)?(?:\s*(?:@|at\s|\s)\s*(?:block\s*)?(\d[\w,]*))?/i) ?? [];
+  if (account && !/[\da-f]{64}/i.test(text.replace(slot, ""))) return `#${account}${slot ?? ""}${at ? `@${at.replaceAll(",", "")}` : ""}`;
   // Only a link to a gateway's page has a fragment that means a target: "issue #12" does not.
   const link = text.trim().replace(location.origin + location.pathname, "");
   const own = link.match(/^(?![^#]*(?:[\da-f]{64}|\/blocks?\/))(?:https?:\/\/[^\s#/]+|[^\s#]+\/)?#((?:0x)?[\da-f]+(?::\w+)?(?:\/[\d.]+)?)$/i)?.[1];

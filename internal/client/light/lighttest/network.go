@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/larchain/tracewell/internal/client/light"
 	"github.com/larchain/tracewell/internal/lab/netsim"
@@ -18,6 +19,7 @@ import (
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/history/historytest"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
 // SmallChain has twenty final blocks of a few transactions each.
@@ -31,11 +33,15 @@ type Network struct {
 	// Root pins the blocks that were final at the start.
 	Root  *history.Root
 	Peers []*Peer
+	// Unindexed makes every peer lack all pages and tiles.
+	Unindexed atomic.Bool
 
 	log       *history.Log
 	published uint64
 	records   sync.Map // item.Key to *item.Record
 	blobs     sync.Map // item.BlobHash to item.PackedBlob
+	stubs     sync.Map // a block's number to its history.Stub
+	lost      sync.Map // of item.Key
 }
 
 // Loopback returns real sockets for n peers.
@@ -70,6 +76,7 @@ func listen(sim *netsim.Network, host netip.Addr, role netsim.Role) *netsim.Conn
 
 // Start builds a chain, and starts a peer on each socket. The caller must close the network.
 func Start(chain archive.Config, conns []transport.Conn) (*Network, error) {
+	chain.Index, chain.IndexFS = true, disktest.NewMem()
 	a, err := archive.Open(context.Background(), chain)
 	if err != nil {
 		return nil, err
@@ -98,15 +105,7 @@ func (n *Network) Publish() error {
 	if err := n.log.Pull(ctx, n.Archive); err != nil {
 		return err
 	}
-	pack := func(b item.Blob) item.PackedBlob {
-		packed, ok := n.blobs.Load(b.Hash())
-		if !ok {
-			packed = b.Pack()
-			n.blobs.Store(b.Hash(), packed)
-		}
-		return packed.(item.PackedBlob)
-	}
-	for n.published = max(n.published, 1); n.published < n.log.Size(); n.published++ {
+	for ; n.published < n.log.Size(); n.published++ {
 		header, err := n.log.Header(n.published)
 		if errors.Is(err, history.ErrBehind) {
 			if err = n.log.Fill(ctx, n.Archive, n.published/history.EpochSize); err == nil {
@@ -116,15 +115,27 @@ func (n *Network) Publish() error {
 		if err != nil {
 			return err
 		}
+		if n.stubs.Store(n.published, header.Stub()); n.published == 0 {
+			continue
+		}
 		items, err := n.Archive.Items(ctx, n.published)
 		if err != nil {
 			return err
 		}
 		for _, it := range items {
-			n.records.Store(it.Key, it.Pack(header.Stub(), pack))
+			n.records.Store(it.Key, it.Pack(header.Stub(), n.pack))
 		}
 	}
-	return nil
+	return n.awaitIndex(ctx)
+}
+
+func (n *Network) pack(b item.Blob) item.PackedBlob {
+	packed, ok := n.blobs.Load(b.Hash())
+	if !ok {
+		packed = b.Pack()
+		n.blobs.Store(b.Hash(), packed)
+	}
+	return packed.(item.PackedBlob)
 }
 
 // NewClient returns the one client of a simulated network, and its socket. The caller must close it.
@@ -134,7 +145,7 @@ func (n *Network) NewClient(sim *netsim.Network) (*light.Client, *netsim.Conn) {
 }
 
 // Lose removes an item from every peer.
-func (n *Network) Lose(key item.Key) { n.records.Delete(key) }
+func (n *Network) Lose(key item.Key) { n.lost.Store(key, true) }
 
 // Close stops the peers and the archive.
 func (n *Network) Close() error {

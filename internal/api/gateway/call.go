@@ -1,0 +1,111 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+
+	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/base/jsonrpc"
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/tracer"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+)
+
+// codeReverted is go-ethereum's error code for a call that has reverted.
+const codeReverted = 3
+
+// A Request is a transaction as JSON-RPC gives it. Gas is free and nothing is signed, so its other fields are ignored.
+type Request struct {
+	From        address
+	To          *address
+	Gas, Nonce  *quantity
+	Value       larchain.Amount
+	Data, Input larchain.Bytes
+
+	GasPrice, MaxFeePerGas larchain.Amount
+}
+
+// Call returns the request without its nonce.
+func (r Request) Call() (*query.Call, error) {
+	if r.Input == nil {
+		r.Input = r.Data
+	} else if r.Data != nil && !bytes.Equal(r.Data, r.Input) {
+		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, `"data" and "input" are both set, and differ`)
+	}
+	return &query.Call{From: r.From, To: r.To, Gas: r.Gas, Value: r.Value, Input: r.Input}, nil
+}
+
+// callOptions are those of debug_traceCall's that are no tracer's.
+type callOptions struct {
+	StateOverrides map[address]query.AccountOverride
+	BlockOverrides query.BlockOverrides
+	TxIndex        *quantity
+}
+
+func (a api) run(ctx context.Context, r Request, tag BlockTag, o callOptions, estimate bool) (*query.Answer, error) {
+	c, err := r.Call()
+	if err != nil {
+		return nil, err
+	}
+	c.StateOverrides, c.BlockOverrides, c.TxIndex = o.StateOverrides, o.BlockOverrides, o.TxIndex
+	// These two rules are go-ethereum's.
+	if r.GasPrice == (larchain.Amount{}) && r.MaxFeePerGas == (larchain.Amount{}) {
+		c.BlockOverrides.BaseFee = nil
+	}
+	if estimate && c.Gas != nil && uint64(*c.Gas) < vm.IntrinsicGas(&larchain.Transaction{To: new(address)}) {
+		c.Gas = nil
+	}
+	return a.ask(ctx, tag, query.Question{Call: c, Estimate: estimate})
+}
+
+// call returns eth_call, or eth_estimateGas.
+func (a api) call(estimate bool) jsonrpc.Method {
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		var (
+			r   Request
+			tag BlockTag
+			o   callOptions
+		)
+		if err := p.Read(1, &r, &tag, &o.StateOverrides, &o.BlockOverrides); err != nil {
+			return nil, err
+		}
+		answer, err := a.run(ctx, r, tag, o, estimate)
+		if err != nil {
+			return nil, err
+		} else if estimate && answer.Execution.Err == nil {
+			return quantity(answer.Gas), nil
+		}
+		output, err := answer.Output(ctx)
+		if reverted, ok := errors.AsType[*query.Failure](err); ok && errors.Is(err, vm.ErrReverted) {
+			err = &jsonrpc.Error{Code: codeReverted, Message: err.Error(), Data: larchain.Bytes(reverted.Output)}
+		}
+		return larchain.Bytes(output), err
+	}
+}
+
+func (a api) traceCall(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var (
+		r       Request
+		tag     BlockTag
+		o       callOptions
+		options json.RawMessage
+	)
+	if err := p.Read(1, &r, &tag, &options); err != nil {
+		return nil, err
+	}
+	t, err := tracer.FromRPC(options)
+	if err != nil {
+		return nil, tracerError(2, err)
+	}
+	if err := p.Read(1, new(json.RawMessage), new(json.RawMessage), &o); err != nil {
+		return nil, err
+	}
+	answer, err := a.run(ctx, r, tag, o, false)
+	if err != nil {
+		return nil, err
+	}
+	return jsonrpc.Stream(func(ctx context.Context, w io.Writer) error { return answer.WriteTrace(ctx, w, t) }), nil
+}

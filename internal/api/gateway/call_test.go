@@ -1,0 +1,81 @@
+package gateway_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/tracer"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
+)
+
+// requests returns the transactions of a block as the first argument of a call.
+func (p pair) requests(t *testing.T, block uint64) (requests []string, hashes []larchain.Hash) {
+	b, err := p.Archive.Replay(t.Context(), block, query.AllTransactions)
+	must(t, err)
+	for _, x := range b.Executions {
+		request, err := json.Marshal(query.CallOf(x.Tx))
+		must(t, err)
+		requests = append(requests, string(request))
+	}
+	return requests, b.TxHashes
+}
+
+func TestCallsEqualTheArchivesWhileAQuarterOfThePeersMislead(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		for _, peer := range p.Peers[:len(p.Peers)/4] {
+			peer.Misleads.Store(true)
+		}
+		outcomes := map[bool]int{}
+		for block := uint64(1); block <= 10; block++ {
+			requests, _ := p.requests(t, block)
+			for i, request := range requests {
+				at := (block + uint64(i)) % (p.Archive.Final() + 1)
+				outcomes[p.same(t, fmt.Sprintf(`eth_call %s,"%#x"`, request, at)).Error == nil]++
+				p.same(t, fmt.Sprintf(`eth_estimateGas %s,"%#x"`, request, at))
+				p.same(t, fmt.Sprintf(`debug_traceCall %s,"%#x",{"tracer":%q}`, request, at, tracer.Names[(int(block)+i)%len(tracer.Names)]))
+			}
+		}
+		if outcomes[true] < 20 || outcomes[false] == 0 {
+			t.Errorf("%d calls succeeded, and %d failed", outcomes[true], outcomes[false])
+		}
+	})
+}
+
+func TestACallInATransactionsPlaceGivesItsTrace(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		for _, block := range []uint64{1, 7} {
+			requests, hashes := p.requests(t, block)
+			for i := range requests {
+				i = len(requests) - 1 - i // so that the first finds nothing cached
+				for _, name := range []string{"callTracer", "prestateTracer", "structLogger"} {
+					got := ask(t, p.light, fmt.Sprintf(`debug_traceCall %s,"%#x",{"tracer":%q,"txIndex":"%#x"}`, requests[i], block, name, i))
+					if want := ask(t, p.full, fmt.Sprintf(`debug_traceTransaction "%v",{"tracer":%q}`, hashes[i], name)); got.Error != nil || got.String() != want.String() {
+						t.Fatalf("%s of %d:%d: got %.200s, want %.200s", name, block, i, got, want)
+					}
+				}
+			}
+		}
+	})
+}
+
+func TestOnlyACallThatReallyReadsWithoutEndIsRefused(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		endless := func(at int) []byte { return vmtest.Asm(vm.JUMPDEST, vm.GAS, vm.SLOAD, vm.POP, at, vm.JUMP) }
+		start := time.Now()
+		if got := p.same(t, fmt.Sprintf(`eth_call {"data":"%v"},"0x9"`, larchain.Bytes(endless(0)))); got.String() != "too_large" {
+			t.Errorf("got %v", got)
+		}
+		t.Logf("the refusal took %v", time.Since(start))
+		// This one loops only on the guess that a funded account has nothing.
+		const loop, end = 25, 32
+		guarded := vmtest.Asm(p.Archive.Funded()[0], vm.BALANCE, end, vm.JUMPI, endless(loop), vm.JUMPDEST)
+		if got := p.same(t, fmt.Sprintf(`eth_call {"data":"%v"},"0xa"`, larchain.Bytes(guarded))); got.String() != `"0x"` {
+			t.Errorf("got %v", got)
+		}
+	})
+}

@@ -1,0 +1,44 @@
+// An account, or one of its storage slots, after a block.
+
+import { byteLength, el, fields, fullAddress, grouped, plural } from "./dom.js";
+import { call } from "./rpc.js";
+
+const number = String.raw`0x[\da-f]{1,64}|\d{1,78}`;
+const form = new RegExp(String.raw`^(0x[\da-f]{40})(?::(${number}))?(?:@(?:(${number})|latest))?$`, "i");
+
+/** Returns the question that ADDRESS[:SLOT][@BLOCK] asks, or null for any other target. */
+export async function questionOf(target) {
+  const [, address, slot, block] = target.match(form) ?? [];
+  if (!address) return null;
+  const about = slot ? { slot: `0x${BigInt(slot).toString(16).padStart(64, "0")}` } : { withCode: true };
+  return { block: block ? `0x${BigInt(block).toString(16)}` : await call("eth_blockNumber"), address: address.toLowerCase(), ...about };
+}
+
+/** Shows what tracewell_explain has given for a question. */
+export function accountSummary({ address, slot }, e, time) {
+  const name = slot && `0x${BigInt(slot).toString(16)}`;
+  const values = slot
+    ? [["Slot", el("code", name)], ["Value", el("code", e.word)], ["As a number", grouped(BigInt(e.word))]]
+    : [["Balance", grouped(BigInt(e.account.balance))], ["Nonce", grouped(BigInt(e.account.nonce))], ["Code", code(e.account.code)]];
+  return el("section.card", el("div.heading", el("h1", `${slot ? "Storage" : "Account"} at block ${grouped(e.number)}`)),
+    fields([
+      ["Address", el("code", fullAddress(address))],
+      ["Block", [el(e.number ? "a" : "span", { href: `#${e.number}` }, grouped(e.number)), ` · ${time}`]],
+      ...values,
+      ["Proved by", e.root && ["the block's state root, ", el("code", e.stateRoot)]],
+    ]),
+    elsewhere(address, name, e.number));
+}
+
+const code = (hex) => (hex === "0x" ? "none" : el("details", el("summary", plural(byteLength(hex), "byte")), el("code", hex)));
+
+function elsewhere(address, name, at) {
+  const input = (properties) => el("input", { pattern: String.raw`\s*(0x[\da-fA-F]{1,64}|[\d,]{1,78})?\s*`, spellcheck: false, ...properties });
+  const block = input({ value: at, placeholder: "latest" }), slot = input({ value: name ?? "", placeholder: "none" });
+  const part = (mark, { value }) => value.replaceAll(/[\s,]/g, "").replace(/^(?=.)/, mark);
+  function onsubmit(event) {
+    event.preventDefault();
+    location.hash = address + part(":", slot) + part("@", block);
+  }
+  return el("form.elsewhere", { onsubmit }, el("label", "At block", block), el("label", "Storage slot", slot), el("button", "Read"));
+}

@@ -1,0 +1,175 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/holiman/uint256"
+
+	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/tracer"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+)
+
+// A Call is a transaction to try, which changes nothing. As in go-ethereum, it sees the number and time of the block that is asked about.
+type Call struct {
+	From larchain.Address  `json:"from"`
+	To   *larchain.Address `json:"to"` // nil creates a contract
+	// Gas is at most [larchain.MaxTransactionGas], which nil stands for.
+	Gas   *larchain.Quantity `json:"gas,omitempty"`
+	Value larchain.Amount    `json:"value,omitzero"`
+	Input larchain.Bytes     `json:"input"`
+
+	StateOverrides map[larchain.Address]AccountOverride `json:"stateOverrides,omitempty"`
+	BlockOverrides BlockOverrides                       `json:"blockOverrides,omitzero"`
+	// TxIndex, if it is set, runs the call just before that transaction of the block, and not after the block.
+	TxIndex *larchain.Quantity `json:"txIndex,omitempty"`
+}
+
+// CallOf returns the call that tries a transaction again.
+func CallOf(tx *larchain.Transaction) *Call {
+	return &Call{From: tx.From, To: tx.To, Gas: new(larchain.Quantity(tx.Gas)), Value: larchain.Amount(tx.Value), Input: tx.Input}
+}
+
+// Transaction returns the call as a transaction with no nonce.
+func (c *Call) Transaction() *larchain.Transaction {
+	tx := &larchain.Transaction{From: c.From, To: c.To, Gas: larchain.MaxTransactionGas, Value: uint256.Int(c.Value), Input: c.Input}
+	if c.Gas != nil {
+		tx.Gas = uint64(*c.Gas)
+	}
+	return tx
+}
+
+// HasOverrides reports whether the call runs on anything but the chain's own state and block.
+func (c *Call) HasOverrides() bool {
+	return len(c.StateOverrides) > 0 || c.BlockOverrides != BlockOverrides{}
+}
+
+// An AccountOverride replaces those parts of an account that it sets.
+type AccountOverride struct {
+	Nonce   *larchain.Quantity `json:"nonce,omitempty"`
+	Balance *larchain.Amount   `json:"balance,omitempty"`
+	Code    *larchain.Bytes    `json:"code,omitempty"`
+	// State replaces all of the storage, and StateDiff only the slots that it has.
+	State     map[larchain.Hash]larchain.Hash `json:"state,omitzero"`
+	StateDiff map[larchain.Hash]larchain.Hash `json:"stateDiff,omitzero"`
+}
+
+// BlockOverrides replace what a call learns of its block.
+type BlockOverrides struct {
+	Number       *larchain.Quantity `json:"number,omitempty"`
+	Time         *larchain.Quantity `json:"time,omitempty"`
+	GasLimit     *larchain.Amount   `json:"gasLimit,omitempty"`
+	FeeRecipient *larchain.Address  `json:"feeRecipient,omitempty"`
+	PrevRandao   *larchain.Amount   `json:"prevRandao,omitempty"`
+	BaseFee      *larchain.Amount   `json:"baseFeePerGas,omitempty"`
+	BlobBaseFee  *larchain.Amount   `json:"blobBaseFee,omitempty"`
+}
+
+func (o BlockOverrides) env(h larchain.Header) vm.Env {
+	words := map[vm.Op]uint256.Int{}
+	for op, word := range map[vm.Op]*larchain.Amount{vm.GASLIMIT: o.GasLimit, vm.PREVRANDAO: o.PrevRandao, vm.BASEFEE: o.BaseFee, vm.BLOBBASEFEE: o.BlobBaseFee} {
+		if word != nil {
+			words[op] = uint256.Int(*word)
+		}
+	}
+	if o.FeeRecipient != nil {
+		words[vm.COINBASE] = *new(uint256.Int).SetBytes20(o.FeeRecipient[:])
+	}
+	if o.Number != nil {
+		h.Number = uint64(*o.Number)
+	}
+	if o.Time != nil {
+		h.Time = uint64(*o.Time)
+	}
+	return vm.Env{Number: h.Number, Time: h.Time, Simulated: &vm.Simulated{Overrides: words}}
+}
+
+func runCall(ctx context.Context, b Backend, q Question) (*Answer, error) {
+	r, err := newRunner(ctx, b, q)
+	if err != nil {
+		return nil, err
+	}
+	defer r.close()
+	tx := q.Call.Transaction()
+	tx.Gas = min(tx.Gas, larchain.MaxTransactionGas)
+	x, err := r.run(tx)
+	var gas uint64
+	if err == nil && x.Err == nil && q.Estimate {
+		gas, err = r.estimate(*tx, x.Receipt.GasUsed)
+	}
+	if errors.Is(err, vm.ErrBlockFull) {
+		return nil, Refuse(TooLarge, "%v reads more state and code than a block may: %d MiB with proofs", q, larchain.MaxBlockWeight>>20)
+	} else if err != nil && !errors.Is(err, vm.ErrInvalidTransaction) {
+		return nil, err
+	}
+	a := answerFrom(r.state, q, r.provedKeys())
+	if a.Execution, a.Invalid, a.Gas = x, err, gas; x == nil {
+		return a, nil
+	}
+	x.FirstLog = r.logs
+	return a, budget.From(ctx).Take(x.Size())
+}
+
+// estimate returns enough gas for a transaction that has succeeded. That is more than it has used, since each inner call holds back a 64th.
+func (r *runner) estimate(tx larchain.Transaction, used uint64) (uint64, error) {
+	short, enough := used-1, tx.Gas
+	// Most need little more than they use, so the steps up begin small.
+	for step := uint64(1); enough-short > enough/64+1; step = max(2*step, used/64) {
+		tx.Gas = min((short+enough)/2, short+step)
+		x, err := r.run(&tx)
+		switch {
+		case err != nil:
+			return 0, err
+		case x.Err == nil:
+			enough = tx.Gas
+		default:
+			short = tx.Gas
+		}
+	}
+	return enough, nil
+}
+
+// A Failure is the verified outcome of a call that has reverted, or has failed in another way.
+type Failure struct {
+	// Err has go-ethereum's text, such as "execution reverted" or "out of gas".
+	Err error
+	// Output is what the call reverted with.
+	Output []byte
+}
+
+// Reason returns the text of Solidity's Error or Panic, or nothing.
+func (f *Failure) Reason() string { return tracer.RevertReason(f.Output) }
+
+func (f *Failure) Error() string {
+	if reason := f.Reason(); reason != "" {
+		return fmt.Sprintf("%v: %s", f.Err, reason)
+	}
+	return f.Err.Error()
+}
+
+func (f *Failure) Unwrap() error { return f.Err }
+
+// Output returns what the answer's call returned, or else its [*Failure].
+func (a *Answer) Output(ctx context.Context) (output []byte, err error) {
+	if a.Invalid != nil {
+		return nil, a.Invalid
+	}
+	task := budget.From(ctx)
+	err = task.Run(a.Execution.Work, func() (err error) {
+		output, err = a.Execution.Output(vm.Hooks{Tick: task.Tick})
+		return err
+	})
+	if err == nil && a.Execution.Err != nil {
+		return nil, &Failure{a.Execution.Err, output}
+	}
+	return output, err
+}
+
+// WriteTrace streams the JSON that debug_traceCall gives for the answer's call.
+func (a *Answer) WriteTrace(ctx context.Context, w io.Writer, t *tracer.Tracer) error {
+	return (&Result{Block: &Block{Executions: []*vm.Execution{a.Execution}}}).WriteTrace(ctx, w, t)
+}

@@ -1,0 +1,274 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/holiman/uint256"
+
+	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/base/panics"
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+)
+
+const (
+	// MaxCallKeys bounds the accounts and slots that a call may read, unless all are at hand.
+	MaxCallKeys = 1024
+	// maxFetching bounds those that are on their way at once, and so what one wrong guess can waste.
+	maxFetching = 96
+	// keyBytes is taken from a request's budget while a key is fetched.
+	keyBytes = 32 << 10
+)
+
+// A runner finds the keys that a call reads by dry runs. It runs the call on guesses, fetches all unproved keys
+// side by side, and runs it again whenever more is known. Only a run that has read nothing but proved values counts.
+type runner struct {
+	ctx  context.Context
+	stop context.CancelFunc
+	q    Question
+
+	state State
+	// header and earlier are the block's, and what its transactions before the call have touched. Both are nil without a TxIndex.
+	header  *larchain.Header
+	earlier map[larchain.Key][]byte
+	logs    int // of those transactions
+	// codes has all that the call may ask for by hash, and overriding the hash of each account's override.
+	codes      map[larchain.Hash]*vm.Code
+	overriding map[larchain.Address]larchain.Hash
+
+	// proved and unproved are the keys that the present run has read from the state, and counted those of all runs that counted.
+	proved, unproved []larchain.Key
+	counted          map[larchain.Key]bool
+	// certain counts the keys in proved that came before any guess. The sender is there twice.
+	certain int
+
+	fetches  panics.Group
+	fetching int
+	asked    map[larchain.Key]error // nil unless the fetch has failed
+	fetched  chan fetchedKey
+	guessed  chan struct{}
+}
+
+type fetchedKey struct {
+	key larchain.Key
+	err error
+}
+
+// errGuessedEnough ends a dry run that has found as many keys as can be fetched at once.
+var errGuessedEnough = errors.New("the dry run has guessed enough")
+
+// newRunner returns a runner, which the caller must close.
+func newRunner(ctx context.Context, b Backend, q Question) (r *runner, err error) {
+	r = &runner{
+		q: q, codes: map[larchain.Hash]*vm.Code{}, overriding: map[larchain.Address]larchain.Hash{}, counted: map[larchain.Key]bool{},
+		asked: map[larchain.Key]error{}, fetched: make(chan fetchedKey, maxFetching), guessed: make(chan struct{}, 1),
+	}
+	for address, o := range q.Call.StateOverrides {
+		if o.State != nil && o.StateDiff != nil {
+			return nil, fmt.Errorf("%w: account %v has both 'state' and 'stateDiff'", vm.ErrInvalidTransaction, address)
+		} else if o.Code != nil && len(*o.Code) > 0 {
+			hash := larchain.CodeHash(*o.Code)
+			r.overriding[address], r.codes[hash] = hash, vm.NewCode(hash, *o.Code)
+		}
+	}
+	if err = budget.From(ctx).Enter(); err == nil && q.Call.TxIndex != nil {
+		err = r.replayEarlier(ctx, b, int(min(*q.Call.TxIndex, AllTransactions)))
+	}
+	if err != nil {
+		return nil, err
+	}
+	if r.state, err = b.State(ctx, q); err != nil {
+		return nil, err
+	}
+	r.ctx, r.stop = context.WithCancel(ctx)
+	return r, nil
+}
+
+// replayEarlier notes what the block's first transactions leave.
+func (r *runner) replayEarlier(ctx context.Context, b Backend, count int) error {
+	if r.q.Block == 0 {
+		return ErrGenesis
+	}
+	block, err := b.Replay(ctx, uint64(r.q.Block), count)
+	if err == nil && block.Complete != nil {
+		block, err = block.Complete(ctx)
+	}
+	if err != nil {
+		return err
+	} else if count >= max(len(block.TxHashes), 1) {
+		return Refuse(NotFound, "block %d has %d transactions, so none has index %d", r.q.Block, len(block.TxHashes), *r.q.Call.TxIndex)
+	}
+	r.header, r.earlier = &block.Header, map[larchain.Key][]byte{}
+	for _, x := range block.Executions[:count] {
+		r.logs += len(x.Receipt.Logs)
+		for _, a := range x.Accounts {
+			r.earlier[larchain.AccountKey(a.Address)], r.codes[a.After.CodeHash] = a.After.Value(), a.CodeAfter
+		}
+		for _, s := range x.Slots {
+			r.earlier[larchain.SlotKey(s.Address, s.Slot)] = larchain.SlotValue(s.After)
+		}
+	}
+	return nil
+}
+
+func (r *runner) close() {
+	r.stop()
+	r.fetches.Wait()
+}
+
+func (r *runner) provedKeys() []larchain.Key { return slices.Collect(maps.Keys(r.counted)) }
+
+// run returns the outcome of a transaction on the proved state.
+func (r *runner) run(tx *larchain.Transaction) (*vm.Execution, error) {
+	task := budget.From(r.ctx)
+	for {
+		header, sure := r.state.Header()
+		if header.Number = uint64(r.q.Block); r.header != nil {
+			header, sure = *r.header, true
+		}
+		r.proved, r.unproved = r.proved[:0], r.unproved[:0]
+		r.peek(larchain.AccountKey(tx.From)) // even if the run does not, since an answer needs its block's header
+		x, err := r.try(r.q.Call.BlockOverrides.env(header), tx)
+		switch {
+		case task.Err() != nil:
+			return nil, task.Err()
+		case len(r.unproved) > 0:
+			if tx.To != nil {
+				_, _ = r.stored(larchain.AccountKey(*tx.To)) // a wrong guess at the sender's balance hides the recipient
+			}
+			if err := r.fetch(); err != nil {
+				return nil, err
+			}
+		case errors.Is(err, context.DeadlineExceeded):
+			return nil, Refuse(Unavailable, "%v: time ran out", r.q)
+		case sure: // or else the header has come during the run
+			for _, key := range r.proved {
+				r.counted[key] = true
+			}
+			return x, err
+		}
+	}
+}
+
+// try runs a transaction once, on what is known so far.
+func (r *runner) try(env vm.Env, tx *larchain.Transaction) (x *vm.Execution, err error) {
+	task, block := budget.From(r.ctx), vm.NewBlock(env, r)
+	defer block.Release()
+	block.Tick = func(work, bytes int) error { return cmp.Or(task.Tick(work, bytes), r.ctx.Err()) }
+	err = task.Run(0, func() (err error) {
+		x, err = block.Apply(tx)
+		return err
+	})
+	return x, err
+}
+
+// fetch starts on the keys that the last run lacked, and waits until more is known.
+func (r *runner) fetch() error {
+	// All that came before the first unproved key was proved, so the call is sure to need that one.
+	if err := r.asked[r.unproved[0]]; err != nil {
+		return err
+	} else if r.certain > MaxCallKeys {
+		return Refuse(TooLarge, "%v reads over %d accounts and slots, which is the most that are fetched for one call", r.q, MaxCallKeys)
+	}
+	for i, key := range r.unproved {
+		if _, asked := r.asked[key]; !asked && r.fetching < maxFetching && (i == 0 || len(r.asked) < 2*MaxCallKeys) {
+			if err := r.start(key); err != nil {
+				return err
+			}
+		}
+	}
+	for waiting := r.fetching > 0; waiting; waiting = len(r.fetched) > 0 {
+		select {
+		case <-r.guessed:
+		case f := <-r.fetched:
+			if bug, ok := errors.AsType[*panics.Error](f.err); ok {
+				panic(bug)
+			}
+			r.asked[f.key], r.fetching = f.err, r.fetching-1
+			budget.From(r.ctx).Give(keyBytes)
+		}
+	}
+	return nil
+}
+
+func (r *runner) start(key larchain.Key) error {
+	if err := budget.From(r.ctx).Take(keyBytes); err != nil {
+		return err
+	}
+	r.asked[key], r.fetching = nil, r.fetching+1
+	r.fetches.Go(func() {
+		r.fetched <- fetchedKey{key, panics.Catch(func() error { return r.state.Prove(r.ctx, key, !key.IsSlot, r.wake) })}
+	})
+	return nil
+}
+
+func (r *runner) wake() {
+	select {
+	case r.guessed <- struct{}{}:
+	default:
+	}
+}
+
+// Value implements [vm.Reader], with the call's overrides.
+func (r *runner) Value(key larchain.Key) ([]byte, error) {
+	o, overridden := r.q.Call.StateOverrides[key.Address]
+	switch word, set := o.StateDiff[key.Slot]; {
+	case key.IsSlot && o.State != nil:
+		return larchain.SlotValue(o.State[key.Slot]), nil
+	case key.IsSlot && set:
+		return larchain.SlotValue(word), nil
+	case key.IsSlot || !overridden:
+		return r.stored(key)
+	}
+	value, err := r.stored(key)
+	if err != nil {
+		return nil, err
+	}
+	account, err := larchain.ParseAccount(value)
+	if o.Nonce != nil {
+		account.Nonce = uint64(*o.Nonce)
+	}
+	if o.Balance != nil {
+		account.Balance = uint256.Int(*o.Balance)
+	}
+	if o.Code != nil {
+		account.CodeHash = r.overriding[key.Address]
+	}
+	return account.Value(), err
+}
+
+// stored returns a key's value before any override, or a guess at it.
+func (r *runner) stored(key larchain.Key) ([]byte, error) {
+	if value, ok := r.earlier[key]; ok {
+		return value, nil
+	} else if len(r.unproved) >= maxFetching {
+		return nil, errGuessedEnough
+	}
+	return r.peek(key), nil
+}
+
+func (r *runner) peek(key larchain.Key) []byte {
+	value, code, proved := r.state.Peek(key, !key.IsSlot)
+	if code != nil {
+		r.codes[code.Hash()] = code
+	}
+	if proved {
+		r.proved = append(r.proved, key)
+	} else if r.unproved = append(r.unproved, key); len(r.unproved) == 1 {
+		r.certain = len(r.proved)
+	}
+	return value
+}
+
+// Code implements [vm.Reader]. It fails only in a dry run, whose guess at an account may come without its code.
+func (r *runner) Code(hash larchain.Hash) (*vm.Code, error) {
+	if code := r.codes[hash]; code != nil {
+		return code, nil
+	}
+	return nil, errGuessedEnough
+}
