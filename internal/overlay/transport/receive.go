@@ -77,9 +77,12 @@ func (s *Stream) receive(packet []byte, now time.Time) {
 		s.end(nil)
 	}
 	// The peer waits for one pull, as proof. A caller that counts on its token sends it only after a hello.
-	if s.trusted {
+	switch {
+	case p.seq >= maxFirstWindow && p.seq%timedEvery == 0 && p.seq < firstSpare && now.Sub(s.timed) > tallyTime/2:
+		s.pull(now, true) // or the peer would not see a queue grow on its link
+	case s.trusted:
 		s.pull(now, p.seq == noPiece)
-	} else {
+	default:
 		s.pull(now, !begun || w.missing < missing && len(w.have)-w.missing == secondPull && w.limit > s.request.window)
 	}
 	if s.latest = noPiece; !begun {

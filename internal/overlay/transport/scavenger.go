@@ -3,8 +3,6 @@ package transport
 import (
 	"net/netip"
 	"time"
-
-	"github.com/larchain/tracewell/internal/base/recent"
 )
 
 const (
@@ -14,12 +12,8 @@ const (
 	scavengerPeriod = 200 * time.Millisecond
 	// lossMemory is how long a lost piece shows that the waits are a link's.
 	lossMemory = 10 * time.Second
-	// forgetPath is how long a least round trip is believed, as routes change.
-	forgetPath = 10 * time.Minute
 	// backgroundShare is the part of the link that background replies always keep.
 	backgroundShare = 8
-	// callersKept is more than pull at once.
-	callersKept = 256
 )
 
 // A scavenger slows background replies while a queue stands on the link, so that
@@ -29,9 +23,8 @@ const (
 // lying caller holds no other back. Waits for a busy processor look the same,
 // but lose nothing, and are not yielded to.
 type scavenger struct {
-	pace  int       // zero while nothing is held back
-	lost  time.Time // when a caller last found a gap
-	paths *recent.Map[netip.Addr, path]
+	pace int       // zero while nothing is held back
+	lost time.Time // when a caller last found a gap
 
 	// These are of the present period.
 	start  time.Time
@@ -44,14 +37,8 @@ type scavenger struct {
 	several bool
 }
 
-// A path is the least round trip to a caller, and when that was seen.
-type path struct {
-	rtt time.Duration
-	at  time.Time
-}
-
 func newScavenger() scavenger {
-	return scavenger{paths: recent.New[netip.Addr, path](callersKept), sentTo: map[netip.Addr]int{}}
+	return scavenger{sentTo: map[netip.Addr]int{}}
 }
 
 // sending counts bytes on their way to a caller.
@@ -72,15 +59,10 @@ func (c *scavenger) limit(pace int) int {
 	return min(c.pace, pace)
 }
 
-// roundTrip takes the time from sending a piece until its caller spoke of it.
-func (c *scavenger) roundTrip(caller netip.Addr, rtt time.Duration, now time.Time, link *uplink) {
-	p, known := c.paths.Get(caller)
-	if !known || rtt <= p.rtt || now.Sub(p.at) > forgetPath {
-		p = path{rtt, now}
-		c.paths.Put(caller, p)
-	}
+// waited takes the time that a piece and its caller's pull have spent in queues, of a round trip of rtt.
+func (c *scavenger) waited(caller netip.Addr, wait, rtt time.Duration, now time.Time, link *uplink) {
 	age := now.Sub(c.start)
-	if wait := rtt - p.rtt; !c.timed || wait < c.least {
+	if !c.timed || wait < c.least {
 		c.least = wait
 	}
 	if !c.timed {

@@ -55,6 +55,7 @@ type Stream struct {
 	began   time.Time     // zero once a reply has
 	asked   time.Time     // zero once an answer could be to either of two asks
 	pulled  time.Time     // the last ask or pull
+	timed   time.Time     // the last pull that named the piece which had just come
 	heard   time.Time
 	latest  int // the piece that is being handled, or noPiece
 

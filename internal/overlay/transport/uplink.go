@@ -38,6 +38,9 @@ type uplink struct {
 	ceiling int
 	tally   tally
 	losers  [2]netip.Addr // the last callers to lose much
+	// cutTo is the ceiling that two callers' losses have last led to, or zero.
+	cutTo int
+	rises int // of the ceiling since it was cut
 }
 
 // newUplink takes a limit and an earlier measurement, either of which may be zero.
@@ -111,6 +114,9 @@ type tally struct {
 	before        int // what the tally before it sent
 	// settling is set just after a cut, while losses at the old pace are still being reported.
 	settling bool
+	// queue is the least time that a piece has waited on its way, if timed is set.
+	queue time.Duration
+	timed bool
 }
 
 const (
@@ -119,6 +125,8 @@ const (
 	tallyTime   = 200 * time.Millisecond
 	// A ceiling rises by a 48th in each tallyTime, but by maxRise of them at once at most.
 	maxRise = 16
+	// It rises twice as fast after slowRises that have shown no queue, since it was cut too far.
+	slowRises = 10
 	// heavyLoss is the number of repeats that mark a caller as having met congestion.
 	heavyLoss = 16
 )
@@ -131,10 +139,18 @@ func (u *uplink) repeated(caller netip.Addr, n int) {
 	}
 }
 
+// waited takes the time that a piece and its caller's pull have spent in queues.
+func (u *uplink) waited(wait time.Duration) {
+	if t := &u.tally; !t.timed || wait < t.queue {
+		t.queue, t.timed = wait, true
+	}
+}
+
 // sending counts pieces on their way out. The pace that probes for a faster
 // link would overflow a router's queue if it were kept up, so once over 3% of
 // all pieces are pulled again, the pace drops to just under what got through,
-// and creeps up from there.
+// and creeps up from there. From then on it drops as soon as every caller meets a queue, before anything is lost.
+// A wait for a processor looks the same, so that takes it no lower than three quarters of where the losses did.
 func (u *uplink) sending(now time.Time, pieces int) {
 	t := &u.tally
 	if t.sent += pieces; u.count == 0 && u.ceiling == 0 && t.sent >= maxFirstWindow {
@@ -151,13 +167,26 @@ func (u *uplink) sending(now time.Time, pieces int) {
 		return
 	}
 	cut := lossy && !t.settling
-	if cut {
+	carried := int(float64(t.sent*dataPayload) / age.Seconds())
+	full := u.cutTo > 0 && carried > u.ceiling/4*3
+	switch {
+	case cut:
 		u.cut(max(t.sent-t.repeats, t.sent/2), t.sent)
-	} else if u.ceiling += u.ceiling / 48 * int(min(age/tallyTime, maxRise)); u.ceiling > 2*u.speed {
-		u.ceiling, u.losers = 0, [2]netip.Addr{}
+	case full && t.queue > burst/4*3:
+		drain := u.ceiling / int(2*tallyTime/min(t.queue, tallyTime/4))
+		u.ceiling = min(max(u.ceiling-drain, u.cutTo/4*3, leastCeiling), u.ceiling)
+		u.probe, u.rises = 0, -slowRises // the link's speed is near
+	default:
+		if full && t.timed && !lossy {
+			u.rises++
+		}
+		steps := max(int(age/tallyTime), min(1+u.rises/slowRises, 2))
+		if u.ceiling += u.ceiling / 48 * min(steps, maxRise); u.ceiling > 2*u.speed {
+			u.ceiling, u.cutTo, u.losers = 0, 0, [2]netip.Addr{}
+		}
 	}
 	// A link that is never idle tells its own speed: what it carries without loss.
-	if carried := int(float64(t.sent*dataPayload) / age.Seconds()); !lossy && carried > min(u.speed, u.pace()/4*3) {
+	if !lossy && carried > min(u.speed, u.pace()/4*3) {
 		u.report(carried, true)
 	}
 	*t = tally{start: now, before: t.sent, settling: cut}
@@ -173,11 +202,11 @@ func (u *uplink) cut(through, sent int) {
 		floor = leastCeiling
 	}
 	ceiling := int(int64(u.pace()) * int64(through) / int64(sent) * 15 / 16)
-	u.ceiling, u.probe = min(max(ceiling, floor, u.arriving/4*3), u.limit), 0
+	u.ceiling, u.probe, u.rises = min(max(ceiling, floor, u.arriving/4*3), u.limit), 0, 0
 	if u.arriving = min(u.arriving, u.ceiling); u.losers[1].IsValid() {
 		for i := range u.reports {
 			u.reports[i] = min(u.reports[i], u.ceiling)
 		}
-		u.speed = min(u.speed, u.ceiling)
+		u.speed, u.cutTo = min(u.speed, u.ceiling), u.ceiling
 	}
 }
