@@ -2,10 +2,9 @@ package disk
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
-
-	"github.com/larchain/tracewell/internal/base/beat"
 )
 
 // stallTime is twice as long as Linux waits for a disk before it resets it.
@@ -19,38 +18,54 @@ var ErrStalled = errors.New("the disk has not answered for over a minute")
 type Timed struct {
 	fsys FS
 
-	mu    sync.Mutex
-	calls map[*beat.Stopwatch]struct{}
+	mu sync.Mutex
+	// seconds goes up while calls are open. A pause of any length adds one.
+	seconds int
+	timer   *time.Timer
+	calls   []int // the second in which each open one began, in order
 }
 
 // NewTimed times the calls to fsys.
-func NewTimed(fsys FS) *Timed { return &Timed{fsys: fsys, calls: map[*beat.Stopwatch]struct{}{}} }
+func NewTimed(fsys FS) *Timed { return &Timed{fsys: fsys} }
 
 // Stalled returns [ErrStalled] while any call has waited too long, and otherwise nil.
 func (t *Timed) Stalled() error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for call := range t.calls {
-		if call.Elapsed() > stallTime {
-			return ErrStalled
-		}
+	if len(t.calls) > 0 && time.Duration(t.seconds-t.calls[0])*time.Second > stallTime {
+		return ErrStalled
 	}
 	return nil
 }
 
-func (t *Timed) begin() *beat.Stopwatch {
-	call := beat.Start(time.Second)
+func (t *Timed) begin() (began int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.calls[call] = struct{}{}
-	return call
+	if t.timer == nil {
+		t.timer = time.AfterFunc(time.Second, t.tick)
+	} else if len(t.calls) == 0 {
+		t.timer.Reset(time.Second)
+	}
+	t.calls = append(t.calls, t.seconds)
+	return t.seconds
 }
 
-func (t *Timed) end(call *beat.Stopwatch) {
-	call.Stop()
+func (t *Timed) tick() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	delete(t.calls, call)
+	if len(t.calls) > 0 {
+		t.seconds++
+		t.timer.Reset(time.Second)
+	}
+}
+
+func (t *Timed) end(began int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	i := slices.Index(t.calls, began)
+	if t.calls = slices.Delete(t.calls, i, i+1); len(t.calls) == 0 {
+		t.timer.Stop()
+	}
 }
 
 // ReadAt implements [FS].
