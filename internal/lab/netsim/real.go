@@ -93,7 +93,7 @@ func (o *outgoing) close() {
 }
 
 // An order keeps each recent sender's packets in sequence. A hold counts from
-// when its packet is read, so one read late would else be passed by the next.
+// when its packet came, so one that came late would else be passed by the next.
 type order [8]struct {
 	from netip.AddrPort
 	due  time.Duration
@@ -129,12 +129,14 @@ func (c *Conn) drain() {
 			continue
 		}
 		now, hold := c.network.now(), time.Duration(binary.BigEndian.Uint32(buf))*time.Microsecond
-		p := newPacket(buf[holdBytes:size], from, c.addr, senders.keep(from, now+hold))
+		var waited time.Duration
 		if stamped != nil {
-			waited := stamped.Waited()
-			p.waited = max(waited-hold, 0)
-			c.noteLateness(waited)
+			waited = stamped.Waited()
 		}
+		// The hold runs from when the kernel took the packet. On a real path, it would not have been there to read.
+		p := newPacket(buf[holdBytes:size], from, c.addr, senders.keep(from, now+max(hold-waited, 0)))
+		p.waited = max(waited-hold, 0)
+		c.noteLateness(p.waited)
 		if p.due <= now {
 			c.arrive(p)
 		} else {
