@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -145,7 +146,9 @@ func (r *Real) spawn(log string) (*child, error) {
 	}
 	defer theirOut.Close()
 	cmd := exec.Command(r.config.Command[0], r.config.Command[1:]...)
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=1") // one core, like the small machine that it stands for
+	if runtime.NumCPU() > 1 {
+		cmd.Env = append(os.Environ(), "GOMAXPROCS=1") // one core, like the small machine that it stands for
+	}
 	cmd.Stdin, cmd.Stdout = theirIn, theirOut
 	process, err := proc.StartLogged(cmd, log)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/larchain/tracewell/internal/base/background"
 	"github.com/larchain/tracewell/internal/base/slab"
 	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -18,7 +19,7 @@ import (
 )
 
 // parallelChecks is how many items a [Puller] replays at once. A replay takes
-// several times its item's size, and a peer has no more processors.
+// several times its item's size.
 const parallelChecks = 2
 
 // A BlobSource returns a blob from a node's disk. Any error counts as not having it.
@@ -67,9 +68,14 @@ func (p *Puller) Verify(it item.Item, stub history.Stub) (item.Verified, error) 
 	if err != nil {
 		return item.Verified{}, err
 	}
+	if it.Key.Kind == item.Locator { // a few hashes
+		return item.Verify(p.verifier, it.Key, header, it.Parts)
+	}
 	p.checking <- struct{}{}
 	defer func() { <-p.checking }()
-	return item.Verify(p.verifier, it.Key, header, it.Parts)
+	var v item.Verified
+	background.Run(func() { v, err = item.Verify(p.verifier, it.Key, header, it.Parts) })
+	return v, err
 }
 
 // A Source begins calls to one node.

@@ -6,15 +6,14 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/larchain/tracewell/internal/base/background"
 )
 
 // BeFrugal tunes the Go runtime, for good, for a process that is a guest on its
 // machine. GOMAXPROCS, GOGC and GOMEMLIMIT in the environment override it.
 func BeFrugal() {
-	// Each processor has caches of its own, and lets one more block be replayed at once.
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2))
-	}
+	background.Enable(os.Getenv("GOMAXPROCS") == "")
 	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
 		retune(tuning{})
 	}

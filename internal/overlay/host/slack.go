@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// The kernel may end a thread's sleep usualSlack late, which is finer than Go's own timers. A process that only
-// backfills gives it bulkSlack, which saves a twentieth of the processor time.
-const usualSlack, bulkSlack = 500 * time.Microsecond, 4 * time.Millisecond
+// The kernel may end a thread's sleep usualSlack late, which is the step of Go's own timers. With less, a timer wakes its thread twice,
+// since Go rounds the first wait down. A process that only backfills gives it bulkSlack, which saves a twentieth of the processor time.
+const usualSlack, bulkSlack = time.Millisecond, 4 * time.Millisecond
 
 var slackened sync.Once
 
