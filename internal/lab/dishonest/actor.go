@@ -98,7 +98,7 @@ func (a *Actor) wrap(honest transport.Handler) transport.Handler {
 	if distort == nil {
 		return honest
 	}
-	return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+	return a.withChanges(func(ctx context.Context, req transport.Request) transport.Response {
 		if lie := a.testify(req.Body); lie != nil {
 			return transport.Response{Body: lie}
 		}

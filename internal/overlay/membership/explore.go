@@ -118,7 +118,7 @@ func (m *Member) learn(home, s wire.Slice, contacts []hint.Entry, apply func(wir
 }
 
 // copySlice refreshes one slice.
-func (m *Member) copySlice(ctx context.Context, c routing.Caller, home, s wire.Slice) news {
+func (m *Member) copySlice(ctx context.Context, c routing.Caller, standard routing.Standard, home, s wire.Slice) news {
 	// The third source has answered a ping, in case all that the table has there is false.
 	sources := m.table.Sources(s, 2)
 	if live, ok := m.anyLive(transport.Contact{}); ok {
@@ -126,7 +126,7 @@ func (m *Member) copySlice(ctx context.Context, c routing.Caller, home, s wire.S
 	}
 	var disputed []transport.Contact
 	contacts, proof := routing.Copier{
-		Table: m.table, Caller: c, Standard: routing.ForMember,
+		Table: m.table, Caller: c, Standard: standard,
 		Sources: func(round int) []transport.Contact {
 			if round < 2 {
 				return sources
@@ -181,13 +181,13 @@ func (m *Member) copyAll(ctx context.Context, c routing.Caller) (sum news, postp
 	defer end()
 	start := func(s wire.Slice) {
 		copies.Go(func() {
-			brought := m.copySlice(ctx, c, home, s)
+			brought := m.copySlice(ctx, c, routing.ForMember, home, s)
 			mu.Lock()
 			defer mu.Unlock()
 			if sum.add(brought); brought.fresh > 0 && m.table.Len() < largeTable {
 				again.Go(func() {
 					for beat.Sleep(lasts, beat.Align(routing.ShortWait)) == nil {
-						m.copySlice(lasts, c, home, s)
+						m.copySlice(lasts, c, routing.ForMember, home, s)
 					}
 				})
 			}
@@ -230,7 +230,7 @@ func (m *Member) copyNext(ctx context.Context, c routing.Caller, turn uint64) (s
 		due = append(due, home)
 	}
 	for _, s := range due {
-		if brought := m.copySlice(ctx, c, home, s); brought.fresh > (brought.same+brought.changed)/2+4 {
+		if brought := m.copySlice(ctx, c, routing.ForUpkeep, home, s); brought.fresh > (brought.same+brought.changed)/2+4 {
 			surprising.fresh += brought.fresh
 		} else if brought.fresh+brought.changed > brought.same/2+4 {
 			surprising.changed += brought.changed

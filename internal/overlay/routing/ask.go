@@ -3,6 +3,7 @@ package routing
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -31,7 +32,11 @@ func askEntries(ctx context.Context, c Caller, to transport.Contact, ask transpo
 		return transport.Contact{}, nil, err
 	}
 	entries, err := wire.DecodeEntries(reply.Body)
-	return reply.From, slices.DeleteFunc(entries, func(e hint.Entry) bool { return !MayBelieve(to.Addr, e.Contact) }), err
+	return reply.From, believable(to, entries), err
+}
+
+func believable(source transport.Contact, entries []hint.Entry) []hint.Entry {
+	return slices.DeleteFunc(entries, func(e hint.Entry) bool { return !MayBelieve(source.Addr, e.Contact) })
 }
 
 // A Caller makes calls. *transport.Endpoint is one.
@@ -92,11 +97,29 @@ func AskSlice(ctx context.Context, c Caller, to transport.Contact, s wire.Slice)
 	if err != nil {
 		return nil, err
 	}
+	return sliceFrom(from, s, entries), nil
+}
+
+// AskChanges is [AskSlice] for a caller that holds some entries of the slice. The peer sends only the parts in which it differs.
+func AskChanges(ctx context.Context, c Caller, to transport.Contact, s wire.Slice, held []hint.Entry) ([]hint.Entry, error) {
+	q := wire.ChangesSince(s, held, rand.Uint32())
+	reply, err := c.Do(ctx, to, transport.Ask{Body: q.Encode(), Expect: min(400+2*len(held), 1100), Limit: maxContactsReply})
+	if err != nil {
+		return nil, err
+	}
+	entries, err := q.Apply(reply.Body, held)
+	if err != nil {
+		return nil, err
+	}
+	return sliceFrom(reply.From, s, believable(to, entries)), nil
+}
+
+func sliceFrom(from transport.Contact, s wire.Slice, entries []hint.Entry) []hint.Entry {
 	// A member names itself, at the address that it vouches for, which may not be the one that was called.
 	if !slices.ContainsFunc(entries, func(e hint.Entry) bool { return e.ID == from.ID }) {
 		entries = append(entries, hint.Entry{Contact: from})
 	}
 	entries = slices.DeleteFunc(entries, func(e hint.Entry) bool { return !s.Contains(e.ID) })
 	SortEntries(entries, 0)
-	return slices.CompactFunc(entries, func(a, b hint.Entry) bool { return a.Contact == b.Contact }), nil
+	return slices.CompactFunc(entries, func(a, b hint.Entry) bool { return a.Contact == b.Contact })
 }

@@ -101,8 +101,12 @@ func (k Copier) Copy(ctx context.Context, s wire.Slice) ([]hint.Entry, Proof) {
 			} else {
 				e.asked.copies++
 			}
+			var held []hint.Entry
+			if e.rounds < k.Standard.byChanges {
+				held = slices.Clone(e.believed) // the judge sorts that
+			}
 			calls.Go(func() {
-				a.opinion, a.err = k.question(ctx, source, s, a.sample)
+				a.opinion, a.err = k.question(ctx, source, s, held, a.sample)
 				select {
 				case answers <- a:
 				case <-ctx.Done():
@@ -148,11 +152,15 @@ func (k Copier) Copy(ctx context.Context, s wire.Slice) ([]hint.Entry, Proof) {
 	}
 }
 
-// question asks a peer for all of a slice, or for a sample from a random spot in it.
-func (k Copier) question(ctx context.Context, source transport.Contact, s wire.Slice, sample bool) (opinion, error) {
+// question asks a peer for all of a slice that is not held, or for a sample from a random spot in it.
+func (k Copier) question(ctx context.Context, source transport.Contact, s wire.Slice, held []hint.Entry, sample bool) (opinion, error) {
 	if !sample {
 		ctx, cancel := context.WithTimeout(ctx, k.Standard.timeout)
 		defer cancel()
+		if len(held) > 0 {
+			entries, err := AskChanges(ctx, k.Caller, source, s, held)
+			return whole(entries), err
+		}
 		entries, err := AskSlice(ctx, k.Caller, source, s)
 		return whole(entries), err
 	}

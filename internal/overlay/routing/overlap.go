@@ -43,7 +43,9 @@ func OverlapOf(a, b []hint.Entry) (o Overlap) {
 func Without(entries, others []hint.Entry, s wire.Slice) []hint.Entry {
 	SortEntries(others, 0)
 	return slices.DeleteFunc(slices.Clone(entries), func(e hint.Entry) bool {
-		_, found := slices.BinarySearchFunc(others, e, func(a, b hint.Entry) int { return compare(a.Contact, b.Contact, 0) })
+		_, found := slices.BinarySearchFunc(others, e, byContact)
 		return found || s.Contains(e.ID)
 	})
 }
+
+func byContact(a, b hint.Entry) int { return compare(a.Contact, b.Contact, 0) }

@@ -15,6 +15,8 @@ type Standard struct {
 	judge func(*evidence) ruling
 	// timeout bounds the wait for one copy.
 	timeout time.Duration
+	// byChanges is the number of rounds in which sources send only what differs from the table.
+	byChanges int
 }
 
 // A ruling is the best guess at a slice, and either that it is enough or what to ask for next.
@@ -26,14 +28,16 @@ type ruling struct {
 
 var (
 	// ForClient wants a copy that a sample from a second peer confirms.
-	ForClient = Standard{func(e *evidence) ruling { return judgeForClient(e, false) }, ListTimeout}
+	ForClient = Standard{func(e *evidence) ruling { return judgeForClient(e, false) }, ListTimeout, 0}
 	// ForRenewal is [ForClient], where the table has an earlier copy that can stand in for the sample.
-	ForRenewal = Standard{func(e *evidence) ruling { return judgeForClient(e, true) }, ListTimeout}
+	ForRenewal = Standard{func(e *evidence) ruling { return judgeForClient(e, true) }, ListTimeout, 0}
 
 	// ForMember wants a copy that keeps most of the table, and a second source for any hint that has changed.
-	ForMember = Standard{judgeForMember, ListTimeout}
+	ForMember = Standard{judgeForMember, ListTimeout, 0}
+	// ForUpkeep is [ForMember], where the table is nearly right.
+	ForUpkeep = Standard{judgeForMember, ListTimeout, memberCopies - 1}
 	// A survey waits longer, since it has two copies of every slice on its line at once.
-	forSurvey = Standard{judgeForSurvey, 3 * ListTimeout}
+	forSurvey = Standard{judgeForSurvey, 3 * ListTimeout, 0}
 )
 
 const (
@@ -128,16 +132,21 @@ func (e *evidence) outvote(entries []hint.Entry) []hint.Entry {
 	if len(e.copies) < 2 {
 		return entries
 	}
-	said := map[transport.Contact][]hint.Hint{}
-	for _, c := range slices.Concat(slices.Concat(e.copies...), e.believed) {
-		if c.Hint != (hint.Hint{}) {
-			said[c.Contact] = append(said[c.Contact], c.Hint)
-		}
+	voters := append(slices.Clone(e.copies), e.believed)
+	for _, voter := range voters {
+		SortEntries(voter, 0)
 	}
+	var said []hint.Hint
 	for i, c := range entries {
+		said = said[:0]
+		for _, voter := range voters {
+			if at, found := slices.BinarySearchFunc(voter, c, byContact); found && voter[at].Hint != (hint.Hint{}) {
+				said = append(said, voter[at].Hint)
+			}
+		}
 		most := 0
-		for _, h := range said[c.Contact] {
-			if votes := count(said[c.Contact], h.Agrees); votes > most {
+		for _, h := range said {
+			if votes := count(said, h.Agrees); votes > most {
 				entries[i].Hint, most = h, votes
 			}
 		}

@@ -179,7 +179,7 @@ func (t *Table) EntriesIn(s wire.Slice) []hint.Entry {
 	for _, packed := range t.buckets[bucketOf(s.Prefix) : bucketOf(s.Last())+1] {
 		size += packed.len()
 	}
-	found := make([]hint.Entry, 0, size>>max(0, s.Bits-bucketBits))
+	found := make([]hint.Entry, 0, size>>max(0, s.Bits-bucketBits)+1) // with room for the owner's
 	for b := bucketOf(s.Prefix); b <= bucketOf(s.Last()); b++ {
 		for r := range t.buckets[b].records() {
 			if s.Contains(r.id(b)) {

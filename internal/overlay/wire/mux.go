@@ -21,6 +21,7 @@ const (
 	TypeBlobs   Type = 0x05
 	TypePass    Type = 0x06
 	TypeKeep    Type = 0x07
+	TypeChanges Type = 0x09
 	TypeCertify Type = 0x10
 )
 
