@@ -1,5 +1,5 @@
-// Command gatewaycpu measures the uncached traces a second that one core of a gateway gives,
-// and compares every answer with the archive node's.
+// Command gatewaycpu measures the uncached traces a second that one core of a gateway gives, and the
+// processor time that each costs the peers. It compares every answer with the archive node's.
 //
 //	go run ./gatewaycpu old new                     # two builds in turns, each on a devnet of its own
 //	go run ./gatewaycpu old@/tmp/net new@/tmp/net   # on one that runs already, and whose chain has stopped
@@ -62,7 +62,7 @@ func run(ctx context.Context, programs []string) error {
 	defer os.RemoveAll(dir)
 	var net manifest // all have the same chain
 	var settled time.Time
-	roots := make([]string, len(programs))
+	nets := make([]manifest, len(programs))
 	for i, arg := range programs {
 		program, folder, runs := strings.Cut(arg, "@")
 		if !runs {
@@ -76,7 +76,7 @@ func run(ctx context.Context, programs []string) error {
 		if net, err = awaitManifest(folder); err != nil {
 			return err
 		}
-		if roots[i] = net.Root; !runs {
+		if nets[i] = net; !runs {
 			settled = time.Now().Add(*settle)
 		}
 	}
@@ -84,10 +84,11 @@ func run(ctx context.Context, programs []string) error {
 	gateways := make([]*gateway, len(programs))
 	for i, arg := range programs {
 		program, _, _ := strings.Cut(arg, "@")
-		if gateways[i], err = startGateway(ctx, program, roots[i], filepath.Join(dir, fmt.Sprint("state", i))); err != nil {
+		if gateways[i], err = startGateway(ctx, program, nets[i].Root, filepath.Join(dir, fmt.Sprint("state", i))); err != nil {
 			return err
 		}
 		defer stop(gateways[i].Cmd)
+		gateways[i].peers = nets[i].Peers
 	}
 	random := rand.New(rand.NewPCG(*seed, 0))
 	order := random.Perm(*blocks)
@@ -106,8 +107,8 @@ func run(ctx context.Context, programs []string) error {
 		}
 	}
 	for _, g := range gateways {
-		fmt.Printf("%s: %d right answers, %d µs of CPU each, %.0f traces/core-s\n",
-			g.Path, g.traces, g.cpu.Microseconds()/int64(g.traces), float64(g.traces)/g.cpu.Seconds())
+		fmt.Printf("%s: %d right answers, %d µs of CPU each, %.0f traces/core-s; peers %d µs each\n",
+			g.Path, g.traces, g.cpu.Microseconds()/int64(g.traces), float64(g.traces)/g.cpu.Seconds(), g.peersCPU.Microseconds()/int64(g.traces))
 	}
 	return nil
 }
@@ -119,8 +120,25 @@ func stop(cmd *exec.Cmd) {
 }
 
 type manifest struct {
-	Root    string `json:"root"`
-	Archive string `json:"archive_rpc"`
+	Root    string    `json:"root"`
+	Archive string    `json:"archive_rpc"`
+	Peers   []process `json:"peers"`
+}
+
+type process struct {
+	PID int `json:"pid"`
+}
+
+// cpuOf returns the processor time that some processes have used.
+func cpuOf(processes ...process) (sum time.Duration, err error) {
+	for _, p := range processes {
+		var used unix.Timespec
+		if err := unix.ClockGettime(int32(^p.PID<<3|2), &used); err != nil { // as clock_getcpuclockid names it
+			return 0, err
+		}
+		sum += time.Duration(used.Nano())
+	}
+	return sum, nil
 }
 
 func awaitManifest(dir string) (m manifest, err error) {
@@ -180,6 +198,8 @@ type gateway struct {
 	url         string
 	traces      int
 	cpu, warmup time.Duration
+	peers       []process
+	peersCPU    time.Duration // during its turns
 }
 
 func startGateway(ctx context.Context, program, root, state string) (*gateway, error) {
@@ -195,6 +215,10 @@ func startGateway(ctx context.Context, program, root, state string) (*gateway, e
 
 // ask checks the gateway's answers to some traces.
 func (g *gateway) ask(ctx context.Context, traces []trace, callers int, counted bool) error {
+	peersBefore, err := cpuOf(g.peers...)
+	if err != nil {
+		return err
+	}
 	var group errgroup.Group
 	group.SetLimit(callers)
 	for _, t := range traces {
@@ -210,12 +234,13 @@ func (g *gateway) ask(ctx context.Context, traces []trace, callers int, counted 
 		return err
 	}
 	// All of the process's time counts, also what it spends between its turns.
-	var now unix.Timespec
-	if err := unix.ClockGettime(int32(^g.Process.Pid<<3|2), &now); err != nil { // as clock_getcpuclockid names it
+	own, err := cpuOf(process{g.Process.Pid})
+	peers, peersErr := cpuOf(g.peers...)
+	if err := errors.Join(err, peersErr); err != nil {
 		return err
 	}
-	if g.cpu = time.Duration(now.Nano()) - g.warmup; counted {
-		g.traces += len(traces)
+	if g.cpu = own - g.warmup; counted {
+		g.traces, g.peersCPU = g.traces+len(traces), g.peersCPU+peers-peersBefore
 	} else {
 		g.warmup += g.cpu
 	}
