@@ -223,7 +223,7 @@ func TestClogStallsBridgesAndPullsWithoutEnd(t *testing.T) {
 			t.Errorf("an offer ended with %v", err)
 		}
 		reply, _ := call(holdings.SummaryRequest{}.Append(nil))
-		if s, err := holdings.ParseSummary(reply, shardBits); err != nil || !s.Claims[0].Filling {
+		if s, err := holdings.ParseSummary(reply, shardBits); err != nil || !s.Filling {
 			t.Fatalf("its summary is %+v: %v", s, err)
 		}
 		time.Sleep(3 * time.Second)

@@ -38,10 +38,7 @@ func (a *Actor) clog(ctx context.Context, x exchange) []byte {
 		a.puller.meet(x.req.From)
 		return a.restated(x, func(s *holdings.Summary) {
 			a.overclaim(x.req.Body, s)
-			s.Fresh = blockset.Set{store.All}
-			for i := range s.Claims {
-				s.Claims[i].Filling = true
-			}
+			s.Fresh, s.Filling = blockset.Set{store.All}, true
 		})
 	}
 	return x.resp.Body

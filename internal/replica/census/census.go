@@ -108,6 +108,7 @@ type member struct {
 	remote  holdings.Remote
 	claims  []holdings.Claim
 	fresh   blockset.Set
+	filling bool
 	spare   int64
 	sound   bool
 	unheard bool
@@ -222,7 +223,8 @@ func (t inquiry) question(ctx context.Context, c transport.Contact, size uint64)
 	for range 2 {
 		summary, err := t.summary(ctx, m.remote, size)
 		if err == nil {
-			m.claims, m.fresh, m.spare, err = summary.Claims, summary.Fresh, summary.Spare, t.audit(ctx, m.remote, summary.Audited(), size)
+			m.claims, m.fresh, m.filling, m.spare = summary.Claims, summary.Fresh, summary.Filling, summary.Spare
+			err = t.audit(ctx, m.remote, summary.Audited(), size)
 		}
 		if m.sheds = errors.Is(err, audit.ErrShed); m.sheds {
 			err = nil

@@ -49,8 +49,9 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 		} else if m.unconfirmed {
 			c.Unconfirmed++
 		}
+		c.Loading = c.Loading || m.filling
 		for _, claim := range m.claims {
-			if c.Loading = c.Loading || claim.Filling; claim.Contents.Count() > 0 {
+			if claim.Contents.Count() > 0 {
 				shards[claim.Shard] = append(shards[claim.Shard], copyOf{
 					m.remote, claim.Contents, claim.Positions[0], t.freshIn(claim.Shard, m.fresh), claim.Mirror, claim.Surplus, m.sheds || m.hidden, m.unconfirmed,
 				})

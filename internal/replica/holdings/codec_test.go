@@ -13,10 +13,10 @@ import (
 )
 
 var (
-	sampleSummary = &Summary{LogSize: 1000, Newer: true, Doubts: true, Spare: 1 << 30, Suspects: []transport.ID{7}, Fresh: blockset.Set{{From: 4, To: 90}}, Claims: []Claim{
-		{Shard: 0, Surplus: true, Contents: Contents{{Count: 3, Bytes: 450_000, Digest: 9}, {}}, InFlight: Contents{{Count: 1, Digest: 4}, {}}},
+	sampleSummary = &Summary{LogSize: 1000, Newer: true, Doubts: true, Filling: true, Spare: 1 << 30, Suspects: []transport.ID{7}, Fresh: blockset.Set{{From: 4, To: 90}}, Claims: []Claim{
+		{Shard: 0, Surplus: true, Contents: Contents{{Count: 3, Bytes: 450_000, Digest: 9}, {}}},
 		{Shard: 9, Contents: Contents{{Count: 5, Bytes: 1, Digest: 2}}, Positions: Positions{{{From: 0, To: 4}, {From: 7, To: 8}}}},
-		{Shard: 200, Filling: true},
+		{Shard: 200},
 	}}
 	samplePull = Pull{
 		Mirror: true, Grain: 8,
@@ -46,9 +46,6 @@ func TestTheLargestRequestsFitADatagram(t *testing.T) {
 		nudge.Shards = append(nudge.Shards, item.MaxShard)
 	}
 	summary := SummaryRequest{Below: math.MaxUint64, Limit: MaxClaims, Near: item.MaxShard}
-	for i := range uint64(maxFresh) { // over a chain of 2^32 blocks
-		summary.Fresh = append(summary.Fresh, store.Range{From: (2*i + 1) << 24, To: (2*i + 2) << 24})
-	}
 	for _, request := range [][]byte{pull.Append(nil), nudge.Append(nil), summary.Append(nil)} {
 		if len(request) > transport.MaxRequest {
 			t.Errorf("a request of type %#x takes %d bytes", request[0], len(request))
@@ -81,7 +78,7 @@ func sameAgain(t *testing.T, in []byte, err error, encode func([]byte) []byte) {
 }
 
 func FuzzRequests(f *testing.F) {
-	f.Add(SummaryRequest{Below: 500, Limit: 9, Near: 3, Fresh: sampleSummary.Fresh}.Append(nil))
+	f.Add(SummaryRequest{Below: 500, Limit: 9, Near: 3}.Append(nil))
 	f.Add(SummaryRequest{Below: 500, Near: 3, Grain: 2, Positions: true}.Append(nil))
 	f.Add(Nudge{From: 1, Shards: []item.Shard{3, 900}}.Append(nil))
 	f.Add(samplePull.Append(nil))

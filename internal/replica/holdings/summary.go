@@ -18,7 +18,7 @@ const (
 	MaxSuspects = 8
 	// MaxClaims bounds [SummaryRequest.Limit].
 	MaxClaims = 1 << 16
-	// maxFresh bounds the ranges of fresh blocks. It is one for each of many bridges, and fits a request.
+	// maxFresh bounds the ranges of [Summary.Fresh].
 	maxFresh = 128
 )
 
@@ -31,8 +31,6 @@ type SummaryRequest struct {
 	// those whose shards are nearest to Near.
 	Limit int
 	Near  item.Shard
-	// Fresh holds the blocks that are fresh at the asker: see [Arrivals].
-	Fresh blockset.Set
 	Grain item.Grain
 	// Positions asks for [Claim.Positions].
 	Positions bool
@@ -70,7 +68,7 @@ func (q SummaryRequest) Select(shards []item.Shard) []item.Shard {
 // Append appends the request, with its type.
 func (q SummaryRequest) Append(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, byte(TypeSummary)), q.Below)
-	b = appendBlocks(binary.AppendUvarint(binary.AppendUvarint(b, uint64(q.Limit)), uint64(q.Near)), q.Fresh)
+	b = appendBlocks(binary.AppendUvarint(binary.AppendUvarint(b, uint64(q.Limit)), uint64(q.Near)), nil)
 	if q.Positions {
 		return append(b, positionsFlag|byte(q.Grain))
 	}
@@ -80,7 +78,8 @@ func (q SummaryRequest) Append(b []byte) []byte {
 // ParseSummaryRequest reads what [SummaryRequest.Append] wrote.
 func ParseSummaryRequest(body []byte) (SummaryRequest, error) {
 	r := wire.OpenRequest(body, TypeSummary)
-	q := SummaryRequest{Below: r.Uvarint(), Limit: r.Int(MaxClaims), Near: readShard(r), Fresh: readBlocks(r, maxFresh)}
+	q := SummaryRequest{Below: r.Uvarint(), Limit: r.Int(MaxClaims), Near: readShard(r)}
+	readBlocks(r, maxFresh) // unused
 	if r.Len() == 1 && body[len(body)-1] >= positionsFlag {
 		q.Positions, q.Grain = true, checkGrain(r, item.Grain(r.Byte()-positionsFlag), q.Near)
 	} else {
@@ -96,13 +95,9 @@ type Claim struct {
 	// fetch what it lacks, and drops the rest when others have it.
 	Surplus bool
 	// Mirror says that it is surplus which the peer keeps current, for speed. It counts as no copy.
-	Mirror bool
-	// Filling says that a bridge has lately written such blocks as the tallies cover.
-	Filling  bool
+	Mirror   bool
 	Contents Contents
-	// InFlight is the part of Contents that has just arrived in blocks that are fresh here or at the asker. It has no sizes.
-	InFlight Contents
-	// Positions are those of Contents, if they were asked for and the shard is not filling.
+	// Positions are those of Contents, if they were asked for and the peer is not filling.
 	Positions Positions
 }
 
@@ -113,6 +108,10 @@ func (c Claim) IsMirror() bool { return c.Mirror && c.Contents.Count() > 0 }
 type Summary struct {
 	// LogSize is the number of blocks that the peer can prove.
 	LogSize uint64
+	// Fresh has the newest blocks, which bridges may still be placing.
+	Fresh blockset.Set
+	// Filling says that a [Backfill] is writing to it.
+	Filling bool
 	// Newer says that it has items in these shards which the tallies leave out.
 	Newer bool
 	// Doubts says that it does not count the asker's copies, so the asker should not pull from it.
@@ -122,8 +121,6 @@ type Summary struct {
 	// Suspects have lately failed its audits. That is a reason to audit them,
 	// and no more.
 	Suspects []transport.ID
-	// Fresh holds the blocks that are fresh at this peer: see [Arrivals].
-	Fresh blockset.Set
 	// Claims are in order of shard.
 	Claims []Claim
 }
@@ -154,24 +151,24 @@ func (s *Summary) Audited() []Claim {
 
 // Same reports whether another summary, which may be nil, says the same of its peer's holdings.
 func (s *Summary) Same(t *Summary) bool {
-	return t != nil && s.Newer == t.Newer && s.Doubts == t.Doubts && s.Spare == t.Spare &&
+	return t != nil && s.Newer == t.Newer && s.Filling == t.Filling && s.Doubts == t.Doubts && s.Spare == t.Spare &&
 		slices.Equal(s.Suspects, t.Suspects) && slices.EqualFunc(s.Claims, t.Claims, Claim.same)
 }
 
 // same leaves out what the positions are, which the digests stand for.
 func (c Claim) same(d Claim) bool {
-	return c.Shard == d.Shard && c.flags() == d.flags() && c.Contents == d.Contents && c.InFlight == d.InFlight
+	return c.Shard == d.Shard && c.flags(false) == d.flags(false) && c.Contents == d.Contents
 }
 
-func (c Claim) flags() byte {
-	return flags(c.Surplus, c.Filling, c.Mirror, c.InFlight.Count() > 0, c.Positions.runs() > 0)
+func (c Claim) flags(filling bool) byte {
+	return flags(c.Surplus, filling, c.Mirror, false, c.Positions.runs() > 0)
 }
 
-// AddPositions completes the answer to a request, as far as a reply has room. It comes after [Arrivals.Mark].
+// AddPositions completes the answer to a request, as far as a reply has room.
 func (s *Summary) AddPositions(q SummaryRequest, of func(Claim) Positions) {
 	room := q.maxRuns()
 	for i, c := range s.Claims {
-		if room == 0 || c.Filling {
+		if room == 0 || s.Filling {
 			continue
 		}
 		if at := of(c); at.runs() <= room {
@@ -205,10 +202,8 @@ func (s *Summary) Append(b []byte) []byte {
 	b = binary.AppendUvarint(appendBlocks(b, s.Fresh), uint64(len(s.Claims)))
 	var next item.Shard
 	for _, c := range s.Claims {
-		b = append(binary.AppendUvarint(b, uint64(c.Shard-next)), c.flags())
-		if b = c.Contents.append(b); c.InFlight.Count() > 0 {
-			b = c.InFlight.append(b)
-		}
+		b = append(binary.AppendUvarint(b, uint64(c.Shard-next)), c.flags(s.Filling))
+		b = c.Contents.append(b)
 		if c.Positions.runs() > 0 {
 			b = c.Positions.append(b)
 		}
@@ -234,14 +229,13 @@ func ParseSummary(body []byte, sharding item.Sharding) (*Summary, error) {
 		if c.Shard = next + readShard(r); uint32(c.Shard) >= sharding.Count() {
 			r.Fail("no such shard")
 		}
-		var inFlight, positions bool
-		if readFlags(r, &c.Surplus, &c.Filling, &c.Mirror, &inFlight, &positions); c.Mirror && !c.Surplus {
+		var filling, unused, positions bool
+		if readFlags(r, &c.Surplus, &filling, &c.Mirror, &unused, &positions); c.Mirror && !c.Surplus {
 			r.Fail("a mirror that is not surplus")
 		}
-		if c.Contents = readContents(r); inFlight {
-			if c.InFlight = readContents(r); c.InFlight.Count() == 0 || c.Contents.Fewer(c.InFlight) {
-				r.Fail("what is in flight is no part of the claim")
-			}
+		c.Contents, s.Filling = readContents(r), s.Filling || filling
+		if unused {
+			readContents(r)
 		}
 		if positions {
 			c.Positions = readPositions(r, c.Contents)

@@ -63,7 +63,7 @@ func (r *Repairer) Serve(_ context.Context, req transport.Request) transport.Res
 }
 
 func (b *rebuilder) takesUp(a holdings.Appeal) bool {
-	if a.Block == 0 || a.Block >= b.horizon() || uint32(a.Shard) >= b.cfg.Sharding.Count() || !b.watchful() || b.cfg.Store.Writable(1) != nil {
+	if a.Block == 0 || a.Block >= b.service.horizon() || uint32(a.Shard) >= b.cfg.Sharding.Count() || !b.watchful() || b.cfg.Store.Writable(1) != nil {
 		return false
 	}
 	b.mu.Lock()

@@ -96,14 +96,9 @@ func (r worker) remote(peer transport.Contact) holdings.Remote {
 }
 
 func (r worker) poll(ctx context.Context, j *planner.Poll) (result planner.Result, err error) {
-	var arrivals holdings.Arrivals
-	r.service.withArrivals(func(a *holdings.Arrivals) { arrivals = *a })
-	q, now := j.Request, time.Now()
-	q.Fresh = arrivals.Fresh(now, q.Below)
 	ctx, cancel := context.WithTimeout(ctx, longestPoll)
 	defer cancel()
-	if result.Summary, err = r.remote(j.Peer).Summary(ctx, q); err == nil {
-		result.Baselines, result.Fresh = arrivals.Baselines(now, q, result.Summary), len(q.Fresh) > 0
+	if result.Summary, err = r.remote(j.Peer).Summary(ctx, j.Request); err == nil {
 		r.cfg.HeardOfLog(j.Peer, result.Summary.LogSize)
 	}
 	return result, err

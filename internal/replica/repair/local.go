@@ -2,12 +2,12 @@ package repair
 
 import (
 	"cmp"
-	"hash/maphash"
 	"math"
 	"net/netip"
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/membership"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -52,6 +52,9 @@ func (r *Repairer) local() (planner.Local, time.Time) {
 	if moved := r.moveHorizon(); moved || !in.complete || in.version != st.Version() || in.grain != grain {
 		in.version, in.grain = st.Version(), grain
 		in.held, in.complete = takeStock(st.At(grain), in.held[:0], in.below)
+		if in.complete {
+			r.service.stock.Store(&stock{in.version, planner.Local{Below: in.below, Grain: grain, Held: slices.Clone(in.held)}})
+		}
 	}
 	stats := st.Stats()
 	local := planner.Local{
@@ -62,7 +65,7 @@ func (r *Repairer) local() (planner.Local, time.Time) {
 	}
 	stale := r.service.describe(&local, r.overlay.clock)
 	for i, h := range local.Held {
-		if local.Held[i].Positions = (holdings.Positions{}); !h.Filling {
+		if local.Held[i].Positions = (holdings.Positions{}); !local.Filling {
 			local.Held[i].Positions = r.service.positions.of(st, grain, h.Shard, in.below, h.Settled)
 		}
 	}
@@ -125,8 +128,6 @@ type overlay struct {
 	live    map[transport.Contact]planner.Presence
 }
 
-var statusSeed = maphash.MakeSeed()
-
 func (o *overlay) Nearest(point uint64, n int) []transport.Contact {
 	return routing.Contacts(o.Walk(point, n))
 }
@@ -140,7 +141,7 @@ func (o *overlay) refresh() {
 	o.live = map[transport.Contact]planner.Presence{}
 	for i, peers := range [...][]membership.Neighbour{o.member.Guests(), o.member.Neighbours()} {
 		for _, n := range peers {
-			o.live[n.Contact] = planner.Presence{Live: true, Hidden: i == 0, Status: maphash.Bytes(statusSeed, n.Status)}
+			o.live[n.Contact] = planner.Presence{Live: true, Hidden: i == 0, Status: codec.NewReader(n.Status).Uint64()}
 		}
 	}
 }

@@ -104,7 +104,7 @@ func (b *rebuilder) check(ctx context.Context, block uint64, covered bool, locat
 
 // watchful reports whether a locator that nobody delivers is the peer's to rebuild. In a backfill it may be on its way.
 func (b *rebuilder) watchful() bool {
-	return b.oriented() && !b.service.Backfilling() && !b.service.Stats().Retiring && b.cfg.Member.Reach() != wire.Unreachable
+	return b.oriented() && !b.service.Backfilling() && !b.service.posted().Loading && !b.service.Stats().Retiring && b.cfg.Member.Reach() != wire.Unreachable
 }
 
 // confirms waits out the grace, and reports whether a locator that nobody has delivered was lost. If its region has denied it,

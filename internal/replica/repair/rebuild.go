@@ -129,18 +129,12 @@ func (b *rebuilder) pay(ctx context.Context) {
 
 // oriented reports whether the peer knows the chain and the network, so that it can tell which locators are its concern.
 func (b *rebuilder) oriented() bool {
-	return b.horizon() > 1 && b.cfg.Member.CaughtUp() && !b.service.Stats().CutOff && !b.cfg.Member.Overloaded()
-}
-
-func (b *rebuilder) horizon() uint64 {
-	b.service.mu.Lock()
-	defer b.service.mu.Unlock()
-	return b.service.below
+	return b.service.horizon() > 1 && b.cfg.Member.CaughtUp() && !b.service.Stats().CutOff && !b.cfg.Member.Overloaded()
 }
 
 // owe begins a pass at a block that lacks locators. So one that follows a dead peer's first does what that has left.
 func (b *rebuilder) owe(first uint64, shards ...item.Shard) {
-	likely, below := b.likelyStored(), b.horizon()
+	likely, below := b.likelyStored(), b.service.horizon()
 	b.cfg.Logger.Warn("rebuilding a shard of locators from the blocks", "shards", shards)
 	b.update(func() {
 		b.debt.oweAll(below, likely, first, shards)

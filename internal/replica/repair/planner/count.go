@@ -10,7 +10,7 @@ import (
 )
 
 // Copies are counted for each item, and a shard has as many as its rarest item. That needs the positions
-// that each holder has. Locators have no list, and nobody gives positions while a bridge fills a shard.
+// that each holder has. Locators have no list, and nobody gives positions while a bridge fills it.
 // Those items are compared by their counts, with slack for tallies that were taken a little apart in time.
 
 // A target is all that a shard is taken to contain.
@@ -107,7 +107,7 @@ func (c *coverage) hosts(of *target) int {
 // credits reports whether the items that a partner claims, and this peer lacks, are taken to exist. They are until they have
 // been asked for and have not come. A peer that is not about to ask goes by its own copy, which nobody can inflate.
 func (p *Planner) credits(s *shard, t *candidate) bool {
-	asks := (p.pulls(s) && p.now >= p.settledAt || s.invitedUntil > p.now) && !s.leftToBridge && !t.summary.Doubts
+	asks := (p.pulls(s) && p.now >= p.settledAt || s.invitedUntil > p.now) && !p.leavesToLoad(s, t) && !t.summary.Doubts
 	return asks && t.promising() && !p.hasAbsorbed(t)
 }
 
@@ -197,6 +197,13 @@ func (m *measures) grade(has *holdings.Contents, at *holdings.Positions) grade {
 
 // weigh works out how large a shard is, and who has it.
 func (p *Planner) weigh(s *shard) {
+	s.awaited, s.lostAt = 0, 0
+	for _, t := range s.candidates {
+		if t.liveness == silent && t.placed {
+			p.await(s, t)
+		}
+	}
+	p.weighBackfill(s)
 	m := p.measure(s)
 	var copies, likely, reported coverage
 	var kept hostSet
@@ -211,11 +218,7 @@ func (p *Planner) weigh(s *shard) {
 			kept.add(p.host)
 		}
 	}
-	s.awaited, s.lostAt = 0, 0
 	for _, t := range s.candidates {
-		if t.liveness == silent && t.placed {
-			p.await(s, t)
-		}
 		if t.claim == nil {
 			t.whole, t.complete = false, false
 			continue
@@ -229,6 +232,9 @@ func (p *Planner) weigh(s *shard) {
 			theirs.known, theirs.claimed = entire, entire
 		}
 		t.complete, t.whole = theirs.known == entire && (s.mostHere || theirs.most), theirs.place || t.whole && !t.current
+		if p.keepsUpWithLoad(s, t) {
+			t.whole, theirs.known, theirs.claimed = true, entire, entire
+		}
 		if t.liveness != live || t.hidden || p.bars(t) || s.near.crowds.Has(s.distance(t.partner)) {
 			continue
 		}
@@ -248,7 +254,7 @@ func (p *Planner) weigh(s *shard) {
 		}
 	}
 	s.copies, s.kept, s.likely, s.reported = copies.hosts(&m.known), kept.len, likely.hosts(&m.claimed), reported.hosts(&m.known)
-	p.weighBackfill(s)
+	p.markNeeded(s)
 }
 
 // A lastWhole is the last plan in which a copy was whole, and what it had then.

@@ -53,7 +53,7 @@ func (p *Planner) regroup(grain item.Grain) {
 		}
 	}
 	for _, q := range p.partners {
-		q.summary, q.baselines, q.expected = nil, nil, nil
+		q.summary, q.expected = nil, nil
 	}
 	p.mirrors.chosen, p.mirrors.lookedAt = nil, 0
 }

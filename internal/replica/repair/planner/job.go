@@ -42,11 +42,8 @@ const (
 // A Result is what a job has found.
 type Result struct {
 	Outcome Outcome
-	// Summary is the answer to a [Poll], and Baselines are its [holdings.Arrivals.Baselines].
-	Summary   *holdings.Summary
-	Baselines []holdings.Contents
-	// Fresh says that blocks were fresh at this peer when it asked.
-	Fresh bool
+	// Summary is the answer to a [Poll].
+	Summary *holdings.Summary
 	// Items counts those that a [Sync] has stored, whatever its outcome.
 	Items int
 	// Verdicts are of the holders that a [Proof] or a [Release] has asked. Its own outcome is Done only if all of theirs are.

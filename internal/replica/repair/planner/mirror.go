@@ -63,12 +63,11 @@ func (p *Planner) observeMirrors() {
 	}
 	m := &p.mirrors
 	var owned, count int64
-	m.pressed = p.local.Strained
+	m.pressed = p.local.Strained || p.local.Filling
 	for _, s := range p.shards {
 		if s.choice = nil; s.state.Owns() {
 			owned, count = owned+s.size, count+1
 		}
-		m.pressed = m.pressed || s.held.Filling
 		p.observeReceipts(s)
 	}
 	m.size, m.missing = owned/max(count, 1), 0
@@ -101,7 +100,7 @@ func (p *Planner) observeMirrors() {
 // observeReceipts notes that a bridge may have counted a copy. Surplus grows only by a bridge's writes.
 func (p *Planner) observeReceipts(s *shard) {
 	items := s.held.All.Count()
-	if s.held.Counted || s.held.Filling || items > s.items && p.round > 1 && s.state != custody.Mirror {
+	if s.held.Counted || items > s.items && p.round > 1 && s.state != custody.Mirror {
 		p.apply(s, custody.Receipted)
 	}
 	if s.items = items; items == 0 {
@@ -112,7 +111,7 @@ func (p *Planner) observeReceipts(s *shard) {
 // wantMirror makes a mirror of surplus. A copy that may have been counted waits until eight owners have all of it.
 func (p *Planner) wantMirror(s *shard) {
 	lacks := func(t *candidate) bool { return t.has.Fewer(s.held.All) }
-	if s.held.All.Count() == 0 || s.redundant && !s.held.Filling && !slices.ContainsFunc(s.places, lacks) {
+	if s.held.All.Count() == 0 || s.redundant && !p.local.Filling && !slices.ContainsFunc(s.places, lacks) {
 		p.apply(s, custody.Covered)
 	}
 	p.apply(s, custody.MirrorWanted)
@@ -124,7 +123,7 @@ func (p *Planner) isOwnedNearby(id item.Shard) bool {
 			return false
 		}
 		claim, _ := q.summary.Claim(id)
-		return claim.Contents.Count() > 0 && !claim.Surplus && !claim.Filling
+		return claim.Contents.Count() > 0 && !claim.Surplus && !q.filling
 	})
 }
 
@@ -181,7 +180,8 @@ func (p *Planner) pulls(s *shard) bool {
 	if s.state != custody.Mirror {
 		return s.state.Owns()
 	}
-	loaded := !s.filling || slices.ContainsFunc(s.sources, func(t *candidate) bool { return t.counts() && !t.claim.Filling })
+	filling := func(t *candidate) bool { return t.claim != nil && t.filling && t.record.Sound() }
+	loaded := !slices.ContainsFunc(s.candidates, filling) || slices.ContainsFunc(s.sources, func(t *candidate) bool { return t.counts() && !t.filling })
 	return loaded && (s.mostHere || s.choice != nil && p.isLasting(s.choice))
 }
 

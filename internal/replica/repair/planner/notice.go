@@ -37,6 +37,8 @@ type Notice struct {
 	// Settled says that it has most of three quarters of the shards that it owns, so clients may count on it.
 	// One that owns none is settled if it has room, as all are before a network is loaded.
 	Settled bool
+	// Loading says that bridges are loading the network, so what is missing may be on its way.
+	Loading bool
 	// Level says which mirrors it offers.
 	Level hint.Level
 	// Status changes whenever the peer's summary does, and never to an earlier value.
@@ -144,7 +146,7 @@ func (p *Planner) newUntil(s *shard) Time {
 
 // announce fills in the notice, but for its spare room.
 func (p *Planner) announce() {
-	n := Notice{Grain: p.grain, Shards: make([]Standing, 0, len(p.shards)), Spare: p.ready.Notice.Spare, Accepts: ^uint64(0), Counts: p.counts}
+	n := Notice{Grain: p.grain, Loading: p.loading, Shards: make([]Standing, 0, len(p.shards)), Spare: p.ready.Notice.Spare, Accepts: ^uint64(0), Counts: p.counts}
 	c, far, whole := &n.Counts, 0, 0
 	var fewest *shard
 	count := func(s *shard) {
@@ -208,6 +210,6 @@ func (p *Planner) announce() {
 			q.failed, q.passed, p.ready.Passed = false, true, append(p.ready.Passed, q.Contact)
 		}
 	}
-	n.Settled, n.Status = (c.Shards > 0 || n.Spare > 0) && 4*whole >= 3*c.Shards, p.status.follow(p.digest(&n))
+	n.Settled, n.Status = (c.Shards > 0 || n.Spare > 0) && 4*whole >= 3*c.Shards, p.status.follow(p.digests(&n))
 	p.ready.Notice = n
 }

@@ -31,8 +31,11 @@ type nudging struct {
 	// nudges counts those since it last needed none, and the next waits for nextNudge.
 	nudges    int
 	nextNudge Time
-	// told is what this peer held at the last one that was answered.
-	told holdings.Contents
+	// told is what this peer held at the last one that was answered, at toldAt.
+	told   holdings.Contents
+	toldAt Time
+	// nudgedUsAt is when it last nudged this peer.
+	nudgedUsAt Time
 }
 
 // Nudged tells the planner of a nudge that has come from a proved address.
@@ -70,6 +73,10 @@ func (p *Planner) Nudged(now Time, from transport.Contact, shards []item.Shard) 
 			}
 		}
 		s := p.shard(id)
+		s.candidate(q).nudgedUsAt = now
+		if !s.state.Owns() {
+			s.recruitedAt = now
+		}
 		s.inviter, s.invitedUntil, s.consideredUntil = q, q.nudgerUntil, q.nudgerUntil
 	}
 }
@@ -95,6 +102,10 @@ func (p *Planner) planNudges() {
 	}
 	for _, s := range p.shards {
 		for _, t := range s.candidates {
+			// Owners do not watch a holder of surplus. Once they know of it, they can pull from it after a death.
+			if s.leftToBridge && !s.state.Owns() && t.asked == p.round && t.owns() && t.liveness == live && p.now.Sub(t.nudgedAt) >= lease {
+				p.beginNudge(t.partner)
+			}
 			if t.asked != p.round || !p.believed(t.partner) || !p.needsNudge(s, t) {
 				t.nudges, t.nextNudge = 0, 0
 				continue
@@ -103,16 +114,6 @@ func (p *Planner) planNudges() {
 				t.nextNudge = p.now
 			}
 			due := t.nextNudge
-			switch {
-			case t.nudges > 0, !s.leftToBridge, s.inherits(t):
-			case s.cameTooLate(t) && !p.busy:
-				due = due.Add(urgentPatience)
-			default:
-				// Owners do not watch a holder of surplus. Once they know of it, they can pull from it after a death.
-				if due = max(due, t.gapSince).Add(p.bridgeLag()); !s.state.Owns() && t.owns() && p.now.Sub(t.nudgedAt) >= lease {
-					p.beginNudge(t.partner)
-				}
-			}
 			if t.nudge == nil {
 				due = max(due, t.nudgedAt.Add(step))
 			}
@@ -133,11 +134,13 @@ func (p *Planner) planNudges() {
 // that a partition or a flood of joins has left with a copy, so that one speaks up.
 func (p *Planner) needsNudge(s *shard, t *candidate) bool {
 	switch {
-	case s.held.All.Count() == 0, t.failing():
+	case s.held.All.Count() == 0, t.failing(), s.leftToBridge, p.loading && !t.placed:
 		return false
 	case !t.owns():
 		return s.fits(t) || s.homeless && p.isRoomLeft(s) // a full peer may be able to hand another shard over
-	case t.has.Same(s.held.Settled), t.claim.Filling && s.state.Owns() && !s.urgent() && !s.inherits(t):
+	case p.loading:
+		return t.toldAt < s.lossAt
+	case t.has.Same(s.held.Settled), t.filling && s.state.Owns() && !s.urgent():
 		return false
 	case !t.current:
 		return t.nudges > 0
@@ -176,7 +179,7 @@ func (p *Planner) nudge(s *shard, t *candidate) {
 func (j *Nudge) finish(p *Planner, r Result) bool {
 	for i, t := range j.candidates {
 		if s, _ := p.find(j.Shards[i]); s != nil && r.Outcome == Done {
-			t.told = s.held.Settled
+			t.told, t.toldAt = s.held.Settled, p.now
 		}
 	}
 	return false

@@ -134,7 +134,7 @@ func (p *Planner) planProofs() {
 		switch {
 		case p.proofs >= maxProofs, !p.copyOf(s).Provable(), p.before(s.restUntil):
 			continue
-		case s.obstacle != 0 && len(p.unshown(s)) > 0:
+		case s.obstacle != 0 && len(p.unshown(s)) > 0 && (p.local.isPressed(shortBy) || p.atLeisure()):
 			p.prove(s)
 		case s.obstacle == 0 && !p.local.Retiring:
 			p.release([]*shard{s})
@@ -167,6 +167,7 @@ func (j *Proof) finish(p *Planner, r Result) bool {
 		return true
 	}
 	s.proof, s.provingTime = nil, max(s.provingTime, p.now.Add(step/2)-j.began)
+	p.restAfter(j.began)
 	var failed []*candidate
 	for _, v := range r.Verdicts {
 		q := p.byID[v.ID]
@@ -180,7 +181,7 @@ func (j *Proof) finish(p *Planner, r Result) bool {
 		if t := s.candidate(q); v.Outcome == Done || v.Outcome == Shed && q.servedAt != 0 && p.now.Sub(q.servedAt) < proofLife {
 			t.testimony = &testimony{shown: j.Held.Contents, shownAt: j.began}
 		} else if t.owed = v.Owed; p.blame(t, v.Outcome) {
-			if failed = append(failed, t); v.Outcome == Lacking && (!s.redundant || !t.whole) {
+			if failed = append(failed, t); v.Outcome == Lacking && (!s.redundant || !t.whole || p.loading) {
 				t.failingSince = p.now // tallies only suggest that it has a part's items, and it may still be copying
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/replica/holdings"
-	"github.com/larchain/tracewell/internal/replica/placement"
 	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
@@ -65,7 +64,6 @@ func TestHowLongAPlaceIsKept(t *testing.T) {
 				c.t.grewAt, c.local.rescueEnds[1] = c.now.Add(time.Hour), c.now.Add(time.Minute)
 			}, time.Minute + urgentPatience,
 		},
-		"a bridge is filling it": {func(c scene) { c.t.claims(0, 10); c.loading = true }, placement.BridgeWait},
 	}.check(t, func(c scene) time.Duration {
 		c.t.waitingSince = c.now
 		return c.placeUntil(c.s, c.t, 0).Sub(c.now)
@@ -108,7 +106,7 @@ func TestWhoNeedsANudge(t *testing.T) {
 	table[bool]{
 		"an owner of the same":      {asItIs, false},
 		"an owner of less":          {func(c scene) { c.t.claims(0, 199) }, true},
-		"a bridge is filling that":  {func(c scene) { c.t.claims(0, 199); c.t.claim.Filling = true }, false},
+		"a bridge is filling that":  {func(c scene) { c.t.claims(0, 199); c.t.filling = true }, false},
 		"an owner of more":          {func(c scene) { c.t.claims(0, 201) }, false},
 		"that, if this is surplus":  {func(c scene) { c.t.claims(0, 201); c.s.state = custody.Surplus }, true},
 		"one with room and nothing": {func(c scene) { c.t.claim = nil }, true},
@@ -116,26 +114,6 @@ func TestWhoNeedsANudge(t *testing.T) {
 		"one that fails audits":     {func(c scene) { c.t.claim = nil; fail(c.t) }, false},
 		"this peer has nothing":     {func(c scene) { c.t.claim = nil; c.hold(0) }, false},
 	}.check(t, func(c scene) bool { return c.needsNudge(c.s, c.t) })
-}
-
-func TestWhatIsLeftToABridge(t *testing.T) {
-	lose := func(c scene, hosts int, ago time.Duration) {
-		c.loading = true
-		for _, t := range c.s.candidates[:hosts] {
-			t.liveness, t.since = silent, c.ago(ago)
-		}
-	}
-	table[bool]{
-		"none is writing":            {asItIs, false},
-		"one is":                     {func(c scene) { lose(c, 0, 0) }, true},
-		"to this shard alone":        {func(c scene) { c.s.held.Filling = true }, true},
-		"a host has died":            {func(c scene) { lose(c, 1, time.Minute) }, true},
-		"two have":                   {func(c scene) { lose(c, 2, time.Minute) }, false},
-		"long ago":                   {func(c scene) { lose(c, 2, placement.BridgeWait) }, true},
-		"one died, and one has less": {func(c scene) { lose(c, 1, 0); c.s.candidates[1].shrankAt = c.now }, false},
-		"this peer is just back":     {func(c scene) { lose(c, 0, 0); c.backAt = c.ago(time.Minute) }, false},
-		"on a busy machine":          {func(c scene) { lose(c, 0, 0); c.backAt, c.busy = c.ago(time.Minute), true }, true},
-	}.check(t, func(c scene) bool { return c.s.leftToBridge })
 }
 
 func TestWhatAFaultyDiskKeeps(t *testing.T) {

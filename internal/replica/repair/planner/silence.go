@@ -167,13 +167,11 @@ func (p *Planner) await(s *shard, t *candidate) {
 	}
 }
 
-// want returns how many live hosts should have a shard now. A last copy waits
-// for nothing. A peer that is cut off cannot tell that from the death of the rest, so it is as quick
+// want returns how many live hosts should have a shard now. A peer that is cut off cannot tell that from the death of the rest, so it is as quick
 // with five copies. It is slow with more, since the small side of a partition would multiply all that it holds.
 func (p *Planner) want(s *shard) int {
-	const lastResort = 2
 	r, want := &p.partition, item.Copies-s.awaited
-	if want < item.Quorum {
+	if want < item.Quorum && s.copies < item.Quorum {
 		if r.needed = true; r.drawnAt == 0 {
 			p.drawSample(s)
 		}
@@ -189,5 +187,5 @@ func (p *Planner) want(s *shard) int {
 		p.wakeAt(r.drawnAt.Add((terms + 1) * lease))
 		want = min(want, item.Quorum+int(terms))
 	}
-	return max(want, lastResort)
+	return max(want, 1)
 }

@@ -2,51 +2,66 @@ package planner
 
 import (
 	"math/bits"
-	"slices"
 
 	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
-// A status tells partners when to ask for a summary again.
+// A status tells partners when to ask for a summary again. It is two counters. The high one moves with news that
+// may call for repair, and the low one with any other, which matters only to a partner that is waiting for it.
 //
-// They see it only in pongs, and a summary may be made between two of those. So it depends on all
-// that went before: if it came back with the holdings, a summary of a passing state would stand for good.
-type status struct{ digest, value uint64 }
+// Partners see it only in pongs, and a summary may be made between two of those. So it never comes back
+// with the holdings: a summary of a passing state would then stand for good.
+type status struct {
+	value uint64
+	// claims and verdicts are digests of what the last summary was made from.
+	claims, verdicts uint64
+	// shrunk says that the peer has since lost items, or given up a shard.
+	shrunk bool
+}
 
-func (s *status) follow(digest uint64) uint64 {
-	if digest != s.digest {
-		s.digest, s.value = digest, stir(s.value, digest)
+const alarmBit = 32
+
+// isAlarming reports whether the change between two statuses is more than growth.
+func isAlarming(was, is uint64) bool { return was>>alarmBit != is>>alarmBit }
+
+func (s *status) follow(claims, verdicts uint64) uint64 {
+	if s.shrunk || verdicts != s.verdicts {
+		s.value += 1 << alarmBit
+	} else if claims != s.claims {
+		s.value++
 	}
+	s.claims, s.verdicts, s.shrunk = claims, verdicts, false
 	return s.value
 }
 
-func stir(sum, word uint64) uint64 { return bits.RotateLeft64((sum^word)*0x9e3779b97f4a7c15, 29) }
-
-// digest sums up all that a summary is made from, but for the tallies while any shard is filling.
-func (p *Planner) digest(n *Notice) (digest uint64) {
-	mix := func(words ...uint64) {
-		for _, w := range words {
-			digest = stir(digest, w)
-		}
+func stir(sum uint64, words ...uint64) uint64 {
+	for _, word := range words {
+		sum = bits.RotateLeft64((sum^word)*0x9e3779b97f4a7c15, 29)
 	}
-	newer, filling := false, slices.ContainsFunc(p.local.Held, func(h Holding) bool { return h.Filling })
+	return sum
+}
+
+// digests sum up all that a summary is made from, but for the tallies while the peer is filling.
+func (p *Planner) digests(n *Notice) (claims, verdicts uint64) {
+	newer := false
 	for _, s := range p.shards {
-		if h := s.held; s.state.Owns() || h.All.Count() > 0 {
-			mix(uint64(s.id), bit(s.state.Owns()), bit(s.state == custody.Mirror))
-			if !filling { // or every pong would have its hearer plan and poll
-				mix(h.Settled[0].Digest, h.Settled[1].Digest)
+		if h := &s.held; s.state.Owns() || h.All.Count() > 0 {
+			claims = stir(claims, uint64(s.id), bit(s.state.Owns()), bit(s.state == custody.Mirror))
+			for _, tally := range h.Settled {
+				if !p.local.Filling { // or every pong would have its hearer plan and poll
+					claims = stir(claims, tally.Digest)
+				}
 			}
 			newer = newer || !h.All.Same(h.Settled)
 		}
 	}
 	for _, id := range n.Suspects {
-		mix(uint64(id))
+		verdicts = stir(verdicts, uint64(id))
 	}
 	for _, q := range p.partners {
 		if q.watched == p.round && p.doubts(q) {
-			mix(^uint64(q.ID))
+			claims = stir(claims, ^uint64(q.ID))
 		}
 	}
-	mix(uint64(n.Spare), bit(newer), bit(filling))
-	return digest
+	return stir(claims, uint64(n.Spare), bit(newer)), stir(verdicts, bit(p.local.Filling))
 }

@@ -1,7 +1,5 @@
 package planner
 
-import "github.com/larchain/tracewell/internal/replica/placement"
-
 // A condition that depends on the time asks [Planner.before], which changes nothing. A plan must be made when its answer
 // changes. A step that waits for a time says so with [Planner.wakeAt], and [Planner.bookDeadlines] lists all the rest.
 
@@ -21,7 +19,7 @@ func (p *Planner) planAgain() { p.ready.Wake = p.now }
 
 // bookDeadlines asks for a plan when any state of the peer, a partner or a shard runs out.
 func (p *Planner) bookDeadlines() {
-	p.wakeAt(p.settledAt, p.strainedAt.Add(usualPatience), p.faultyAt.Add(usualPatience), p.mirrors.offerAt, p.mirrors.restUntil)
+	p.wakeAt(p.settledAt, p.leisureAt, p.strainedAt.Add(usualPatience), p.faultyAt.Add(usualPatience), p.mirrors.offerAt, p.mirrors.restUntil)
 	if p.local.Retiring {
 		p.wakeAt(p.startedAt.Add(censusTime))
 	}
@@ -47,10 +45,6 @@ func (p *Planner) bookShard(s *shard) {
 	if !s.state.Owns() && p.before(s.invitedUntil) {
 		p.wakeAt(s.since.Add(checkTime), s.since.Add(urgentPatience))
 	}
-	loading := p.loading || s.held.Filling
-	if loading {
-		p.wakeAt(p.backAt.Add(placement.BridgeWait))
-	}
 	for _, t := range s.candidates {
 		p.wakeAt(t.catchUpBy)
 		if t.testimony != nil {
@@ -59,11 +53,8 @@ func (p *Planner) bookShard(s *shard) {
 		if t.claim != nil && p.pulls(s) && !t.has.Same(s.held.Settled) {
 			p.wakeAt(t.grewAt.Add(longestPause))
 		}
-		if loading {
-			p.wakeAt(t.shrankAt.Add(placement.BridgeWait))
-		}
-		if loading && t.liveness == silent {
-			p.wakeAt(t.since.Add(placement.BridgeWait))
+		if p.loading && t.liveness == silent {
+			p.wakeAt(t.since.Add(usualPatience))
 		}
 	}
 }

@@ -43,7 +43,8 @@ func (p *Planner) walk(s *shard) {
 	i := 0
 	for ; ; i++ {
 		c, ok := p.candidate(s, i)
-		if !ok || w.hosts.len >= item.Copies && s.point^uint64(c.ID) > s.near.core {
+		// Places that are kept for the silent send the walk no further, or a partition would have every peer meet and audit new ones.
+		if !ok || w.hosts.len >= max(w.want, item.Quorum) && s.point^uint64(c.ID) > s.near.core && (w.hosts.len >= item.Copies || i >= s.walked) {
 			break
 		}
 		if w.hosts.len >= item.Copies && !p.hasCorePlace(s, c) || c == p.Self && pastBound {
@@ -57,6 +58,7 @@ func (p *Planner) walk(s *shard) {
 			p.visit(s, s.candidate(q), &w)
 		}
 	}
+	s.walked = i
 	inCore := s.near.inCore
 	if s.bridgePlaces { // a backfill goes no further than the radius, and the rest waits until it is over
 		inCore = inCore[:sort.Search(len(inCore), func(i int) bool { return s.point^uint64(inCore[i].ID) > p.radius })]
@@ -156,7 +158,7 @@ func (p *Planner) visit(s *shard, t *candidate, w *walker) {
 		w.passed++
 		return
 	}
-	if w.reserves < maxReserves && p.inReserve(s, t) {
+	if w.reserves < maxReserves && p.inReserve(s, t, w.want) {
 		t.placed, t.waitingSince = false, 0
 		w.reserves++
 		return
@@ -172,17 +174,15 @@ func (p *Planner) visit(s *shard, t *candidate, w *walker) {
 		return
 	}
 	w.hosts.add(t.host)
-	if s.places = append(s.places, t); t.asked == p.round && s.inherits(t) {
-		t.needed = p.round
-	}
+	s.places = append(s.places, t)
 	w.unsure = w.unsure || !p.believed(t.partner)
 	// The next ping may be ten seconds off, which a scarce shard cannot spare.
 	t.stale = t.stale || s.urgent() && !t.whole && (t.owns() || t.nudges > 0)
 }
 
 // inReserve reports whether a peer would have to copy a shard that has all its holders without it.
-func (p *Planner) inReserve(s *shard, t *candidate) bool {
-	return s.kept >= item.Copies && t.claim == nil && s.distance(t.partner) > s.near.core && !t.failing() && (t.summary == nil || s.fits(t))
+func (p *Planner) inReserve(s *shard, t *candidate, want int) bool {
+	return s.kept >= want && t.claim == nil && s.distance(t.partner) > s.near.core && !t.failing() && (t.summary == nil || s.fits(t))
 }
 
 func (s *shard) fits(t *candidate) bool { return t.summary.Spare > s.size }
@@ -218,8 +218,6 @@ func (p *Planner) placeUntil(s *shard, t *candidate, doublings int) Time {
 	patience := usualPatience
 	if s.urgent() {
 		patience = urgentPatience
-	} else if s.leftToBridge && t.owns() {
-		patience = p.bridgeLag()
 	}
 	patience = backoff(patience, 1+doublings)
 	switch {

@@ -33,22 +33,18 @@ func edge(q holdings.SummaryRequest, claims []holdings.Claim) item.Shard {
 	return distances[q.Limit-1]
 }
 
-// frame notes the window of a partner's new summary, and returns that without the claims that are not kept.
-func (p *Planner) frame(j *Poll, r Result) Result {
+// frame notes the window of a partner's new summary, and removes the claims that are not kept.
+func (p *Planner) frame(j *Poll, summary *holdings.Summary) {
 	w := &j.of.window
-	w.answered, w.kept = edge(j.Request, r.Summary.Claims), everywhere
+	w.answered, w.kept = edge(j.Request, summary.Claims), everywhere
 	if w.limit == 0 {
-		return r
+		return
 	}
-	w.kept = edge(p.summaryRequest(), r.Summary.Claims)
-	summary, framed := *r.Summary, Result{}
-	framed.Summary, summary.Claims = &summary, nil
-	for i, c := range r.Summary.Claims {
-		if s, _ := p.find(c.Shard); s != nil || c.Shard^j.Request.Near <= w.kept {
-			summary.Claims, framed.Baselines = append(summary.Claims, c), append(framed.Baselines, r.Baselines[i])
-		}
-	}
-	return framed
+	w.kept = edge(p.summaryRequest(), summary.Claims)
+	summary.Claims = slices.Clone(slices.DeleteFunc(summary.Claims, func(c holdings.Claim) bool {
+		s, _ := p.find(c.Shard)
+		return s == nil && c.Shard^j.Request.Near > w.kept
+	}))
 }
 
 // widen has a partner asked again if its claim to a shard would lie outside its window.

@@ -40,7 +40,7 @@ func TestAnItemThatFewHoldIsRescuedDuringABackfill(t *testing.T) {
 				if holder == "surplus that the bridge fills too" {
 					filled = append(filled, lone)
 				}
-				w.backfill(shard, filled, laterBlocks, 5*time.Second, holdings.FreshFor/2)
+				w.backfill(shard, filled, laterBlocks, 5*time.Second, holdings.ShortestPause/2)
 				w.run(40 * time.Second)
 				// Its four other holders are the next that a bridge would try, so no place falls vacant.
 				near := closest(nil, w.table, w.shardBits.Point(shard), 0, w.peers)
@@ -60,22 +60,33 @@ func TestAnItemThatFewHoldIsRescuedDuringABackfill(t *testing.T) {
 	}
 }
 
-func TestAGapIsFilledDuringABackfillThoughNobodyDies(t *testing.T) {
-	each(t, 2, options{peers: 40, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
-		owners := w.owners(0)
-		w.backfill(0, owners, laterBlocks, 20*time.Second, holdings.FreshFor/2)
-		w.run(time.Minute)
-		for _, n := range owners[:item.Quorum] {
-			n.store(0, oldItem, true)
-		}
-		w.shards[0].published |= oldItem
-		w.disturb(0, 0)
-		w.await(t, item.Copies, repairTime)
-	})
+// A bridge may write five copies of everything first, and the rest much later.
+func TestAGapInABackfillIsFilledAfterADeathOrItsEnd(t *testing.T) {
+	for name, wait := range map[string]func(*world){
+		"a death": func(w *world) { w.owners(0)[0].die() },
+		"its end": func(w *world) { w.run(6 * time.Minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			each(t, 2, options{peers: 40, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
+				owners := w.owners(0)
+				w.backfill(0, owners, laterBlocks&0x1fff, 5*time.Second, time.Second)
+				w.backfill(0, owners, laterBlocks, 20*time.Second, holdings.ShortestPause/2)
+				w.run(time.Minute)
+				for _, n := range owners[:item.Quorum] {
+					n.store(0, oldItem, true)
+				}
+				wait(w)
+				w.shards[0].published |= oldItem
+				w.disturb(0, 0)
+				w.check()
+				w.await(t, item.Copies, repairTime/2)
+			})
+		})
+	}
 }
 
 func TestRepairDoesNotRaceABackfill(t *testing.T) {
-	for name, skew := range map[string]time.Duration{"a slow one": time.Minute, "after a death": holdings.FreshFor / 2} {
+	for name, skew := range map[string]time.Duration{"a slow one": time.Minute, "after a death": holdings.ShortestPause / 2} {
 		t.Run(name, func(t *testing.T) {
 			each(t, 4, options{peers: 40, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
 				if name == "after a death" {

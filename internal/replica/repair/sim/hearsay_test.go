@@ -17,7 +17,7 @@ func TestRepairBeginsAsSoonAsALoadIsOver(t *testing.T) {
 			w.backfill(shard, owners, laterBlocks, 0, time.Second)
 			w.backfill(shard, owners[:item.Quorum], oldItem, 0, time.Second)
 		}
-		w.run(time.Second + holdings.FreshFor + 5*time.Second)
+		w.run(time.Second + holdings.ShortestPause + 5*time.Second)
 		for shard := range item.Shard(len(w.shards)) {
 			for _, n := range w.owners(shard) {
 				if n.has(shard)&oldItem == 0 {

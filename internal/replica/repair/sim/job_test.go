@@ -48,13 +48,9 @@ func (n *node) begin(started planner.Job) {
 			j.fail(pingTimeout, planner.Unanswered)
 		}
 	case *planner.Poll:
+		w.polls++
 		peer = job.Peer
-		q, arrivals, asked := job.Request, n.arrivals, w.time()
-		q.Fresh = arrivals.Fresh(asked, q.Below)
-		j.call(peer, func(other *node) {
-			s := other.summary(q, n)
-			j.end(planner.Result{Summary: s, Baselines: arrivals.Baselines(asked, q, s), Fresh: len(q.Fresh) > 0})
-		})
+		j.call(peer, func(other *node) { j.end(planner.Result{Summary: other.summary(job.Request, n)}) })
 	case *planner.Nudge:
 		peer = job.Peer
 		j.call(peer, func(other *node) {
@@ -66,6 +62,7 @@ func (n *node) begin(started planner.Job) {
 			j.end(planner.Result{})
 		})
 	case *planner.Audit:
+		w.audits++
 		peer = job.Peer
 		j.call(peer, func(other *node) { j.audit(job, other) })
 	case *planner.Sync:

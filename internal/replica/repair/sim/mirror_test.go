@@ -306,7 +306,7 @@ func TestNoMirrorIsBegunDuringABackfill(t *testing.T) {
 					n.moved = 50
 				}
 			}
-			w.run(holdings.FreshFor / 2)
+			w.run(holdings.ShortestPause / 2)
 		}
 		if kept() > before {
 			t.Errorf("%d mirrors became %d", before, kept())

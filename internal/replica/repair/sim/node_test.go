@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"math/bits"
 	"net/netip"
 	"slices"
 	"time"
@@ -93,13 +92,15 @@ type life struct {
 	planner  *planner.Planner
 	notice   planner.Notice
 	uplink   holdings.Uplink
-	arrivals holdings.Arrivals
-	held     []planner.Holding
-	shards   []item.Shard // of the disk, in order
-	planAt   time.Duration
-	pings    map[transport.ID]*ping
-	watch    []transport.Contact
-	jobs     []*job
+	backfill holdings.Backfill
+	// counted has the shards that a bridge has written to since the last plan.
+	counted []item.Shard
+	held    []planner.Holding
+	shards  []item.Shard // of the disk, in order
+	planAt  time.Duration
+	pings   map[transport.ID]*ping
+	watch   []transport.Contact
+	jobs    []*job
 	// shown is what each holder has last passed a proof with, and when.
 	shown map[showing]damage
 }
@@ -294,12 +295,14 @@ func (n *node) planSoon(wait time.Duration) {
 
 func (n *node) holding(shard item.Shard) planner.Holding {
 	h := planner.Holding{Shard: shard, All: n.w.contents(n.has(shard))}
-	h.Settled, h.Filling = h.All, n.arrivals.Filling(n.w.time(), shard)
-	if !h.Filling {
+	h.Settled, h.Counted = h.All, slices.Contains(n.counted, shard)
+	if !n.filling() {
 		h.Positions = n.w.positions(n.has(shard))
 	}
 	return h
 }
+
+func (n *node) filling() bool { return n.w.time().Before(n.backfill.Ends()) }
 
 func (n *node) has(shard item.Shard) items { return n.disk[shard] }
 
@@ -312,7 +315,7 @@ func (n *node) plan() {
 	for _, j := range n.jobs {
 		j.report()
 	}
-	local := planner.Local{Addr: n.Addr, Below: horizon, Downlink: downlink, Held: n.held, Backfill: n.arrivals.Backfill(), Capacity: n.capacity, Damaged: n.damaged, Full: n.full, Faulty: n.faulty, Retiring: n.retiring, Strained: n.strained}
+	local := planner.Local{Addr: n.Addr, Below: horizon, Downlink: downlink, Held: n.held, Filling: n.filling(), Capacity: n.capacity, Damaged: n.damaged, Full: n.full, Faulty: n.faulty, Retiring: n.retiring, Strained: n.strained}
 	local.SetRescues(n.uplink.Rescues(), func(t time.Time) planner.Time { return planner.Start.Add(t.Sub(w.epoch)) })
 	if !n.faulty || n.used > n.capacity {
 		local.Free = n.capacity - n.used
@@ -320,7 +323,7 @@ func (n *node) plan() {
 	ready := n.planner.Plan(w.clock(), local)
 	w.plans++
 	changed := ready.Notice.Status != n.notice.Status
-	if n.notice, n.full = ready.Notice, false; changed {
+	if n.notice, n.full, n.counted = ready.Notice, false, nil; changed {
 		n.announce()
 		for _, shard := range n.shards {
 			w.touch(shard) // a mirror may have become a copy
@@ -371,29 +374,20 @@ func (n *node) set(shard item.Shard, has items) bool {
 
 // store adds items to the disk, if they fit. They come from a bridge or by repair.
 func (n *node) store(shard item.Shard, more items, byBridge bool) bool {
-	var arrivals []holdings.Arrival
-	for rest := more &^ n.has(shard); rest != 0; rest &= rest - 1 {
-		i := bits.TrailingZeros64(uint64(rest))
-		arrivals = append(arrivals, holdings.Arrival{Shard: shard, Kind: holdings.Kinds[i/32], Block: uint64(i % 32), Digest: 1 << i})
-		for range n.w.runOf(i) - 1 {
-			arrivals = append(arrivals, holdings.Arrival{Shard: shard, Kind: holdings.Kinds[i/32], Block: uint64(i % 32)})
-		}
-	}
 	if !n.set(shard, n.has(shard)|more) {
 		return false
 	}
 	if byBridge {
-		n.arrivals.Written(n.w.time(), arrivals, horizon, horizon)
-		n.later(max(n.arrivals.BackfillEnds().Sub(n.w.time()), 0), func() { n.planSoon(0) })
-	} else {
-		n.arrivals.Pulled(n.w.time(), arrivals)
+		n.backfill.Wrote(n.w.time())
+		n.counted = append(n.counted, shard)
+		n.later(max(n.backfill.Ends().Sub(n.w.time()), 0), func() { n.planSoon(0) })
 	}
 	return true
 }
 
 func (n *node) summary(q holdings.SummaryRequest, asker *node) *holdings.Summary {
 	s := n.notice.Summary(q, asker.Addr, slices.Clone(n.shards), n.holding)
-	n.arrivals.Mark(n.w.time(), q, s)
+	s.Filling = n.filling()
 	switch n.behaviour {
 	case deny:
 		s.Claims = nil

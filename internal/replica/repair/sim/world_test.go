@@ -77,6 +77,7 @@ type world struct {
 	// digest sums up every job that was started, and when.
 	digest         uint64
 	plans, watches int
+	polls, audits  int
 	pulled         int64
 	traced         int // a shard, or -1
 }
