@@ -105,12 +105,13 @@ func (b *rebuilder) pay(ctx context.Context) {
 		var due <-chan time.Time
 		switch d := b.owed(); {
 		case d.paid():
-		case !b.oriented():
+		case !b.oriented(), b.service.posted().Loading:
 			due = time.After(beat.Align(patrolPause))
 		case len(d.Unread) > 0:
+			began := time.Now()
 			b.step(ctx)
 			b.update(func() { retryAt = time.Now().Add(b.retry) })
-			due = time.After(beat.Align(time.Second))
+			due = time.After(beat.Align(max(time.Second, min(time.Since(began), 20*b.cfg.Endpoint.Lateness())))) // a busy machine rests for longer
 		case time.Now().Before(retryAt):
 			due = time.After(beat.Align(time.Until(retryAt)))
 		default:

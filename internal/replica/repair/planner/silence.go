@@ -56,6 +56,9 @@ func (r *partitionTest) certain() bool { return max(r.missing, r.worst) <= len(r
 func (r *partitionTest) clear() bool   { return max(r.missing, r.worst) <= max(len(r.sample)/4, 2) }
 func (r *partitionTest) cutOff() bool  { return r.missing > max(2*len(r.sample)/3, sampleSize/4) }
 
+// inMajority says that this peer is not on the smaller side of a partition, where many shards have one copy.
+func (r *partitionTest) inMajority() bool { return 2*max(r.missing, r.worst) < len(r.sample) }
+
 // healing says that most of those that were missing have answered again.
 func (r *partitionTest) healing() bool { return 2*r.missing < r.worst }
 
@@ -170,16 +173,20 @@ func (p *Planner) await(s *shard, t *candidate) {
 // want returns how many live hosts should have a shard now. A peer that is cut off cannot tell that from the death of the rest, so it is as quick
 // with five copies. It is slow with more, since the small side of a partition would multiply all that it holds.
 func (p *Planner) want(s *shard) int {
+	const lastResort = 2
 	r, want := &p.partition, item.Copies-s.awaited
 	if want < item.Quorum && s.copies < item.Quorum {
 		if r.needed = true; r.drawnAt == 0 {
 			p.drawSample(s)
 		}
 		// Of just five, some would be liars that pass audits, or have yet to fail them.
-		if r.certain() {
+		switch {
+		case r.certain():
 			want = item.Copies
-		} else if r.clear() || p.waitOutPartition(s) {
+		case r.clear() && s.likely <= lastResort, p.waitOutPartition(s):
 			want = item.Quorum
+		case r.inMajority():
+			want = max(want, lastResort)
 		}
 	}
 	if r.cutOff() {

@@ -219,7 +219,7 @@ func (p *Planner) placeUntil(s *shard, t *candidate, doublings int) Time {
 	if s.urgent() {
 		patience = urgentPatience
 	}
-	patience = backoff(patience, 1+doublings)
+	patience = backoff(patience, 1+doublings+int(bit(p.busy && s.urgent()))) // more recruits would only add to the load
 	switch {
 	case !t.owns():
 		return t.waitingSince.Add(patience)
