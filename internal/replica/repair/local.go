@@ -105,7 +105,7 @@ func (r *Repairer) moveHorizon() (moved bool) {
 	in, before := &r.inventory, r.inventory.below
 	grown, size := r.cfg.Log.Grown(), r.cfg.Log.Size()
 	if in.below == 0 {
-		in.next, in.resuming = size, len(r.cfg.Store.Shards()) > 0
+		in.next = size
 	} else if in.resuming && size > in.next {
 		in.next, in.resuming = size, false
 	}
