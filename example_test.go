@@ -105,3 +105,29 @@ func ExampleVerify() {
 	// true
 	// true
 }
+
+func ExampleClient_Call() {
+	config := tracewell.Config{Root: "root.json"}
+	client, err := tracewell.Open(config)
+	if err != nil {
+		log.Fatal(err)
+	}
+	shop, _ := tracewell.ParseAddress("0xfb9365da8688624a115a8a603cac16d45d1351c5")
+	outcome, err := client.Call(context.Background(), 150, tracewell.Message{To: &shop})
+	client.Close()
+	if err != nil {
+		log.Fatal(err)
+	}
+	evidence, err := outcome.Evidence()
+	if err != nil {
+		log.Fatal(err)
+	}
+
+	verified, err := config.VerifyAnswer(evidence)
+	if err != nil {
+		log.Fatal(err)
+	}
+	fmt.Printf("%s at block %d: %q\n", outcome.Error, verified.Block().Number, verified.(*tracewell.Outcome).RevertReason)
+	// Output:
+	// execution reverted at block 150: "sold out"
+}

@@ -29,7 +29,7 @@ func (d *Dictionary) Encode(signature string, args []string) ([]byte, error) {
 	}
 	name := spec.Name + tupleOf(inputs).name
 	if len(args) != len(inputs) {
-		return nil, fmt.Errorf("%.200s takes %d arguments, not %d", name, len(inputs), len(args))
+		return nil, fmt.Errorf("%.200s takes %d argument%s, not %d", name, len(inputs), map[bool]string{true: "s"}[len(inputs) != 1], len(args))
 	}
 	data, err := encodeMembers(args, func(i int) *valueType { return inputs[i].typ })
 	id := vm.Keccak([]byte(name))
