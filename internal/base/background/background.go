@@ -51,7 +51,9 @@ func Run(work func()) {
 		if resting != nil && !resting.Reset(linger) {
 			runtime.GOMAXPROCS(2)
 		}
-		defer giveWay()()
+		if runtime.GOMAXPROCS(0) > 1 { // otherwise the whole process would give way
+			defer giveWay()()
+		}
 	}
 	work()
 }

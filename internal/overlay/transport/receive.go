@@ -49,7 +49,9 @@ func (s *Stream) receive(packet []byte, now time.Time) {
 		s.keepEarly(p, packet, now)
 		return
 	}
-	s.heard, s.latest = now, p.seq
+	if s.heard = now; s.e.waited() < burst/4 { // or the peer would take this process's lateness for a queue on its link
+		s.latest = p.seq
+	}
 	if !begun && !s.startReply(p, o, now) {
 		return
 	} else if o.token != 0 || !begun {
@@ -78,7 +80,7 @@ func (s *Stream) receive(packet []byte, now time.Time) {
 	}
 	// The peer waits for one pull, as proof. A caller that counts on its token sends it only after a hello.
 	switch {
-	case p.seq >= maxFirstWindow && p.seq%timedEvery == 0 && p.seq < firstSpare && now.Sub(s.timed) > tallyTime/2:
+	case s.latest >= maxFirstWindow && s.latest%timedEvery == 0 && s.latest < firstSpare && now.Sub(s.timed) > tallyTime/2:
 		s.pull(now, true) // or the peer would not see a queue grow on its link
 	case s.trusted:
 		s.pull(now, p.seq == noPiece)
@@ -173,7 +175,8 @@ func (s *Stream) add(seq int, payload []byte, now time.Time) {
 	if s.window.front <= s.request.window && seq >= s.request.window {
 		s.speed, s.run = s.runSpeed(), Progress{} // the peer may have waited for a pull
 	}
-	if now.Sub(s.run.Last) > max(s.session.rtt/2, timerSlack) { // a wait for lost pieces is not the line's speed
+	came := now.Add(-s.e.waited())                               // or a wait for the processor would pass for a slow line
+	if came.Sub(s.run.Last) > max(s.session.rtt/2, timerSlack) { // a wait for lost pieces is not the line's speed
 		s.speed = max(s.speed, s.runSpeed())
 	}
 	s.window.arrived(seq, now.Add(-s.session.rtt/2))
@@ -181,7 +184,7 @@ func (s *Stream) add(seq int, payload []byte, now time.Time) {
 		s.e.payer.arrived(now)
 	}
 	s.flow.add(len(payload), now)
-	s.run.add(len(payload), now)
+	s.run.add(len(payload), came)
 	s.backoff = s.patience()
 	if seq == s.read {
 		beat.Signal(s.ready)

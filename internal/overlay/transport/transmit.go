@@ -132,7 +132,7 @@ func (s *server) take(c *call, seqs []int, now time.Time) []int {
 func (t *transfer) pop(at time.Duration) (seq int) {
 	switch {
 	case len(t.repeats) > 0:
-		seq, t.repeats, at = t.repeats[0], t.repeats[1:], 0
+		seq, t.repeats, at = t.repeats[0], t.repeats[1:], -at
 	case t.fresh < t.limit:
 		seq = t.fresh
 		t.fresh++

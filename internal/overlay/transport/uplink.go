@@ -40,6 +40,8 @@ type uplink struct {
 	losers  [2]netip.Addr // the last callers to lose much
 	// cutTo is the ceiling that two callers' losses have last led to, or zero.
 	cutTo int
+	// cutAt is when it was last cut. Losses are told late, and those of pieces sent before then say nothing of the present pace.
+	cutAt time.Time
 	rises int // of the ceiling since it was cut
 }
 
@@ -166,18 +168,18 @@ func (u *uplink) sending(now time.Time, pieces int) {
 	if t.sent < tallyPieces || age < tallyTime {
 		return
 	}
-	cut := lossy && !t.settling
 	carried := int(float64(t.sent*dataPayload) / age.Seconds())
 	full := u.cutTo > 0 && carried > u.ceiling/4*3
 	switch {
-	case cut:
+	case lossy:
+		u.cutAt = now
 		u.cut(max(t.sent-t.repeats, t.sent/2), t.sent)
 	case full && t.queue > burst/4*3:
 		drain := u.ceiling / int(2*tallyTime/min(t.queue, tallyTime/4))
 		u.ceiling = min(max(u.ceiling-drain, u.cutTo/4*3, leastCeiling), u.ceiling)
 		u.probe, u.rises = 0, -slowRises // the link's speed is near
 	default:
-		if full && t.timed && !lossy {
+		if full && t.timed {
 			u.rises++
 		}
 		steps := max(int(age/tallyTime), min(1+u.rises/slowRises, 2))
@@ -189,7 +191,7 @@ func (u *uplink) sending(now time.Time, pieces int) {
 	if !lossy && carried > min(u.speed, u.pace()/4*3) {
 		u.report(carried, true)
 	}
-	*t = tally{start: now, before: t.sent, settling: cut}
+	*t = tally{start: now, before: t.sent}
 }
 
 // cut lowers the pace to just under the share of pieces that got through.
