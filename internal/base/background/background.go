@@ -57,3 +57,13 @@ func Run(work func()) {
 	}
 	work()
 }
+
+// RunBulk is [Run] for work that fills the machine for as long as it lasts. A lone core
+// would lose too much of its time to the second processor, so there it only calls work.
+func RunBulk(work func()) {
+	if runtime.NumCPU() == 1 {
+		work()
+	} else {
+		Run(work)
+	}
+}

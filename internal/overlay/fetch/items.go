@@ -64,6 +64,10 @@ func NewPuller(log *history.Log, verifier item.Verifier, blobs *BlobCache) *Pull
 
 // Verify checks one item.
 func (p *Puller) Verify(it item.Item, stub history.Stub) (item.Verified, error) {
+	return p.verify(it, stub, transport.Background)
+}
+
+func (p *Puller) verify(it item.Item, stub history.Stub, class transport.Class) (item.Verified, error) {
 	header, err := p.log.Check(it.Block, stub)
 	if err != nil {
 		return item.Verified{}, err
@@ -73,8 +77,12 @@ func (p *Puller) Verify(it item.Item, stub history.Stub) (item.Verified, error) 
 	}
 	p.checking <- struct{}{}
 	defer func() { <-p.checking }()
+	run := background.Run
+	if class == transport.Backfill {
+		run = background.RunBulk
+	}
 	var v item.Verified
-	background.Run(func() { v, err = item.Verify(p.verifier, it.Key, header, it.Parts) })
+	run(func() { v, err = item.Verify(p.verifier, it.Key, header, it.Parts) })
 	return v, err
 }
 
@@ -144,11 +152,11 @@ func (p *Puller) read(ctx context.Context, pull *pull, stream io.Reader) error {
 		case slices.ContainsFunc(it.Parts, lacksBlob):
 			return short
 		}
-		verified, err := p.Verify(it, stub)
+		verified, err := p.verify(it, stub, b.Ask.Class)
 		epoch := it.Block / history.EpochSize
 		if _, tried := filled[epoch]; !tried && b.fill != nil && errors.Is(err, history.ErrBehind) && it.Block < p.log.Size() {
 			filled[epoch] = b.fill(epoch)
-			verified, err = p.Verify(it, stub)
+			verified, err = p.verify(it, stub, b.Ask.Class)
 		}
 		if err == nil && filled[epoch] != nil {
 			err = fmt.Errorf("%w: epoch %d is not saved", history.ErrBehind, epoch)
