@@ -20,7 +20,7 @@ type heldItems struct {
 	verifier item.Verifier
 }
 
-var itemKinds = []item.Kind{item.Bundle, item.Locator}
+var itemKinds = []item.Kind{item.Bundle, item.Locator, item.Page, item.Tile}
 
 func (h heldItems) HasRoom() bool { return h.store.Free() > 0 }
 

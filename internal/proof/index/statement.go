@@ -98,3 +98,13 @@ func invalid(what any, err error) error { return fmt.Errorf("%w: %v: %w", item.E
 func unreadable(t Table, err error) error {
 	return fmt.Errorf("%w: the attesters signed a row of the %v that this program cannot read: %w", item.ErrUnsupported, t, err)
 }
+
+// Unsigned returns as much of an item's data as all valid copies share. Those of a page can differ in their signers.
+func Unsigned(key item.Key, data []byte) []byte {
+	if key.Kind != item.Page {
+		return data
+	}
+	r := codec.NewReader(data)
+	readSeal(r)
+	return data[len(data)-r.Len():]
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -39,15 +40,25 @@ type Spot struct {
 type question struct {
 	read wire.Read
 	want []byte
+	// page is set for a page, whose copies may have other signers. Only this end of the reply is then compared.
+	page []byte
+}
+
+func (q question) matches(parts []byte) bool {
+	return bytes.Equal(parts, q.want) || q.page != nil && bytes.HasSuffix(parts, q.page)
 }
 
 // DrawSpot returns a spot check of a record. It fails if the log cannot prove the record.
 func DrawSpot(log *history.Log, rec *item.Record) (s Spot, err error) {
 	q := drawRead(rec)
+	var page []byte
+	if rec.Key.Kind == item.Page {
+		page = index.Unsigned(rec.Key, rec.Parts[0].Data)
+	}
 	at := func(known uint64) (question, error) {
 		q.Known = known
 		proof, err := log.Prove(rec.Block, rec.Stub, known)
-		return question{q, q.AppendParts(nil, proof, rec.Parts[q.From:q.To])}, err
+		return question{q, q.AppendParts(nil, proof, rec.Parts[q.From:q.To]), page}, err
 	}
 	if s.least, err = at(rec.Block + 1); err != nil {
 		return Spot{}, err
@@ -99,7 +110,7 @@ func (s Spot) ask(ctx context.Context, e *transport.Endpoint, peer transport.Con
 			return history.ErrBehind
 		case status != wire.StatusParts && status != wire.StatusNotHere:
 			return transport.ErrBusy
-		case status == wire.StatusNotHere, !bytes.Equal(parts, q.want):
+		case status == wire.StatusNotHere, !q.matches(parts):
 			return ErrRefuted
 		default:
 			return nil

@@ -9,6 +9,7 @@ package holdings
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/base/codec"
@@ -29,7 +30,7 @@ const (
 )
 
 // Kinds lists the kinds of item, in the order in which they are sent.
-var Kinds = [2]item.Kind{item.Bundle, item.Locator}
+var Kinds = [...]item.Kind{item.Bundle, item.Locator, item.Page, item.Tile}
 
 // A Tally sums up a set of items. Equal sets have equal counts and digests.
 type Tally store.Summary
@@ -42,10 +43,17 @@ func (t Tally) Same(u Tally) bool { return t.Count == u.Count && t.Digest == u.D
 type Contents [len(Kinds)]Tally
 
 // Same reports whether two shards hold the same items.
-func (c Contents) Same(d Contents) bool { return c[0].Same(d[0]) && c[1].Same(d[1]) }
+func (c Contents) Same(d Contents) bool { return slices.EqualFunc(c[:], d[:], Tally.Same) }
 
-// Fewer reports whether c has fewer items than d of either kind.
-func (c Contents) Fewer(d Contents) bool { return c[0].Count < d[0].Count || c[1].Count < d[1].Count }
+// Fewer reports whether c has fewer items than d of any kind.
+func (c Contents) Fewer(d Contents) bool {
+	for k := range c {
+		if c[k].Count < d[k].Count {
+			return true
+		}
+	}
+	return false
+}
 
 // Plus returns the sum of two sets that have no item in common.
 func (c Contents) Plus(d Contents) Contents {
@@ -63,11 +71,11 @@ func (c Contents) Minus(d Contents) Contents {
 	return c
 }
 
-// Count returns the number of items of both kinds.
-func (c Contents) Count() int { return c[0].Count + c[1].Count }
+// Count returns the number of items of all kinds.
+func (c Contents) Count() int { return c[0].Count + c[1].Count + c[2].Count + c[3].Count }
 
-// Bytes returns the size of the items of both kinds.
-func (c Contents) Bytes() int64 { return c[0].Bytes + c[1].Bytes }
+// Bytes returns the size of the items of all kinds.
+func (c Contents) Bytes() int64 { return c[0].Bytes + c[1].Bytes + c[2].Bytes + c[3].Bytes }
 
 // ContentsOf sums up the items of a shard whose blocks are below a number.
 func ContentsOf(s Stock, shard item.Shard, below uint64) (Contents, error) {
@@ -111,9 +119,34 @@ func (t Tally) append(b []byte) []byte {
 	return binary.BigEndian.AppendUint64(binary.AppendUvarint(b, uint64(t.Bytes)), t.Digest)
 }
 
-func (c Contents) append(b []byte) []byte { return c[1].append(c[0].append(b)) }
+// blockKinds is how many of [Kinds] come before the index's, which are sent only for a shard that has any.
+const blockKinds = 2
 
-func readContents(r *codec.Reader) Contents { return Contents{readTally(r), readTally(r)} }
+func (c Contents) hasIndex() bool { return c[2].Count+c[3].Count > 0 }
+
+func kindsSent(index bool) int {
+	if index {
+		return len(Kinds)
+	}
+	return blockKinds
+}
+
+func (c Contents) append(b []byte) []byte {
+	for _, t := range c[:kindsSent(c.hasIndex())] {
+		b = t.append(b)
+	}
+	return b
+}
+
+func readContents(r *codec.Reader, index bool) (c Contents) {
+	for k := range kindsSent(index) {
+		c[k] = readTally(r)
+	}
+	if index != c.hasIndex() {
+		r.Fail("no page or tile")
+	}
+	return c
+}
 
 func readTally(r *codec.Reader) Tally {
 	count := r.Int(maxCount)
@@ -136,7 +169,7 @@ func readShard(r *codec.Reader) item.Shard { return item.Shard(r.Int(item.MaxSha
 
 func readKind(r *codec.Reader) item.Kind {
 	kind := item.Kind(r.Byte())
-	if kind != item.Bundle && kind != item.Locator {
+	if !slices.Contains(Kinds[:], kind) {
 		r.Fail("unknown kind")
 	}
 	return kind

@@ -97,8 +97,8 @@ func (l listing) append(b []byte, s Section) []byte {
 	block := s.Blocks.From
 	for _, e := range l.entries {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, e.Block-block), uint64(e.Size))
-		if block = e.Block; s.Kind == item.Locator {
-			b = append(b, e.Key.Name[:]...)
+		if block = e.Block; s.Kind != item.Bundle {
+			b = append(b, e.Key.Name[:s.Kind.NameSize()]...)
 		}
 	}
 	return b
@@ -124,8 +124,9 @@ func parseListing(body []byte, s Section, sharding item.Sharding) (listing, erro
 	for range r.Int(min(maxEntries, r.Len()/2)) {
 		block = readAfter(r, block)
 		e := store.Entry{Key: item.BundleKey(block), Block: block, Size: r.Int(2 * item.MaxSize)}
-		if s.Kind == item.Locator {
-			e.Key = item.LocatorKey(r.Hash())
+		if s.Kind != item.Bundle {
+			e.Key = item.Key{Kind: s.Kind}
+			copy(e.Key.Name[:], r.Take(s.Kind.NameSize()))
 		}
 		if block >= s.Blocks.To || sharding.Of(e.Key) != s.Shard {
 			r.Fail("entry outside the section")

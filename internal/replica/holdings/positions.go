@@ -36,15 +36,15 @@ func (p *Positions) runs() (n int) {
 	return n
 }
 
-func (p *Positions) append(b []byte) []byte {
-	for _, set := range p {
+func (p *Positions) append(b []byte, of Contents) []byte {
+	for _, set := range p[:kindsSent(of.hasIndex())] {
 		b = appendBlocks(b, set)
 	}
 	return b
 }
 
 func readPositions(r *codec.Reader, of Contents) (p Positions) {
-	for k := range p {
+	for k := range kindsSent(of.hasIndex()) {
 		if p[k] = readBlocks(r, min(of[k].Count, r.Len()/2)); p[k] != nil && (!p[k].Valid() || p[k].Len() != uint64(of[k].Count)) {
 			r.Fail("positions that are not the claim's")
 		}

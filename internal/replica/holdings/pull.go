@@ -28,7 +28,7 @@ type Pull struct {
 	Blocks blockset.Set
 	// Mirror asks for only the capacity that nothing else needs.
 	Mirror bool
-	// Skip is how many of the first locators to leave out, in the order of the peer's
+	// Skip is how many of the first items to leave out, in the order of the peer's
 	// listing. It lets a pull go on inside a block that has more than one reply holds.
 	Skip int
 }
@@ -46,7 +46,10 @@ func (p Pull) overlaps(q Pull) bool {
 
 // repeats reports whether two pulls of a shard ask for any of the same items.
 func (p Pull) repeats(q Pull) bool {
-	const leastInReply = 512 // locators, if they fill it
+	leastInReply := 1
+	if p.Kind == item.Locator {
+		leastInReply = 512 // if they fill it
+	}
 	return p.Kind == q.Kind && p.Blocks.Overlaps(q.Blocks) && max(p.Skip-q.Skip, q.Skip-p.Skip) < leastInReply
 }
 
@@ -66,8 +69,8 @@ func ParsePull(body []byte) (Pull, error) {
 	var skips bool
 	readFlags(r, &p.Mirror, &skips)
 	if p.Blocks = readBlocks(r, maxRanges); skips {
-		if p.Skip = r.Int(maxEntries); p.Skip == 0 || p.Kind != item.Locator || len(p.Blocks) != 1 {
-			r.Fail("a pull skips nothing, or other than the locators of one range")
+		if p.Skip = r.Int(maxEntries); p.Skip == 0 || p.Kind == item.Bundle || len(p.Blocks) != 1 {
+			r.Fail("a pull skips nothing, or bundles, or in several ranges")
 		}
 	}
 	p.Grain = readGrain(r, p.Shard)

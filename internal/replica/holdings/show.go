@@ -14,6 +14,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/store"
 )
@@ -56,6 +57,7 @@ func (n nonce) mark(rec *item.Record) mark {
 	h := sha256.New()
 	head := wire.AppendKey(n[:], rec.Key)
 	for _, part := range rec.Parts {
+		part.Data = index.Unsigned(rec.Key, part.Data)
 		head = binary.AppendUvarint(binary.AppendUvarint(head, uint64(len(part.Data))), uint64(len(part.Blobs)))
 		for _, blob := range part.Blobs {
 			head = append(head, blob.Hash[:]...)

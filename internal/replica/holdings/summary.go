@@ -40,7 +40,7 @@ func (q SummaryRequest) limit() int { return cmp.Or(q.Limit, MaxClaims) }
 
 // replySize bounds the reply.
 func (q SummaryRequest) replySize() int {
-	const header, claim = 128 + 20*maxFresh, 76
+	const header, claim = 128 + 20*maxFresh, 96
 	return header + claim*q.limit() + 2*binary.MaxVarintLen32*q.maxRuns()
 }
 
@@ -161,7 +161,7 @@ func (c Claim) same(d Claim) bool {
 }
 
 func (c Claim) flags(filling bool) byte {
-	return flags(c.Surplus, filling, c.Mirror, false, c.Positions.runs() > 0)
+	return flags(c.Surplus, filling, c.Mirror, false, c.Positions.runs() > 0, c.Contents.hasIndex())
 }
 
 // AddPositions completes the answer to a request, as far as a reply has room.
@@ -205,7 +205,7 @@ func (s *Summary) Append(b []byte) []byte {
 		b = append(binary.AppendUvarint(b, uint64(c.Shard-next)), c.flags(s.Filling))
 		b = c.Contents.append(b)
 		if c.Positions.runs() > 0 {
-			b = c.Positions.append(b)
+			b = c.Positions.append(b, c.Contents)
 		}
 		next = c.Shard + 1
 	}
@@ -229,13 +229,13 @@ func ParseSummary(body []byte, sharding item.Sharding) (*Summary, error) {
 		if c.Shard = next + readShard(r); uint32(c.Shard) >= sharding.Count() {
 			r.Fail("no such shard")
 		}
-		var filling, unused, positions bool
-		if readFlags(r, &c.Surplus, &filling, &c.Mirror, &unused, &positions); c.Mirror && !c.Surplus {
+		var filling, unused, positions, index bool
+		if readFlags(r, &c.Surplus, &filling, &c.Mirror, &unused, &positions, &index); c.Mirror && !c.Surplus {
 			r.Fail("a mirror that is not surplus")
 		}
-		c.Contents, s.Filling = readContents(r), s.Filling || filling
+		c.Contents, s.Filling = readContents(r, index), s.Filling || filling
 		if unused {
-			readContents(r)
+			readContents(r, false)
 		}
 		if positions {
 			c.Positions = readPositions(r, c.Contents)

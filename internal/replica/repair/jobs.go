@@ -104,11 +104,17 @@ func (r worker) poll(ctx context.Context, j *planner.Poll) (result planner.Resul
 	return result, err
 }
 
+// One routine audit in indexAuditOdds reads a page and a tile too. That is about their share of a peer's bytes.
+const indexAuditOdds = 16
+
 // audit draws from this peer's own disk where the tallies match, which saves a listing.
 func (r worker) audit(ctx context.Context, j *planner.Audit) error {
 	a := audit.Draw(j.Claims, j.Below)
 	if j.Mirrors {
 		a.Parts = audit.HeadAndOnePart
+	}
+	if (j.Routine || j.Mirrors) && rand.IntN(indexAuditOdds) > 0 {
+		clear(a.Probes[2:])
 	}
 	for k, probe := range a.Probes {
 		ours, err := r.stock().Summary(probe.Section.Shard, holdings.Kinds[k], probe.Section.Blocks)

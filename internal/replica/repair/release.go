@@ -85,6 +85,7 @@ func (sv *Service) drop(grain item.Grain, proved planner.Proved) error {
 	}
 	return sv.store.DropProved(store.Proof{
 		Shard: h.Shard, Grain: grain, Bundles: store.Summary(h.All[0]), Locators: store.Summary(h.All[1]), Shown: holdings.DoubtOf(doubts, h.Shard).Items,
+		Pages: store.Summary(h.All[2]), Tiles: store.Summary(h.All[3]),
 	})
 }
 

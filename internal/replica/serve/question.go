@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/larchain/tracewell/internal/base/background"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -127,7 +128,7 @@ func (o *opener) get(ctx context.Context, view View, key item.Key, maxSize int, 
 		return nil, err
 	}
 	if next.err == nil {
-		if next.value, next.err = open(it); next.err == nil {
+		if background.Run(func() { next.value, next.err = open(it) }); next.err == nil {
 			next.size += item.Size(it.Parts)
 		}
 	}
