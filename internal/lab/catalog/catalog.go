@@ -35,6 +35,7 @@ type Catalog struct {
 	blocks  map[uint64]span
 	entries []entry
 	digests []uint64
+	index   []ID // the pages and tiles
 }
 
 // New returns an empty catalog.
@@ -64,6 +65,24 @@ func (c *Catalog) Add(block uint64, items []item.Item) {
 		first += len(it.Parts)
 	}
 	c.digests = append(c.digests, digests...)
+}
+
+// AddToIndex records a page or a tile, unless it has it. Those are none of a block's items.
+func (c *Catalog) AddToIndex(it item.Item) {
+	digest := c.digest(it.Parts[0])
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if _, known := c.ids[it.Key]; !known {
+		c.ids[it.Key], c.index = ID(len(c.entries)), append(c.index, ID(len(c.entries)))
+		c.entries, c.digests = append(c.entries, entry{it.Block, len(c.digests), len(c.digests) + 1}), append(c.digests, digest)
+	}
+}
+
+// Index returns the pages and tiles.
+func (c *Catalog) Index() []ID {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.index
 }
 
 // Len returns the number of items.

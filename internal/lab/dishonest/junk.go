@@ -16,7 +16,7 @@ import (
 const boastedSpeed = 100e6 / 8
 
 // junk makes every offer the best that it can be, and spoils all data, links and certificates. Asked
-// for an item that it lacks, it sends another.
+// for an item that it lacks, it sends another. Asked a question, it mostly gives a well-formed lie.
 func (a *Actor) junk(ctx context.Context, x exchange) []byte {
 	reply := x.resp.Body
 	if x.kind() == wire.TypeCertify {
@@ -28,6 +28,11 @@ func (a *Actor) junk(ctx context.Context, x exchange) []byte {
 			return a.spoil(reply, 0, len(reply))
 		}
 		return reply
+	}
+	if read.Question != nil && a.intN(4) > 0 {
+		if lie := a.misanswer(ctx, x, read); lie != nil {
+			return lie
+		}
 	}
 	if reply = reworded(reply, boast); x.reads(wire.StatusOffer) {
 		a.remember(read.Key)

@@ -28,6 +28,8 @@ const (
 	Auditor Variant = "auditor"
 	// Overload takes the rate for the network's capacity, and offers [OverloadSteps] of it.
 	Overload Variant = "overload"
+	// State adds as many reads of state as there are traces, and a fifth as many calls.
+	State Variant = "state"
 )
 
 // OverloadSteps are multiples of the rate, which share the time after the warm-up equally.
@@ -93,8 +95,17 @@ func Workload(s workload.Scenario, t Traffic) (*workload.Workload, error) {
 				Block: i + 1, By: workload.ByPosition, Tracer: workload.CallTracer,
 			})
 		}
-		slices.SortStableFunc(w.Requests, func(a, b workload.Request) int { return cmp.Compare(a.AtMS, b.AtMS) })
 	}
+	if t.Variant == State {
+		for i := range len(w.Requests) * 6 / 5 {
+			r := workload.Request{Block: blocks.draw(random), Tx: new(float64(random.IntN(1000)) / 1000), By: workload.ByState, Tracer: workload.CallTracer}
+			if r.AtMS, r.Client = math.Floor(random.Float64()*t.Duration.Seconds()*1000), random.IntN(t.Clients); i%6 == 0 {
+				r.By = workload.ByCall
+			}
+			w.Requests = append(w.Requests, r)
+		}
+	}
+	slices.SortStableFunc(w.Requests, func(a, b workload.Request) int { return cmp.Compare(a.AtMS, b.AtMS) })
 	return w, nil
 }
 

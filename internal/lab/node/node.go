@@ -166,7 +166,7 @@ func (n *Node) Do(c Command) (s Status, err error) {
 			RelayedBytes: n.meter.relayed.Load(), Relays: n.meter.relays.Load(),
 		}
 		stats := n.peer.Stats()
-		s.Items, s.Known, s.LogSize = stats.Store.Bundles.Count+stats.Store.Locators.Count, stats.Peers, stats.LogSize
+		s.Items, s.Known, s.LogSize = stats.Store.Bundles.Count+stats.Store.Locators.Count+stats.Store.Pages.Count+stats.Store.Tiles.Count, stats.Peers, stats.LogSize
 		s.Mirrors, s.MirrorsDue = mirrors, stats.Repair.MirrorsDue
 		s.Repaired, s.CutOff = int64(stats.Repair.ItemsPulled-stats.Repair.ItemsMirrored), stats.Repair.CutOff
 		var sizes map[string]int64

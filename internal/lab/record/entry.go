@@ -49,6 +49,10 @@ type Entry struct {
 	Copies   *Copies   `json:"copies,omitempty"`
 	Foreign  *Foreign  `json:"foreign,omitempty"`
 
+	// FalseAnswer is a liar's answer to a question, which a client took and the archive would not have given.
+	FalseAnswer *Contact     `json:"false_answer,omitempty"`
+	IndexCopies *IndexCopies `json:"index_copies,omitempty"`
+
 	Machine   *Machine   `json:"machine,omitempty"`
 	Milestone *Milestone `json:"milestone,omitempty"`
 	Pulse     *Pulse     `json:"pulse,omitempty"`
@@ -94,6 +98,9 @@ type Request struct {
 	Stored bool        `json:"stored"`           // the block counted as stored when it was sent
 	First  bool        `json:"first,omitempty"`  // the client's first
 	Repeat bool        `json:"repeat,omitempty"` // the client had asked for this block before
+	// After is the block whose state a balance or a call is asked of. Selector is the first 4 bytes of a call's input.
+	After    uint64 `json:"after_block,omitempty"`
+	Selector string `json:"selector,omitempty"`
 
 	// Digest is the start of the answer's SHA-256. Without one, Refusal has the reason.
 	Digest  string `json:"digest,omitempty"`
@@ -271,6 +278,12 @@ type Copies struct {
 	Locator int `json:"locator"`
 	// Mirrors counts those with a sound mirror of the bundle.
 	Mirrors int `json:"mirrors,omitempty"`
+}
+
+// IndexCopies is what the sweep found of the pages and tiles, counted as for [Copies].
+type IndexCopies struct {
+	Items  int `json:"items"`
+	Fewest int `json:"min_copies"`
 }
 
 // Foreign is an item on an honest peer's disk that the chain does not have.

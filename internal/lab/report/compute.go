@@ -29,6 +29,10 @@ type history struct {
 	banned   map[netip.AddrPort]bool // honest peers
 	counts   Safety
 
+	pages        *record.IndexCopies
+	falseAnswers []pair
+	bans         map[pair]bool
+
 	partitions, outages, aftermaths spans
 }
 
@@ -36,7 +40,7 @@ type history struct {
 func Compute(in io.Reader) (*Report, error) {
 	h := &history{
 		phases: map[record.Phase]record.MS{}, expected: map[int]string{}, stored: map[uint64]bool{},
-		copies: map[uint64]record.Copies{}, banned: map[netip.AddrPort]bool{},
+		copies: map[uint64]record.Copies{}, banned: map[netip.AddrPort]bool{}, bans: map[pair]bool{},
 	}
 	for e, err := range record.Read(in) {
 		if err != nil {
@@ -49,7 +53,7 @@ func Compute(in io.Reader) (*Report, error) {
 	stored := workloads.where(func(o outcome) bool { return o.Stored })
 	r := &Report{
 		Simulated: h.run.Simulated, Seed: h.run.Scenario.Seed,
-		Answers: h.answers(all, stored), Latency: h.latency(stored), Safety: h.safety(),
+		Answers: h.answers(all, stored), Latency: h.latency(stored), Safety: h.safety(), Index: h.index(stored),
 		Costs:     h.costs(h.timed(stored).where(outcome.warm), len(workloads)),
 		Freshness: h.freshness(), Resources: h.resources(len(workloads)), Pace: h.pace(workloads),
 	}
@@ -70,7 +74,12 @@ func (h *history) add(e record.Entry) {
 	case e.Invalid != nil:
 		h.counts.InvalidReceived++
 		h.counts.InvalidDetected += count(e.Invalid.Detected)
+	case e.FalseAnswer != nil:
+		h.falseAnswers = append(h.falseAnswers, pair{e.FalseAnswer.Client, e.FalseAnswer.Peer})
+	case e.IndexCopies != nil:
+		h.pages = e.IndexCopies
 	case e.Ban != nil:
+		h.bans[pair{e.Ban.Client, e.Ban.Peer}] = true
 		h.counts.Bans++
 		if e.Ban.Honest {
 			h.banned[e.Ban.Peer] = true

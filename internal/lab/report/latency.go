@@ -174,9 +174,14 @@ func commonest[K comparable](all outcomes, key func(outcome) K) outcomes {
 	return best
 }
 
+// warmFrom returns when the warm-up ends.
+func (h *history) warmFrom() record.MS {
+	return h.phases[record.Traffic] + record.Millis(h.run.Scenario.Warmup.Duration())
+}
+
 // timed returns the requests for one transaction by hash that were due after the warm-up.
 func (h *history) timed(stored outcomes) outcomes {
-	from := h.phases[record.Traffic] + record.Millis(h.run.Scenario.Warmup.Duration())
+	from := h.warmFrom()
 	return stored.where(func(o outcome) bool { return o.Due >= from && o.By == workload.ByHash && o.Index >= 0 })
 }
 

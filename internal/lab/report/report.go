@@ -29,6 +29,7 @@ type Report struct {
 
 	Answers
 	Latency
+	Index
 	Safety
 	Freshness
 	Resources
@@ -177,5 +178,8 @@ func (r *Report) judge(finished bool) {
 	note(&r.Broken, r.FreshMaxS > promisedFreshness, "a block was not traceable within 30 minutes")
 	note(&r.Missed, r.FreshMaxS > targetFreshness, "a block took %.0f s to become traceable", r.FreshMaxS)
 	note(&r.Missed, r.MinCopies < leastReceipts, "an item has only %.0f copies", r.MinCopies)
+	if r.Pages != nil {
+		note(&r.Missed, r.Pages.Fewest < leastReceipts, "a page or a tile has only %d copies", r.Pages.Fewest)
+	}
 	r.KeptUp = !(r.SendLagP99MS > tolerableLagMS || r.PacketLateP99MS > tolerableLagMS)
 }

@@ -42,6 +42,7 @@ func (r *Report) Summarize(w io.Writer) {
 	if r.First > 0 {
 		row("first", "p50 %.0f ms, p99 %.0f ms (%d requests)", r.FirstP50MS, r.FirstP99MS, r.First)
 	}
+	r.summarize(row)
 	if math.IsNaN(float64(r.LostBlocks)) {
 		row("copies", "not counted, for %d of %d stored blocks", r.Uncounted, r.StoredBlocks)
 	} else {

@@ -29,6 +29,8 @@ type client struct {
 
 	mu      sync.Mutex // also guards each of its attempts
 	dropped map[netip.AddrPort]bool
+	// undetected has the invalid replies to errands whose senders it has yet to drop. Their fetches overlap, so none's end is the time to judge.
+	undetected []record.Invalid
 }
 
 // An attempt is what the observer has seen of one request, whose context carries it.
@@ -39,6 +41,7 @@ type attempt struct {
 	invalid  []record.Invalid // in the fetch that is under way
 	suspects []record.Suspect // likewise
 	block    uint64
+	errand   bool
 }
 
 type attemptKey struct{}
@@ -62,12 +65,26 @@ func (r *run) newClient(addr netip.AddrPort) (*client, error) {
 	return c, nil
 }
 
+// Close ends the client, and records the invalid replies that it never detected.
+func (c *client) Close() error {
+	err := c.Client.Close()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, invalid := range c.undetected {
+		c.run.history.Add(record.Entry{Invalid: &invalid})
+	}
+	c.undetected = nil
+	return err
+}
+
 // trace makes a request, and fills in its outcome. It fails only if ctx ends.
-func (c *client) trace(ctx context.Context, target query.Target, req *record.Request) error {
-	a := &attempt{block: req.Block}
+func (c *client) trace(ctx context.Context, g goal, req *record.Request) error {
+	a := &attempt{block: req.Block, errand: g.errand != nil}
 	c.meter.begin()
 	req.Sent = c.run.history.Time(time.Now())
-	result, err := query.FindWithin(context.WithValue(ctx, attemptKey{}, a), c.run.plan.Deadline.Duration(), c, target)
+	asking, cancel := context.WithTimeout(context.WithValue(ctx, attemptKey{}, a), c.run.plan.Deadline.Duration())
+	result, err := g.ask(asking, c)
+	cancel()
 	found := c.run.history.Time(time.Now())
 	if err == nil {
 		req.Digest, err = digest(ctx, result, req.Tracer)
@@ -87,7 +104,7 @@ func (c *client) trace(ctx context.Context, target query.Target, req *record.Req
 }
 
 // digest returns the start of the SHA-256 of a result's trace.
-func digest(ctx context.Context, result *query.Result, tracerName string) (string, error) {
+func digest(ctx context.Context, result result, tracerName string) (string, error) {
 	t, err := tracer.New(tracerName, nil)
 	if err != nil {
 		return "", err
@@ -122,6 +139,10 @@ func (c *client) Consumed(ctx context.Context, got fetch.Consumption) {
 		c.suspect(ctx, got)
 		return
 	}
+	if got.Question != nil && !got.Broken {
+		c.judgeAnswer(ctx, got)
+		return
+	}
 	_, block, _ := c.run.truth.Find(got.Key)
 	if !got.Broken && c.run.truth.HasPart(got.Key, got.Index, got.Part) &&
 		(got.Index > 0 || !c.run.headers.Wrong(ctx, block, got.Known, got.Proof)) {
@@ -130,8 +151,11 @@ func (c *client) Consumed(ctx context.Context, got fetch.Consumption) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	a := attemptOf(ctx)
-	if !slices.ContainsFunc(a.invalid, func(i record.Invalid) bool { return i.Peer == got.From.Addr && !i.Detected }) {
-		a.invalid = append(a.invalid, record.Invalid{Contact: c.contact(got.From), Item: got.Key.String()})
+	invalid := record.Invalid{Contact: c.contact(got.From), Item: got.Key.String()}
+	if a.errand {
+		c.undetected = append(c.undetected, invalid)
+	} else if !slices.ContainsFunc(a.invalid, func(i record.Invalid) bool { return i.Peer == got.From.Addr && !i.Detected }) {
+		a.invalid = append(a.invalid, invalid)
 	}
 }
 
@@ -141,6 +165,12 @@ func (c *client) Banned(ctx context.Context, peer transport.Contact, why error) 
 	defer c.mu.Unlock()
 	c.dropped[peer.Addr] = true
 	c.run.history.Add(record.Entry{Ban: &record.Ban{Contact: c.contact(peer), Why: why.Error()}})
+	c.undetected = slices.DeleteFunc(c.undetected, func(invalid record.Invalid) bool {
+		if invalid.Detected = invalid.Peer == peer.Addr; invalid.Detected {
+			c.run.history.Add(record.Entry{Invalid: &invalid})
+		}
+		return invalid.Detected
+	})
 	a := attemptOf(ctx)
 	for i := range a.invalid {
 		if a.invalid[i].Peer == peer.Addr {

@@ -41,6 +41,7 @@ type Answer struct {
 	ID     int
 	Target query.Target
 	Tracer string
+	errand errand
 }
 
 func newClients(r *run) *clients {
@@ -51,7 +52,7 @@ func newClients(r *run) *clients {
 }
 
 // aim works out what a line of the workload asks for now, and notes it in req.
-func (cs *clients) aim(line workload.Request, req *record.Request) query.Target {
+func (cs *clients) aim(line workload.Request, req *record.Request) goal {
 	r := cs.run
 	req.By, req.Tracer = line.By, line.Tracer
 	if line.By == workload.ByUnknown {
@@ -60,12 +61,16 @@ func (cs *clients) aim(line workload.Request, req *record.Request) query.Target 
 		for i := 0; i < len(hash); i += 8 {
 			binary.BigEndian.PutUint64(hash[i:], random.Uint64())
 		}
-		return query.ByHash(hash)
+		return goal{target: query.ByHash(hash)}
 	}
 	req.Block = r.feed.resolve(line.Block)
 	req.Stored = r.feed.isStored(req.Block)
 	hashes, _ := r.hashes.TxHashes(req.Block) // a block that does not exist yet has none
-	return Aim(line, hashes, req)
+	g := goal{target: Aim(line, hashes, req)}
+	if req.By.NeedsIndex() {
+		g.errand = r.errandOf(req)
+	}
+	return g
 }
 
 // Aim returns what a line asks for among the transactions of req.Block, and notes it in req.
@@ -83,19 +88,19 @@ func Aim(line workload.Request, hashes [][32]byte, req *record.Request) query.Ta
 
 // trace makes a request of the lab's own, and records it.
 func (cs *clients) trace(ctx context.Context, c *client, target query.Target, req *record.Request) error {
-	if err := c.trace(ctx, target, req); err != nil {
+	if err := c.trace(ctx, goal{target: target}, req); err != nil {
 		return err
 	}
-	cs.note(target, req, time.Now())
+	cs.note(goal{target: target}, req, time.Now())
 	return nil
 }
 
-func (cs *clients) note(target query.Target, req *record.Request, ended time.Time) {
+func (cs *clients) note(g goal, req *record.Request, ended time.Time) {
 	cs.run.history.Copy(record.Entry{At: cs.run.history.Time(ended), Request: req})
 	if req.Digest != "" {
 		cs.mu.Lock()
 		defer cs.mu.Unlock()
-		cs.answered[req.Block] = append(cs.answered[req.Block], Answer{req.ID, target, req.Tracer})
+		cs.answered[req.Block] = append(cs.answered[req.Block], Answer{req.ID, g.target, req.Tracer, g.errand})
 	}
 }
 
@@ -183,15 +188,22 @@ func (cs *clients) check(ctx context.Context) error {
 // Check records an archive's answers to some requests for one block.
 func Check(ctx context.Context, archive query.Backend, answers []Answer, found func(record.Check)) error {
 	archive = &replayOnce{Backend: archive}
-	digests := map[Answer]string{}
+	type trace struct {
+		target query.Target
+		tracer string
+	}
+	digests := map[trace]string{}
 	for _, a := range answers {
-		question := Answer{Target: a.Target, Tracer: a.Tracer}
+		question := trace{a.Target, a.Tracer}
 		want, known := digests[question]
-		if !known {
+		if !known || a.errand != nil {
 			// If the archive gives no answer the digest is empty, and the client's is wrong.
-			if result, err := query.Find(ctx, archive, a.Target); err == nil {
+			want = ""
+			if result, err := (goal{a.Target, a.errand}).ask(ctx, archive); err == nil {
 				want, _ = digest(ctx, result, a.Tracer)
 			}
+		}
+		if a.errand == nil {
 			digests[question] = want
 		}
 		if ctx.Err() != nil {

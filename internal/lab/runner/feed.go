@@ -15,7 +15,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
-	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/larchain/chainindex"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/admit"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -33,6 +33,7 @@ type feed struct {
 	self     int
 
 	// One goroutine at a time starts and stops the bridge.
+	bridge  *bridge.Bridge // the latest
 	disk    disk.FS
 	kill    func()        // nil while the bridge is down
 	ended   chan struct{} // closed when the latest bridge has
@@ -75,15 +76,15 @@ func (f *feed) start() error {
 		return errors.Join(err, conn.Close())
 	}
 	b, err := bridge.Open(bridge.Config{
-		Root: r.root(), Conn: conn, FS: f.disk, Source: catalogued{f.source, r.truth}, Verifier: bundle.ForHolder(),
-		Stranger: stranger, From: f.from, To: f.to, Partners: f.partners, Self: f.self,
+		Root: r.root(), Conn: conn, FS: f.disk, Source: catalogued{f.source, r.truth}, Verifier: chainindex.ForHolder(r.root()),
+		Stranger: stranger, From: f.from, To: f.to, Partners: f.partners, Self: f.self, Index: r.indexSource(),
 		OnReceipt: f.onReceipt, OnStored: f.onStored, Logger: r.log.With("in", "bridge"),
 	})
 	if err != nil {
 		return fmt.Errorf("starting the bridge: %w", err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	f.ended = make(chan struct{})
+	f.bridge, f.ended = b, make(chan struct{})
 	go func() {
 		defer close(f.ended)
 		if err := b.Run(ctx); ctx.Err() == nil && (err != nil || f.to == 0) {
@@ -143,7 +144,7 @@ func (f *feed) onReceipt(receipt admit.Receipt) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, key := range receipt.Keys {
-		if id, block, ok := f.run.truth.Find(key); ok && !f.stored[block] && !slices.Contains(f.signers[id], host) {
+		if id, block, ok := f.run.truth.Find(key); ok && key.Kind <= item.Locator && !f.stored[block] && !slices.Contains(f.signers[id], host) {
 			if f.signers[id] = append(f.signers[id], host); len(f.signers[id]) <= item.Quorum {
 				f.signed++
 			}

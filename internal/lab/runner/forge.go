@@ -118,6 +118,9 @@ func (r *run) forgeItem(ctx context.Context, n int, f forgery, peers []transport
 	if locator := items[random.IntN(len(items))]; random.IntN(2) == 0 && len(locator.Parts[0].Data) > 0 {
 		it = locator
 	}
+	if pages, _ := r.indexItems(ctx, block); len(pages) > 0 && random.IntN(2) == 0 {
+		it = pages[random.IntN(len(pages))]
+	}
 	it.Parts = slices.Clone(it.Parts)
 	it.Parts[len(it.Parts)-1].Data = slices.Clone(it.Parts[len(it.Parts)-1].Data)
 	f.spoil(&it, random)

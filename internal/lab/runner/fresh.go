@@ -74,8 +74,8 @@ func (cs *clients) traceAsNewcomer(ctx context.Context, block uint64) (bool, err
 	if err != nil {
 		return false, err
 	}
-	if err = c.trace(ctx, target, req); req.Digest != "" {
-		cs.note(target, req, time.Now())
+	if err = c.trace(ctx, goal{target: target}, req); req.Digest != "" {
+		cs.note(goal{target: target}, req, time.Now())
 	}
 	return req.Digest != "", errors.Join(err, c.Close())
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/world"
-	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/larchain/chainindex"
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -214,13 +214,15 @@ func (r *run) rooms(code map[item.BlobHash]int64) []int64 {
 
 func (r *run) verifiedItems(ctx context.Context, log *history.Log, block uint64) ([]item.Verified, error) {
 	items, err := catalogued{r.archive, r.truth}.Items(ctx, block)
-	if err = errors.Join(err, log.Fill(ctx, r.archive, block/history.EpochSize)); err != nil {
+	pages, unindexed := r.indexItems(ctx, block)
+	items = append(items, pages...)
+	if err = errors.Join(err, unindexed, log.Fill(ctx, r.archive, block/history.EpochSize)); err != nil {
 		return nil, err
 	}
 	header, err := log.Header(block)
 	verified := make([]item.Verified, len(items))
 	for i := 0; i < len(items) && err == nil; i++ {
-		verified[i], err = item.Verify(bundle.ForHolder(), items[i].Key, header, items[i].Parts)
+		verified[i], err = item.Verify(chainindex.ForHolder(r.root()), items[i].Key, header, items[i].Parts)
 	}
 	return verified, err
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/world"
 	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
 type run struct {
@@ -31,6 +32,7 @@ type run struct {
 	log     *slog.Logger
 
 	archive *archive.Archive // nil on one of several machines
+	indexed bool
 	hashes  interface {
 		TxHashes(block uint64) ([][32]byte, error)
 	}
@@ -60,12 +62,12 @@ func Run(ctx context.Context, w *workload.Workload, place world.World, out io.Wr
 	if hosts := (w.Peers + w.PeersPerHost - 1) / w.PeersPerHost; hosts < leastHosts {
 		return fmt.Errorf("the workload has %d hosts, and no block can be stored on fewer than %d", hosts, leastHosts)
 	}
-	r := &run{plan: plan.Make(w), world: place, log: log, truth: catalog.New(), timed: make(chan struct{})}
+	r := &run{plan: plan.Make(w), world: place, log: log, indexed: w.NeedsIndex(), truth: catalog.New(), timed: make(chan struct{})}
 	r.history = record.NewWriter(out, record.Run{Simulated: place.Simulated(), Scenario: w.Scenario})
 	defer func() { err = errors.Join(err, r.history.Flush()) }()
 
 	r.enter(record.Load)
-	r.archive, err = archive.Open(ctx, archive.Config{Seed: w.Seed, BlockScale: w.BlockScale, StateScale: w.StateScale, Blocks: w.Blocks})
+	r.archive, err = archive.Open(ctx, archive.Config{Seed: w.Seed, BlockScale: w.BlockScale, StateScale: w.StateScale, Blocks: w.Blocks, Index: r.indexed, IndexFS: disktest.NewMem()})
 	if err != nil {
 		return err
 	}

@@ -48,6 +48,9 @@ func (r *run) load(ctx context.Context) error {
 	if err := r.awaitStored(ctx); err != nil {
 		return err
 	}
+	if err := r.awaitIndex(ctx); err != nil {
+		return err
+	}
 	if _, err := r.awaitCopies(ctx, cmp.Or(r.plan.LoadSettle.Duration(), forever), copyPatience); err != nil {
 		return err
 	}
@@ -175,6 +178,9 @@ func (r *run) settleAndSweep(ctx context.Context) error {
 	}
 	for _, block := range stored {
 		r.history.Add(record.Entry{Copies: new(census.Copies(r.truth, block))})
+	}
+	if r.indexed {
+		r.history.Add(record.Entry{IndexCopies: r.indexCopies(census)})
 	}
 	for _, foreign := range census.Foreign {
 		r.history.Add(record.Entry{Foreign: &foreign})

@@ -67,7 +67,7 @@ func (s *share) probe(ctx context.Context) error {
 			continue
 		}
 		req := &record.Request{ID: s.Lines + i + 1, Probe: true, Due: s.history.Time(time.Now())}
-		target := s.clients.aim(line, req)
+		target := s.clients.aim(line, req).target
 		group.Go(func() error { return s.clients.trace(ctx, c, target, req) })
 	}
 	return errors.Join(group.Wait(), c.Close())

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
@@ -112,9 +111,13 @@ func (cs *clients) sendLines(ctx context.Context, start time.Time, lines []workl
 			}
 			u, req := cs.users[line.Client], request(i)
 			req.Client, req.Due, req.First = line.Client, cs.run.history.Time(due), len(u.asked) == 0
-			target := cs.aim(line, req)
-			req.Repeat, u.asked[req.Block] = u.asked[req.Block], true
-			group.Go(func() error { return cs.ask(ctx, u, target, req) })
+			g := cs.aim(line, req)
+			if g.errand == nil {
+				req.Repeat, u.asked[req.Block] = u.asked[req.Block], true
+			} else {
+				u.asked[0] = true // it fetches no block, but the client is no longer new
+			}
+			group.Go(func() error { return cs.ask(ctx, u, g, req) })
 		}
 		return nil
 	})
@@ -122,7 +125,7 @@ func (cs *clients) sendLines(ctx context.Context, start time.Time, lines []workl
 }
 
 // ask makes one of a user's requests, and records it with its cost.
-func (cs *clients) ask(ctx context.Context, u *user, target query.Target, req *record.Request) error {
+func (cs *clients) ask(ctx context.Context, u *user, g goal, req *record.Request) error {
 	c, err := u.open()
 	if err != nil {
 		return err
@@ -130,7 +133,7 @@ func (cs *clients) ask(ctx context.Context, u *user, target query.Target, req *r
 	if earlier := u.lingering.Swap(nil); earlier != nil {
 		(*earlier)()
 	}
-	if err := c.trace(ctx, target, req); err != nil {
+	if err := c.trace(ctx, g, req); err != nil {
 		return err
 	}
 	ended := time.Now()
@@ -140,7 +143,7 @@ func (cs *clients) ask(ctx context.Context, u *user, target query.Target, req *r
 	}
 	note := sync.OnceFunc(func() {
 		req.Cost = c.meter.read()
-		cs.note(target, req, ended)
+		cs.note(g, req, ended)
 	})
 	u.lingering.Store(&note)
 	err = beat.Sleep(ctx, linger)

@@ -149,6 +149,13 @@ func (c *chain) TxHashes(block uint64) ([][32]byte, error) {
 	return hashes, nil
 }
 
+// Transaction returns one that the chain must have.
+func (c *chain) Transaction(block uint64, index int) *larchain.Transaction {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.records[block-c.base].block().Transactions[index]
+}
+
 // Newest implements [query.Backend].
 func (c *chain) Newest(context.Context) (uint64, error) { return c.Tip(), nil }
 

@@ -1,0 +1,76 @@
+package report
+
+import (
+	"net/netip"
+
+	"github.com/larchain/tracewell/internal/lab/record"
+	"github.com/larchain/tracewell/internal/lab/workload"
+)
+
+// Index covers the requests that go through the index. Its fields are nil if the workload has none.
+type Index struct {
+	State *Errands `json:"state,omitempty"`
+	Call  *Errands `json:"call,omitempty"`
+	// Calls has the calls by the function that they name.
+	Calls map[string]*Errands `json:"calls_by_selector,omitempty"`
+	Pages *record.IndexCopies `json:"index,omitempty"`
+	// FalseAnswers counts the hints, rows, pieces and guesses that clients took from liars, and FalseDropped
+	// those whose sender that client dropped, then or later. A denial or a wrong guess proves nothing.
+	FalseAnswers int `json:"false_answers,omitempty"`
+	FalseDropped int `json:"false_answers_dropped,omitempty"`
+}
+
+// Errands is the requests of one kind. The times and sizes leave out the warm-up, and each client's first request.
+type Errands struct {
+	Group
+	// KBMean is all that peers sent the client, with the packets' headers.
+	KBMean    Figure `json:"kb_mean"`
+	CallsMean Figure `json:"calls_mean"`
+}
+
+// A pair is a client and a peer.
+type pair [2]netip.AddrPort
+
+func (h *history) index(stored outcomes) Index {
+	by := func(by workload.By) outcomes { return stored.where(func(o outcome) bool { return o.By == by }) }
+	x := Index{State: h.errands(by(workload.ByState)), Call: h.errands(by(workload.ByCall)), Calls: map[string]*Errands{}, Pages: h.pages}
+	calls := map[string]outcomes{}
+	for _, o := range by(workload.ByCall) {
+		calls["0x"+o.Selector] = append(calls["0x"+o.Selector], o)
+	}
+	for selector, same := range calls {
+		x.Calls[selector] = h.errands(same)
+	}
+	for _, p := range h.falseAnswers {
+		x.FalseAnswers, x.FalseDropped = x.FalseAnswers+1, x.FalseDropped+count(h.bans[p])
+	}
+	return x
+}
+
+func (h *history) errands(all outcomes) *Errands {
+	if len(all) == 0 {
+		return nil
+	}
+	warm := all.where(func(o outcome) bool { return !o.First && o.Due >= h.warmFrom() })
+	e := &Errands{Group: Group{len(all), len(all.where(outcome.refused)), warm.percentile(0.5), warm.percentile(0.99)}}
+	for _, o := range warm {
+		e.KBMean += Figure(o.Cost.ArrivedBytes) / 1000
+		e.CallsMean += Figure(o.Spent.Asked)
+	}
+	e.KBMean, e.CallsMean = e.KBMean/Figure(len(warm)), e.CallsMean/Figure(len(warm))
+	return e
+}
+
+func (x Index) summarize(row func(name, format string, args ...any)) {
+	for _, e := range []struct {
+		name string
+		*Errands
+	}{{"state", x.State}, {"calls", x.Call}} {
+		if e.Errands != nil {
+			row(e.name, "p50 %.0f ms, p99 %.0f ms; %.1f KB in %.1f calls (%d requests, %d refused)", e.P50MS, e.P99MS, e.KBMean, e.CallsMean, e.Requests, e.Refused)
+		}
+	}
+	if x.Pages != nil {
+		row("index", "%d pages and tiles, fewest copies %d; %d false answers, %d from peers that were dropped", x.Pages.Items, x.Pages.Fewest, x.FalseAnswers, x.FalseDropped)
+	}
+}

@@ -1,0 +1,81 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/lab/record"
+	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/tracer"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+)
+
+// A goal is what one request asks, of a client and later of the archive: its errand if it has one, and else a trace of its target.
+type goal struct {
+	target query.Target
+	errand errand
+}
+
+// An errand is a request that goes through the index.
+type errand func(context.Context, query.Backend) (result, error)
+
+// A result is an answer, which is compared with the archive's by what it writes.
+type result interface {
+	WriteTrace(context.Context, io.Writer, *tracer.Tracer) error
+}
+
+// text is a result that no tracer changes.
+type text string
+
+func (t text) WriteTrace(_ context.Context, w io.Writer, _ *tracer.Tracer) error {
+	_, err := io.WriteString(w, string(t))
+	return err
+}
+
+func (g goal) ask(ctx context.Context, b query.Backend) (result, error) {
+	if g.errand != nil {
+		return g.errand(ctx, b)
+	}
+	return query.Find(ctx, b, g.target)
+}
+
+// errandOf returns that of a request which starts from one transaction, and notes in req what it has drawn.
+func (r *run) errandOf(req *record.Request) errand {
+	tx, random := r.archive.Transaction(req.Block, req.Index), r.plan.Random("errand", req.ID)
+	switch newest := r.feed.resolve(-1); req.By {
+	case workload.ByState:
+		req.After, req.Stored = random.Uint64N(newest+1), true
+		return balanceErrand(query.Question{Block: larchain.Quantity(req.After), Address: tx.From})
+	case workload.ByCall:
+		if req.After = req.Block; newest > req.Block {
+			req.After += 1 + random.Uint64N(newest-req.Block)
+		}
+		req.Selector = fmt.Sprintf("%.4x", tx.Input)
+		return callErrand(query.Question{Block: larchain.Quantity(req.After), Call: query.CallOf(tx)})
+	}
+	return nil
+}
+
+func balanceErrand(q query.Question) errand {
+	return func(ctx context.Context, b query.Backend) (result, error) {
+		answer, err := query.Ask(ctx, b, q)
+		if err != nil {
+			return nil, err
+		}
+		return text(answer.Account.Balance.Hex()), nil
+	}
+}
+
+func callErrand(q query.Question) errand {
+	return func(ctx context.Context, b query.Backend) (result, error) {
+		answer, err := query.Ask(ctx, b, q)
+		if errors.Is(err, vm.ErrInvalidTransaction) { // that the sender lacks the funds by then is an answer too
+			return text(err.Error()), nil
+		}
+		return answer, err
+	}
+}
