@@ -273,3 +273,43 @@ func TestBusyPeersRoundAKeyDoNotEndASearch(t *testing.T) {
 		}
 	})
 }
+
+// A shard's holders share its repair, so they all fall behind together.
+func TestHoldersThatAreAllLateStillServe(t *testing.T) {
+	for _, late := range []time.Duration{300 * time.Millisecond, 1500 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			w, c := warmClient(t)
+			for _, p := range w.ranked(0)[:16] {
+				p.late.Store(int64(late))
+			}
+			if w.mustGet(c, 0, 0); c.last.Asked > 16 {
+				t.Errorf("%d calls were made, with holders that are %v late", c.last.Asked, late)
+			}
+		})
+	}
+}
+
+func TestPeersBeyondTheRegionAreAskedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, c := warmClient(t)
+		var again atomic.Int64
+		for i, p := range w.ranked(0) {
+			if i < 8 {
+				p.ep.Close()
+			}
+			var asked atomic.Int64
+			p.behave(func(_ context.Context, _ wire.Read, honest []byte) []byte {
+				if asked.Add(1) == 2 {
+					again.Add(1)
+				}
+				return honest
+			})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		// The region and its keepers are about 30.
+		if _, err := c.Get(ctx, fetch.Want{Key: item.BundleKey(0)}); err == nil || c.last.Asked < len(w.peers) || again.Load() > 35 {
+			t.Errorf("%d peers were asked again, in %d calls: %v", again.Load(), c.last.Asked, err)
+		}
+	})
+}

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
@@ -125,7 +126,16 @@ type testPeer struct {
 
 	// invents makes it put a peer that does not exist in the place of each one in a slice.
 	invents atomic.Bool
+	// late is how long each packet seems to have waited in its socket.
+	late atomic.Int64
 }
+
+type lateConn struct {
+	*netsim.Conn
+	by *atomic.Int64
+}
+
+func (c lateConn) Waited() time.Duration { return c.Conn.Waited() + time.Duration(c.by.Load()) }
 
 func (p *testPeer) get(key item.Key) (*item.Record, error) {
 	p.mu.Lock()
@@ -180,7 +190,7 @@ func (w *world) startPeer(c transport.Contact, key ed25519.PrivateKey, all []tra
 	p := &testPeer{Contact: c, table: table, held: map[item.Key]*item.Record{}}
 	table.Merge(wire.Slice{}, all)
 	mux := &wire.Mux{}
-	p.ep = transport.New(w.listen(c.Addr, netsim.Peer), transport.Config{Key: key, Handler: mux, Notaries: notaryKeys()})
+	p.ep = transport.New(lateConn{w.listen(c.Addr, netsim.Peer).(*netsim.Conn), &p.late}, transport.Config{Key: key, Handler: mux, Notaries: notaryKeys()})
 	f := fetch.New(fetch.Config{Root: w.root, Endpoint: p.ep, Verifier: listVerifier{}, Table: table, Log: w.log})
 	p.keeper = pointer.NewKeeper(item.Sharding(w.root.ShardBits), w.root.Hosts)
 	mux.Handle(p.keeper, pointer.Types...)

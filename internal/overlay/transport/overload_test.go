@@ -511,3 +511,32 @@ func (s slowReader) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
 	time.Sleep(time.Microsecond)
 	return s.Conn.ReadFromUDPAddrPort(b)
 }
+
+func TestAPeerThatHasStalledTurnsAwayOnlyARush(t *testing.T) {
+	for gap, rush := range map[time.Duration]bool{20 * time.Millisecond: false, 2 * time.Millisecond: true} {
+		synctest.Test(t, func(t *testing.T) {
+			n := netsim.New(link(100, netsim.Path{Delay: time.Millisecond}), 1)
+			conn, _ := n.Listen(serverAddr, netsim.Peer)
+			defer transport.New(conn, transport.Config{Handler: transport.HandlerFunc(serveClass)}).Close()
+			client := start(t, n, clientAddr, transport.Config{}, nil)
+			conn.SetPaused(true)
+			var calls []*transport.Stream
+			for range 40 {
+				ask := transport.Ask{Class: transport.Client, Body: sized(1), Repeat: func() bool { return false }}
+				calls = append(calls, client.Open(t.Context(), transport.Contact{Addr: serverAddr}, ask))
+				time.Sleep(gap)
+			}
+			time.Sleep(2 * transport.ClientPatience)
+			conn.SetPaused(false)
+			refused := 0
+			for _, s := range calls {
+				if _, err := s.Finish(); err != nil {
+					refused++
+				}
+			}
+			if rush && refused < len(calls)/2 || !rush && refused > 0 {
+				t.Errorf("with a request every %v, %d of %d were turned away", gap, refused, len(calls))
+			}
+		})
+	}
+}

@@ -7,14 +7,17 @@ import (
 )
 
 const (
-	// ClientPatience is the longest that a client's request waits, for a processor and for
-	// the uplink together. Past that another holder is quicker, even on another continent.
+	// ClientPatience is the longest that a client's request waits for the uplink, and in a rush for
+	// that and a processor together. Past that another holder is quicker, even on another continent.
 	// It is also two usual replies on a 10 Mbit/s link, so shedding never leaves the link idle.
 	ClientPatience = 250 * time.Millisecond
 	// A request for a short reply begins a trace, or hedges one. Those are turned away first, so that begun traces end:
 	// once burstQueue clients are waiting, and have for shortPatience, which is when they start to hedge. The peer is
 	// then pressed, and shortQueue is enough. A longer queue would only have callers repeat themselves (journal/peer-cpu.md).
 	burstQueue, shortQueue, shortPatience = 8, 1, 10 * time.Millisecond
+	// Clients are in a rush once they are burstQueue requests ahead of one each rushGap. Fewer take a hundredth of a core, so a wait is
+	// then other work's doing. It is as long at the item's other holders, who share that work, and "busy" would not shorten it.
+	rushGap = 10 * time.Millisecond
 	// standingWorkers stay when idle, as two take turns at a queue. Their stacks have
 	// grown, where a new goroutine's is copied several times on its way to the disk.
 	standingWorkers = 2
@@ -29,6 +32,8 @@ type queue struct {
 	calls      [classCount][]*call // oldest first
 	shares     shares
 	overfullAt time.Time // when clients last were so many as to be turned away
+	pacedUntil time.Time // when clients' requests would all have come, at one each rushGap
+	rush       bool      // as of the latest
 	summoned   bool      // a worker is about to look at the queue
 	parked     int       // workers that wait for wake
 	wake       chan struct{}
@@ -40,6 +45,12 @@ func (q *queue) wait(class Class, now time.Time) time.Duration {
 		return now.Sub(calls[0].arrived)
 	}
 	return 0
+}
+
+// count takes the time at which a client's request reached the socket.
+func (q *queue) count(arrived time.Time) {
+	ahead := min(max(q.pacedUntil.Sub(arrived), 0), ClientPatience)
+	q.pacedUntil, q.rush = arrived.Add(ahead+rushGap), ahead >= burstQueue*rushGap
 }
 
 // pressed reports whether clients have lately been too many.
@@ -67,7 +78,10 @@ func (q *queue) remove(c *call) {
 func (s *server) overdue(c *call, wait time.Duration, now time.Time) bool {
 	if c.ask.class != Client {
 		return false
-	} else if c.ask.flags&flagLong != 0 {
+	} else if !s.queue.rush {
+		wait = 0
+	}
+	if c.ask.flags&flagLong != 0 {
 		wait += s.linkWait(s.linkRank(Client, c.asker.host, now))
 	}
 	return wait > ClientPatience
@@ -84,7 +98,7 @@ func (s *server) sheds(c *call, now time.Time) bool {
 	if q.pressed(now) {
 		room = shortQueue
 	}
-	overfull := len(q.calls[c.rank.index()]) >= room && wait > shortPatience
+	overfull := q.rush && len(q.calls[c.rank.index()]) >= room && wait > shortPatience
 	if overfull && c.rank == Client {
 		q.overfullAt = now
 	}
