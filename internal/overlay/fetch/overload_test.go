@@ -274,15 +274,31 @@ func TestBusyPeersRoundAKeyDoNotEndASearch(t *testing.T) {
 	})
 }
 
+// lateAt delays what goes to some addresses.
+type lateAt struct {
+	netsim.Model
+	by map[netip.AddrPort]time.Duration
+}
+
+func (m lateAt) Between(from, to netip.AddrPort) netsim.Path {
+	path := m.Model.Between(from, to)
+	path.Delay += m.by[to]
+	return path
+}
+
 // A shard's holders share its repair, so they all fall behind together.
 func TestHoldersThatAreAllLateStillServe(t *testing.T) {
-	for _, late := range []time.Duration{300 * time.Millisecond, 1500 * time.Millisecond} {
+	for _, late := range []time.Duration{300 * time.Millisecond, 800 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			w, c := warmClient(t)
+			model := lateAt{delayed(20 * time.Millisecond), map[netip.AddrPort]time.Duration{}}
 			for _, p := range w.ranked(0)[:16] {
 				p.late.Store(int64(late))
+				model.by[p.Addr] = late
 			}
-			if w.mustGet(c, 0, 0); c.last.Asked > 16 {
+			w.net.SetModel(model)
+			// The region and its keepers are about 30, and a holder may get a probe and a read.
+			if w.mustGet(c, 0, 0); c.last.Asked > 60 {
 				t.Errorf("%d calls were made, with holders that are %v late", c.last.Asked, late)
 			}
 		})

@@ -137,6 +137,16 @@ func (p *Planner) hedges(c *call) bool {
 	})
 }
 
+// mayQueue reports whether one more read may wait at a holder that has been busy. "Busy" means that
+// another holder would be sooner, which is untrue where all of them are: a shard's holders share its repair.
+func (p *Planner) mayQueue() bool {
+	queued := 0
+	for _, c := range p.calls {
+		queued += rank(c.Queues)
+	}
+	return p.line.Load == Normal && queued < p.count(func(q *peer) bool { return q.wasBusy })/2
+}
+
 // refused adds to the debt for a call that was turned away, or denied by a peer with a queue.
 func (p *Planner) refused(c *call) {
 	if !c.Hedge {

@@ -87,6 +87,17 @@ func TestHoldersThatAreAllBusyAreNotReadInTurn(t *testing.T) {
 	}
 }
 
+func TestAReadWaitsItsTurnWhereEveryHolderIsBusy(t *testing.T) {
+	for seed := range uint64(seeds) {
+		w := newWorld(seed)
+		w.region(w.add(6, queues), w.add(2, refuses), w.add(8, denies))
+		w.exists = true
+		if got, took := w.fetch(); !got || took > 2*time.Second || w.partsSent > 3*partCount {
+			t.Errorf("seed %d: got %t after %v, with %d parts sent", seed, got, took, w.partsSent)
+		}
+	}
+}
+
 func TestNoCrowdHidesALastCopy(t *testing.T) {
 	for does := denies; does <= lies; does++ {
 		for seed := range uint64(5) {

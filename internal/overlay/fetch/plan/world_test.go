@@ -26,10 +26,11 @@ const (
 	reneges // offers, and then says that it is busy
 	lies
 	behind // serves once it is asked a third time
+	queues // is busy, unless a read will wait
 )
 
 func (b behaviour) String() string {
-	return [...]string{"serves", "denies", "dead", "stalls", "drips", "refuses", "reneges", "lies", "behind"}[b]
+	return [...]string{"serves", "denies", "dead", "stalls", "drips", "refuses", "reneges", "lies", "behind", "queues"}[b]
 }
 
 const (
@@ -196,6 +197,9 @@ func (w *world) call(c plan.Call, region func() plan.Region) {
 	if n.asked++; n.does == behind && n.asked > 2 {
 		n.does = serves
 	}
+	if n.does == queues && c.Queues {
+		n.does = serves
+	}
 	switch {
 	case n.does == behind:
 		a.Status, a.Fallback = wire.StatusBehind, true
@@ -203,7 +207,7 @@ func (w *world) call(c plan.Call, region func() plan.Region) {
 		return
 	case n.does == denies:
 		a.Status, a.Named, a.Unsure = wire.StatusNotHere, known(n.pointers), w.now.Before(epoch.Add(w.unsure))
-	case n.does == refuses, n.does == reneges && c.Mode != plan.Probe:
+	case n.does == refuses, n.does == queues, n.does == reneges && c.Mode != plan.Probe:
 		a.Status = wire.StatusBusy
 	case c.Mode == plan.Probe:
 		a.Status = wire.StatusOffer
