@@ -172,11 +172,13 @@ func (b *Bridge) Run(ctx context.Context) error {
 	var mux wire.Mux
 	mux.Handle(b.syncer, logsync.Types...)
 	mux.Handle(b.sender, admit.SenderTypes...)
+	running, stop := context.WithCancel(ctx)
+	tasks, running := errgroup.WithContext(running)
 	ready := make(chan struct{})
 	if b.depot != nil {
-		mux.Handle(transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+		mux.Handle(transport.HandlerFunc(func(_ context.Context, req transport.Request) transport.Response {
 			<-ready
-			return b.depot.Serve(ctx, req)
+			return b.depot.serve(running, req)
 		}), depotTypes...)
 		defer b.shuffler.tasks.Wait()
 		defer b.depot.receiver.Close()
@@ -188,10 +190,8 @@ func (b *Bridge) Run(ctx context.Context) error {
 		b.stranger = transport.New(b.cfg.Stranger, transport.Config{})
 		defer b.stranger.Close()
 	}
-
-	running, stop := context.WithCancel(ctx)
 	defer stop()
-	tasks, running := errgroup.WithContext(running)
+
 	start := func(task func(context.Context) error) {
 		tasks.Go(func() error {
 			if err := task(running); running.Err() == nil {

@@ -17,9 +17,10 @@ import (
 //
 //   - The lot is stored once each item has receipts from [item.Quorum] hosts near it, each of which has passed another
 //     bridge's spot checks, and from every host in its core that the deputy waits for. The owner's samples must have passed.
-//   - It is settled once it has receipts from every host with a place that the deputy has not passed over.
+//   - It is settled once it has receipts from every host with a place that the deputy has not passed over. Any that
+//     its referee finds working is first offered the lot by this bridge.
 //
-// So an owner cannot leave out one honest holder of one lot unseen.
+// So not even a whole team can leave out one honest holder of one lot.
 type claim struct {
 	*lot
 	// signed has the indexes among the parcel's signers of those of each record.
@@ -169,7 +170,7 @@ func (h *handover) judge(ctx context.Context) (left outlook, err error) {
 	if err != nil {
 		return left, err
 	}
-	h.claims = h.claims[:0]
+	h.claims, due = h.claims[:0], due[:0]
 	for _, c := range hearings {
 		stored, settled := h.weigh(c, opinions, doubted)
 		if !c.counted && !borneOut {
@@ -180,15 +181,31 @@ func (h *handover) judge(ctx context.Context) (left outlook, err error) {
 			h.advance()
 		}
 		if settled == yes {
-			c.countSettled()
+			due = append(due, c)
 			continue
 		}
 		h.claims = append(h.claims, c.claim)
 		left.unstored, left.lost = left.unstored || stored != yes, left.lost || stored == no
 		left.short, left.open = left.short || settled == no, left.open || stored == later || settled == later
 	}
+	h.settle(ctx, due, left)
 	clear(h.claims[len(h.claims):cap(h.claims)])
-	return left, nil
+	return left, ctx.Err()
+}
+
+// settle counts some lots once their excuses have been checked. That may take a while, so it waits while more may be stored.
+func (h *handover) settle(ctx context.Context, due []hearing, left outlook) {
+	wait := left.unstored && !h.final
+	if !wait {
+		h.checkExcuses(ctx, due)
+	}
+	for _, c := range due {
+		if ctx.Err() != nil || wait && len(c.absent) > 0 {
+			h.claims = append(h.claims, c.claim)
+		} else {
+			c.countSettled()
+		}
+	}
 }
 
 // A finding says whether the receipts so far are enough. Of several, the least holds.

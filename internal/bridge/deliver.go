@@ -30,7 +30,7 @@ func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 	if wrong := p.shuffler.vet(ctx, o, false); len(wrong) > 0 {
 		return outcome{offer: o, answer: withdrawn, wrong: wrong}
 	}
-	result, err := p.offer(ctx, o)
+	result, err := p.offerTo(ctx, o.peer.Contact, o.batch, o.timeout)
 	out := outcome{offer: o, held: result.Held, poor: result.Poor}
 	switch {
 	case err == nil:
@@ -67,14 +67,14 @@ func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 
 var errStalled = errors.New("the peer makes no headway")
 
-// offer waits for a peer's answer for as long as the peer is heard from, and could be on the slowest of lines.
-func (p *placer) offer(ctx context.Context, o *offer) (admit.Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, longestRest+time.Duration(o.size)*time.Second/slowestLine)
+// offerTo waits for a peer's answer for as long as the peer is heard from within a timeout, and could be on the slowest of lines.
+func (b *Bridge) offerTo(ctx context.Context, peer transport.Contact, batch admit.Batch, timeout time.Duration) (admit.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, longestRest+time.Duration(batch.Size())*time.Second/slowestLine)
 	defer cancel()
-	quiet := time.AfterFunc(o.timeout, cancel)
+	quiet := time.AfterFunc(timeout, cancel)
 	defer quiet.Stop()
-	o.batch.Form, o.batch.Heard = p.cfg.form(), func() { quiet.Reset(o.timeout) }
-	result, err := p.sender.Offer(ctx, p.endpoint, o.peer.Contact, o.batch)
+	batch.Form, batch.Heard = b.cfg.form(), func() { quiet.Reset(timeout) }
+	result, err := b.sender.Offer(ctx, b.endpoint, peer, batch)
 	if err != nil && ctx.Err() != nil {
 		err = errStalled
 	}

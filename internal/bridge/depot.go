@@ -26,7 +26,7 @@ const (
 )
 
 // depotTypes lists the requests that a [depot] serves.
-var depotTypes = []wire.Type{admit.TypeHandOver, admit.TypeFarewell, admit.TypeInquiry}
+var depotTypes = []wire.Type{admit.TypeHandOver, admit.TypeFarewell, admit.TypeInquiry, admit.TypeReferral}
 
 // A depot is the owner's side of a [shuffler]: it takes partners' parcels, merges
 // them into waves for the placer, and answers each with its receipts.
@@ -164,8 +164,8 @@ func (v *delivery) unreported() map[*admit.Cutter][]item.Key {
 	return batches
 }
 
-// Serve implements [transport.Handler], for partners alone.
-func (d *depot) Serve(ctx context.Context, req transport.Request) transport.Response {
+// serve answers partners alone. Its context is that of the whole run.
+func (d *depot) serve(ctx context.Context, req transport.Request) transport.Response {
 	if !req.Proved {
 		return transport.Response{NeedProof: true}
 	}
@@ -185,6 +185,8 @@ func (d *depot) Serve(ctx context.Context, req transport.Request) transport.Resp
 		return transport.Response{Body: []byte{}}
 	case admit.TypeInquiry:
 		return d.answerInquiry(ctx, req.Body[1:])
+	case admit.TypeReferral:
+		return d.shuffler.answerReferral(ctx, req.Body[1:])
 	}
 	return d.receiver.Serve(d.endpoint, req)
 }

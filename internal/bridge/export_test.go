@@ -33,3 +33,6 @@ const (
 	Lagging    = Sound | byte(pending|lagging)
 	PassedOver = byte(passedOver)
 )
+
+// What it may answer to a referral.
+const Fails, WorksWell = byte(fails), byte(worksWell)

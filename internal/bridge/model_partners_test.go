@@ -55,6 +55,10 @@ func (m *model) startPartner(ctx context.Context, index int) {
 			for id := range slices.Chunk(req.Body[1:], 8) {
 				reply = append(reply, m.opinion(m.byID[transport.ID(binary.BigEndian.Uint64(id))]))
 			}
+		case admit.TypeReferral:
+			if reply = []byte{bridge.Fails}; m.byID[transport.ID(binary.BigEndian.Uint64(req.Body[1:]))].behaviour == workload.Honest {
+				reply[0] = bridge.WorksWell
+			}
 		case admit.TypeFarewell:
 			m.farewells.Store(index, true)
 		default:

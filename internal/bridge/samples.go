@@ -12,7 +12,6 @@ import (
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
-	"github.com/larchain/tracewell/internal/replica/admit"
 	"github.com/larchain/tracewell/internal/replica/audit"
 )
 
@@ -110,10 +109,7 @@ func (h *handover) sampleExcuses(ctx context.Context, hearings []hearing, opinio
 
 // refuteExcuse returns refuted if a peer takes an item and passes its check, and otherwise passed.
 func (b *Bridge) refuteExcuse(ctx context.Context, peer transport.Contact, rec *item.Record) verdict {
-	offer, cancel := context.WithTimeout(ctx, grace)
-	defer cancel()
-	result, err := b.sender.Offer(offer, b.endpoint, peer, admit.Batch{Lots: []admit.Lot{{Records: []*item.Record{rec}}}})
-	if err == nil && result.Held[0] && b.check(ctx, peer, rec, func(time.Duration) {}) == passed {
+	if b.tryPeer(ctx, peer, rec) == passed {
 		return refuted
 	}
 	return passed

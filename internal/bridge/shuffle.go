@@ -44,6 +44,10 @@ type shuffler struct {
 	checks   chan struct{} // has a value for each peer that is being called
 	// allowance is the items that have been dealt, less [itemsPerExam] for each examination.
 	allowance atomic.Int64
+
+	// referred has the rulings that this bridge has asked for, and ruled those that it has made.
+	referred, ruled rulings
+	supplies        chan struct{} // has a value for each offer that makes up for a team
 }
 
 // A partner is one of the bridges, as an owner or a deputy.
@@ -59,6 +63,7 @@ func newShuffler(b *Bridge) *shuffler {
 	s := &shuffler{
 		Bridge: b, started: time.Now(), unfetched: semaphore.NewWeighted(maxUnfetched), partners: make([]partner, len(b.cfg.Partners)),
 		replays: make(chan struct{}, runtime.GOMAXPROCS(0)), strays: semaphore.NewWeighted(maxStrays), checks: make(chan struct{}, maxOffers),
+		supplies: make(chan struct{}, parallelSupplies),
 	}
 	s.allowance.Store(firstExams * itemsPerExam)
 	return s

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/admit"
@@ -112,4 +114,37 @@ func (n *network) awaitHonestHolders(r *run, honest int, blocks uint64) {
 		n.wantHosts("honest receipts", receipts, stored.Minus(checked), 1)
 		checked = stored
 	}
+}
+
+// Both of a team place everything properly, but for one item in a hundred. Its nearest peers are said to have failed, and
+// it goes to the farthest, which pass every check. So few peers are excused that no sample of the builder's looks at them.
+func TestATeamThatCheatsOnOneItemInAHundredLeavesNoneWithoutItsHolders(t *testing.T) {
+	const blocks = 199
+	simulate(t, layout{peers: 20, blocks: blocks + 1}, func(t *testing.T, n *network) {
+		var (
+			sharding = item.Sharding(n.root.ShardBits)
+			items    atomic.Int64
+		)
+		r := n.besideTeam(blocks, func(transport.ID) byte { return bridge.Sound | bridge.PassedOver }, func(ctx context.Context, parcel *admit.Consignment, sign signing) (receipts []admit.Receipt) {
+			shares := map[transport.Contact][]*item.Record{}
+			for _, rec := range fetchAll(ctx, parcel) {
+				peers := n.contacts()
+				if routing.SortByDistance(peers, sharding.Point(sharding.Of(rec.Key))); items.Add(1)%100 == 1 {
+					peers = peers[len(peers)-item.Copies:]
+				}
+				for _, peer := range peers {
+					shares[peer] = append(shares[peer], rec)
+				}
+			}
+			for peer, records := range shares {
+				receipts = append(receipts, sign([]transport.Contact{peer}, records)...)
+			}
+			return receipts
+		})
+		n.await([]*run{r}, 10*time.Minute)
+		n.wantWithin(r.receipts, routing.Radius(len(n.peers), item.Quorum)) // repair would hide a lack of copies
+		if items.Load() < 400 {
+			t.Errorf("the cheats were handed only %d items", items.Load())
+		}
+	})
 }

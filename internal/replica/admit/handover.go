@@ -53,11 +53,9 @@ type Parcel struct {
 // Wrap starts to serve a parcel.
 func (s *Sender) Wrap(e *transport.Endpoint, to netip.AddrPort, lots []Lot) *Parcel {
 	o, b, done := s.open(e, to, Batch{Lots: lots})
-	h := handover{offer: o}
+	h := handover{offer: o, bytes: Batch{Lots: lots}.Size()}
 	for _, lot := range lots {
-		for _, rec := range lot.Records {
-			h.keys, h.bytes = h.keys+1, h.bytes+lot.size(rec)
-		}
+		h.keys += len(lot.Records)
 	}
 	return &Parcel{s, e, to, h, b.fetched, b.recalled, done}
 }

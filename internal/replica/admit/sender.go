@@ -40,6 +40,16 @@ type Batch struct {
 	Form Form
 }
 
+// Size returns the sum of its records' [Size].
+func (b Batch) Size() (size int) {
+	for _, lot := range b.Lots {
+		for _, rec := range lot.Records {
+			size += lot.size(rec)
+		}
+	}
+	return size
+}
+
 func (b Batch) class() transport.Class {
 	if b.Urgent {
 		return transport.Urgent

@@ -36,6 +36,8 @@ const (
 	TypeRecall wire.Type = 0x2e
 	// TypeInquiry asks another bridge how some peers have done with its offers.
 	TypeInquiry wire.Type = 0x2f
+	// TypeReferral asks another bridge to try one peer.
+	TypeReferral wire.Type = 0x60
 )
 
 // Limits on a batch.
