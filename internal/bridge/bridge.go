@@ -155,6 +155,7 @@ func Open(cfg Config) (*Bridge, error) {
 	b.dialers = reach.NewDialers(b.table)
 	b.syncer = logsync.New(logsync.Config{Log: b.log, Table: b.table, Source: cfg.Source, Logger: cfg.Logger})
 	b.sender = admit.NewSender(cfg.Root.ChainID, b.log)
+	b.sender.Cached = b.packer.blob
 	if b.placer = newPlacer(b); len(cfg.Partners) > 1 {
 		b.shuffler, b.depot = newShuffler(b), newDepot(b)
 	}
@@ -269,6 +270,7 @@ func (b *Bridge) Run(ctx context.Context) error {
 		}
 		if b.depot != nil {
 			start(b.depot.run)
+			start(b.depot.followDeputy)
 		}
 		return b.followTip(ctx, max(tip, b.cfg.From), settled)
 	})

@@ -23,7 +23,7 @@ const (
 
 	// HeapLimit is the limit to give the collector for one bridge: its budget, the
 	// table and the calls under way, and room for garbage. journal/load-redesign.md has the measurements.
-	HeapLimit = 400 << 20
+	HeapLimit = 384 << 20
 )
 
 // These are the memory that an item takes, beside that of its record.

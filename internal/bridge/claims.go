@@ -231,16 +231,14 @@ func (h *handover) weigh(c hearing, opinions map[transport.ID]opinion, doubted m
 	}
 	stored, settled = enough(item.Quorum), yes
 	for _, peer := range c.absent {
-		switch o, inCore := opinions[peer.ID], c.inCore(peer); {
-		case o.is(passedOver):
-		case o.is(lagging), !inCore && o.is(pending):
-			settled = min(settled, later)
-		case !inCore:
-			settled = no
-		case o.is(pending):
-			stored = min(stored, later)
-		default:
-			stored = no
+		o, signs := opinions[peer.ID], no
+		if o.is(passedOver) {
+			continue
+		} else if o.is(pending) {
+			signs = later
+		}
+		if settled = min(settled, signs); c.inCore(peer) && !o.is(lagging) {
+			stored = min(stored, signs)
 		}
 	}
 	if !h.final && c.hosts(h.signers, func(*signer) bool { return true }) < item.Copies {

@@ -43,9 +43,9 @@ type depot struct {
 	change   chan struct{} // is signalled when a partner's call or parcel ends
 
 	mu sync.Mutex
-	// busy has the other partners that have yet to say farewell.
+	// busy has the other partners that have yet to say farewell, and open counts each one's parcels.
 	busy  map[netip.AddrPort]bool
-	open  int // parcels
+	open  map[netip.AddrPort]int
 	heard time.Time
 }
 
@@ -73,7 +73,7 @@ type share struct {
 func newDepot(b *Bridge) *depot {
 	d := &depot{
 		Bridge: b, arrivals: make(chan arrival), room: newRoom(weight{maxWave, partnersShare}), fetching: make(chan struct{}, parallelFetches),
-		origins: map[netip.AddrPort]*origin{}, change: make(chan struct{}, 1), busy: map[netip.AddrPort]bool{}, heard: time.Now(),
+		origins: map[netip.AddrPort]*origin{}, change: make(chan struct{}, 1), busy: map[netip.AddrPort]bool{}, open: map[netip.AddrPort]int{}, heard: time.Now(),
 	}
 	d.receiver = admit.NewReceiver(b.log, headsOnly{b.cfg.Verifier}, b.packer.blob, d.place)
 	for i, partner := range b.cfg.Partners {
@@ -118,6 +118,9 @@ func (d *depot) run(ctx context.Context) error {
 			}
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+		for _, l := range w.lots {
+			l.owned = true
 		}
 		beat.Send(ctx, d.placer.arrivals, w.inOrder())
 		d.unplaced.Add(-arrivals)
@@ -174,11 +177,11 @@ func (d *depot) serve(ctx context.Context, req transport.Request) transport.Resp
 		return transport.Response{}
 	}
 	d.mu.Lock()
-	if d.busy[req.From] = true; kind == admit.TypeFarewell {
+	if kind == admit.TypeFarewell {
 		delete(d.busy, req.From)
 	}
 	d.mu.Unlock()
-	d.hear(0)
+	d.hear(req.From, 0)
 	d.shuffler.partners[from.index].hear()
 	switch kind {
 	case admit.TypeFarewell:
@@ -193,8 +196,8 @@ func (d *depot) serve(ctx context.Context, req transport.Request) transport.Resp
 
 // place is an [admit.Placer]. It reports once the parcel is stored, once it is settled, and between those when it is asked.
 func (d *depot) place(ctx context.Context, c *admit.Consignment) error {
-	d.hear(+1)
-	defer d.hear(-1)
+	d.hear(c.From, +1)
+	defer d.hear(c.From, -1)
 	var (
 		stored, settled = make(chan struct{}), make(chan struct{})
 		taken           weight
@@ -273,6 +276,9 @@ func (d *depot) gather(ctx context.Context, c *admit.Consignment, taken *weight,
 		return nil, err
 	}
 	d.shrink(taken, needed)
+	d.mu.Lock()
+	d.busy[c.From] = true // a late request would not undo a farewell, but a new parcel does
+	d.mu.Unlock()
 	g := newGroup(len(items), nil, onStored, onSettled)
 	if g.delivery = (&delivery{from: d.origins[c.From]}); !d.add(ctx, arrival{items: items, group: g}) {
 		return nil, ctx.Err()
@@ -280,28 +286,28 @@ func (d *depot) gather(ctx context.Context, c *admit.Consignment, taken *weight,
 	return g.delivery, nil
 }
 
-// hear notes a sign of the partners, and a change in their open parcels.
-func (d *depot) hear(parcels int) {
+// hear notes a sign of a partner, and a change in its open parcels.
+func (d *depot) hear(from netip.AddrPort, parcels int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.open, d.heard = d.open+parcels, time.Now()
+	d.open[from] += parcels
+	d.heard = time.Now()
 	beat.Signal(d.change)
 }
 
 // needed returns how much longer to wait for partners, if nothing more is heard.
-func (d *depot) needed() time.Duration {
+func (d *depot) needed() (wait time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	switch {
-	case d.open > 0:
-		return partnerPatience
-	case len(d.busy) > 0:
-		return partnerPatience - time.Since(d.heard)
+	for partner := range d.busy {
+		if wait = partnerPatience - time.Since(d.heard); d.open[partner] > 0 {
+			return partnerPatience
+		}
 	}
-	return 0
+	return wait
 }
 
-// drain returns once every partner has said farewell or fallen silent, and their items are settled.
+// drain returns once every partner has said farewell, or has fallen silent and had its items settled.
 func (d *depot) drain(ctx context.Context) {
 	for wait := d.needed(); wait > 0 && ctx.Err() == nil; wait = d.needed() {
 		select {

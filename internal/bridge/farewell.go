@@ -2,9 +2,11 @@ package bridge
 
 import (
 	"context"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/replica/admit"
 )
@@ -16,20 +18,38 @@ const (
 	partnerTries = 3
 )
 
-// farewell tells every partner that this bridge's range is settled. Until then it may need any of
-// them again: as a deputy, or after a restart.
+// farewell tells every partner that this bridge's range is settled, and returns once none needs it. Until
+// then it may have needed any of them again: as a deputy or a referee, or after a restart.
 func (s *shuffler) farewell(ctx context.Context) {
+	untold := make([]bool, len(s.partners))
+	for i := range untold {
+		untold[i] = i != s.cfg.Self
+	}
+	s.tell(ctx, untold)
+	var repeats sync.WaitGroup
+	defer repeats.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	repeats.Go(func() { // a partner that has missed it would wait for minutes
+		for beat.Sleep(ctx, grace) == nil {
+			s.tell(ctx, untold)
+		}
+	})
+	s.depot.drain(ctx)
+}
+
+// tell says farewell to some partners, and notes those that have heard.
+func (s *shuffler) tell(ctx context.Context, untold []bool) {
 	var calls errgroup.Group
 	calls.SetLimit(parallelFarewells)
-	for i := range s.cfg.Partners {
-		if i == s.cfg.Self {
-			continue
+	for i := range untold {
+		if untold[i] {
+			calls.Go(func() error {
+				_, err := s.callPartner(ctx, i, transport.Ask{Body: []byte{byte(admit.TypeFarewell)}, Class: transport.Urgent, Slow: true})
+				untold[i] = err != nil
+				return nil
+			})
 		}
-		calls.Go(func() error {
-			// A partner that misses it only waits longer before it exits.
-			_, _ = s.callPartner(ctx, i, transport.Ask{Body: []byte{byte(admit.TypeFarewell)}, Class: transport.Urgent, Slow: true})
-			return nil
-		})
 	}
 	_ = calls.Wait() // none fails
 }

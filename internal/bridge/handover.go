@@ -46,6 +46,7 @@ type handover struct {
 	advanced time.Time
 
 	signersTrial, excusesTrial trial
+	turnout                    turnout
 }
 
 // handOver has an owner place a parcel's lots, and returns once it can do no more for those that are left.
@@ -86,6 +87,12 @@ func (h *handover) wrap() {
 // run returns an error if the owner should be handed nothing more.
 func (h *handover) run(ctx context.Context) error {
 	var left outlook
+	count := func(times int64) {
+		if left.unstored {
+			h.overdue.Add(times)
+		}
+	}
+	defer count(-1)
 	for backoff := time.Duration(1); ; {
 		pause := time.Second + time.Duration(h.parcels.Load())*time.Second/repeatedAsks
 		answered, err := h.poll(ctx)
@@ -93,7 +100,10 @@ func (h *handover) run(ctx context.Context) error {
 			return err
 		}
 		if h.reported && answered {
-			if left, err = h.judge(ctx); err != nil || len(h.claims) == 0 || h.final && left.hopeless() {
+			found, err := h.judge(ctx)
+			count(-1)
+			left = found
+			if count(+1); err != nil || len(h.claims) == 0 || h.final && left.hopeless() {
 				return err
 			}
 		} else if h.inHand && time.Since(h.started)-time.Duration(h.answered.Load()) > partnerPatience/3 {
@@ -101,7 +111,10 @@ func (h *handover) run(ctx context.Context) error {
 		}
 		switch {
 		case !answered:
-		case h.final || left.unstored:
+		case left.unstored: // blocks wait for it, so it has a share of the asks whatever other parcels are out
+			pause = min(pause*backoff, time.Second+time.Duration(h.overdue.Load())*time.Second*seldom/repeatedAsks)
+			backoff = min(2*backoff, seldom)
+		case h.final:
 			pause, backoff = pause*backoff, min(2*backoff, seldom)
 		case h.inHand:
 			pause *= seldom

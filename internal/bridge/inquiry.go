@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/replica/admit"
 )
@@ -25,7 +26,7 @@ const (
 	proofBits opinion = 3
 	// pending says that the bridge has offers for the peer, or may soon have.
 	pending opinion = 4
-	// lagging says that the bridge stores items without waiting for the peer, which it still expects to take them.
+	// lagging says that the peer has been late or busy, so items are stored without waiting for it.
 	lagging opinion = 8
 	// passedOver says that other hosts have taken the peer's place, or that the bridge's table lacks it.
 	passedOver opinion = 16
@@ -45,13 +46,14 @@ func (pl *planner) opinionOf(id transport.ID, expecting bool) opinion {
 	}
 	p := pl.listing[i]
 	o := opinion(p.proof)
-	switch atWork := !p.idleAt(backfill); {
-	case p.standing != working, p.lags(pl.now):
+	if p.standing != working || p.lags(pl.now) {
 		return o | passedOver
-	case atWork && (p.trails || !p.prompt() || !p.behind.IsZero()):
-		return o | pending | lagging
-	case atWork, expecting:
-		return o | pending
+	}
+	if expecting || !p.idleAt(backfill) {
+		o |= pending
+	}
+	if p.trails {
+		o |= lagging
 	}
 	return o
 }
@@ -110,4 +112,32 @@ func (s *shuffler) inquire(ctx context.Context, partner int, ids []transport.ID)
 		ids = ids[n:]
 	}
 	return all, nil
+}
+
+// followDeputy keeps the planner told of the slow peers that the deputy excuses too. Builders wait for all the others in a core.
+func (d *depot) followDeputy(ctx context.Context) error {
+	for deputy := deputyOf(len(d.cfg.Partners), d.cfg.Self); ; {
+		var (
+			slow []*peer
+			ids  []transport.ID
+		)
+		if err := errors.Join(beat.Sleep(ctx, minPatience/2), d.placer.do(ctx, func(pl *planner) {
+			for _, p := range pl.listing {
+				if p.trails && !p.excused && !p.idleAt(backfill) {
+					slow, ids = append(slow, p), append(ids, p.ID)
+				}
+			}
+		})); err != nil {
+			return err
+		} else if len(slow) == 0 {
+			continue
+		}
+		opinions, _ := d.shuffler.inquire(ctx, deputy, ids) // the next round asks again
+		_ = d.placer.do(ctx, func(pl *planner) {
+			for i, o := range opinions {
+				slow[i].excused = o.is(lagging | passedOver)
+				pl.storeWithout(slow[i])
+			}
+		})
+	}
 }

@@ -33,6 +33,8 @@ type lot struct {
 	patient bool
 	// stray says that it lies outside this bridge's part of the key space, and counted that its groups know it as stored.
 	stray, counted bool
+	// owned says that this bridge places it as its owner.
+	owned bool
 	// vetting is the one field that those who deliver it may change.
 	vetting vetting
 
@@ -40,8 +42,8 @@ type lot struct {
 	stored, settled bool
 	// letGo says that it is settled only for the planner: a slow peer still lacks it.
 	letGo bool
-	// quorate says that it waits for its core alone.
-	quorate bool
+	// promised says that its receipts and open offers make a quorum.
+	promised bool
 	// misses counts its offers that got no answer.
 	misses int
 	// short is when it ran out of peers to try, and parked says that it waits to be planned again.
@@ -49,17 +51,6 @@ type lot struct {
 	parked, starved bool
 	region          region
 	resort          resort
-}
-
-// need ranks how much the lot needs another receipt, from 0 to 2.
-func (l *lot) need() int {
-	switch {
-	case l.stored:
-		return 0
-	case l.quorate:
-		return 1
-	}
-	return 2
 }
 
 func (l *lot) held(i int) held { return held{l.records[i], l.spooled} }
@@ -100,7 +91,11 @@ func (l *lot) awaitsCore(now time.Time) bool {
 
 func (l *lot) awaits(at placing, now time.Time) bool {
 	p := at.peer
-	soon := at.pending() && p.prompt() && p.behind.IsZero() && !p.lags(now)
+	excused := !p.behind.IsZero()
+	if l.owned {
+		excused = p.trails && p.excused
+	}
+	soon := at.pending() && p.prompt() && !excused && !p.lags(now)
 	return soon && l.resort == crowdsPassed && l.inCore(p)
 }
 

@@ -1,7 +1,6 @@
 package bridge
 
 import (
-	"iter"
 	"net/netip"
 	"slices"
 	"time"
@@ -97,8 +96,10 @@ type peer struct {
 	behind time.Time
 	// overdue says that this has outlasted patience and a pause.
 	overdue bool
-	// trails says that a lot in whose core it is has been stored without it, since it last had nothing to take.
-	trails bool
+	// trails says that it has been behind, and excused that this bridge's deputy lets builders count items without it.
+	trails, excused bool
+	// yieldsUntil is when it may be offered last copies again.
+	yieldsUntil time.Time
 	// lagsUntil is when it ceases to be a laggard: one of a few slow peers that have brought a backfill to a stop.
 	lagsUntil time.Time
 }
@@ -133,20 +134,6 @@ func (p *peer) toils() bool { return p.late > 0 && p.takesOffers() }
 // keepsUp reports whether a backfill can count on the peer for a quorum. One that has
 // signed before is given longer, since standing in for it only adds to a general load.
 func (p *peer) keepsUp() bool { return p.standing == working && !p.overdue && (p.late == 0 || p.signs) }
-
-// queued yields a queue's lots: those that still lack a quorum, those that wait for their cores, and then the
-// rest. So a slow peer spends its time on the few shards that faster ones cannot store without it.
-func (p *peer) queued(pr priority) iter.Seq[*lot] {
-	return func(yield func(*lot) bool) {
-		for need := 2; need >= 0; need-- {
-			for _, l := range p.queues[pr] {
-				if l.need() == need && !yield(l) {
-					return
-				}
-			}
-		}
-	}
-}
 
 // prune takes the lots out of a queue that are no longer to be offered.
 func (p *peer) prune(pr priority) {

@@ -81,15 +81,21 @@ func (p *placer) run(ctx context.Context) error {
 			pl.conclude(o, time.Now())
 		case errand := <-p.errands:
 			pl.now = time.Now()
-			errand(pl)
-			continue
+			if errand(pl); len(pl.out.stored) == 0 {
+				continue
+			}
 		case <-tick:
 			tick = nil
 			waiting := p.endpoint.Waiting()
 			line.observe(len(waiting) > 0, p.endpoint.Stats().Sent, time.Now())
+			line.adjust(len(waiting) > 0, len(pl.awaitingUplink[backfill]) > 0)
 			pl.excuse(waiting)
 			for pr := range priorities {
 				pl.press(pr, p.cramped[pr].Load() > 0)
+			}
+			if p.shuffler != nil {
+				_, unstored := p.journal.durable.Load().count(&p.cfg)
+				pl.yields = (unstored > 0 || pl.unstored[backfill] > 0) && !pl.pressed[backfill]
 			}
 			pl.tick(time.Now())
 			p.report(pl.shortage())

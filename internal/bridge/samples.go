@@ -52,12 +52,19 @@ func (t *trial) run(sample func() verdict) error {
 // sample reports whether some lots may count as stored. Only refutations carry over from other lots' samples.
 func (h *handover) sample(ctx context.Context, due []hearing, opinions map[transport.ID]opinion) (borneOut bool, err error) {
 	h.signersTrial, h.excusesTrial = min(h.signersTrial, 0), min(h.excusesTrial, 0)
-	if excused, err := h.sampleExcuses(ctx, due, opinions); !excused {
+	t := h.turnout
+	if excused, err := h.sampleExcuses(ctx, due, opinions, &t); !excused {
 		return false, err
 	}
-	err = h.sampleSigners(ctx, due)
+	if err = h.sampleSigners(ctx, due); h.signersTrial.passed() {
+		h.turnout = t
+	}
 	return h.signersTrial.passed(), err
 }
+
+// A turnout counts the places of some lots, and those that had not signed when the lots were counted. It runs on
+// through a parcel, or the few lots whose cores happen to be on slow machines would each wait for those.
+type turnout struct{ places, passedOver, core, absentCore, laggingCore int }
 
 // sampleSigners reads random items back from random signers. That finds out an owner whose deputy lies too.
 func (h *handover) sampleSigners(ctx context.Context, hearings []hearing) error {
@@ -75,30 +82,28 @@ func (h *handover) sampleSigners(ctx context.Context, hearings []hearing) error 
 // sampleExcuses reports whether the places that have not signed may be done without. If they are most of all, or of
 // the inner core, it offers items to random ones that the deputy has passed over. That finds out a team which leaves everything
 // to accomplices who pass every check. No offer can refute that a peer is slow, so at most half of the core may lag.
-func (h *handover) sampleExcuses(ctx context.Context, hearings []hearing, opinions map[transport.ID]opinion) (excused bool, err error) {
-	var (
-		places, core, absentCore, laggingCore int
-		offers                                []func() verdict
-	)
+func (h *handover) sampleExcuses(ctx context.Context, hearings []hearing, opinions map[transport.ID]opinion, t *turnout) (excused bool, err error) {
+	var offers []func() verdict
 	for _, c := range hearings {
-		places, core = places+c.places, core+c.corePlaces
+		t.places, t.core = t.places+c.places, t.core+c.corePlaces
 		for _, peer := range c.absent {
 			if c.inCore(peer) {
-				absentCore++
+				t.absentCore++
 			}
 			if opinions[peer.ID].is(passedOver) {
+				t.passedOver++
 				offers = append(offers, func() verdict {
 					return h.callPeer(ctx, c.held(0), func(rec *item.Record) verdict { return h.refuteExcuse(ctx, peer, rec) })
 				})
 			} else if c.inCore(peer) {
-				laggingCore++
+				t.laggingCore++
 			}
 		}
 	}
 	switch {
-	case 2*laggingCore > core:
+	case 2*t.laggingCore > t.core:
 		return false, nil
-	case 2*len(offers) <= places && 2*absentCore <= core:
+	case len(offers) == 0, 2*t.passedOver <= t.places && 2*t.absentCore <= t.core:
 		return true, nil
 	}
 	if err = h.excusesTrial.run(func() verdict { return offers[rand.IntN(len(offers))]() }); err != nil {

@@ -32,6 +32,7 @@ type shuffler struct {
 	unfetched *semaphore.Weighted
 	partners  []partner
 	parcels   atomic.Int64 // that are out
+	overdue   atomic.Int64 // those of them whose receipts have left some lot unstored
 	// answered is when partners were last excused, and placed when this bridge last stored anything itself, as times since started.
 	answered, placed atomic.Int64
 	replays          chan struct{}       // has a value for each bundle that is being replayed here

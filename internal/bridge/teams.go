@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -16,17 +17,29 @@ type team struct{ owner, deputy int }
 // in it are often one operator's. Of an odd number the last three work together, and trust themselves first.
 func teamOf(sharding item.Sharding, point uint64, n, self int) team {
 	seat, _ := bits.Mul64(point, uint64(n))
-	first, size := min(int(seat)/2, n/2-1)*2, 2
-	if first+3 == n {
-		size = 3
-	}
-	turn := int(point>>(64-sharding)) % size
-	member := func(i int) int {
-		seat := first + (turn+i)%size
-		return seat/2 + seat%2*((n+1)/2)
-	}
-	if size == 3 && member(2) == self {
+	members := teamAt(int(seat), n)
+	member := func(i int) int { return members[(int(point>>(64-sharding))+i)%len(members)] }
+	if len(members) == 3 && member(2) == self {
 		return team{member(0), self}
 	}
 	return team{member(0), member(1)}
+}
+
+// teamAt returns the partners that share the stretch of one of n seats.
+func teamAt(seat, n int) []int {
+	first, partner := min(seat/2, n/2-1)*2, func(seat int) int { return seat/2 + seat%2*((n+1)/2) }
+	if first+3 == n {
+		return []int{partner(first), partner(first + 1), partner(first + 2)}
+	}
+	return []int{partner(first), partner(first + 1)}
+}
+
+// deputyOf returns the partner that bears an owner out to those outside their team.
+func deputyOf(n, owner int) int {
+	for seat := 0; ; seat += 2 {
+		members := teamAt(seat, n)
+		if i := slices.Index(members, owner); i >= 0 {
+			return members[(i+1)%len(members)]
+		}
+	}
 }

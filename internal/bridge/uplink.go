@@ -27,6 +27,20 @@ type uplink struct {
 
 	speed      int // in bytes a second
 	measuredAt time.Time
+	// slack is the bytes that a backfill may have on offer since the line has had room for them. Busy peers take long over an offer, whatever the line could do.
+	slack int
+}
+
+// mostSlack is two batches for each of an owner's peers.
+const mostSlack = 96 * admit.BatchBytes
+
+// adjust takes whether peers wait for the line, and whether offers wait for the budget.
+func (u *uplink) adjust(full, wanted bool) {
+	if full {
+		u.slack /= 2
+	} else if wanted {
+		u.slack = min(u.slack+admit.BatchBytes, mostSlack)
+	}
 }
 
 // observe takes whether peers are waiting for the line, and all the bytes that it has sent.
@@ -37,7 +51,7 @@ func (u *uplink) observe(full bool, sent uint64, now time.Time) {
 	case u.since.IsZero(), now.Sub(u.seen) > uplinkQueue/2: // nothing is known of the time between
 		u.since, u.sent = now, sent
 	case took >= uplinkQueue:
-		*u = uplink{since: now, sent: sent, speed: int(float64(sent-u.sent) / took.Seconds()), measuredAt: now}
+		*u = uplink{since: now, sent: sent, speed: int(float64(sent-u.sent) / took.Seconds()), measuredAt: now, slack: u.slack}
 	}
 	u.seen = now
 }
@@ -50,7 +64,7 @@ func (u *uplink) budget(guess int, sent uint64, now time.Time) [priorities]int {
 		if sent < least/2 {
 			return wideBudget(least)
 		}
-		return wideBudget(min(max(int(float64(guess)*uplinkQueue.Seconds()), least), 2*minWave))
+		return wideBudget(max(min(int(float64(guess)*uplinkQueue.Seconds()), 2*minWave), least, u.slack))
 	}
 	most := max(int(float64(u.speed)*uplinkQueue.Seconds()), 1)
 	if !u.since.IsZero() { // offers that are late take it up too

@@ -37,7 +37,7 @@ func (w *window) observe(timely bool, took time.Duration, now time.Time) {
 	if timely {
 		w.size = min(4*w.size, w.size+1, maxWindow)
 	} else {
-		w.size = max(w.size/2, minWindow)
+		w.size = max(min(w.size, float64(w.open+1))/2, minWindow) // of what was in use, as in RFC 5681
 	}
 	w.next = now.Add(min(time.Duration(float64(max(took, firstRest))*(1/w.size-1)), longestPause))
 }

@@ -44,6 +44,8 @@ type Machine struct {
 	AwaitLoad bool
 	// Profiles, if not empty, is a folder for CPU and heap profiles of this process and of the peers.
 	Profiles string
+	// Reached, if not nil, is told of each milestone.
+	Reached func(record.Milestone)
 	// Command starts a process that calls [world.ServeChild].
 	Command []string
 }
@@ -118,6 +120,9 @@ func (m Machine) Run(ctx context.Context, log *slog.Logger) (err error) {
 	part.Reached = func(milestone record.Milestone) {
 		reaching.Lock()
 		defer reaching.Unlock()
+		if m.Reached != nil {
+			m.Reached(milestone)
+		}
 		err := errors.Join(history.Flush(), merge.Mark(m.Dir, milestone))
 		if name, begins := profiled[milestone]; begins {
 			err = errors.Join(err, place.Profile(m.Profiles, name))

@@ -14,6 +14,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -96,6 +97,9 @@ type Result struct {
 // Route [SenderTypes] to it, on an endpoint that also serves its history. It is
 // safe for concurrent use.
 type Sender struct {
+	// Cached, if it is set before the first call, has blobs that need not be looked for in spooled records.
+	Cached fetch.BlobSource
+
 	chainID uint64
 	log     *history.Log
 
@@ -300,7 +304,7 @@ func (s *Sender) Serve(_ context.Context, req transport.Request) transport.Respo
 // collect answers a request for some of a batch's items or blobs.
 func (s *Sender) collect(req transport.Request, b *openBatch, body []byte) transport.Response {
 	if blobs, err := wire.DecodeBlobs(body); err == nil {
-		reply := blobs.Reply(b.blobs())
+		reply := blobs.Reply(b.blobs(s.Cached))
 		if buffer := b.claim(req, len(reply)); buffer != nil {
 			reply = append(buffer, reply...)
 		}
@@ -358,9 +362,14 @@ func (b *openBatch) load(rec listed) (*item.Record, error) {
 }
 
 // blobs returns a source of the batch's blobs, for one request. It reads each record once at most.
-func (b *openBatch) blobs() func(item.BlobHash) (item.PackedBlob, error) {
+func (b *openBatch) blobs(cached fetch.BlobSource) fetch.BlobSource {
 	found, unread := map[item.BlobHash]item.PackedBlob{}, b.records
 	return func(hash item.BlobHash) (item.PackedBlob, error) {
+		if cached != nil {
+			if blob, err := cached(hash); err == nil {
+				return blob, nil
+			}
+		}
 		for ; ; unread = unread[1:] {
 			if blob, ok := found[hash]; ok {
 				return blob, nil
