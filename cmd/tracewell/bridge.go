@@ -41,6 +41,8 @@ type bridgeCmd struct {
 	Listen string  `placeholder:"HOST:PORT" help:"The UDP address from which peers and partners fetch. The default is any port, or this bridge's in --partners."`
 	HTTP   string  `name:"http" placeholder:"HOST:PORT" help:"Serve /health, /metrics and /status here."`
 
+	NoIndex bool `help:"Publish only what traces need, and not the index from which clients read state."`
+
 	Partners string `and:"partners" type:"path" placeholder:"FILE" help:"A list of all the bridges that share a backfill, as one HOST:PORT a line. They pool their blocks, which saves the peers much work."`
 	Self     *int   `and:"partners" placeholder:"N" help:"This bridge's place in --partners, from 0."`
 
@@ -138,10 +140,21 @@ func (c *bridgeCmd) Run(ctx context.Context) error {
 		if cfg.Source, err = index.Open(ctx, cfg.From, cfg.To); err != nil {
 			return err
 		}
+		tables, err := disk.Inspect(c.Source + tablesSuffix)
+		if err == nil {
+			defer tables.Close()
+			cfg.Index, err = index.OpenTables(tables)
+		}
+		if disk.IgnoreMissing(err) != nil {
+			return fmt.Errorf("%s: %w", c.Source+tablesSuffix, err)
+		}
 	} else {
 		remote := archive.NewRemote(c.Source)
 		defer remote.Close()
-		cfg.Source = remote
+		cfg.Source, cfg.Index = remote, remote
+	}
+	if c.NoIndex {
+		cfg.Index = nil
 	}
 	var monitor net.Listener
 	if c.HTTP != "" {

@@ -13,6 +13,7 @@ import (
 type larchainIndexCmd struct {
 	Ledger ledgerFlags `embed:""`
 	Out    string      `required:"" type:"path" placeholder:"FILE" help:"Where to write the index."`
+	Tables bool        `help:"Also build the tables from which clients read state, in the folder FILE.tables. They take 15 KB a block."`
 	Root   rootFlags   `embed:""`
 }
 
@@ -26,6 +27,8 @@ func (c *larchainIndexCmd) Run(ctx context.Context) error {
 		err = c.Root.checkRules(published)
 		if pinned := published.Anchor().Size() - 1; pinned != c.Ledger.Blocks {
 			err = c.Root.otherNetwork(fmt.Sprintf("it needs --blocks %d", pinned))
+		} else if c.Tables {
+			err = c.Root.otherNetwork("the keys that signed it were not kept, and --tables needs them")
 		}
 	}
 	if err != nil {
@@ -47,8 +50,27 @@ func (c *larchainIndexCmd) Run(ctx context.Context) error {
 	if found && index.Adopt(published) != nil {
 		return c.Root.otherNetwork("it pins another history; check --seed and the scales")
 	}
+	if c.Tables {
+		if err := c.buildTables(ctx, index); err != nil {
+			return err
+		}
+	}
 	if err := disk.Publish(c.Out, index.Marshal()); err != nil {
 		return err
 	}
 	return c.Root.write(*index.Root(c.Root.ShardBits, c.Root.hostRule(), nil), published)
+}
+
+// tablesSuffix turns the path of an index's file into that of its tables' folder.
+const tablesSuffix = ".tables"
+
+func (c *larchainIndexCmd) buildTables(ctx context.Context, index *archive.Index) error {
+	folder, err := disk.Open(c.Out + tablesSuffix)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	set, stop := c.Ledger.startProgress()
+	defer stop()
+	return index.BuildTables(ctx, folder, set)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/overlay/host"
 	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
 type larchainNodeCmd struct {
@@ -28,6 +29,7 @@ type larchainNodeCmd struct {
 	Data          string        `type:"path" placeholder:"DIR" help:"A folder from which a restart carries on with the same chain. It needs --attesters."`
 	Feed          string        `placeholder:"HOST:PORT" help:"A second address, for bridges and attesters on other machines. It cannot change the chain."`
 	Attesters     string        `type:"path" placeholder:"FILE" help:"The attesters' public keys, one a line. Without it, the node signs with random keys that end with it."`
+	NoIndex       bool          `help:"Build no index. The network then gives traces, but no state."`
 	Root          rootFlags     `embed:""`
 }
 
@@ -125,6 +127,7 @@ func (c *larchainNodeCmd) open(ctx context.Context) (*archive.Archive, *history.
 	config := archive.Config{
 		Seed: c.Ledger.Seed, BlockScale: c.Ledger.BlockScale, StateScale: c.Ledger.StateScale,
 		Blocks: c.Ledger.Blocks, Interval: c.BlockInterval, Dir: c.Data, Attesters: attesters,
+		Index: !c.NoIndex, IndexFS: disktest.NewMem(),
 	}
 	if published != nil {
 		if err := c.checkRoot(published, attesters); err != nil {
