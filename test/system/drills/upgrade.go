@@ -2,6 +2,7 @@ package drills
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -145,7 +146,9 @@ func (n *network) carryOn(ctx context.Context, blocks uint64, receipts string) e
 			return err
 		}
 	}
+	n.Log.Probe("the stored chain gains the index", awaitIndexed(ctx, "bridge", blocks+more))
 	n.Log.Probe("the bridge stops", bridge.Stop())
+	n.Log.Probe("the peers give the archive's state", n.readsState(ctx, 0, 7, blocks, blocks+more))
 	r := n.run(ctx, "receipts --root root.json --data bridge")
 	n.expect("new receipts follow the old ones", r.Code == 0 && strings.HasPrefix(r.Stdout, receipts) && strings.Count(r.Stdout[len(receipts):], fmt.Sprintf("bundle %d\t", blocks+1)) >= 5, r)
 	n.expect("an upgraded bridge does not offer its blocks again", strings.Count(r.Stdout, "bundle 7\t") == strings.Count(receipts, "bundle 7\t"), "more receipts")
@@ -153,4 +156,38 @@ func (n *network) carryOn(ctx context.Context, blocks uint64, receipts string) e
 		return err
 	}
 	return n.sweep(ctx, 8602)
+}
+
+// awaitIndexed waits until the bridge with a folder has placed the index of blocks 0 to last.
+func awaitIndexed(ctx context.Context, dir string, last uint64) error {
+	return drive.Await(ctx, patience, func() error {
+		progress, err := folder.ReadProgress(dir)
+		if runs := progress.Indexed; err == nil && (len(runs) == 0 || runs[0][0] > 0 || runs[0][1] < last) {
+			err = fmt.Errorf("%s has placed the index of blocks %v", dir, runs)
+		}
+		return err
+	})
+}
+
+// readsState compares some accounts with the archive's, after each of some blocks.
+func (n *network) readsState(ctx context.Context, blocks ...uint64) error {
+	var accounts []string
+	for _, block := range []string{"0x3", "0x9", "0x15"} {
+		var header struct{ Miner string } // the block's first sender
+		if err := archive.Do(ctx, drive.NewCall("eth_getBlockByNumber", block, false), &header); err != nil {
+			return err
+		}
+		accounts = append(accounts, header.Miner)
+	}
+	for _, block := range blocks {
+		for _, account := range accounts {
+			var got, want struct{ Balance string }
+			r := n.run(ctx, "state --json --root root.json --state state --block %d %s", block, account)
+			err := archive.Do(ctx, drive.NewCall("eth_getBalance", account, fmt.Sprintf("%#x", block)), &want.Balance)
+			if err != nil || json.Unmarshal([]byte(r.Stdout), &got) != nil || got != want {
+				return errors.Join(err, fmt.Errorf("%s has %s at block %d, and the peers gave %v", account, want.Balance, block, r))
+			}
+		}
+	}
+	return nil
 }

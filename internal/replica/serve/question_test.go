@@ -1,0 +1,93 @@
+package serve
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// A slowOracle takes a second to open a bundle, of which block n has n KB of data. Block 0 has a megabyte of code that packs to little.
+type slowOracle struct{ opened atomic.Int32 }
+
+const oracleLimit = 500_000
+
+func (o *slowOracle) Answer(key item.Key, _ []byte, shelf item.Shelf) (item.Answer, error) {
+	_, err := shelf.Open(key, oracleLimit, func(it item.Item) (any, error) {
+		o.opened.Add(1)
+		time.Sleep(time.Second)
+		return it, nil
+	})
+	if errors.Is(err, item.ErrTooLarge) {
+		err = nil
+	}
+	return item.Answer{}, err
+}
+
+func (o *slowOracle) server() *Server {
+	return &Server{opener: newOpener(), cfg: Config{Oracle: o, View: ViewOf(func(key item.Key) (*item.Record, error) {
+		part := item.PackedPart{Data: make([]byte, 1000*key.Block())}
+		for key.Block() == 0 && len(part.Blobs) < 16 {
+			part.Blobs = append(part.Blobs, item.NewBlob(make([]byte, item.MaxBlobSize)).Pack())
+		}
+		return &item.Record{Key: key, Parts: []item.PackedPart{part}}, nil
+	})}}
+}
+
+// askAtOnce returns how many of the questions about some blocks are told "busy".
+func askAtOnce(s *Server, blocks ...uint64) int {
+	var busy atomic.Int32
+	var askers sync.WaitGroup
+	for _, block := range blocks {
+		askers.Go(func() {
+			body := wire.Read{Key: item.BundleKey(block), To: 1, Question: []byte{1}}.Encode()
+			if s.Serve(context.Background(), transport.Request{Body: body}).Body[0] == byte(wire.StatusBusy) {
+				busy.Add(1)
+			}
+		})
+	}
+	askers.Wait()
+	return int(busy.Load())
+}
+
+func TestAskersShareAReplayAndFewAreKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var o slowOracle
+		s, began := o.server(), time.Now()
+		askAtOnce(s, 400, 400, 401, 400, 401)
+		if askAtOnce(s, 400); o.opened.Load() != 2 || time.Since(began) != 2*time.Second {
+			t.Errorf("two blocks took %d replays and %v, want two, one after the other", o.opened.Load(), time.Since(began))
+		}
+		askAtOnce(s, 402)
+		if askAtOnce(s, 400); o.opened.Load() != 3 {
+			t.Error("the block that was used last was not kept")
+		}
+		if askAtOnce(s, 401); o.opened.Load() != 4 {
+			t.Error("over a megabyte of blocks was kept")
+		}
+	})
+}
+
+func TestQuestionsAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var o slowOracle
+		s := o.server()
+		if askAtOnce(s, 0, 501); o.opened.Load() > 0 {
+			t.Error("a block past the limit was replayed")
+		}
+		blocks := make([]uint64, maxQuestions+5)
+		for i := range blocks {
+			blocks[i] = uint64(i + 1)
+		}
+		if busy := askAtOnce(s, blocks...); busy != 5 {
+			t.Errorf("%d askers were told busy, want 5", busy)
+		}
+	})
+}
