@@ -99,6 +99,7 @@ type Bridge struct {
 	dialers   *reach.Dialers
 	backlog   *backlog
 	unsettled *backlog // stored blocks that were let go before a slow peer had them
+	lostIndex chan []item.Shard
 	placer    *placer
 	packer    *packer
 	spool     *spool
@@ -128,6 +129,7 @@ func Open(cfg Config) (*Bridge, error) {
 	folder := disk.NewTimed(cfg.FS)
 	cfg.FS = folder
 	b := &Bridge{cfg: cfg, sharding: item.Sharding(cfg.Root.ShardBits), backlog: newBacklog(), unsettled: newBacklog(), packer: newPacker(), warner: warner{logger: cfg.Logger}}
+	b.lostIndex = make(chan []item.Shard)
 	now := time.Now()
 	b.vitals = &vitals{folder: folder, finalAt: now, storedAt: now, waitingSince: now, failing: map[*sourceFailure]struct{}{}}
 	b.log = historydisk.Open(cfg.Root, cfg.FS)

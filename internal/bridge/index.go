@@ -15,6 +15,7 @@ import (
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/census"
 )
 
 // An IndexSource is a node that may have the chain's index. It is trusted no more than a [Source].
@@ -48,12 +49,15 @@ func (b *Bridge) publishIndex(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
 		for {
+			jobs := older.indexJobs(ctx, backlog.drain)
 			select {
 			case <-backlog.added:
+			case shards := <-b.lostIndex:
+				jobs = older.shardJobs(shards)
 			case <-ctx.Done():
 				return ctx.Err()
 			}
-			if err := older.dispatch(ctx, older.loadIndex(ctx, backlog.drain)); err != nil {
+			if err := older.dispatch(ctx, older.loadIndex(ctx, jobs)); err != nil {
 				return err
 			}
 		}
@@ -87,7 +91,7 @@ func (b *Bridge) followIndex(ctx context.Context, tip *lane, older *backlog) err
 			}
 			older.add(due.Minus(newest))
 			if len(newest) > 0 {
-				if err := tip.dispatch(ctx, tip.loadIndex(ctx, newest.Values())); err != nil {
+				if err := tip.dispatch(ctx, tip.loadIndex(ctx, tip.indexJobs(ctx, newest.Values()))); err != nil {
 					return err
 				}
 			}
@@ -102,13 +106,15 @@ func (b *Bridge) followIndex(ctx context.Context, tip *lane, older *backlog) err
 	return nil
 }
 
-// loadIndex yields, one at a time, the items of the index that some blocks prove. A large table would not fit in memory.
-func (l *lane) loadIndex(ctx context.Context, blocks iter.Seq[uint64]) iter.Seq[loaded] {
-	type job struct {
-		loaded
-		key item.Key
-	}
-	jobs := func(yield func(job) bool) {
+// An indexJob is one page or tile to place.
+type indexJob struct {
+	loaded
+	key item.Key
+}
+
+// indexJobs yields the items of the index that some blocks prove.
+func (l *lane) indexJobs(ctx context.Context, blocks iter.Seq[uint64]) iter.Seq[indexJob] {
+	return func(yield func(indexJob) bool) {
 		for block := range blocks {
 			count := 0
 			for range index.KeysOf(block) {
@@ -116,13 +122,73 @@ func (l *lane) loadIndex(ctx context.Context, blocks iter.Seq[uint64]) iter.Seq[
 			}
 			all := newGroup(count, l.room, func() {}, func() { l.journal.record(ctx, entry{indexed: &block}) })
 			for key := range index.KeysOf(block) {
-				if !yield(job{loaded{number: block, group: all}, key}) {
+				if !yield(indexJob{loaded{number: block, group: all}, key}) {
 					return
 				}
 			}
 		}
 	}
-	return pipeline.Map(ctx, jobs, min(2*runtime.GOMAXPROCS(0), 32), func(ctx context.Context, j job) loaded {
+}
+
+// shardJobs yields the items that have been placed in some shards.
+func (l *lane) shardJobs(shards []item.Shard) iter.Seq[indexJob] {
+	return func(yield func(indexJob) bool) {
+		for _, shard := range shards {
+			for block, key := range l.indexIn(shard, l.Progress().Indexed) {
+				if !yield(indexJob{loaded{number: block, group: newGroup(1, l.room, func() {}, func() {})}, key}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// indexIn yields the block and the key of each page and tile that some blocks have in a shard.
+func (b *Bridge) indexIn(shard item.Shard, blocks blockset.Set) iter.Seq2[uint64, item.Key] {
+	return func(yield func(uint64, item.Key) bool) {
+		for tile := range index.TilesIn(b.sharding, shard) {
+			if blocks.Has(0) && !yield(0, tile.Key()) {
+				return
+			}
+		}
+		for page := range index.PagesIn(b.sharding, shard, blocks.Span().To) {
+			if blocks.Has(page.Last()) && !yield(page.Last(), page.Key()) {
+				return
+			}
+		}
+	}
+}
+
+// lackingIndex returns, in order, the shards in which a census has found fewer pages and tiles than some blocks have.
+func (b *Bridge) lackingIndex(c *census.Census, indexed blockset.Set) (shards []item.Shard) {
+	indexed = indexed.Within(blockset.Through(0, c.Newest))
+	for shard := item.Shard(0); len(indexed) > 0 && uint32(shard) < b.sharding.Count(); shard++ {
+		placed := 0
+		for range b.indexIn(shard, indexed) {
+			placed++
+		}
+		if c.IndexByShard[shard] < placed {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+// restoreIndex has some shards' pages and tiles placed again. If the index's lane is busy, a later census finds them again.
+func (b *Bridge) restoreIndex(shards []item.Shard) {
+	if len(shards) == 0 {
+		return
+	}
+	select {
+	case b.lostIndex <- shards:
+		b.cfg.Logger.Warn("publishing lost pages of the index again", "shards", len(shards))
+	default:
+	}
+}
+
+// loadIndex yields items one at a time, since a large table would not fit in memory.
+func (l *lane) loadIndex(ctx context.Context, jobs iter.Seq[indexJob]) iter.Seq[loaded] {
+	return pipeline.Map(ctx, jobs, min(2*runtime.GOMAXPROCS(0), 32), func(ctx context.Context, j indexJob) loaded {
 		it, header, err := l.readIndex(ctx, j.number, j.key)
 		for ; err != nil && beat.Sleep(ctx, maxRetryPause) == nil; it, header, err = l.readIndex(ctx, j.number, j.key) {
 			l.warner.warn("waiting for the source's index", "err", err)

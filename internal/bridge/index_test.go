@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,9 +13,13 @@ import (
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/proof/history/historytest"
 	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
+	"github.com/larchain/tracewell/internal/storage/indexdisk"
 )
 
 // A watchedIndex counts the reads of each item, and may spoil them.
@@ -40,12 +45,12 @@ func (w *watchedIndex) IndexItem(ctx context.Context, key item.Key) (item.Item, 
 	return it, err
 }
 
-func (n *network) wantIndex(what string, at hostsByKey, least int) {
+func (n *network) wantIndex(what string, at hostsByKey) {
 	n.tb.Helper()
 	for block := range n.archive.Final() + 1 {
 		for key := range index.KeysOf(block) {
-			if len(at[key]) < least {
-				n.tb.Fatalf("%v of block %d has %s at %d hosts, want %d", key, block, what, len(at[key]), least)
+			if len(at[key]) < item.Copies {
+				n.tb.Fatalf("%v of block %d has %s at %d hosts, want %d", key, block, what, len(at[key]), item.Copies)
 			}
 		}
 	}
@@ -57,8 +62,8 @@ func TestAStoredChainGainsTheIndexWithNoBlockOfferedAgain(t *testing.T) {
 		n.await([]*run{n.bridge(bridge.Config{FS: folder, To: 70})}, time.Minute)
 		second := n.bridge(bridge.Config{FS: folder, To: 70, Index: source})
 		n.await([]*run{second}, time.Minute)
-		n.wantIndex("copies", n.copies(), item.Copies)
-		n.wantIndex("saved receipts", n.savedReceipts(folder), item.Copies)
+		n.wantIndex("copies", n.copies())
+		n.wantIndex("saved receipts", n.savedReceipts(folder))
 		if want := index.Tiles + int(index.PageCount(71)); len(second.receipts) != want {
 			t.Errorf("%d items were offered, and the index has %d", len(second.receipts), want)
 		}
@@ -79,7 +84,7 @@ func TestPartnersPlaceEachPageOnce(t *testing.T) {
 			runs = append(runs, n.bridge(bridge.Config{From: i*each + 1, To: (i + 1) * each, Partners: addrs, Self: int(i), Index: source}))
 		}
 		n.await(runs, 3*time.Minute)
-		n.wantIndex("honest copies", n.copies(), item.Copies)
+		n.wantIndex("honest copies", n.copies())
 		for key, reads := range source.reads {
 			if reads != 1 {
 				t.Fatalf("%v was read %d times", key, reads)
@@ -111,7 +116,7 @@ func TestBlocksAreStoredWhileTheSourcesIndexIsWrong(t *testing.T) {
 		if time.Sleep(2 * time.Second); !slices.Equal(r.Progress().Indexed, blockset.Of(blockset.Through(0, last))) {
 			t.Fatalf("with the index mended, the progress is %+v", r.Progress())
 		}
-		n.wantIndex("copies", n.copies(), item.Copies)
+		n.wantIndex("copies", n.copies())
 	})
 }
 
@@ -120,6 +125,58 @@ func TestABridgeEndsIfItsSourceHasNoIndex(t *testing.T) {
 		r := n.bridge(bridge.Config{To: 5, Index: n.archive})
 		if n.await([]*run{r}, time.Minute); len(r.Progress().Indexed) > 0 {
 			t.Errorf("the progress is %+v", r.Progress())
+		}
+	})
+}
+
+func TestLostPagesAndTilesArePlacedAgain(t *testing.T) {
+	simulate(t, layout{peers: 12, blocks: 70, index: true}, func(t *testing.T, n *network) {
+		source := n.watchIndex()
+		n.bridge(bridge.Config{Index: source})
+		time.Sleep(3 * time.Minute)
+		for i := range n.peers {
+			n.stopPeer(i)
+			for name := range must(disk.List(n.disks[i])) {
+				if strings.HasPrefix(name, "pages-") || strings.HasPrefix(name, "tiles-") {
+					_ = must(0, n.disks[i].Remove(name))
+				}
+			}
+		}
+		if tile := index.Tile(0).Key(); len(n.copies()[tile]) > 0 || source.reads[tile] != 1 {
+			t.Fatalf("a tile is still held, or was read %d times with none lost", source.reads[tile])
+		}
+		for i := range n.peers {
+			n.startPeer(i)
+		}
+		time.Sleep(5 * time.Minute)
+		n.wantIndex("copies", n.copies())
+	})
+}
+
+// resigned has the last three of four attesters sign each page, where the archive has the first three do so.
+type resigned struct {
+	bridge.IndexSource
+	files *indexdisk.Builder
+}
+
+func (r resigned) IndexItem(ctx context.Context, key item.Key) (item.Item, error) {
+	id, ok := index.PageOfKey(key)
+	if !ok {
+		return r.IndexSource.IndexItem(ctx, key)
+	}
+	seal := must(r.files.Statement(id.Table)).Sign(larchain.ChainID, historytest.Attesters(4)[1:]...)
+	seal.Signers <<= 1
+	return r.files.Page(id, seal)
+}
+
+func TestPagesWithOtherSignersPassSpotChecks(t *testing.T) {
+	simulate(t, layout{peers: 9, blocks: 70, index: true, attesters: historytest.Attesters(4)}, func(_ *testing.T, n *network) {
+		folder := disktest.NewMem()
+		n.await([]*run{n.bridge(bridge.Config{FS: folder, To: 70}), n.bridge(bridge.Config{From: 2, To: 70, Index: n.archive})}, time.Minute)
+		again := n.bridge(bridge.Config{FS: folder, From: 2, To: 70, Index: resigned{n.archive, must(indexdisk.Inspect(n.indexDisk))}})
+		n.await([]*run{again}, 10*time.Second)
+		if hosts := again.receipts[index.PageID{Table: index.Table{Number: 9}}.Key()]; len(hosts) < item.Copies {
+			n.tb.Errorf("a page has receipts from %d hosts", len(hosts))
 		}
 	})
 }

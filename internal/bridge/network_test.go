@@ -78,6 +78,8 @@ type network struct {
 	peers   []*peer.Peer
 	disks   []*disktest.Mem
 	bridges int
+
+	indexDisk *disktest.Mem
 }
 
 func (l layout) addr(i int) netip.AddrPort {
@@ -103,10 +105,10 @@ func start(tb testing.TB, l layout) *network {
 	if l.model == nil {
 		l.model = netsim.Uniform{Path: netsim.Path{Delay: 2 * time.Millisecond}}
 	}
-	n := &network{layout: l, tb: tb, sim: netsim.NewCoarse(l.model, 1, max(l.tick, time.Millisecond)), peers: make([]*peer.Peer, l.peers)}
+	n := &network{layout: l, tb: tb, sim: netsim.NewCoarse(l.model, 1, max(l.tick, time.Millisecond)), peers: make([]*peer.Peer, l.peers), indexDisk: disktest.NewMem()}
 	n.archive = must(archive.Open(tb.Context(), archive.Config{
 		Seed: 1, Blocks: uint64(l.blocks), BlockScale: l.blockScale, StateScale: l.blockScale * l.blockScale, Keys: l.attesters,
-		Index: l.index, IndexFS: disktest.NewMem(),
+		Index: l.index, IndexFS: n.indexDisk,
 	}))
 	n.root = n.archive.Root(l.shardBits, history.ByAddress.WithPeersPerHost(l.perHost), []string{l.addr(0).String(), l.addr(1).String()})
 	tb.Cleanup(func() {

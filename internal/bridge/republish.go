@@ -32,6 +32,8 @@ type loss struct {
 	shards []item.Shard // that lack locators
 	// incomplete are blocks of which a census has missed a locator. Its sample cannot tell which other shards lack some.
 	incomplete []uint64
+	// index has the shards that lack pages or tiles.
+	index []item.Shard
 }
 
 func (l loss) empty() bool { return len(l.blocks)+len(l.shards)+len(l.incomplete) == 0 }
@@ -57,11 +59,12 @@ func (b *Bridge) republish(ctx context.Context) error {
 			return err
 		}
 		first, _ := w.look(ctx, b.Progress().Settled)
-		if first.empty() || beat.Sleep(ctx, recountAfter) != nil {
+		if first.empty() && len(first.index) == 0 || beat.Sleep(ctx, recountAfter) != nil {
 			continue
 		}
 		settled := b.Progress().Settled
 		second, _ := w.look(ctx, settled, first.incomplete...)
+		b.restoreIndex(common(first.index, second.index))
 		lost := loss{blocks: common(first.blocks, second.blocks), shards: common(first.shards, second.shards), incomplete: common(first.incomplete, second.incomplete)}
 		if err := w.restore(ctx, l, lost, settled); err != nil {
 			return err
@@ -131,6 +134,7 @@ func (w *watch) look(ctx context.Context, settled blockset.Set, again ...uint64)
 	}
 	taker := census.New(&root, w.stranger, w.cfg.Verifier)
 	defer taker.Close()
+	indexed := w.Progress().Indexed
 	c, err := taker.TakeForLosses(ctx, again...)
 	if err != nil || c.Peers-c.Unheard < w.expected/2 {
 		// From the small side of a partition nearly everything looks lost.
@@ -138,7 +142,7 @@ func (w *watch) look(ctx context.Context, settled blockset.Set, again ...uint64)
 		w.expected -= w.expected / 4
 		return loss{}, false
 	}
-	w.expected = c.Peers
+	w.expected, l.index = c.Peers, w.lackingIndex(c, indexed)
 	// A census sees no block past the peers' checkpoint, and those that are back with old disks hear of no newer one by themselves.
 	if whole = settled.Span().To <= c.Newest+1; !whole {
 		w.announce(ctx)

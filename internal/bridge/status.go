@@ -58,6 +58,7 @@ type Status struct {
 	FinalAge  int64  `json:"final_age_seconds" gauge:"How long ago that block came, or the bridge started."`
 	Stored    uint64 `json:"stored_blocks" gauge:"Blocks of its range with receipts from five hosts."`
 	Waiting   uint64 `json:"waiting_blocks" gauge:"Final blocks of its range that are not stored."`
+	Indexed   uint64 `json:"indexed_blocks" gauge:"Blocks whose pages of the index it has placed, with block 0."`
 	StoredAge int64  `json:"stored_age_seconds" gauge:"How long ago a block was stored, or the bridge started."`
 	Peers     int    `json:"peers" gauge:"Peers that it knows of."`
 	Receipts  uint64 `json:"receipts" counter:"Receipts that it has saved."`
@@ -111,6 +112,7 @@ func (b *Bridge) Status() Status {
 		Version: b.cfg.Version, State: Storing, Final: p.Final, Peers: b.table.Len(), Receipts: v.receipts, Lost: v.lost, Returned: v.returned,
 		FinalAge: int64(time.Since(v.finalAt).Seconds()), StoredAge: int64(time.Since(v.storedAt).Seconds()),
 	}
+	s.Indexed = p.Indexed.Len()
 	s.Stored, s.Waiting = p.count(&b.cfg)
 	if err := v.folder.Stalled(); err != nil { // the figures are those that were saved, and no longer move
 		s.State, s.Advice = DiskFailing, fmt.Sprintf("%v, so no receipt or progress is saved; check the disk", err)

@@ -96,6 +96,9 @@ type Census struct {
 	// LostLocators lists the shards of those locators. On a long chain the sample misses most shards, so it also lists
 	// those that have far fewer than chance allows, or have lost blocks and so very likely locators.
 	LostLocators []item.Shard `json:"lost_locator_shards"`
+	// IndexItems counts the pages and tiles that most of their shard's owners have.
+	IndexItems   int                `json:"index_items,omitzero"`
+	IndexByShard map[item.Shard]int `json:"-"`
 	// Problems is nil, unless [Taker.Check] took the census.
 	Problems []Problem `json:"problems,omitzero"`
 

@@ -32,7 +32,7 @@ type copyOf struct {
 func (t inquiry) count(ctx context.Context, members []member, size uint64, again []uint64) *Census {
 	c := &Census{
 		Peers: len(members), Newest: size - 1, Copies: []int{},
-		LostLocators: []item.Shard{}, Scarce: []item.Shard{}, Crowded: []item.Shard{},
+		LostLocators: []item.Shard{}, Scarce: []item.Shard{}, Crowded: []item.Shard{}, IndexByShard: map[item.Shard]int{},
 	}
 	c.HostsWithRoom, c.QuietSeconds = t.sumVitals(members)
 	hosts := map[netip.Prefix]bool{}
@@ -82,6 +82,9 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 	locators := make([]int, t.sharding.Count())
 	for shard, copies := range shards {
 		locators[shard] = usualLocators(copies)
+		if items := usual(copies, func(has holdings.Contents) int { return has[2].Count + has[3].Count }); items > 0 {
+			c.IndexByShard[shard], c.IndexItems = items, c.IndexItems+items
+		}
 	}
 	usual := placement.Median(slices.Clone(locators))
 	for shard := range item.Shard(t.sharding.Count()) {
@@ -109,14 +112,18 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 	return c
 }
 
-// usualLocators returns how many locators a whole copy has. No list says, so it is the median, which a minority cannot move.
-// Surplus may be any part of a copy, so it counts only if nobody owns the shard.
 func usualLocators(copies []copyOf) int {
+	return usual(copies, func(has holdings.Contents) int { return has[1].Count })
+}
+
+// usual returns how many of some items a whole copy has. No list says, so it is the median, which a minority cannot move.
+// Surplus may be any part of a copy, so it counts only if nobody owns the shard.
+func usual(copies []copyOf, count func(holdings.Contents) int) int {
 	owned := isOwned(copies)
 	var counts []int
 	for _, c := range copies {
 		if !c.surplus || !owned {
-			counts = append(counts, c.contents[1].Count)
+			counts = append(counts, count(c.contents))
 		}
 	}
 	return placement.Median(counts)
