@@ -23,9 +23,11 @@ type Index struct {
 // Errands is the requests of one kind. The times and sizes leave out the warm-up, and each client's first request.
 type Errands struct {
 	Group
-	// KBMean is all that peers sent the client, with the packets' headers.
-	KBMean    Figure `json:"kb_mean"`
-	CallsMean Figure `json:"calls_mean"`
+	// KBMean is the replies to the request's own calls. SocketKBMean is all that reached the client meanwhile:
+	// packets' headers, the audit that follows, and any other request that was under way.
+	KBMean       Figure `json:"kb_mean"`
+	SocketKBMean Figure `json:"socket_kb_mean"`
+	CallsMean    Figure `json:"calls_mean"`
 }
 
 // A pair is a client and a peer.
@@ -54,10 +56,12 @@ func (h *history) errands(all outcomes) *Errands {
 	warm := all.where(func(o outcome) bool { return !o.First && o.Due >= h.warmFrom() })
 	e := &Errands{Group: Group{len(all), len(all.where(outcome.refused)), warm.percentile(0.5), warm.percentile(0.99)}}
 	for _, o := range warm {
-		e.KBMean += Figure(o.Cost.ArrivedBytes) / 1000
+		e.KBMean += Figure(o.Spent.Bytes) / 1000
+		e.SocketKBMean += Figure(o.Cost.ArrivedBytes) / 1000
 		e.CallsMean += Figure(o.Spent.Asked)
 	}
-	e.KBMean, e.CallsMean = e.KBMean/Figure(len(warm)), e.CallsMean/Figure(len(warm))
+	n := Figure(len(warm))
+	e.KBMean, e.SocketKBMean, e.CallsMean = e.KBMean/n, e.SocketKBMean/n, e.CallsMean/n
 	return e
 }
 
