@@ -12,11 +12,15 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/bridge"
+	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history/historytest"
 	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/census"
 	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 	"github.com/larchain/tracewell/internal/storage/indexdisk"
@@ -66,6 +70,13 @@ func TestAStoredChainGainsTheIndexWithNoBlockOfferedAgain(t *testing.T) {
 		n.wantIndex("saved receipts", n.savedReceipts(folder))
 		if want := index.Tiles + int(index.PageCount(71)); len(second.receipts) != want {
 			t.Errorf("%d items were offered, and the index has %d", len(second.receipts), want)
+		}
+		endpoint := transport.New(must(n.sim.Listen(bridgeAddr(99), netsim.Client)), transport.Config{})
+		defer endpoint.Close()
+		taker := census.New(n.root, endpoint, bundle.Verifier{})
+		defer taker.Close()
+		if c := must(taker.Take(t.Context())); c.Failing > 0 || c.IndexItems != len(second.receipts) {
+			t.Errorf("a census finds %d items of the index, and %d failing peers", c.IndexItems, c.Failing)
 		}
 		clear(source.reads)
 		if n.await([]*run{n.bridge(bridge.Config{FS: folder, To: 70, Index: source})}, time.Minute); len(source.reads) > 0 {

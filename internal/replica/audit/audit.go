@@ -81,6 +81,12 @@ func Draw(claims []holdings.Claim, below uint64) Audit {
 	return a
 }
 
+// WithoutIndex returns an audit that reads no page and no tile.
+func (a Audit) WithoutIndex() Audit {
+	clear(a.Probes[holdings.BlockKinds:])
+	return a
+}
+
 // Run returns nil if the peer delivers a valid item for each probe, in time, to what it must take for a client.
 func (a Audit) Run(ctx context.Context, f *fetch.Fetcher, remote holdings.Remote) error {
 	if remote.Endpoint.DownlinkFull() { // perhaps with a large item, from which audits would take most of the line, and then be late

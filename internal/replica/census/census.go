@@ -256,7 +256,7 @@ func (t inquiry) summary(ctx context.Context, remote holdings.Remote, below uint
 }
 
 func (t inquiry) audit(ctx context.Context, remote holdings.Remote, claims []holdings.Claim, size uint64) error {
-	return t.run(ctx, audit.Draw(claims, size), remote)
+	return t.run(ctx, audit.Draw(claims, size).WithoutIndex(), remote)
 }
 
 func (t inquiry) run(ctx context.Context, a audit.Audit, remote holdings.Remote) error {

@@ -119,8 +119,8 @@ func (t Tally) append(b []byte) []byte {
 	return binary.BigEndian.AppendUint64(binary.AppendUvarint(b, uint64(t.Bytes)), t.Digest)
 }
 
-// blockKinds is how many of [Kinds] come before the index's, which are sent only for a shard that has any.
-const blockKinds = 2
+// BlockKinds is how many of [Kinds] come before the index's, which are sent only for a shard that has any.
+const BlockKinds = 2
 
 func (c Contents) hasIndex() bool { return c[2].Count+c[3].Count > 0 }
 
@@ -128,7 +128,7 @@ func kindsSent(index bool) int {
 	if index {
 		return len(Kinds)
 	}
-	return blockKinds
+	return BlockKinds
 }
 
 func (c Contents) append(b []byte) []byte {

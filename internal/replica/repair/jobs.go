@@ -114,7 +114,7 @@ func (r worker) audit(ctx context.Context, j *planner.Audit) error {
 		a.Parts = audit.HeadAndOnePart
 	}
 	if (j.Routine || j.Mirrors) && rand.IntN(indexAuditOdds) > 0 {
-		clear(a.Probes[2:])
+		a = a.WithoutIndex()
 	}
 	for k, probe := range a.Probes {
 		ours, err := r.stock().Summary(probe.Section.Shard, holdings.Kinds[k], probe.Section.Blocks)
