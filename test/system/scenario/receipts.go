@@ -47,7 +47,7 @@ func (s *source) recordReceipts(ctx context.Context, stored []uint64) error {
 		}
 		keys := []string{bundleKey(number)}
 		for _, hash := range append(block.Transactions, block.Hash) {
-			key, err := locatorKey(hash)
+			key, err := namedKey("locator", hash)
 			if err != nil {
 				return err
 			}
@@ -88,7 +88,7 @@ func (s *source) checkListing(ctx context.Context, signed signers) error {
 		if _, err := fmt.Sscan(line, &kind, &name, &publicKey, &addr); err != nil {
 			return fmt.Errorf("%q: %w", line, err)
 		}
-		key, err := locatorKey(name)
+		key, err := namedKey(kind, name)
 		if kind == "bundle" {
 			var number uint64
 			number, err = strconv.ParseUint(name, 10, 64)
@@ -113,8 +113,8 @@ func (s *source) checkListing(ctx context.Context, signed signers) error {
 
 func bundleKey(number uint64) string { return string(binary.AppendUvarint([]byte{1}, number)) }
 
-func locatorKey(hash string) (string, error) {
-	key, err := hex.DecodeString("02" + strings.TrimPrefix(hash, "0x"))
+func namedKey(kind, name string) (string, error) {
+	key, err := hex.DecodeString(map[string]string{"locator": "02", "page": "03", "tile": "04"}[kind] + strings.TrimPrefix(name, "0x"))
 	return string(key), err
 }
 
@@ -151,9 +151,14 @@ func (s signers) add(receipt []byte, chain uint64) {
 	addr := netip.AddrFrom4([4]byte(receipt[addrAt:]))
 	for len(keys) > 0 {
 		size := 33
-		if keys[0] == 1 {
+		switch keys[0] {
+		case 1:
 			_, n := binary.Uvarint(keys[1:])
 			size = 1 + max(n, 0)
+		case 3:
+			size = 18
+		case 4:
+			size = 5
 		}
 		key := string(keys[:min(size, len(keys))])
 		s.note(key, addr)
