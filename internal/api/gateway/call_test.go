@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/larchain"
@@ -66,11 +65,16 @@ func TestACallInATransactionsPlaceGivesItsTrace(t *testing.T) {
 func TestOnlyACallThatReallyReadsWithoutEndIsRefused(t *testing.T) {
 	withPair(t, func(t *testing.T, p pair) {
 		endless := func(at int) []byte { return vmtest.Asm(vm.JUMPDEST, vm.GAS, vm.SLOAD, vm.POP, at, vm.JUMP) }
-		start := time.Now()
 		if got := p.same(t, fmt.Sprintf(`eth_call {"data":"%v"},"0x9"`, larchain.Bytes(endless(0)))); got.String() != "too_large" {
 			t.Errorf("got %v", got)
 		}
-		t.Logf("the refusal took %v", time.Since(start))
+		for block, want := range []string{`"0x"`, "too_large"} {
+			slots := query.MaxCallKeys - 2 + block // beside the sender and the new contract
+			counted := vmtest.Asm(slots, vm.JUMPDEST, vm.DUP1, vm.SLOAD, vm.POP, 1, vm.SWAP1, vm.SUB, vm.DUP1, 3, vm.JUMPI)
+			if got := ask(t, p.light, fmt.Sprintf(`eth_call {"data":"%v"},"%#x"`, larchain.Bytes(counted), block)).String(); got != want {
+				t.Errorf("%d slots: got %s, want %s", slots, got, want)
+			}
+		}
 		// This one loops only on the guess that a funded account has nothing.
 		const loop, end = 25, 32
 		guarded := vmtest.Asm(p.Archive.Funded()[0], vm.BALANCE, end, vm.JUMPI, endless(loop), vm.JUMPDEST)

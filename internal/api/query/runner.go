@@ -19,10 +19,13 @@ import (
 const (
 	// MaxCallKeys bounds the accounts and slots that a call may read, unless all are at hand.
 	MaxCallKeys = 1024
+	// After each lookAheadKeys that a call has read, it is refused if it would pass that limit were all other keys absent.
+	// Peers replay several blocks for a key, so a call that reads without end must not get as far as the limit.
+	lookAheadKeys = 256
 	// maxFetching bounds those that are on their way at once, and so what one wrong guess can waste.
 	maxFetching = 96
-	// keyBytes is taken from a request's budget while a key is fetched.
-	keyBytes = 32 << 10
+	// keyBytes is taken from a request's budget while a key is fetched. Of that, a call keeps proofBytes and the size of the code.
+	keyBytes, proofBytes = 32 << 10, 4 << 10
 )
 
 // A runner finds the keys that a call reads by dry runs. It runs the call on guesses, fetches all unproved keys
@@ -46,6 +49,9 @@ type runner struct {
 	counted          map[larchain.Key]bool
 	// certain counts the keys in proved that came before any guess. The sender is there twice.
 	certain int
+	// lookingAhead is set for a run that takes no guess, and goes on to the limit. The last was at lookedAt certain keys.
+	lookingAhead bool
+	lookedAt     int
 
 	fetches  panics.Group
 	fetching int
@@ -131,12 +137,15 @@ func (r *runner) run(tx *larchain.Transaction) (*vm.Execution, error) {
 		if header.Number = uint64(r.q.Block); r.header != nil {
 			header, sure = *r.header, true
 		}
-		r.proved, r.unproved = r.proved[:0], r.unproved[:0]
-		r.peek(larchain.AccountKey(tx.From)) // even if the run does not, since an answer needs its block's header
-		x, err := r.try(r.q.Call.BlockOverrides.env(header), tx)
+		env := r.q.Call.BlockOverrides.env(header)
+		x, err := r.try(env, tx)
 		switch {
 		case task.Err() != nil:
 			return nil, task.Err()
+		case len(r.unproved) > 0 && r.certain > r.lookedAt+lookAheadKeys:
+			if r.readsTooMuch(env, tx) {
+				return nil, Refuse(TooLarge, "%v reads over %d accounts and slots, which is the most that are fetched for one call", r.q, MaxCallKeys)
+			}
 		case len(r.unproved) > 0:
 			if tx.To != nil {
 				_, _ = r.stored(larchain.AccountKey(*tx.To)) // a wrong guess at the sender's balance hides the recipient
@@ -155,10 +164,20 @@ func (r *runner) run(tx *larchain.Transaction) (*vm.Execution, error) {
 	}
 }
 
+// readsTooMuch runs a transaction as if all unproved keys were absent. So no peer's guess has a part in a refusal.
+func (r *runner) readsTooMuch(env vm.Env, tx *larchain.Transaction) bool {
+	r.lookingAhead, r.lookedAt = true, (r.certain-1)/lookAheadKeys*lookAheadKeys
+	_, _ = r.try(env, tx) // only its reads matter
+	r.lookingAhead = false
+	return len(r.proved)+len(r.unproved)-1 > MaxCallKeys
+}
+
 // try runs a transaction once, on what is known so far.
 func (r *runner) try(env vm.Env, tx *larchain.Transaction) (x *vm.Execution, err error) {
 	task, block := budget.From(r.ctx), vm.NewBlock(env, r)
 	defer block.Release()
+	r.proved, r.unproved = r.proved[:0], r.unproved[:0]
+	r.peek(larchain.AccountKey(tx.From)) // even if the run does not, since an answer needs its block's header
 	block.Tick = func(work, bytes int) error { return cmp.Or(task.Tick(work, bytes), r.ctx.Err()) }
 	err = task.Run(0, func() (err error) {
 		x, err = block.Apply(tx)
@@ -172,8 +191,6 @@ func (r *runner) fetch() error {
 	// All that came before the first unproved key was proved, so the call is sure to need that one.
 	if err := r.asked[r.unproved[0]]; err != nil {
 		return err
-	} else if r.certain > MaxCallKeys {
-		return Refuse(TooLarge, "%v reads over %d accounts and slots, which is the most that are fetched for one call", r.q, MaxCallKeys)
 	}
 	for i, key := range r.unproved {
 		if _, asked := r.asked[key]; !asked && r.fetching < maxFetching && (i == 0 || len(r.asked) < 2*MaxCallKeys) {
@@ -190,7 +207,8 @@ func (r *runner) fetch() error {
 				panic(bug)
 			}
 			r.asked[f.key], r.fetching = f.err, r.fetching-1
-			budget.From(r.ctx).Give(keyBytes)
+			_, code, _ := r.state.Peek(f.key, !f.key.IsSlot)
+			budget.From(r.ctx).Give(max(keyBytes-proofBytes-len(code.Bytes()), 0))
 		}
 	}
 	return nil
@@ -246,7 +264,7 @@ func (r *runner) Value(key larchain.Key) ([]byte, error) {
 func (r *runner) stored(key larchain.Key) ([]byte, error) {
 	if value, ok := r.earlier[key]; ok {
 		return value, nil
-	} else if len(r.unproved) >= maxFetching {
+	} else if len(r.unproved) >= maxFetching && !r.lookingAhead || len(r.unproved) > MaxCallKeys {
 		return nil, errGuessedEnough
 	}
 	return r.peek(key), nil
@@ -254,7 +272,9 @@ func (r *runner) stored(key larchain.Key) ([]byte, error) {
 
 func (r *runner) peek(key larchain.Key) []byte {
 	value, code, proved := r.state.Peek(key, !key.IsSlot)
-	if code != nil {
+	if !proved && r.lookingAhead {
+		value = nil
+	} else if code != nil {
 		r.codes[code.Hash()] = code
 	}
 	if proved {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/larchain/tracewell/internal/base/panics"
@@ -151,7 +150,7 @@ func (r *read) askGuesses(ctx context.Context, steps []step) (stop func()) {
 func (r *read) pass(ctx context.Context, questions []chainindex.PieceQuestion, term index.Term, holders int) (steps []step, err error) {
 	hinting, stop := context.WithCancel(ctx)
 	defer stop()
-	var wg sync.WaitGroup
+	var wg panics.Group
 	var hintErr error
 	wg.Go(func() { steps, hintErr = r.steps(hinting, term, r.state.block+1, r.poll(holders)) })
 	err = r.askPieces(ctx, questions)

@@ -2,14 +2,17 @@ package index
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 	"math/bits"
+	"sync"
 
 	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/base/recent"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -47,6 +50,30 @@ func (s Statement) Sign(chainID uint64, keys ...ed25519.PrivateKey) (out Signatu
 type Trust struct {
 	chainID uint64
 	anchor  *history.Anchor
+	passed  *passedSeals
+}
+
+// keptSeals is twice the tables that one search of a whole chain asks.
+const keptSeals = 256
+
+// passedSeals has the digests of the last statements whose signatures were right, each with those signatures.
+// All pages and rows of a table repeat one seal.
+type passedSeals struct {
+	mu      sync.Mutex
+	digests *recent.Map[[32]byte, struct{}]
+}
+
+func (p *passedSeals) has(digest [32]byte) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_, ok := p.digests.Get(digest)
+	return ok
+}
+
+func (p *passedSeals) add(digest [32]byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.digests.Put(digest, struct{}{})
 }
 
 // TrustOf returns the trust in a root file's attesters.
@@ -54,7 +81,7 @@ func TrustOf(root *history.Root) Trust {
 	if !root.Anchor().Advances() {
 		return Trust{}
 	}
-	return Trust{root.ChainID, new(root.Anchor())}
+	return Trust{root.ChainID, new(root.Anchor()), &passedSeals{digests: recent.New[[32]byte, struct{}](keptSeals)}}
 }
 
 // HasAttesters reports whether any table can be proved.
@@ -86,9 +113,15 @@ func (t Trust) check(table Table, s seal, root Node) error {
 	if !t.HasAttesters() {
 		return ErrNoAttesters
 	}
-	if err := t.anchor.CheckQuorum(Statement{table, s.lastHash, root.Hash}.Text(t.chainID), s.Signers, s.Bytes); err != nil {
+	text := Statement{table, s.lastHash, root.Hash}.Text(t.chainID)
+	digest := sha256.Sum256(append(s.append(nil), text...))
+	if t.passed.has(digest) {
+		return nil
+	}
+	if err := t.anchor.CheckQuorum(text, s.Signers, s.Bytes); err != nil {
 		return invalid(table, err)
 	}
+	t.passed.add(digest)
 	return nil
 }
 
