@@ -46,6 +46,17 @@ An owner can make an empty stretch look like any other, so a core that holds k h
 The places past the inner core use the duty that the radius had: they are filled at the lowest rank, and given up first. To keep them on full disks too would take a third more room just where there is none.
 By the same bound, 8.3 places on full disks leave some 50 shards open to 8 hosts among 200, under any rule of distance. A ninth host for every shard would stop just 8 hosts, and not 9. So that is an open test too.
 
+A second look found no rule either, by reasoning alone. Eight hosts with one ID each in an empty stretch are a table that honest hosts could make, so no rule can spend copies only under attack.
+
+| idea | why not |
+| --- | --- |
+| an inner core of 7 | about 8.6 places, and it only divides the shards by e |
+| the rest of the core yields at 96% full, and not 76% | disks that are 63% full at 8.3 places would fill to 83%, and full ones gain nothing |
+| the eighth place goes to the farthest in the core | the owner puts an ID at the edge |
+| it goes by a hash of shard and host, among the next few | the owner still wins its share of the draws |
+
+The open test also asks the inner core for the limit of 5 among 20,000, which the whole core misses.
+
 ## What was weighed
 
 | idea | why not |

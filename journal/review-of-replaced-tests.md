@@ -181,3 +181,22 @@ By reading: attesters from `move-keys` begin with no history. The manual said to
 A first move on a backup is still not noticed.
 
 Little in the code for the pin was needless: one wrapper went. The request for a link and the read of the block's head [each cover what the other cannot](two-histories.md#getting-the-link).
+
+## A review of late changes
+
+By a model that wrote none of them. The verdicts are from reading alone.
+
+| change | verdict |
+| --- | --- |
+| `TestALastHolderIsReadThoughALiarHasBorrowedItsAddressOrItsID` (e7f699b) | As strict. It tries again only after a good read from a new holder, which it then bans. Each case must end at the last holder within 10 s |
+| `TestHoldersAreThoseThatProveIt` (34f4d7b) | As strict. No swept holder may be missing, and an added one must be honest and have the item |
+| `TestANewcomerWaitsTwoHoursToMirrorAndFillsBeforeItOffers` (04effbf) | Stricter: the same times, the top level, and some mirrors. Its slack of one in 15 is in a check that the old test lacked. The newcomer is now always at the smallest site |
+| fresh samples (f8c648f) | Sound. A sample can only take a signer away, so no lot counts that was not in the sampled set. Cheating on under half of a set is left, as its author says |
+| the echo's refund (41ac7d8) | Sound. An echo refunds once. In its 10 s a sixth of a flight is forgiven, so the bound is about 4.2 flights, and not 4 |
+| `takeBackTimeouts` (83b95b4, db77a61) | A liar cannot set it off by how it answers an audit, and it clears no lie and no failed read. It has two weak points, below |
+
+- A partner whose late audits are taken back has no strike and no excuse. So it counts as sound until its routine turn, at one partner in 90 s, unless another accuses it. It should be audited again at once.
+- An overload is the median lateness of peers, and not of hosts. An owner that has most of a peer's watched identities could delay its pongs, and no timeout would then be a strike.
+
+The two scripts on a peer that counts its own host twice, which had not ended on a starved machine, both pass unchanged at `99f3156b` on ten cores of their own: one run each, of 83 and 202 s.
+The fix for invented names has still run only in simulation.

@@ -1,6 +1,6 @@
 # An outside check of the shuffle, the certificates, and retiring over damage
 
-By a model that wrote none of them. It found two faults, which it then fixed itself, so nobody else has checked those fixes.
+By a model that wrote none of them. It found two faults, which it then fixed itself, and [another has read those fixes](review-of-replaced-tests.md#a-review-of-late-changes).
 
 ## `retire --abandon` named 7 blocks where 10 were lost
 
