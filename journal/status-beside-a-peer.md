@@ -19,7 +19,7 @@ A peer with no visitor may be sound, so a check that lacks only such peers exits
 **Is it usable?** I expected sound small networks to have peers with no visitor. In 60 simulated ones (5 to 24 hosts, 4 seeds; new, restarted at once, and restarted in turn) there was none:
 joining peers and the bridge are visitors. Six real peers, with the bridge and `status` on the first one's address, passed in 0.15 s, and in 0.16 s from another address.
 
-**What is left.** The word [lasts 30 minutes](bugs/visit-believed-for-good.md), so a small network with no clients ends at "cannot tell". Among under 300 hosts, behind a router that filters by address alone, a liar passes,
+**What is left.** The word [lasts 6 minutes](bugs/visit-believed-for-good.md), so a small network with no clients ends at "cannot tell". Among under 300 hosts, behind a router that filters by address alone, a liar passes,
 and for that long so does a peer whose port was closed after its visitor. Partners from before a restart can also pass for visitors. No packet from inside such a network can tell.
 
 **Tests.** `internal/replica/census/reach_test.go`.

@@ -4,10 +4,11 @@ Found in [a review](../review-of-replaced-tests.md). Five simulated hosts, of wh
 
 **Cause.** A peer's word that a stranger had got through had no age. In a small network it has called every dialer, so nothing else shows that its port has closed.
 
-**Fix.** The word lasts 30 minutes, as a dialers' pass already did. Each later stranger renews it.
+**Fix.** The word lasts 6 minutes, and each later stranger renews it. At first it lasted 30, as a dialers' pass does, though a peer that has strangers is dialled by one every 45 s.
+Five minutes was tried, and failed three ordinary tests, which want a sound small network to pass five minutes after its last stranger. So 6 is the least that those allow. It narrows the hole, and does not close it.
 
 **Why a clock.** A router tells nobody when it closes a port, and only a stranger can try it. The one exact rule is never to pass on a peer's machine, which [leaves some operators with no check](../status-beside-a-peer.md).
 
-**Cost.** In a small network with no clients, a check on a peer's machine exits with 1, "cannot tell", half an hour after the last stranger.
+**Cost.** In a small network with no clients, a check on a peer's machine exits with 1, "cannot tell", 6 minutes after the last stranger.
 
-**Tests.** `TestAStrangersVisitIsNotBelievedForGood`. Those 30 minutes are the known issue `status-beside-a-peer`, with `TestACheckFromBesideAPeerFailsSoonAfterAPortCloses`.
+**Tests.** `TestAStrangersVisitIsNotBelievedForGood` looks 5 minutes after the port closes, which is 10 after the visit. The 6 minutes are the known issue `status-beside-a-peer`, with `TestACheckFromBesideAPeerFailsSoonAfterAPortCloses`, which looks after 15 s.

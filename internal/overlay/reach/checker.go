@@ -38,6 +38,9 @@ const (
 	// the change within a minute. An unsettled one is checked by rounds that double up to widestRound dials.
 	recheckEvery = 45 * time.Second
 	widestRound  = 8
+	// visitHolds is how long a stranger's visit shows that the port is open. A router tells nobody when it closes one,
+	// so no exact answer exists. It spans about eight checks, each of which renews it if there is a stranger to dial.
+	visitHolds = 6 * time.Minute
 	// A reachable peer that has missed strangers checks doubtFactor times as often. In a small network, a
 	// host is a stranger only from the end of a router's memory until the peer next pings it.
 	doubtFactor = 4
@@ -150,12 +153,12 @@ func (k *Checker) State() (netip.AddrPort, wire.Reach) {
 	return k.addr, k.verdict.reach
 }
 
-// Visited reports whether a stranger has got through within [passHolds], since a port may be closed at any time. A peer can be reachable
+// Visited reports whether a stranger has got through within [visitHolds], since a port may be closed at any time. A peer can be reachable
 // without that: where there are no strangers, hosts that it has called have to do.
 func (k *Checker) Visited() bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.visitor.IsValid() && k.addr.IsValid() && isOutside(k.visitor, k.addr) && time.Since(k.visitedAt) < passHolds
+	return k.visitor.IsValid() && k.addr.IsValid() && isOutside(k.visitor, k.addr) && time.Since(k.visitedAt) < visitHolds
 }
 
 // nudge has a peer without a verdict try again soon, since it has heard of another.

@@ -8,5 +8,5 @@ import (
 )
 
 func TestACheckFromBesideAPeerFailsSoonAfterAPortCloses(t *testing.T) {
-	checkAfterAPortCloses(t, 5*time.Minute)
+	checkAfterAPortCloses(t, 15*time.Second)
 }

@@ -117,7 +117,7 @@ func checkAfterAPortCloses(t *testing.T, wait time.Duration) {
 
 func TestAStrangersVisitIsNotBelievedForGood(t *testing.T) {
 	t.Parallel()
-	checkAfterAPortCloses(t, 30*time.Minute)
+	checkAfterAPortCloses(t, 5*time.Minute)
 }
 
 // It has had its visitors, and then admits only the machine of the census.
