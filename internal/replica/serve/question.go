@@ -3,6 +3,7 @@ package serve
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"slices"
 	"sync"
 
@@ -17,8 +18,8 @@ import (
 const (
 	// questionClass ranks a long answer below the parts of a trace on the uplink.
 	questionClass = transport.Urgent
-	// maxQuestions bounds those in hand, so that they leave most of the endpoint's handlers to traces.
-	maxQuestions = 16
+	// maxOpening bounds the questions that wait for an item to be opened, so that they leave handlers to traces.
+	maxOpening = 24
 	// openedBytes bounds the sizes of the items that stay open for the next question. The newest stays whatever its size.
 	openedBytes = 1 << 20
 )
@@ -31,11 +32,7 @@ func (s *Server) question(ctx context.Context, q wire.Read, req transport.Reques
 	if s.cfg.Oracle == nil {
 		return say(s.notHere(q))
 	}
-	defer s.questions.Add(-1)
-	if s.questions.Add(1) > maxQuestions {
-		return say(wire.Answer{Status: wire.StatusBusy})
-	}
-	shelf := &shelf{ctx: ctx, view: s.cfg.View, opener: s.opener}
+	shelf := &shelf{ctx: ctx, asker: transport.HostOf(req.From.Addr()), view: s.cfg.View, opener: s.opener}
 	answer, err := s.cfg.Oracle.Answer(q.Key, q.Question, shelf)
 	var proof []byte
 	if err == nil && answer.Proved {
@@ -44,6 +41,8 @@ func (s *Server) question(ctx context.Context, q wire.Read, req transport.Reques
 	switch {
 	case ctx.Err() != nil:
 		return transport.Response{}
+	case errors.Is(err, errCrowded):
+		return say(wire.Answer{Status: wire.StatusBusy})
 	case errors.Is(err, history.ErrBehind):
 		return say(wire.Answer{Status: wire.StatusBehind})
 	case err != nil:
@@ -67,6 +66,7 @@ func (s *Server) question(ctx context.Context, q wire.Read, req transport.Reques
 // A shelf is an [item.Shelf].
 type shelf struct {
 	ctx    context.Context
+	asker  netip.Prefix
 	view   View
 	opener *opener
 	head   []byte
@@ -79,7 +79,7 @@ func (s *shelf) Head(key item.Key) ([]byte, error) {
 }
 
 func (s *shelf) Open(key item.Key, maxSize int, open func(item.Item) (any, error)) (_ any, err error) {
-	if s.last, err = s.opener.get(s.ctx, s.view, key, maxSize, open); err != nil {
+	if s.last, err = s.opener.get(s.ctx, s.asker, s.view, key, maxSize, open); err != nil {
 		return nil, err
 	}
 	return s.last.value, s.last.err
@@ -91,6 +91,8 @@ type opener struct {
 
 	mu   sync.Mutex
 	kept []*opened // the one that was used last comes first
+	// waiting has the asker of each question that waits for its turn, or has it.
+	waiting []netip.Prefix
 }
 
 type opened struct {
@@ -104,10 +106,14 @@ type opened struct {
 
 func newOpener() *opener { return &opener{turn: make(chan struct{}, 1)} }
 
-func (o *opener) get(ctx context.Context, view View, key item.Key, maxSize int, open func(item.Item) (any, error)) (*opened, error) {
+func (o *opener) get(ctx context.Context, asker netip.Prefix, view View, key item.Key, maxSize int, open func(item.Item) (any, error)) (*opened, error) {
 	if kept := o.find(key); kept != nil {
 		return kept, nil
 	}
+	if !o.enter(asker) {
+		return nil, errCrowded
+	}
+	defer o.leave(asker)
 	select {
 	case o.turn <- struct{}{}:
 		defer func() { <-o.turn }()
@@ -134,6 +140,31 @@ func (o *opener) get(ctx context.Context, view View, key item.Key, maxSize int, 
 	}
 	o.keep(next)
 	return next, nil
+}
+
+var errCrowded = errors.New("too many questions are waiting")
+
+// enter gives a host a place in the queue if it has fewer than are free, so that no few hosts can take them all.
+func (o *opener) enter(asker netip.Prefix) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	free := maxOpening - len(o.waiting)
+	for _, other := range o.waiting {
+		if other == asker {
+			free--
+		}
+	}
+	if free > 0 {
+		o.waiting = append(o.waiting, asker)
+	}
+	return free > 0
+}
+
+func (o *opener) leave(asker netip.Prefix) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	i := slices.Index(o.waiting, asker)
+	o.waiting = slices.Delete(o.waiting, i, i+1)
 }
 
 // copyOut unpacks a record that is only lent, and stops once it has more than room bytes. Its blobs keep their frames, to be sent on.

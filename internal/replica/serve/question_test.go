@@ -3,6 +3,7 @@ package serve
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -41,14 +42,18 @@ func (o *slowOracle) server() *Server {
 	})}}
 }
 
-// askAtOnce returns how many of the questions about some blocks are told "busy".
+func isBusy(s *Server, from netip.AddrPort, block uint64) bool {
+	body := wire.Read{Key: item.BundleKey(block), To: 1, Question: []byte{1}}.Encode()
+	return s.Serve(context.Background(), transport.Request{From: from, Body: body}).Body[0] == byte(wire.StatusBusy)
+}
+
+// askAtOnce returns how many of one host's questions about some blocks are told "busy".
 func askAtOnce(s *Server, blocks ...uint64) int {
 	var busy atomic.Int32
 	var askers sync.WaitGroup
 	for _, block := range blocks {
 		askers.Go(func() {
-			body := wire.Read{Key: item.BundleKey(block), To: 1, Question: []byte{1}}.Encode()
-			if s.Serve(context.Background(), transport.Request{Body: body}).Body[0] == byte(wire.StatusBusy) {
+			if isBusy(s, netip.MustParseAddrPort("10.9.9.9:9"), block) {
 				busy.Add(1)
 			}
 		})
@@ -82,12 +87,19 @@ func TestQuestionsAreBounded(t *testing.T) {
 		if askAtOnce(s, 0, 501); o.opened.Load() > 0 {
 			t.Error("a block past the limit was replayed")
 		}
-		blocks := make([]uint64, maxQuestions+5)
+		blocks := make([]uint64, maxOpening)
 		for i := range blocks {
 			blocks[i] = uint64(i + 1)
 		}
-		if busy := askAtOnce(s, blocks...); busy != 5 {
-			t.Errorf("%d askers were told busy, want 5", busy)
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		flood.Go(func() {
+			if busy := askAtOnce(s, blocks...); busy != maxOpening/2 {
+				t.Errorf("one host was told busy %d times, want %d", busy, maxOpening/2)
+			}
+		})
+		if synctest.Wait(); isBusy(s, netip.MustParseAddrPort("10.1.2.3:4"), 99) {
+			t.Error("another host was told busy")
 		}
 	})
 }
