@@ -3,7 +3,7 @@
 **Decision.** Attesters sign tables of terms for 1, 64, 2,048, 65,536 and 2,097,152 blocks. Every node of a table's Merkle tree carries the last block that touched a key below it.
 What is too long to list names the smaller tables to ask. State is read in unproved pieces, which only count once they hash to the state root. [The specification](../docs/protocol/index.md) has the formats.
 
-Only libraries exist. [The last section](#what-is-left) lists the steps to a product.
+[Another entry](index-wiring.md) says how it is signed, placed and served.
 
 ## The problem
 
@@ -138,13 +138,5 @@ To spread level 0 by block would have made those 32 calls again.
 
 ## What is left
 
-1. **Attesters and the node.** Run an `indexdisk.Builder` on a goroutine of its own, so that no checkpoint waits for a merge. Feed it `chainindex.Notes` from a replay that keeps executions, from `Builder.Size` on: that also indexes a chain that is stored already.
-   Compare the newest statement's `LastHash` with the folder's history at each start. Sign a statement only after `Commit`, and only for blocks in the saved history. The linter must let `node` import `storage/indexdisk`.
-2. **The feed.** Attesters send their signatures to the node, in batches. The node keeps a quorum for each table, and serves `Builder.Page` and `chainindex.BuildTile`. Add `larchain index` on the same code.
-3. **Keys and the store.** Move the two kinds to package `item`, whose `Key.String` takes them for locators. `Sharding.Of` is right as it is. Give them a form on the wire, in receipts, and in the store's files, manifest and salvage, with a new folder version.
-4. **Peers.** Verify with `chainindex.Verifier`, and add one request that carries a question to `chainindex.Holder`. Rank it below traces, keep `chainindex.Open`'s result for the next asker, and send a history proof with a whole piece.
-5. **The bridge.** Place the pages of each table once it is signed, and the tiles once, with receipts. No block's being stored may wait for them.
-6. **Repair.** `index.PagesIn` and `index.TilesIn` list what a shard must hold. Use the size that the index has reached, which may be behind the checkpoint or zero. Compare copies by key, since their signers may differ.
-7. **Clients.** Implement `lookup.Network` on the fetcher, with hedging, and run `State.Audit` after each answer. Use `Find` when a locator fails, and bring `not_found` back with the block that it covers. Cache seals that have passed, and code.
-8. **On top.** Calls, by dry runs on one `State`. Transactions with their receipts, so that a log needs no replay: `Confirm` reads the start of each bundle. Lists newest first. Evidence files.
-9. **The lab.** Move the lies of `indexsim` into its dishonest peers, add the requests, and time everything on `wan`.
+Clients do not yet read lists. They should use `Find` when a locator fails, and bring `not_found` back with the block that it covers. Seals that have passed could be cached.
+Holders could send transactions with their receipts, so that a log needs no replay: `Confirm` reads the start of each bundle. Lists should come newest first, and have evidence files.
