@@ -78,8 +78,8 @@ func (n *network) kill(doomed []*peer) (err error) {
 	return err
 }
 
-// everyShard matches the files of bundles and locators, but not of blobs.
-const everyShard = "*[er]s-*"
+// everyShard matches the files of every kind of item, but not of blobs. blockShards matches only bundles and locators.
+const everyShard, blockShards = "*[er]s-*", "[bl]*[er]s-*"
 
 // holders finds the live peers that serve and have each item of the shards that match a pattern.
 func (n *network) holders(shards string) map[folder.Item][]*peer {

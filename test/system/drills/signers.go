@@ -52,7 +52,7 @@ func Signers(ctx context.Context, c drive.Setup) (err error) {
 		drive.Sleep(ctx, watch)
 		progress, err := folder.ReadProgress("bridge")
 		var short []string
-		for item, holders := range n.holders(everyShard) {
+		for item, holders := range n.holders(blockShards) {
 			if slices.Contains(progress.Stored, item.Block) && left(holders, flattered) < 5 {
 				short = append(short, fmt.Sprintf("block %d in %s on %d", item.Block, item.Shard, left(holders, flattered)))
 			}
