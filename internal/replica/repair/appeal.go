@@ -77,6 +77,7 @@ func (b *rebuilder) takesUp(a holdings.Appeal) bool {
 	default:
 		b.appeals[i] = a
 	}
+	b.alarm()
 	return true
 }
 

@@ -52,9 +52,6 @@ func (r *Repairer) local() (planner.Local, time.Time) {
 	if moved := r.moveHorizon(); moved || !in.complete || in.version != st.Version() || in.grain != grain {
 		in.version, in.grain = st.Version(), grain
 		in.held, in.complete = takeStock(st.At(grain), in.held[:0], in.below)
-		if in.complete {
-			r.service.stock.Store(&stock{in.version, planner.Local{Below: in.below, Grain: grain, Held: slices.Clone(in.held)}})
-		}
 	}
 	stats := st.Stats()
 	local := planner.Local{
@@ -69,6 +66,7 @@ func (r *Repairer) local() (planner.Local, time.Time) {
 			local.Held[i].Positions = r.service.positions.of(st, grain, h.Shard, in.below, h.Settled)
 		}
 	}
+	r.service.stock.Store(&stock{in.version, in.complete, planner.Local{Below: in.below, Grain: grain, Held: slices.Clone(in.held)}})
 	if in.next > in.below && in.at.Before(stale) {
 		stale = in.at
 	}

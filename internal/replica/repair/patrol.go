@@ -17,7 +17,10 @@ import (
 )
 
 const (
-	// A patrol reads a head of some 4 KB after each patrolPause, and seeks up to mostSought of the locators that the peer lacks.
+	// For alarmTime after a sign of a loss, a patrol reads a head of some 4 KB after each patrolPause, and otherwise after
+	// every calmTurns of those. It seeks up to mostSought of the locators that the peer lacks.
+	alarmTime   = time.Hour
+	calmTurns   = 18
 	patrolPause = 5 * time.Second
 	mostSought  = 2
 	// patrolRate is the bytes a second that a patrol takes of others' lines at most, however large the heads are.
@@ -52,15 +55,19 @@ func (r *round) next() uint64 {
 func (b *rebuilder) likelyStored() store.Range {
 	n := b.norm()
 	if n.blocks.From >= n.blocks.To {
-		return store.Range{From: 1, To: max(n.below, 2)}
+		return store.Range{From: 1, To: max(n.Below, 2)}
 	}
 	margin := uint64(b.cfg.Table.Size()) + item.Copies // the peer has eight of so many blocks
-	return store.Range{From: max(n.blocks.From, margin+1) - margin, To: min(n.blocks.To+margin, n.below)}
+	return store.Range{From: max(n.blocks.From, margin+1) - margin, To: min(n.blocks.To+margin, n.Below)}
 }
+
+// alarm notes a sign that locators may be lost.
+func (r *Repairer) alarm() { r.alarmedAt.Store(time.Now().Unix()) }
 
 // patrol checks the next block, and owes a pass if a locator of it is lost. Appeals get every other turn at most, so false ones cannot stop it.
 func (b *rebuilder) patrol(ctx context.Context, turn int) {
-	if !b.watchful() || time.Now().Before(b.round.nextAt) {
+	calm := time.Since(time.Unix(b.alarmedAt.Load(), 0)) > alarmTime && !b.service.Stats().OwesLocators
+	if calm && turn%calmTurns != 0 || !b.watchful() || time.Now().Before(b.round.nextAt) {
 		return
 	}
 	if r := &b.round; time.Now().After(r.renewAt) {

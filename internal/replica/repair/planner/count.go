@@ -170,7 +170,7 @@ func (p *Planner) measure(s *shard) (m measures) {
 			m.known.counts[k] = m.place.counts[k]
 		}
 	}
-	m.claimed.positions = m.known.positions
+	s.bundles, m.claimed.positions = m.place.counts[0], m.known.positions
 	m.claimed.addCounts(s.held.Settled, s.held.Positions)
 	m.largest.addCounts(s.held.Settled, holdings.Positions{})
 	for _, t := range s.candidates {

@@ -20,6 +20,7 @@ const maxJoined item.Grain = 2
 // Grain returns the one for the next plan, with a log of so many blocks.
 func (p *Planner) Grain(blocks uint64) item.Grain {
 	peers := p.Overlay.Size()
+	blocks = min(blocks, p.storedBlocks)
 	grain := holdings.GrainFor(p.Config.Sharding, peers, blocks)
 	// What is being let go must not be taken again under another name.
 	releasing := p.retirement.release != nil || slices.ContainsFunc(p.shards, func(s *shard) bool { return s.release != nil })
@@ -28,6 +29,18 @@ func (p *Planner) Grain(blocks uint64) item.Grain {
 		return p.grain
 	}
 	return grain
+}
+
+// estimateBlocks works out how many blocks the network has, from the shards that this peer owns. A new
+// network has only the end of a long chain. The estimate never falls, since a split forgets the empty shards.
+func (p *Planner) estimateBlocks() {
+	var bundles, owned uint64
+	for _, s := range p.shards {
+		if s.state.Owns() {
+			bundles, owned = bundles+uint64(s.bundles), owned+1
+		}
+	}
+	p.storedBlocks = max(p.storedBlocks, bundles*uint64(p.Sharding.Count())/max(owned, item.Copies))
 }
 
 // regroup changes the grain. What is held keeps its state, and partners their records. The rest is learnt again.

@@ -104,6 +104,7 @@ func (p *Planner) allot() {
 	// Three significant bits, so that the status does not change with every byte stored.
 	rough := max(bits.Len64(uint64(spare))-3, 0)
 	p.ready.Notice.Spare = spare >> rough << rough
+	p.status.noteSpare(p.ready.Notice.Spare)
 }
 
 // hasRoomFor reports whether a partner whose copies count could take a shard of this size.

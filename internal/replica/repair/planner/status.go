@@ -15,8 +15,9 @@ type status struct {
 	value uint64
 	// claims and verdicts are digests of what the last summary was made from.
 	claims, verdicts uint64
-	// shrunk says that the peer has since lost items, or given up a shard.
+	// shrunk says that the peer has since lost items, given up a shard, or gained room.
 	shrunk bool
+	spare  int64
 }
 
 const alarmBit = 32
@@ -33,6 +34,8 @@ func (s *status) follow(claims, verdicts uint64) uint64 {
 	s.claims, s.verdicts, s.shrunk = claims, verdicts, false
 	return s.value
 }
+
+func (s *status) noteSpare(spare int64) { s.shrunk, s.spare = s.shrunk || spare > s.spare, spare }
 
 func stir(sum uint64, words ...uint64) uint64 {
 	for _, word := range words {
