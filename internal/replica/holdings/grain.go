@@ -22,7 +22,7 @@ const (
 	blocksPerGroup = 256
 )
 
-// GrainFor returns the coarsest grain that suits a network of so many peers and blocks.
+// GrainFor returns the coarsest grain that suits a network of so many peers and stored blocks.
 func GrainFor(sharding item.Sharding, peers int, blocks uint64) item.Grain {
 	needed := max(bits.Len(uint(max(peers, item.Copies)-1))+bitsPerPeer, bits.Len64(blocks/blocksPerGroup))
 	if int(sharding)-needed < leastGrain {
@@ -40,11 +40,9 @@ type Stock interface {
 	Random(shard item.Shard, kind item.Kind, blocks store.Range, seed uint64) (store.Entry, error)
 }
 
-// groups returns the store at a request's grain, unless that would have it go through
-// far more than its own groups hold. The margin is for an asker whose log is behind.
+// groups returns the store at a request's grain, unless that is coarser than any peer would choose.
 func (s *Server) groups(grain item.Grain) (store.Groups, bool) {
-	const margin = 8
-	return s.store.At(grain), grain == 0 || grain <= GrainFor(s.store.Sharding(), 0, s.log.Size()/margin)
+	return s.store.At(grain), grain <= GrainFor(s.store.Sharding(), 0, 0)
 }
 
 // appendGrain ends a request.

@@ -97,10 +97,11 @@ func (p *Planner) isFar(id item.Shard) bool {
 
 // planNudges tells partners of the shards that they should look at.
 func (p *Planner) planNudges() {
-	if p.before(p.settledAt) {
-		return
-	}
 	for _, s := range p.shards {
+		if p.before(p.settledFor(s)) {
+			p.wakeAt(p.settledFor(s))
+			continue
+		}
 		for _, t := range s.candidates {
 			// Owners do not watch a holder of surplus. Once they know of it, they can pull from it after a death.
 			if s.leftToBridge && !s.state.Owns() && t.asked == p.round && t.owns() && t.liveness == live && p.now.Sub(t.nudgedAt) >= lease {
@@ -127,6 +128,14 @@ func (p *Planner) planNudges() {
 	for _, q := range p.partners {
 		q.nudge = nil
 	}
+}
+
+// settledFor returns when this peer, after its start, begins to repair a shard unasked. A last copy waits no longer than for a partition.
+func (p *Planner) settledFor(s *shard) Time {
+	if s.likely <= 1 {
+		return min(p.settledAt, p.startedAt.Add(partitionWait))
+	}
+	return p.settledAt
 }
 
 // needsNudge reports whether a partner should take a shard, or may be unaware of
