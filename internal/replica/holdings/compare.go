@@ -42,62 +42,40 @@ type Comparison struct {
 	Listed   func()
 }
 
-// A visitor says which parts of a comparison matter.
-type visitor struct {
-	// differs is told of a range whose tallies differ, and says whether to look inside.
-	differs func(blocks store.Range, ours, theirs Tally) bool
-	// listed is told all that the other peer has in a range.
-	listed func(blocks store.Range, theirs []store.Entry) error
-}
-
-func (c *Comparison) walk(ctx context.Context, s Section, theirs Tally, v visitor) error {
+// Gaps returns, in order, where the peer has items of a section that the store
+// lacks. No gap is over [PullSize], unless it holds one block. After an error
+// it returns those found so far.
+func (c *Comparison) Gaps(ctx context.Context, s Section, theirs Tally) (gaps []Gap, err error) {
 	ours, err := c.Store.Summary(s.Shard, s.Kind, s.Blocks)
-	if err != nil || theirs.Same(Tally(ours)) || !v.differs(s.Blocks, Tally(ours), theirs) {
-		return err
+	switch {
+	case err != nil, theirs.Count == 0, theirs.Same(Tally(ours)):
+		return nil, err
+	case theirs.Count > ours.Count && ours.Bytes <= c.Slack && theirs.Bytes <= PullSize:
+		return []Gap{{Blocks: s.Blocks, Count: theirs.Count, Bytes: theirs.Bytes}}, nil
+	case c.Listings == maxListings:
+		return nil, errEndless
 	}
-	if c.Listings++; c.Listings > maxListings {
-		return errEndless
-	}
+	c.Listings++
 	l, err := c.Remote.list(ctx, s)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if c.Listed != nil {
 		c.Listed()
 	}
 	if l.count() < theirs.Count {
-		return ErrShort
+		return nil, ErrShort
 	}
 	if l.parts == nil {
-		return v.listed(s.Blocks, l.entries)
+		return c.lackingBlocks(l.entries), nil
 	}
 	for i, blocks := range split(s.Blocks) {
-		if err := c.walk(ctx, Section{s.Shard, s.Kind, blocks}, l.parts[i], v); err != nil {
-			return err
+		more, err := c.Gaps(ctx, Section{s.Shard, s.Kind, blocks}, l.parts[i])
+		if gaps = append(gaps, more...); err != nil {
+			return gaps, err
 		}
 	}
-	return nil
-}
-
-// Gaps returns, in order, where the peer has items of a section that the store
-// lacks. No gap is over [PullSize], unless it holds one block. After an error
-// it returns those found so far.
-func (c *Comparison) Gaps(ctx context.Context, s Section, theirs Tally) ([]Gap, error) {
-	var gaps []Gap
-	err := c.walk(ctx, s, theirs, visitor{
-		differs: func(blocks store.Range, ours, theirs Tally) bool {
-			if theirs.Count > ours.Count && ours.Bytes <= c.Slack && theirs.Bytes <= PullSize {
-				gaps = append(gaps, Gap{Blocks: blocks, Count: theirs.Count, Bytes: theirs.Bytes})
-				return false
-			}
-			return theirs.Count > 0
-		},
-		listed: func(_ store.Range, theirs []store.Entry) error {
-			gaps = append(gaps, c.lackingBlocks(theirs)...)
-			return nil
-		},
-	})
-	return gaps, err
+	return gaps, nil
 }
 
 // lackingBlocks returns a gap for each block with an entry that the store
@@ -138,29 +116,6 @@ func (c *Comparison) lackingPieces(block store.Range, entries []store.Entry) (ga
 		gaps = append(gaps, gap)
 	}
 	return gaps
-}
-
-// Covered reports whether the peer lists every item of a section that the store has.
-func (c *Comparison) Covered(ctx context.Context, s Section, theirs Tally) (bool, error) {
-	covered := true
-	err := c.walk(ctx, s, theirs, visitor{
-		differs: func(_ store.Range, ours, theirs Tally) bool {
-			covered = covered && ours.Count <= theirs.Count
-			return covered && ours.Count > 0
-		},
-		listed: func(blocks store.Range, theirs []store.Entry) error {
-			listed := make(map[item.Key]bool, len(theirs))
-			for _, e := range theirs {
-				listed[e.Key] = true
-			}
-			ours, err := c.Store.List(s.Shard, s.Kind, blocks, len(theirs)+1)
-			for _, e := range ours {
-				covered = covered && listed[e.Key]
-			}
-			return err
-		},
-	})
-	return covered && err == nil, err
 }
 
 // Entries returns all that the peer lists in a section, in order of block.

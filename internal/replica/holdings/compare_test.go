@@ -102,12 +102,10 @@ func TestComparisonFindsExactlyWhatIsLacking(t *testing.T) {
 				if comparison.Listings > c.mostListings {
 					t.Errorf("took %d listings", comparison.Listings)
 				}
-				wantCovered := true
 				for block := range blocks {
 					lacking := false
 					for n := block * perBlock; n < (block+1)*perBlock; n++ {
 						lacking = lacking || c.weLack(n) && !c.theyLack(n)
-						wantCovered = wantCovered && (c.weLack(n) || !c.theyLack(n))
 					}
 					asked := slices.ContainsFunc(batches, func(b Batch) bool {
 						return Pull{Kind: item.Locator, Blocks: b.Blocks}.Asks(item.Item{Key: item.LocatorKey([32]byte{}), Block: uint64(block)}, 1)
@@ -120,9 +118,6 @@ func TestComparisonFindsExactlyWhatIsLacking(t *testing.T) {
 					if b.Bytes > PullSize || len(b.Blocks) > maxRanges {
 						t.Errorf("a batch has %d bytes in %d ranges", b.Bytes, len(b.Blocks))
 					}
-				}
-				if covered := must(comparison.Covered(t.Context(), whole, tally)); covered != wantCovered {
-					t.Errorf("covered = %v", covered)
 				}
 			})
 		})

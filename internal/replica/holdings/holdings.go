@@ -43,7 +43,9 @@ func (t Tally) Same(u Tally) bool { return t.Count == u.Count && t.Digest == u.D
 type Contents [len(Kinds)]Tally
 
 // Same reports whether two shards hold the same items.
-func (c Contents) Same(d Contents) bool { return slices.EqualFunc(c[:], d[:], Tally.Same) }
+func (c Contents) Same(d Contents) bool {
+	return c[0].Same(d[0]) && c[1].Same(d[1]) && c[2].Same(d[2]) && c[3].Same(d[3])
+}
 
 // Fewer reports whether c has fewer items than d of any kind.
 func (c Contents) Fewer(d Contents) bool {
@@ -63,12 +65,9 @@ func (c Contents) Plus(d Contents) Contents {
 	return c
 }
 
-// Minus undoes [Contents.Plus].
-func (c Contents) Minus(d Contents) Contents {
-	for k, t := range d {
-		c[k] = Tally{c[k].Count - t.Count, c[k].Bytes - t.Bytes, c[k].Digest - t.Digest}
-	}
-	return c
+// Total sums up the items of all kinds.
+func (c Contents) Total() Tally {
+	return Tally{c.Count(), c.Bytes(), c[0].Digest + c[1].Digest + c[2].Digest + c[3].Digest}
 }
 
 // Count returns the number of items of all kinds.

@@ -77,7 +77,7 @@ func outcome(err error) planner.Outcome {
 		return planner.Unwritten
 	case errors.Is(err, errTurnOver):
 		return planner.Paused
-	case errors.Is(err, errLacking):
+	case errors.Is(err, errLacking), errors.Is(err, holdings.ErrUnshown):
 		return planner.Lacking
 	case errors.Is(err, audit.ErrShed):
 		return planner.Shed

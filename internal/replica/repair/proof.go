@@ -88,33 +88,21 @@ func (r worker) prove(ctx context.Context, j *planner.Proof) ([]planner.Verdict,
 	return p.result()
 }
 
-// owned returns what a summary claims of a shard, unless its sender does not answer for that or has less than ours.
-func owned(summary *holdings.Summary, ours holdings.Claim) (holdings.Contents, error) {
-	theirs, ok := summary.Claim(ours.Shard)
-	if !ok || theirs.Surplus || theirs.Contents.Fewer(ours.Contents) {
-		return holdings.Contents{}, errLacking
+// checkOwned returns nil if a summary's sender answers for a shard, and has no less of it than ours.
+func checkOwned(summary *holdings.Summary, ours holdings.Claim) error {
+	if theirs, ok := summary.Claim(ours.Shard); !ok || theirs.Surplus || theirs.Contents.Fewer(ours.Contents) {
+		return errLacking
 	}
-	return theirs.Contents, nil
+	return nil
 }
 
-// covers checks that a peer owns a shard, and lists all of ours. One that does not is still copying, and is spared the rest.
+// covers checks that a peer claims enough of a shard. One that does not is still copying, and is spared the rest.
 func (r worker) covers(ctx context.Context, remote holdings.Remote, ours holdings.Claim) error {
 	summary, err := remote.Summary(ctx, holdings.SummaryRequest{Below: everything, Limit: 1, Near: ours.Shard})
 	if err != nil {
 		return err
 	}
-	theirs, err := owned(summary, ours)
-	if err != nil {
-		return err
-	}
-	for k, kind := range holdings.Kinds {
-		c := holdings.Comparison{Store: r.stock(), Remote: remote}
-		section := holdings.Section{Shard: ours.Shard, Kind: kind, Blocks: store.Range{To: max(r.cfg.Log.Size(), summary.LogSize)}}
-		if covered, err := c.Covered(ctx, section, theirs[k]); !covered {
-			return cmp.Or(err, errLacking)
-		}
-	}
-	return nil
+	return checkOwned(summary, ours)
 }
 
 // serves checks that a holder sends an item of each kind as it would to a client. It

@@ -35,7 +35,7 @@ func (r worker) release(ctx context.Context, j *planner.Release) ([]planner.Verd
 		summary, err := r.remote(h.Contact).Summary(ctx, q)
 		for _, ours := range proved[h.Contact] {
 			if err == nil {
-				_, err = owned(summary, ours)
+				err = checkOwned(summary, ours)
 			}
 		}
 		return err

@@ -11,7 +11,7 @@ import (
 
 // Copies are counted for each item, and a shard has as many as its rarest item. That needs the positions
 // that each holder has. Locators have no list, and nobody gives positions while a bridge fills it.
-// Those items are compared by their counts, with slack for tallies that were taken a little apart in time.
+// A copy has those items only if it has as many as any other is known to.
 
 // A target is all that a shard is taken to contain.
 type target struct {
@@ -62,7 +62,9 @@ func (g *target) shareOf(has *holdings.Contents, at *holdings.Positions, enough 
 	return found
 }
 
-// isMost allows for claims that were taken some seconds apart in a backfill.
+func isAll(count, of int) bool { return count >= of }
+
+// isMost only ranks work. Holders that each lack a few different locators must not make a shard an emergency.
 func isMost(count, of int) bool { return 4*count >= 3*of }
 
 // A coverage counts the hosts that have a target's rarest item.
@@ -158,7 +160,8 @@ func (p *Planner) measure(s *shard) (m measures) {
 			unproved = max(unproved, t.has.Bytes())
 		}
 		if t.isSound() && !t.has.Same(s.held.Settled) && p.credits(s, t) {
-			m.known.addPositions(t.at)
+			m.known.addPositions(t.claim.Positions)
+			m.known.addCounts(t.has, t.claim.Positions)
 		}
 	}
 	size, counts := s.median()
@@ -167,7 +170,7 @@ func (p *Planner) measure(s *shard) (m measures) {
 	for k, ours := range s.held.Settled {
 		m.place.counts[k] = max(ours.Count, counts[k])
 		if m.known.positions[k].Len() < uint64(m.place.counts[k]) {
-			m.known.counts[k] = m.place.counts[k]
+			m.known.counts[k] = max(m.known.counts[k], m.place.counts[k])
 		}
 	}
 	s.bundles, m.claimed.positions = m.place.counts[0], m.known.positions
@@ -175,7 +178,7 @@ func (p *Planner) measure(s *shard) (m measures) {
 	m.largest.addCounts(s.held.Settled, holdings.Positions{})
 	for _, t := range s.candidates {
 		if t.claim != nil && !t.has.Same(s.held.Settled) && !t.discredited() {
-			m.claimed.addCounts(t.has, t.at)
+			m.claimed.addCounts(t.has, t.claim.Positions)
 			m.largest.addCounts(t.has, holdings.Positions{})
 		}
 	}
@@ -190,8 +193,8 @@ type grade struct {
 
 func (m *measures) grade(has *holdings.Contents, at *holdings.Positions) grade {
 	return grade{
-		known: m.known.shareOf(has, at, placement.Whole), claimed: m.claimed.shareOf(has, at, isMost),
-		place: m.place.shareOf(has, at, placement.Whole) == entire, most: m.largest.shareOf(has, &holdings.Positions{}, isMost) == entire,
+		known: m.known.shareOf(has, at, isAll), claimed: m.claimed.shareOf(has, at, isMost),
+		place: m.place.shareOf(has, at, isAll) == entire, most: m.largest.shareOf(has, &holdings.Positions{}, isMost) == entire,
 	}
 }
 
@@ -210,7 +213,7 @@ func (p *Planner) weigh(s *shard) {
 	at, holds := s.held.Positions, s.held.All.Count() > 0
 	ours := m.grade(&s.held.Settled, &at)
 	s.mostHere, s.whole = holds && ours.most, holds && ours.known == entire
-	if lately := s.keepUp(p.now, p.round, s.whole, s.held.All); holds && !p.local.Hidden {
+	if lately := s.keepUp(p.now, p.round, s.whole, s.held.All.Count()); holds && !p.local.Hidden {
 		copies.add(p.host, ours.known, at)
 		reported.add(p.host, max(ours.known, lately), at)
 		likely.add(p.host, ours.claimed, at)
@@ -225,7 +228,7 @@ func (p *Planner) weigh(s *shard) {
 		}
 		theirs := ours // as it is for nearly all
 		if !t.has.Same(s.held.Settled) {
-			theirs = m.grade(&t.has, &t.at)
+			theirs = m.grade(&t.has, &t.claim.Positions)
 		}
 		// A claim from before the horizon moved stands until it has been asked for again.
 		if t.complete && !t.current {
@@ -242,41 +245,41 @@ func (p *Planner) weigh(s *shard) {
 			theirs = grade{}
 		}
 		// A holder gives way, and may become a mirror, on its own view of the new owners. This peer's follows a little later.
-		if lately := t.keepUp(p.now, p.round, theirs.known == entire, t.claim.Contents); t.record.Sound() {
-			copies.add(t.host, theirs.known, t.at)
-			reported.add(t.host, max(theirs.known, lately), t.at)
+		if lately := t.keepUp(p.now, p.round, theirs.known == entire, t.has.Count()); t.record.Sound() {
+			copies.add(t.host, theirs.known, t.claim.Positions)
+			reported.add(t.host, max(theirs.known, lately), t.claim.Positions)
 		}
 		if t.counts() {
 			kept.add(t.host)
 		}
 		if !t.record.Faulted() && t.misses == 0 {
-			likely.add(t.host, theirs.claimed, t.at)
+			likely.add(t.host, theirs.claimed, t.claim.Positions)
 		}
 	}
 	s.copies, s.kept, s.likely, s.reported = copies.hosts(&m.known), kept.len, likely.hosts(&m.claimed), reported.hosts(&m.known)
 	p.markNeeded(s)
 }
 
-// A lastWhole is the last plan in which a copy was whole, and what it had then.
+// A lastWhole is the last plan in which a copy was whole, and how many items it had then.
 //
 // A growing shard leaves each holder that the bridge has passed over without its newest locators, until
 // the next sync. Where different holders lack different ones, few copies are whole although every locator
 // has its eight. So the count that is reported is of the items that holders have had time to get.
 type lastWhole struct {
 	wholeIn uint64
-	had     holdings.Contents
+	had     int
 	// catchUpBy is when it stops counting, if it is not whole again.
 	catchUpBy Time
 }
 
 // keepUp returns [entire] if a copy lately was whole, and has lost nothing since.
-func (l *lastWhole) keepUp(now Time, round uint64, whole bool, has holdings.Contents) share {
+func (l *lastWhole) keepUp(now Time, round uint64, whole bool, has int) share {
 	if whole {
 		l.wholeIn, l.had, l.catchUpBy = round, has, 0
 	} else if l.wholeIn != 0 && l.wholeIn == round-1 {
 		l.catchUpBy = now.Add(usualPatience)
 	}
-	if has.Fewer(l.had) || now >= l.catchUpBy {
+	if has < l.had || now >= l.catchUpBy {
 		return none
 	}
 	return entire

@@ -59,8 +59,8 @@ func (c scene) add(to uint64) *candidate {
 }
 
 func (t *candidate) claims(from, to uint64) {
-	t.has, t.at = run(from, to)
-	t.claim = &holdings.Claim{Contents: t.has, Positions: t.at}
+	has, at := run(from, to)
+	t.has, t.claim = has, &holdings.Claim{Contents: has, Positions: at}
 }
 
 func (c scene) others(change func(*candidate)) {

@@ -32,7 +32,7 @@ type nudging struct {
 	nudges    int
 	nextNudge Time
 	// told is what this peer held at the last one that was answered, at toldAt.
-	told   holdings.Contents
+	told   holdings.Tally
 	toldAt Time
 	// nudgedUsAt is when it last nudged this peer.
 	nudgedUsAt Time
@@ -154,7 +154,7 @@ func (p *Planner) needsNudge(s *shard, t *candidate) bool {
 	case !t.current:
 		return t.nudges > 0
 	}
-	return t.has.Fewer(s.held.Settled) || !s.state.Owns() && !t.told.Same(s.held.Settled)
+	return t.has.Fewer(s.held.Settled) || !s.state.Owns() && !t.told.Same(s.held.Settled.Total())
 }
 
 // beginNudge starts this plan's nudge of a partner. With no shards, it only has the partner watch this peer.
@@ -188,7 +188,7 @@ func (p *Planner) nudge(s *shard, t *candidate) {
 func (j *Nudge) finish(p *Planner, r Result) bool {
 	for i, t := range j.candidates {
 		if s, _ := p.find(j.Shards[i]); s != nil && r.Outcome == Done {
-			t.told, t.toldAt = s.held.Settled, p.now
+			t.told, t.toldAt = s.held.Settled.Total(), p.now
 		}
 	}
 	return false

@@ -202,9 +202,9 @@ func (p *Planner) blame(t *candidate, outcome Outcome) bool {
 		p.judge(t.partner, Lied)
 	case Busy:
 	case Lacking:
-		t.stale, t.told = true, holdings.Contents{}
+		t.stale, t.told = true, holdings.Tally{}
 	default:
-		t.stale, t.told, t.suspectedAt = true, holdings.Contents{}, p.now
+		t.stale, t.told, t.suspectedAt = true, holdings.Tally{}, p.now
 	}
 	return true
 }

@@ -28,10 +28,12 @@ func TestCopiesAreThoseOfTheRarestBundle(t *testing.T) {
 		"nor after a restart":         {func(c scene) { c.t.claims(0, 210); c.settledAt = c.now.Add(time.Second) }, counts{8, 8}},
 		"two lack different bundles":  {func(c scene) { c.t.claims(0, 100); c.s.candidates[1].claims(100, 200); withAllLocators(c) }, counts{7, 7}},
 		"two lack the same":           {func(c scene) { c.t.claims(0, 199); c.s.candidates[1].claims(0, 150); withAllLocators(c) }, counts{6, 6}},
-		"one lacks a locator":         {func(c scene) { c.t.has[1].Count-- }, counts{8, 8}},
+		"one lacks a locator":         {func(c scene) { c.t.has[1].Count-- }, counts{7, 8}},
+		"one has a locator more":      {func(c scene) { c.t.has[1].Count++ }, counts{1, 8}},
+		"it has not sent that":        {func(c scene) { c.t.has[1].Count++; c.t.letdowns = 1 }, counts{8, 8}},
 		"one lacks a tenth of them":   {func(c scene) { c.t.has[1].Count -= 20 }, counts{7, 8}},
 		"one lacks half":              {func(c scene) { c.t.has[1].Count -= 100 }, counts{7, 7}},
-		"one gives only a count":      {func(c scene) { c.t.claims(0, 199); c.t.at = holdings.Positions{} }, counts{8, 8}},
+		"one gives only a count":      {func(c scene) { c.t.claims(0, 199); c.t.claim.Positions = holdings.Positions{} }, counts{7, 8}},
 		"two share a host":            {func(c scene) { c.t.host = c.host }, counts{7, 7}},
 		"one is a mirror":             {func(c scene) { c.t.claim.Surplus, c.t.claim.Mirror = true, true }, counts{7, 7}},
 		"one is silent":               {func(c scene) { c.t.liveness = silent }, counts{7, 7}},
@@ -95,8 +97,8 @@ func TestWhoOffersItems(t *testing.T) {
 		"as many, but others":         {func(c scene) { c.t.claims(1, 201) }, true},
 		"fewer, and it is growing":    {func(c scene) { c.t.claims(0, 100); c.t.grewAt = c.now }, false},
 		"fewer, and it has stopped":   {func(c scene) { c.t.claims(0, 100) }, true},
-		"all of that has been copied": {func(c scene) { c.t.claims(0, 201); c.t.absorbed = c.t.has }, false},
-		"but damage has come since":   {func(c scene) { c.t.claims(0, 201); c.t.absorbed, c.local.Damaged = c.t.has, 1 }, true},
+		"all of that has been copied": {func(c scene) { c.t.claims(0, 201); c.t.absorbed = c.t.has.Total() }, false},
+		"but damage has come since":   {func(c scene) { c.t.claims(0, 201); c.t.absorbed, c.local.Damaged = c.t.has.Total(), 1 }, true},
 		"this peer has surplus":       {func(c scene) { c.t.claims(0, 201); c.s.state = custody.Counted }, false},
 		"it doubts this recruit":      {func(c scene) { c.hold(0); c.t.summary.Doubts = true }, false},
 	}.check(t, func(c scene) bool { return c.offers(c.s, c.t) })
@@ -202,4 +204,31 @@ func TestCustodyStandsStillWhileACopyGoes(t *testing.T) {
 			t.Errorf("%s: state %d, and %d jobs stopped", name, c.s.state, len(c.ready.Stop))
 		}
 	}
+}
+
+func TestWhoIsPolled(t *testing.T) {
+	table[bool]{
+		"nothing has changed":         {asItIs, false},
+		"it has gained something":     {func(c scene) { c.t.status++ }, false},
+		"and it lacked items":         {func(c scene) { c.t.status++; c.t.claims(0, 199) }, true},
+		"it lacks them, and is idle":  {func(c scene) { c.t.claims(0, 199) }, false},
+		"it has lost something":       {func(c scene) { c.t.status += 1 << alarmBit }, true},
+		"this peer mirrors the shard": {func(c scene) { c.t.status++; c.s.state = custody.Mirror }, true},
+		"it has nudged this peer":     {func(c scene) { c.t.stale = true }, true},
+	}.check(t, func(c scene) bool {
+		c.markLagging(c.s)
+		_, wanted := c.pollGap(c.t.partner)
+		return wanted
+	})
+}
+
+func TestWhenWorkThatCanWaitStarts(t *testing.T) {
+	table[bool]{
+		"nothing else runs":   {asItIs, true},
+		"a sync does":         {func(c scene) { c.syncs = []*Sync{{}} }, false},
+		"a load is under way": {func(c scene) { c.loading = true }, false},
+		"the machine is busy": {func(c scene) { c.local.Strained = true }, false},
+		"one has just ended":  {func(c scene) { c.restAfter(c.ago(time.Second)) }, false},
+		"and it has rested":   {func(c scene) { c.restAfter(c.ago(time.Second)); c.now = c.now.Add(restFactor * time.Second) }, true},
+	}.check(t, scene.atLeisure)
 }

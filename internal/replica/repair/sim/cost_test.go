@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// mustCostAtMost lets some time pass, and fails if any item is copied, or a peer makes more polls or audits than so many on average.
+func (w *world) mustCostAtMost(t *testing.T, span time.Duration, polls, audits int) {
+	t.Helper()
+	w.polls, w.audits, w.pulled = 0, 0, 0
+	w.run(span)
+	if w.pulled > 0 || w.polls > polls*w.peers || w.audits > audits*w.peers {
+		t.Fail()
+	}
+	t.Logf("%d bytes were copied, with %d polls and %d audits for each peer", w.pulled, w.polls/w.peers, w.audits/w.peers)
+}
+
+// Each peer has about 20 partners.
+var hundredPeers = options{peers: 100, shardBits: 7, bundleSize: 20_000}
+
+func TestAPartitionOfHalfAMinuteCostsLittle(t *testing.T) {
+	each(t, 4, hundredPeers, func(t *testing.T, w *world) {
+		w.partition(0.3, 30*time.Second)
+		w.mustCostAtMost(t, 3*time.Minute, 10, 5)
+	})
+}
+
+func TestARestartOfAllCostsLittle(t *testing.T) {
+	each(t, 4, hundredPeers, func(t *testing.T, w *world) {
+		for _, n := range w.nodes {
+			n.restart(w.between(time.Second, 30*time.Second))
+		}
+		w.mustCostAtMost(t, 3*time.Minute, 40, 30)
+	})
+}
+
+func TestOnlyThoseWhoShareAShardAskAboutItsGrowth(t *testing.T) {
+	each(t, 2, hundredPeers, func(t *testing.T, w *world) {
+		owners := w.owners(0)
+		w.give(oldItem, owners...)
+		if w.mustCostAtMost(t, 3*time.Minute, 3, 5); w.polls > len(owners)*(len(owners)-1) {
+			t.Errorf("%d polls, among %d owners", w.polls, len(owners))
+		}
+	})
+}
