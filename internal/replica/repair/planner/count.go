@@ -202,6 +202,7 @@ func (m *measures) grade(has *holdings.Contents, at *holdings.Positions) grade {
 func (p *Planner) weigh(s *shard) {
 	s.awaited, s.lostAt = 0, 0
 	for _, t := range s.candidates {
+		p.noteSynced(s, t)
 		if t.liveness == silent && t.placed {
 			p.await(s, t)
 		}

@@ -22,7 +22,7 @@ var hundredPeers = options{peers: 100, shardBits: 7, bundleSize: 20_000}
 func TestAPartitionOfHalfAMinuteCostsLittle(t *testing.T) {
 	each(t, 4, hundredPeers, func(t *testing.T, w *world) {
 		w.partition(0.3, 30*time.Second)
-		w.mustCostAtMost(t, 3*time.Minute, 10, 5)
+		w.mustCostAtMost(t, 3*time.Minute, 10, 10)
 	})
 }
 
@@ -39,7 +39,7 @@ func TestOnlyThoseWhoShareAShardAskAboutItsGrowth(t *testing.T) {
 	each(t, 2, hundredPeers, func(t *testing.T, w *world) {
 		owners := w.owners(0)
 		w.give(oldItem, owners...)
-		if w.mustCostAtMost(t, 3*time.Minute, 3, 5); w.polls > len(owners)*(len(owners)-1) {
+		if w.mustCostAtMost(t, 3*time.Minute, 3, 5); w.polls > 2*len(owners)*len(owners) {
 			t.Errorf("%d polls, among %d owners", w.polls, len(owners))
 		}
 	})

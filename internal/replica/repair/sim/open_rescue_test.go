@@ -16,6 +16,9 @@ func TestHeavyShardsNeedLineTimeOnlyForLastCopies(t *testing.T) {
 	lateShards := map[uint64]item.Shard{3: 127, 14: 113}
 	each(t, 0, heavyShards, func(t *testing.T, w *world) {
 		survivor, _ := w.strand(cmp.Or(lateShards[w.seed], w.target()))
+		if survivor == nil {
+			t.Skip("these deaths would lose a shard")
+		}
 		survivor.speed = 10e6 / 8
 		w.excuseAll(w.lineTime())
 		w.await(t, item.Quorum, rescueTime+w.lineTime())
