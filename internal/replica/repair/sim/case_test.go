@@ -66,6 +66,12 @@ func (w *world) lineTime() (longest time.Duration) {
 	return longest
 }
 
+// secondCopyTime returns how long last copies may wait for a second, on the slowest line.
+func (w *world) secondCopyTime() time.Duration {
+	const underWay = holdings.PullSize / slowSpeed * time.Second // a batch that the holder took on before the deaths showed
+	return underWay + w.lineTime() + rescueTime/2
+}
+
 // sharedLineTime returns how long the busiest holders need to send every scarce shard once, if they share each by their speeds.
 func (w *world) sharedLineTime() (longest time.Duration) {
 	w.check()
@@ -409,8 +415,7 @@ func TestASlowLastHolderSendsEachItemOnce(t *testing.T) {
 		}
 		survivor.speed = slowSpeed
 		w.excuseAll(survivor.slowLineTime())
-		const underWay = holdings.PullSize / slowSpeed * time.Second // a batch that it took on before the deaths showed
-		w.await(t, 2, underWay+w.lineTime()+rescueTime/2)
+		w.await(t, 2, w.secondCopyTime())
 	}, 64)
 }
 

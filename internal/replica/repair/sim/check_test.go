@@ -28,8 +28,9 @@ type checker struct {
 
 	dropped, retired int
 	// lost counts the items whose last copy a fault took before repair was due.
-	lost   int
-	losses []string
+	// overdue describes those losses that came after the last holder's line could have passed everything on.
+	lost            int
+	losses, overdue []string
 	// repairs and rescues hold how long shards were under eight and five copies, from the last fault.
 	repairs, rescues []time.Duration
 }
@@ -45,6 +46,8 @@ type shardRecord struct {
 	// disturbedAt is the time of the last fault that touched it, and excusedUntil the end of any that is slow to show.
 	disturbedAt, excusedUntil time.Duration
 	watched                   bool
+	// rescueDue is when a last copy should have a second.
+	rescueDue time.Duration
 	// damage holds what faults have lately taken from disks, which a proof may have seen.
 	damage []damage
 }
@@ -102,6 +105,7 @@ func fewest(of items, copies []damage) (least int, none items) {
 
 // check looks at the shards that the last event has touched.
 func (w *world) check() {
+	var stranded []*shardRecord
 	for _, shard := range w.touched {
 		r := &w.shards[shard]
 		r.touched = false
@@ -120,11 +124,19 @@ func (w *world) check() {
 		}
 		if lost := r.published &^ kept; lost != 0 {
 			w.lost, w.losses = w.lost+lost.count(), append(w.losses, fmt.Sprintf("seed %d, at %v: shard %d lost %x", w.seed, w.now.Round(time.Second), shard, uint64(lost)))
+			if w.now > r.rescueDue {
+				w.overdue = append(w.overdue, w.losses[len(w.losses)-1])
+			}
 		}
 		r.published &= kept
 		before := r.copies
 		if r.copies, r.unreachable = fewest(r.published, inReach); r.unreachable&mirrored != 0 {
 			r.copies, r.unreachable = 0, r.unreachable&^mirrored
+		}
+		if r.copies > 1 {
+			r.rescueDue = 0
+		} else if before > 1 {
+			stranded = append(stranded, r)
 		}
 		if before != r.copies {
 			w.trace(shard, "%d copies", r.copies)
@@ -142,6 +154,9 @@ func (w *world) check() {
 		}
 	}
 	w.touched = w.touched[:0]
+	for _, r := range stranded {
+		r.rescueDue = w.now + w.secondCopyTime()
+	}
 }
 
 func (w *world) awaitRepair(shard item.Shard) {

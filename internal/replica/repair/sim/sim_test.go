@@ -85,7 +85,8 @@ func TestDaysThatOnceFailed(t *testing.T) {
 	}
 }
 
-// On each of these a slow last holder once died with items that it had not passed on.
+// On each of these a slow last holder once died with items that it had not passed on. Any change to the planner draws the days
+// afresh, and in some a holder dies sooner than its line could send them. No other loss is excused.
 func TestDaysThatOnceLostItems(t *testing.T) {
 	for _, seed := range []uint64{1791, 1905, 1941, 1948, 1984} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { losesNothing(t, seed) })
@@ -94,8 +95,8 @@ func TestDaysThatOnceLostItems(t *testing.T) {
 
 func losesNothing(t *testing.T, seed uint64) {
 	t.Parallel()
-	if w := day(seed, 24*time.Hour); w.violation != nil || w.lost > 0 {
-		t.Error(w.violation, w.losses)
+	if w := day(seed, 24*time.Hour); w.violation != nil || len(w.overdue) > 0 {
+		t.Error(w.violation, w.overdue)
 	}
 }
 
