@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -37,8 +38,8 @@ type delay struct {
 	lastAt time.Time
 }
 
-// noteDelay takes the time of an answer. The member's lateness is the median of its
-// peers', so a slow or dishonest minority gains patience only for itself.
+// noteDelay takes the time of an answer. The member's lateness is the median over its
+// peers' hosts, so a slow or dishonest minority gains patience only for itself.
 func (r *roster) noteDelay(p *peer, took time.Duration, inUse bool) {
 	rtt, _ := p.rtt.Get()
 	late := max(took-min(rtt, longestPath), 0)
@@ -48,11 +49,15 @@ func (r *roster) noteDelay(p *peer, took time.Duration, inUse bool) {
 	if p.delay.last, p.delay.lastAt = late, time.Now(); late < strainedAt && !r.strained() {
 		return // the usual case, which changes nothing
 	}
-	var all []time.Duration
+	latest := map[netip.Prefix]delay{}
 	for _, q := range r.peers {
-		if time.Since(q.delay.lastAt) < latenessLife {
-			all = append(all, q.delay.last)
+		if host := r.table.Host(q.Contact); time.Since(q.delay.lastAt) < latenessLife && q.delay.lastAt.After(latest[host].lastAt) {
+			latest[host] = q.delay
 		}
+	}
+	var all []time.Duration
+	for _, d := range latest {
+		all = append(all, d.last)
 	}
 	slices.Sort(all)
 	r.lateness = all[(len(all)-1)/2]

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/overlay/membership"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
@@ -90,5 +92,28 @@ func TestALateMinorityGainsPatienceOnlyForItself(t *testing.T) {
 		if _, silent := watcher.member.Silent(dead.Contact); !silent || watcher.member.Overloaded() {
 			t.Errorf("the dead peer is silent: %v; the watcher is overloaded: %v", silent, watcher.member.Overloaded())
 		}
+	})
+}
+
+// Were that taken for an overload, no audit that times out would count against them.
+func TestManyIdentitiesOfOneHostCannotFeignAnOverload(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n, nodes := network(t, 10)
+		for i := range 14 {
+			nodes = append(nodes, start(t, listen(t, n, netip.AddrPortFrom(addr(10).Addr(), uint16(7000+i))), 10+i, workload.Honest, func(cfg *membership.Config) {
+				cfg.Local, cfg.Port = []netip.Addr{addr(10).Addr()}, uint16(7000+i)
+			}))
+			nodes[10+i].Addr = netip.AddrPortFrom(addr(10).Addr(), uint16(7000+i))
+		}
+		time.Sleep(time.Minute)
+		watcher := nodes[0]
+		watcher.member.Watch(watcher.table.Nearest(0, len(nodes)))
+		time.Sleep(time.Minute)
+		if len(watcher.member.Neighbours()) < 20 {
+			t.Fatalf("the watcher has %d neighbours", len(watcher.member.Neighbours()))
+		}
+		n.SetModel(late{netsim.WAN{Seed: 1}, nodes[10:], 2 * time.Second})
+		during(t, 2*time.Minute, nodes[:1], "calm", func(p *node) bool { return !p.member.Overloaded() })
 	})
 }
