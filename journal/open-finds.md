@@ -55,6 +55,5 @@ The scripts are in `test/system/cases`.
 | `TestALastCopyIsRescuedWhileAnEighthIsBeingReplaced` | twice in about 30 runs | not seen since [the patrol is paced](bugs/patrol-of-large-heads.md) |
 | `blackbox faults -mode short` | 1 run of 7, at a load of over 400 | a refusal took 3.4 s, against 3 |
 | `TestAPullGoesOnInsideABlock`, `TestANewcomerBeyondTheRadiusCopiesOnlyWhatLosesAHolder` | once or twice, at a load of over 100 | did not repeat in 72 and 13 runs |
-| `TestOtherHostsCannotKeepAHolderFromAClient` | 3 runs of 71 | [a read takes 0.65 s against 0.5](bugs/busy-holder-slows-a-read.md), probably by losses at the holder's router |
-| `TestLiarsCannotTalkAPeerOutOfBeingReachable` | about once in 500 runs | [four causes are fixed](bugs/one-liar-makes-a-peer-unreachable.md) |
+| `TestLiarsCannotTalkAPeerOutOfBeingReachable` | about once in 5,000 runs | [six causes are fixed](bugs/one-liar-makes-a-peer-unreachable.md) |
 | `TestMachines` | whenever it gets under half a core | [traced](bugs/machines-test-under-load.md) |

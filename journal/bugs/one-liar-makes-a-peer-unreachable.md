@@ -27,4 +27,12 @@ With 10 peers, 3 of 683 failed before, and 1 of 971 with all but the last row.
 
 **What failed.** Keeping each relay's latest names apart, and distrusting a relay once one of them was silent: 104 of 1,962. The liar had replaced its names before the call timed out.
 
-**What is left.** In the three failures of the last row but one, late calls kept the peer resting past the test's three minutes. Nothing has ruled that out, so the test can probably still fail about once in 500 runs.
+**Late calls still made a rest too long,** past the test's three minutes. A log of the calls to resting peers showed two kinds: relays offered one as a dialer for 65 s, and members' lookups asked it as a bootstrap peer.
+
+| with 5 peers, in the test's first three minutes | failures | calls after the 30th second, for each 100 rests |
+| --- | --- | --- |
+| before | 1 of 3,078 | 14 |
+| a caller is offered as a dialer for 32 s | 6 of 5,548 | 26 |
+| and lookups leave an unreachable peer alone too | 1 of 4,671 | 5 |
+
+The middle row removed its kind of call, but the other kind hid that. The last failure was not traced.

@@ -2,7 +2,6 @@ package membership
 
 import (
 	"context"
-	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
-	"github.com/larchain/tracewell/internal/overlay/reach"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -21,11 +19,6 @@ import (
 //
 // It takes only one peer to join two networks. So in a large one, about homeSize peers try in any round.
 func (m *Member) recall(ctx context.Context, c routing.Caller) {
-	// A peer that says it is unreachable needs strangers to learn otherwise, and then calls by itself.
-	var (
-		mu     sync.Mutex
-		leftAt = map[netip.AddrPort]time.Time{}
-	)
 	for beat.Sleep(ctx, beat.Align(round/2+rand.N(round))) == nil {
 		if m.Reach() != wire.Reachable || rand.N(m.table.Len()+1) >= homeSize {
 			continue
@@ -34,36 +27,23 @@ func (m *Member) recall(ctx context.Context, c routing.Caller) {
 		for _, known := range m.table.In(wire.Slice{}) {
 			met[known.Addr] = true
 		}
-		maps.DeleteFunc(leftAt, func(_ netip.AddrPort, at time.Time) bool { return time.Since(at) > reach.LongestRest })
-		for addr := range leftAt {
-			met[addr] = true
-		}
 		var calls sync.WaitGroup
 		for _, list := range [][]transport.Contact{slices.Clone(m.cfg.Known), routing.Resolved(m.cfg.Bootstrap)} {
-			if list = slices.DeleteFunc(list, func(c transport.Contact) bool { return met[c.Addr] }); len(list) > 0 {
-				calls.Go(func() {
-					if addr := list[rand.N(len(list))].Addr; m.meet(ctx, c, addr) == wire.Unreachable {
-						mu.Lock()
-						defer mu.Unlock()
-						leftAt[addr] = time.Now()
-					}
-				})
+			if list = slices.DeleteFunc(list, func(c transport.Contact) bool { return met[c.Addr] || m.leavesAlone(c.Addr) }); len(list) > 0 {
+				calls.Go(func() { m.meet(ctx, c, list[rand.N(len(list))].Addr) })
 			}
 		}
 		calls.Wait()
 	}
 }
 
-// meet makes a neighbour of whichever peer is reachable at an address. It returns that peer's word on its reach, if any.
-func (m *Member) meet(ctx context.Context, c routing.Caller, addr netip.AddrPort) wire.Reach {
+// meet makes a neighbour of whichever peer is reachable at an address.
+func (m *Member) meet(ctx context.Context, c routing.Caller, addr netip.AddrPort) {
 	ctx, cancel := context.WithTimeout(ctx, routing.PingTimeout)
 	defer cancel()
 	key, pong, err := m.askPing(ctx, c, transport.Contact{Addr: addr}, wire.Ping{})
-	if err != nil {
-		return wire.Unchecked
-	}
-	if pong.Reach != wire.Reachable {
-		return pong.Reach
+	if err != nil || pong.Reach != wire.Reachable {
+		return
 	}
 	found := transport.Contact{ID: key.ID(), Addr: addr}
 	m.mu.Lock()
@@ -72,5 +52,4 @@ func (m *Member) meet(ctx context.Context, c routing.Caller, addr netip.AddrPort
 		m.healedAt = time.Now()
 	}
 	m.ping(found)
-	return wire.Reachable
 }

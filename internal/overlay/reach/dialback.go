@@ -70,11 +70,12 @@ func (k *Checker) tellObserved(req transport.Request, q wire.Observe) transport.
 }
 
 // recentCallers returns some of the peers that have asked for a check so lately that their routers admit this one.
+// One that has stopped asking may be resting, and each call to it would make that longer.
 func (k *Checker) recentCallers() (callers []transport.Contact) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for c, at := range k.callers.All {
-		if time.Since(at) < RouterMemory/2 {
+		if time.Since(at) < RouterMemory/4 {
 			if callers = append(callers, c); len(callers) == wire.MaxDialers {
 				break
 			}
