@@ -7,7 +7,6 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 )
 
 // ErrMalformed marks input that does not follow its format.
@@ -27,9 +26,15 @@ func NewReader(b []byte) *Reader { return &Reader{rest: b} }
 // Fail records that the input is malformed, unless a failure came earlier.
 func (r *Reader) Fail(why string) {
 	if r.err == nil {
-		r.rest, r.err = nil, fmt.Errorf("%w: %s", ErrMalformed, why)
+		r.rest, r.err = nil, malformed(why)
 	}
 }
+
+// malformed is an [ErrMalformed] that costs little to make, since a request is offered to several decoders in turn.
+type malformed string
+
+func (m malformed) Error() string { return ErrMalformed.Error() + ": " + string(m) }
+func (m malformed) Unwrap() error { return ErrMalformed }
 
 // Err returns the first failure.
 func (r *Reader) Err() error { return r.err }

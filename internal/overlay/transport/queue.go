@@ -166,12 +166,34 @@ func (s *server) serve(c *call) {
 	if c.proof == unproved {
 		req.Room = roomFor(c.credit)
 	}
-	ctx, cancel := context.WithTimeout(s.e.ctx, maxHandling)
-	c.cancel = cancel
+	ctx, cancel := context.WithCancel(s.e.ctx)
+	if c.cancel = cancel; s.overrun == nil {
+		s.overrun = time.AfterFunc(maxHandling, s.endOverruns)
+	}
 	s.mu.Unlock()
 	s.answer(ctx, c, req)
 	cancel()
 	s.mu.Lock()
+}
+
+// endOverruns cancels the handlers of calls that are older than maxHandling. One timer for all costs less than one for each.
+func (s *server) endOverruns() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.overrun = nil
+	next := maxHandling + 1
+	for _, c := range s.calls {
+		switch left := maxHandling - time.Since(c.arrived); {
+		case c.cancel == nil || c.transfer != nil:
+		case left <= 0:
+			c.cancel()
+		default:
+			next = min(next, left)
+		}
+	}
+	if next <= maxHandling {
+		s.overrun = time.AfterFunc(next, s.endOverruns)
+	}
 }
 
 // handled frees a call's place, and ends it unless it has a transfer.
