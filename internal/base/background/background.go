@@ -16,7 +16,8 @@ import (
 const linger = 5 * time.Second
 
 var (
-	enabled atomic.Bool
+	enabled    atomic.Bool
+	lastClient atomic.Int64 // in seconds since 1970
 
 	mu sync.Mutex // held during the work
 	// resting is nil unless the package sets GOMAXPROCS. It runs while there are two processors.
@@ -58,12 +59,15 @@ func Run(work func()) {
 	work()
 }
 
-// RunBulk is [Run] for work that fills the machine for as long as it lasts. A lone core
-// would lose too much of its time to the second processor, so there it only calls work.
+// RunBulk is [Run] for work that fills the machine for as long as it lasts. On a lone
+// core the second processor costs time, so there it gives way only within a minute of [NoteClient].
 func RunBulk(work func()) {
-	if runtime.NumCPU() == 1 {
+	if runtime.NumCPU() == 1 && time.Now().Unix()-lastClient.Load() > 60 {
 		work()
 	} else {
 		Run(work)
 	}
 }
+
+// NoteClient says that a client has asked for something.
+func NoteClient() { lastClient.Store(time.Now().Unix()) }
