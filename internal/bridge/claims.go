@@ -160,6 +160,9 @@ func (h *handover) judge(ctx context.Context) (left outlook, err error) {
 		hearings[i] = h.hear(d, c)
 	}
 	opinions := h.consult(ctx, hearings)
+	if h.final {
+		h.referStrangers(ctx, hearings, opinions)
+	}
 	doubted := h.examine(ctx, hearings, opinions)
 	// Samples are of just the lots that are about to count, or a decoy could pass for all that follow it.
 	due := slices.DeleteFunc(slices.Clone(hearings), func(c hearing) bool {

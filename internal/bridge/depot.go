@@ -17,7 +17,7 @@ import (
 
 const (
 	// ownerWave is what an owner gathers before it places it. At full size that gives each shard a megabyte, which its
-	// holders pull from one source, and write once. The first wave is a [minWave], so that the peers start early.
+	// holders pull from one source, and write once. Waves double from a [minWave], so that the peers start early and stay at work.
 	ownerWave = 96 << 20
 	// A wave that is not full goes once no parcel has come for waveIdle, or for [maxPatience] while more are on their way.
 	waveIdle = time.Second
@@ -124,7 +124,7 @@ func (d *depot) run(ctx context.Context) error {
 		}
 		beat.Send(ctx, d.placer.arrivals, w.inOrder())
 		d.unplaced.Add(-arrivals)
-		w, full, due, arrivals = d.newWave(backfill), max(ownerWave, d.waveSize()/len(d.cfg.Partners)), nil, 0
+		w, full, due, arrivals = d.newWave(backfill), min(2*full, max(ownerWave, d.waveSize()/len(d.cfg.Partners))), nil, 0
 	}
 }
 

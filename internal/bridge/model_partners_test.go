@@ -76,10 +76,10 @@ func (m *model) startPartner(ctx context.Context, index int) {
 }
 
 func (m *model) opinion(p *modelPeer) byte {
-	switch {
+	switch since := time.Since(m.began); {
 	case p.behaviour != workload.Honest:
 		return bridge.PassedOver
-	case p.pool == m.slowest() && time.Since(m.began) < m.scaled(modelSettled):
+	case (p.pool == m.slowest() || since > m.scaled(modelLastParcel)) && since < m.scaled(modelSettled): // every full host is late at times
 		return bridge.Lagging
 	}
 	return bridge.Sound

@@ -150,6 +150,27 @@ func (b *Bridge) tryPeer(ctx context.Context, peer transport.Contact, rec *item.
 	return b.check(ctx, peer, rec, func(time.Duration) {})
 }
 
+// referStrangers passes over the absent peers that the deputy has no dealings with, and that fail their referees.
+func (h *handover) referStrangers(ctx context.Context, hearings []hearing, opinions map[transport.ID]opinion) {
+	var referrals sync.WaitGroup
+	found := map[transport.ID]*ruling{}
+	for _, c := range hearings {
+		for _, peer := range c.absent {
+			if o, asked := opinions[peer.ID]; asked && o == 0 && found[peer.ID] == nil {
+				r := new(ruling)
+				found[peer.ID] = r
+				referrals.Go(func() { *r = h.refer(ctx, peer.ID, h.to) })
+			}
+		}
+	}
+	referrals.Wait()
+	for id, r := range found {
+		if *r == fails {
+			opinions[id] = passedOver
+		}
+	}
+}
+
 // checkExcuses returns once every peer that some lots lack has failed its referee too, or has been offered them by this bridge.
 func (h *handover) checkExcuses(ctx context.Context, due []hearing) {
 	lacking := map[transport.Contact][]admit.Lot{}
