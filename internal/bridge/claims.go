@@ -137,7 +137,8 @@ func (h *handover) hear(d *directory, c *claim) hearing {
 
 // An outlook is what holds up a parcel's lots.
 type outlook struct {
-	unstored bool
+	// early says that the owner has yet to store some lot itself, and so will call back.
+	unstored, early bool
 	// lost says that the receipts so far will never store some lot, and short that they will never settle one.
 	lost, short bool
 	// open says that some lot waits for a deputy's opinion or for a sample.
@@ -146,6 +147,9 @@ type outlook struct {
 
 // hopeless reports whether the lots that are left should go to another bridge, if their owner has no more receipts.
 func (o outlook) hopeless() bool { return o.lost || !o.open }
+
+// overdue reports whether blocks wait for lots that their owner may take for stored.
+func (o outlook) overdue() bool { return o.unstored && !o.early }
 
 // awaitsSlow reports whether every lot is stored, and waits for peers that the deputy waits for too.
 func (o outlook) awaitsSlow() bool { return o.open && !o.unstored && !o.short }
@@ -189,6 +193,7 @@ func (h *handover) judge(ctx context.Context) (left outlook, err error) {
 		}
 		h.claims = append(h.claims, c.claim)
 		left.unstored, left.lost = left.unstored || stored != yes, left.lost || stored == no
+		left.early = left.early || slices.ContainsFunc(c.signed, func(signers []uint16) bool { return len(signers) < item.Quorum })
 		left.short, left.open = left.short || settled == no, left.open || stored == later || settled == later
 	}
 	h.settle(ctx, due, left)

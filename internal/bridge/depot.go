@@ -51,15 +51,17 @@ type depot struct {
 
 // An arrival is a partner's items, or else lots of this bridge's own.
 type arrival struct {
-	items []held
-	group *group
-	lots  []*lot
+	items  []held
+	parcel *delivery
+	lots   []*lot
 }
 
 // A delivery is a partner's parcel, as its owner places it. Only the placer touches its shares.
 type delivery struct {
 	from   *origin
 	shares []share
+	// news is signalled when its locators are stored, when its other items are, and when all are settled.
+	news chan struct{}
 }
 
 // A share is a parcel's items in one lot.
@@ -100,8 +102,8 @@ func (d *depot) run(ctx context.Context) error {
 		select {
 		case a := <-d.arrivals:
 			before := w.size
-			if arrivals++; a.group != nil {
-				a.group.delivery.spread(w, a)
+			if arrivals++; a.parcel != nil {
+				a.parcel.spread(w, a.items)
 			}
 			for _, l := range a.lots {
 				w.merge(l)
@@ -140,10 +142,24 @@ func (w *wave) merge(l *lot) {
 }
 
 // spread adds a parcel's items to a wave, and notes where they are.
-func (v *delivery) spread(w *wave, a arrival) {
+func (v *delivery) spread(w *wave, items []held) {
+	signal := func() { beat.Signal(v.news) }
+	var locators, others *group
+	settled := func() {
+		if locators.unsettled.Load()+others.unsettled.Load() == 0 {
+			signal()
+		}
+	}
+	locators, others = newGroup(0, nil, signal, settled), newGroup(0, nil, signal, settled)
+	locators.delivery, others.delivery = v, v
 	places := map[*lot]int{}
-	for _, it := range a.items {
-		l := w.add(it, ticket{group: a.group})
+	for _, it := range items {
+		g := others
+		if it.record.Key.Kind == item.Locator {
+			g = locators
+		}
+		g.grow(1)
+		l := w.add(it, ticket{group: g})
 		i, seen := places[l]
 		if !seen {
 			i, places[l], v.shares = len(v.shares), len(v.shares), append(v.shares, share{lot: l})
@@ -194,23 +210,20 @@ func (d *depot) serve(ctx context.Context, req transport.Request) transport.Resp
 	return d.receiver.Serve(d.endpoint, req)
 }
 
-// place is an [admit.Placer]. It reports once the parcel is stored, once it is settled, and between those when it is asked.
+// place is an [admit.Placer]. It reports once the parcel's locators are stored, once all of it is, once it is settled, and before that when it is asked.
 func (d *depot) place(ctx context.Context, c *admit.Consignment) error {
 	d.hear(c.From, +1)
 	defer d.hear(c.From, -1)
-	var (
-		stored, settled = make(chan struct{}), make(chan struct{})
-		taken           weight
-	)
+	var taken weight
 	c.OnEnd = func() { d.room.release(taken) }
-	parcel, err := d.gather(ctx, c, &taken, func() { close(stored) }, func() { close(settled) })
+	parcel, err := d.gather(ctx, c, &taken)
 	if parcel == nil {
 		return err
 	}
-	for asked := (<-chan struct{})(stored); ; asked = c.Asked {
+	for {
 		select {
-		case <-asked:
-		case <-settled:
+		case <-c.Asked:
+		case <-parcel.news:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -239,7 +252,7 @@ func (d *depot) shrink(taken *weight, needed weight) {
 }
 
 // gather fetches a parcel once there is room for it, and adds it to the next wave. It returns nil if that fails, or if it has no items.
-func (d *depot) gather(ctx context.Context, c *admit.Consignment, taken *weight, onStored, onSettled func()) (*delivery, error) {
+func (d *depot) gather(ctx context.Context, c *admit.Consignment, taken *weight) (*delivery, error) {
 	for _, count := range []*atomic.Int32{&d.coming, &d.unplaced} {
 		count.Add(1)
 		defer count.Add(-1)
@@ -279,11 +292,11 @@ func (d *depot) gather(ctx context.Context, c *admit.Consignment, taken *weight,
 	d.mu.Lock()
 	d.busy[c.From] = true // a late request would not undo a farewell, but a new parcel does
 	d.mu.Unlock()
-	g := newGroup(len(items), nil, onStored, onSettled)
-	if g.delivery = (&delivery{from: d.origins[c.From]}); !d.add(ctx, arrival{items: items, group: g}) {
+	parcel := &delivery{from: d.origins[c.From], news: make(chan struct{}, 1)}
+	if !d.add(ctx, arrival{items: items, parcel: parcel}) {
 		return nil, ctx.Err()
 	}
-	return g.delivery, nil
+	return parcel, nil
 }
 
 // hear notes a sign of a partner, and a change in its open parcels.

@@ -88,7 +88,7 @@ func (h *handover) wrap() {
 func (h *handover) run(ctx context.Context) error {
 	var left outlook
 	count := func(times int64) {
-		if left.unstored {
+		if left.overdue() {
 			h.overdue.Add(times)
 		}
 	}
@@ -111,7 +111,7 @@ func (h *handover) run(ctx context.Context) error {
 		}
 		switch {
 		case !answered:
-		case left.unstored: // blocks wait for it, so it has a share of the asks whatever other parcels are out
+		case left.overdue(): // blocks wait for it, so it has a share of the asks whatever other parcels are out
 			pause = min(pause*backoff, time.Second+time.Duration(h.overdue.Load())*time.Second*seldom/repeatedAsks)
 			backoff = min(2*backoff, seldom)
 		case h.final:

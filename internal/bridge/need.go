@@ -20,17 +20,22 @@ const (
 	awaitedInCore
 	forQuorum
 	forQuorumInCore
+	// forManyBlocks is an owner's locators, if they have any of those three needs. Until they are stored, no bundle completes a block.
+	forManyBlocks
 	needs // their number
 )
 
 // needOf returns what the lot last needed of a peer.
 func (l *lot) needOf(p *peer) need {
-	switch inCore := l.inCore(p); {
-	case !l.stored && !l.promised && inCore:
+	inCore, short := l.inCore(p), !l.stored && !l.promised
+	switch awaited := inCore && (!l.stored || l.owned && !p.excused); { // builders wait for it, if this bridge does not
+	case (short || awaited) && l.owned && l.records[0].Key.Kind == item.Locator:
+		return forManyBlocks
+	case short && inCore:
 		return forQuorumInCore
-	case !l.stored && !l.promised:
+	case short:
 		return forQuorum
-	case !l.stored && inCore:
+	case awaited:
 		return awaitedInCore
 	case inCore:
 		return spareInCore

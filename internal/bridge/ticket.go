@@ -17,9 +17,14 @@ type group struct {
 
 func newGroup(items int, r *room, onStored, onSettled func()) *group {
 	g := &group{onStored: onStored, onSettled: onSettled, room: r}
-	g.unstored.Store(int32(items))
-	g.unsettled.Store(int32(items))
+	g.grow(items)
 	return g
+}
+
+// grow adds items, before any has been placed.
+func (g *group) grow(items int) {
+	g.unstored.Add(int32(items))
+	g.unsettled.Add(int32(items))
 }
 
 // A ticket is one item's place in its group.
