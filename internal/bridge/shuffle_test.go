@@ -149,6 +149,31 @@ func TestAnOwnerThatStartsAgainIsHandedItsParcelsAgain(t *testing.T) {
 	})
 }
 
+// One bridge's range is settled early, and the other cannot hear it for a while.
+func TestAMissedFarewellIsSaidAgain(t *testing.T) {
+	simulate(t, layout{peers: 8, blocks: 4}, func(t *testing.T, n *network) {
+		var (
+			partners  = []netip.AddrPort{bridgeAddr(1), bridgeAddr(2)}
+			deafUntil = time.Now().Add(time.Minute)
+			heard     atomic.Bool
+		)
+		handler := transport.HandlerFunc(func(_ context.Context, req transport.Request) transport.Response {
+			if wire.Type(req.Body[0]) != admit.TypeFarewell {
+				return transport.Response{Body: []byte{0, 1}} // final, with no receipts
+			} else if time.Now().Before(deafUntil) {
+				return transport.Response{}
+			}
+			heard.Store(true)
+			return transport.Response{Body: []byte{}}
+		})
+		defer transport.New(must(n.sim.Listen(partners[1], netsim.Peer)), transport.Config{Handler: handler}).Close()
+		n.bridge(bridge.Config{To: 4, Partners: partners}).until(t, 4, 20*time.Second)
+		if time.Sleep(time.Until(deafUntil) + 20*time.Second); !heard.Load() {
+			t.Error("the partner is left to wait")
+		}
+	})
+}
+
 // spoilt is a source with a wrong byte in one part of some bundles.
 type spoilt struct {
 	bridge.Source
