@@ -46,8 +46,9 @@ type shardRecord struct {
 	// disturbedAt is the time of the last fault that touched it, and excusedUntil the end of any that is slow to show.
 	disturbedAt, excusedUntil time.Duration
 	watched                   bool
-	// rescueDue is when a last copy should have a second.
-	rescueDue time.Duration
+	// rescueDue is when a last copy should have a second. forestalled has the items that a further fault put out of reach before then.
+	rescueDue   time.Duration
+	forestalled items
 	// damage holds what faults have lately taken from disks, which a proof may have seen.
 	damage []damage
 }
@@ -124,7 +125,7 @@ func (w *world) check() {
 		}
 		if lost := r.published &^ kept; lost != 0 {
 			w.lost, w.losses = w.lost+lost.count(), append(w.losses, fmt.Sprintf("seed %d, at %v: shard %d lost %x", w.seed, w.now.Round(time.Second), shard, uint64(lost)))
-			if w.now > r.rescueDue {
+			if w.now > r.rescueDue && lost&^r.forestalled != 0 {
 				w.overdue = append(w.overdue, w.losses[len(w.losses)-1])
 			}
 		}
@@ -132,6 +133,9 @@ func (w *world) check() {
 		before := r.copies
 		if r.copies, r.unreachable = fewest(r.published, inReach); r.unreachable&mirrored != 0 {
 			r.copies, r.unreachable = 0, r.unreachable&^mirrored
+		}
+		if r.forestalled &= r.unreachable; w.now <= r.rescueDue {
+			r.forestalled = r.unreachable
 		}
 		if r.copies > 1 {
 			r.rescueDue = 0
@@ -155,7 +159,7 @@ func (w *world) check() {
 	}
 	w.touched = w.touched[:0]
 	for _, r := range stranded {
-		r.rescueDue = w.now + w.secondCopyTime()
+		r.rescueDue = w.now + w.secondCopyTime() + w.lineTime() // a liar may be sent them first
 	}
 }
 
