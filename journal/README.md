@@ -43,6 +43,8 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [one-bottleneck](one-bottleneck.md) | A peer slows all of its upkeep at a line that many share | |
 | [one-queue](one-queue.md) | A peer ranks all work in one queue, and a caller shares one measured line | |
 | [pacing](pacing.md) | A peer keeps one estimate of its link, and one pace for all replies | in part, by [one-queue](one-queue.md) |
+| [clients-first](clients-first.md) | A peer checks blocks one at a time, in a thread that any read displaces | |
+| [cost-of-rest](cost-of-rest.md) | A peer copies only what has changed in a slice of its table | |
 | [waking](waking.md) | Raw system calls and longer trains, so that a call wakes an idle process less | |
 
 ## Writing and repair
