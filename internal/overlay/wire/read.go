@@ -124,15 +124,16 @@ func DecodeRead(body []byte) (q Read, err error) {
 	for q.Have = slices.Grow(q.Have, count); len(q.Have) < count; {
 		q.Have = append(q.Have, ShortHash(r.Uint32()))
 	}
-	if warrant {
+	switch {
+	case warrant:
 		if q.Warrant, q.Place = readWarrant(r); q.Key.Kind != item.Locator {
 			r.Fail("a warrant for no locator")
 		}
-	} else if q.Named && r.Len() > 0 {
+	case q.Named && r.Len() > 0:
 		if q.Skip = r.Int(transport.MaxReply); q.Skip == 0 {
 			r.Fail("a skip of nothing")
 		}
-	} else if r.Len() > 0 {
+	case r.Len() > 0:
 		if q.Question = r.Take(r.Len()); q.To != 1 {
 			r.Fail("an answer has one part")
 		}
