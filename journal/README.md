@@ -53,6 +53,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | --- | --- | --- |
 | [repair-planner](repair-planner.md) | Repair is a pure planner, and one ranking by copies orders all its work | |
 | [custody](custody.md) | One function decides every drop and retirement, and one changes a shard's custody. Only the operator gives data up | |
+| [repair-by-change](repair-by-change.md) | In a load only a loss starts repair. Polls, the patrol and groups follow what changes and what is stored | |
 | [exact-counts](exact-counts.md) | A claim gives the positions of its bundles, and a shard has as many copies as its rarest. Medians stay for locators | |
 | [rescue-in-a-backfill](rescue-in-a-backfill.md) | Holders leave out only the items in flight, and leave a gap to the bridge until a peer dies | its rule for overload, by [backfill-and-repair](backfill-and-repair.md) |
 | [partitions-and-floods](partitions-and-floods.md) | Fresh pings tell deaths from a partition, and a scarce shard goes ahead of a flood | |

@@ -1,6 +1,6 @@
 # A short partition sets off some copying
 
-**Found by** a model that [reviewed replaced tests](../review-of-replaced-tests.md). It is open.
+**Found by** a model that [reviewed replaced tests](../review-of-replaced-tests.md). A partition of 30 s now [copies nothing](../repair-by-change.md#a-partition): the last copy waits, but only where under half of the network answers. The rest is the earlier record.
 
 **Cause.** A peer that is left with the only copy on its side cannot tell a partition from deaths, and makes a second at once. With 14 of 40 peers cut off, about one shard in eight is left so.
 

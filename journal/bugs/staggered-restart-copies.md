@@ -1,9 +1,9 @@
 # A staggered restart of every peer makes new copies
 
-Found by a tester (a model). It is still open, and no fix has been tried.
+Found by a tester (a model).
 
 **How it showed.** Of 22 peers, all stopped, and were back within 38 s. There were then 12 to 18% more durable copies. Within 24 s it was 3%, and at once none.
 
 **Cause.** Not traced. A guess is that the first peers back remember their small table, and so take too wide a radius.
 
-**Test.** `blackbox/cases/operator/staggered_restart_copies.py`, which is expected to fail.
+**Since [repair follows change](../repair-by-change.md),** the tester's script counts 173 copies before and after. Which change ended it is not known. `TestARestartOfAllCostsLittle` has the case in the simulation.
