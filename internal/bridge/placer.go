@@ -88,7 +88,7 @@ func (p *placer) run(ctx context.Context) error {
 			tick = nil
 			waiting := p.endpoint.Waiting()
 			line.observe(len(waiting) > 0, p.endpoint.Stats().Sent, time.Now())
-			line.adjust(len(waiting) > 0, len(pl.awaitingUplink[backfill]) > 0)
+			line.adjust(len(waiting) > 0, len(pl.awaitingUplink[backfill]) > 0, p.endpoint.Stats().Sent)
 			pl.excuse(waiting)
 			for pr := range priorities {
 				pl.press(pr, p.cramped[pr].Load() > 0)

@@ -28,19 +28,22 @@ type uplink struct {
 	speed      int // in bytes a second
 	measuredAt time.Time
 	// slack is the bytes that a backfill may have on offer since the line has had room for them. Busy peers take long over an offer, whatever the line could do.
-	slack int
+	slack    int
+	adjusted uint64 // the bytes that had been sent when that last changed
 }
 
 // mostSlack is two batches for each of an owner's peers.
 const mostSlack = 96 * admit.BatchBytes
 
-// adjust takes whether peers wait for the line, and whether offers wait for the budget.
-func (u *uplink) adjust(full, wanted bool) {
+// adjust takes whether peers wait for the line, whether offers wait for the budget, and all the bytes that have been sent.
+// The slack grows only by what the line has carried, so a slow one is never promised much.
+func (u *uplink) adjust(full, wanted bool, sent uint64) {
 	if full {
 		u.slack /= 2
 	} else if wanted {
-		u.slack = min(u.slack+admit.BatchBytes, mostSlack)
+		u.slack = min(u.slack+int(min(sent-u.adjusted, 2*admit.BatchBytes)), mostSlack)
 	}
+	u.adjusted = sent
 }
 
 // observe takes whether peers are waiting for the line, and all the bytes that it has sent.
@@ -51,7 +54,7 @@ func (u *uplink) observe(full bool, sent uint64, now time.Time) {
 	case u.since.IsZero(), now.Sub(u.seen) > uplinkQueue/2: // nothing is known of the time between
 		u.since, u.sent = now, sent
 	case took >= uplinkQueue:
-		*u = uplink{since: now, sent: sent, speed: int(float64(sent-u.sent) / took.Seconds()), measuredAt: now, slack: u.slack}
+		u.since, u.sent, u.speed, u.measuredAt = now, sent, int(float64(sent-u.sent)/took.Seconds()), now
 	}
 	u.seen = now
 }
