@@ -138,5 +138,5 @@ To spread level 0 by block would have made those 32 calls again.
 
 ## What is left
 
-Clients do not yet read lists. They should use `Find` when a locator fails, and bring `not_found` back with the block that it covers. Seals that have passed could be cached.
+Clients do not yet read lists. They should use `Find` when a locator fails, and bring `not_found` back with the block that it covers.
 Holders could send transactions with their receipts, so that a log needs no replay: `Confirm` reads the start of each bundle. Lists should come newest first, and have evidence files.

@@ -2,11 +2,12 @@
 
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
+import { join } from "node:path";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
-import { devnet, rpc, scratch } from "./harness.mjs";
+import { devnet, rpc, scratch, tracewell } from "./harness.mjs";
 
-const program = fileURLToPath(new URL("node_modules/.bin/cast", import.meta.url));
+const program = fileURLToPath(new URL("node_modules/@foundry-rs/cast/bin.mjs", import.meta.url));
 
 // Offline, cast asks nobody else for names and sources.
 const cast = (...args) =>
@@ -33,5 +34,18 @@ test("cast run gives the archive's calls", async () => {
       assert.match(stdout + stderr, result.error ? /Transaction failed/ : /Transaction successfully executed/);
       assert.deepEqual([...stdout.matchAll(/─ \[(\d+)\] /g)].map(([, gas]) => Number(gas)), innerGas(result), stdout);
     }
+  }
+});
+
+test("tracewell call encodes a signature's arguments as cast does", () => {
+  const to = `0x${"12".repeat(20)}`, evidence = join(scratch, "call.evidence");
+  for (const args of [
+    ["f(address,uint256,bool,int16,bytes3)(uint256)", to, "1.5ether", "true", "-300", "0x010203"],
+    ["f(string,bytes,uint8[],string[2])", "héllo, world", `0x${"ab".repeat(33)}`, "[]", '["a,b", c]'],
+    ["f((uint256,(string,address))[],uint64[2][])", `[(1e18,(x,${to})),(0x10,("",${to}))]`, "[[1,2],[3,4]]"],
+  ]) {
+    const { status, stderr } = tracewell("call", "--evidence", evidence, "--", to, ...args);
+    assert.equal(status, 0, stderr);
+    assert(tracewell("verify", "--full", evidence).stdout.includes(`${to} ${cast("calldata", "--", ...args).stdout.match(/^0x\w+\n/)[0]}`), args[0]);
   }
 });

@@ -37,7 +37,7 @@ export async function startGateway(...args) {
 }
 
 export async function rpc(url, method, ...params) {
-  const response = await fetch(url, { method: "POST", body: JSON.stringify({ jsonrpc: "2.0", id: 1, method, params }) });
+  const response = await fetch(url, { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify({ jsonrpc: "2.0", id: 1, method, params }) });
   const { result, error } = await response.json();
   if (error) throw Object.assign(new Error(error.message), error);
   return result;

@@ -209,8 +209,9 @@ test("a byte changed anywhere in a reply gives the right answer or a refusal", a
       changed[at] ^= 1 << at % 8;
       response.end(changed);
     });
-    // Last to first, since a change in the envelope may do no harm, and then the search ends.
-    const { ask, dropped } = await open(t, offsets(body.length, 40).toSorted((a, b) => b - a).map((at) => `${mock}/${at}`));
+    // A change in the envelope or in the base64's padding may do no harm, and then the search ends. So those come last.
+    const rank = (at) => (body.subarray(at, at + 2).includes("=") ? -1 : at);
+    const { ask, dropped } = await open(t, offsets(body.length, 40).toSorted((a, b) => rank(b) - rank(a)).map((at) => `${mock}/${at}`));
     await ask(...call).then((answer) => assert.deepEqual(answer, right), (error) => assert.equal(error.code, -32002));
     assert(call !== trace || dropped.length > 100, `${dropped.length} were dropped`);
   }
@@ -277,6 +278,17 @@ async function openFilePage(t, options) {
   };
   return { page, choose, verdict: page.getByText("Verified in this browser") };
 }
+
+test("the page shows the evidence of an account with no gateway", async (t) => {
+  const [address] = await rpc(devnet.archive_rpc, "eth_accounts"), file = join(scratch, "account.evidence");
+  assert.equal(tracewell("state", "--block", "7", "--evidence", file, address).status, 0);
+  const { page, choose, verdict } = await openFilePage(t, { offline: true });
+  await choose("Root file", devnet.root);
+  await choose("Evidence file", file);
+  await verdict.waitFor();
+  await page.getByText("Account at block 7").waitFor();
+  await page.getByText(BigInt(await rpc(devnet.archive_rpc, "eth_getBalance", address, "0x7")).toLocaleString("en-US")).waitFor();
+});
 
 test("the page verifies an evidence file with no gateway, and refuses a changed one", async (t) => {
   const file = Buffer.from(await rpc(devnet.rpc, "tracewell_getEvidence", devnet.sample_tx), "base64");

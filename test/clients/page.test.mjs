@@ -8,7 +8,7 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { ethers } from "ethers";
 import { output, payroll, proxy, token } from "./contracts.mjs";
-import { devnet, openPage, publish, scratch, screens, startGateway, tracewell } from "./harness.mjs";
+import { devnet, openPage, publish, rpc, scratch, screens, startGateway, tracewell } from "./harness.mjs";
 
 const hostile = `<img src=x onerror=alert(1)><script>alert(2)</script>\x1b[2J\x1b]0;title\x07\u202e\n✓ fine`;
 const workers = ["0x5aeda56215b167893e80b4fe645ba6d5bab767de", "0x821aea9a577a9b44299b9c15c88cf3087f3b5544"];
@@ -343,3 +343,27 @@ test("a page from elsewhere can call only a gateway that allows it", async (t) =
   assert.equal(await page.evaluate(ask, allowing.url), 200);
   assert.equal(await page.evaluate(ask, gateway.url), "blocked");
 });
+
+for (const [screen, viewport] of Object.entries(screens)) {
+  test(`an address shows its account at any block, on a ${screen}`, async (t) => {
+    const { to, blockNumber } = await rpc(devnet.archive_rpc, "eth_getTransactionByHash", partly);
+    const page = await openPage(t, gateway.url, { viewport });
+    await page.locator("#target").fill(`https://explorer.example/address/${ethers.getAddress(to)}#code`);
+    await page.keyboard.press("Enter");
+    await page.getByText(`Account at block ${Number(await rpc(gateway.url, "eth_blockNumber"))}`).waitFor();
+    await page.getByText(`${to} (Payroll)`).waitFor();
+    await page.getByText("the block's state root").waitFor();
+    await page.getByText(/^[\d,]+ bytes$/).click();
+    assert(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), "the page is wider than the window");
+
+    for (const [block, paid] of [[blockNumber - 1, 0], [Number(blockNumber), 1]]) {
+      await page.getByLabel("At block").fill(`${block}`);
+      await page.getByLabel("Storage slot").fill("0");
+      await click(page, "Read");
+      await page.getByText(`Storage at block ${block}`).waitFor();
+      await page.getByText(ethers.toBeHex(paid, 32)).waitFor();
+    }
+    const [download] = await Promise.all([page.waitForEvent("download"), click(page, "Download evidence")]);
+    assert.equal(JSON.parse(tracewell("verify", "--json", await download.path()).stdout), ethers.toBeHex(1, 32));
+  });
+}

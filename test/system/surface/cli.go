@@ -222,7 +222,7 @@ func (t *trial) evidence(ctx context.Context) {
 	}
 	t.fails(ctx, verify+t.file("cut.evidence", good[:len(good)-1]), 3, "damaged")
 	later := []byte(good[:len(good)-4])
-	later[len("tracewell evidence\n")]++
+	later[len("tracewell evidence\n")] = 3
 	t.fails(ctx, verify+t.file("later.evidence", checksummed(later)), 3, "unsupported")
 	block := t.run(ctx, "trace --root ROOT --json --evidence block.evidence 6")
 	again := t.run(ctx, verify+"block.evidence")
