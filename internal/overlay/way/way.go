@@ -38,11 +38,11 @@ func Shortlist(t *routing.Table, point uint64) []hint.Entry {
 	return shortlist(t, t.Walk(point, hint.Depth))
 }
 
-// Others returns the [Shortlist] of a table that had its own peer, without that peer. A holder's own shortlist names another in its place.
-func Others(t *routing.Table, point uint64, self hint.Entry) []hint.Entry {
+// With returns the [Shortlist] of a table that had its own peer. A holder's own shortlist names another in its place.
+func With(t *routing.Table, point uint64, self hint.Entry) []hint.Entry {
 	walk := t.Walk(point, hint.Depth)
 	at, _ := slices.BinarySearchFunc(walk, uint64(self.ID)^point, func(e hint.Entry, distance uint64) int { return cmp.Compare(uint64(e.ID)^point, distance) })
-	return slices.DeleteFunc(shortlist(t, slices.Insert(walk, at, self)), func(e hint.Entry) bool { return e.ID == self.ID })
+	return shortlist(t, slices.Insert(walk, at, self))
 }
 
 func shortlist(t *routing.Table, walk []hint.Entry) []hint.Entry {

@@ -71,17 +71,39 @@ func (p *Planner) speed(q *peer) int {
 	return min(cmp.Or(q.shown, speed), p.intake(q))
 }
 
+// A flight is the bytes of a reply that come at once. The rest is pulled, and comes a round trip after they began.
+type flight struct {
+	bytes int
+	rtt   time.Duration
+}
+
+// flight returns that of a peer's next reply. Sizes that are only a guess may be half as large again, with code that the asker lacks.
+func (p *Planner) flight(q *peer) flight {
+	if q.offer.Sizes == nil {
+		return flight{transport.FirstFlight * 2 / 3, p.rtt(q)}
+	}
+	return flight{transport.FirstFlight, p.rtt(q)}
+}
+
+func (f flight) timeFor(bytes, speed int) time.Duration {
+	if bytes <= f.bytes {
+		return timeFor(bytes, speed)
+	}
+	return max(timeFor(bytes, speed), f.rtt+timeFor(bytes-f.bytes, speed))
+}
+
 // An outlook predicts the rest of one reply.
 type outlook struct {
 	delay           time.Duration // before bytes flow on
 	speed           int
 	total, received int
+	flight          flight
 	paused          bool // its bytes have stopped coming, so no share of them can be left to it
 }
 
 // until returns the time until the first share of the reply, from 0 to 1, has come.
 func (o outlook) until(share float64) time.Duration {
-	return min(o.delay+timeFor(o.left(share), o.speed), never)
+	return min(o.delay+o.flight.timeFor(o.left(share), o.speed), never)
 }
 
 func (o outlook) left(share float64) int { return max(int(share*float64(o.total))-o.received, 0) }
@@ -91,6 +113,7 @@ func (p *Planner) outlook(c *call) outlook {
 	q, f := c.peer, c.flow
 	o := outlook{speed: p.speed(q), total: cmp.Or(f.Total, p.size(q, c.Parts)), received: f.Received}
 	if f.Received == 0 {
+		o.flight = p.flight(q)
 		o.delay = max(c.sent.Add(max(p.rtt(q), c.ahead)).Sub(p.now), 0)
 		if c.Pushed {
 			o.delay = max(o.delay-p.rtt(q)/2, 0)
@@ -156,30 +179,39 @@ func (p *Planner) freeIn(q *peer) (free time.Duration) {
 	return free
 }
 
+// risk returns what it is expected to cost that a peer is only a mirror.
+func (p Peer) risk() time.Duration {
+	if p.Owner || p.Cache {
+		return 0
+	}
+	return p.RTT / hint.MirrorRisk
+}
+
 // Rank sorts peers by how soon each would deliver its half of so many bytes. Those with no known round trip go last.
 func Rank(peers []Peer, bytes int) {
 	cost := func(p Peer) time.Duration {
-		return cmp.Or(p.RTT, never) + timeFor(bytes/2, min(cmp.Or(p.Speed, hint.UsualSpeed), 2*hint.UsualSpeed))
+		return cmp.Or(p.RTT, never) + p.risk() + timeFor(bytes/2, min(cmp.Or(p.Speed, hint.UsualSpeed), 2*hint.UsualSpeed))
 	}
 	slices.SortStableFunc(peers, func(a, b Peer) int { return cmp.Compare(cost(a), cost(b)) })
 }
 
 // A bid is what a peer would make of a new request.
 type bid struct {
-	peer  *peer
-	start time.Duration // when the first byte would come
-	speed int
+	peer   *peer
+	start  time.Duration // when the first byte would come
+	speed  int
+	flight flight
 }
 
 func (p *Planner) bid(q *peer) bid {
-	b := bid{q, max(p.rtt(q)+q.offer.Wait, p.freeIn(q)), p.speed(q)}
+	b := bid{q, max(p.rtt(q)+q.offer.Wait, p.freeIn(q)), p.speed(q), p.flight(q)}
 	switch {
 	case q.Doubtful && !q.delivered:
 		b.start += p.rtt(q) // it will probably cost another round trip
 	case q.standing != holds:
-		b.start += p.rtt(q) / 8 // one in eight of the likely holders turns out to lack the item
+		b.start += p.rtt(q)/8 + q.risk() // one in eight of the likely holders turns out to lack the item
 	}
 	return b
 }
 
-func (b bid) finish(bytes int) time.Duration { return b.start + timeFor(bytes, b.speed) }
+func (b bid) finish(bytes int) time.Duration { return b.start + b.flight.timeFor(bytes, b.speed) }

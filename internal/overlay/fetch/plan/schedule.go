@@ -12,6 +12,8 @@ const (
 	farRTT = 100 * time.Millisecond
 	// The parts must also take under a farShare of the second's round trip, since they will take twice as long.
 	farShare = 6
+	// Past thirdTryRTT, a third try would put a trace among the slowest. So two holders stand in for a missed push.
+	thirdTryRTT = 60 * time.Millisecond
 )
 
 // trim moves each call past the parts that have come, and stops those with none left.
@@ -71,7 +73,9 @@ func (p *Planner) schedule() bool {
 	case len(s.told) > 0:
 		p.race(s.told...)
 		confirmed = p.letDowns == 0 // or it needs more lists
-	case p.goal.Shortlist.MirrorsFailed || p.letDowns > 0 || slices.ContainsFunc(p.calls, (*call).troubled):
+	case p.goal.Shortlist.FailedWithin > 0:
+		p.race(slices.DeleteFunc(slices.Clone(s.owners), func(q *peer) bool { return q.RTT < p.goal.Shortlist.FailedWithin }))
+	case p.letDowns > 0 || slices.ContainsFunc(p.calls, (*call).troubled):
 		p.race(s.owners)
 	}
 	for _, c := range p.calls {
@@ -86,6 +90,8 @@ func (p *Planner) schedule() bool {
 }
 
 func (c *call) troubled() bool { return c.Mode != Probe && !c.peer.trouble.since.IsZero() }
+
+func (c *call) missing() bool { return c.missed && !c.begun }
 
 func (c *call) counts() bool { return !c.spare && !c.wanted.empty() }
 
@@ -157,7 +163,7 @@ func (p *Planner) unsent(q *peer) *call {
 // fill finds a sender for the start of a gap, and reports whether there is one.
 func (p *Planner) fill(gap Span) bool {
 	for _, c := range p.calls {
-		if c.spare && c.peer.trouble.since.IsZero() && c.wanted.From <= gap.From && gap.From < c.wanted.To {
+		if c.spare && !c.missing() && c.peer.trouble.since.IsZero() && c.wanted.From <= gap.From && gap.From < c.wanted.To {
 			c.spare = false
 			return true
 		}
@@ -182,6 +188,9 @@ func (p *Planner) fill(gap Span) bool {
 	}
 	// As many more are tried as have let the fetch down, which gets past a crowd of them in a few round trips.
 	copies := p.letDowns
+	if slices.ContainsFunc(p.calls, (*call).missing) && p.rtt(best.peer) > thirdTryRTT {
+		copies = max(copies, 2)
+	}
 	if len(bids) > 1 && p.worthRacing(best.peer, bids[1].peer, size) {
 		copies = max(copies, 2)
 	}
