@@ -49,11 +49,10 @@ func (p *catalogPage) recount(id tableID, old Summary, t *table) {
 	p.total.merge(t.total)
 	bit := uint64(1) << (id % pageTables)
 	if p.filled &^= bit; p.filled == 0 {
-		p.blocks = Range{From: maxBlock}
+		p.blocks = Range{}
 	}
 	if t.total.Count > 0 {
-		span := t.span()
-		p.filled, p.blocks = p.filled|bit, Range{From: min(p.blocks.From, span.From), To: max(p.blocks.To, span.To)}
+		p.filled, p.blocks = p.filled|bit, spanning(p.blocks, t.blocks)
 	}
 }
 
@@ -67,19 +66,14 @@ type gist struct {
 	recent int
 }
 
-// gist leaves the span as wide as can be. That of an unpacked table would save nothing.
-func (t *table) gist() gist { return gist{t.id, t.end, t.total, All, len(t.recent)} }
+func (t *table) gist() gist { return gist{t.id, t.end, t.total, t.blocks, len(t.recent)} }
 
-// span returns a range that has the block of every entry.
-func (t *table) span() Range {
-	blocks := Range{From: maxBlock}
-	if t.index.total.Count > 0 {
-		blocks = t.index.blocks
+// spanning returns the least range that covers two, of which the first may be empty.
+func spanning(a, b Range) Range {
+	if a.From >= a.To {
+		return b
 	}
-	for _, e := range t.recent {
-		blocks = Range{From: min(blocks.From, e.block), To: max(blocks.To, e.block+1)}
-	}
-	return blocks
+	return Range{From: min(a.From, b.From), To: max(a.To, b.To)}
 }
 
 // packable reports whether a table is short, and has nothing that [table.pack] leaves out.
@@ -97,7 +91,7 @@ func appendUvarints(b []byte, numbers ...uint64) []byte {
 
 // pack appends the table's gist, and then its files, its recent entries and its index. Differences may wrap around.
 func (t *table) pack(b []byte) []byte {
-	x, span := t.index, t.span()
+	x, span := t.index, t.blocks
 	b = binary.BigEndian.AppendUint64(b, t.total.Digest)
 	b = appendUvarints(b, uint64(t.end), uint64(t.total.Count), uint64(t.end-t.total.Bytes), span.From, span.To-span.From, uint64(len(t.recent)))
 	b = holding{files: t.files()}.append(b)
@@ -129,6 +123,7 @@ func (f *folder) unpack(id tableID, packed []byte) *table {
 		t = t.followedBy(file)
 	}
 	t.total, t.recent, t.tags = g.total, make([]entry, g.recent), make([]byte, g.recent)
+	t.blocks = g.blocks
 	indexed := g.total
 	for i := range t.recent {
 		e := entry{r.Uint64(), g.blocks.From + r.Uvarint(), g.end - int64(r.Uvarint()), int(r.Uvarint())}
@@ -247,12 +242,20 @@ const lastTable = ^tableID(0)
 func (s *Store) gists(first, last tableID) iter.Seq[gist] {
 	return func(yield func(gist) bool) {
 		s.mu.RLock()
+		if first == last {
+			g := s.tables.gist(first)
+			s.mu.RUnlock()
+			if g != (gist{}) {
+				yield(g)
+			}
+			return
+		}
 		pages := s.tables.pagesIn(first/pageTables, last/pageTables)
 		s.mu.RUnlock()
-		var room [pageTables]gist
+		var gists []gist
 		for _, page := range pages {
 			s.mu.RLock()
-			gists := s.tables.appendGists(room[:0], page, first, last)
+			gists = s.tables.appendGists(gists[:0], page, first, last)
 			s.mu.RUnlock()
 			for _, g := range gists {
 				if !yield(g) {

@@ -164,8 +164,8 @@ func checkPages(t testing.TB, s *Store) {
 			if want.total.merge(g.total); g.total.Count == 0 {
 				continue
 			}
-			if want.filled |= 1 << (g.id % pageTables); !page.blocks.Covers(s.table(g.id).span()) {
-				t.Fatalf("page %d spans %v, and a table of it %v", id, page.blocks, s.table(g.id).span())
+			if want.filled |= 1 << (g.id % pageTables); !page.blocks.Covers(s.table(g.id).blocks) {
+				t.Fatalf("page %d spans %v, and a table of it %v", id, page.blocks, s.table(g.id).blocks)
 			}
 		}
 		if page.total != want.total || page.filled != want.filled {

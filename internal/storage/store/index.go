@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"sort"
 	"sync"
+	"sync/atomic"
 
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -48,19 +50,20 @@ type index struct {
 	firsts  []uint64
 	// salt is the checksum of the file's head, so that the pages of one
 	// index never pass for those of another.
-	salt salt
+	salt    salt
+	lastSum atomic.Pointer[partialSum]
 }
 
 var noIndex = &index{}
 
 // writeIndex replaces an index file, a few pages at a time. x describes the
-// entries, which each gives in order; the result has its firsts and salt too.
-func writeIndex(fsys disk.FS, name string, s salt, x index, omitted []omission, each func(visit func(entry) bool) error) (index, error) {
+// entries, which each gives in order; it is given its firsts and salt.
+func writeIndex(fsys disk.FS, name string, s salt, x *index, omitted []omission, each func(visit func(entry) bool) error) error {
 	head := appendSealed(nil, s,
 		uint64(x.covered), uint64(x.total.Count), uint64(x.total.Bytes), x.total.Digest, x.blocks.From, x.blocks.To, uint64(len(omitted)))
 	x.file, x.salt, x.firsts = name, salt(binary.BigEndian.Uint32(head)), make([]uint64, 0, x.pages())
-	err := disk.ReplaceWith(fsys, name, func(file *disk.Writer) error {
-		w := bufio.NewWriterSize(file, 16*pageSize)
+	return disk.ReplaceWith(fsys, name, func(file *disk.Writer) error {
+		w := bufio.NewWriterSize(file, min(x.pages()+1, 16)*pageSize)
 		// A bufio.Writer keeps its first error for Flush.
 		write := func(b []byte) { _, _ = w.Write(b) }
 		write(head)
@@ -90,7 +93,6 @@ func writeIndex(fsys disk.FS, name string, s salt, x index, omitted []omission, 
 		}
 		return w.Flush()
 	})
-	return x, err
 }
 
 func (e entry) appendWords(words []uint64) []uint64 {
@@ -176,9 +178,9 @@ func (x *index) each(f *folder, lo, hi uint64, visit func(entry) bool) error {
 		if err != nil {
 			return err
 		}
-		for ; len(b) > 0; b = b[entrySize:] {
-			id := binary.BigEndian.Uint64(b)
-			if id > hi || id >= lo && !visit(parseEntry(b)) {
+		first := sort.Search(count, func(i int) bool { return binary.BigEndian.Uint64(b[i*entrySize:]) >= lo })
+		for b = b[first*entrySize:]; len(b) > 0; b = b[entrySize:] {
+			if e := parseEntry(b); e.id > hi || !visit(e) {
 				return nil
 			}
 		}

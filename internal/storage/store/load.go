@@ -20,7 +20,7 @@ func (s *Store) loadTable(id tableID, files []segment) (*table, error) {
 		t.index, t.omitted, t.stale = noIndex, nil, true
 		return t, nil
 	}
-	t.total = t.index.total
+	t.total, t.blocks = t.index.total, t.index.blocks
 	var found []entry
 	_, err = t.scanData(t.index.covered, t.end, func(e entry, body []byte) error {
 		if body != nil {

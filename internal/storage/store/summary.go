@@ -1,6 +1,9 @@
 package store
 
 import (
+	"cmp"
+	"math"
+
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -47,17 +50,54 @@ func (s *Store) Summary(shard item.Shard, kind item.Kind, blocks Range) (Summary
 }
 
 func (t *table) summary(blocks Range) (sum Summary, err error) {
-	if t.index.total.Count > 0 && !blocks.Covers(t.index.blocks) {
+	if len(t.forgotten) > 0 {
 		err = t.eachIn(blocks, sum.add)
 		return sum, err
 	}
-	sum = t.total
+	sum, err = t.index.summary(t.folder, blocks)
 	for _, e := range t.recent {
-		if !blocks.Has(e.block) {
-			sum.remove(e)
+		if blocks.Has(e.block) {
+			sum.add(e)
 		}
 	}
-	return sum, nil
+	return sum, t.blame(err, entry{})
+}
+
+// A partialSum is that of an index's entries in a range of blocks. It holds for every range
+// that covers inner and lies within outer, since there is no entry between those.
+type partialSum struct {
+	Summary
+	inner, outer Range
+}
+
+// summary remembers its last answer, since every partner asks about much the same blocks.
+func (x *index) summary(f *folder, blocks Range) (Summary, error) {
+	if !blocks.Overlaps(x.blocks) {
+		return Summary{}, nil
+	} else if blocks.Covers(x.blocks) {
+		return x.total, nil
+	}
+	if last := x.lastSum.Load(); last != nil && blocks.Covers(last.inner) && last.outer.Covers(blocks) {
+		return last.Summary, nil
+	}
+	sum := &partialSum{outer: All}
+	err := x.each(f, 0, math.MaxUint64, func(e entry) bool {
+		switch {
+		case e.block < blocks.From:
+			sum.outer.From = max(sum.outer.From, e.block+1)
+		case e.block >= blocks.To:
+			sum.outer.To = min(sum.outer.To, e.block)
+		default:
+			sum.add(e)
+			sum.inner = spanning(sum.inner, blockset.One(e.block))
+		}
+		return true
+	})
+	if err == nil {
+		sum.inner = cmp.Or(sum.inner, blocks)
+		x.lastSum.Store(sum)
+	}
+	return sum.Summary, err
 }
 
 // An Entry names a stored item.

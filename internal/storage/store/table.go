@@ -32,7 +32,9 @@ type table struct {
 	base, end int64
 
 	total Summary
-	index *index
+	// blocks spans every entry, and maybe some that are forgotten.
+	blocks Range
+	index  *index
 	// recent holds the entries that the index lacks, in order of arrival. The
 	// table's next state appends to the same array.
 	recent []entry
@@ -62,6 +64,7 @@ func (t *table) indexFile() string { return t.indexOf(t.id) }
 func (t table) with(entries []entry, end int64) *table {
 	for _, e := range entries {
 		t.total.add(e)
+		t.blocks = spanning(t.blocks, blockset.One(e.block))
 		t.tags = append(t.tags, tagOf(e.id))
 	}
 	if len(t.missing) > 0 {
@@ -235,14 +238,14 @@ func (t *table) readEntry(e entry, b []byte) (head, []byte, error) {
 
 // reindex writes the table's index afresh.
 func (t *table) reindex() (*table, error) {
-	x := index{covered: t.end, total: t.total, blocks: t.span()}
+	x := &index{covered: t.end, total: t.total, blocks: t.blocks}
 	fsys := t.fs
 	if !t.stale && len(t.omitted) == 0 && x.pages() == 1 {
 		// A scan finds all that it says, and as quickly. With many shards, every few items need such an index.
 		fsys = disk.Hasty(fsys)
 	}
-	x, err := writeIndex(fsys, t.indexFile(), t.indexSalt(), x, t.recorded(), func(visit func(entry) bool) error { return t.each(0, math.MaxUint64, visit) })
+	err := writeIndex(fsys, t.indexFile(), t.indexSalt(), x, t.recorded(), func(visit func(entry) bool) error { return t.each(0, math.MaxUint64, visit) })
 	next := *t
-	next.index, next.recent, next.tags, next.forgotten, next.stale = &x, nil, nil, nil, false
+	next.index, next.recent, next.tags, next.forgotten, next.stale = x, nil, nil, nil, false
 	return &next, err
 }
