@@ -120,7 +120,7 @@ func (h *handover) run(ctx context.Context) error {
 			pause *= seldom
 		}
 		for due := time.Now().Add(pause/2 + rand.N(pause)); time.Now().Before(due); {
-			patience := h.patience(left.awaitsSlow())
+			patience := h.patience(left.awaitsSlow() || h.reported && !h.final && !left.unstored)
 			if patience <= 0 {
 				return h.blame()
 			}

@@ -88,11 +88,11 @@ func (s *shuffler) refer(ctx context.Context, id transport.ID, t team) ruling {
 			call, cancel := context.WithTimeout(ctx, partnerPatience/2)
 			defer cancel()
 			ask := transport.Ask{Body: binary.BigEndian.AppendUint64([]byte{byte(admit.TypeReferral)}, uint64(id)), Class: transport.Urgent, Limit: 1, Slow: true}
-			for range partnerTries {
+			for {
 				reply, err := s.endpoint.Do(call, transport.Contact{Addr: s.cfg.Partners[referee]}, ask)
 				if len(reply.Body) == 1 && (ruling(reply.Body[0]) == worksWell || ruling(reply.Body[0]) == fails) {
 					return ruling(reply.Body[0])
-				} else if !errors.Is(err, transport.ErrTimeout) {
+				} else if !errors.Is(err, transport.ErrTimeout) && !errors.Is(err, transport.ErrBusy) || beat.Sleep(call, rand.N(minPatience)) != nil {
 					break
 				}
 			}
