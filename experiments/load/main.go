@@ -66,6 +66,9 @@ func main() {
 	}
 }
 
+// blocksOnly has the options that make a node and a bridge do no more than earlier releases did.
+var blocksOnly []string
+
 func chooseShape() {
 	if strings.Contains(*program, "/") {
 		*program, _ = filepath.Abs(*program) // if it is wrong, nothing starts
@@ -75,6 +78,9 @@ func chooseShape() {
 		*bridges = cmp.Or(*bridges, 32)
 	}
 	*bridges = cmp.Or(*bridges, 333)
+	if strings.Contains(string(help), "--no-index") {
+		blocksOnly = []string{"--no-index"}
+	}
 }
 
 type run struct {
@@ -108,6 +114,7 @@ func (r *run) start() error {
 	// Each peer gets about as many shards as at full size.
 	node := r.command("larchain", "node", "--blocks", *blocks, "--block-interval", 0, "--listen", "127.0.0.1:0",
 		"--root-out", "root.json", "--shard-bits", bits.Len(uint(3**peers)), "--hosts", "address", "--bootstrap", peerAddr(0)+","+peerAddr(1))
+	node.Args = append(node.Args, blocksOnly...)
 	out, err := node.StdoutPipe()
 	if err = errors.Join(err, r.serve(node)); err != nil {
 		return err
@@ -208,6 +215,7 @@ func (r *run) publish() (cpu float64, err error) {
 		slots <- struct{}{}
 		running.Go(func() {
 			cmd := r.command(args...)
+			cmd.Args = append(cmd.Args, blocksOnly...)
 			out, failure := cmd.CombinedOutput()
 			<-slots
 			mu.Lock()
