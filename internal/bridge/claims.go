@@ -27,6 +27,11 @@ type claim struct {
 	signed [][]uint16
 }
 
+// early reports whether the owner cannot take it for stored yet.
+func (c *claim) early() bool {
+	return slices.ContainsFunc(c.signed, func(signers []uint16) bool { return len(signers) < item.Quorum })
+}
+
 // A signer is a peer whose receipts for a parcel have come.
 type signer struct {
 	transport.Contact
@@ -76,6 +81,7 @@ func (h *handover) absorb(ctx context.Context, receipts []admit.Receipt) {
 			}
 		}
 		if news {
+			h.fresh = true
 			h.journal.record(ctx, entry{receipt: &receipts[i]})
 		}
 	}
@@ -193,7 +199,7 @@ func (h *handover) judge(ctx context.Context) (left outlook, err error) {
 		}
 		h.claims = append(h.claims, c.claim)
 		left.unstored, left.lost = left.unstored || stored != yes, left.lost || stored == no
-		left.early = left.early || slices.ContainsFunc(c.signed, func(signers []uint16) bool { return len(signers) < item.Quorum })
+		left.early = left.early || c.early()
 		left.short, left.open = left.short || settled == no, left.open || stored == later || settled == later
 	}
 	h.settle(ctx, due, left)

@@ -60,7 +60,7 @@ type arrival struct {
 type delivery struct {
 	from   *origin
 	shares []share
-	// news is signalled when its locators are stored, when its other items are, and when all are settled.
+	// news is signalled when its locators are stored, when its other items are, when a wanted copy is made, and when all are settled.
 	news chan struct{}
 }
 
@@ -168,13 +168,28 @@ func (v *delivery) spread(w *wave, items []held) {
 	}
 }
 
+// isNews reports whether a placing has a receipt that counts, and that the partner has not been given.
+func (s share) isNews(at placing) bool {
+	return s.lot.counts(at) && !at.void() && !slices.Contains(s.reported, at.batch)
+}
+
+// hasten has one more copy made soon of the stored lots in some shards. The partner's table, or the deputy, may not know one of their five signers.
+func (v *delivery) hasten(pl *planner, sharding item.Sharding, wanted []item.Shard) {
+	for _, s := range v.shares {
+		if l := s.lot; l.stored && slices.Contains(wanted, sharding.Of(s.keys[0])) && !slices.ContainsFunc(l.placings, s.isNews) && !slices.Contains(l.wantedBy, v) {
+			l.wanted, l.wantedBy = l.holders()+1, append(l.wantedBy, v)
+			pl.plan(l)
+		}
+	}
+}
+
 // unreported returns the keys for which each batch has a receipt that counts, and that it has not returned before.
 func (v *delivery) unreported() map[*admit.Cutter][]item.Key {
 	batches := map[*admit.Cutter][]item.Key{}
 	for i := range v.shares {
 		s := &v.shares[i]
 		for _, at := range s.lot.placings {
-			if s.lot.counts(at) && !at.void() && !slices.Contains(s.reported, at.batch) {
+			if s.isNews(at) {
 				s.reported, batches[at.batch] = append(s.reported, at.batch), append(batches[at.batch], s.keys...)
 			}
 		}
@@ -221,14 +236,18 @@ func (d *depot) place(ctx context.Context, c *admit.Consignment) error {
 		return err
 	}
 	for {
+		var wanted []item.Shard
 		select {
-		case <-c.Asked:
+		case wanted = <-c.Asked:
 		case <-parcel.news:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 		var batches map[*admit.Cutter][]item.Key
-		if err := d.placer.do(ctx, func(*planner) { batches = parcel.unreported() }); err != nil {
+		if err := d.placer.do(ctx, func(pl *planner) {
+			parcel.hasten(pl, d.sharding, wanted)
+			batches = parcel.unreported()
+		}); err != nil {
 			return err
 		}
 		receipts := make([]admit.Receipt, 0, len(batches))

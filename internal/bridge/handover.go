@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/admit"
 )
 
@@ -40,6 +42,8 @@ type handover struct {
 
 	// inHand says that the owner has answered for this ticket, reported that it has ever brought receipts, and final that it has no more.
 	inHand, reported, final bool
+	// fresh says that its last answer had a new receipt for some item.
+	fresh bool
 	// silent and deputySilent are since when those have failed to answer, or zero.
 	silent, deputySilent time.Time
 	// advanced is when a lot was last stored or settled.
@@ -105,6 +109,8 @@ func (h *handover) run(ctx context.Context) error {
 			left = found
 			if count(+1); err != nil || len(h.claims) == 0 || h.final && left.hopeless() {
 				return err
+			} else if h.want() && h.fresh && !h.final {
+				continue
 			}
 		} else if h.inHand && time.Since(h.started)-time.Duration(h.answered.Load()) > partnerPatience/3 {
 			_, _ = h.inquire(ctx, h.to.deputy, nil) // or it might exit just before it is needed
@@ -135,6 +141,18 @@ func (h *handover) run(ctx context.Context) error {
 	}
 }
 
+// want has the owner told of the lots that it has a quorum for and that do not count, and reports whether there are any.
+func (h *handover) want() bool {
+	var shards []item.Shard
+	for _, c := range h.claims {
+		if shard := h.sharding.Of(c.records[0].Key); !c.counted && !c.early() && !slices.Contains(shards, shard) {
+			shards = append(shards, shard)
+		}
+	}
+	h.out.Want(shards)
+	return len(shards) > 0
+}
+
 // blame returns the owner's fault in a parcel that has waited too long, if it is sure to have one.
 func (h *handover) blame() error {
 	switch {
@@ -155,7 +173,7 @@ func (h *handover) poll(ctx context.Context) (answered bool, err error) {
 		return true, nil
 	}
 	receipts, final, err := h.call(ctx)
-	switch {
+	switch h.fresh = false; {
 	case err == nil:
 		if !h.reported {
 			h.advance()

@@ -42,8 +42,11 @@ type lot struct {
 	stored, settled bool
 	// letGo says that it is settled only for the planner: a slow peer still lacks it.
 	letGo bool
-	// promised says that its receipts and open offers make a quorum.
+	// promised says that its receipts and open offers make a quorum, and as many hosts as are wanted.
 	promised bool
+	// wanted is on how many hosts some parcels' builders need it, beyond the receipts that they have had.
+	wanted   int
+	wantedBy []*delivery
 	// misses counts its offers that got no answer.
 	misses int
 	// short is when it ran out of peers to try, and parked says that it waits to be planned again.

@@ -16,7 +16,8 @@ const (
 	// spare and spareInCore are last copies, for which no block waits.
 	spare need = iota
 	spareInCore
-	// awaitedInCore is for a lot whose quorum has signed or is on offer.
+	// backup and awaitedInCore are for a lot whose quorum is on offer, which may yet take long.
+	backup
 	awaitedInCore
 	forQuorum
 	forQuorumInCore
@@ -27,7 +28,7 @@ const (
 
 // needOf returns what the lot last needed of a peer.
 func (l *lot) needOf(p *peer) need {
-	inCore, short := l.inCore(p), !l.stored && !l.promised
+	inCore, short := l.inCore(p), !l.promised
 	switch awaited := inCore && (!l.stored || l.owned && !p.excused); { // builders wait for it, if this bridge does not
 	case (short || awaited) && l.owned && l.records[0].Key.Kind == item.Locator:
 		return forManyBlocks
@@ -37,6 +38,8 @@ func (l *lot) needOf(p *peer) need {
 		return forQuorum
 	case awaited:
 		return awaitedInCore
+	case !l.stored:
+		return backup
 	case inCore:
 		return spareInCore
 	}
@@ -51,7 +54,7 @@ func (l *lot) notePromises() {
 			set = set.with(p.host.prefix)
 		}
 	}
-	l.promised = len(set) >= item.Quorum
+	l.promised = len(set) >= max(item.Quorum, l.wanted)
 }
 
 // queued yields a queue's lots that have at least some need of the peer, the neediest first.

@@ -81,7 +81,7 @@ func (p *placer) run(ctx context.Context) error {
 			pl.conclude(o, time.Now())
 		case errand := <-p.errands:
 			pl.now = time.Now()
-			if errand(pl); len(pl.out.stored) == 0 {
+			if errand(pl); len(pl.out.stored)+len(pl.out.settled)+len(pl.ready[backfill]) == 0 {
 				continue
 			}
 		case <-tick:
@@ -121,6 +121,9 @@ func (p *placer) run(ctx context.Context) error {
 		}
 		for _, l := range do.settled {
 			l.countSettled()
+		}
+		for _, parcel := range do.news {
+			beat.Signal(parcel.news)
 		}
 		if tick == nil && pl.busy() {
 			tick = time.After(firstRest) // the shortest time that the planner waits

@@ -466,7 +466,7 @@ func FuzzMessages(f *testing.F) {
 	m := manifest{[]transport.Contact{{}, source}, []entry{{keys[0], 0, 1, true}, {keys[1], 1, 0, false}}}
 	f.Add(m.encode())
 	f.Add(offer{form: Flat, size: 9}.encode())
-	f.Add(handover{offer{form: Flat, size: 9}, 3, 900, 2}.encode()[1:])
+	f.Add(handover{offer{form: Flat, size: 9}, 3, 900, 2, []item.Shard{7}}.encode()[1:])
 	f.Add(encodePull(m.entries))
 	f.Add(answer{held: bitmap{3}, poor: bitmap{2}}.encode())
 	f.Add(Receipt{Holder: source, Keys: keys}.Append(nil))

@@ -8,10 +8,14 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // maxReceipts bounds the reply to a handover: eight receipts for each key of a batch, each with a whole path.
 const maxReceipts = 8 * MaxKeys * 600
+
+// maxWanted bounds the shards that a handover names, so that it fits a datagram.
+const maxWanted = 128
 
 // A handover is an offer to another bridge.
 type handover struct {
@@ -19,13 +23,17 @@ type handover struct {
 	// keys and bytes are the parcel's items and their [Size], for which the receiver finds room before it fetches them.
 	keys, bytes int
 	// have counts the receipts that the sender has been given.
-	have int
+	have   int
+	wanted []item.Shard
 }
 
 func (h handover) encode() []byte {
 	b := []byte{byte(TypeHandOver)}
-	for _, n := range []int{h.keys, h.bytes, h.have} {
+	for _, n := range []int{h.keys, h.bytes, h.have, len(h.wanted)} {
 		b = binary.AppendUvarint(b, uint64(n))
+	}
+	for _, shard := range h.wanted {
+		b = binary.AppendUvarint(b, uint64(shard))
 	}
 	return h.append(b)
 }
@@ -33,6 +41,9 @@ func (h handover) encode() []byte {
 func decodeHandover(body []byte) (h handover, err error) {
 	r := codec.NewReader(body[1:])
 	h.keys, h.bytes, h.have = r.Int(MaxKeys), r.Int(BatchBytes), r.Int(math.MaxInt32)
+	for range r.Int(maxWanted) {
+		h.wanted = append(h.wanted, item.Shard(r.Int(math.MaxInt32)))
+	}
 	h.offer, err = decodeOffer(r)
 	return h, err
 }
@@ -59,6 +70,9 @@ func (s *Sender) Wrap(e *transport.Endpoint, to netip.AddrPort, lots []Lot) *Par
 	}
 	return &Parcel{s, e, to, h, b.fetched, b.recalled, done}
 }
+
+// Want has further handovers name some shards whose receipts so far do not store their items.
+func (p *Parcel) Want(shards []item.Shard) { p.handover.wanted = shards[:min(len(shards), maxWanted)] }
 
 // HandOver tells the other bridge of the parcel, and returns the valid receipts that have come since the last
 // call. Final says that no more will. [ErrBusy] means that the parcel is in hand and not yet stored,

@@ -51,16 +51,17 @@ type Consignment struct {
 	From netip.AddrPort
 	// Keys and Bytes are the sender's word for the parcel's items and their [Size].
 	Keys, Bytes int
-	// Asked is signalled when the sender has had all the receipts that were reported, and asks for more.
-	Asked <-chan struct{}
+	// Asked has a value when the sender has had all the receipts that were reported, and asks for more: the shards of [Parcel.Want].
+	Asked <-chan []item.Shard
 	// OnEnd, if the [Placer] sets it, is called once the receipts take no more memory.
 	OnEnd func()
 
 	receiver *Receiver
 	endpoint *transport.Endpoint
 	offer    offer
+	asked    chan []item.Shard
 	// news is signalled by each report.
-	asked, news chan struct{}
+	news chan struct{}
 
 	// The receiver's lock guards the rest.
 	reported, final bool
@@ -105,13 +106,13 @@ func (r *Receiver) Serve(e *transport.Endpoint, req transport.Request) transport
 	id := parcelID{req.From, h.ticket}
 	switch c := r.parcels[id]; {
 	case c != nil:
-		return c.answer(h.have)
+		return c.answer(h.have, h.wanted)
 	case h.have > 0: // this bridge has started again since
 		return refuse(ErrUnreachable)
 	case r.open[id.from] == 0 || len(r.parcels)-len(r.open) < maxParcels:
 		c = &Consignment{
 			From: id.from, Keys: h.keys, Bytes: h.bytes, OnEnd: func() {},
-			receiver: r, endpoint: e, offer: h.offer, asked: make(chan struct{}, 1), news: make(chan struct{}, 1),
+			receiver: r, endpoint: e, offer: h.offer, asked: make(chan []item.Shard, 1), news: make(chan struct{}, 1),
 		}
 		c.Asked, r.parcels[id] = c.asked, c
 		r.open[id.from]++
@@ -121,7 +122,7 @@ func (r *Receiver) Serve(e *transport.Endpoint, req transport.Request) transport
 }
 
 // answer is for a sender that has so many of the receipts.
-func (c *Consignment) answer(have int) transport.Response {
+func (c *Consignment) answer(have int, wanted []item.Shard) transport.Response {
 	switch {
 	case !c.reported:
 		return Busy()
@@ -137,7 +138,10 @@ func (c *Consignment) answer(have int) transport.Response {
 	if c.final {
 		body[1] = 1
 	} else if len(c.receipts) == 0 {
-		beat.Signal(c.asked)
+		select {
+		case c.asked <- wanted:
+		default:
+		}
 	}
 	for _, receipt := range c.receipts {
 		body = codec.AppendBytes(body, receipt)
