@@ -33,6 +33,8 @@ import (
 const (
 	// maxTransfers leaves room for the pulls of every open offer.
 	maxTransfers = 4096
+	// replyMemory gives a backfill 48 pulls on their way, which is one for each of an owner's peers: a busy one reads for seconds.
+	replyMemory = 48 << 20
 	// peersRemembered lets a second offer find the key and token of the first, in a large network too.
 	peersRemembered = 32 << 10
 	// pollEvery is how often the source is asked for its checkpoint. It adds that much to the seconds that a new block takes.
@@ -186,7 +188,7 @@ func (b *Bridge) Run(ctx context.Context) error {
 		defer b.shuffler.tasks.Wait()
 		defer b.depot.receiver.Close()
 	}
-	b.endpoint = transport.New(b.cfg.Conn, transport.Config{Handler: &mux, MaxTransfers: maxTransfers, Sessions: peersRemembered})
+	b.endpoint = transport.New(b.cfg.Conn, transport.Config{Handler: &mux, MaxTransfers: maxTransfers, ReplyMemory: replyMemory, Sessions: peersRemembered})
 	defer b.endpoint.Close()
 	close(ready)
 	if b.stranger = b.endpoint; b.cfg.Stranger != nil {

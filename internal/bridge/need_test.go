@@ -72,3 +72,19 @@ func TestAnOwnerSettlesNothingWithoutAPeerThatWasSlowOverOneCheck(t *testing.T) 
 		t.Errorf("settled: %v; the peer's stage is %d", lots[0].settled, lots[0].stage(nearest))
 	}
 }
+
+func TestALotThatItsBuilderCannotCountGetsASixthCopyBeforeAnyOther(t *testing.T) {
+	pl, lots := owning(200)
+	unseen := func(*offer) verdict { return unchecked }
+	for pl.yields = true; pl.unstored[backfill] > 0; {
+		pl.round(unseen)
+	}
+	l, sharding := lots[len(lots)-1], item.Sharding(4)
+	parcel, wanted := &delivery{shares: []share{{lot: l, keys: []item.Key{l.records[0].Key}}}}, []item.Shard{sharding.Of(l.records[0].Key)}
+	parcel.unreported()
+	parcel.hasten(pl, sharding, wanted)
+	parcel.hasten(pl, sharding, wanted)
+	if copies := pl.round(unseen); copies != 1 || l.holders() != item.Quorum+1 || !slices.Equal(pl.out.news, []*delivery{parcel}) {
+		t.Errorf("%d copies were made, the lot is on %d hosts, and %d parcels have news", copies, l.holders(), len(pl.out.news))
+	}
+}

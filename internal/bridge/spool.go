@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -149,8 +150,8 @@ func (at *spooled) release() {
 func (at *spooled) Size() int { return at.size }
 
 // Load implements [admit.Spooled].
-func (at *spooled) Load() (*item.Record, error) {
-	data, rec := make([]byte, at.length), *at.head
+func (at *spooled) Load(scratch []byte) (*item.Record, error) {
+	data, rec := slices.Grow(scratch[:0], at.length)[:at.length], *at.head
 	err := at.spool.fsys.ReadAt(at.file.name, data, at.offset)
 	if err == nil {
 		rec.Parts, err = readParts(codec.Unseal(data))

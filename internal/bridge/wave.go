@@ -47,7 +47,7 @@ func (h held) size() int {
 // load returns the whole record. If it fails, so does the bridge.
 func (h held) load() (*item.Record, error) {
 	if h.spooled != nil {
-		return h.spooled.Load()
+		return h.spooled.Load(nil)
 	}
 	return h.record, nil
 }

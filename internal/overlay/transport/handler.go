@@ -57,6 +57,8 @@ type Response struct {
 	NoSpares bool
 	// NeedProof has an unproved caller prove its address and ask again.
 	NeedProof bool
+	// NoRoom turns the caller away as a long reply would be after a failed [Request.Claim], without the work of making one.
+	NoRoom bool
 }
 
 // A Handler answers requests, many at once. It may be slow:

@@ -166,13 +166,13 @@ func (s *server) serve(c *call) {
 	if c.proof == unproved {
 		req.Room = roomFor(c.credit)
 	}
-	ctx, cancel := context.WithCancel(s.e.ctx)
+	ctx, cancel := context.WithCancelCause(s.e.ctx)
 	if c.cancel = cancel; s.overrun == nil {
 		s.overrun = time.AfterFunc(maxHandling, s.endOverruns)
 	}
 	s.mu.Unlock()
 	s.answer(ctx, c, req)
-	cancel()
+	cancel(nil)
 	s.mu.Lock()
 }
 
@@ -186,7 +186,7 @@ func (s *server) endOverruns() {
 		switch left := maxHandling - time.Since(c.arrived); {
 		case c.cancel == nil || c.transfer != nil:
 		case left <= 0:
-			c.cancel()
+			c.cancel(context.DeadlineExceeded) // a handler may carry on after this, but not once its caller has gone
 		default:
 			next = min(next, left)
 		}

@@ -275,7 +275,8 @@ func TestCodeThatAPeerHasIsNotSentAgain(t *testing.T) {
 }
 
 func TestTheLongestRequestsFitADatagram(t *testing.T) {
-	for _, body := range [][]byte{make(wire.Blobs, wire.MaxBlobsAsked).Encode(), encodePull(slices.Repeat([]entry{{key: item.LocatorKey([32]byte{})}}, pullKeys)), encodePick([]entry{{place: MaxKeys - 1}})} {
+	for _, body := range [][]byte{make(wire.Blobs, wire.MaxBlobsAsked).Encode(), encodePull(slices.Repeat([]entry{{key: item.LocatorKey([32]byte{})}}, pullKeys)), encodePick([]entry{{place: MaxKeys - 1}}),
+		handover{wanted: slices.Repeat([]item.Shard{1<<31 - 1}, maxWanted)}.encode()} {
 		if size := len(ticket{}.request(TypeCollect)) + len(body); size > transport.MaxRequest {
 			t.Errorf("a request of type %#x takes %d bytes of %d", body[0], size, transport.MaxRequest)
 		}

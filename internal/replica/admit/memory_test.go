@@ -2,12 +2,15 @@ package admit
 
 import (
 	"context"
+	"errors"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/store"
 )
@@ -142,5 +145,44 @@ func TestItemsWhoseCodeUnpacksToMegabytesComeOneAtATime(t *testing.T) {
 		}
 		close(awake)
 		offers.Wait()
+	})
+}
+
+// A countedRecord is spooled, and counts its reads.
+type countedRecord struct {
+	*item.Record
+	reads *atomic.Int32
+}
+
+func (r countedRecord) Size() int { return Size(r.Record) }
+
+func (r countedRecord) Load([]byte) (*item.Record, error) {
+	r.reads.Add(1)
+	return r.Record, nil
+}
+
+// Peers that are told "busy" ask again within milliseconds.
+func TestASenderWithNoRoomForAReplyReadsNothing(t *testing.T) {
+	simulate(t, func(w *world) {
+		var reads atomic.Int32
+		w.limits.UploadLimit = 100 << 10
+		s, rec := w.sender(nil), &item.Record{Key: item.BundleKey(1), Block: 1, Parts: []item.PackedPart{{Data: make([]byte, pullBytes*3/4)}}}
+		caller, at := w.listen(nil, &wire.Mux{}, nil)
+		const collects = 40
+		var busy atomic.Int32
+		for range collects {
+			o, _, done := s.open(s.endpoint, at.Addr, Batch{Lots: []Lot{{Records: []*item.Record{rec}, Spooled: countedRecord{rec, &reads}}}})
+			defer done()
+			go func() {
+				ask := transport.Ask{Body: append(o.ticket.request(TypeCollect), encodePick([]entry{{}})...), Class: transport.Backfill}
+				if _, err := caller.Do(w.t.Context(), transport.Contact{Addr: netip.MustParseAddrPort("10.0.1.1:7000")}, ask); errors.Is(err, transport.ErrBusy) {
+					busy.Add(1)
+				}
+			}()
+			time.Sleep(100 * time.Millisecond)
+		}
+		if time.Sleep(time.Second); busy.Load() == 0 || reads.Load()+busy.Load() != collects {
+			t.Errorf("of %d collects, %d were turned away, and %d read", collects, busy.Load(), reads.Load())
+		}
 	})
 }

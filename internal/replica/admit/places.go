@@ -47,7 +47,7 @@ func (p *places) take(call context.Context, host netip.Prefix) (_ context.Contex
 	p.batches++
 	ctx, end := context.WithCancel(context.WithoutCancel(call))
 	o := &occupant{host: host, end: end}
-	stop := context.AfterFunc(call, func() { p.callEnded(o, call.Err()) })
+	stop := context.AfterFunc(call, func() { p.callEnded(o, context.Cause(call)) })
 	return ctx, func() {
 		stop()
 		p.leave(o)

@@ -71,7 +71,8 @@ type Lot struct {
 type Spooled interface {
 	// Size returns the record's [Size].
 	Size() int
-	Load() (*item.Record, error)
+	// Load reads it, into scratch if that is long enough.
+	Load(scratch []byte) (*item.Record, error)
 }
 
 func (l Lot) size(rec *item.Record) int {
@@ -187,7 +188,7 @@ func (s *Sender) prepare(b *openBatch, batch Batch) {
 	}
 	slices.SortFunc(b.records, func(x, y listed) int { return cmp.Or(cmp.Compare(x.rank, y.rank), cmp.Compare(x.lot, y.lot)) })
 	for _, rec := range b.records {
-		size := b.lots[rec.lot].size(rec.Record)
+		size := b.size(rec)
 		m.entries, total = append(m.entries, entry{key: rec.Key, source: rec.source, long: size > pullBytes}), total+size
 		if rec.Key.Kind == item.Locator {
 			locators += size
@@ -305,7 +306,8 @@ func (s *Sender) Serve(_ context.Context, req transport.Request) transport.Respo
 func (s *Sender) collect(req transport.Request, b *openBatch, body []byte) transport.Response {
 	if blobs, err := wire.DecodeBlobs(body); err == nil {
 		reply := blobs.Reply(b.blobs(s.Cached))
-		if buffer := b.claim(req, len(reply)); buffer != nil {
+		if buffer := req.Claim(len(reply), b.class); buffer != nil { // "busy" must not use the peer's servings up
+			b.credit.Add(-int64(len(reply)))
 			reply = append(buffer, reply...)
 		}
 		return transport.Response{Body: reply, Class: b.class}
@@ -317,36 +319,48 @@ func (s *Sender) collect(req transport.Request, b *openBatch, body []byte) trans
 	} else if len(picked) == 0 {
 		return transport.Response{Body: []byte{}}
 	}
-	w := wire.NewItemWriter()
+	var records []listed
+	size := 0
 	for i, rec := range b.records[:min(len(b.records), 8*len(picked))] {
-		if !picked.has(i) {
-			continue
-		} else if w.Size() > 0 && w.Size()+b.lots[rec.lot].size(rec.Record) > pullBytes {
+		if picked.has(i) {
+			records, size = append(records, rec), size+b.size(rec)
+		}
+	}
+	var buffer []byte
+	if len(records) == 0 || b.size(records[0]) <= pullBytes { // nothing is read for a peer that will be told "busy", and will ask again
+		if buffer = req.Claim(min(size, pullBytes), b.class); buffer == nil {
+			return transport.Response{NoRoom: true}
+		}
+	}
+	w := s.write(b, records)
+	if b.credit.Add(-int64(w.Size())); buffer == nil {
+		return transport.Response{Body: []byte{}, Rest: b.long.hold(w.Bytes()), Class: b.class}
+	}
+	return transport.Response{Body: w.Append(buffer), Class: b.class}
+}
+
+// scratches has memory that spooled records are read into.
+var scratches = sync.Pool{New: func() any { return new(make([]byte, pullBytes)) }}
+
+// write returns a reply with the first of some records, and as many more as fit.
+func (s *Sender) write(b *openBatch, records []listed) *wire.ItemWriter {
+	w, scratch := wire.NewItemWriter(), scratches.Get().(*[]byte)
+	defer scratches.Put(scratch)
+	for _, rec := range records {
+		if w.Size() > 0 && w.Size()+b.size(rec) > pullBytes {
 			break
 		}
-		whole, err := b.load(rec)
+		whole, err := b.load(rec, *scratch)
 		if err != nil {
 			break
 		}
 		w.Add(whole, s.stub(whole))
 		b.serve(1)
 	}
-	if w.Size() > pullBytes {
-		b.credit.Add(-int64(w.Size()))
-		return transport.Response{Body: []byte{}, Rest: b.long.hold(w.Bytes()), Class: b.class}
-	}
-	return transport.Response{Body: w.Append(b.claim(req, w.Size())), Class: b.class}
+	return w
 }
 
-// claim returns the memory for a reply, and charges the batch for it. If there is none, the peer
-// will be told "busy" and ask again, which must not use its servings up.
-func (b *openBatch) claim(req transport.Request, size int) []byte {
-	buffer := req.Claim(size, b.class)
-	if buffer != nil {
-		b.credit.Add(-int64(size))
-	}
-	return buffer
-}
+func (b *openBatch) size(rec listed) int { return b.lots[rec.lot].size(rec.Record) }
 
 func (b *openBatch) serve(records int) {
 	if b.served.Add(int64(records)) >= int64(len(b.records)) {
@@ -354,9 +368,9 @@ func (b *openBatch) serve(records int) {
 	}
 }
 
-func (b *openBatch) load(rec listed) (*item.Record, error) {
+func (b *openBatch) load(rec listed, scratch []byte) (*item.Record, error) {
 	if spooled := b.lots[rec.lot].Spooled; spooled != nil {
-		return spooled.Load()
+		return spooled.Load(scratch)
 	}
 	return rec.Record, nil
 }
@@ -376,7 +390,7 @@ func (b *openBatch) blobs(cached fetch.BlobSource) fetch.BlobSource {
 			} else if len(unread) == 0 {
 				return item.PackedBlob{}, errWithheld
 			}
-			rec, err := b.load(unread[0])
+			rec, err := b.load(unread[0], nil)
 			if err != nil {
 				return item.PackedBlob{}, err
 			}
