@@ -79,7 +79,7 @@ func TestALotThatItsBuilderCannotCountGetsASixthCopyBeforeAnyOther(t *testing.T)
 	for pl.yields = true; pl.unstored[backfill] > 0; {
 		pl.round(unseen)
 	}
-	l, sharding := lots[len(lots)-1], item.Sharding(4)
+	l, sharding := lots[slices.IndexFunc(lots, func(l *lot) bool { return l.holders() == item.Quorum })], item.Sharding(4)
 	parcel, wanted := &delivery{shares: []share{{lot: l, keys: []item.Key{l.records[0].Key}}}}, []item.Shard{sharding.Of(l.records[0].Key)}
 	parcel.unreported()
 	parcel.hasten(pl, sharding, wanted)
