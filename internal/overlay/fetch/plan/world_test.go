@@ -69,6 +69,9 @@ type world struct {
 	unsure time.Duration
 	// breaks is the share of replies that stop part of the way.
 	breaks float64
+	// pusher, if not nil, is said to be sending. failedWithin is the shortlist's.
+	pusher       *node
+	failedWithin time.Duration
 
 	planner *plan.Planner
 	now     time.Time
@@ -130,7 +133,7 @@ func (w *world) fetch() (got bool, took time.Duration) {
 	goal := plan.Goal{Point: w.point, Sizes: sizes(), Exists: w.exists, Guides: func() []plan.Peer { return known(w.guides) }, Region: func() plan.Region { return plan.Region{} }}
 	goal.Latest = func() []plan.Peer { return known(w.keepers[:1]) }
 	if w.restarting == 0 {
-		goal.Shortlist, goal.Region = plan.Shortlist{Peers: known(w.shortlist), Width: 3}, func() plan.Region {
+		goal.Shortlist, goal.Region = plan.Shortlist{Peers: known(w.shortlist), Width: 3, FailedWithin: w.failedWithin}, func() plan.Region {
 			own := region()
 			for i := range own.Members {
 				own.Members[i].Vouched = w.fresh
@@ -139,6 +142,9 @@ func (w *world) fetch() (got bool, took time.Duration) {
 		}
 	}
 	w.now, w.planner = epoch, plan.New(goal, w.random.Uint64())
+	if w.pusher != nil {
+		w.planner.Pushed(w.pusher.ID, w.pusher.rtt/8)
+	}
 	entered := false
 	for w.Next() < partCount && w.now.Sub(epoch) < deadline {
 		for id, flow := range w.open {
