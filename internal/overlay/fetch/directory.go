@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -126,9 +127,12 @@ func (d *directory) beforeFetch(ctx context.Context) {
 	if d.failed || !stale(slices.MinFunc(d.copied[:], time.Time.Compare)) {
 		return
 	}
-	guides := d.f.experience.guides()
-	for i, started := 0, 0; i < sliceCount && started < alongside && len(guides) > 1; i++ {
-		if stale(d.copied[i]) && d.claim(i) {
+	// The oldest go first, or a client that is seldom run would renew the same few for good.
+	order := rand.Perm(sliceCount)
+	slices.SortStableFunc(order, func(a, b int) int { return d.copied[a].Compare(d.copied[b]) })
+	guides, started := d.f.experience.guides(), 0
+	for _, i := range order {
+		if started < alongside && len(guides) > 1 && stale(d.copied[i]) && d.claim(i) {
 			d.copy(i, 0, byPosition(guides, routing.ClientSources))
 			if started++; !d.copied[i].IsZero() {
 				break

@@ -148,6 +148,22 @@ func TestAClientThatGoesOnTracesInThreeLegs(t *testing.T) {
 	})
 }
 
+func TestAClientThatIsSeldomRunComesToKnowEveryPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, delayed(oneWay), 200, listItem(0, 4000, someBlobs(30)...))
+		w.place(0, w.ranked(0)[:8])
+		c := w.tracer()
+		for range 20 {
+			w.mustGet(c.client, 0, 0)
+			c.restart()
+			time.Sleep(30 * time.Minute)
+		}
+		if known := c.Table().Len(); known < len(w.peers)*9/10 {
+			t.Errorf("it knows %d of %d", known, len(w.peers))
+		}
+	})
+}
+
 // Without the challenge it would take six: for the locator, for a token, and for the bundle.
 func TestAClientThatNoHolderKnowsTracesInFiveLegs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

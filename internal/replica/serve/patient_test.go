@@ -53,6 +53,14 @@ func TestAPatientHostIsServedOnAFullLine(t *testing.T) {
 		}
 		patient := transport.New(n.Socket(), transport.Config{})
 		defer patient.Close()
+		for range 5 {
+			q := wire.Read{Key: item.BundleKey(1), Known: n.Chain.Size(), To: item.MaxParts}
+			e := transport.New(n.Socket(), transport.Config{})
+			reply, err := e.Do(ctx, holder, transport.Ask{Body: q.Encode(), Class: transport.Urgent, Expect: size})
+			if e.Close(); err != nil || len(reply.Body) < size/2 {
+				t.Errorf("a read that will wait got %d bytes: %v", len(reply.Body), err)
+			}
+		}
 		for range 3 {
 			for tries := 1; ; tries++ {
 				if err := spot.Check(ctx, patient, holder); err == nil {
