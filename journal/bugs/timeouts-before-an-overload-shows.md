@@ -16,4 +16,5 @@ A liar gains only if most of its auditor's peers answer late within 2 minutes of
 
 **Tests.** That one, unchanged, and `TestOnlyTimeoutsAtAnOverloadsStartAreTakenBack`.
 
-**Left.** In one run of these 448, the test's last step found a locator with no copy after 45 s. Killing all but one holder of a bundle had probably killed every holder of that locator's shard too. It was not traced.
+**The test's own fault.** In one run of these 448, the test's last step found a locator with no copy after 45 s. Killing all but one holder of a bundle can kill every holder of another shard: in two runs that was so for one choice of survivor in 11.
+The test now spares a holder for which it is not. The failing run itself was not repeated, and 24 more passed.

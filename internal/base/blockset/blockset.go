@@ -123,11 +123,8 @@ func (s Set) Overlaps(o Set) bool {
 }
 
 // Union returns the numbers that are in either set.
-func (s Set) Union(o Set) Set { return s.UnionInto(nil, o) }
-
-// UnionInto is [Set.Union] in the memory of a third set, which it overwrites.
-func (s Set) UnionInto(room, o Set) Set {
-	both := slices.Grow(room[:0], len(s)+len(o))
+func (s Set) Union(o Set) Set {
+	both := slices.Grow(Set(nil), len(s)+len(o))
 	for len(s)+len(o) > 0 {
 		if len(s) == 0 || len(o) > 0 && o[0].From < s[0].From {
 			s, o = o, s
@@ -160,16 +157,6 @@ func (s Set) Within(r Range) (part Set) {
 		part = part.extend(Range{max(run.From, r.From), min(run.To, r.To)})
 	}
 	return part
-}
-
-// Coarsen returns a superset of at most so many ranges, 1 or more, by filling the shortest gaps.
-func (s Set) Coarsen(limit int) Set {
-	if len(s) <= limit {
-		return slices.Clone(s)
-	}
-	gaps := Set{s.Span()}.Minus(s)
-	slices.SortStableFunc(gaps, func(a, b Range) int { return cmp.Compare(a.Len(), b.Len()) })
-	return Set{s.Span()}.Minus(Of(gaps[len(s)-limit:]...))
 }
 
 // Values yields the numbers in order.

@@ -55,15 +55,6 @@ func TestSetsAgreeWithBitmaps(t *testing.T) {
 	}
 }
 
-func TestCoarsenFillsTheShortestGaps(t *testing.T) {
-	s := Of(One(1), One(3), Through(10, 12), One(15), One(40))
-	for limit, want := range map[int]string{5: "1, 3, 10-12, 15, 40", 4: "1-3, 10-12, 15, 40", 2: "1-15, 40", 1: "1-40"} {
-		if got := s.Coarsen(limit).String(); got != want {
-			t.Errorf("Coarsen(%d) = %s, want %s", limit, got, want)
-		}
-	}
-}
-
 func TestRangesOutOfFormAreNotValid(t *testing.T) {
 	for _, s := range []Set{{{1, 1}}, {{2, 1}}, {{1, 3}, {3, 4}}, {{5, 6}, {1, 2}}, {{1, 5}, {2, 3}}} {
 		if s.Valid() {

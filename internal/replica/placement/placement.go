@@ -29,8 +29,8 @@ const (
 // Of too many, the farthest are taken, which are honest if a crowd is packed around the point.
 const MaxInRadius = 3 * item.Copies
 
-// BridgeWait is how long a bridge waits for a busy peer before it turns to others, and so how long repair
-// leaves a gap to it. Shorter waits passed over hosts that were merely slow: see journal/write-path.md.
+// BridgeWait is how long a bridge waits for a busy peer before it turns to others.
+// Shorter waits passed over hosts that were merely slow: see journal/write-path.md.
 const BridgeWait = 3 * time.Minute
 
 // TipDepth is how many of the newest blocks a bridge offers to the whole core, ahead of the backfill: a few

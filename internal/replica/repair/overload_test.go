@@ -82,7 +82,21 @@ func TestAnOverloadIsTakenForNoDeathOrPartition(t *testing.T) {
 
 		// A last copy is then rescued as fast as ever.
 		n.Sim.SetModel(netsim.WAN{Seed: o.Seed})
-		n.KillHolders(item.BundleKey(7), n.Sweep()[item.BundleKey(7)][0])
+		n.KillHolders(item.BundleKey(7), safeSurvivor(t, n, item.BundleKey(7)))
 		n.AwaitCopies(item.Quorum, 45*time.Second)
 	})
+}
+
+// safeSurvivor returns the first holder of an item without whose fellows every item still has a copy.
+func safeSurvivor(t *testing.T, n *peertest.Network, key item.Key) *peertest.Node {
+	t.Helper()
+	holders := n.Sweep()
+	for _, survivor := range holders[key] {
+		lives := func(node *peertest.Node) bool { return node == survivor || !slices.Contains(holders[key], node) }
+		if !slices.ContainsFunc(n.Keys(), func(k item.Key) bool { return !slices.ContainsFunc(holders[k], lives) }) {
+			return survivor
+		}
+	}
+	t.Fatal("set-up: whichever holder is spared, the deaths destroy another shard")
+	return nil
 }

@@ -3,6 +3,8 @@ package planner
 import (
 	"testing"
 	"time"
+
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
 // lose has some hosts fall silent in a load.
@@ -26,7 +28,8 @@ func TestWhatIsLeftToABridge(t *testing.T) {
 		"one that had passed does": {func(c scene) { c.lose(0, 0); fail(c.t); c.t.failedAt = c.now }, false},
 		"a peer has joined":        {func(c scene) { c.lose(0, 0); c.s.near.joinedAt = c.now }, false},
 		"this peer is just back":   {func(c scene) { c.lose(0, 0); c.absentUntil = c.ago(time.Minute) }, false},
-		"it is retiring":           {func(c scene) { c.lose(0, 0); c.local.Retiring = true }, false},
+		"it needs the room, and a proof has failed": {func(c scene) { c.lose(0, 0); c.s.state, c.s.unproved, c.local.Free = custody.Counted, 1, 0 }, false},
+		"it is retiring": {func(c scene) { c.lose(0, 0); c.local.Retiring = true }, false},
 	}.check(t, func(c scene) bool { return c.s.leftToBridge })
 }
 
