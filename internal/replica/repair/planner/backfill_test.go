@@ -29,7 +29,9 @@ func TestWhatIsLeftToABridge(t *testing.T) {
 		"a peer has joined":        {func(c scene) { c.lose(0, 0); c.s.near.joinedAt = c.now }, false},
 		"this peer is just back":   {func(c scene) { c.lose(0, 0); c.absentUntil = c.ago(time.Minute) }, false},
 		"it needs the room, and a proof has failed": {func(c scene) { c.lose(0, 0); c.s.state, c.s.unproved, c.local.Free = custody.Counted, 1, 0 }, false},
-		"it is retiring": {func(c scene) { c.lose(0, 0); c.local.Retiring = true }, false},
+		"all fail their first audits":               {func(c scene) { c.lose(0, 0); c.weigh(c.s); c.others(fail) }, false},
+		"all stop giving summaries":                 {func(c scene) { c.lose(0, 0); c.weigh(c.s); c.others(func(t *candidate) { t.claim = nil }) }, false},
+		"it is retiring":                            {func(c scene) { c.lose(0, 0); c.local.Retiring = true }, false},
 	}.check(t, func(c scene) bool { return c.s.leftToBridge })
 }
 
