@@ -7,6 +7,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 
 | entry | decision | replaced |
 | --- | --- | --- |
+| [failed-pushes](failed-pushes.md) | A standby is read as soon as a push is late, and mirrors rank by their risk | |
 | [certificates](certificates.md) | A notary vouches for a client's address, so every warm trace takes three legs. A challenge is the fallback | |
 | [hot-items](hot-items.md) | Caches are asked, and named once they have the item. A locator's holder names its block's | |
 | [dead-tables](dead-tables.md) | A silent line is tested on peers that are known to answer, and guides cannot outvote a fresh table | |

@@ -1,0 +1,36 @@
+# Holders that were only late turned every client away
+
+**Found by** [a tenth of the full test](../the-new-load-on-many-machines.md#refusals-after-the-partition), which refused 59 stored transactions in the 35 s after a partition had healed.
+
+**How it showed.** Most of those requests had made about 620 calls to 150 peers, and their own machines were only about 30 ms late. Sorted by key, the refused bundles lay in 4 of the 128 neighbourhoods of the key space,
+where other clients' requests were slow at the same time. In the worst two, over half of the honest holders had been cut off. So all the holders of a shard were busy with its repair at once.
+
+A simulation of the same cut refused nothing, since computing takes no time there. 64 real peers on one core, with 40% cut off for 30 s, refused 100 requests of 1,755 in the same way. Each call of those was then logged.
+
+**Cause.** A peer said "busy" to any client whose request had waited 250 ms, even when no other client was waiting, and to any read once its link had 0.4 s of queue. Both rules assume that another holder is sooner, but a shard's holders share its repair.
+The client asked them again and again, and meanwhile asked each of the 128 peers beyond the region four times. The large run kept no log of calls, so there the cause is inferred from the likeness.
+
+**Fix.**
+
+- The wait for a processor counts only while clients' requests come at over 100 a second.
+- A read that has been told "busy" goes again in a lower class, where it waits behind other clients and is not turned away. A client that takes the whole network for overloaded does not do so.
+- The peers beyond the region are asked once, and only after the owners have had 2 s.
+
+Repair was changed at the same time, to copy little for a short partition.
+
+| 64 real peers on one core, one run each | blocks | refused in all | outside the partition |
+| --- | --- | --- | --- |
+| before | 2,400 | 100 | 5.0% |
+| the first fix, and the peers beyond asked once | 2,400 | 147 | 11.4% |
+| repair's change, and no fix | 1,200 | 38 | 1 |
+| and the first two fixes, with a full link still refusing | 1,200 | 35 | 0 |
+
+The first fix alone made this rig worse: 8 refusals in place of 34 from the fifth second of the cut to the 25th, and many more later. My guess is that peers then served the disguised audits which they had been shedding.
+So most of the gain is repair's. The next tenth had all of it, and refused nothing outside its partition.
+
+**Wrong guesses.** I looked for state that clients had kept from the partition, and found none that mattered: their other requests were quick. Then I blamed peers that were rebuilding locators, but those read blocks all over the key space.
+
+**Cost.** Under 100 requests a second, a starved peer sheds nothing until a request is 2 s old. Up to half of the busy holders may send the same parts.
+
+**Tests.** `TestHoldersThatAreAllLateStillServe` and `TestPeersBeyondTheRegionAreAskedOnce` in `internal/overlay/fetch`, `TestAReadWaitsItsTurnWhereEveryHolderIsBusy` in its `plan`,
+`TestAPeerThatHasStalledTurnsAwayOnlyARush` in `internal/overlay/transport`, and `TestAPatientHostIsServedOnAFullLine` in `internal/replica/serve`.
