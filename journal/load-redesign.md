@@ -51,7 +51,7 @@ My first weighings gave 112 to 184 MB, and were wrong: stopped timers still held
 | Teams of four, with a majority | one false deputy would not matter. But each host would serve 80 owners in place of 28, and windows have only 10 s of pause. Not built |
 | **Pairs that own alternate shards** | Kept. The deputy has checked the same peers for its own share, so it costs one short call for each answer |
 
-The price is that a pair which cheats together on few lots, with signers that pass every check, is not found out. With real peers and bridges on cold paths, and a light load, 3 of 4,172 items went past their owner
+The price is that a pair which cheats together on few lots, with signers that pass every check, is not found out; [referees](referees.md) have since closed that. With real peers and bridges on cold paths, and a light load, 3 of 4,172 items went past their owner
 (`-run RealPartners -cold 1`). If a deputy dies, builders place for themselves those of its pair's lots that have a gap; that was run with four partners only.
 
 A builder now keeps a lot until it is settled, and not only stored. So a killed owner loses nothing, and a gap that was excused as lateness is looked at again. Farewells wait for the whole range, or a restarted builder would find its partners gone.

@@ -78,6 +78,15 @@ func (p *Parcel) Want(shards []item.Shard) { p.handover.wanted = shards[:min(len
 // call. Final says that no more will. [ErrBusy] means that the parcel is in hand and not yet stored,
 // and [ErrUnreachable] that it must be wrapped anew. Any other refusal is for good.
 func (p *Parcel) HandOver(ctx context.Context) (receipts []Receipt, final bool, err error) {
+	if receipts, final, err = p.ask(ctx); err == nil && len(receipts) > 0 && !final {
+		// The other keeps receipts until it hears that they have come. For a thousand parcels that is tens of megabytes.
+		more, last, _ := p.ask(ctx) // or the next call tells it
+		receipts, final = append(receipts, more...), last
+	}
+	return receipts, final, err
+}
+
+func (p *Parcel) ask(ctx context.Context) (receipts []Receipt, final bool, err error) {
 	reply, err := p.endpoint.Do(ctx, transport.Contact{Addr: p.to}, transport.Ask{Body: p.handover.encode(), Class: transport.Urgent, Limit: maxReceipts})
 	if err != nil {
 		return nil, false, err

@@ -132,12 +132,13 @@ func (c *Consignment) answer(have int, wanted []item.Shard) transport.Response {
 	case have < c.dropped || have > c.dropped+len(c.receipts):
 		return refuse(ErrUnreachable)
 	}
+	asks := have == c.dropped // or it only says that the last ones have come
 	clear(c.receipts[:have-c.dropped])
 	c.receipts, c.dropped, c.taken = c.receipts[have-c.dropped:], have, true
 	body := append(encodeRefusal(nil), 0)
 	if c.final {
 		body[1] = 1
-	} else if len(c.receipts) == 0 {
+	} else if asks && len(c.receipts) == 0 {
 		select {
 		case c.asked <- wanted:
 		default:
