@@ -36,9 +36,24 @@ A request of its own would have needed again all that a read has: the way for a 
 As a field of a read it gets those from the same planner, which gained only the size of its first window.
 
 I expected to need several holders at once, since a read is nine questions and waits for the slowest. But the planner turns to the next holder after little more than a round trip, and near holders make that short.
-Three at once take a sixth off a balance's p99, and nothing off a call's. They also triple the replays, which are the real cost: a key takes peers about 14 ms of processor time on full-size blocks.
+Three at once take a sixth off a balance's p99, and nothing off a call's. They also triple the replays, which are the real cost: a key takes about five.
+
+That quick turn had a fault, which a simulation cannot show, since it charges nothing for a replay. A call that reads 200 slots asks hundreds of questions at once. They queued at their holders, each seemed late, and each went to five more.
+Now a question is given four times the running mean of holders' delays beyond their round trips. With twelve peers and the client on four cores, through the Go package:
+
+| keys at once | waits longer | s for 200 slots | calls for a question |
+| --- | --- | --- | --- |
+| 96 | no | 2.6, and an earlier run was refused at 10 | about 5.5 |
+| 96 | yes | 1.8 | 4.2 |
+| 32 | no | 1.7 | 3.5 |
+| 32 | yes | 1.4 | 2.8 |
+| 16 | yes | 1.1 | 2.3 |
+
+I chose 48, since on `wan` a key takes a quarter of a second, and fewer would not reach the limit of 1,024 in time. Those peers had no hints, so a question could also begin with all of them. Now it begins with one whose round trip is known.
+On `wan` the three changes made no difference: 125 / 406 for a balance in the first row above, and 361 / 1,013 against 354 / 1,027 for swaps.
 
 **Still poor:** a new client asks the way separately for each question. Its first read takes about 100 calls and 80 KB, with the table that it copies meanwhile.
+On a devnet with a block every 400 ms, 1,295 reads and calls at `latest` took 20 ms at the median, and 1.1 s at the p99. The likely cause is a checkpoint that is ahead of its block, whose holders are asked again only after a second.
 
 ## Dry runs with no rounds
 

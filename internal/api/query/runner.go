@@ -23,7 +23,7 @@ const (
 	// Peers replay several blocks for a key, so a call that reads without end must not get as far as the limit.
 	lookAheadKeys = 256
 	// maxFetching bounds those that are on their way at once, and so what one wrong guess can waste.
-	maxFetching = 96
+	maxFetching = 48
 	// keyBytes is taken from a request's budget while a key is fetched. Of that, a call keeps proofBytes and the size of the code.
 	keyBytes, proofBytes = 32 << 10, 4 << 10
 )

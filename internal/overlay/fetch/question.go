@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/fetch/plan"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -15,6 +17,8 @@ const (
 	questionWidth = 1
 	// questionHave blobs are named in a question, at its first namingAttempts. Later ones name none, in case a short hash is another blob's too.
 	questionHave, namingAttempts = 128, 3
+	// maxLag bounds what one slow answer adds to the mean, and so what holders that dawdle can add to each wait.
+	maxLag = 250 * time.Millisecond
 )
 
 // A Question asks a holder of an item's shard for what an [item.Oracle] works out.
@@ -95,7 +99,7 @@ func (q *Question) have(c *BlobCache) []item.Blob {
 }
 
 // narrow puts last the holders that have answered, and those that attempts under way have likely gone to.
-func (q *Question) narrow(list plan.Shortlist, sure bool) plan.Shortlist {
+func (q *Question) narrow(list plan.Shortlist) plan.Shortlist {
 	var fresh, answered []plan.Peer
 	for _, p := range list.Peers {
 		if p.Banned || slices.ContainsFunc(q.Answered, func(s *Sender) bool { return s.Addr == p.Addr }) {
@@ -105,10 +109,38 @@ func (q *Question) narrow(list plan.Shortlist, sure bool) plan.Shortlist {
 		}
 	}
 	taken := min(q.Attempt-len(q.Answered), len(fresh)/2)
-	if list.Peers = slices.Concat(fresh[taken:], fresh[:taken], answered); sure || q.Attempt > 0 {
+	timed := len(fresh) > 0 && fresh[0].RTT > 0
+	if list.Peers = slices.Concat(fresh[taken:], fresh[:taken], answered); timed || q.Attempt > 0 {
 		list.Width = questionWidth
 	}
 	return list
+}
+
+// lag is a running mean of how much longer than their round trips holders have taken over questions. A piece costs
+// a replay, so a burst of questions queues at all of its holders. To ask others then would only lengthen the queues.
+type lag struct {
+	mu   sync.Mutex
+	mean time.Duration
+	at   time.Time
+}
+
+func (l *lag) add(sample time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Since(l.at) > plan.OverloadLife {
+		l.mean = 0
+	}
+	l.mean, l.at = l.mean+(min(max(sample, 0), maxLag)-l.mean)/16, time.Now()
+}
+
+// allowance returns how much longer than a round trip to wait before another holder is asked.
+func (l *lag) allowance() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Since(l.at) > plan.OverloadLife {
+		return 0
+	}
+	return 4 * l.mean
 }
 
 // takeUnproved takes an answer that needs no history proof.
