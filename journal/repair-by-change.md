@@ -51,6 +51,19 @@ After the true death of over half, a last copy is therefore alone for about 27 s
 
 A plan's pause now grows with what the last one took, polls are answered from the plan's tallies, and work that can wait rests between jobs. A simulated clock shows none of those, and none was timed by itself.
 
+## On 100 machines
+
+One run, at `df4c2f09`, had the rules for loads and partitions, but not yet the fewer polls or the slow patrol. Repair copied at most 1 item a second for each peer until every item had its receipts, against 65 before.
+No request was refused outside the partition. The bridge had changed too.
+
+**After the partition, peers still took half of each core to the end,** and copied 20 items a second. Their mirrors fell from 6.0 to 3.6 and were then refilled, which is the likely cause. Those fills do not rest as other work that can wait does.
+
+## At rest
+
+The patrol of heads was the suspect: it read one every 5 s for good. It now reads one in 90 s, unless the peer has seen a sign of a loss. So a loss of locators that gives no sign is found 18 times later.
+Among 120 simulated peers with a fifth lying, 7 minutes after a load, a peer sends 25 kbit/s, against 56 at `ba63e99`. That is one run each, and includes cheaper copies of tables.
+Counted from 10 s after the load, 120 real peers sent 150 kbit/s against 165, and took 0.69% of a core against 0.73: the wider core is being filled then.
+
 ## A launch
 
 Groups were sized by the chain's length. They now go by the blocks that are stored. These are 12 real peers with the last 12,000 blocks of 4.3 million, in one run.
