@@ -7,10 +7,10 @@ One machine cannot say. A tenth needs 100 cores and 400 GB of disk, and what is 
 100 machines are the fewest that can be compared with the release's run.
 
 **Outcome.** No, to both. The first run stalled. The second reached its sweep with nothing lost or wrong, but loaded in 988 s against the release's 689, and broke the promise on refusals.
-So half was not tried, and nothing is known of the new shuffle at the size that it was made for. [scale.md](../docs/scale.md) has the second run's figures.
+So half was not tried, and nothing is known of the new shuffle at the size that it was made for. [Later runs](quorums-first-on-many-machines.md) are set beside the second.
 Each run was made once, on different machines, whose speeds differ by a factor of two. They took 36 and 58 core-hours.
 
-| | `ba63e99` | [`2c1710a3`](../experiments/scale/results/tenth-stalled) | [`87c62396`](../experiments/scale/results/tenth) |
+| | `ba63e99` | [`2c1710a3`](../experiments/scale/results/tenth-stalled) | [`87c62396`](../experiments/scale/results/tenth-refusing) |
 | --- | --- | --- | --- |
 | thousands of items a peer, about 240, 480 and 690 s after the bridges start | 40, 59, 62 | 34, 49, 57 | 38, 61, 68 |
 | repair begins to copy in bulk | | at 130 s | at 400 s |
