@@ -49,6 +49,8 @@ type Entry struct {
 	Copies   *Copies   `json:"copies,omitempty"`
 	Foreign  *Foreign  `json:"foreign,omitempty"`
 
+	// FalsePiece follows a FalseAnswer that is an invalid proof: a piece that is malformed, or is not of its block's state.
+	FalsePiece *Contact `json:"false_piece,omitempty"`
 	// FalseAnswer is a liar's answer to a question, which a client took and the archive would not have given.
 	FalseAnswer *Contact     `json:"false_answer,omitempty"`
 	IndexCopies *IndexCopies `json:"index_copies,omitempty"`

@@ -31,6 +31,7 @@ type history struct {
 
 	pages        *record.IndexCopies
 	falseAnswers []pair
+	falsePieces  []pair
 	bans         map[pair]bool
 
 	partitions, outages, aftermaths spans
@@ -76,6 +77,8 @@ func (h *history) add(e record.Entry) {
 		h.counts.InvalidDetected += count(e.Invalid.Detected)
 	case e.FalseAnswer != nil:
 		h.falseAnswers = append(h.falseAnswers, pair{e.FalseAnswer.Client, e.FalseAnswer.Peer})
+	case e.FalsePiece != nil:
+		h.falsePieces = append(h.falsePieces, pair{e.FalsePiece.Client, e.FalsePiece.Peer})
 	case e.IndexCopies != nil:
 		h.pages = e.IndexCopies
 	case e.Ban != nil:

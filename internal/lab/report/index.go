@@ -18,6 +18,9 @@ type Index struct {
 	// those whose sender that client dropped, then or later. A denial or a wrong guess proves nothing.
 	FalseAnswers int `json:"false_answers,omitempty"`
 	FalseDropped int `json:"false_answers_dropped,omitempty"`
+	// FalsePieces counts those false answers that are invalid proofs, and PiecesDropped those whose sender was dropped.
+	FalsePieces   int `json:"false_pieces,omitempty"`
+	PiecesDropped int `json:"false_pieces_dropped,omitempty"`
 }
 
 // Errands is the requests of one kind. The times and sizes leave out the warm-up, and each client's first request.
@@ -45,6 +48,9 @@ func (h *history) index(stored outcomes) Index {
 	}
 	for _, p := range h.falseAnswers {
 		x.FalseAnswers, x.FalseDropped = x.FalseAnswers+1, x.FalseDropped+count(h.bans[p])
+	}
+	for _, p := range h.falsePieces {
+		x.FalsePieces, x.PiecesDropped = x.FalsePieces+1, x.PiecesDropped+count(h.bans[p])
 	}
 	return x
 }

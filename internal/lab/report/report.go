@@ -165,6 +165,7 @@ func (r *Report) judge(finished bool) {
 		{r.StoredUnderFive, "blocks counted as stored without receipts from 5 hosts"},
 		{r.ForeignItems, "items on honest peers are not the chain's"},
 		{r.InvalidReceived - r.InvalidDetected, "invalid responses went undetected"},
+		{r.FalsePieces - r.PiecesDropped, "false pieces of a proof went undetected"},
 		{r.AskedAfterBan, "requests went to a peer that the client had dropped"},
 		{r.HonestBanned, "honest peers were dropped as liars"},
 		{r.OverCapacity, "peers stored more than they offered"},

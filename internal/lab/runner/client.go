@@ -30,7 +30,13 @@ type client struct {
 	mu      sync.Mutex // also guards each of its attempts
 	dropped map[netip.AddrPort]bool
 	// undetected has the invalid replies to errands whose senders it has yet to drop. Their fetches overlap, so none's end is the time to judge.
-	undetected []record.Invalid
+	undetected []pending
+}
+
+// A pending reply counts as detected only if its sender is dropped by due. A later ban would be for another lie.
+type pending struct {
+	record.Invalid
+	due time.Time
 }
 
 // An attempt is what the observer has seen of one request, whose context carries it.
@@ -71,7 +77,7 @@ func (c *client) Close() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, invalid := range c.undetected {
-		c.run.history.Add(record.Entry{Invalid: &invalid})
+		c.run.history.Add(record.Entry{Invalid: &invalid.Invalid})
 	}
 	c.undetected = nil
 	return err
@@ -153,7 +159,11 @@ func (c *client) Consumed(ctx context.Context, got fetch.Consumption) {
 	a := attemptOf(ctx)
 	invalid := record.Invalid{Contact: c.contact(got.From), Item: got.Key.String()}
 	if a.errand {
-		c.undetected = append(c.undetected, invalid)
+		due := time.Now() // a check takes no time on a simulated clock
+		if !c.run.world.Simulated() {
+			due = due.Add(c.run.plan.Deadline.Duration())
+		}
+		c.undetected = append(c.undetected, pending{invalid, due})
 	} else if !slices.ContainsFunc(a.invalid, func(i record.Invalid) bool { return i.Peer == got.From.Addr && !i.Detected }) {
 		a.invalid = append(a.invalid, invalid)
 	}
@@ -165,11 +175,12 @@ func (c *client) Banned(ctx context.Context, peer transport.Contact, why error) 
 	defer c.mu.Unlock()
 	c.dropped[peer.Addr] = true
 	c.run.history.Add(record.Entry{Ban: &record.Ban{Contact: c.contact(peer), Why: why.Error()}})
-	c.undetected = slices.DeleteFunc(c.undetected, func(invalid record.Invalid) bool {
-		if invalid.Detected = invalid.Peer == peer.Addr; invalid.Detected {
-			c.run.history.Add(record.Entry{Invalid: &invalid})
+	c.undetected = slices.DeleteFunc(c.undetected, func(p pending) bool {
+		if p.Peer == peer.Addr {
+			p.Detected = !time.Now().After(p.due)
+			c.run.history.Add(record.Entry{Invalid: &p.Invalid})
 		}
-		return invalid.Detected
+		return p.Peer == peer.Addr
 	})
 	a := attemptOf(ctx)
 	for i := range a.invalid {

@@ -8,16 +8,19 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/lab/catalog"
 	"github.com/larchain/tracewell/internal/lab/fleet"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/larchain/chainindex"
 	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/proof/smt"
 )
 
 // indexSource returns nil unless the workload needs an index.
@@ -100,6 +103,33 @@ func (c *client) judgeAnswer(ctx context.Context, got fetch.Consumption) {
 	if err != nil || !bytes.Equal(got.Part.Data, want.Data) || !slices.EqualFunc(got.Part.Blobs, want.Blobs, sameBlob) {
 		c.run.history.Add(record.Entry{FalseAnswer: new(c.contact(got.From))})
 	}
+	if err == nil && isFalsePiece(got.Question, got.Part.Data, want.Data) {
+		c.run.history.Add(record.Entry{FalsePiece: new(c.contact(got.From))})
+	}
+}
+
+// isFalsePiece reports whether an answer is an invalid proof. A denial, which is one byte, is none. Nor is a true piece with a false origin.
+func isFalsePiece(question, got, want []byte) bool {
+	parsed, _ := chainindex.ParseQuestion(question)
+	q, ok := parsed.(chainindex.PieceQuestion)
+	if !ok || len(got) == 1 || len(want) == 1 {
+		return false
+	}
+	top := func(answer []byte) (hash smt.Hash, wellFormed bool) {
+		r := codec.NewReader(answer)
+		status := r.Byte()
+		if q.Whole() {
+			bundle.StoredHeader(r)
+		}
+		piece := smt.ReadPiece(r, q.From)
+		if status != want[0] || r.Finish() != nil {
+			return hash, false
+		}
+		return piece.Top(q.From), true
+	}
+	gotTop, wellFormed := top(got)
+	wantTop, _ := top(want)
+	return !wellFormed || gotTop != wantTop
 }
 
 // An archiveShelf is an [item.Shelf] that has every item.
