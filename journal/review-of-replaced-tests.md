@@ -200,3 +200,64 @@ By a model that wrote none of them. The verdicts are from reading alone.
 
 The two scripts on a peer that counts its own host twice, which had not ended on a starved machine, both pass unchanged at `99f3156b` on ten cores of their own: one run each, of 83 and 202 s.
 The fix for invented names has still run only in simulation.
+
+## A review from `99f3156b` on: repair, the index and state
+
+By a model that wrote none of the changes. It read the diff of every test, checker and test script that existed at that commit. "Ran" marks what it also ran.
+
+### The days that once lost items
+
+`TestDaysThatOnceLostItems` allowed no loss on five seeds. After it failed, it excused a loss within a batch, 22 s, and twice the time of the last holder's line.
+
+**The old test was wrong.** On day 1984 a holder on 100 kbit/s is left alone with four shards, for which its line needs 440 s. It fails after about 425 s, and 30 items are lost.
+But for one batch that it took on before the deaths showed, it sent each item once, to a sound peer, with no pause. No repair could do better. Day 1905 now loses nothing.
+
+**Neither form guards against the fault that the seeds were kept for.** A planted fault draws the days afresh, as any change does:
+
+| planted | items lost on the five days | no loss allowed | judged by the line | `TestASlowLastHolderSendsEachItemOnce`, 9 seeds |
+| --- | --- | --- | --- | --- |
+| nothing | 30 | **fails** | passes | passes |
+| day 1905's fault: the peer that is being served gives way to empty recruits | 0 | passes | passes | 1 fails; 2 of 41 |
+| the line serves pulls of any rank | 0 | passes | passes | 4 fail |
+| an unsound puller may take a long batch | 30 | fails, as with nothing | passes | passes |
+
+So `TestAPeerThatALastCopyIsComingToIsNotDisplaced` now tests that rule directly, and is the only test of the planner's that fails with the fault planted. The slow holder's test gains seed 26. No other test was run on the last plant.
+
+**Twice the line's time was more than the guarantee allows, and is gone.** It was put down to a liar, but hid a fault of the judge: one of the four shards was a mirror at the moment of the deaths, so it had "no copies" and was left out of the line's time.
+The judge now counts such shards, and allows the line's time once. All five days pass.
+
+### Invalid answers to requests for state
+
+The lab counted an invalid reply as detected if its sender was banned at any later time, and a well-framed false piece of a proof broke no promise at all.
+
+- On a simulated clock the ban must now come at the same instant, and on a real one within a request's deadline. In six simulated runs all 145 were detected.
+- A false piece whose sender is never dropped is now a broken promise. With a third of the peers lying about pieces alone, all 145 senders were dropped in two runs. With the audit's blame planted out, 8 of 88 were not, and the report says so.
+- Any ban of that sender counts, even for another lie. And `small/state` meets few false pieces, 2 in four runs, since its liars are mostly banned for something cruder first. `TestNoChangedByteChangesAValueAndEachFalsePieceIsBlamed` is the exact test.
+- A well-framed false row of the index is still only counted.
+
+### Eased
+
+| test | what was lost | now |
+| --- | --- | --- |
+| `TestAGapIsFilledDuringABackfillThoughNobodyDies` | Its replacement waits for a death or the backfill's end, and the guarantee was narrowed to match. Ran: the old form fails on both seeds, with 5 copies after 5 minutes | Restored as an open test, `backfill-gaps` |
+| `TestCallingEveryBlockFreshHidesNoOldItem` | It went with the record of arrivals. One partner that says it is filling now prolongs a load, for as long again as that lasted, and `TestWhenALoadIsOver` expects so | **Looser.** It prolongs the same gap |
+| `staggered_restart_copies.py` | Its replacement has 100 peers back within 30 s. The fault showed with 22 in 38 s, and hardly in 24 | `TestAStaggeredRestartOfAllCopiesNothing` has those numbers, and passes. **Looser:** simulated, with no growing chain, and not shown to fail before the fix |
+| `TestStateDoesNotWaitForANextBlockThatNeverComes` | Only the opposite race was still tested | Restored unchanged, and passes |
+| `TestStateLeavesTheLineToANextBlockThatIsComing` | Its function is gone. No replacement counts the fetches of a read | **Looser** |
+| the lab's `packet_late_p99_ms` | A late read no longer counts while the packet's modelled delay is still running | Right, since the packet is then delivered on time. But its lateness and latencies on busy machines cannot be compared with those of earlier labs |
+
+### As strict
+
+| change | why |
+| --- | --- |
+| the receipts of the `faults` drill | The parser learns the lengths of two new kinds of key. Each bundle and locator needs the signers that it did. Neither this drill nor the next asks for five signers of a page or a tile |
+| the `signers` drill | Its pattern matches the files that it did before pages existed |
+| the overload tests of transport and fetch, and membership's | Only additions |
+| the bridge's model | Its partners call more peers lagging, and answer referrals. Ran: `TestABridgesWorkDoesNotGrowWithTheNetwork` passes with the old opinions too |
+| three late rescues and `TestAPartitionOfHalfAMinuteCopiesNothing`, no longer open | Moved word for word. Ran: they pass |
+| `TestHeavyShardsNeedLineTimeOnlyForLastCopies`, `TestAnOverloadIsTakenForNoDeathOrPartition` | The same limits. Only a set-up that would destroy a shard outright is avoided |
+| the planner's tables | Locators are counted exactly, and a death or a return ends the wait for a bridge sooner |
+| the checks of `Covered`, `Coarsen` and the other two of arrivals | Their code is gone |
+| state at the gateway, in `surface` and in the clients' tests | The archive's value is required where a refusal was. `unsupported` and an unknown format of evidence are still tested |
+| a byte changed anywhere in a reply | The same offsets and assertions, in another order |
+| the store's fixture, the index's liars, `lighttest` | More kinds of item, and the same lies and one more |

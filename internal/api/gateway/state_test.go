@@ -157,3 +157,17 @@ func TestAWitnessDoesNotWaitForAnIndexThatNeverComes(t *testing.T) {
 		}
 	})
 }
+
+func TestStateDoesNotWaitForANextBlockThatNeverComes(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		newest, err := p.Archive.Newest(t.Context())
+		must(t, err)
+		for block, within := range map[uint64]time.Duration{newest: time.Second, 5: 4 * time.Second} {
+			h := gateway.New(gateway.Config{Backend: query.Cached(hangingBackend{p.Archive, block + 1})})
+			call, start := fmt.Sprintf(p.reads(t, block)[0], block), time.Now()
+			if got, want := ask(t, h, call), ask(t, p.Archive.Handler(), call); got.Error != nil || got.String() != want.String() || time.Since(start) > within {
+				t.Errorf("%s: got %v after %v, want %v", call, got, time.Since(start), want)
+			}
+		}
+	})
+}

@@ -52,12 +52,15 @@ func (w *world) await(t *testing.T, copies int, limit time.Duration) {
 }
 
 // lineTime returns how long the slowest holder needs to send, once, the shards that it is left the only holder of.
-func (w *world) lineTime() (longest time.Duration) {
+func (w *world) lineTime() time.Duration { return w.lineTimeFor(1) }
+
+// lineTimeFor covers the shards with any of some counts of copies. One that is left only on a mirror has none.
+func (w *world) lineTimeFor(copies ...int) (longest time.Duration) {
 	w.check()
 	for _, n := range w.nodes {
 		var lone int64
 		for _, shard := range n.stored() {
-			if n.counts(shard) && w.shards[shard].copies == 1 {
+			if n.counts(shard) && slices.Contains(copies, w.shards[shard].copies) {
 				lone += w.bytes(n.has(shard))
 			}
 		}
@@ -67,9 +70,9 @@ func (w *world) lineTime() (longest time.Duration) {
 }
 
 // secondCopyTime returns how long last copies may wait for a second, on the slowest line.
-func (w *world) secondCopyTime() time.Duration {
+func secondCopyTime(lineTime time.Duration) time.Duration {
 	const underWay = holdings.PullSize / slowSpeed * time.Second // a batch that the holder took on before the deaths showed
-	return underWay + w.lineTime() + rescueTime/2
+	return underWay + lineTime + rescueTime/2
 }
 
 // sharedLineTime returns how long the busiest holders need to send every scarce shard once, if they share each by their speeds.
@@ -415,8 +418,8 @@ func TestASlowLastHolderSendsEachItemOnce(t *testing.T) {
 		}
 		survivor.speed = slowSpeed
 		w.excuseAll(survivor.slowLineTime())
-		w.await(t, 2, w.secondCopyTime())
-	}, 64)
+		w.await(t, 2, secondCopyTime(w.lineTime()))
+	}, 26, 64)
 }
 
 // Squatters hold other shards soundly, and always seem to be copying something.

@@ -159,7 +159,7 @@ func (w *world) check() {
 	}
 	w.touched = w.touched[:0]
 	for _, r := range stranded {
-		r.rescueDue = w.now + w.secondCopyTime() + w.lineTime() // a liar may be sent them first
+		r.rescueDue = w.now + secondCopyTime(w.lineTimeFor(0, 1))
 	}
 }
 
