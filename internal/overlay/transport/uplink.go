@@ -134,8 +134,11 @@ const (
 )
 
 // repeated counts a piece that a caller has pulled again, for the nth time in its transfer.
-func (u *uplink) repeated(caller netip.Addr, n int) {
-	u.tally.repeats++
+// One that was sent before the last cut still shows that its caller has met congestion.
+func (u *uplink) repeated(caller netip.Addr, n int, sent time.Time) {
+	if sent.After(u.cutAt) {
+		u.tally.repeats++
+	}
 	if n == heavyLoss && caller != u.losers[0] {
 		u.losers = [2]netip.Addr{caller, u.losers[0]}
 	}
