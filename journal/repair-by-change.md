@@ -89,5 +89,6 @@ The rest of the bulk is mirrors, the rebuild of locators, the count of hosts, st
 ## Days that lose items
 
 `TestDaysThatOnceLostItems` failed on seed 1905, and after the next change on 1984. Any change to the planner draws the days afresh.
-In the first, a last holder on 100 kbit/s sent without pause, and died after 98 s. In the second, one with three shards sent batches for 7 minutes, and then failed too.
-Over 80 seeds such a holder's rescue takes 0.84 of its limit, against 0.86 before. So the test now excuses a loss that came before the line could have sent everything twice, once to a liar.
+In the first, a last holder on 100 kbit/s sent without pause, and died after 98 s. In the second, one with four shards, one of them a mirror, sent batches for 7 minutes, and then failed too.
+Over 80 seeds such a holder's rescue takes 0.84 of its limit, against 0.86 before. So the test now excuses a loss that came before the line could have sent everything once.
+I first allowed twice that, guessing that a liar had been sent some. A model that reviewed the change found no liar: my count had left out the mirror.
