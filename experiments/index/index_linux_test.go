@@ -194,7 +194,8 @@ func (w *world) times() {
 	}
 	network, replayed := &indexsim.Network{Chain: w.Chain}, make([]bundle.Block, 500)
 	for i := range replayed {
-		replayed[i] = must(network.Block(context.Background(), w.random.Uint64N(w.Size()), larchain.MaxTransactions))
+		block, _, err := network.Block(context.Background(), w.random.Uint64N(w.Size()), larchain.MaxTransactions)
+		replayed[i] = must(block, err)
 	}
 	for _, v := range []bundle.Verifier{{NoTraces: true}, {}} {
 		timed(fmt.Sprintf("verifying a bundle, NoTraces %v", v.NoTraces), len(replayed), func(i int) {
