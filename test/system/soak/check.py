@@ -1,0 +1,161 @@
+"""Checks a soak's record against the promises: check.py FOLDER. It exits with 1 if any is broken."""
+import json, math, re, sys
+from collections import Counter, defaultdict
+from pathlib import Path
+
+REASONS = ("too_recent", "unavailable", "invalid_proof", "too_large")  # Nothing that the soak asks for can be `not_found`.
+DEADLINES = {"gateway": 8.5, "js": 8, "go": 10.5, "cli": 11, "verify": 11}  # each with some time for the driver
+PEAK_BYTES = {"peer": 60e6, "notary": 60e6, "gateway": 512e6}
+REFUSED_SHARE = 0.001  # of requests for what is stored
+HEALING_SECONDS = 10
+
+
+def role(who):
+    return who.rstrip("0123456789")
+
+
+def kind(request):
+    return "read" if request["method"].startswith("eth_get") else "trace" if re.match("debug_trace(Block|Transaction)", request["method"]) else "call"
+
+
+def compared(request):
+    """The field that must be the archive's. JavaScript keeps no bytes, and Go's failed estimate has only a message."""
+    if role(request["who"]) == "go" and request["method"] == "eth_estimateGas" and "why" in request:
+        return "why"
+    return "value" if role(request["who"]) == "js" else "bytes"
+
+
+def spread(values):
+    values = sorted(values)
+    return "n %d, p50 %.3f s, p99 %.3f s, most %.2f s" % (len(values), values[len(values) // 2], values[len(values) * 99 // 100], values[-1])
+
+
+class Check:
+    def __init__(self, events, receipts, logs):
+        self.events, self.broken, self.counts = defaultdict(list), defaultdict(list), defaultdict(Counter)
+        self.outages, self.stored, self.indexed = defaultdict(list), {}, {}
+        for e in events:
+            self.take(e)
+        self.final = {e["block"]: e for e in self.events["final"]}
+        self.readable, latest = {}, 0  # State needs every table and bundle up to its block.
+        for n in range(max(self.final) + 1):
+            self.readable[n] = latest = max(latest, self.indexed.get(n, math.inf), self.stored.get(n, math.inf) if n else 0)
+        self.phases = {e["name"]: e["t"] for e in self.events["phase"]}
+        self.answers()
+        self.refusals()
+        self.blocks(receipts)
+        self.bans()
+        self.processes(logs)
+
+    def take(self, e):
+        self.events[e["event"]].append(e)
+        outages = self.outages[e.get("who", "network")]
+        if e["event"] in ("down", "partition"):
+            outages.append([e["t"], math.inf])
+        elif e["event"] in ("up", "healed") and outages:
+            outages[-1][1] = e["t"]
+        elif e["event"] in ("stored", "indexed"):
+            getattr(self, e["event"]).update(dict.fromkeys(e["blocks"], e["t"]))
+
+    def hit(self, who, request, after=0):
+        return any(began <= request["t"] and request["began"] <= ended + after for began, ended in self.outages[who])
+
+    def answers(self):
+        truths = {e["question"]: e for e in self.events["truth"]}
+        for q in self.events["request"]:
+            if q["out"] != "ok":
+                continue
+            truth, field = truths.get(q["question"]), compared(q)
+            if not truth:
+                self.broken["every answer is compared"].append(q)
+            elif truth.get(field) != q[field]:
+                self.broken["an answer is the archive's"].append((q, truth))
+            else:
+                self.counts["right answers"].update(["all", kind(q), role(q["who"])])
+
+    def refusals(self):
+        times, refused = defaultdict(list), []
+        for q in self.events["request"]:
+            took, due = q["t"] - q["began"], (self.stored if kind(q) == "trace" else self.readable).get(q["block"], math.inf) < q["began"]
+            if self.hit(q["who"], q):
+                self.counts["requests during a fault of the client itself"][q["out"]] += 1
+                continue
+            if took > DEADLINES[role(q["who"])]:
+                self.broken["replies come in time"].append(q)
+            if q["out"] == "ok":
+                times[kind(q)].append(took)
+            elif q["out"] not in REASONS:
+                self.broken["refusals are explicit and true"].append(q)
+            elif not due:
+                self.counts["refused before it was confirmed"][q["out"]] += 1
+            elif self.hit("network", q, HEALING_SECONDS):
+                self.counts["refused in a partition"][f"{q['who']} {q['out']}"] += 1
+            else:
+                self.counts["refused though confirmed"][f"{role(q['who'])} {kind(q)} {q['out']}"] += 1
+                refused.append(q)
+        self.refused = refused
+        if len(refused) > REFUSED_SHARE * sum(map(len, times.values())):
+            self.broken["at most 0.1% of what is stored is refused"] = refused
+        self.counts["times"] = {name: spread(values) for name, values in times.items()}
+
+    def blocks(self, receipts):
+        signers = defaultdict(set)
+        for line in receipts:
+            item, key, addr = line.split("\t")
+            signers[item].add((key, addr.rsplit(".", 1)[0]))
+        for n in self.stored.keys() & self.final.keys():
+            for item in [f"bundle {n}"] + ["locator " + h for h in [self.final[n]["hash"], *self.final[n]["txs"]]]:
+                self.counts["blocks"]["items whose receipts were counted"] += 1
+                if min(len({signer[i] for signer in signers[item]}) for i in (0, 1)) < 5:
+                    self.broken["stored means five receipts"].append(item)
+        walk = [q for q in self.events["request"] if q["who"] == "gateway3"]
+        self.broken["no confirmed block is lost"] = [q for q in walk if q["out"] != "ok"] + sorted(self.stored.keys() - {q["block"] for q in walk})
+        self.broken["new blocks arrive"] = [n for n, e in self.final.items() if self.readable[n] == math.inf and e["t"] < self.phases.get("calm", 0)]
+        self.counts["blocks"].update(stored=len(self.stored), indexed=len(self.indexed), walked=len(walk))
+        new = [(n, e["t"]) for n, e in self.final.items() if e["t"] > self.phases["faults"] and self.readable[n] < math.inf]
+        self.counts["from final"] = {name: spread(when[n] - t for n, t in new) for name, when in (("to stored", self.stored), ("to indexed", self.readable))}
+
+    def bans(self):
+        kinds = {e[name]: e["kind"] for e in self.events["up"] if e["id"] for name in ("id", "ip")}
+        for who, banned in {(e["who"], banned) for e in self.events["bans"] for banned in e["ids"] + e["ips"]}:
+            self.counts["banned IDs and addresses"][f"{who} {kinds.get(banned)}"] += 1
+            if kinds.get(banned, "honest") == "honest":
+                self.broken["no honest peer is banned"].append((who, banned))
+        if not self.counts["banned IDs and addresses"]["gateway0 junk"]:
+            self.broken["liars are banned"].append("gateway0 banned none")
+
+    def processes(self, logs):
+        retired = {e["who"] for e in self.events["retiring"]}
+        self.broken["no program ends by itself"] = [e for e in self.events["exited"] if e["code"] or e["who"] not in retired]
+        self.broken["no program panics"] = [name for name, text in logs.items() if re.search(r"panic|fatal error", text)]
+        self.broken["no honest gateway is dropped"] = [name for name, text in logs.items() if "tracewell_gatewayDropped" in text]
+        self.broken["no attester meets a second history"] = [name for name, text in logs.items() if name.startswith("attester") and "refusing" in text]
+        self.broken["the driver ran to its end"] = self.events["driver_error"] + ["no end"] * ("end" not in self.phases)
+        for e in {e["who"]: e for e in sorted(self.events["memory"], key=lambda e: e["peak"]) if e["kind"] == "honest"}.values():
+            self.counts["peak MB"][e["role"]] = max(self.counts["peak MB"][e["role"]], round(e["peak"] / 1e6))
+            if e["peak"] > PEAK_BYTES.get(e["role"], math.inf):
+                self.broken["memory is bounded"].append(e)
+        self.counts["faults"] = Counter(f"{e['role']} {e['fault']}" for e in self.events["down"]) + Counter({k: len(self.events[k]) for k in ("reorg", "partition")})
+
+
+def load(folder):
+    folder = Path(folder)
+    return ([json.loads(line) for line in (folder / "record.jsonl").read_text().splitlines()], (folder / "receipts.tsv").read_text().splitlines(),
+            {log.name: log.read_text(errors="replace") for log in folder.glob("*.log")})
+
+
+def main(folder):
+    check = Check(*load(folder))
+    print(len(check.events["request"]), "requests; phases began at", check.phases)
+    for name, counts in check.counts.items():
+        print(name + ":", dict(sorted(counts.items())))
+    for e in check.events["shrunk"] + check.events["retired"] + check.events["copies"] + check.refused[:20]:
+        print(json.dumps({k: v for k, v in e.items() if k != "question"})[:1200])
+    for promise, cases in check.broken.items():
+        if cases:
+            print(f"BROKEN {len(cases)} times: {promise}", *(json.dumps(case)[:1500] for case in cases[::math.ceil(len(cases) / 4)]), sep="\n    ")
+    return int(any(check.broken.values()))
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1]))

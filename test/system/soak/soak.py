@@ -1,0 +1,136 @@
+"""Records uneven load amid faults: soak.py FOLDER SECONDS SEED. The script `run` starts it in namespaces of its own."""
+import collections, contextlib, json, os, random, shutil, sys, threading, time
+from concurrent.futures import ThreadPoolExecutor
+
+from clients import Clients, Request
+from faults import Faults
+from network import BROKEN, Network, now, wait
+
+BLOCKS, PEERS = 600, 32
+LIARS = {5: "junk", 9: "junk", 13: "stall", 17: "deny", 21: "misroute", 25: "forget", 29: "sly"}
+WAVES, WAVE_SECONDS, CALM_SECONDS = 3, 50, 45
+
+net, seconds = Network(os.path.abspath(sys.argv[1]), int(sys.argv[3])), int(sys.argv[2])
+r, over = random.Random(net.seed), threading.Event()
+clients, faults = Clients(net), Faults(net, r)
+confirmed = {"stored": set(), "indexed": set()}
+
+
+def phase(name):
+    print(now(), name, flush=True)
+    net.note("phase", name=name)
+
+
+def every(gap, f):
+    while not over.wait(gap):
+        with contextlib.suppress(*BROKEN):
+            f()
+
+
+def at_rate(rate, f, own):
+    while not over.wait(own.expovariate(rate)):
+        f(own)
+
+
+def read_progress():
+    for bridge in net.of("bridge"):
+        with contextlib.suppress(FileNotFoundError), open(bridge.dir + "/progress.json") as file:
+            progress = json.load(file)
+            for state, known in confirmed.items():
+                if new := {n for first, last in progress.get(state) or [] for n in range(first, last + 1)} - known:
+                    known |= new
+                    net.note(state, blocks=sorted(new))
+
+
+def sample():
+    for p in list(net.processes):
+        child = p.child
+        if child and child.poll() is not None and p.child is child:
+            net.note("exited", who=p.name, code=child.returncode)
+            p.child = None
+        elif child:
+            with contextlib.suppress(*BROKEN), open(f"/proc/{child.pid}/status") as file:
+                net.note("memory", who=p.name, role=p.role, kind=p.kind, peak=int(dict(line.split(":", 1) for line in file)["VmHWM"].split()[0]) * 1024)
+    for p in net.of("gateway", "go"):
+        net.note_bans(p.name, p.dir)
+
+
+def count_copies(when):
+    """Counts the honest peers that have a file of each kind and shard, and asks `status` too."""
+    files = collections.Counter(shard for p in net.honest_peers() for shard in {f.split(".")[0] for f in os.listdir(p.dir) if f.endswith(".data")})
+    copies = {kind: sorted(collections.Counter(n for shard, n in files.items() if shard.startswith(kind)).items()) for kind in ("bundles", "locators", "pages", "tiles")}
+    net.note("copies", when=when, copies=copies, status=net.run("status", "--json", ip="127.3.99.1").stdout.decode())
+
+
+def start():
+    net.start_chain(BLOCKS)
+    for p in [net.add_peer(LIARS.get(i, "honest")) for i in range(PEERS)]:
+        p.await_up()
+    with open(net.path("accomplices.json"), "w") as file:
+        json.dump({"peers": [{"id": p.id, "addr": p.ip + ":7847", "behaviour": p.kind} for p in net.peers() if p.kind != "honest"]}, file)
+    clients.follow()
+    for i in range(2):
+        net.add_bridge(i)
+    for i in range(3):
+        net.add_gateway(i)
+    net.add_packages()
+    threads = [net.spawn(every, *job) for job in [(0.5, clients.follow), (0.5, read_progress), (0.5, clients.ask_archive), (10, sample), (40, faults.reorg)]]
+    for server, callers in zip(net.of("gateway", "go", "js"), (10, 5, 2, 6, 3)):
+        server.await_up()
+        threads += [net.spawn(at_rate, 4, lambda own, server=server: clients.ask(server, clients.draw(own)), random.Random(r.random())) for _ in range(callers)]
+    return threads + [net.spawn(at_rate, 2, lambda own, i=i: clients.ask_command(f"cli{i}", f"127.3.{i + 1}.1", own, fresh=i > 0), random.Random(r.random())) for i in range(3)]
+
+
+def partitions(span):
+    for length in 20, 100:
+        time.sleep(span / 3.5)
+        faults.partition(min(length, span / 6))
+
+
+def walk():
+    """A new client traces every block that was ever counted as stored, and reads state at every indexed one."""
+    gateway = net.add_gateway(3)
+    gateway.await_up()
+    requests = [Request(n, "debug_traceBlockByHash", [clients.blocks[n]["hash"], {"tracer": "4byteTracer"}]) for n in confirmed["stored"]]
+    requests += [clients.draw_trace(r, n) for n in confirmed["stored"]] + [clients.draw_read(r, n) for n in confirmed["indexed"]]
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(lambda request: clients.ask(gateway, request), sorted(requests, key=lambda request: request.block)))
+
+
+phase("backfill")
+threads = start()
+end = now() + seconds - CALM_SECONDS - WAVES * WAVE_SECONDS
+wait(lambda: len(confirmed["stored"]) > BLOCKS / 4, 300, "the backfill")
+phase("faults")
+faults.threads.append(net.spawn(partitions, end - now()))
+while now() < end:
+    faults.draw()
+    time.sleep(min(r.expovariate(1 / 8), 20))
+faults.end()
+phase("calm")
+time.sleep(CALM_SECONDS)
+
+phase("no bridge")  # From here on, only repair keeps the data.
+for bridge in net.of("bridge"):
+    bridge.stop()
+    net.spawn(net.save_receipts, bridge)
+count_copies("before the waves")
+for _ in range(WAVES):
+    for p in r.sample([p for p in net.honest_peers() if p.name != "notary0"], 3):  # One bootstrap peer stays.
+        net.spawn(faults.replace, p, 0)
+    time.sleep(WAVE_SECONDS)
+phase("walk")
+over.set()
+for thread in threads:
+    thread.join()
+counting = net.spawn(count_copies, "after the waves")
+walk()
+clients.ask_archive()
+counting.join()
+sample()
+phase("end")
+for p in net.processes:
+    p.stop()
+if os.environ.get("KEEP") != "1":
+    for p in net.processes:
+        shutil.rmtree(p.dir, ignore_errors=True)
