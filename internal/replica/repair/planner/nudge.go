@@ -143,7 +143,9 @@ func (p *Planner) settledFor(s *shard) Time {
 // that a partition or a flood of joins has left with a copy, so that one speaks up.
 func (p *Planner) needsNudge(s *shard, t *candidate) bool {
 	switch {
-	case s.held.All.Count() == 0, t.failing(), s.leftToBridge, p.loading && !t.placed:
+	case s.held.All.Count() == 0, t.failing(), s.leftToBridge:
+		return false
+	case p.loading && !t.placed && t.nudges == 0: // to forget the nudges of one that has run out of time would give it its place again
 		return false
 	case !t.owns():
 		return s.fits(t) || s.homeless && p.isRoomLeft(s) // a full peer may be able to hand another shard over

@@ -47,6 +47,11 @@ func (p *Planner) frame(j *Poll, summary *holdings.Summary) {
 	}))
 }
 
+// inWindow reports whether a partner's last summary would have its claim to a shard, if it had one.
+func (p *Planner) inWindow(s *shard, q *partner) bool {
+	return s.id^item.Shard(p.Self.ID>>(64-p.Sharding)) <= q.answered
+}
+
 // widen has a partner asked again if its claim to a shard would lie outside its window.
 func (p *Planner) widen(s *shard, q *partner) {
 	if q.summary == nil || q.poll != nil || q.stale || min(q.answered, q.kept) == everywhere {
