@@ -21,11 +21,21 @@ On a tenth of the full test, 20 peers with nothing to repair took a quarter of t
 | a request for a slice has a digest for every few entries, and the reply only the parts that differ | 14.5 to 1.6 kbit/s, and 1.5 to 0.7 sends: the reply fits one datagram, so it needs no token and no `done`. The first count had 2,000 peers and the second 600, with slices of about one size |
 | one timer for all calls to the disk | it had been 5% of a peer's garbage, and 2% of its time in a load |
 | copies are compared without a map | that had been 4% of the garbage |
-| one timer for all handlers | that had been 2.5% of the peers' time for a trace |
+| one timer for all handlers | that had been 2.5% of the peers' time for a trace. At first it ended an overrun as if its caller had left, which broke offers of over two minutes |
 | timers may be 1 ms late, not 0.5 | not measured apart. Go rounds a wait down to a millisecond, so a thread often woke twice |
 
 **The lab changed too.** It held a packet for its time of travel from when the process read it. So a process that was 30 ms late added that to a path of 50 ms, though on a real path the packet would not have been there yet.
 It now counts from when the kernel took the packet. On busy machines that shortens the waits that the lab reports, beside those of `ba63e99`, by an amount that was not measured.
+
+## Beside the third release
+
+[performance.md](../docs/performance.md#processor-time) has the figures, of `2e85b0e0`. **Every must is missed.** Peers take 0.76 times the release's time for a gateway's trace, and 1.04 to 1.12 times for a light client's.
+A gateway takes 1.01 to 1.08 times. A resting peer takes 0.88 to 0.96 times the processor, and as much traffic. The machine was disturbed in the last run of the new build.
+
+The count above misled: its blocks had a fiftieth of the usual size. With usual blocks a peer sends about 200 kbit/s, of which slices were 7%. Most of the rest is long replies, probably to audits, but that was not counted.
+In a profile of such peers, the kernel has 35%, repair's planner 10% and the collector 3%.
+
+In the runs at 200 requests a second, with no mirrors, a warm trace took 176 / 469, 166 / 530 and 163 / 545 ms, against 189 / 560, 189 / 622 and 183 / 630. That is a smaller gain at the median than simulations show, and it was not traced.
 
 ## What failed
 
