@@ -30,4 +30,5 @@ On a full core, lines of 10 Mbit/s were taken for 3 to 5. `TestStarvedCallersDoN
 | only pieces that were sent since the last cut count toward the next | 6.4, 9.2, 9.3, 10.0, 9.6, 9.6 |
 | a caller that reads late tells no round trip | 8.9 to 10.5 |
 
+The third row at first [slowed a bridge on a slow line](slow-lines-after-transport-changes.md). Without that row, one seed has 6.2.
 Leaving out pieces that were lost twice gave 9.9 to 10.4, but flooded a line of 100 kbit/s with eleven times its replies.
