@@ -49,5 +49,6 @@ So all of this gains nothing sure at the p99 after a mass death, where most slow
 ## What is left
 
 - Peers send up to 1.22 times the third release's bytes. Carriers' tables still disagree. A pusher that allowed no better rival would end most double pushes, and was not timed again.
+- With every notary lying, peers send 1.7 times the third release's bytes. The likely cause is step 1: a client with a false certificate takes each challenge for a failed push, and reads standbys too. It could wait until a peer has taken its certificate.
 - A false mirror still gets the tail of a long reply, where the only other owners are farther.
 - The lab fills no place past the eighth before its traffic, and shortlists leave those places out.

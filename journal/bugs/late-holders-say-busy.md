@@ -24,9 +24,12 @@ Repair was changed at the same time, to copy little for a short partition.
 | the first fix, and the peers beyond asked once | 2,400 | 147 | 11.4% |
 | repair's change, and no fix | 1,200 | 38 | 1 |
 | and the first two fixes, with a full link still refusing | 1,200 | 35 | 0 |
+| before | 1,200 | 38 | 0 |
+| every fix, with later changes to repair, the transport and pushes | 1,200 | 14 | 0 |
 
 The first fix alone made this rig worse: 8 refusals in place of 34 from the fifth second of the cut to the 25th, and many more later. My guess is that peers then served the disguised audits which they had been shedding.
-So most of the gain is repair's. The next tenth had all of it, and refused nothing outside its partition.
+With 1,200 blocks the old code refuses nothing outside the partition either, so those rows do not show the cure, nor whose it is. The run of 2,400 was not repeated.
+The next tenth had both repair's change and these, and refused nothing outside its partition.
 
 **Wrong guesses.** I looked for state that clients had kept from the partition, and found none that mattered: their other requests were quick. Then I blamed peers that were rebuilding locators, but those read blocks all over the key space.
 
