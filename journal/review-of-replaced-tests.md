@@ -241,7 +241,7 @@ The lab counted an invalid reply as detected if its sender was banned at any lat
 | --- | --- | --- |
 | `TestAGapIsFilledDuringABackfillThoughNobodyDies` | Its replacement waits for a death or the backfill's end, and the guarantee was narrowed to match. Ran: the old form fails on both seeds, with 5 copies after 5 minutes | Restored as an open test, `backfill-gaps` |
 | `TestCallingEveryBlockFreshHidesNoOldItem` | It went with the record of arrivals. One partner that says it is filling now prolongs a load, for as long again as that lasted, and `TestWhenALoadIsOver` expects so | **Looser.** It prolongs the same gap |
-| `staggered_restart_copies.py` | Its replacement has 100 peers back within 30 s. The fault showed with 22 in 38 s, and hardly in 24 | `TestAStaggeredRestartOfAllCopiesNothing` has those numbers, and passes. **Looser:** simulated, with no growing chain, and not shown to fail before the fix |
+| `staggered_restart_copies.py` | Its replacement has 100 peers back within 30 s, and the fault showed with 22 in 38 s. Ran: even with those numbers the simulation passes at `99f3156b`, which had the fault | The script is restored, and must pass. It was not run again. CI does not run it, as before |
 | `TestStateDoesNotWaitForANextBlockThatNeverComes` | Only the opposite race was still tested | Restored unchanged, and passes |
 | `TestStateLeavesTheLineToANextBlockThatIsComing` | Its function is gone. No replacement counts the fetches of a read | **Looser** |
 | the lab's `packet_late_p99_ms` | A late read no longer counts while the packet's modelled delay is still running | Right, since the packet is then delivered on time. But its lateness and latencies on busy machines cannot be compared with those of earlier labs |
@@ -253,7 +253,7 @@ The lab counted an invalid reply as detected if its sender was banned at any lat
 | the receipts of the `faults` drill | The parser learns the lengths of two new kinds of key. Each bundle and locator needs the signers that it did. Neither this drill nor the next asks for five signers of a page or a tile |
 | the `signers` drill | Its pattern matches the files that it did before pages existed |
 | the overload tests of transport and fetch, and membership's | Only additions |
-| the bridge's model | Its partners call more peers lagging, and answer referrals. Ran: `TestABridgesWorkDoesNotGrowWithTheNetwork` passes with the old opinions too |
+| the bridge's model | Its partners call more peers lagging, and answer referrals. Ran: `TestABridgesWorkDoesNotGrowWithTheNetwork` and the new test of offers pass with the old opinions too |
 | three late rescues and `TestAPartitionOfHalfAMinuteCopiesNothing`, no longer open | Moved word for word. Ran: they pass |
 | `TestHeavyShardsNeedLineTimeOnlyForLastCopies`, `TestAnOverloadIsTakenForNoDeathOrPartition` | The same limits. Only a set-up that would destroy a shard outright is avoided |
 | the planner's tables | Locators are counted exactly, and a death or a return ends the wait for a bridge sooner |

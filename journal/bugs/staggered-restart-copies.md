@@ -6,4 +6,4 @@ Found by a tester (a model).
 
 **Cause.** Not traced. A guess is that the first peers back remember their small table, and so take too wide a radius.
 
-**Since [repair follows change](../repair-by-change.md),** the tester's script counts 173 copies before and after. Which change ended it is not known. `TestAStaggeredRestartOfAllCopiesNothing` has the case in the simulation.
+**Since [repair follows change](../repair-by-change.md),** the tester's script counts 173 copies before and after. Which change ended it is not known. The simulation has not shown the fault, so `test/system/cases/operator/staggered_restart_copies.py` stays as its test, and must pass.
