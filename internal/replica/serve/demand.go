@@ -54,6 +54,12 @@ func (d *demand) note(key item.Key, asker netip.Addr, wanted, served int) (l loa
 	return l
 }
 
+func (d *demand) isHot(key item.Key) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.heat(key).requests >= hotCount
+}
+
 // refund takes back the bytes of an answer that was not sent.
 func (d *demand) refund(key item.Key, bytes int) {
 	d.mu.Lock()

@@ -20,7 +20,7 @@ import (
 func TestAPatientHostIsServedOnAFullLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const hosts, size = 32, 30_000
-		n := peertest.New(t, peertest.Options{Peers: 8, Blocks: 1, BundleSize: size})
+		n := peertest.New(t, peertest.Options{Peers: 8, Blocks: 2, BundleSize: size})
 		n.Kill(n.Nodes[1:]...)
 		n.Sim.SetModel(netsim.Uniform{Access: netsim.Access{Up: netsim.Mbit, Queue: 100 * time.Millisecond}, Path: netsim.Path{Delay: 20 * time.Millisecond}})
 		holder := n.Nodes[0].Contact
@@ -53,8 +53,8 @@ func TestAPatientHostIsServedOnAFullLine(t *testing.T) {
 		}
 		patient := transport.New(n.Socket(), transport.Config{})
 		defer patient.Close()
-		for range 5 {
-			q := wire.Read{Key: item.BundleKey(1), Known: n.Chain.Size(), To: item.MaxParts}
+		for range 5 { // of a block that is not hot
+			q := wire.Read{Key: item.BundleKey(2), Known: n.Chain.Size(), To: item.MaxParts}
 			e := transport.New(n.Socket(), transport.Config{})
 			reply, err := e.Do(ctx, holder, transport.Ask{Body: q.Encode(), Class: transport.Urgent, Expect: size})
 			if e.Close(); err != nil || len(reply.Body) < size/2 {
