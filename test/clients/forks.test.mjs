@@ -12,7 +12,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import * as viem from "viem";
 import { token } from "./contracts.mjs";
-import { devnet, publish, rpc, scratch } from "./harness.mjs";
+import { devnet, publish, publishState, rpc, scratch } from "./harness.mjs";
 
 const here = (path) => fileURLToPath(new URL(path, import.meta.url));
 const friend = "0x00000000000000000000000000000000000000f2";
@@ -31,6 +31,7 @@ before(async () => {
   const first = await send(encode("transfer", friend, 250n)), second = await send(encode("transfer", friend, 100n));
   forkBlock = `${Number(first.blockNumber)}`;
   await publish(first.transactionHash, second.transactionHash);
+  await publishState();
 });
 
 /** Starts a tool in one of the projects, with none of the user's settings and no telemetry. It is stopped when the test ends. */

@@ -52,6 +52,16 @@ export async function publish(...hashes) {
   }
 }
 
+/** Waits until the peers have every final block and its index. The bridge stores the newest first, but a key's proof has pieces in older ones. */
+export async function publishState() {
+  const final = Number((await rpc(devnet.archive_rpc, "eth_getBlockByNumber", "finalized", false)).number);
+  for (const deadline = Date.now() + 120_000; ; await sleep(250)) {
+    const { stored, indexed } = JSON.parse(readFileSync(join(process.env.DEVNET, "bridge", "progress.json"), "utf8"));
+    if ([stored, indexed].every((ranges) => ranges?.[0]?.[1] >= final)) return;
+    assert(Date.now() < deadline, `the bridge has only ${JSON.stringify({ stored, indexed })}`);
+  }
+}
+
 export function browserPath() {
   const names = ["chromium", "chromium-browser", "google-chrome"];
   const onPath = process.env.PATH.split(delimiter).flatMap((dir) => names.map((name) => join(dir, name)));

@@ -6,7 +6,7 @@ import { before, test } from "node:test";
 import { ethers } from "ethers";
 import * as viem from "viem";
 import { proxy, token } from "./contracts.mjs";
-import { devnet, publish, rpc } from "./harness.mjs";
+import { devnet, publish, publishState, rpc } from "./harness.mjs";
 
 const friend = "0x00000000000000000000000000000000000000f1";
 const unknownHash = `0x${"ab".repeat(32)}`;
@@ -47,6 +47,7 @@ before(async () => {
   byEthers = await deployWithEthers();
   byViem = await deployWithViem();
   await publish(...[byEthers, byViem].flatMap((made) => [made.creation, made.transfer, made.failed]));
+  await publishState();
 });
 
 /** Checks the traces of one deployment, given a library's way to send a raw request. */

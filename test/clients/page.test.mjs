@@ -8,7 +8,7 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { ethers } from "ethers";
 import { output, payroll, proxy, token } from "./contracts.mjs";
-import { devnet, openPage, publish, rpc, scratch, screens, startGateway, tracewell } from "./harness.mjs";
+import { devnet, openPage, publish, publishState, rpc, scratch, screens, startGateway, tracewell } from "./harness.mjs";
 
 const hostile = `<img src=x onerror=alert(1)><script>alert(2)</script>\x1b[2J\x1b]0;title\x07\u202e\n✓ fine`;
 const workers = ["0x5aeda56215b167893e80b4fe645ba6d5bab767de", "0x821aea9a577a9b44299b9c15c88cf3087f3b5544"];
@@ -41,6 +41,7 @@ before(async () => {
   deep = await send({ to: descent.contractAddress, gasLimit: 45_000 });
   provider.destroy();
   await publish(partly, failed, huge, denied, unlimited, stillborn, caught, deep);
+  await publishState();
 
   writeFileSync(abiFile, JSON.stringify(output));
   const labels = { Token: coin, TokenLogic: logic, Payroll: payer };
