@@ -261,3 +261,12 @@ The lab counted an invalid reply as detected if its sender was banned at any lat
 | state at the gateway, in `surface` and in the clients' tests | The archive's value is required where a refusal was. `unsupported` and an unknown format of evidence are still tested |
 | a byte changed anywhere in a reply | The same offsets and assertions, in another order |
 | the store's fixture, the index's liars, `lighttest` | More kinds of item, and the same lies and one more |
+
+### Later changes, to `af78afe4`
+
+By reading alone.
+
+| change | verdict |
+| --- | --- |
+| `TestAPatientHostIsServedOnAFullLine` (50afd7f9) | Its five reads that wait are now of a block that is not hot, since a hot item's may no longer wait. **Looser** than when those reads were added, and as strict as at `99f3156b` |
+| the clients' tests wait for `publishState` (af78afe4) | The old set-up was wrong: it read state before the blocks and their index were stored, when a refusal is right. No assertion or deadline changed |
