@@ -127,6 +127,7 @@ class Check:
     def processes(self, logs):
         retired = {e["who"] for e in self.events["retiring"]}
         self.broken["no program ends by itself"] = [e for e in self.events["exited"] if e["code"] or e["who"] not in retired]
+        self.broken["a retirement ends"] = [e for e in self.events["retired"] if e.get("overdue")]
         self.broken["no program panics"] = [name for name, text in logs.items() if re.search(r"panic|fatal error", text)]
         self.broken["no honest gateway is dropped"] = [name for name, text in logs.items() if "tracewell_gatewayDropped" in text]
         self.broken["no attester meets a second history"] = [name for name, text in logs.items() if name.startswith("attester") and "refusing" in text]

@@ -127,14 +127,14 @@ class Faults:
         self.net.add_peer().await_up()
 
     def retire(self, p, seconds):
-        """A peer that has not left when the faults end is killed."""
-        child = p.child
+        """A peer that has not left after 5 minutes, or when the faults end, is killed."""
+        child, deadline = p.child, time.time() + 300
         self.net.note("retiring", who=p.name)
         with open(p.log, "a") as log:
             command = subprocess.Popen([p.argv()[0], "retire", "--data", p.dir], stdout=log, stderr=log, env=self.net.env)
-        while child.poll() is None and not self.calm.wait(1):
+        while child.poll() is None and time.time() < deadline and not self.calm.wait(1):
             pass
-        self.net.note("retired", who=p.name, code=child.poll())
+        self.net.note("retired", who=p.name, code=child.poll(), overdue=time.time() >= deadline)
         command.kill()
         command.wait()
         self.replace(p, seconds, "retire")
