@@ -672,3 +672,52 @@ The checker now asks again.
 | `tracewell receipts` takes over a minute for 2,100 blocks | on crowded cores, as twice before | |
 
 Still not tried from outside: `sly` peers among 200, a borrowed address, IPv6, and a partition that some hosts bridge.
+
+## A soak with state, calls and the new repair
+
+The checker was a model that wrote none of the product. [The soak](../test/system/README.md#the-soak) ran on 6 cores, which it kept full.
+**No answer was wrong, no confirmed block was lost, and no honest peer was banned. But the check is not clean, and it missed its aim of 100,000 answers.**
+
+| promise | how the record is checked | `79771260`, seed 7, 33 minutes |
+| --- | --- | --- |
+| A trace is the archive's | its bytes; in JavaScript, its value | 32,842 right, 0 wrong |
+| State and calls are proved | the same, with absent keys, overrides and estimates. The node runs calls by the same code, so this tries only the state that they read | 19,100 reads and 10,552 calls right, 0 wrong |
+| Each interface gives those | | gateways 41,316; Go 11,701; JavaScript 5,795; commands 2,946 |
+| Evidence verifies offline | `verify` gives the archive's answer | 736 |
+| Stored means five receipts | distinct keys and hosts, as `tracewell receipts` lists them | all 40,340 items |
+| Stored stays retrievable | a new gateway's walk, after 9 more disks were lost with no bridge | all 6,304 requests, for 2,104 blocks |
+| New blocks arrive | from final to stored; to indexed | at most 108 s; 108 s. **19 of the last blocks were not yet readable** when the bridges were ended |
+| Liars are dropped, and honest peers are not | IDs and addresses in clients' files of bans | all 8 clients banned both `junk` peers, and nobody else |
+| Refusals are explicit | a reason, and never `not_found` | all |
+| They come in time | the timeout and 0.5 s, or 1 s for a command | **32 replies late**, by up to 2.6 s over the timeout; none at a gateway |
+| Few are refused | of what was confirmed, outside partitions | **24 traces (0.07%), 102 reads (0.5%), 447 calls (4%)** |
+| A peer stays under 60 MB; a gateway under 512 | peak resident size | **89 MB**, and 40 peers over; 305 MB |
+| A retiring peer leaves | | **0 of 11**, the first in 26 minutes. They kept their data |
+| An attester signs one history | none says `refusing`, and no client sees a conflict | held |
+
+There were 274 faults, 2 partitions and 42 reorgs. Certificates were in use while notaries met faults, but the record cannot see them, nor amplification. Histories and proved absence are not built.
+One wiped bridge exited because the node was down at its first start, as its page says. The driver now waits for the node.
+
+**The retirements.** A peer leaves only when all of its shards are proved at once. The first got down to 25 of 224 groups, and then went back to all of them.
+My guess is that a fault every 8 s among 32 peers always undoes some proof; that was not traced. Among 14 quiet peers and three liars, one retires in 20 s, and in 18 s with `ba63e99`.
+The stuck peers piled up, until only 14 honest ones took data, and answers fell from 55 a second to 11. So the refusals and the memory are those of an overloaded network. The driver now gives up on a retirement after 5 minutes, and the checker fails on it.
+
+### Reading the code
+
+| tried | result |
+| --- | --- |
+| owners that claim nothing, in a load | [a bug, now fixed](bugs/emptied-owners-in-a-load.md) |
+| one death in a load, with real membership on a simulated network | 8 copies after 60 s, on 3 seeds |
+| 54,865 changes to four files of state evidence, with mended checksums | none changed the answer to its question. 477 were accepted with the same answer: the known issue `state-evidence`. 448 asked another question |
+| 58 odd reads and calls at the node, a gateway and JavaScript; `txIndex` for each transaction of a block | the same at all three, but for `too_recent`; each is that transaction's trace |
+| every copy of a shard's tiles deleted | 4 of 12 keys were refused, and `status --check` passed: the known issue `lost-index`. A bridge brought them back in 58 s |
+
+The manifest does not name pages and tiles, which matters little. By the code, one that is unreadable or lacks its code still holds back a drop. Only what is gone or damaged does not, and a drop destroys nothing of that.
+A lost page costs time, since readers turn to its children. A lost tile needs a bridge. So the gap that matters is that no alert says so.
+The bridge's referees and its order of copies were only read: the soak's bridges are not partners.
+
+### Drills and scripts
+
+At `79771260`, `upgrade` passed from `ba63e99` (seed 582399565), `6f055cd` (545733057) and `b6ef0fa` (408043670). So did `disks` (624373825) and `restart` (781388619).
+Of 16 scripts for old bugs of copies, drops and sweeps, 14 passed and none showed its bug. Four first timed out in their set-up, probably since the index does not fit their small peers.
+Three of those were run again with `--no-index`: two passed, and one timed out waiting for a drop, which was not traced.
