@@ -702,6 +702,11 @@ One wiped bridge exited because the node was down at its first start, as its pag
 My guess is that a fault every 8 s among 32 peers always undoes some proof; that was not traced. Among 14 quiet peers and three liars, one retires in 20 s, and in 18 s with `ba63e99`.
 The stuck peers piled up, until only 14 honest ones took data, and answers fell from 55 a second to 11. So the refusals and the memory are those of an overloaded network. The driver now gives up on a retirement after 5 minutes, and the checker fails on it.
 
+Likewise, 21 of the 24 peers whose capacity was lowered were still over it 2 to 3 minutes later.
+
+**A second run,** of 7 minutes at `af78afe4` on seed 8, had 24,265 right answers and none wrong. All 823 blocks were kept, and no honest peer was banned.
+Nothing was late, and nothing confirmed was refused outside partitions. Five peers passed 60 MB, the largest with 67. Its one retirement had not ended when the faults did.
+
 ### Reading the code
 
 | tried | result |
