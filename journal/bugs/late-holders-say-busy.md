@@ -33,11 +33,13 @@ The next tenth had both repair's change and these, and refused nothing outside i
 
 **Wrong guesses.** I looked for state that clients had kept from the partition, and found none that mattered: their other requests were quick. Then I blamed peers that were rebuilding locators, but those read blocks all over the key space.
 
-**A failure that is still open.** At first a read of a hot item could wait too. The workload `aimed/hot-last-copy` then refused 149 of 1,200 requests in one run, and had a p99 of 6.5 s in another.
+**Hot items.** At first a read of a hot item could wait too. The workload `aimed/hot-last-copy` then refused 149 of 1,200 requests in one run, and had a p99 of 6.5 s in another.
 Such a read is now turned away as before. Of seven runs since, six refused nothing, with p99s of 0.6 to 2.0 s, and one refused 19. Its cause was not found.
 Five runs from before all of these changes refused nothing (0.6 to 1.7 s), nor did four with only the last two fixes undone (1.4 to 2.7 s).
+A holder can judge only by its own share of the rush, so a cache that is one of many still let the crowd wait. The client knows more: a holder of a hot item names caches.
+It now waits at neither. Eight runs then refused nothing (0.6 to 3.2 s), and so did three more without this (0.8 to 3.6 s). So the failure is too rare for those to show that it is gone.
 
 **Cost.** Under 100 requests a second, a starved peer sheds nothing until a request is 2 s old. Up to half of the busy holders may send the same parts.
 
-**Tests.** `TestHoldersThatAreAllLateStillServe` and `TestPeersBeyondTheRegionAreAskedOnce` in `internal/overlay/fetch`, `TestAReadWaitsItsTurnWhereEveryHolderIsBusy` in its `plan`,
+**Tests.** `TestHoldersThatAreAllLateStillServe` and `TestPeersBeyondTheRegionAreAskedOnce` in `internal/overlay/fetch`, `TestAReadWaitsItsTurnWhereEveryHolderIsBusy` and `TestNoReadWaitsForAHotItem` in its `plan`,
 `TestAPeerThatHasStalledTurnsAwayOnlyARush` in `internal/overlay/transport`, and `TestAPatientHostIsServedOnAFullLine` in `internal/replica/serve`.

@@ -144,8 +144,12 @@ func (p *Planner) mayQueue() bool {
 	for _, c := range p.calls {
 		queued += rank(c.Queues)
 	}
-	return p.line.Load == Normal && queued < p.count(func(q *peer) bool { return q.wasBusy })/2
+	return p.line.Load == Normal && queued < p.count(worthWaitingFor)/2
 }
+
+// worthWaitingFor reports whether a peer has been busy with other work than a rush for this item. A crowd that
+// waited for a hot item would fill the links that its caches and its repair need.
+func worthWaitingFor(q *peer) bool { return q.wasBusy && !q.Cache && !q.namedCaches }
 
 // refused adds to the debt for a call that was turned away, or denied by a peer with a queue.
 func (p *Planner) refused(c *call) {

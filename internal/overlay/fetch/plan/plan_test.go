@@ -98,6 +98,24 @@ func TestAReadWaitsItsTurnWhereEveryHolderIsBusy(t *testing.T) {
 	}
 }
 
+func TestNoReadWaitsForAHotItem(t *testing.T) {
+	for seed := range uint64(seeds) {
+		w := newWorld(seed)
+		holders, caches := w.add(6, refuses), w.add(2, refuses)
+		for _, n := range holders {
+			n.caches = caches
+		}
+		w.region(holders, w.add(10, denies))
+		w.exists = true
+		w.fetch()
+		for _, n := range slices.Concat(holders, caches) {
+			if n.waitedFor || n.asked < 2 {
+				t.Fatalf("seed %d: %v was asked %d times; by a read that would wait: %t", seed, n.Addr, n.asked, n.waitedFor)
+			}
+		}
+	}
+}
+
 func TestNoCrowdHidesALastCopy(t *testing.T) {
 	for does := denies; does <= lies; does++ {
 		for seed := range uint64(5) {

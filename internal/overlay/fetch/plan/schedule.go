@@ -153,7 +153,7 @@ func (p *Planner) awaited(q *peer) bool {
 // unsent returns a peer's probe that can still be given parts, or nil.
 func (p *Planner) unsent(q *peer) *call {
 	for _, c := range p.calls {
-		if c.peer == q && c.unsent && c.Mode == Probe && !c.guiding && (q.tries == 1 || q.wasBusy && p.mayQueue()) {
+		if c.peer == q && c.unsent && c.Mode == Probe && !c.guiding && (q.tries == 1 || worthWaitingFor(q) && p.mayQueue()) {
 			return c
 		}
 	}
@@ -339,7 +339,7 @@ func (p *Planner) send(c *call) Call {
 		return c.Call
 	}
 	q := c.peer
-	if c.Queues = q.wasBusy && p.mayQueue(); c.Queues {
+	if c.Queues = worthWaitingFor(q) && p.mayQueue(); c.Queues {
 		c.Mode = Firm // an offer would cost another wait
 	}
 	if c.Expect = p.size(q, c.Parts); c.Mode == Eager {

@@ -44,11 +44,13 @@ var epoch = time.Unix(1e9, 0)
 
 type node struct {
 	plan.Peer
-	does     behaviour
-	rtt      time.Duration
-	speed    int
-	pointers []*node
-	asked    int
+	does      behaviour
+	rtt       time.Duration
+	speed     int
+	pointers  []*node
+	caches    []*node // named when it is busy
+	asked     int
+	waitedFor bool
 }
 
 // A world drives a planner against modelled peers, on a clock of its own.
@@ -203,7 +205,7 @@ func (w *world) call(c plan.Call, region func() plan.Region) {
 	if n.asked++; n.does == behind && n.asked > 2 {
 		n.does = serves
 	}
-	if n.does == queues && c.Queues {
+	if n.waitedFor = n.waitedFor || c.Queues; n.does == queues && c.Queues {
 		n.does = serves
 	}
 	switch {
@@ -214,7 +216,7 @@ func (w *world) call(c plan.Call, region func() plan.Region) {
 	case n.does == denies:
 		a.Status, a.Named, a.Unsure = wire.StatusNotHere, known(n.pointers), w.now.Before(epoch.Add(w.unsure))
 	case n.does == refuses, n.does == queues, n.does == reneges && c.Mode != plan.Probe:
-		a.Status = wire.StatusBusy
+		a.Status, a.Named = wire.StatusBusy, known(n.caches)
 	case c.Mode == plan.Probe:
 		a.Status = wire.StatusOffer
 	}
