@@ -6,32 +6,38 @@ import (
 	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
-// A status tells partners when to ask for a summary again. It is two counters. The high one moves with news that
-// may call for repair, and the low one with any other, which matters only to a partner that is waiting for it.
+// A status tells partners when to ask for a summary again. It is three counters. The high one moves with news that may call for repair,
+// the middle one with what mirrors gain or lose, and the low one with the rest. Those two matter only to a partner that is waiting for them.
 //
 // Partners see it only in pongs, and a summary may be made between two of those. So it never comes back
 // with the holdings: a summary of a passing state would then stand for good.
 type status struct {
 	value uint64
-	// claims and verdicts are digests of what the last summary was made from.
-	claims, verdicts uint64
+	// mirrors, claims and verdicts are digests of what the last summary was made from.
+	mirrors, claims, verdicts uint64
 	// shrunk says that the peer has since lost items, given up a shard, or gained room.
 	shrunk bool
 	spare  int64
 }
 
-const alarmBit = 32
+const mirrorBit, alarmBit = 16, 32
 
 // isAlarming reports whether the change between two statuses is more than growth.
 func isAlarming(was, is uint64) bool { return was>>alarmBit != is>>alarmBit }
 
-func (s *status) follow(claims, verdicts uint64) uint64 {
-	if s.shrunk || verdicts != s.verdicts {
+// isDurable reports whether it goes beyond mirrors.
+func isDurable(was, is uint64) bool { return isAlarming(was, is) || (was^is)%(1<<mirrorBit) != 0 }
+
+func (s *status) follow(mirrors, claims, verdicts uint64) uint64 {
+	switch {
+	case s.shrunk || verdicts != s.verdicts:
 		s.value += 1 << alarmBit
-	} else if claims != s.claims {
+	case claims != s.claims:
 		s.value++
+	case mirrors != s.mirrors:
+		s.value += 1 << mirrorBit
 	}
-	s.claims, s.verdicts, s.shrunk = claims, verdicts, false
+	s.mirrors, s.claims, s.verdicts, s.shrunk = mirrors, claims, verdicts, false
 	return s.value
 }
 
@@ -45,14 +51,18 @@ func stir(sum uint64, words ...uint64) uint64 {
 }
 
 // digests sum up all that a summary is made from, but for the tallies while the peer is filling.
-func (p *Planner) digests(n *Notice) (claims, verdicts uint64) {
+func (p *Planner) digests(n *Notice) (mirrors, claims, verdicts uint64) {
 	newer := false
 	for _, s := range p.shards {
 		if h := &s.held; s.state.Owns() || h.All.Count() > 0 {
-			claims = stir(claims, uint64(s.id), bit(s.state.Owns()), bit(s.state == custody.Mirror))
+			sum := &claims
+			if s.state == custody.Mirror {
+				sum = &mirrors
+			}
+			*sum = stir(*sum, uint64(s.id)+1, bit(s.state.Owns()))
 			for _, tally := range h.Settled {
 				if !p.local.Filling { // or every pong would have its hearer plan and poll
-					claims = stir(claims, tally.Digest)
+					*sum = stir(*sum, tally.Digest)
 				}
 			}
 			newer = newer || !h.All.Same(h.Settled)
@@ -66,5 +76,5 @@ func (p *Planner) digests(n *Notice) (claims, verdicts uint64) {
 			claims = stir(claims, ^uint64(q.ID))
 		}
 	}
-	return stir(claims, uint64(n.Spare), bit(newer)), stir(verdicts, bit(p.local.Filling))
+	return mirrors, stir(claims, uint64(n.Spare), bit(newer)), stir(verdicts, bit(p.local.Filling))
 }
