@@ -88,7 +88,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [lateness-and-silence](lateness-and-silence.md) | A ping's patience follows how late the answers are, those that come too late included | |
 | [hundred-machines](hundred-machines.md) | The first whole run at full weight, and new clients that never asked a busy peer again | |
 | [the-new-load-on-many-machines](the-new-load-on-many-machines.md) | Holding copies back stalled a tenth. Without that it loads in 988 s, and refuses requests after a partition | |
-| [quorums-first-on-many-machines](quorums-first-on-many-machines.md) | A tenth loads in 372 s and keeps every promise. Repair after the faults still lengthens the wait | |
+| [quorums-first-on-many-machines](quorums-first-on-many-machines.md) | A tenth loads in 372 s and keeps every promise. Half loads in 991 s, and refuses two traces at its sweep | |
 | [small-machines](small-machines.md) | Bulk senders watch queues, and repair stands aside for a backfill | by [placer](placer.md), [one-queue](one-queue.md) and [repair-planner](repair-planner.md) |
 
 ## A peer's disk and memory

@@ -30,3 +30,28 @@ It kept every promise, and took 50 core-hours. Each run was made once, on differ
 **An error in the run.** The traffic's time reached the machines 14 s after it had passed, so they sent their first requests in a burst, within the warm-up. The faults were then scheduled 15 s late, as their logged times show.
 Merged with the planned times, the run breaks a promise, with 0.16% refused outside the partition. Merged with the logged times, it has none: all 148 refusals were on the cut-off side, and due between 225.9 and 251.0 s.
 The traffic after the partition was 75 s long and not 90, which flatters the wait outside it a little.
+
+## Half
+
+[It](../experiments/scale/results/half) ran once, at `bec88d65`, and took 360 core-hours. **It did not collapse, but it broke one promise.** All million blocks were stored and no bridge was killed, where `ba63e99` stored 7,289 and lost 202 bridges.
+[scale.md](../docs/scale.md) has the figures. Before the faults, the wait was no longer than the tenth's.
+
+| seconds after the bridges start | 200 | 320 | 470 | 560 | 650 | 770 | 890 | 991 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| blocks not yet stored | 953,396 | 498,018 | 96,335 | 13,426 | 5,770 | 5,004 | 2,628 | 0 |
+
+- **The last 1% took 40% of the load,** with peers and bridges using a quarter of a core or less in the mean. At 850 s, 480 builders each lacked up to 17 blocks. That would fit a few slow owners or shards, but was not traced.
+  Bridges logged 7,813 times that they placed items on a peer that partners had passed over. Four gave up an honest partner whose samples had failed.
+- **`STALLED` misled.** At 540 s, 253 machines said it, and the load went on to finish.
+- **The bridges ended at about 1,450 s,** almost 8 minutes after the last block. For lack of time the mirrors stage was begun at 1,190 s, so their last packets were delayed. Those whose logs were read had ended before the traffic.
+- **Two of the sweep's 1,800 traces were refused,** though their blocks have copies. The sweep's traces all start together, and took over a second in the median. The cause was not traced. [refusals.jsonl](../experiments/scale/results/half/refusals.jsonl) has them.
+- Of the 18 refusals outside the partition, 10 came in the first 30 s, nine of them on one machine. The other 8 were due within 10 s of the partition's end, and the healing took 11 s to reach every machine. The merge used the planned times.
+  Those 10 s had a p99 of 5 s, and count as outside the partition. From 260 s on it was 588 to 686 ms.
+- Repair again ran flat to the end: 1.05 Mbit/s a peer, with peers using 42 to 46% of each core, against 16 to 23% before.
+
+## Next
+
+1. The two refusals at the sweep, since they break a promise.
+2. The load's last 1%, and the bridges' late end. The full test cannot load in 20 minutes with them. A builder should log what its oldest unstored block waits for.
+3. The copying after a partition. Mirrors fell from 6 a peer to under 4 in the tenth, so some of it may be their refill. Count it apart from repair.
+4. The cost of choosing mirrors, and a peer's memory.
