@@ -44,8 +44,8 @@ The traffic after the partition was 75 s long and not 90, which flatters the wai
   Bridges logged 7,813 times that they placed items on a peer that partners had passed over. Four gave up an honest partner whose samples had failed.
 - **`STALLED` misled.** At 540 s, 253 machines said it, and the load went on to finish.
 - **The bridges ended at about 1,450 s,** almost 8 minutes after the last block. For lack of time the mirrors stage was begun at 1,190 s, so their last packets were delayed. Those whose logs were read had ended before the traffic.
-- **Two of the sweep's 1,800 traces were refused,** though their blocks have copies. Both asked by position for blocks of machine 447's range, and in 10 s only one of 31 peers answered.
-  That points at one client or its links, and not at the holders, but the cause was not traced. The sweep's traces all start together, and took over a second in the median. [refusals.jsonl](../experiments/scale/results/half/refusals.jsonl) has them.
+- **Two of the sweep's 1,800 traces were refused,** though their blocks have copies. Both were machine 447's requests for whole blocks, and in 10 s only one of 31 peers answered.
+  At the same moment it traced a transaction of each of those blocks in a second, and they had 10 and 11 copies. So suspect a new client's search for holders; the cause was not traced. The sweep's traces all start together, and took over a second in the median. [refusals.jsonl](../experiments/scale/results/half/refusals.jsonl) has them.
 - Of the 18 refusals outside the partition, 10 came in the first 30 s, nine of them on one machine. The other 8 were due within 10 s of the partition's end, and the healing took 11 s to reach every machine. The merge used the planned times.
   Those 10 s had a p99 of 5 s, and count as outside the partition. From 260 s on it was 588 to 686 ms.
 - Repair again ran flat to the end: 1.05 Mbit/s a peer, with peers using 42 to 46% of each core, against 16 to 23% before.
