@@ -37,7 +37,9 @@ The next tenth had both repair's change and these, and refused nothing outside i
 Such a read is now turned away as before. Of seven runs since, six refused nothing, with p99s of 0.6 to 2.0 s, and one refused 19. Its cause was not found.
 Five runs from before all of these changes refused nothing (0.6 to 1.7 s), nor did four with only the last two fixes undone (1.4 to 2.7 s).
 A holder can judge only by its own share of the rush, so a cache that is one of many still let the crowd wait. The client knows more: a holder of a hot item names caches.
-It now waits at neither. Eight runs then refused nothing (0.6 to 3.2 s), and so did three more without this (0.8 to 3.6 s). So the failure is too rare for those to show that it is gone.
+It now waits at neither. Eight runs then refused nothing (0.6 to 3.2 s), and so did three more without this (0.8 to 3.6 s). But of twelve more with it, one refused 35, so **the failure is still open**, as `hot-last-copy`.
+That run's median was 1.4 s, where the others' is 0.2, so its whole rush was slow. Waiting reads are then an unlikely cause. Untested suspects are the new pacing of uplinks, and the 2 s before a search goes beyond the owners, which may delay the filling of caches.
+Five runs are too few to say that the older code was free of it. Keep the records of many runs with `-out`, and look at when that run's caches filled.
 
 **Cost.** Under 100 requests a second, a starved peer sheds nothing until a request is 2 s old. Up to half of the busy holders may send the same parts.
 
