@@ -38,6 +38,7 @@ func (c *retireCmd) Run(ctx context.Context) error {
 	abandoned, err := retirement.Request(ctx, c.Data, c.Abandon, func(p retirement.Progress) {
 		if bar == nil && p.Left > 0 {
 			bar, total = progress.Start(os.Stderr, "Shards handed over", int64(p.Left)), p.Left
+			bar.Show()
 		}
 		if bar == nil {
 			return
@@ -72,7 +73,11 @@ type retiree struct {
 }
 
 func (r retiree) Progress() retirement.Progress {
-	return retirement.Progress{Left: r.ShardsLeft(), Obstacle: r.Stats().Repair.Obstacle.String()}
+	plan := r.Stats().Repair
+	if !plan.Retiring {
+		return retirement.Progress{Left: retirement.Uncounted}
+	}
+	return retirement.Progress{Left: plan.Shards, Obstacle: plan.Obstacle.String()}
 }
 
 func (r retiree) Retire(ctx context.Context) error {

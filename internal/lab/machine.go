@@ -194,5 +194,9 @@ func Merge(in merge.Input, out string) (*report.Report, *merge.Figures, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	return r, figures, writeJSON(filepath.Join(out, MachinesFile), figures)
+	if figures.Unstored > 0 { // the history has an end for every phase
+		r.LoadS = figures.LoadS
+		err = writeJSON(filepath.Join(out, ReportFile), r)
+	}
+	return r, figures, errors.Join(err, writeJSON(filepath.Join(out, MachinesFile), figures))
 }

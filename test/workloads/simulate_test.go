@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/lab"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/report"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/lab/world"
@@ -38,6 +39,7 @@ var (
 
 // TestSimulate runs workloads on a simulated clock, network and disk.
 func TestSimulate(t *testing.T) {
+	longtest.SkipIfShort(t)
 	if !*repeatable {
 		t.Parallel()
 	}
@@ -100,6 +102,7 @@ func requireSound(t *testing.T, r *report.Report) {
 }
 
 func TestASeedGivesTheSameRun(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	binary := filepath.Join(t.TempDir(), "repeatable.test")
 	goTool(t, "run", "./simulate", "-o", binary, "-repeatable")

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"time"
@@ -121,7 +122,10 @@ func (d *door) settle(now time.Time, width int) {
 		return
 	}
 	d.siftedAt = now
-	slices.SortFunc(d.entering, func(a, b *waiter) int { return byArrival(a.task, b.task) })
+	// A request that has spread comes again for each of its parts, so by age alone it would keep all younger ones out until its end.
+	slices.SortFunc(d.entering, func(a, b *waiter) int {
+		return cmp.Or(cmp.Compare(a.task.weight(0), b.task.weight(0)), byArrival(a.task, b.task))
+	})
 	sift(&d.entering, now, func(w *waiter) bool {
 		if !d.crowded(width) {
 			d.inside[w.task] = true

@@ -12,13 +12,15 @@ import (
 // came with it. Several parts' digests add up to theirs together. Unlike a
 // catalog's digests, it is the same on every machine.
 func Sum(index int, proof []byte, part item.Part) uint64 {
-	b := codec.AppendBytes(codec.AppendBytes(binary.AppendVarint(nil, int64(index)), proof), part.Data)
+	var room [sha256.Size]byte
+	sum := sha256.New()
+	sum.Write(binary.AppendUvarint(codec.AppendBytes(binary.AppendVarint(room[:0], int64(index)), proof), uint64(len(part.Data))))
+	sum.Write(part.Data)
 	for _, blob := range part.Blobs {
 		hash := blob.Hash()
-		b = append(b, hash[:]...)
+		sum.Write(hash[:])
 	}
-	sum := sha256.Sum256(b)
-	return binary.BigEndian.Uint64(sum[:])
+	return binary.BigEndian.Uint64(sum.Sum(room[:0]))
 }
 
 // A Print is a short digest of a whole bundle, the same on every machine. Several

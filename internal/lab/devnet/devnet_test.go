@@ -19,6 +19,7 @@ import (
 
 	"github.com/larchain/tracewell"
 	"github.com/larchain/tracewell/internal/lab/devnet"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/proc"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/node/archive"
@@ -26,6 +27,7 @@ import (
 )
 
 func TestPeersAloneGiveEveryTraceOfTheArchive(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const blocks = 300
 	_, m := startDevnet(t, t.TempDir(), "--peers", "32", "--blocks", fmt.Sprint(blocks))
 	kill(t, m.ArchivePID, m.BridgePID, m.GatewayPID)
@@ -49,7 +51,7 @@ func TestPeersAloneGiveEveryTraceOfTheArchive(t *testing.T) {
 			t.Errorf("peer %v holds %d of %d blocks: %v", p.ID, status.Bundles, blocks, err)
 		}
 	}
-	if _, err := client.Trace(t.Context(), tracewell.Hash{1, 2, 3}); !errors.Is(err, tracewell.ErrUnavailable) {
+	if _, err := client.Trace(t.Context(), tracewell.Hash{1, 2, 3}); !errors.Is(err, tracewell.ErrNotFound) {
 		t.Errorf("an unknown hash gave %v", err)
 	}
 }
@@ -105,6 +107,7 @@ func checkBlock(t *testing.T, client *tracewell.Client, reference *archive.Archi
 }
 
 func TestCarriesOnAndLeavesNothingBehind(t *testing.T) {
+	longtest.SkipIfShort(t)
 	dir := filepath.Join(t.TempDir(), "a folder")
 	flags := []string{"--peers", "10", "--blocks", "12", "--dishonest", "junk=0.1,stall=0.1"}
 	stdout, _ := run(t, 0, slices.Concat([]string{"devnet", "--once", "--dir", dir, "--block-interval", "0"}, flags)...)
@@ -143,6 +146,7 @@ func TestCarriesOnAndLeavesNothingBehind(t *testing.T) {
 }
 
 func TestARestartWithFewerPeersIsReadyOnlyWithItsBlocks(t *testing.T) {
+	longtest.SkipIfShort(t)
 	const blocks = 20
 	dir, flags := t.TempDir(), []string{"--blocks", fmt.Sprint(blocks), "--block-interval", "0"}
 	run(t, 0, slices.Concat([]string{"devnet", "--once", "--dir", dir, "--peers", "20"}, flags)...)
@@ -156,6 +160,7 @@ func TestARestartWithFewerPeersIsReadyOnlyWithItsBlocks(t *testing.T) {
 }
 
 func TestARestartWithHonestPeersForgetsTheirBans(t *testing.T) {
+	longtest.SkipIfShort(t)
 	dir := t.TempDir()
 	traces := func(flags ...string) bool {
 		d, m := startDevnet(t, dir, append(flags, "--peers", "5", "--blocks", "3")...)

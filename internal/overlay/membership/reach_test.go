@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/membership"
@@ -121,6 +122,7 @@ func await(t *testing.T, limit time.Duration, want wire.Reach, nodes ...*node) t
 }
 
 func TestPeersBehindRoutersSaySoAndAreInNoTable(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	for _, f := range []filter{byAddress, byPort} {
 		for _, liars := range []bool{false, true} {
@@ -176,6 +178,7 @@ func TestFourPublicPeersSufficeForFourBehindRouters(t *testing.T) {
 }
 
 func TestAPeerThatLosesItsPortIsFoundOutAndComesBack(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	for _, c := range []struct {
 		filter filter
@@ -209,6 +212,7 @@ func TestAPeerThatLosesItsPortIsFoundOutAndComesBack(t *testing.T) {
 }
 
 func TestLiarsCannotTalkAPeerOutOfBeingReachable(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	for _, size := range []int{5, 10, 30} {
 		synctest.Test(t, func(t *testing.T) {

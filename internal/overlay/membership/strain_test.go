@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/membership"
@@ -14,6 +15,7 @@ import (
 )
 
 func TestOverloadNeitherEmptiesTablesNorAddsTraffic(t *testing.T) {
+	longtest.SkipIfShort(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n, nodes := network(t, 60)
@@ -67,7 +69,7 @@ func (l late) Between(from, to netip.AddrPort) netsim.Path {
 }
 
 // The late ones may be on a full machine, or may be liars that want deaths to go unseen.
-func TestALateMinorityGainsPatienceOnlyForItself(t *testing.T) {
+func TestALateMinorityLengthensOnlyItsOwnTimeouts(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n, nodes := network(t, 20)
