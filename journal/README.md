@@ -45,9 +45,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [one-queue](one-queue.md) | A peer ranks all work in one queue, and a caller shares one measured line | |
 | [pacing](pacing.md) | A peer keeps one estimate of its link, and one pace for all replies | in part, by [one-queue](one-queue.md) |
 | [clients-first](clients-first.md) | A peer checks blocks one at a time, in a thread that any read displaces | |
-| [cost-of-rest](cost-of-rest.md) | A peer copies only what has changed in a slice of its table, and one ping serves two neighbours | |
-| [after-a-partition](after-a-partition.md) | Earlier deaths do not shorten the wait for a partition, and peers on a busy machine take turns at work that can wait | |
-| [fewer-wakings](fewer-wakings.md) | A client defers its probes behind a push, or a holder that has just served it | |
+| [cost-of-rest](cost-of-rest.md) | A peer copies only what has changed in a slice of its table | |
 | [waking](waking.md) | Raw system calls and longer trains, so that a call wakes an idle process less | |
 
 ## Writing and repair
@@ -57,7 +55,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [repair-planner](repair-planner.md) | Repair is a pure planner, and one ranking by copies orders all its work | |
 | [custody](custody.md) | One function decides every drop and retirement, and one changes a shard's custody. Only the operator gives data up | |
 | [repair-by-change](repair-by-change.md) | In a load only a loss starts repair. Polls, the patrol and groups follow what changes and what is stored | |
-| [exact-counts](exact-counts.md) | A claim gives the positions of its bundles, pages and tiles, and a shard has as many copies as its rarest | |
+| [exact-counts](exact-counts.md) | A claim gives the positions of its bundles, and a shard has as many copies as its rarest. Medians stay for locators | |
 | [rescue-in-a-backfill](rescue-in-a-backfill.md) | Holders leave out only the items in flight, and leave a gap to the bridge until a peer dies | its rule for overload, by [backfill-and-repair](backfill-and-repair.md) |
 | [partitions-and-floods](partitions-and-floods.md) | Fresh pings tell deaths from a partition, and a scarce shard goes ahead of a flood | |
 | [late-rescues](late-rescues.md) | A test of heavy shards gives their lines time, and why rescues are late in a flood | |
@@ -74,8 +72,6 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [load-redesign](load-redesign.md) | Partners work in pairs and bear each other out, bundles wait on disk, and stand-ins are rationed. The tail is not cut | its tail, by [quorums-first](quorums-first.md) |
 | [referees](referees.md) | A third bridge tries each peer that an owner and its deputy leave out | |
 | [quorums-first](quorums-first.md) | A backfill makes five copies of everything before the rest, on whichever hosts are free. A tenth loads in 372 s | |
-| [the-last-percent](the-last-percent.md) | Both members of a team place every shard, and deputies back up the last items of a wave. Three shards had held up half of the full test for 350 s | |
-| [moving-parcels](moving-parcels.md) | A wave's slowest parcels move to other teams, in place of backups, and a slow builder serves few at once | |
 | [receipts](receipts.md) | A crowd counts only once all of it has the item, and a partner is checked by whole quorums | |
 | [newcomers](newcomers.md) | A shard is copied to every nearer newcomer | |
 | [upkeep](upkeep.md) | Doubted peers stop copying, and newcomers beyond the radius wait in reserve | |
@@ -93,8 +89,6 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [hundred-machines](hundred-machines.md) | The first whole run at full weight, and new clients that never asked a busy peer again | |
 | [the-new-load-on-many-machines](the-new-load-on-many-machines.md) | Holding copies back stalled a tenth. Without that it loads in 988 s, and refuses requests after a partition | |
 | [quorums-first-on-many-machines](quorums-first-on-many-machines.md) | A tenth loads in 372 s and keeps every promise. Half loads in 991 s, and refuses two traces at its sweep | |
-| [the-tails-on-many-machines](the-tails-on-many-machines.md) | A tenth loads in 343 s and keeps every promise, with a p99 of 650 ms. Half's load crawls behind 15 overloaded machines, and is stopped at 75% | |
-| [moved-parcels-on-many-machines](moved-parcels-on-many-machines.md) | A tenth keeps every promise, with a p99 of 488 ms. Half stores every block in 1,388 s, but its bridges do not end in time for any traffic | |
 | [small-machines](small-machines.md) | Bulk senders watch queues, and repair stands aside for a backfill | by [placer](placer.md), [one-queue](one-queue.md) and [repair-planner](repair-planner.md) |
 
 ## A peer's disk and memory
@@ -102,7 +96,6 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | entry | decision |
 | --- | --- |
 | [store](store.md) | Two append-only files for each shard and a shared journal, and not Pebble |
-| [shared-tables](shared-tables.md) | In a small network, neighbouring shards share files, which are merged and split by size |
 | [deleting](deleting.md) | Code is never collected, no file name is used twice, and a manifest names what is missing |
 | [disk-faults](disk-faults.md) | Never check a write by reading it back, and check the folder before each receipt |
 | [write-once](write-once.md) | Only large batches of bundles skip the journal |
@@ -127,8 +120,6 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [ledger](ledger.md) | A model beside the contracts lets a small machine start at any block |
 | [index-format](index-format.md) | Signed tables of terms, cut into pages, give state, histories and absence at any block |
 | [state-and-calls](state-and-calls.md) | A question goes to one holder at a time, and a call runs again on guesses whenever more is known |
-| [otterscan](otterscan.md) | A creator or a nonce is found by a search over state, and a page of history has whole blocks |
-| [histories](histories.md) | One search for histories, logs and absent hashes. Excerpts in place of bundles, and when a trace asks the index |
 | [index-wiring](index-wiring.md) | The index is signed, placed and served beside the chain, and nothing waits for it |
 
 ## The gateway and the command line
@@ -136,7 +127,6 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | entry | decision | replaced |
 | --- | --- | --- |
 | [javascript](javascript.md) | The gateway's methods run in WebAssembly, on other gateways' evidence | |
-| [storage-names](storage-names.md) | A second run gives each slot's keys, and the code chooses the layout | |
 | [gateway-budget](gateway-budget.md) | Requests share one budget of cores and memory, the smallest first | |
 | [verdicts](verdicts.md) | A comparison names what it passes over, a timeout is an error, and keys are secret | |
 | [gateway-cpu](gateway-cpu.md) | A trace's roofline for a client; its own waste goes, and replay gets no compiler | |
@@ -171,4 +161,3 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 
 Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, its fix, its test, and what that cost. The testers were models.
 [costs-of-correctness](costs-of-correctness.md) times the fixes together, and [open-finds](open-finds.md) has the causes of faults that are still open.
-[earlier-figures](earlier-figures.md) has the measurements of older builds.

@@ -34,5 +34,5 @@ Pacing repair by the machine's lateness was not built. On the tenth, repair alre
 - **One processor at rest** spares the waking of a second thread for each packet. With [the other changes of that day](cost-of-rest.md), peers' time for a gateway's trace fell from 1,349 to 1,044 µs, in one run on four cores.
 - **A backfill** of 8 machines on two cores took 87 s with the second processor, and 64 s without. That is one run, and most of the difference was in its last items. To be safe, a backfill on a lone core gives way only while clients are asking.
 - **On a tenth of the full test,** at `df4c2f09`, waits outside the partition were 178 / 788 ms, against a must of 180 / 620. Many other changes were in that run. The median still rose to 220 to 300 ms while repair took half of each core, so the stand-ins promise more than peers gain.
-- Only the checking of blocks gives way. Repair's planner, summaries, audits and the scrub do not. [Later](after-a-partition.md#giving-way), work that can wait was paced by the machine's load.
+- Only the checking of blocks gives way. Repair's planner, summaries, audits and the scrub do not.
 - If `GOMAXPROCS` is 1, as for the lab's peers on a large machine, only the first step applies: one block at a time.

@@ -9,7 +9,7 @@ Linux marks the pages of a failed fsync clean, reports the error once, and goes 
 a start skipped each write of the journal whose bytes it could read back. So a failed fsync and a restart lost 16 of 16 confirmed items.
 
 The test disk kept such pages dirty. As soon as it gave them up, a test that was already there failed: 14 of 39 items were served in
-`TestCrashOrFailureAtEveryWriteOfTheJournalsCycles`. A start is now the same as a recovery from a failure, and the switch between the two is gone.
+`TestCrashOrFailureAtEveryWriteOfTheJournalsLaps`. A start is now the same as a recovery from a failure, and the switch between the two is gone.
 
 | the same kind, elsewhere | now |
 | --- | --- |

@@ -44,39 +44,3 @@ The code grew too: exact counts were added beside the rules for locators, and re
 ## Tests
 
 `TestBundlesThatOnePeerHasAreOneCopy` and `TestAClaimedBundleCountsOnlyIfItComes` in `census`; `long_test.go` in the simulation.
-
-## One count, and the index
-
-`status --check` passed without a quarter of the tiles, and a missing file of pages held back no drop. The planner and the census each had their own comparison of copies, the planner's with four measures.
-
-Pages and tiles now have lists too (`proof/expected`), ordered by block so that a list only grows at its end. The store's manifest, a claim, the census and the bridge all use those positions.
-Pages ordered by level, as `index` had them, would have moved every position with each block. `holdings.Whole` is the one count.
-
-| what was there | now |
-| --- | --- |
-| a holder needed the median count to keep its place | it needs what the observer has. A recruit adds what its nudger has, or a squatter would keep its place for good in the eyes of a peer with nothing |
-| the rank counted copies with three quarters of the items | the mean number of copies, which the rarest item cannot pass. So an emergency is proved. One full copy of the locators beside seven with 70% now ranks as 5 copies, not 1 |
-| `status` counted a copy with 31/32 of the usual locators | it needs all. If one falls short while a bridge writes, peers are asked again without the newest 32 blocks |
-| the bridge compared a median of pages with its own count | it subtracts positions |
-
-**Three estimates stay.** The median gives a shard's size in bytes, which no list has and a peer must know before it pulls. It gives `status` the number of locators: to refute one claim of one more would take listing two whole copies.
-And three quarters still say when a copy is worth a client's first try, and whether a doubted or overbooked peer's copy is a mere part. Without that last use a doubted peer, which asks nobody, took its part for whole and went on pulling.
-
-### The code did not get shorter
-
-The aim was 2,300 lines fewer in `replica`. This change adds about 100, the index's included. Only one mechanism could go:
-
-| 14 nearly full peers regain 8 copies, on 48 seeds | mean | longest |
-| --- | --- | --- |
-| with stand-ins | 55 s | 121 s |
-| without | 60 s | 186 s |
-
-Without the rule that yields unfinishable parts as well, the mean of 21 seeds rose from 47 s to 74, so that stays. I found nothing else that two mechanisms do. What is left to cut is behaviour:
-
-| mechanism | about, in lines | what would go with it |
-| --- | --- | --- |
-| mirrors | 750 | the main job's p99 |
-| rebuilding locators, with appeals | 700 | lookups by hash would need a bridge after a loss |
-| counting hosts, and farewells | 300 | retiring from a network of under 8 hosts |
-| a census's care for its own line and reach | 280 | `status` from a home line, or beside a peer |
-| a peer's own search for lost blocks | 180 | its warning and its metric |

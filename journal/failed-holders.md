@@ -37,7 +37,7 @@ In the model, one run each. Each row has that change alone switched, unless it s
 | race two holders for short parts from a round trip of 65 ms, not 100 | the same | 271, 276 | 265, 272 | no: 7 KB down and 4 up |
 | let bids foresee the pull after a first flight; never move parts for more than the line has shown | p99; `-dead 0.2` | 271; 376 | 271; 376 | no |
 
-A peer now keeps its place and uplink on its disk. Without that file, 16 of 16 peers moved in `TestCoordinatesAndUplinksOutlastARestartOfAllPeers`.
+A peer now keeps its place and uplink on its disk. Without that file, 16 of 16 peers moved in `TestPlacesAndUplinksOutlastARestartOfAllPeers`.
 With it, the outside check's `distant` passes the probe that it had failed, on the same seed.
 
 A flaky test then showed an older fault: a reply that had used up its paid flight, and was waiting for its pull, counted as stalled. Its sender was begrudged, and two others were asked.

@@ -37,7 +37,7 @@ Two more steps were each added alone, in the model with a fifth of the hosts dea
 | two standbys are read, if they are over 60 ms away | 367 | 140 |
 | a site that has failed to give the locator is raced from the start | 375 | 135 |
 
-So all of this gains nothing sure at the p99 after a mass death, where most slow traces meet two or three dead peers in a row. [earlier-figures.md](earlier-figures.md#simulated) has the figures on new seeds.
+So all of this gains nothing sure at the p99 after a mass death, where most slow traces meet two or three dead peers in a row. [performance.md](../docs/performance.md#simulated) has the figures on new seeds.
 
 ## What failed
 
@@ -46,36 +46,9 @@ So all of this gains nothing sure at the p99 after a mass death, where most slow
 | A client takes a host for down once two of its peers have failed | 402 against 403 in the lab, after a mass death, with steps 3 and 4 added at the same time. A search seldom proves two peers of one host silent |
 | The first silence in a locator's search asks two more peers, not one | 377 against 381. That is noise, and lateness would add work |
 
-## Pushers and old tables
-
-Each figure is of one run, on a seed that I tuned on. The model has 2,000 peers, 1,000 clients and no mirrors. The lab has 200 peers.
-
-| change | where | before | after | kept |
-| --- | --- | --- | --- | --- |
-| If a client rejects the named pusher, it joins the one that its own table picks. That was 12% of traces | lab, no mirrors | 110 / 360 | 108 / 365 | yes |
-| The pusher is chosen for the trace's length, and not for 120 KB | model | 109 / 388 | 109 / 374 | yes |
-| A client whose round trips contradict its hints checks one slice, and renews all if peers have moved | lab, 80 to 100 s into a new network | 167 / 472, 206 KB | 135 / 423, 170 KB | yes |
-| A client renews a quarter of its table whenever a listed peer is silent or lacks the item, or a carrier names another pusher | lab, while mirrors fill | 111 / 464, 8.6 peers asked | 113 / 478, 10.1 asked | no: [patch](../experiments/readpath/eager-renewal.patch) |
-| A push that is due over 100 ms after its locator is raced at once | model | 109 / 375, 134 KB | 109 / 364, 138 KB | no, since bytes are at their limit: [patch](../experiments/readpath/race-far-pushes.patch) |
-| After a missed push, a near standby is read though a far owner is being raced | model | 109 / 375 | 109 / 375 | no; in the same patch |
-| Guessed sizes fill a first flight at a half, and not two thirds | model | 109 / 374, 135 KB | 109 / 378, 139 KB | no |
-| A pusher allows no better rival | model | 135 KB | 134 KB | no |
-
-The first change was measured together with the fourth, and the third together with the first.
-Word of dead peers gains a client little: the carrier already picks the pusher from a fresher table, and a locator is asked of three.
-In the model, over half of the slowest 2% have a pusher that is dead or lies and is not yet marked. Most others are long traces from afar.
-
-With notaries that are dead, a client's later tries ask one and not three. Once peers have refused its certificate, it takes no challenge for a failed push until a peer has taken a new one.
-The first took the peers asked from 9.8 to 8.8. The second gained little: lying notaries still cost 1.6 times the third release's bytes, so my guess at the cause was mostly wrong. Both were measured with other changes, on other seeds.
-
-**A liar's slice.** With all of the above, seed 9601 had a p99 of 556 ms at 500 peers with no mirrors, where 9602 and 9603 had 360 and 335. Half of its slowest traces first asked only honest peers that held nothing.
-A misrouter had given the client a slice, an honest sample had contradicted it, and the client had no third source. It kept "all the copies together", which was the liar's alone. That was 10 slices of 6,543.
-The sample's source is now asked for a whole copy too. That seed then had 383 ms. [The published figures](earlier-figures.md#simulated) are of three later seeds.
-
 ## What is left
 
-- With every notary lying, peers send 1.6 times the third release's bytes. The calls of that case have not been logged.
-- In a network's first minutes, mirrors are listed before they are filled. In the lab that was 9% of pushes, and three quarters of the slowest 2%.
-- A push that comes before any locator is dropped by the client's router. That happens when the nearest carrier passes the warrant on and its own answer is lost.
+- Peers send up to 1.22 times the third release's bytes. Carriers' tables still disagree. A pusher that allowed no better rival would end most double pushes, and was not timed again.
+- With every notary lying, peers send 1.7 times the third release's bytes. The likely cause is step 1: a client with a false certificate takes each challenge for a failed push, and reads standbys too. It could wait until a peer has taken its certificate.
 - A false mirror still gets the tail of a long reply, where the only other owners are farther.
 - The lab fills no place past the eighth before its traffic, and shortlists leave those places out.

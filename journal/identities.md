@@ -55,16 +55,6 @@ A second look found no rule either, by reasoning alone. Eight hosts with one ID 
 | the eighth place goes to the farthest in the core | the owner puts an ID at the edge |
 | it goes by a hash of shard and host, among the next few | the owner still wins its share of the draws |
 
-A third look made that exact. Say that the nearest honest peer lies within the core, and that some table makes it let the shard go. An owner with enough hosts can make that table.
-So to stop k hosts, every peer in the core with up to k nearer hosts must keep every such shard, attack or not. By the Poisson law:
-
-| hosts that gain nothing by full disks | 7, as now | 8 | 9 | 12 | any number |
-| --- | --- | --- | --- | --- | --- |
-| places for a shard on full disks | 8.3 | 8.9 | 9.4 | 10.5 | 10.9 |
-
-Room is the only cure. Disks between 76% and 94% full have some, and could spend it on the core. But that room holds each site's first mirror, on which a trace's p99 depends,
-and a new owner would have to prove and drop a shard before it could rescue one. That trade was not run.
-
 The open test also asks the inner core for the limit of 5 among 20,000, which the whole core misses.
 
 ## What was weighed

@@ -87,20 +87,6 @@ Two ideas for quicker word of deaths were rejected on paper:
 - **Gossip that each peer checks by its own ping** before passing it on. A liar could then smear nobody. But at 20,000 peers it is 0.8 pings a second for each peer, and 4,000 each after a mass death, with seconds for each hop.
 - **Take a whole host for dead** when one of its peers is silent. The holders of a locator know most hosts at first hand among 200 peers, and 2% among 20,000. It would gain only in the lab.
 
-## Spending more of the room
-
-The large test has 0.7 to 0.9 mirrors of a block, with 27% of its disks free. Two ways to spend that were simulated, and **neither gained**, so neither was kept.
-There were 200 peers of 20 MB, a fifth of them lying, and 1,024 blocks, which also leaves 27% free. Each figure is one run of 3,987 warm requests, on seed 7103.
-
-| | mirrors of a block | p50 / p99, ms |
-| --- | --- | --- |
-| as it is, twice | 0.5; 0.4 | 113 / 362; 113 / 365 |
-| second and third copies leave 12% free, not 24% | 0.7 | 112 / 381 |
-| a peer's level may leave 5% free for first copies, not 10% | 0.5 | 114 / 366 |
-
-Three fifths or more of the slowest 2% were in `south`, with no copy of the bundle there. Its first copies would take most of its peers' disks, and the free room is at other sites.
-A mirror of the locators alone would be small, but the three legs would be as long.
-
 ## What is left
 
 - After a mass death, most of the tail still asks a dead peer first. No table can learn that in time. A second holder that is passed the warrant, and only makes an offer, could save half a round trip.

@@ -50,10 +50,6 @@ The scripts are in `test/system/cases`.
 
 | test | how often | what is known |
 | --- | --- | --- |
-| `TestACertifiedClientTracesInThreeLegsFromItsSecondTrace` | 5 runs of 1,265 | a trace takes 225 ms, against 200. Not traced: two carriers may pick different pushers, and use up an allowance |
-| `TestBlobsAreGatheredPastLiars` | 1 run of 930 | "all name a phantom" took 5.05 s, against 5. One run in nine takes 4.7 s. Not traced |
-| `TestEachStandardAsksNoMoreThanItNeeds` | 5 runs of 52,000 | a renewal lacks one contact. By reading: a salted digest of 16 bits misses a change, which the next renewal would find |
-| `TestTipGoesBeforeBackfill`, `TestManyCallsFillTheDownlinkAndNoMore` | not yet, in 180 and 57 runs | each came close once: 9.6 s against 10, and 86% of the line against 85 |
 | `TestARestartOfEveryPeerCopiesNothing` | was 1 run in 50 to 100 | [a cause is fixed](bugs/queue-marks-a-peer-as-failing.md), with too few runs since to prove it |
 | `TestAFullRegionSpillsIntoTheNext` | once in about 30 runs | [a cause that fits](bugs/receipt-for-a-mirror.md) is fixed. Since then its load has once passed its limit of 120 s. That is not traced: 40 further loads took 60 to 94 s, and 6 were stopped before their end |
 | `TestALastCopyIsRescuedWhileAnEighthIsBeingReplaced` | twice in about 30 runs | not seen since [the patrol is paced](bugs/patrol-of-large-heads.md) |
@@ -61,23 +57,3 @@ The scripts are in `test/system/cases`.
 | `TestAPullGoesOnInsideABlock`, `TestANewcomerBeyondTheRadiusCopiesOnlyWhatLosesAHolder` | once or twice, at a load of over 100 | did not repeat in 72 and 13 runs |
 | `TestLiarsCannotTalkAPeerOutOfBeingReachable` | about once in 5,000 runs | [six causes are fixed](bugs/one-liar-makes-a-peer-unreachable.md) |
 | `TestMachines` | whenever it gets under half a core | [traced](bugs/machines-test-under-load.md) |
-| `TestASwampedNetworkIsAskedLittleAndRefusedEarly` | was 2 runs of 730; none in 6,400 since | a search that heard nothing probed once more in each retry time. Now only one with no table of its own does. Halving that rate, or stopping it in an overload, broke `TestASearchGoesOnThoughNoAnswerIsInTime` |
-
-### The hunt
-
-Every test of the root module was repeated, but for `repair`, `repair/sim`, `lab/devnet`, `test/workloads` and `test/clients`: 580,000 runs in 17 hours of processor time, with GOMAXPROCS from 2 to 32.
-The median test ran 200 times, and the dearest only 4. So an overlay also recorded how near each comparison that guards a failure came to its limit, and most tests within 4 deviations were repeated further.
-Three of those then failed, which the plain repeats had not shown. The method misses a rare second mode, and flags counts that sit at their limit by design.
-
-| fixed | failed before | after | cause |
-| --- | --- | --- | --- |
-| `TestManyPeersShareOneBottleneck` | about 1 in 10 | 0 of 150 | [the breaker's debt](bugs/breaker-keeps-an-old-debt.md) |
-| `TestARestartedPeerClaimsNoCountUntilItKnows` | 5 of 100 | 0 of 800 | [holders that were starting](bugs/first-plan-counts-one-copy.md) |
-| `TestAbandonedFetchesLeaveNothing` | 2 of 105 | 0 of 378 | the runtime's heap grows with the processors, so it now runs on two |
-| `TestAnUnknownHashIsRefusedEarlyAfterPeersHaveGone` | 2 of 127 | 0 of 60 | [one late answer](bugs/one-loss-delays-a-refusal.md) |
-| `TestAPeerThatLosesItsPortIsFoundOutAndComesBack` | 2 of 420 | 0 of 139 | [two tallies](bugs/misses-split-in-two-tallies.md) |
-| `TestAJoinDoesNotFloodItsRouter` | 0 of 51, but up to 89 hosts of 90 | 0 of 177, and up to 83 | the reachability check's calls are not paced, so the burst now leaves room for them |
-
-## The operator's page on few cores
-
-`TestTheOperatorsPage` failed once in its drill of full disks, on two cores that it shared with the devnet's tests. Starvation is the likely cause, but it is not traced. On 16 cores or more, CI now runs these tests with the whole machine.

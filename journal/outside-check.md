@@ -713,7 +713,7 @@ Nothing was late, and nothing confirmed was refused outside partitions. Five pee
 | --- | --- |
 | owners that claim nothing, in a load | [a bug, now fixed](bugs/emptied-owners-in-a-load.md) |
 | one death in a load, with real membership on a simulated network | 8 copies after 60 s, on 3 seeds |
-| 54,865 changes to four files of state evidence, with mended checksums | none changed the answer to its question. 477 were accepted with the same answer, which is [fixed](bugs/second-spelling-of-evidence.md). 448 asked another question |
+| 54,865 changes to four files of state evidence, with mended checksums | none changed the answer to its question. 477 were accepted with the same answer: the known issue `state-evidence`. 448 asked another question |
 | 58 odd reads and calls at the node, a gateway and JavaScript; `txIndex` for each transaction of a block | the same at all three, but for `too_recent`; each is that transaction's trace |
 | every copy of a shard's tiles deleted | 4 of 12 keys were refused, and `status --check` passed: the known issue `lost-index`. A bridge brought them back in 58 s |
 
@@ -726,98 +726,3 @@ The bridge's referees and its order of copies were only read: the soak's bridges
 At `79771260`, `upgrade` passed from `ba63e99` (seed 582399565), `6f055cd` (545733057) and `b6ef0fa` (408043670). So did `disks` (624373825) and `restart` (781388619).
 Of 16 scripts for old bugs of copies, drops and sweeps, 14 passed and none showed its bug. Four first timed out in their set-up, probably since the index does not fit their small peers.
 Three of those were run again with `--no-index`: two passed, and one timed out waiting for a drop, which was not traced.
-
-## A soak with histories and absence, on shared files
-
-The checker was a model that wrote none of the product. **No answer was wrong, nothing confirmed was lost, and no honest peer was banned. But nine peers passed 60 MB,** which is the known issue `peer-memory`.
-It was one run of 10 minutes on 10 cores, at `b2ad1eb5` with seed 4417, so it is under half of the full check. There were 74 faults, 2 partitions and 12 reorgs.
-
-The node searches with the clients' own code, so it is no judge of a list. The checker works each one out from the blocks' receipts and traces.
-Its first form wrongly failed 6 lists of 1,486: a null topic allows any value, but the log must have one there.
-
-| promise | result |
-| --- | --- |
-| Answers are right | 46,394: 22,255 traces, 13,194 reads, 7,813 calls, and 3,132 lists with 35,374 entries |
-| Each interface gives them | gateways 29,932; Go 9,566; JavaScript 4,099; commands 2,240; evidence 557 |
-| `not_found` is true | all 2,461. Of those, 1,488 were for hashes in a block after their `through`, and 45 of these, in partitions, for a block that was already stored |
-| Few are refused, and in time | nothing confirmed was refused outside partitions, and no reply was late |
-| Stored stays retrievable | all 3,081 requests of the walk, over 979 blocks. Every bundle and locator was in at least 8 honest folders |
-| New blocks arrive | stored in at most 12 s, and indexed in 18 |
-| Liars are dropped | seven clients banned both `junk` peers. The walk's gateway had no ban |
-| A retiring peer leaves | one did. The other had not when the faults ended |
-| Memory | peers **71 MB**; gateways 134; bridges 545 |
-
-Five peers had their capacity lowered, but only to the soak's floor of 40 MB, so this run says little about drops.
-
-### Reading the code
-
-| tried | result |
-| --- | --- |
-| random puts, moves and drops on a simulated disk, amid crashes, damage, read errors, no room, missing files and restores | 12 of 2,800 runs [deleted a sound second copy](shared-tables.md) of a damaged item. After the fix, none of 880 did. One seemed to, but its item was in a file of salvage, and came back |
-| that fix, with two damaged files that copy each other | the store overflowed its stack at every start. That is fixed too |
-| `killed_while_merging.py`, on folders of the three releases and of `1290f329` | 26 kills, some on a full disk, and a restore over each merged folder: no item was lost |
-| ranges that end beside block 0, the pin and the edges of three levels of tables, with an old pin, a new one and no attesters | about 2,100 lists, none wrong. A root file with no pin does not load |
-| a network that comes back with another history, simulated | each list was refused, for a cause that I did not trace. By the code, a seal is not tied to the pin, as the protocol says |
-| a quick restart with a new status, among peers that share pings | all had heard in 10 s |
-| a peer that pings and answers nothing | by its own test, it stays a neighbour for up to 70 s, not 15. Another peer cannot ping for it without its address and its token |
-| 8 new simulated days, also with every machine crowded | they pass |
-
-## The fourth release
-
-The checker was a model that had written none of the product before this check, in which it made one fix. The soak and the upgrades ran once each, at `90f8352a`.
-
-### The soak
-
-**No answer was wrong, no confirmed block was lost, and no honest peer was banned. But the check is not clean: it fails on memory, two retirements and one late refusal.**
-It ran for 32 minutes on 12 cores, with seed 215651937. Programs were taken down or cut off 247 times, and there were 2 partitions and 38 reorgs.
-Other tests ran on the machine's other cores, and one sample near the end showed 35% of its processor time stolen by the host.
-
-| promise | result |
-| --- | --- |
-| Answers are right | 129,532, of 136,202 requests: 62,010 traces, 36,525 reads, 22,096 calls, and 8,901 lists with 109,936 entries |
-| Each interface gives them | gateways 81,585; Go 27,825; JavaScript 12,086; commands 6,421; evidence 1,615 |
-| `not_found` is true | all 4,415. Two, in a partition, were for a stored block after their `through` |
-| Few are refused | nothing confirmed outside partitions, and 12 in them, one as `too_large`. 1,636 came before confirmation, and 64 unknown hashes were `unavailable`. 1,188 requests failed during a fault of their own client |
-| Replies come in time | **one `too_recent` in Go took 10.56 s,** against a timeout of 10 and a limit of 10.5. That was not traced; the known issue is `late-calls` |
-| Stored means five receipts | all 39,246 items |
-| Stored stays retrievable | all 6,432 requests of the walk, over 2,092 blocks. Every bundle and locator was in at least 8 honest folders |
-| New blocks arrive | stored and indexed in at most 84 s; 99 in 100 within 14 s |
-| Liars are dropped | seven clients banned both `junk` peers, and nobody else. The walk's gateway had no ban |
-| A retiring peer leaves | 6 of 10 did. **Two had not after 5 minutes,** which is `retire-waits`. Two were cut short when the faults ended |
-| A lowered capacity is reached | 18 of 19 peers were within it when it was raised again, up to 200 s later |
-| Memory | **16 of 54 honest peers passed 60 MB, the largest with 73,** which is `peer-memory`. Gateways 134; bridges 420 |
-
-A trace took 11 ms at the median and 438 at the 99th percentile, a read 51 and 875, and a call 100 and 2,043.
-The root file named notaries, which met faults, but the record cannot see certificates, amplification, or the bans of peers and bridges.
-
-### Upgrades
-
-`blackbox upgrade` stops everything at once, and its old node holds the keys. So `soak/upgrade.py` was added. It follows the changelog's five steps on 16 peers with a public network's
-defaults, while the chain grows and the old gateway is asked. At the end, with no bridge or node, new gateways trace every block under the old root file and the one with notaries.
-
-| from | right answers during the steps | blocks; right answers under each root file | `blackbox upgrade`, 200 peers: seed; right answers |
-| --- | --- | --- | --- |
-| `b6ef0fa`, with all peers at once | 255 | 643; 1,335 | 945710319; 3,215 |
-| `6f055cd`, whose node held the keys | 380 | 644; 1,343 | 936995831; 2,197 |
-| `ba63e99`, with four attesters | 362 | 633; 1,316 | 385809354; 2,230 |
-
-None was wrong or refused, and old evidence verified offline with both root files. Only `blackbox` takes the first release's step to secret keys.
-A rehearsal failed `status --check`, rightly: the script had stopped the bridge between a block and its index. It now stops the chain's growth first.
-
-### The checker can fail
-
-In a rehearsal, a patched driver changed one digit, or dropped one entry of a list, in 191 of 10,621 replies before reading them. The checker named those 191 as wrong, and no other.
-That run had 4 cores, and one refusal in JavaScript took 8.1 s, against a limit of 8. A rehearsal of `soak/run` as it is, for 5 minutes on 10 cores, passed with 26,964 answers.
-
-### Reading the code
-
-| tried | result |
-| --- | --- |
-| a parcel that is withdrawn just as its fetch ends | [a data race, now fixed](bugs/withdrawal-race.md) |
-| 16 real partners, of which one runs for 10 ms in each 1.5 s, and 20 peers with three liars | seven moved parcels. All 1,600 blocks were stored in 63 s. Each item had at least 5 receipts, and was in at least 8 honest folders |
-| unknown hashes, while 9 peers die down to 3, since clients now ask the index later | all were `not_found`. With 5 or 3 left, a gateway takes 1.1 s where it took 0.1 |
-| the same with one peer left | 2 of 8 were `unavailable`, and 1 of 8 before the change. That was not traced |
-| the shortened guarantees, beside the longer ones | ten rows had lost a term, which is back |
-
-These were only read, and showed no fault: the lab's check of a quorum's receipts, retiring under a temporary key, the identity file's new form, `Endpoint.Congested`,
-the store's guard against listing two damaged files for ever, and the planner's memory of a smaller copy. The lab's totals of receipts now include those that it has not checked.

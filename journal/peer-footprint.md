@@ -211,88 +211,3 @@ The second row saves more, but a crowd's stacks could use up its 14 MiB, and the
 
 **The aim of 35 is still missed in a backfill, and 60 is still measured and not implied by the limits.** One run before the change tried many kinds of work at once (seed 904): 16 peers, blocks of three times
 the size every 200 ms, a hot transaction, and a fifth of the peers each killed, wiped and paused. The worst peer had 50 MB, with the profiler linked in. That run overloaded its four threads, and 43 of 500 blocks were not stored by its end.
-
-## What the peak is made of
-
-Runs on many machines had a median peak of 53 MB, and 74 at worst. A temporary build wrote a heap profile and the runtime's figures at each new peak of the live heap.
-
-| at a peak of about 52 MB, in a load | MB |
-| --- | --- |
-| the program's own pages, which all peers of a machine share | 20 to 21 |
-| the live heap | 15 to 18 |
-| gaps between its objects | 3 to 4, and up to 7 in the soak |
-| the runtime's tables and stacks | about 4 |
-| garbage and free pages | the rest |
-
-No part of that heap is large. Replies were 3.5 MB, unread pieces 1.8, gathered bundles 1.7, code 1.3, recent index entries 1.1, and the store's batch 0.9. In the soak the planner's records were 6 of 17.
-
-| case | cause | change | worst peer before, and after, MB |
-| --- | --- | --- | --- |
-| a launch with empty blocks | each gathered bundle held a chunk of 32 KB, so a batch of 1 MB held 60 | chunks begin at 512 bytes, and double. [Shared files](shared-tables.md) came with that | 70, 46 |
-| the largest blocks | 12 MB of code, 4 more on its way to the disk, and 4 of garbage | code is committed at 384 KiB; garbage shrinks to 2 MB near 58 MB resident | 61 with the profiler, under 60 without |
-| the soak, for 450 s | everything at once | those, and one cache of code for writes and repair | 89 in an earlier run of 900 s, **62** |
-
-Each is one run, and the last two rows do not show what their changes gain. A soak of 300 s before the changes had only 57.
-
-**The target of 60 is still missed in the tail, and the aim of 45 in any load.** On 100 machines, before the change to the collector, the worst peer had 60 MB in the load and 67 after a partition.
-Of 1,740 peers, 59 passed 60 MB, and 46 of those had been cut off. Their heaps had no one cause.
-
-| tried or weighed | result |
-| --- | --- |
-| the collector aims at 27 or 24 MB in place of 31, with 3 MB of garbage at least | median peaks of 50 and 50 MB against 51, for 8% and 28% more CPU. The live heap sets the peak |
-| half the memory for replies to repair | it would save up to 3 MB, but half as many slow pullers could then block a holder. Not built |
-| repair narrows to one pull while the heap is large | about 3 MB by the profiles, and no simulation would ever run it. Not built |
-
-## Sampled stacks, and a retiring peer
-
-The same kind of build ran a soak of 7 minutes, on seed 7. Its worst peer was retiring, and had 305 goroutines.
-
-| at the peak, MB | the worst peer | the next eight |
-| --- | --- | --- |
-| resident | 67 | 56 to 60 |
-| the program's own pages | 23 | 22 to 23 |
-| the live heap | 25 | 22 to 24 |
-| gaps between its objects | 7 | 5 to 7 |
-| stacks | 5 | 1 |
-| the runtime's tables, not all resident | 6 | 6 |
-| the stacks of sampled allocations, likewise | 2.4 | 2.4 |
-
-Nearly half of those heaps was the planner's records and partners' summaries, and a sixth was bundles opened for questions about state.
-
-| change | what it had been, by the profiles |
-| --- | --- |
-| A peer samples no allocations. Linking the lab's profiler had turned that on for all | the last row, though that build sampled four times as often as usual |
-| Proofs read 2 MB of samples at once, and a spot check keeps only the hash of the right reply | 5.6 MB of the worst peer's heap |
-| Summaries are built in pooled memory | 2 MB of the ten worst heaps, on average |
-| Lists of a shard's neighbours are made at their size, and the choice of mirrors reuses its own | 1 MB; and 5% of all allocation on 100 machines |
-
-They were not measured apart. Two more soaks on that seed, without the profiler, had worst peers of 58 and 57 MB.
-**One of 11 minutes on a new seed, 4417, had 68, with 7 of 38 honest peers over 60.** It had no profiles, and the cause was not traced.
-On 100 machines the median peak went from 53.4 to 52.3 MB and the worst from 67.1 to 61.8, with 4 of 1,740 peers over 60 where 59 had been. That is one run each, with other changes between them.
-**So 60 is still missed, and still does not follow from the limits.**
-
-**A mistake.** The first bound on samples was 16 reads. Every test passed, but a retirement in the soak did not end, so it was timed among 20 simulated peers:
-
-| seconds to retire, on three seeds | all honest | a neighbour stalls clients' reads |
-| --- | --- | --- |
-| no bound | 83, 12, 11 | 103, 33, 33 |
-| 16 reads, as in the soak of 58 MB and on the 100 machines | 89, 38, 31 | 104, 47, 50 |
-| 32 reads | 83, 20, 20 | 104, 37, 37 |
-| **2 MB, which is 64 spot checks** | 82, 14, 11 | 102, 33, 33 |
-
-| not built, or not kept | why |
-| --- | --- |
-| Partners' equal claims share their memory | up to 2 MB in the soak and 1 on many machines, but audits and `status` change copies of claims |
-| Unmapping the program's untouched pages | it would meet the figure, and free nothing |
-| A storage challenge and a scrub read each contract once | under 2% of the peers' time on many machines, and it is sound only within a shard, which has few bundles there |
-
-**Processor time is about where it was, and misses every target.** These are against `ba63e99`, on a busy machine, before the bound by bytes.
-
-| | now | `ba63e99` | must |
-| --- | --- | --- | --- |
-| CPU-ms for a loaded MB, [in turns](shared-tables.md), on seeds 11 to 13 | 25.8, 24.4, 22.8 | 24.9, 24.2, 24.1 | 0.75× |
-| for a repaired MB | 27.9, 22.6, 31.3 | 35.9, 32.0, 39.1 | 0.75× |
-| % of a core at rest, among 150 peers, side by side, on seeds 9421 to 9423 | 0.216, 0.234, 0.268 | 0.398, 0.420, 0.481 | 0.5× |
-
-At rest, sending is 17%, Go's scheduler 13, plans 12, listing the folder every 10 s 6, and the lab's own listing of it 6 more. Listing less often would leave a truncated file unnoticed for longer.
-In a load, verifying is 41%, the store 15 and the collector 3.

@@ -1,7 +1,7 @@
 # Measuring where peers are
 
 **Decision.** Each peer fits its own network coordinates to 32 landmarks, in rough steps and then robust ones that cool. Its home slice passes its hint on.
-[The protocol](../docs/protocol/routing.md#network-coordinates) has the rules.
+[The protocol](../docs/protocol/routing.md#places) has the rules.
 
 ## The problem
 

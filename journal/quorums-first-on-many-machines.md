@@ -9,7 +9,7 @@ One machine cannot say. It fits 24 machines at a tenth of their weight, and has 
 
 It kept every promise, and took 50 core-hours. Each run was made once, on different machines, whose speeds differ by a factor of two. No change was measured by itself.
 
-| | `ba63e99` | [`87c62396`](../experiments/scale/results/tenth-refusing) | [`df4c2f09`](../experiments/scale/results/tenth-quorums) |
+| | `ba63e99` | [`87c62396`](../experiments/scale/results/tenth-refusing) | [`df4c2f09`](../experiments/scale/results/tenth) |
 | --- | --- | --- | --- |
 | the last block is stored; the last bridge ends | 689 s; 881 s | 988 s; 1,236 s | 372 s; 800 s |
 | the process with a bridge, most in the load | | 781 MB | 481 MB |
@@ -33,8 +33,8 @@ The traffic after the partition was 75 s long and not 90, which flatters the wai
 
 ## Half
 
-[It](../experiments/scale/results/half-refusing) ran once, at `bec88d65`, and took 360 core-hours. **It did not collapse, but it broke one promise.** All million blocks were stored and no bridge was killed, where `ba63e99` stored 7,289 and lost 202 bridges.
-Its reports have the figures. Before the faults, the wait was no longer than the tenth's.
+[It](../experiments/scale/results/half) ran once, at `bec88d65`, and took 360 core-hours. **It did not collapse, but it broke one promise.** All million blocks were stored and no bridge was killed, where `ba63e99` stored 7,289 and lost 202 bridges.
+[scale.md](../docs/scale.md) has the figures. Before the faults, the wait was no longer than the tenth's.
 
 | seconds after the bridges start | 200 | 320 | 470 | 560 | 650 | 770 | 890 | 991 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -45,7 +45,7 @@ Its reports have the figures. Before the faults, the wait was no longer than the
 - **`STALLED` misled.** At 540 s, 253 machines said it, and the load went on to finish.
 - **The bridges ended at about 1,450 s,** almost 8 minutes after the last block. For lack of time the mirrors stage was begun at 1,190 s, so their last packets were delayed. Those whose logs were read had ended before the traffic.
 - **Two of the sweep's 1,800 traces were refused,** though their blocks have copies. Both were machine 447's requests for whole blocks, and in 10 s only one of 31 peers answered.
-  At the same moment it traced a transaction of each of those blocks in a second, and they had 10 and 11 copies. So suspect a new client's search for holders; the cause was not traced. The sweep's traces all start together, and took over a second in the median. [refusals.jsonl](../experiments/scale/results/half-refusing/refusals.jsonl) has them.
+  At the same moment it traced a transaction of each of those blocks in a second, and they had 10 and 11 copies. So suspect a new client's search for holders; the cause was not traced. The sweep's traces all start together, and took over a second in the median. [refusals.jsonl](../experiments/scale/results/half/refusals.jsonl) has them.
 - Of the 18 refusals outside the partition, 10 came in the first 30 s, nine of them on one machine. The other 8 were due within 10 s of the partition's end, and the healing took 11 s to reach every machine. The merge used the planned times.
   Those 10 s had a p99 of 5 s, and count as outside the partition. From 260 s on it was 588 to 686 ms.
 - Repair again ran flat to the end: 1.05 Mbit/s a peer, with peers using 42 to 46% of each core, against 16 to 23% before.

@@ -33,16 +33,3 @@ That number does grow with the network, as the handovers do, by 3.4 for each par
 - A peer that fails its team and serves its referee gets an offer from every builder. Many such peers have not been run.
 
 **A wrong first version** shared a ruling through `sync.Once`. Its lock stops a simulated clock, so the tests hung.
-
-## Storing is still unguarded
-
-A team can also do this to the parcels that are [moved](moving-parcels.md) to it.
-
-`TestNoItemOfACheatingTeamIsStoredOnAccomplicesAlone` is expected to fail. The team calls the honest peers slow, which no offer refutes. These were weighed, and none was built:
-
-| option | why not |
-| --- | --- |
-| referees rule on passed-over peers before a lot counts | the team calls them slow instead |
-| nobody is excused as slow | every peer must then take 58% of its share first. The slowest machine of half had that after 570 s, and the median after 140 |
-| referees also rule on who is slow | it closes the hole only in an idle network, since in a load nearly every peer is slow. A bar that few pass brings the wait back, and each builder would ask about all 20,000 peers |
-| at most half of each lot's core is excused, and not of each parcel's | with a fifth of the peers as accomplices, a tenth of the shards stay open to it |

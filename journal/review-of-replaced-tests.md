@@ -29,7 +29,7 @@ Each strict form is under the `open` tag. The eased one stays, to guard what doe
 | `TestTricklersDoNotHoldUpASlowLastHolder` | 5 s more for each trickler | `TestTricklersAddNoTimeToARescue` | 2 seeds of 16 late, one of them still with one copy |
 | `TestAPeerBehindARouterIsNoCopy` | Peers that think themselves reachable may count | `TestAPeerBehindARouterIsNoCopyEvenFromBesideAPeer` | 3 failures in 626 runs |
 | `TestOtherHostsCannotKeepAHolderFromAClient` | The auditing peers are killed. Its new bound on the long read is stricter | `TestAuditsDoNotSlowAClientOfABusyHolder` | 0.64 s against 0.5, in its third run |
-| `TestNewKeysBuyALiarFewLies` | Its searches got a deadline. The test of a liar that waits allows 16 lies in three days, where the first release allowed 11 | `TestKeyChecksBuyALiarNoMoreThanElevenLies` | 15 |
+| `TestNewKeysBuyALiarFewLies` | Its searches got a deadline. The test of a liar that waits allows 16 lies in three days, where the first release allowed 11 | `TestAppealsBuyALiarNoMoreThanElevenLies` | 15 |
 | *liars*, in `blackbox` | One ping to a banned peer is allowed | `TestABannedPeerIsSentNothing` | 65 bytes |
 | `TestTheSmallSideOfAPartitionCopiesLittle`, and its twin | The old bound holds at 30 s, not 75 or 100. It [conflicts with the rescue after a mass death](bugs/rescue-after-a-mass-death.md) | `TestTheSmallSideOfALongPartitionAtMostDoubles` | 3.8 times the items. The twin's old form failed on one seed of two, and was not kept as well |
 | `TestARestartOfEveryPeerCopiesNothing` | New mirrors are allowed | `TestARestartOfEveryPeerMovesNoMirror` | 19 mirrored items, in 1 run of 23 |
@@ -270,107 +270,3 @@ By reading alone.
 | --- | --- |
 | `TestAPatientHostIsServedOnAFullLine` (50afd7f9) | Its five reads that wait are now of a block that is not hot, since a hot item's may no longer wait. **Looser** than when those reads were added, and as strict as at `99f3156b` |
 | the clients' tests wait for `publishState` (af78afe4) | The old set-up was wrong: it read state before the blocks and their index were stored, when a refusal is right. No assertion or deadline changed |
-
-## A review from `1290f329` to `bc40826b`: shared files, searches and counting
-
-A model that wrote none of the changes read every hunk that takes a line out of a test, a script, a judge or the lab. A verdict is from reading unless it says "ran".
-
-### Eased
-
-| test | how it was eased | now |
-| --- | --- | --- |
-| `disks`, the sweep of `faults`, and the soak's walk | No line changed. But they traced by hash to show that a locator was kept, and the index now stands in for a lost one | The first two use a root file with no attesters, and the soak counts locators on the disks. Ran: all pass. `faults` stays **looser** for blocks past the pin |
-| the lab's and the outside check's `not_found` | It used to break a promise always. Now it is only a refusal if its `through` is below the block | **Looser**, as the promise is. The soak's trial saw 13 such answers for stored blocks, all in partitions |
-| the simulation's `everyHostHas` (fcb62cdc) | On a partition's small side, a host that joined or came back has a minute | **Looser**, and right: the old form failed a second after a join. The check repeats each second |
-| `TestPeersThatFalsifyPiecesAreBannedAndNoOthers` (55f8575c) | Three clients must ban four liars of six between them, where one had to ban three | **Looser** for each client. It tries three times the reads for honest bans |
-| `TestWhoIsDisplaced`, `TestAWholeCopy` | A recruit's row gained a nudger, and a partner with only this peer's part is now whole | They follow the new rule, and no row keeps the recruit that has no nudger |
-| the known issue `hot-last-copy` (abcf0f5f) | Its 60 runs of a workload gave way to a test of the cause | The journal has no run of that workload since the fix |
-| the page's test of a hanging gateway | With the verifier it waits up to 45 s for a refusal that is due at 30 | **Looser** for that build. The plain one keeps the old form |
-| the lab's head start | It no longer stores block 0's bundle, which made shard 0's owners fail | Right, but simulations are a little easier than earlier ones |
-
-`TestAPeerRetiresAmidConstantFaults` and its twin are new, and went from four seeds to two. Ran: both pass on five more.
-
-### As strict
-
-| change | why |
-| --- | --- |
-| the store's tests of packing, tallies and pages | Their code is gone. A store that shares files is compared with one that does not, at every grain |
-| its tests of many shards | The same loads, fsyncs and power losses, and a lower bound on memory |
-| the lookup's histories and hashes | Twice the filters, with receipts and logs compared too |
-| unknown hashes, and ranges that are too wide | Each wants one exact new refusal. `surface` takes either of two for a transaction that is not final |
-| the lists of pages, tiles and bundles | One test of `expected` has each item once, in its key's shard |
-| `TestABridgesWorkDoesNotGrowWithTheNetwork` | Half as many parcels are handed over, and exactly all must be settled |
-| the planted faults, the operator's page, the readers of shared files | The same checks on new lines or names |
-
-`0377543d` and `d6c87fcc` only add tests. In the first, growth that only a mirror has no longer draws a lagging partner's poll, but a loss still draws everyone's.
-In the second, a holder that names a false cache only keeps reads from waiting at itself.
-
-## A review from `3a03fd5a` to `90f8352a`
-
-A model that wrote none of the changes read every changed hunk of a test, after a script had set aside those that differ only in names, strings or comments.
-
-| change | verdict |
-| --- | --- |
-| `go test -short` skips 152 tests | As strict. `.ci/run` takes its list from the short run's own skips, and splits it by one condition and its negation. Each skip is a test's first line, in the root module |
-| the lab's receipts (1f7677c6) | As strict for promise 2: no unverified receipt counts toward five hosts. The plain totals of receipts are no longer verified |
-| the lab's index hints (8642b82c) | **Looser**, and right: a hint has no proof to be invalid. A broken one still counts. Runs on many machines do not show that false hints are caught; `TestAHintThatHidesABlockIsBlamed` does |
-| `TestADuplicateRetires` | The same seeds and 5 minutes, and it counts copies too. **Looser** in that the test gives the peer its new key. It does not try the command's own restart |
-| `TestADuplicateThatCannotRetireBlamesNobodyElse` | Deleted with the wait that it described |
-| `TestAbandonedFetchesLeaveNothing` | The same load and limit, on two processors. It would miss a leak that needs more |
-| `changed_state_evidence.py` | `TestNoChangeToEvidenceOfStateGivesAWrongAnswer` is stricter, as is its twin for searches |
-| two tests that left the `open` tag, `takeOver`, hand-written identities, the list of known issues, the soak | The same checks, or more |
-
-## The fault tests of `ba63e99` that were deleted
-
-Verdicts are from reading, unless they say "ran". The store's `fixture_test.go` had no tests. Eleven tests of these files still have their names.
-
-### Ported
-
-| old test | now |
-| --- | --- |
-| `TestRestartsAroundAHarmlessOutageLeaveAnUnknownHashNotFound` | Back under its name. Ran: 28 of 28. In four timed runs a search took 1.0 to 1.3 s of its 8 |
-| `TestStateThatTheNextBlockMayYetProveIsTooRecent` | `TestWithoutAnIndexARefusalEndsOnceTheNextBlockProvesTheState`. The refusal is now `unavailable`. Ran: 30 of 30 |
-
-### The fault can happen, and no longer gives a wrong answer
-
-Peers may now deny an item that exists. The client then says `unavailable`, since `not_found` needs a proof. `TestAHashThatNobodyDeliversIsNeverNotFound` has every peer deny a stored hash, and so stands for all of these.
-
-| old tests | note |
-| --- | --- |
-| `TestAnOwnerWithAnEmptyDiskDeniesNothingUntilItHasCaughtUp`, `TestPeersWithNoHistoryDenyNothing` | Ran: both old forms **fail** today, because the peers deny |
-| `TestSurvivorsDenyNothingWhoseHoldersAreAllDown`, `TestAFullPeerThatSurvivesIsNotTakenForAHolder`, `TestManyFullSurvivorsHideNoLostHolders`, `TestASettledNewcomerHidesNoLostHolders`, `TestSurvivorsThatRestartStillMissTheHolders`, `TestHoldersThatStayDownAfterAPowerCutAreMissed`, `TestNewcomersThatOutnumberTheSurvivorsLearnOfTheOutage`, `TestAPeerThatWasAwayHidesNoLostHolders`, `TestAnOutageIsRememberedPastADay`, `TestTheLossOfFewerThanEightHoldersIsNoticed`, `TestTheLossOfFourHoldersIsNoticed` | A denial no longer depends on remembered outages |
-| `TestAnOwnerDeniesNoOldItemDuringABackfill`, `TestOwnersThatOnlyLagABridgeStillDeny` | The planner has no say in denials |
-
-### Replaced
-
-| old test | today's |
-| --- | --- |
-| `TestASweepKeepsTheCodeOfAFileThatIsAway` | `TestADropKeepsTheCodeOfAFileThatIsAway`; the unreadable manifest is in `TestAGoodCopyOfAFileBringsEveryBlockBack` |
-| `TestASweepGoesOnOnceAFileIsFetchedAgainOrGivenUp` | `TestOtherBlocksEndNoWaitForAFile`. No file is given up now |
-| `TestADamagedBundleIsNotAwaited`, `TestAFileWithZerosInItsMiddleIsAwaited` | `TestABundleThatIsDamagedInAnyWayIsReportedMissing`, which reverses the first on purpose |
-| `TestADroppedShardIsNotAwaited`, `TestAShardThatIsDroppedOnAFullDiskIsNotAwaited`, `TestAFileThatIsBackIsNotAwaitedDuringAFault` | The same, with `ReportedMissing` in their names |
-| `TestAFileThatReadsHaveMissedStaysOnTheRoll` | `TestAFileThatReadsHaveMissedStaysInTheManifest` |
-| `TestSalvageThatHasNoRoomGoesWithItsShards` | `TestARecoveryFileThatHasNoRoomGoesWithItsShards` |
-| `TestNothingIsWrittenOverAFileThatIsPutBack` | `TestASlowCopyOfAFileStopsNoWriteAndLosesNothing` |
-| `TestFilesThatNoRollNamesAreNeitherDroppedNorSwept` | `TestAFileThatNoManifestNamesOutlastsDrops`. **Looser**: its shard has no locators, and a drop leaves an unnoticed file where it used to be refused |
-| `TestAFileWhoseNameIsTakenComesBackAsSalvage` | `TestAFileComesBackBesideItsSuccessor` |
-| `TestAnUnknownHashIsNotFoundAfterAnOutageThatLostNothing`, `…AfterEightRetirements`, `…AfterAnOutageOnAPartOfTheChain` | `TestAnUnknownHashIsRefusedEarlyAfterPeersHaveGone`. It leaves out no blocks, which no longer bear on a denial |
-| `TestANewChainHasKeysThatNobodyCanDerive`, `TestANodeMakesSecretKeysByDefault` | `TestNoKeyFollowsFromTheSeed` |
-| `TestASavedChainKeepsItsSeedKeysUntilAsked`, `TestKeysMoveOffANodeWithoutANewRootFile` | `TestAReleasesKeysMoveToAttestersUnderTheSameRootFile` |
-| `TestLostKeysAreNotMadeAnew` | `TestAMoveThatCannotFinishRemovesNoKey`. **Looser**: two equal keys are tried only in a root file |
-| `TestNewKeysGetANewRootFile` | `TestNewAttestersGetANewRootFile` |
-| `TestSeedKeysReplaceNoOtherHistorysRootFile`, `TestNewKeysLeftOnReplaceNoLiveRootFile` | `TestANodeReplacesNoOtherNetworksRootFile` |
-| `TestAnIndexReplacesNoOtherHistorysRootFile` | `TestAnIndexTakesTheSignaturesOfItsOwnRootFileAlone` |
-| `TestARestoredNodeCatchesUpWithWhatItHasSigned` | `TestARestoredNodeCatchesUpWithWhatWasSigned` |
-| `TestNoRestoreOfANodeGoesUnnoticed`, `TestANodeOnTooOldACopySignsNothing`, `TestARestoredNodeGoesByItsMark` | `TestNoRestoreOfANodeGetsASecondHistorySigned` |
-| `TestANodeWhoseChainIsNotThereBeginsNoOther` | `TestALostChainIsMadeAgainOnlyOnPurpose` |
-| `TestStateIsAnsweredWhereAWitnessProvesIt` | `TestWithoutAnIndexStateIsAnsweredWhereAWitnessProvesIt`, `TestStateEqualsTheArchivesAtEveryBlock` |
-
-### The fault can no longer happen
-
-| old tests | why |
-| --- | --- |
-| `TestAMarkThatWasLeftBehindClearsNoCopy`, `TestALinkToAMarkThatWasLeftBehindClearsNoCopy`, `TestAMarkClearsNoCopyFromAnotherMachine`, `TestAReleasesBackupShowsBesideAnyMark`, `TestACopyStartsAloneOnlyOnItsOwnersSecondWord` | A node with a folder signs nothing: `TestAnArchiveWithAFolderDoesNotSignForItself` |
-| `TestARestoredNodeAsksEveryPeerThatItIsToldOf`, and the five of `light/signed_test.go` | So it asks no peer what it has signed, and `Signed` is gone |
-| `TestOnlyItemsThatHaveSatOnOneHolderMakeADifference`, `TestCallingEveryBlockFreshHidesNoOldItem`, `TestArrivalsAreBounded` | `Arrivals` is gone. `TestRepairDoesNotRaceABackfill` and `TestAnItemThatFewHoldIsRescuedDuringABackfill` cover its purpose |
-| `TestASweepKeepsUsedCodeThatAnIndexLeavesOut`, `TestRunsAgreeWithBits`, `TestOnlyFoundrysPathDeclaresTheMinerEmpty` | The pool's sweep, the type and the special answer are gone |

@@ -229,7 +229,7 @@ That found nothing: each idle liar's code did run, but too late or to no effect.
 | test | what had slipped |
 | --- | --- |
 | `blackbox`, the limit on amplification | A read had gained a field, so each request drew a reset of 9 bytes. Now 863 bytes draw 2,543, and a reset does not pass. The junk lacked eleven request types |
-| `fetch.TestQuotesOfUnknownHashesDoNotHoldTheLine` | The liar never made its offer, since a fetch now begins with a read |
+| `fetch.TestOffersOfUnknownHashesDoNotHoldTheLine` | The liar never made its offer, since a fetch now begins with a read |
 | `fetch.TestFalseSizesDoNotHoldAFetch`, `FuzzReplies` | The false sizes came too late if the liar was read first; a seed was in the old format |
 | `fetch.TestALargeBatchDoesNotKeepOutItsOwnBlobs` | It passed with the wait for a busy source removed. Now it fails then |
 | `fetch.TestOnlyFetchesThatShareALineAreBulk` | A client that named no blobs would have passed |

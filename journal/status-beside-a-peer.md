@@ -21,6 +21,5 @@ joining peers and the bridge are visitors. Six real peers, with the bridge and `
 
 **What is left.** The word [lasts 6 minutes](bugs/visit-believed-for-good.md), so a small network with no clients ends at "cannot tell". Among under 300 hosts, behind a router that filters by address alone, a liar passes,
 and for that long so does a peer whose port was closed after its visitor. Partners from before a restart can also pass for visitors. No packet from inside such a network can tell.
-So `TestACheckFromBesideAPeerFailsSoonAfterAPortCloses` could pass only with a word that lasts under 15 s. A sound network sends the very same packets, and would then end at "cannot tell" too, which is the first option above.
 
 **Tests.** `internal/replica/census/reach_test.go`.

@@ -33,11 +33,7 @@ A link starts with the node at which the evidence ends. Without it, a false link
 Peers still take signatures from each other below their pin. With the strict rule there, peers that all got a new root file before any had reached it could not audit each other, and so could not retire.
 
 **What is left.** If an earlier release has renewed a pin by [a removed root file](bugs/removed-root-file-moved-the-pin.md), no bridge runs, and no peer has the epoch, its blocks are refused under that pin, and served under the older one.
-`TestAHolderServesUnderANewerPinThoughNobodyHasTheLink` shows that, under the build tag `open`. Keepers are not repaired as holders are, and need not be while the epoch's later blocks are stored: the holders then pool its hashes from those blocks' items.
-`TestHoldersThatWereAwayGetTheLinkFromLaterBlocks` shows that, after every peer that saw the epoch has left.
-
-**Why that test cannot pass.** In it, the hashes from block 21 on have never left the archive node. Its peers and its root file are just those of the two worlds above, so a client that answers there also answers for a fork.
-`TestPeersServeAndRepairUnderAPinThatNoneOfThemHasReached` requires the refusal in the same network. A root file could vouch for its earlier pins, but that helps only blocks below one of those, and no file that an earlier release wrote.
+`TestAHolderServesUnderANewerPinThoughNobodyHasTheLink` shows that, under the build tag `open`. Keepers are not repaired as holders are: a bridge is the lasting source.
 
 ## A false state root
 

@@ -1,7 +1,7 @@
 # A crowd that outnumbers a small network
 
 **Decision.** Up to 160 peers, each ball round a point is compared with the rest of the key space, besides each shell with the network's size.
-[The protocol](../docs/protocol/repair.md#sybil-clusters) has the rule.
+[The protocol](../docs/protocol/repair.md#crowds) has the rule.
 
 ## The problem
 

@@ -98,7 +98,7 @@ type labGenerateCmd struct {
 	NoMirrors     bool               `group:"Network" help:"Peers keep no mirrors."`
 	Tight         bool               `group:"Network" help:"Peers offer under twice the room that 8 copies need."`
 
-	Variant     string        `group:"Traffic" default:"reference" enum:"reference,mass-death,hot,auditor,overload,state,history" help:"One of ${enum}."`
+	Variant     string        `group:"Traffic" default:"reference" enum:"reference,mass-death,hot,auditor,overload,state" help:"One of ${enum}."`
 	Clients     int           `group:"Traffic" default:"10000" help:"Light clients."`
 	Rate        float64       `group:"Traffic" default:"500" help:"Requests a second, from all clients together."`
 	Duration    time.Duration `group:"Traffic" default:"3m" help:"How long requests are sent. The first sixth is the warm-up."`

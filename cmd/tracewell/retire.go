@@ -38,7 +38,6 @@ func (c *retireCmd) Run(ctx context.Context) error {
 	abandoned, err := retirement.Request(ctx, c.Data, c.Abandon, func(p retirement.Progress) {
 		if bar == nil && p.Left > 0 {
 			bar, total = progress.Start(os.Stderr, "Shards handed over", int64(p.Left)), p.Left
-			bar.Show()
 		}
 		if bar == nil {
 			return
@@ -73,11 +72,7 @@ type retiree struct {
 }
 
 func (r retiree) Progress() retirement.Progress {
-	plan := r.Stats().Repair
-	if !plan.Retiring {
-		return retirement.Progress{Left: retirement.Uncounted}
-	}
-	return retirement.Progress{Left: plan.Shards, Obstacle: plan.Obstacle.String()}
+	return retirement.Progress{Left: r.ShardsLeft(), Obstacle: r.Stats().Repair.Obstacle.String()}
 }
 
 func (r retiree) Retire(ctx context.Context) error {

@@ -83,7 +83,7 @@ type way struct {
 	token    bool // it has one already
 	lasting  bool // one client makes all the reads, and so knows its line
 	expect   int
-	noParity bool
+	noSpares bool
 }
 
 func main() {
@@ -104,7 +104,7 @@ func measure(t *testing.T) {
 			{name: "all paid", expect: size},
 			{name: "a token", token: true},
 			{name: "a token, a lasting client", token: true, lasting: true},
-			{name: "a token, no spares", token: true, noParity: true},
+			{name: "a token, no spares", token: true, noSpares: true},
 		} {
 			t.Run(l.name+"/"+w.name, func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) { fmt.Println("|", l.name, "|", w.name, "|", row(t, l, w), "|") })
@@ -132,7 +132,7 @@ func row(t *testing.T, l line, w way) string {
 		if len(req.Body) == 0 {
 			return transport.Response{Body: body[:1]}
 		}
-		return transport.Response{Body: body, Class: transport.Client, NoParity: w.noParity}
+		return transport.Response{Body: body, Class: transport.Client, NoSpares: w.noSpares}
 	})})
 	defer peer.Close()
 	var waits []time.Duration

@@ -97,7 +97,7 @@ func newNetwork(seed uint64, room float64) *network {
 			p.site++
 		}
 		p.Hint = hint.From([...][hint.Size]byte{{0, 0, 0, 20, 19}, {24, 0, 0, 20, 19}, {50, 30, 0, 20, 19}, {40, 0, 40, 20, 19}}[p.site])
-		p.ID, p.Addr, p.Ready = transport.ID(i), netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, byte(i / perHost)}), 1), true
+		p.ID, p.Addr, p.Settled = transport.ID(i), netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, byte(i / perHost)}), 1), true
 		ids[i], p.capacity = random.Uint64(), int64(room*item.Copies*shards*shardSize/peers*(0.75+random.Float64()/2))
 		p.free, p.offered, p.unlisted = p.capacity, map[pair]bool{}, map[pair]bool{}
 	}
@@ -156,7 +156,7 @@ func (n *network) duties(shard int) []hint.Duty {
 	walk := make([]hint.Entry, hint.Depth)
 	for rank, at := range n.walks[shard][:hint.Depth] {
 		walk[rank] = n.peers[at.peer].Entry
-		walk[rank].Ready = !n.peers[at.peer].unlisted[at]
+		walk[rank].Settled = !n.peers[at.peer].unlisted[at]
 	}
 	return hint.Duties(walk, func(c transport.Contact) netip.Prefix { return netip.PrefixFrom(c.Addr.Addr(), 32) })
 }

@@ -36,18 +36,16 @@ import (
 )
 
 var (
-	program   = flag.String("program", "tracewell", "the build to time")
-	parent    = flag.String("dir", "", "where to put about 4 GB of data for a while")
-	network   = flag.String("net", "127.77", "the first two bytes of the loopback addresses to use")
-	peers     = flag.Int("peers", 60, "each on a host of its own")
-	blocks    = flag.Int("blocks", 1998, "in all")
-	bridges   = flag.Int("bridges", 0, "with equal ranges; by default 32 if they shuffle, and 333 if not")
-	seed      = flag.Int("seed", 1, "of the peers' keys, on which the number of copies depends")
-	atOnce    = flag.Int("at-once", 16, "bridges that run together, unless they shuffle")
-	extra     = flag.String("peer-flags", "", "more options for each peer, such as --no-mirrors")
-	shardBits = flag.Int("shard-bits", 0, "by default, so many that each peer has about as many shards as at full size")
-	kill      = flag.Int("kill", 0, "peers that are killed after the load, to time the repair too")
-	shuffle   = flag.Bool("shuffle", true, "make the bridges partners, if the build can")
+	program = flag.String("program", "tracewell", "the build to time")
+	parent  = flag.String("dir", "", "where to put about 4 GB of data for a while")
+	network = flag.String("net", "127.77", "the first two bytes of the loopback addresses to use")
+	peers   = flag.Int("peers", 60, "each on a host of its own")
+	blocks  = flag.Int("blocks", 1998, "in all")
+	bridges = flag.Int("bridges", 0, "with equal ranges; by default 32 if they shuffle, and 333 if not")
+	seed    = flag.Int("seed", 1, "of the peers' keys, on which the number of copies depends")
+	atOnce  = flag.Int("at-once", 16, "bridges that run together, unless they shuffle")
+	extra   = flag.String("peer-flags", "", "more options for each peer, such as --no-mirrors")
+	shuffle = flag.Bool("shuffle", true, "make the bridges partners, if the build can")
 )
 
 func main() {
@@ -113,8 +111,9 @@ func peerAddr(i int) string      { return address(0, i) }
 func bridgeAddr(i int) string    { return address(100, i) }
 
 func (r *run) start() error {
+	// Each peer gets about as many shards as at full size.
 	node := r.command("larchain", "node", "--blocks", *blocks, "--block-interval", 0, "--listen", "127.0.0.1:0",
-		"--root-out", "root.json", "--shard-bits", cmp.Or(*shardBits, bits.Len(uint(3**peers))), "--hosts", "address", "--bootstrap", peerAddr(0)+","+peerAddr(1))
+		"--root-out", "root.json", "--shard-bits", bits.Len(uint(3**peers)), "--hosts", "address", "--bootstrap", peerAddr(0)+","+peerAddr(1))
 	node.Args = append(node.Args, blocksOnly...)
 	out, err := node.StdoutPipe()
 	if err = errors.Join(err, r.serve(node)); err != nil {
@@ -256,9 +255,5 @@ func (r *run) measure() error {
 	peerCPU -= peersBefore
 	fmt.Printf("stored in %.1f s; builder %.1f, bridges %.1f, peers %.1f, together %.1f CPU-seconds\n",
 		took.Seconds(), builderCPU, bridgeCPU, peerCPU, builderCPU+bridgeCPU+peerCPU)
-	fmt.Printf("peers took %.1f CPU-ms for each MB loaded\n", 1000*peerCPU/r.heldMB())
-	if *kill > 0 {
-		return r.timeRepair()
-	}
 	return nil
 }

@@ -77,9 +77,9 @@ func newWorld(seed uint64) *world {
 		samples := make([]hint.Sample, 32)
 		for k := range samples {
 			e := entries[random.IntN(len(entries))]
-			samples[k] = hint.Sample{Coordinates: e.Coordinates, RTT: time.Duration(w.rtt(client.Addr, e.Addr) * float64(time.Millisecond))}
+			samples[k] = hint.Sample{Place: e.Place, RTT: time.Duration(w.rtt(client.Addr, e.Addr) * float64(time.Millisecond))}
 		}
-		client.Coordinates = hint.Fit(samples)
+		client.Place = hint.Fit(samples)
 		w.clients = append(w.clients, client)
 	}
 	return w
@@ -94,7 +94,7 @@ func (w *world) fetch(client hint.Entry, holders []hint.Entry, kb float64, byUpl
 		if byUplink {
 			mbit = min(float64(e.Uplink.Bytes())*8/1e6, downlink)
 		}
-		return float64(client.Coordinates.RTT(e.Coordinates).Milliseconds()) + kb*8/mbit/2
+		return float64(client.Place.RTT(e.Place).Milliseconds()) + kb*8/mbit/2
 	}
 	holders = slices.SortedFunc(slices.Values(holders), func(a, b hint.Entry) int { return cmp.Compare(guess(a), guess(b)) })
 	waited := 0.0

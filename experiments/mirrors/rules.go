@@ -33,7 +33,7 @@ func (r rule) holders(walk []hint.Entry, host func(transport.Contact) netip.Pref
 		return append(durable, mirrors[:min(len(mirrors), r.budget)]...)
 	}
 	free := func(e hint.Entry) bool {
-		return e.Healthy() && !slices.ContainsFunc(holders, func(h hint.Entry) bool { return host(h.Contact) == host(e.Contact) })
+		return e.Sound() && !slices.ContainsFunc(holders, func(h hint.Entry) bool { return host(h.Contact) == host(e.Contact) })
 	}
 	for _, e := range walk {
 		if len(holders) < 8 && free(e) {
@@ -45,7 +45,7 @@ func (r rule) holders(walk []hint.Entry, host func(transport.Contact) netip.Pref
 		for _, e := range walk[:min(len(walk), t.depth)] {
 			near := 0
 			for _, h := range holders {
-				if counts(h) && h.Coordinates.Apart(e.Coordinates) < time.Duration(t.ms)*time.Millisecond {
+				if counts(h) && h.Place.Apart(e.Place) < time.Duration(t.ms)*time.Millisecond {
 					near++
 				}
 			}

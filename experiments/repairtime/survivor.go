@@ -54,7 +54,7 @@ func loneSurvivor(t *testing.T) {
 			for _, node := range n.Live() {
 				wg.Go(func() {
 					remote := holdings.Remote{Endpoint: endpoint, Sharding: n.Sharding, Peer: node.Contact}
-					if summary, err := remote.Summary(t.Context(), holdings.SummaryRequest{Horizon: blocks + 1}); err == nil {
+					if summary, err := remote.Summary(t.Context(), holdings.SummaryRequest{Below: blocks + 1}); err == nil {
 						for _, c := range summary.Claims {
 							if c.Contents[0].Count >= blocks/shards {
 								counts[c.Shard].Add(1)

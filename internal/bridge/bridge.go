@@ -33,7 +33,7 @@ import (
 const (
 	// maxTransfers leaves room for the pulls of every open offer.
 	maxTransfers = 4096
-	// replyMemory gives a backfill 48 pulls on their way, which is one for each of a primary's peers: a busy one reads for seconds.
+	// replyMemory gives a backfill 48 pulls on their way, which is one for each of an owner's peers: a busy one reads for seconds.
 	replyMemory = 48 << 20
 	// peersRemembered lets a second offer find the key and token of the first, in a large network too.
 	peersRemembered = 32 << 10
@@ -89,27 +89,27 @@ func (c *Config) form() admit.Form {
 // A Bridge publishes one range of blocks. Any number may run at once, on the
 // same blocks or others.
 type Bridge struct {
-	cfg              Config
-	sharding         item.Sharding
-	journal          *journal
-	log              *history.Log
-	table            *routing.Table
-	syncer           *logsync.Syncer
-	sender           *admit.Sender
-	endpoint         *transport.Endpoint
-	stranger         *transport.Endpoint
-	dialers          *reach.Dialers
-	backlog          *backlog
-	unsettled        *backlog // stored blocks that were let go before a slow peer had them
-	lostIndex        chan []item.Shard
-	placer           *placer
-	packer           *packer
-	spool            *spool
-	faults           chan error // has the first that ends the run
-	warner           warner
-	vitals           *vitals
-	reads            atomic.Int32             // of blocks from the source, under way
-	waitingForMemory [priorities]atomic.Int32 // readers that wait for memory
+	cfg       Config
+	sharding  item.Sharding
+	journal   *journal
+	log       *history.Log
+	table     *routing.Table
+	syncer    *logsync.Syncer
+	sender    *admit.Sender
+	endpoint  *transport.Endpoint
+	stranger  *transport.Endpoint
+	dialers   *reach.Dialers
+	backlog   *backlog
+	unsettled *backlog // stored blocks that were let go before a slow peer had them
+	lostIndex chan []item.Shard
+	placer    *placer
+	packer    *packer
+	spool     *spool
+	faults    chan error // has the first that ends the run
+	warner    warner
+	vitals    *vitals
+	reads     atomic.Int32             // of blocks from the source, under way
+	cramped   [priorities]atomic.Int32 // readers that wait for memory
 	// These are nil without partners.
 	shuffler *shuffler
 	depot    *depot
@@ -247,10 +247,7 @@ func (b *Bridge) Run(ctx context.Context) error {
 		settled, tip := b.Progress().Settled, b.log.Size()
 		if b.cfg.To != 0 {
 			// What is final already is all backfill, so that it goes in few, large batches.
-			final := lacking(settled, b.cfg.From, min(tip-1, b.cfg.To))
-			if b.backlog.add(final); final.Len() == 0 && b.shuffler != nil {
-				b.shuffler.noteDealt()
-			}
+			b.backlog.add(lacking(settled, b.cfg.From, min(tip-1, b.cfg.To)))
 		} else {
 			tip = 0
 			start(b.republish) // the many bridges of a backfill would each audit every peer

@@ -19,7 +19,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/bridge"
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
@@ -95,7 +94,6 @@ func TestLiarsAreNotCountedAndDoNotHoldUpTheLoad(t *testing.T) {
 }
 
 func TestBundlesDoNotRestOnPeersThatDrip(t *testing.T) {
-	longtest.SkipIfShort(t)
 	drippers := slices.Repeat([]workload.Behaviour{workload.Drip}, 5)
 	simulate(t, layout{peers: 30, blocks: 20, blockScale: 1, behaviours: drippers}, func(t *testing.T, n *network) {
 		n.load(time.Minute)
@@ -109,7 +107,6 @@ func TestBundlesDoNotRestOnPeersThatDrip(t *testing.T) {
 }
 
 func TestReceiptsOfPeersThatFailTheirSpotChecksNeverCount(t *testing.T) {
-	longtest.SkipIfShort(t)
 	liars := slices.Repeat([]workload.Behaviour{workload.Junk, workload.Stall, workload.Deny, workload.Forget}, 2)
 	simulate(t, layout{peers: item.Quorum - 1 + len(liars), blocks: 10, behaviours: liars}, func(t *testing.T, n *network) {
 		r := n.bridge(bridge.Config{To: 10})
@@ -126,7 +123,6 @@ func TestReceiptsOfPeersThatFailTheirSpotChecksNeverCount(t *testing.T) {
 const statusFull = 2
 
 func TestLiarsAloneStoreNothingWhileHonestPeersAreFull(t *testing.T) {
-	longtest.SkipIfShort(t)
 	const honest = 6
 	var full atomic.Bool
 	full.Store(true)
@@ -181,7 +177,6 @@ func TestFullAndDeadPeersArePassedOver(t *testing.T) {
 }
 
 func TestPowerLossEverywhereLosesNothingThatWasCounted(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, layout{peers: 10, blocks: 60, model: slow}, func(t *testing.T, n *network) {
 		random, folder := rand.New(rand.NewPCG(1, 2)), disktest.NewMem()
 		n.archive.SetInterval(200 * time.Millisecond)
@@ -261,7 +256,6 @@ func TestTipGoesBeforeBackfill(t *testing.T) {
 }
 
 func TestTipThroughReorgsAndAnEpochsEnd(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, layout{peers: 20, blocks: 500, model: netsim.WAN{Seed: 1}}, func(t *testing.T, n *network) {
 		r := n.bridge(bridge.Config{From: 501})
 		n.archive.SetInterval(time.Second)
@@ -285,7 +279,6 @@ func TestTipThroughReorgsAndAnEpochsEnd(t *testing.T) {
 }
 
 func TestTipCatchesUpAfterAPartition(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, layout{peers: 16, blocks: 5}, func(t *testing.T, n *network) {
 		r := n.bridge(bridge.Config{})
 		r.until(t, 5, 10*time.Second)

@@ -99,7 +99,7 @@ func (b *Bridge) reserve(ctx context.Context, r *room, w weight, p priority) err
 	if r.tryTake(w) {
 		return nil
 	}
-	b.waitingForMemory[p].Add(1)
-	defer b.waitingForMemory[p].Add(-1)
+	b.cramped[p].Add(1)
+	defer b.cramped[p].Add(-1)
 	return r.take(ctx, w)
 }

@@ -16,7 +16,7 @@ import (
 // A claim is a lot that a partner places, with the peers whose receipts have come. Nothing is taken on that partner's word:
 //
 //   - The lot is stored once each item has receipts from [item.Quorum] hosts near it, each of which has passed another
-//     bridge's spot checks, and from every host in its core that the deputy waits for. The primary's samples must have passed.
+//     bridge's spot checks, and from every host in its core that the deputy waits for. The owner's samples must have passed.
 //   - It is settled once it has receipts from every host with a place that the deputy has not passed over. Any that
 //     its referee finds working is first offered the lot by this bridge.
 //
@@ -25,13 +25,9 @@ type claim struct {
 	*lot
 	// signed has the indexes among the parcel's signers of those of each record.
 	signed [][]uint16
-	// proved says that those have stored it. It may be counted sooner, if this bridge began to place it itself.
-	proved bool
-	// around is its last hearing's region. A parcel has half a dozen hearings.
-	around region
 }
 
-// early reports whether the primary cannot take it for stored yet.
+// early reports whether the owner cannot take it for stored yet.
 func (c *claim) early() bool {
 	return slices.ContainsFunc(c.signed, func(signers []uint16) bool { return len(signers) < item.Quorum })
 }
@@ -77,7 +73,7 @@ func (h *handover) absorb(ctx context.Context, receipts []admit.Receipt) {
 			place, places[r.Holder] = uint16(len(h.signers)), uint16(len(h.signers))
 			h.signers = append(h.signers, &signer{Contact: r.Holder, host: h.table.Host(r.Holder)})
 		}
-		h.signers[place].by = h.to.primary
+		h.signers[place].by = h.to.owner
 		news := false
 		for _, key := range r.Keys {
 			if list := lists[key]; list != nil && len(*list) < maxSigners && !slices.Contains(*list, place) {
@@ -112,10 +108,7 @@ func (c hearing) near(s *signer) bool {
 // hosts returns the fewest on which any record has receipts from signers that are near and pass a test.
 func (c hearing) hosts(signers []*signer, counts func(*signer) bool) int {
 	least, set := maxSigners, make(hostSet, 0, 2*item.Copies)
-	for at, list := range c.signed {
-		if at > 0 && slices.Equal(list, c.signed[at-1]) { // as is usual
-			continue
-		}
+	for _, list := range c.signed {
 		set = set[:0]
 		for _, i := range list {
 			if s := signers[i]; c.near(s) && counts(s) {
@@ -133,10 +126,7 @@ func (h *handover) hear(d *directory, c *claim) hearing {
 	if c.signed == nil {
 		c.signed = make([][]uint16, len(c.records))
 	}
-	if c.around.of != d {
-		c.around = d.ample(c.point)
-	}
-	at := hearing{claim: c, region: c.around}
+	at := hearing{claim: c, region: d.ample(c.point)}
 	for peer := range at.region.places(c.point, h.cfg.Root.Hosts) {
 		host := h.table.Host(peer)
 		if at.inCore(peer) {
@@ -153,7 +143,7 @@ func (h *handover) hear(d *directory, c *claim) hearing {
 
 // An outlook is what holds up a parcel's lots.
 type outlook struct {
-	// early says that the primary has yet to store some lot itself, and so will call back.
+	// early says that the owner has yet to store some lot itself, and so will call back.
 	unstored, early bool
 	// lost says that the receipts so far will never store some lot, and short that they will never settle one.
 	lost, short bool
@@ -161,28 +151,17 @@ type outlook struct {
 	open bool
 }
 
-// hopeless reports whether the lots that are left should go to another bridge, if their primary has no more receipts.
+// hopeless reports whether the lots that are left should go to another bridge, if their owner has no more receipts.
 func (o outlook) hopeless() bool { return o.lost || !o.open }
 
-// overdue reports whether blocks wait for lots that their primary may take for stored.
+// overdue reports whether blocks wait for lots that their owner may take for stored.
 func (o outlook) overdue() bool { return o.unstored && !o.early }
 
 // awaitsSlow reports whether every lot is stored, and waits for peers that the deputy waits for too.
 func (o outlook) awaitsSlow() bool { return o.open && !o.unstored && !o.short }
 
-// judge counts the lots that are stored or settled by now. While blocks wait for some, it spares itself the others.
-func (h *handover) judge(ctx context.Context) (outlook, error) {
-	if proved := slices.DeleteFunc(slices.Clone(h.claims), func(c *claim) bool { return !c.proved }); !h.final && len(proved) < len(h.claims) {
-		h.claims = slices.DeleteFunc(h.claims, func(c *claim) bool { return c.proved })
-		left, err := h.judgeAll(ctx)
-		if h.claims = append(h.claims, proved...); err != nil || left.unstored || len(proved) == 0 {
-			return left, err
-		}
-	}
-	return h.judgeAll(ctx)
-}
-
-func (h *handover) judgeAll(ctx context.Context) (left outlook, err error) {
+// judge counts the lots that are stored or settled by now.
+func (h *handover) judge(ctx context.Context) (left outlook, err error) {
 	d, hearings := h.placer.directory.Load(), make([]hearing, len(h.claims))
 	for _, s := range h.signers {
 		s.listed = d.has(s.Contact)
@@ -191,12 +170,14 @@ func (h *handover) judgeAll(ctx context.Context) (left outlook, err error) {
 		hearings[i] = h.hear(d, c)
 	}
 	opinions := h.consult(ctx, hearings)
-	h.referStrangers(ctx, hearings, opinions)
+	if h.final {
+		h.referStrangers(ctx, hearings, opinions)
+	}
 	doubted := h.examine(ctx, hearings, opinions)
 	// Samples are of just the lots that are about to count, or a decoy could pass for all that follow it.
 	due := slices.DeleteFunc(slices.Clone(hearings), func(c hearing) bool {
 		stored, _ := h.weigh(c, opinions, doubted)
-		return c.proved || stored != yes
+		return c.counted || stored != yes
 	})
 	borneOut, err := h.sample(ctx, due, opinions)
 	if err != nil {
@@ -205,23 +186,16 @@ func (h *handover) judgeAll(ctx context.Context) (left outlook, err error) {
 	h.claims, due = h.claims[:0], due[:0]
 	for _, c := range hearings {
 		stored, settled := h.weigh(c, opinions, doubted)
-		if !c.proved && !borneOut {
+		if !c.counted && !borneOut {
 			stored, settled = min(stored, later), min(settled, later)
 		}
-		if stored == yes && !c.proved {
-			c.proved = true
+		if stored == yes && !c.counted || settled == yes {
 			c.countStored()
 			h.advance()
-		}
-		if c.counted.Load() {
-			stored = yes
 		}
 		if settled == yes {
 			due = append(due, c)
 			continue
-		}
-		if len(h.claims) == 0 || stored != yes && !left.unstored {
-			h.note(stored != yes, h.explain(c, opinions, stored == yes))
 		}
 		h.claims = append(h.claims, c.claim)
 		left.unstored, left.lost = left.unstored || stored != yes, left.lost || stored == no
@@ -234,24 +208,16 @@ func (h *handover) judgeAll(ctx context.Context) (left outlook, err error) {
 }
 
 // settle counts some lots once their excuses have been checked. That may take a while, so it waits while more may be stored.
-// A peer that works is left to the primary while that has more, since its one offer would do for every builder.
 func (h *handover) settle(ctx context.Context, due []hearing, left outlook) {
-	awaited := func(transport.Contact) bool { return true }
-	if len(due) > 0 && (h.final || !left.unstored) {
-		before := h.holdup
-		h.note(left.unstored, "referees, or peers that they find working")
-		lacking := h.checkExcuses(ctx, due)
-		awaited = func(peer transport.Contact) bool { return lacking[peer] }
-		if len(h.claims) > 0 {
-			h.note(before.unstored, before.cause)
-		}
+	wait := left.unstored && !h.final
+	if !wait {
+		h.checkExcuses(ctx, due)
 	}
 	for _, c := range due {
-		if ctx.Err() != nil || slices.ContainsFunc(c.absent, awaited) {
+		if ctx.Err() != nil || wait && len(c.absent) > 0 {
 			h.claims = append(h.claims, c.claim)
 		} else {
 			c.countSettled()
-			h.advance()
 		}
 	}
 }
@@ -282,20 +248,17 @@ func (h *handover) weigh(c hearing, opinions map[transport.ID]opinion, doubted m
 		o, signs := opinions[peer.ID], no
 		if o.is(passedOver) {
 			continue
-		} else if o.is(pending) && (!h.final || o.proof() == noProof) { // other builders' leftovers would keep it pending
+		} else if o.is(pending) {
 			signs = later
 		}
-		if !h.final || !o.is(shortOfRoom) {
-			settled = min(settled, signs)
-		}
-		if c.inCore(peer) && !o.is(lagging) {
+		if settled = min(settled, signs); c.inCore(peer) && !o.is(lagging) {
 			stored = min(stored, signs)
 		}
 	}
 	if !h.final && c.hosts(h.signers, func(*signer) bool { return true }) < item.Copies {
 		settled = min(settled, later)
 	}
-	if settled = min(settled, stored); c.proved {
+	if settled = min(settled, stored); c.counted {
 		stored = yes
 	}
 	return stored, settled

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/bridge"
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/routing"
@@ -22,7 +21,6 @@ import (
 )
 
 func TestAWipedPeersHostCountsOnce(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, layout{peers: 4, blocks: 3}, func(t *testing.T, n *network) {
 		r := n.bridge(bridge.Config{To: 3})
 		time.Sleep(30 * time.Second)
@@ -38,7 +36,6 @@ func TestAWipedPeersHostCountsOnce(t *testing.T) {
 }
 
 func TestAPeerThatHasLeftIsNotOneOfTheFive(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, layout{peers: 5, blocks: 3}, func(t *testing.T, n *network) {
 		n.stopPeer(4)
 		r := n.bridge(bridge.Config{To: 3})
@@ -99,14 +96,14 @@ func TestPeersThatDripDoNotCountForShortItems(t *testing.T) {
 	}
 }
 
-// A primary has four good signers for every item. The fifth is good too, but for the parcel's last item.
+// An owner has four good signers for every item. The fifth is good too, but for the parcel's last item.
 func TestEachOfAPartnersSignersIsChecked(t *testing.T) {
 	const good = 16
 	for name, behaviour := range map[string]workload.Behaviour{"forgets": workload.Forget, "drips": workload.Drip, "is hidden from dialers": workload.Honest} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, layout{peers: good + 1, blocks: 20, behaviours: []workload.Behaviour{behaviour}}, func(t *testing.T, n *network) {
 				var sender *admit.Sender
-				sender = n.primary(bridgeAddr(2), historydisk.Open(n.root, disktest.NewMem()),
+				sender = n.owner(bridgeAddr(2), historydisk.Open(n.root, disktest.NewMem()),
 					impostor{place: func(ctx context.Context, e *transport.Endpoint, c *admit.Consignment) (receipts []admit.Receipt) {
 						all := fetchAll(ctx, c)
 						last := len(all) - 1
@@ -133,10 +130,10 @@ func TestEachOfAPartnersSignersIsChecked(t *testing.T) {
 	}
 }
 
-// The five are sound peers, but the primary has chosen them, and so they may all be its own.
+// The five are sound peers, but the owner has chosen them, and so they may all be its own.
 func TestAPartnerCannotPassOverTheCore(t *testing.T) {
 	simulate(t, layout{peers: 24, blocks: 6}, func(t *testing.T, n *network) {
-		n.lyingPrimary(bridgeAddr(2), []int{0, 1, 2, 3, 4})
+		n.lyingOwner(bridgeAddr(2), []int{0, 1, 2, 3, 4})
 		r := n.share(1, 2)[0]
 		for block := range uint64(n.blocks) {
 			r.until(t, block+1, 30*time.Second)

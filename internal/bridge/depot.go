@@ -2,7 +2,6 @@ package bridge
 
 import (
 	"context"
-	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -17,23 +16,19 @@ import (
 )
 
 const (
-	// primaryWave is what a primary gathers before it places it. At full size that gives each shard a megabyte, which its
+	// ownerWave is what an owner gathers before it places it. At full size that gives each shard a megabyte, which its
 	// holders pull from one source, and write once. Waves double from a [minWave], so that the peers start early and stay at work.
-	primaryWave = 96 << 20
-	// A wave that is not full goes once no parcel has come for waveIdle and none is on its way, or at the age of waveWait.
-	waveIdle, waveWait = time.Second, 20 * time.Second
-	// depotData is room for a wave's share, and for parcels that are moved from other primaries.
-	depotData = 3 * maxWave / 2
-	// parallelFetches is how many parcels a primary fetches at once. A small one is three round trips, and its first packet may take seconds.
+	ownerWave = 96 << 20
+	// A wave that is not full goes once no parcel has come for waveIdle, or for [maxPatience] while more are on their way.
+	waveIdle = time.Second
+	// parallelFetches is how many parcels an owner fetches at once. A small one is three round trips, and its first packet may take seconds.
 	parallelFetches = 32
-	// A bridge reads its own first wave before it fetches any parcel, for up to headStart. Others can stand in for a primary, but not for a builder.
-	headStart = time.Minute
 )
 
 // depotTypes lists the requests that a [depot] serves.
 var depotTypes = []wire.Type{admit.TypeHandOver, admit.TypeFarewell, admit.TypeInquiry, admit.TypeReferral}
 
-// A depot is the primary's side of a [shuffler]: it takes partners' parcels, merges
+// A depot is the owner's side of a [shuffler]: it takes partners' parcels, merges
 // them into waves for the placer, and answers each with its receipts.
 type depot struct {
 	*Bridge
@@ -61,16 +56,12 @@ type arrival struct {
 	lots   []*lot
 }
 
-// A delivery is a partner's parcel, as its primary places it. Only the placer touches its shares.
+// A delivery is a partner's parcel, as its owner places it. Only the placer touches its shares.
 type delivery struct {
 	from   *origin
 	shares []share
-	// inWave is closed once the depot has filled in the shares, and leaves them to the placer.
-	inWave chan struct{}
 	// news is signalled when its locators are stored, when its other items are, when a wanted copy is made, and when all are settled.
 	news chan struct{}
-	// withdrawn says that its builder has taken it back.
-	withdrawn bool
 }
 
 // A share is a parcel's items in one lot.
@@ -83,7 +74,7 @@ type share struct {
 
 func newDepot(b *Bridge) *depot {
 	d := &depot{
-		Bridge: b, arrivals: make(chan arrival), room: newRoom(weight{depotData, partnersShare}), fetching: make(chan struct{}, parallelFetches),
+		Bridge: b, arrivals: make(chan arrival), room: newRoom(weight{maxWave, partnersShare}), fetching: make(chan struct{}, parallelFetches),
 		origins: map[netip.AddrPort]*origin{}, change: make(chan struct{}, 1), busy: map[netip.AddrPort]bool{}, open: map[netip.AddrPort]int{}, heard: time.Now(),
 	}
 	d.receiver = admit.NewReceiver(b.log, headsOnly{b.cfg.Verifier}, b.packer.blob, d.place)
@@ -104,50 +95,54 @@ func (d *depot) add(ctx context.Context, a arrival) bool {
 func (d *depot) run(ctx context.Context) error {
 	var (
 		due      <-chan time.Time
-		begun    time.Time
+		arrived  time.Time
 		arrivals int32
 	)
-	defer time.AfterFunc(headStart, d.shuffler.noteDealt).Stop()
 	for w, full := d.newWave(backfill), minWave; ; {
 		select {
 		case a := <-d.arrivals:
 			before := w.size
-			if arrivals++; arrivals == 1 {
-				begun = time.Now()
-			}
-			if a.parcel != nil {
+			if arrivals++; a.parcel != nil {
 				a.parcel.spread(w, a.items)
 			}
 			for _, l := range a.lots {
-				for i, t := range l.tickets {
-					w.add(l.held(i), t)
-				}
+				w.merge(l)
 			}
 			if w.size/minWave > before/minWave {
 				clear(w.filling) // a peer now has about a batch of these parcels' locators
 			}
-			if due = time.After(waveIdle); w.size < full && time.Since(begun) < waveWait {
+			if arrived, due = time.Now(), time.After(waveIdle); w.size < full {
 				continue
 			}
 		case <-due:
-			if due = time.After(waveIdle); d.coming.Load() > 0 && d.waitingForMemory[backfill].Load() == 0 && time.Since(begun) < waveWait {
+			if due = time.After(waveIdle); d.coming.Load() > 0 && d.cramped[backfill].Load() == 0 && time.Since(arrived) < maxPatience {
 				continue
 			}
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 		for _, l := range w.lots {
-			l.asPrimary = true
+			l.owned = true
 		}
 		beat.Send(ctx, d.placer.arrivals, w.inOrder())
 		d.unplaced.Add(-arrivals)
-		w, full, due, arrivals = d.newWave(backfill), min(2*full, max(primaryWave, d.waveSize()/len(d.cfg.Partners))), nil, 0
+		w, full, due, arrivals = d.newWave(backfill), min(2*full, max(ownerWave, d.waveSize()/len(d.cfg.Partners))), nil, 0
+	}
+}
+
+// merge adds the items of one of this bridge's own lots.
+func (w *wave) merge(l *lot) {
+	if l.counted { // its items must not be counted again
+		w.lots, w.size = append(w.lots, l), w.size+l.size
+		return
+	}
+	for i, t := range l.tickets {
+		w.add(l.held(i), t)
 	}
 }
 
 // spread adds a parcel's items to a wave, and notes where they are.
 func (v *delivery) spread(w *wave, items []held) {
-	defer close(v.inWave)
 	signal := func() { beat.Signal(v.news) }
 	var locators, others *group
 	settled := func() {
@@ -188,23 +183,13 @@ func (v *delivery) hasten(pl *planner, sharding item.Sharding, wanted []item.Sha
 	}
 }
 
-// withdraw gives up the lots that no other parcel has items in. Those that the placer has yet to be given are dropped as they come.
-func (v *delivery) withdraw(pl *planner) {
-	v.withdrawn = true
-	for _, s := range v.shares {
-		if s.lot.region.of != nil && s.lot.withdrawn() {
-			pl.drop(s.lot)
-		}
-	}
-}
-
 // unreported returns the keys for which each batch has a receipt that counts, and that it has not returned before.
 func (v *delivery) unreported() map[*admit.Cutter][]item.Key {
 	batches := map[*admit.Cutter][]item.Key{}
 	for i := range v.shares {
 		s := &v.shares[i]
 		for _, at := range s.lot.placings {
-			if !v.withdrawn && s.isNews(at) {
+			if s.isNews(at) {
 				s.reported, batches[at.batch] = append(s.reported, at.batch), append(batches[at.batch], s.keys...)
 			}
 		}
@@ -225,7 +210,6 @@ func (d *depot) serve(ctx context.Context, req transport.Request) transport.Resp
 	d.mu.Lock()
 	if kind == admit.TypeFarewell {
 		delete(d.busy, req.From)
-		from.farewell = time.Now()
 	}
 	d.mu.Unlock()
 	d.hear(req.From, 0)
@@ -251,13 +235,9 @@ func (d *depot) place(ctx context.Context, c *admit.Consignment) error {
 	if parcel == nil {
 		return err
 	}
-	for withdrawn := c.Wanted.Done(); ; {
+	for {
 		var wanted []item.Shard
 		select {
-		case <-withdrawn:
-			withdrawn = nil
-			_ = d.placer.do(ctx, parcel.withdraw) // or ctx has ended
-			continue
 		case wanted = <-c.Asked:
 		case <-parcel.news:
 		case <-ctx.Done():
@@ -292,24 +272,19 @@ func (d *depot) shrink(taken *weight, needed weight) {
 
 // gather fetches a parcel once there is room for it, and adds it to the next wave. It returns nil if that fails, or if it has no items.
 func (d *depot) gather(ctx context.Context, c *admit.Consignment, taken *weight) (*delivery, error) {
-	told := time.Now()
 	for _, count := range []*atomic.Int32{&d.coming, &d.unplaced} {
 		count.Add(1)
 		defer count.Add(-1)
 	}
-	select {
-	case <-d.shuffler.dealt:
-	case <-c.Wanted.Done():
-	}
 	for _, turn := range []chan struct{}{d.origins[c.From].turns, d.fetching} {
-		if !beat.Send(c.Wanted, turn, struct{}{}) {
-			return nil, c.Wanted.Err()
+		if !beat.Send(ctx, turn, struct{}{}) {
+			return nil, ctx.Err()
 		}
 		defer func() { <-turn }()
 	}
 	// This bridge may pack code in another way than the sender did.
 	most := weight{data: 2 * int64(c.Bytes), heap: int64(2*c.Bytes + c.Keys*receivedOverhead)}
-	if err := d.reserve(c.Wanted, d.room, most, backfill); err != nil {
+	if err := d.reserve(ctx, d.room, most, backfill); err != nil {
 		return nil, err
 	}
 	*taken = most
@@ -317,11 +292,8 @@ func (d *depot) gather(ctx context.Context, c *admit.Consignment, taken *weight)
 		items  []held
 		needed weight
 	)
-	err := c.Fetch(c.Wanted, func(v item.Verified) error {
+	err := c.Fetch(ctx, func(v item.Verified) error {
 		it := d.hold(v.Item().Pack(v.Stub(), d.packer.pack))
-		for i := 0; i < len(it.record.Parts) && it.record.Key.Kind == item.Bundle; i++ { // a spooled one has none
-			it.record.Parts[i].Data = slices.Clone(it.record.Parts[i].Data)
-		}
 		items, needed = append(items, it), needed.plus(weight{int64(it.size()), int64(heapOf(it.record) + receivedOverhead)})
 		if needed.data > most.data {
 			return admit.ErrFull
@@ -337,15 +309,12 @@ func (d *depot) gather(ctx context.Context, c *admit.Consignment, taken *weight)
 	}
 	d.shrink(taken, needed)
 	d.mu.Lock()
-	if !told.Before(d.origins[c.From].farewell) { // a late request would not undo that, but a new parcel does
-		d.busy[c.From] = true
-	}
+	d.busy[c.From] = true // a late request would not undo a farewell, but a new parcel does
 	d.mu.Unlock()
-	parcel := &delivery{from: d.origins[c.From], inWave: make(chan struct{}), news: make(chan struct{}, 1)}
+	parcel := &delivery{from: d.origins[c.From], news: make(chan struct{}, 1)}
 	if !d.add(ctx, arrival{items: items, parcel: parcel}) {
 		return nil, ctx.Err()
 	}
-	<-parcel.inWave // it may have been withdrawn already
 	return parcel, nil
 }
 
@@ -356,13 +325,6 @@ func (d *depot) hear(from netip.AddrPort, parcels int) {
 	d.open[from] += parcels
 	d.heard = time.Now()
 	beat.Signal(d.change)
-}
-
-// unfinished returns the partners that have yet to say farewell.
-func (d *depot) unfinished() []netip.AddrPort {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return slices.Collect(maps.Keys(d.busy))
 }
 
 // needed returns how much longer to wait for partners, if nothing more is heard.

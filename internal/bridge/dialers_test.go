@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -21,7 +20,6 @@ import (
 
 // Of the dials by which the bridge checks each peer, one is lost in each of the first two rounds.
 func TestLostDialsMakeNoExtraCopies(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	var mu sync.Mutex
 	dials, losesFor := map[transport.Contact]int{}, netip.Prefix{}

@@ -13,13 +13,16 @@ import (
 )
 
 const (
+	// maxUnfetched bounds the bytes of parcels that their owners have been told of and have yet to fetch, each for up to
+	// [grace]. Otherwise all owners would come to wait at the slowest bridge, and give up. A small parcel counts for leastParcel.
+	maxUnfetched, leastParcel = 16 * admit.BatchBytes, admit.BatchBytes / 4
 	// partnerPatience is how long a parcel is waited for while nothing else is
 	// stored. Machines start apart and differ in speed, so no partner is late while some work.
 	partnerPatience = 3 * time.Minute
 	// longestPatience is how long it is waited for at most, with no headway.
 	longestPatience = 4 * partnerPatience
-	// A bridge asks again for all its parcels together so many times a second, if their primaries are silent. A
-	// primary that has one in hand calls back, and is asked [seldom] times less often, in case it has started again since.
+	// A bridge asks again for all its parcels together so many times a second, if their owners are silent. An
+	// owner that has one in hand calls back, and is asked [seldom] times less often, in case it has started again since.
 	repeatedAsks, seldom = 50, 10
 )
 
@@ -30,19 +33,17 @@ var (
 	errFalse      = errors.New("its samples have failed")
 )
 
-// A handover is one parcel's stay with one primary.
+// A handover is one parcel's stay with one owner.
 type handover struct {
 	*shuffler
 	*parcel
 	to  team
 	out *admit.Parcel
 
-	// inHand says that the primary has answered for this ticket, reported that it has ever brought receipts, and final that it has no more.
+	// inHand says that the owner has answered for this ticket, reported that it has ever brought receipts, and final that it has no more.
 	inHand, reported, final bool
 	// fresh says that its last answer had a new receipt for some item.
 	fresh bool
-	// dragged says that a fetch has shrunk the [outbox]. One primary that keeps failing does so only once.
-	dragged bool
 	// silent and deputySilent are since when those have failed to answer, or zero.
 	silent, deputySilent time.Time
 	// advanced is when a lot was last stored or settled.
@@ -50,41 +51,32 @@ type handover struct {
 
 	signersTrial, excusesTrial trial
 	turnout                    turnout
-	// refuters are the peers that have refuted an excuse.
-	refuters []transport.Contact
-
-	holdup holdup
 }
 
-// handOver is [shuffler.entrust] for a primary that is another bridge.
-func (s *shuffler) handOver(ctx context.Context, p *parcel, to team) (straggles bool) {
+// handOver has an owner place a parcel's lots, and returns once it can do no more for those that are left.
+func (s *shuffler) handOver(ctx context.Context, p *parcel, to team) {
+	if len(p.claims) == 0 {
+		return
+	}
 	s.parcels.Add(1)
 	defer s.parcels.Add(-1)
 	h := &handover{shuffler: s, parcel: p, to: to, advanced: time.Now()}
 	h.wrap()
 	defer func() { h.out.Close() }()
-	h.note(p.unstored.Load() > 0, "its first receipts")
-	defer s.holdups.Delete(h)
 	err := h.run(ctx)
-	if errors.Is(err, errStraggles) {
-		out := h.out
-		s.tasks.Go(func() { withdraw(ctx, out) })
-		return true
-	}
 	for _, c := range p.claims {
 		s.vitals.update(func(v *vitals) { v.returned += uint64(len(c.records)) })
 	}
 	if err == nil || ctx.Err() != nil || errors.Is(err, errUnusable) {
-		return false
+		return
 	}
-	mark := &s.partners[to.primary].dropped
+	mark := &s.partners[to.owner].dropped
 	if errors.Is(err, errSilent) {
-		mark = &s.partners[to.primary].absent
+		mark = &s.partners[to.owner].absent
 	}
 	if !mark.Swap(true) {
-		s.warner.warn("placing a partner's share without it", "partner", s.cfg.Partners[to.primary], "err", err)
+		s.warner.warn("placing a partner's share without it", "partner", s.cfg.Partners[to.owner], "err", err)
 	}
-	return false
 }
 
 // wrap serves the lots that are left under a new ticket.
@@ -93,10 +85,10 @@ func (h *handover) wrap() {
 	for i, c := range h.claims {
 		lots[i] = c.offered()
 	}
-	h.out, h.inHand = h.sender.Wrap(h.endpoint, h.cfg.Partners[h.to.primary], lots), false
+	h.out, h.inHand = h.sender.Wrap(h.endpoint, h.cfg.Partners[h.to.owner], lots), false
 }
 
-// run returns an error if the primary should be handed nothing more.
+// run returns an error if the owner should be handed nothing more.
 func (h *handover) run(ctx context.Context) error {
 	var left outlook
 	count := func(times int64) {
@@ -123,7 +115,6 @@ func (h *handover) run(ctx context.Context) error {
 		} else if h.inHand && time.Since(h.started)-time.Duration(h.answered.Load()) > partnerPatience/3 {
 			_, _ = h.inquire(ctx, h.to.deputy, nil) // or it might exit just before it is needed
 		}
-		var few <-chan struct{}
 		switch {
 		case !answered:
 		case left.overdue(): // blocks wait for it, so it has a share of the asks whatever other parcels are out
@@ -131,10 +122,8 @@ func (h *handover) run(ctx context.Context) error {
 			backoff = min(2*backoff, seldom)
 		case h.final:
 			pause, backoff = pause*backoff, min(2*backoff, seldom)
-		case h.inHand && !h.holdup.unstored:
+		case h.inHand:
 			pause *= seldom
-		case h.inHand && !closed(h.wave.stored.few): // after that, a lost recall would have the parcel moved
-			pause, few = pause*seldom, h.wave.stored.few
 		}
 		for due := time.Now().Add(pause/2 + rand.N(pause)); time.Now().Before(due); {
 			patience := h.patience(left.awaitsSlow() || h.reported && !h.final && !left.unstored)
@@ -145,12 +134,6 @@ func (h *handover) run(ctx context.Context) error {
 			case <-h.out.Ready:
 				due = time.Time{}
 			case <-time.After(min(time.Until(due), patience)):
-			case <-few:
-				due = time.Time{}
-			case <-h.deadline():
-				if closed(h.deadline()) {
-					return errStraggles
-				}
 			case <-ctx.Done():
 				return ctx.Err()
 			}
@@ -158,20 +141,11 @@ func (h *handover) run(ctx context.Context) error {
 	}
 }
 
-func closed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
-}
-
-// want has the primary told of the lots that it has a quorum for and that do not count, and reports whether there are any.
+// want has the owner told of the lots that it has a quorum for and that do not count, and reports whether there are any.
 func (h *handover) want() bool {
 	var shards []item.Shard
 	for _, c := range h.claims {
-		if shard := h.sharding.Of(c.records[0].Key); !c.counted.Load() && !c.early() && !slices.Contains(shards, shard) {
+		if shard := h.sharding.Of(c.records[0].Key); !c.counted && !c.early() && !slices.Contains(shards, shard) {
 			shards = append(shards, shard)
 		}
 	}
@@ -179,7 +153,7 @@ func (h *handover) want() bool {
 	return len(shards) > 0
 }
 
-// blame returns the primary's fault in a parcel that has waited too long, if it is sure to have one.
+// blame returns the owner's fault in a parcel that has waited too long, if it is sure to have one.
 func (h *handover) blame() error {
 	switch {
 	case !h.silent.IsZero():
@@ -190,24 +164,19 @@ func (h *handover) blame() error {
 	return nil
 }
 
-// poll takes the primary's news, and reports whether it has answered.
+// poll takes the owner's news, and reports whether it has answered.
 func (h *handover) poll(ctx context.Context) (answered bool, err error) {
 	switch {
-	case h.partners[h.to.primary].dropped.Load(), !h.final && h.partners[h.to.primary].absent.Load():
+	case h.partners[h.to.owner].dropped.Load(), !h.final && h.partners[h.to.owner].absent.Load():
 		return false, errUnusable
 	case h.final:
 		return true, nil
 	}
-	call := h.announce
-	if h.inHand { // it waits for no turn, since an answer is not kept for long
-		call = h.ask
-	}
-	receipts, final, err := call(ctx)
+	receipts, final, err := h.call(ctx)
 	switch h.fresh = false; {
 	case err == nil:
 		if !h.reported {
 			h.advance()
-			h.noteBegun()
 		}
 		h.inHand, h.reported, h.final = true, true, final
 		h.absorb(ctx, receipts)
@@ -230,13 +199,26 @@ func (h *handover) poll(ctx context.Context) (answered bool, err error) {
 	return true, nil
 }
 
-// ask calls the primary once.
-func (h *handover) ask(ctx context.Context) (receipts []admit.Receipt, final bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, maxOfferTimeout)
+// call asks the owner once. Only a parcel that it has yet to take in hand waits its turn: an answer is not kept for long.
+func (h *handover) call(ctx context.Context) (receipts []admit.Receipt, final bool, err error) {
+	if size := int64(max(h.size, leastParcel)); !h.inHand {
+		if err := h.unfetched.Acquire(ctx, size); err != nil {
+			return nil, false, err
+		}
+		defer h.unfetched.Release(size)
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxPatience)
 	defer cancel()
 	for range partnerTries {
 		if receipts, final, err = h.out.HandOver(ctx); !errors.Is(err, transport.ErrTimeout) {
 			break
+		}
+	}
+	if !h.inHand && errors.Is(err, admit.ErrBusy) {
+		select {
+		case <-h.out.Fetched:
+		case <-time.After(grace):
+		case <-ctx.Done():
 		}
 	}
 	return receipts, final, err
@@ -248,7 +230,7 @@ func (h *handover) advance() {
 	h.excuse()
 }
 
-// patience returns how much longer to wait for headway. A primary stores a wave's parcels all at once, so this bridge's
+// patience returns how much longer to wait for headway. An owner stores a wave's parcels all at once, so this bridge's
 // own placing counts too, but not for more than a few long waves. Peers that are slow would be as slow for anybody else.
 func (h *handover) patience(awaitsSlow bool) time.Duration {
 	now := time.Since(h.started)

@@ -12,7 +12,6 @@ import (
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/base/pipeline"
-	"github.com/larchain/tracewell/internal/proof/expected"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -147,22 +146,28 @@ func (l *lane) shardJobs(shards []item.Shard) iter.Seq[indexJob] {
 // indexIn yields the block and the key of each page and tile that some blocks have in a shard.
 func (b *Bridge) indexIn(shard item.Shard, blocks blockset.Set) iter.Seq2[uint64, item.Key] {
 	return func(yield func(uint64, item.Key) bool) {
-		for _, kind := range []item.Kind{item.Tile, item.Page} {
-			list := expected.List{Kind: kind, Sharding: b.sharding, Shard: shard}
-			for block, key := range list.Items(blockset.Of(list.Of(blocks.Span()))) {
-				if blocks.Has(block) && !yield(block, key) {
-					return
-				}
+		for tile := range index.TilesIn(b.sharding, shard) {
+			if blocks.Has(0) && !yield(0, tile.Key()) {
+				return
+			}
+		}
+		for page := range index.PagesIn(b.sharding, shard, blocks.Span().To) {
+			if blocks.Has(page.Last()) && !yield(page.Last(), page.Key()) {
+				return
 			}
 		}
 	}
 }
 
-// lackingIndex returns, in order, the shards in which a census has found no copy of a page or a tile of some blocks.
+// lackingIndex returns, in order, the shards in which a census has found fewer pages and tiles than some blocks have.
 func (b *Bridge) lackingIndex(c *census.Census, indexed blockset.Set) (shards []item.Shard) {
 	indexed = indexed.Within(blockset.Through(0, c.Newest))
 	for shard := item.Shard(0); len(indexed) > 0 && uint32(shard) < b.sharding.Count(); shard++ {
-		if c.MissingIndex(shard, indexed...) > 0 {
+		placed := 0
+		for range b.indexIn(shard, indexed) {
+			placed++
+		}
+		if c.IndexByShard[shard] < placed {
 			shards = append(shards, shard)
 		}
 	}

@@ -2,7 +2,6 @@ package bridge_test
 
 import (
 	"context"
-	"fmt"
 	"net/netip"
 	"slices"
 	"strings"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/bridge"
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/larchain"
@@ -88,7 +86,6 @@ func TestAStoredChainGainsTheIndexWithNoBlockOfferedAgain(t *testing.T) {
 }
 
 func TestPartnersPlaceEachPageOnce(t *testing.T) {
-	longtest.SkipIfShort(t)
 	const partners, each = 4, 33
 	liars := []workload.Behaviour{workload.Forget, workload.Stall, workload.Junk, workload.Deny}
 	simulate(t, layout{peers: 32, blocks: partners * each, index: true, behaviours: liars}, func(t *testing.T, n *network) {
@@ -144,7 +141,6 @@ func TestABridgeEndsIfItsSourceHasNoIndex(t *testing.T) {
 }
 
 func TestLostPagesAndTilesArePlacedAgain(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, layout{peers: 12, blocks: 70, index: true}, func(t *testing.T, n *network) {
 		source := n.watchIndex()
 		n.bridge(bridge.Config{Index: source})
@@ -166,42 +162,6 @@ func TestLostPagesAndTilesArePlacedAgain(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		n.wantIndex("copies", n.copies())
 	})
-}
-
-// Every peer loses the files of a kind in one shard.
-func TestACheckFailsWithoutSomePagesOrTiles(t *testing.T) {
-	for _, key := range []item.Key{index.Tile(1).Key(), index.PageID{}.Key()} {
-		t.Run(key.String(), func(t *testing.T) {
-			simulate(t, layout{peers: 9, blocks: 70, index: true}, func(t *testing.T, n *network) {
-				n.await([]*run{n.bridge(bridge.Config{To: 70, Index: n.archive})}, time.Minute)
-				endpoint := transport.New(must(n.sim.Listen(bridgeAddr(99), netsim.Client)), transport.Config{})
-				defer endpoint.Close()
-				taker := census.New(n.root, endpoint, bundle.Verifier{})
-				defer taker.Close()
-				if c := must(taker.Check(t.Context(), census.Limits{})); len(c.Problems) > 0 {
-					t.Fatalf("with nothing lost: %v", c.Problems)
-				}
-				shard := item.Sharding(n.root.ShardBits).Of(key)
-				for i := range n.peers {
-					n.stopPeer(i)
-					for name := range must(disk.List(n.disks[i])) {
-						if strings.HasPrefix(name, fmt.Sprintf("%s-%06x", map[item.Kind]string{item.Page: "pages", item.Tile: "tiles"}[key.Kind], shard)) {
-							_ = must(0, n.disks[i].Remove(name))
-						}
-					}
-				}
-				for i := range n.peers {
-					n.startPeer(i)
-				}
-				time.Sleep(time.Minute)
-				c := must(taker.Check(t.Context(), census.Limits{Grace: time.Second}))
-				if !slices.Equal(c.LostIndex, []item.Shard{shard}) || c.IndexItems+c.LostIndexItems != index.Tiles+int(index.PageCount(71)) ||
-					len(c.Problems) != 1 || c.Problems[0].Kind != "lost" {
-					t.Errorf("shard %d has lost %v. A check finds %d lost in %v, and %v", shard, key, c.LostIndexItems, c.LostIndex, c.Problems)
-				}
-			})
-		})
-	}
 }
 
 // resigned has the last three of four attesters sign each page, where the archive has the first three do so.

@@ -17,8 +17,8 @@ const (
 	maxInquiry = (transport.MaxRequest - 1) / idBytes
 )
 
-// An opinion is what one bridge has found of a peer in placing its own share. A builder weighs a
-// primary's receipts by the opinions of another bridge, and so has no need to call the peers itself.
+// An opinion is what one bridge has found of a peer in placing its own share. A builder weighs an
+// owner's receipts by the opinions of another bridge, and so has no need to call the peers itself.
 type opinion byte
 
 const (
@@ -30,8 +30,6 @@ const (
 	lagging opinion = 8
 	// passedOver says that other hosts have taken the peer's place, or that the bridge's table lacks it.
 	passedOver opinion = 16
-	// shortOfRoom says that the peer has declined some lot, so that it is no use to hand this bridge what it lacks.
-	shortOfRoom opinion = 32
 )
 
 func (o opinion) proof() proof         { return min(proof(o&proofBits), bundleProof) }
@@ -43,7 +41,7 @@ func (pl *planner) opinionOf(id transport.ID, expecting bool) opinion {
 	switch {
 	case len(pl.listing) == 0:
 		return pending
-	case !found, pl.listing[i].shedsAlone:
+	case !found, pl.listing[i].aloof:
 		return passedOver
 	}
 	p := pl.listing[i]
@@ -53,9 +51,6 @@ func (pl *planner) opinionOf(id transport.ID, expecting bool) opinion {
 	}
 	if expecting || !p.idleAt(backfill) {
 		o |= pending
-	}
-	if p.declines {
-		o |= shortOfRoom
 	}
 	if p.trails {
 		o |= lagging
@@ -126,7 +121,7 @@ func (d *depot) followDeputy(ctx context.Context) error {
 			slow []*peer
 			ids  []transport.ID
 		)
-		if err := errors.Join(beat.Sleep(ctx, minOfferTimeout/2), d.placer.do(ctx, func(pl *planner) {
+		if err := errors.Join(beat.Sleep(ctx, minPatience/2), d.placer.do(ctx, func(pl *planner) {
 			for _, p := range pl.listing {
 				if p.trails && !p.excused && !p.idleAt(backfill) {
 					slow, ids = append(slow, p), append(ids, p.ID)

@@ -17,8 +17,6 @@ import (
 const (
 	// flushAfter is the longest that an entry waits to be written, which bounds the fsyncs to a few a second.
 	flushAfter = 200 * time.Millisecond
-	// sharedFlushAfter is that of a bridge with partners, whose blocks take minutes, and whose receipts name every peer.
-	sharedFlushAfter = time.Second
 	// maxEntries bounds those that wait.
 	maxEntries = 4096
 )
@@ -83,11 +81,7 @@ func (j *journal) run(ctx context.Context) error {
 	var (
 		waiting []entry
 		due     <-chan time.Time
-		after   = flushAfter
 	)
-	if len(j.cfg.Partners) > 1 {
-		after = sharedFlushAfter
-	}
 	for complete := sync.OnceFunc(func() { close(j.complete) }); ctx.Err() == nil; {
 		if j.finished() {
 			complete()
@@ -95,7 +89,7 @@ func (j *journal) run(ctx context.Context) error {
 		select {
 		case e := <-j.entries:
 			if waiting = append(waiting, e); len(waiting) == 1 {
-				due = time.After(after)
+				due = time.After(flushAfter)
 			}
 			if len(waiting) < maxEntries {
 				continue

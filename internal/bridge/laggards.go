@@ -12,12 +12,12 @@ func (pl *planner) press(pr priority, pressed bool) { pl.pressed[pr] = pressed }
 // markLaggards finds the few slow peers whose lots keep a backfill from going on. Other hosts then stand in for them.
 // They have half as long again as the last wave took to be stored, since machines differ.
 func (pl *planner) markLaggards() {
-	if !pl.pressed[backfill] || pl.now.Sub(pl.storedAt[backfill]) < max(minOfferTimeout, pl.storedAt[backfill].Sub(pl.fedAt))/2 {
+	if !pl.pressed[backfill] || pl.now.Sub(pl.storedAt[backfill]) < max(minPatience, pl.storedAt[backfill].Sub(pl.fedAt))/2 {
 		return
 	}
 	var (
 		atWork []*peer
-		others int // a primary has dealings with few of the table's peers
+		others int // an owner has dealings with few of the table's peers
 	)
 	for _, p := range pl.listing {
 		if !p.idleAt(backfill) && p.standing == working {

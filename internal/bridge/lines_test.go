@@ -17,7 +17,6 @@ import (
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/bridge"
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -85,7 +84,6 @@ func TestALongBlockTakesLittleMoreThanFiveCopiesOfASlowUplink(t *testing.T) {
 					return r.Progress().Stored.Has(block) || time.Since(began) > 3*fiveCopies
 				})
 				took := r.stored()[block].Sub(began)
-				t.Logf("stored in %.0f s", took.Seconds())
 				if took < 0 || took > 2*fiveCopies || others > 30*time.Second {
 					t.Errorf("it took %v, where five copies need %v, and later blocks up to %v", took, fiveCopies, others)
 				}
@@ -96,7 +94,6 @@ func TestALongBlockTakesLittleMoreThanFiveCopiesOfASlowUplink(t *testing.T) {
 
 // The line is slower than the least pace that the transport takes on its callers' word.
 func TestALongBlockIsStoredOverAnUplinkOfUnderAMegabit(t *testing.T) {
-	longtest.SkipIfShort(t)
 	const size, up = 1_200_000, netsim.Mbit / 3
 	model := thinUplink{netsim.Uniform{Path: netsim.Path{Delay: 10 * time.Millisecond}}, up}
 	simulate(t, layout{peers: 12, blocks: 1, model: model}, func(t *testing.T, n *network) {
@@ -110,7 +107,6 @@ func TestALongBlockIsStoredOverAnUplinkOfUnderAMegabit(t *testing.T) {
 }
 
 func TestSlowPeersStoreALongBlockAndLaterOnesMeanwhile(t *testing.T) {
-	longtest.SkipIfShort(t)
 	const size, limit = 2_300_000, 100_000 / 8
 	simulate(t, layout{peers: 6, blocks: 1, blockScale: 0.02, configure: func(_ int, cfg *peer.Config) { cfg.DownloadLimit = limit }}, func(t *testing.T, n *network) {
 		block, oneCopy := n.mineLong(size), size*time.Second/limit
@@ -160,7 +156,6 @@ func (m thinPeers) AccessOf(addr netip.AddrPort, _ netsim.Role) netsim.Access {
 
 // The blocks are more than a lane has room for.
 func TestOneSlowPeerDoesNotStopABackfill(t *testing.T) {
-	longtest.SkipIfShort(t)
 	for name, slow := range map[string]int{"control": 0, "slow": 1} {
 		t.Run(name, func(t *testing.T) { backfillPast(t, slow) })
 	}
@@ -201,7 +196,6 @@ func TestALongBlockIsStoredOnPeersWithSlowLines(t *testing.T) {
 }
 
 func TestStoringWaitsForNoSlowEighthHostAndSettlingDoes(t *testing.T) {
-	longtest.SkipIfShort(t)
 	var fast atomic.Bool
 	l := eightHosts()
 	l.onOffer = func(ctx context.Context, peer int) (transport.Response, bool) {

@@ -3,8 +3,6 @@ package bridge
 import (
 	"net/netip"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -33,16 +31,12 @@ type lot struct {
 	direct bool
 	// patient says that no unstored block waits for its memory.
 	patient bool
-	// stray says that it lies outside this bridge's part of the key space.
-	stray bool
-	// asPrimary says that this bridge places the lot as its parcel's primary.
-	asPrimary bool
+	// stray says that it lies outside this bridge's part of the key space, and counted that its groups know it as stored.
+	stray, counted bool
+	// owned says that this bridge places it as its owner.
+	owned bool
 	// vetting is the one field that those who deliver it may change.
 	vetting vetting
-	// counted says that its groups know it as stored, and so does its parcel, if it was dealt in one.
-	counted  atomic.Bool
-	counting sync.Once
-	parcel   *parcel
 
 	placings        []placing
 	stored, settled bool
@@ -58,10 +52,8 @@ type lot struct {
 	// short is when it ran out of peers to try, and parked says that it waits to be planned again.
 	short           time.Time
 	parked, starved bool
-	// outdated says that it waits for [planner.replanSome].
-	outdated bool
-	region   region
-	resort   resort
+	region          region
+	resort          resort
 }
 
 func (l *lot) held(i int) held { return held{l.records[i], l.spooled} }
@@ -74,8 +66,8 @@ func (l *lot) offered() admit.Lot {
 	return admit.Lot{Records: l.records, Spooled: l.spooled}
 }
 
-// A resort is how far a lot has turned to crowds and to peers that alone shed clients, for want of a quorum of other hosts.
-// Nothing tells a crowd's honest peers from its Sybils, so all are offered the lot before any counts.
+// A resort is how far a lot has turned to crowds and aloof peers, for want of a quorum of other hosts.
+// Nothing tells a crowd's honest peers from its owner's, so all are offered the lot before any counts.
 type resort uint8
 
 const (
@@ -84,7 +76,7 @@ const (
 	crowdsCount
 )
 
-// crowded reports whether a peer's copy does not count, since one operator may have all the peers around it.
+// crowded reports whether a peer's copy does not count, since one owner may have all the peers around it.
 func (l *lot) crowded(p *peer) bool {
 	return l.resort < crowdsCount && l.region.crowds.Has(uint64(p.ID)^l.point)
 }
@@ -103,7 +95,7 @@ func (l *lot) awaitsCore(now time.Time) bool {
 func (l *lot) awaits(at placing, now time.Time) bool {
 	p := at.peer
 	excused := !p.behind.IsZero()
-	if l.asPrimary {
+	if l.owned {
 		excused = p.trails && p.excused
 	}
 	soon := at.pending() && p.prompt() && !excused && !p.lags(now)

@@ -23,7 +23,7 @@ import (
 	"github.com/larchain/tracewell/internal/replica/admit"
 )
 
-// These times are for 2,000 blocks a machine. A modelled partner hands its parcels over between the first two. As a primary it
+// These times are for 2,000 blocks a machine. A modelled partner hands its parcels over between the first two. As an owner it
 // stores a parcel by modelStored, without the slowest hosts, and has their receipts by modelSettled.
 const (
 	modelFirstParcel, modelLastParcel = 20 * time.Second, 120 * time.Second
@@ -92,14 +92,7 @@ func (p *modelPartner) build(ctx context.Context) {
 		parcels [][]admit.Lot
 		size    = admit.BatchBytes
 	)
-	owns := func(rec *item.Record, before int) bool {
-		primary, _ := bridge.TeamOf(p.sharding, p.sharding.Of(rec.Key), p.machines, p.index, before)
-		return primary == 0
-	}
 	add := func(rec *item.Record) {
-		if !owns(rec, 0) && !owns(rec, 1) {
-			return
-		}
 		if size += admit.Size(rec); size > admit.BatchBytes {
 			parcels, size = append(parcels, nil), admit.Size(rec)
 		}
@@ -108,12 +101,12 @@ func (p *modelPartner) build(ctx context.Context) {
 	if beat.Sleep(ctx, modelFirstParcel+time.Duration(random.Int64N(int64(p.scaled(modelLastParcel-modelFirstParcel))))) != nil {
 		return
 	}
-	for block := uint64(p.index*p.blocks + 1); block <= uint64((p.index+1)*p.blocks) && p.uplink == 0; block++ {
+	for block := uint64(p.index*p.blocks + 1); block <= uint64((p.index+1)*p.blocks); block++ {
 		if _, own := slices.BinarySearch(p.owned, p.sharding.Of(item.BundleKey(block))); own {
 			add(p.record(item.BundleKey(block), block))
 		}
 		for i := range modelLocators {
-			if random.IntN(p.machines) < 2 {
+			if random.IntN(p.machines) == 0 {
 				key, shard := modelLocator(block, i), p.owned[random.IntN(len(p.owned))]
 				binary.BigEndian.PutUint32(key.Name[:], uint32(shard)<<(32-p.sharding)|binary.BigEndian.Uint32(key.Name[:])>>p.sharding)
 				add(p.record(key, block))
@@ -121,11 +114,8 @@ func (p *modelPartner) build(ctx context.Context) {
 		}
 	}
 	var handovers sync.WaitGroup
-	for i, lots := range parcels {
-		if owns(lots[0].Records[0], i) {
-			p.parcels.Add(1)
-			handovers.Go(func() { p.handOver(ctx, lots) })
-		}
+	for _, lots := range parcels {
+		handovers.Go(func() { p.handOver(ctx, lots) })
 	}
 	handovers.Wait()
 	for ctx.Err() == nil {
@@ -178,7 +168,7 @@ func (p *modelPartner) handOver(ctx context.Context, lots []admit.Lot) {
 	}
 }
 
-// place is the partner as a primary.
+// place is the partner as an owner.
 func (p *modelPartner) place(ctx context.Context, c *admit.Consignment) error {
 	signed := map[*modelPeer][]item.Item{}
 	if err := c.Fetch(ctx, func(v item.Verified) error {

@@ -21,20 +21,16 @@ const (
 	awaitedInCore
 	forQuorum
 	forQuorumInCore
-	// forManyBlocks is a primary's locators, if they have any of those three needs. Until they are stored, no bundle completes a block.
+	// forManyBlocks is an owner's locators, if they have any of those three needs. Until they are stored, no bundle completes a block.
 	forManyBlocks
-	// forProof is a primary's bundle, for a peer that has yet to give one back. Builders count no bundle of the deputy's there until it has.
-	forProof
 	needs // their number
 )
 
 // needOf returns what the lot last needed of a peer.
 func (l *lot) needOf(p *peer) need {
 	inCore, short := l.inCore(p), !l.promised
-	switch awaited := inCore && (!l.stored || l.asPrimary && !p.excused); { // builders wait for it, if this bridge does not
-	case l.asPrimary && p.proof < bundleProof && l.records[0].Key.Kind == item.Bundle:
-		return forProof
-	case (short || awaited) && l.asPrimary && l.records[0].Key.Kind == item.Locator:
+	switch awaited := inCore && (!l.stored || l.owned && !p.excused); { // builders wait for it, if this bridge does not
+	case (short || awaited) && l.owned && l.records[0].Key.Kind == item.Locator:
 		return forManyBlocks
 	case short && inCore:
 		return forQuorumInCore

@@ -9,14 +9,14 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// asPrimary returns a planner of a primary with lots of one shard, among eight peers that have passed their checks and have been late.
-func asPrimary(lots int) (*planner, []*lot) {
+// owning returns a planner of an owner with lots of one shard, among eight peers that have passed their checks and have been late.
+func owning(lots int) (*planner, []*lot) {
 	m := newModel(1)
 	for i := range item.Copies {
 		m.addPeer(m.random.Uint64(), i, honestly)
 	}
 	for range lots {
-		m.lots = append(m.lots, &lot{records: []*item.Record{{Key: item.BundleKey(1)}}, size: 200_000, priority: backfill, asPrimary: true, direct: true})
+		m.lots = append(m.lots, &lot{records: []*item.Record{{Key: item.BundleKey(1)}}, size: 200_000, priority: backfill, owned: true, direct: true})
 	}
 	pl, now := newPlanner(history.ByAddress, m.random), time.Unix(1e9, 0)
 	pl.meet(newDirectory(m.contacts, len(m.contacts)), now)
@@ -39,7 +39,7 @@ func (pl *planner) round(verdictOf func(*offer) verdict) (copies int) {
 }
 
 func TestEveryQuorumIsMadeBeforeTheLastCopies(t *testing.T) {
-	pl, lots := asPrimary(1000)
+	pl, lots := owning(1000)
 	copies := 0
 	for pl.yields = true; pl.unstored[backfill] > 0; {
 		copies += pl.round(func(*offer) verdict { return unchecked })
@@ -49,15 +49,15 @@ func TestEveryQuorumIsMadeBeforeTheLastCopies(t *testing.T) {
 	}
 }
 
-func TestAPrimarySettlesNothingWithoutAPeerThatWasSlowOverOneCheck(t *testing.T) {
-	pl, _ := asPrimary(0)
+func TestAnOwnerSettlesNothingWithoutAPeerThatWasSlowOverOneCheck(t *testing.T) {
+	pl, _ := owning(0)
 	m := newModel(2)
 	m.contacts = slices.Clone(pl.directory.contacts)
 	m.addPeer(1, item.Copies, honestly) // a ninth host, which is the nearest
 	pl.meet(newDirectory(m.contacts, len(m.contacts)), pl.now)
 	m.addLot(0, backfill)
 	lots := m.lots
-	lots[0].asPrimary, lots[0].direct = true, true
+	lots[0].owned, lots[0].direct = true, true
 	pl.add(lots, pl.now)
 	nearest := pl.listing[0]
 	for i := 0; i < 10 && !lots[0].settled; i++ {
@@ -74,7 +74,7 @@ func TestAPrimarySettlesNothingWithoutAPeerThatWasSlowOverOneCheck(t *testing.T)
 }
 
 func TestALotThatItsBuilderCannotCountGetsASixthCopyBeforeAnyOther(t *testing.T) {
-	pl, lots := asPrimary(200)
+	pl, lots := owning(200)
 	unseen := func(*offer) verdict { return unchecked }
 	for pl.yields = true; pl.unstored[backfill] > 0; {
 		pl.round(unseen)
@@ -86,18 +86,5 @@ func TestALotThatItsBuilderCannotCountGetsASixthCopyBeforeAnyOther(t *testing.T)
 	parcel.hasten(pl, sharding, wanted)
 	if copies := pl.round(unseen); copies != 1 || l.holders() != item.Quorum+1 || !slices.Equal(pl.out.news, []*delivery{parcel}) {
 		t.Errorf("%d copies were made, the lot is on %d hosts, and %d parcels have news", copies, l.holders(), len(pl.out.news))
-	}
-}
-
-func TestLatePeersHaveEachLotPlannedOnceAndFewInARound(t *testing.T) {
-	pl, lots := asPrimary(4 * roundReplans)
-	for _, p := range pl.listing {
-		pl.replan(p)
-	}
-	for left := len(lots); left >= 0; left -= roundReplans {
-		if len(pl.outdated) != left {
-			t.Fatalf("%d lots wait, and not %d", len(pl.outdated), left)
-		}
-		pl.take(wideBudget(laneData))
 	}
 }

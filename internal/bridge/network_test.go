@@ -8,7 +8,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
 	"net/netip"
 	"sync"
@@ -79,7 +78,6 @@ type network struct {
 	peers   []*peer.Peer
 	disks   []*disktest.Mem
 	bridges int
-	logger  *slog.Logger // if not nil, is that of the builder in besideTeam
 
 	indexDisk *disktest.Mem
 }

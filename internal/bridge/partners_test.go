@@ -14,7 +14,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/bridge"
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -44,7 +43,6 @@ func (loadedMachines) Between(from, to netip.AddrPort) netsim.Path {
 
 // Each machine takes seconds over a batch, paths take up to 3 s to set up, and a sixth of the peers lie.
 func TestManyPartnersOnUnevenMachines(t *testing.T) {
-	longtest.SkipIfShort(t)
 	const peers = 60
 	var (
 		partners, builders = *manyPartners, *manyBuilders
@@ -95,7 +93,7 @@ func TestManyPartnersOnUnevenMachines(t *testing.T) {
 
 var coldSeed = flag.Uint64("cold", 0, "a seed for TestRealPartnersOnColdPathsAndFullProcessors, which takes minutes")
 
-// Every peer and bridge is real, so this has what the model assumes: that honest primaries and their deputies agree.
+// Every peer and bridge is real, so this has what the model assumes: that honest owners and their deputies agree.
 func TestRealPartnersOnColdPathsAndFullProcessors(t *testing.T) {
 	if *coldSeed == 0 {
 		t.Skip("it needs -cold")
@@ -129,7 +127,7 @@ func TestRealPartnersOnColdPathsAndFullProcessors(t *testing.T) {
 		t.Logf("stored in %v, ended in %v; %d offers; %d of %d items returned",
 			lastStored(runs).Sub(began).Round(time.Second), time.Since(began).Round(time.Second), offers.Load(), returned, items)
 		if returned > items/10 {
-			t.Error("primaries and deputies disagree")
+			t.Error("owners and deputies disagree")
 		}
 	})
 }

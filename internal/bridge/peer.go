@@ -70,16 +70,14 @@ type peer struct {
 
 	standing standing
 	proof    proof
-	// sheds says that it turned a client away at its last spot check, and shedsAlone that most others did not.
-	sheds, shedsAlone bool
+	// sheds says that it turned a client away at its last spot check, and aloof that most others did not.
+	sheds, aloof bool
 	// signs says that it has answered an offer with a receipt.
 	signs bool
-	// declines says that it has had no room for some lot. It may take others, and so be working again.
-	declines bool
 	// pace is the most bytes a second at which it has taken an offer, since it was last slow over one.
 	pace float64
-	// strikes counts failed offers in a row, and failedChecks failed spot checks since one of a bundle passed.
-	strikes, failedChecks int
+	// strikes counts failed offers in a row, and doubts failed spot checks since one of a bundle passed.
+	strikes, doubts int
 	// lapses counts all the spot checks that it has failed.
 	lapses      int
 	restUntil   time.Time
@@ -93,10 +91,10 @@ type peer struct {
 	stale  [priorities]bool // the queue may have lots that are dropped or settled
 	open   [priorities]int  // offers
 	listed [priorities]bool // as ready, as unfed, or as waiting at its host
-	late   int              // open offers that have outlasted their timeout
+	late   int              // open offers that have outlasted patience
 	// behind is since when it has had work that it or its host would not take, or zero.
 	behind time.Time
-	// overdue says that this has outlasted an offer's timeout and a pause.
+	// overdue says that this has outlasted patience and a pause.
 	overdue bool
 	// trails says that it has been behind, and excused that this bridge's deputy lets builders count items without it.
 	trails, excused bool
@@ -130,8 +128,8 @@ func (p *peer) needsOver(limit time.Duration, size int) bool {
 	return p.pace > 0 && float64(size) > p.pace*limit.Seconds()
 }
 
-// isLate reports whether the peer is late with an offer, and is still expected to take it.
-func (p *peer) isLate() bool { return p.late > 0 && p.takesOffers() }
+// toils reports whether the peer is late with an offer, and is still expected to take it.
+func (p *peer) toils() bool { return p.late > 0 && p.takesOffers() }
 
 // keepsUp reports whether a backfill can count on the peer for a quorum. One that has
 // signed before is given longer, since standing in for it only adds to a general load.

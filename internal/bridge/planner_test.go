@@ -337,8 +337,8 @@ func TestALotWaitsForALaggardThatNobodyCanStandInFor(t *testing.T) {
 	}
 }
 
-// A primary offers to a few dozen of the table's peers. If all of those are slow, that is the network's pace.
-func TestAPrimaryOutOfRoomLeavesBehindOnlyAFewOfItsOwnPeers(t *testing.T) {
+// An owner offers to a few dozen of the table's peers. If all of those are slow, that is the network's pace.
+func TestAnOwnerOutOfRoomLeavesBehindOnlyAFewOfItsOwnPeers(t *testing.T) {
 	const peers = 2000
 	m := newModel(1)
 	for i := range peers {
@@ -351,7 +351,7 @@ func TestAPrimaryOutOfRoomLeavesBehindOnlyAFewOfItsOwnPeers(t *testing.T) {
 	pl.meet(newDirectory(m.contacts, peers), now)
 	pl.add(m.lots, now)
 	pl.press(backfill, true)
-	pl.tick(now.Add(minOfferTimeout))
+	pl.tick(now.Add(minPatience))
 	if slices.ContainsFunc(pl.listing, func(p *peer) bool { return p.lags(pl.now) }) {
 		t.Error("all of its peers are laggards")
 	}
@@ -385,22 +385,5 @@ func TestLatePeersCostOnlySoManyStandIns(t *testing.T) {
 	}
 	if added, most := queued()-before, 2*(mostStandIns+int(waited.Seconds())*standInTrickle); added > most {
 		t.Errorf("%d MB were queued, and %d MB more since every peer was busy", before>>20, added>>20)
-	}
-}
-
-// The six nearest peers have room. No peer takes a shard that is far from it.
-func TestAStoredLotDoesNotSearchTheWholeTableForItsLastCopies(t *testing.T) {
-	const peers = 2048
-	m := newModel(1)
-	for i := range peers {
-		c := conduct{answer: noRoom}
-		if i < 6 {
-			c = honestly
-		}
-		m.addPeer(uint64(i)<<53, i, c)
-	}
-	m.addLot(0, backfill)
-	if r := m.run(t, peers); r.offers > peers/2 {
-		t.Errorf("it took %d offers", r.offers)
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/larchain/tracewell/internal/replica/admit"
 )
 
-// A primary and its deputy could agree that a shard's honest holders have failed, and leave its items to accomplices. So a
+// An owner and its deputy could agree that a shard's honest holders have failed, and leave its items to accomplices. So a
 // lot is settled without a peer only if that peer's referee agrees: a third partner, chosen by the peer's ID, which has
 // tried the peer itself. Each bridge is the referee of one machine's worth of peers, however large the network is.
 
@@ -32,8 +32,8 @@ const (
 const (
 	// rulingLife lets one test answer every builder of a load. A peer that a bridge has passed over gets a trial as often.
 	rulingLife = longestRest
-	// refereesPerPeer is how many partners will test one peer: enough to step over a team, and two more that have failed.
-	refereesPerPeer = 5
+	// refereeSeats is how many partners will test one peer: enough to step over a team, and two more that have failed.
+	refereeSeats = 5
 	// parallelSupplies bounds a builder's open offers to peers that were wrongly passed over.
 	parallelSupplies = 16
 )
@@ -74,7 +74,7 @@ func (r *rulings) of(id transport.ID, decide func() ruling) ruling {
 func (s *shuffler) refereeOf(id transport.ID, t team) int {
 	n := len(s.partners)
 	for i := range n {
-		if at := (int(uint64(id)%uint64(n)) + i) % n; at != t.primary && at != t.deputy && s.partners[at].usable() {
+		if at := (int(uint64(id)%uint64(n)) + i) % n; at != t.owner && at != t.deputy && s.partners[at].usable() {
 			return at
 		}
 	}
@@ -92,7 +92,7 @@ func (s *shuffler) refer(ctx context.Context, id transport.ID, t team) ruling {
 				reply, err := s.endpoint.Do(call, transport.Contact{Addr: s.cfg.Partners[referee]}, ask)
 				if len(reply.Body) == 1 && (ruling(reply.Body[0]) == worksWell || ruling(reply.Body[0]) == fails) {
 					return ruling(reply.Body[0])
-				} else if !errors.Is(err, transport.ErrTimeout) && !errors.Is(err, transport.ErrBusy) || beat.Sleep(call, rand.N(minOfferTimeout)) != nil {
+				} else if !errors.Is(err, transport.ErrTimeout) && !errors.Is(err, transport.ErrBusy) || beat.Sleep(call, rand.N(minPatience)) != nil {
 					break
 				}
 			}
@@ -107,7 +107,7 @@ func (s *shuffler) answerReferral(running context.Context, body []byte) transpor
 		return transport.Response{}
 	}
 	id, n, found := binary.BigEndian.Uint64(body), uint64(len(s.partners)), unknownPeer
-	if (uint64(s.cfg.Self)+n-id%n)%n < refereesPerPeer {
+	if (uint64(s.cfg.Self)+n-id%n)%n < refereeSeats {
 		found = s.rule(running, transport.ID(id))
 	}
 	return transport.Response{Body: []byte{byte(found)}, Class: transport.Urgent}
@@ -151,15 +151,12 @@ func (b *Bridge) tryPeer(ctx context.Context, peer transport.Contact, rec *item.
 }
 
 // referStrangers passes over the absent peers that the deputy has no dealings with, and that fail their referees.
-// It does so once the primary has no more, or for the last lots of a wave.
 func (h *handover) referStrangers(ctx context.Context, hearings []hearing, opinions map[transport.ID]opinion) {
 	var referrals sync.WaitGroup
 	found := map[transport.ID]*ruling{}
 	for _, c := range hearings {
-		late := h.wave.late() && !c.counted.Load() && !c.early()
 		for _, peer := range c.absent {
-			o, asked := opinions[peer.ID]
-			if asked && (h.final && o == 0 || late && o&^pending == 0 && c.inCore(peer)) && found[peer.ID] == nil {
+			if o, asked := opinions[peer.ID]; asked && o == 0 && found[peer.ID] == nil {
 				r := new(ruling)
 				found[peer.ID] = r
 				referrals.Go(func() { *r = h.refer(ctx, peer.ID, h.to) })
@@ -174,41 +171,29 @@ func (h *handover) referStrangers(ctx context.Context, hearings []hearing, opini
 	}
 }
 
-// checkExcuses returns the peers that some lots lack, and that have not failed their referees too.
-// Once the primary has no more, it offers them the lots instead.
-func (h *handover) checkExcuses(ctx context.Context, due []hearing) (working map[transport.Contact]bool) {
+// checkExcuses returns once every peer that some lots lack has failed its referee too, or has been offered them by this bridge.
+func (h *handover) checkExcuses(ctx context.Context, due []hearing) {
 	lacking := map[transport.Contact][]admit.Lot{}
 	for _, c := range due {
 		for _, peer := range c.absent {
 			lacking[peer] = append(lacking[peer], c.offered())
 		}
 	}
-	var (
-		checks sync.WaitGroup
-		mu     sync.Mutex
-	)
+	var checks sync.WaitGroup
 	defer checks.Wait()
-	working = map[transport.Contact]bool{}
 	for peer, lots := range lacking {
 		checks.Go(func() {
-			switch {
-			case h.refer(ctx, peer.ID, h.to) == fails:
-			case h.final:
+			if h.refer(ctx, peer.ID, h.to) != fails {
 				h.supply(ctx, peer, lots)
-			default:
-				mu.Lock()
-				defer mu.Unlock()
-				working[peer] = true
 			}
 		})
 	}
-	return working
 }
 
 // supply offers a peer the lots that a team has kept from it, and keeps its receipt. Other builders may keep it busy with theirs.
 func (s *shuffler) supply(ctx context.Context, peer transport.Contact, lots []admit.Lot) {
 	for giveUp := time.Now().Add(partnerPatience); beat.Send(ctx, s.supplies, struct{}{}); {
-		result, err := s.offerTo(ctx, peer, admit.Batch{Lots: lots}, maxOfferTimeout)
+		result, err := s.offerTo(ctx, peer, admit.Batch{Lots: lots}, maxPatience)
 		if <-s.supplies; len(result.Receipt.Keys) > 0 {
 			s.journal.record(ctx, entry{receipt: &result.Receipt})
 			s.vitals.update(func(v *vitals) { v.returned += uint64(len(result.Receipt.Keys)) })

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// checkpointTimeout is ample for the few hundred bytes that a source has at hand.
-	checkpointTimeout = firstContact
+	// checkpointPatience is ample for the few hundred bytes that a source has at hand.
+	checkpointPatience = firstContact
 	// maxRetryPause is how late the source's return is noticed, well within the 10 s aimed at for a new block.
 	maxRetryPause = 2 * time.Second
 	// warnEvery keeps a lasting fault in the log's last screen, without filling it.
@@ -52,11 +52,11 @@ func (b *Bridge) persist(ctx context.Context, what string, call func(context.Con
 	}
 }
 
-// A promptFeed gives up on a checkpoint after [checkpointTimeout], so that a silent source shows as soon as one that refuses.
+// A promptFeed gives up on a checkpoint after [checkpointPatience], so that a silent source shows as soon as one that refuses.
 type promptFeed struct{ history.Feed }
 
 func (f promptFeed) Checkpoint(ctx context.Context) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	ctx, cancel := context.WithTimeout(ctx, checkpointPatience)
 	defer cancel()
 	return f.Feed.Checkpoint(ctx)
 }

@@ -15,15 +15,15 @@ import (
 	"github.com/larchain/tracewell/internal/replica/audit"
 )
 
-// These are all the calls that a builder makes to its primaries' peers. Their number follows its parcels and items, and not the peers.
+// These are all the calls that a builder makes to its owners' peers. Their number follows its parcels and items, and not the peers.
 const (
-	// A primary's samples have passed once those that came back lead the refuted ones by passLead,
+	// An owner's samples have passed once those that came back lead the refuted ones by passLead,
 	// and it is dropped once they trail by failLead. One round takes maxSamples at most.
 	passLead, failLead, maxSamples = 2, 3, 6
 	// strangerTries is how often a peer is tried that does not answer in time. The first packet on a new path may take seconds.
 	strangerTries = 2
-	// A builder may examine firstExams signers, one more for each itemsPerExam items, and a stretch's worth for each parcel that it moves.
-	firstExams, itemsPerExam, examsPerMove = 256, 256, 64
+	// A builder may examine firstExams signers, and one more for each itemsPerExam items.
+	firstExams, itemsPerExam = 256, 256
 )
 
 // A trial is Wald's sequential test of a partner: the samples that have borne it out, less those that have refuted it.
@@ -66,7 +66,7 @@ func (h *handover) sample(ctx context.Context, due []hearing, opinions map[trans
 // through a parcel, or the few lots whose cores happen to be on slow machines would each wait for those.
 type turnout struct{ places, passedOver, core, absentCore, laggingCore int }
 
-// sampleSigners reads random items back from random signers. That finds out a primary whose deputy lies too.
+// sampleSigners reads random items back from random signers. That finds out an owner whose deputy lies too.
 func (h *handover) sampleSigners(ctx context.Context, hearings []hearing) error {
 	return h.signersTrial.run(func() verdict {
 		it, from := h.draw(hearings)
@@ -83,10 +83,7 @@ func (h *handover) sampleSigners(ctx context.Context, hearings []hearing) error 
 // the inner core, it offers items to random ones that the deputy has passed over. That finds out a team which leaves everything
 // to accomplices who pass every check. No offer can refute that a peer is slow, so at most half of the core may lag.
 func (h *handover) sampleExcuses(ctx context.Context, hearings []hearing, opinions map[transport.ID]opinion, t *turnout) (excused bool, err error) {
-	var (
-		peers []transport.Contact // each may refute once, or one honest mistake would fail a team
-		items = map[transport.Contact]held{}
-	)
+	var offers []func() verdict
 	for _, c := range hearings {
 		t.places, t.core = t.places+c.places, t.core+c.corePlaces
 		for _, peer := range c.absent {
@@ -94,9 +91,10 @@ func (h *handover) sampleExcuses(ctx context.Context, hearings []hearing, opinio
 				t.absentCore++
 			}
 			if opinions[peer.ID].is(passedOver) {
-				if t.passedOver++; items[peer].record == nil && !slices.Contains(h.refuters, peer) {
-					peers, items[peer] = append(peers, peer), c.held(0)
-				}
+				t.passedOver++
+				offers = append(offers, func() verdict {
+					return h.callPeer(ctx, c.held(0), func(rec *item.Record) verdict { return h.refuteExcuse(ctx, peer, rec) })
+				})
 			} else if c.inCore(peer) {
 				t.laggingCore++
 			}
@@ -105,21 +103,10 @@ func (h *handover) sampleExcuses(ctx context.Context, hearings []hearing, opinio
 	switch {
 	case 2*t.laggingCore > t.core:
 		return false, nil
-	case len(peers)+len(h.refuters) == 0, 2*t.passedOver <= t.places && 2*t.absentCore <= t.core:
+	case len(offers) == 0, 2*t.passedOver <= t.places && 2*t.absentCore <= t.core:
 		return true, nil
 	}
-	if err = h.excusesTrial.run(func() verdict {
-		if len(peers) == 0 {
-			return unchecked
-		}
-		i := rand.IntN(len(peers))
-		v := h.callPeer(ctx, items[peers[i]], func(rec *item.Record) verdict { return h.refuteExcuse(ctx, peers[i], rec) })
-		if v == refuted {
-			h.refuters = append(h.refuters, peers[i])
-			peers = slices.Delete(peers, i, i+1)
-		}
-		return v
-	}); err != nil {
+	if err = h.excusesTrial.run(func() verdict { return offers[rand.IntN(len(offers))]() }); err != nil {
 		h.partners[h.to.deputy].dropped.Store(true)
 	}
 	return h.excusesTrial.passed(), err
@@ -189,9 +176,8 @@ func (h *handover) examine(ctx context.Context, hearings []hearing, opinions map
 			if s.proof = max(s.proof, h.proofOf(s.Contact)); s.proof >= needed || o.is(passedOver) && o.proof() == noProof {
 				continue
 			} else if o.is(pending) && s.by != h.to.deputy {
-				if doubted[s] = true; !h.wave.late() || c.counted.Load() || c.early() {
-					continue
-				}
+				doubted[s] = true
+				continue
 			}
 			if it, ok := due[s]; !ok || needed > proofFor(it.record.Key) {
 				due[s] = c.held(slices.IndexFunc(c.signed, func(list []uint16) bool {

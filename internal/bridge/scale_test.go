@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/bridge"
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -18,7 +17,6 @@ import (
 
 // A bridge with a block for every ten peers has a few locators for each, and a bundle for most.
 func TestAThinBackfillTakesUnderTwoOffersAPeer(t *testing.T) {
-	longtest.SkipIfShort(t)
 	const peers = 240
 	var offers atomic.Int64
 	simulate(t, layout{
@@ -37,7 +35,6 @@ func TestAThinBackfillTakesUnderTwoOffersAPeer(t *testing.T) {
 }
 
 func TestAThinBackfillSendsAboutOneCopy(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, layout{peers: 120, perHost: 4, blocks: 18, blockScale: 1, shardBits: 9}, func(t *testing.T, n *network) {
 		r := n.load(time.Minute)
 		copies := float64(r.conn.Stats().SentBytes) / float64(n.oneCopy())
@@ -48,7 +45,6 @@ func TestAThinBackfillSendsAboutOneCopy(t *testing.T) {
 }
 
 func TestABackfillWaitsForABusyHostAndAsksItSeldom(t *testing.T) {
-	longtest.SkipIfShort(t)
 	var (
 		free    time.Time
 		refused atomic.Int64
@@ -72,7 +68,6 @@ func TestABackfillWaitsForABusyHostAndAsksItSeldom(t *testing.T) {
 
 // A busy host has the only copy so far of some bundles, and several together have half the copies of some shards.
 func TestBusyHostsDelayNoBlockAndGetTheirShareSoonAfter(t *testing.T) {
-	longtest.SkipIfShort(t)
 	var free time.Time
 	busy := func(peer int) bool { return peer/8%4 == 3 }
 	simulate(t, layout{peers: 160, perHost: 8, blocks: 60, shardBits: 9, onOffer: func(_ context.Context, peer int) (transport.Response, bool) {
@@ -92,7 +87,6 @@ func TestBusyHostsDelayNoBlockAndGetTheirShareSoonAfter(t *testing.T) {
 }
 
 func TestABackfillGoesPastAHostThatIsAlwaysBusy(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, layout{peers: 24, perHost: 2, blocks: 30, onOffer: func(_ context.Context, peer int) (transport.Response, bool) {
 		return transport.Response{Body: []byte{1}}, peer/2 == 3
 	}}, func(_ *testing.T, n *network) {
@@ -101,7 +95,6 @@ func TestABackfillGoesPastAHostThatIsAlwaysBusy(t *testing.T) {
 }
 
 func TestABackfillGoesPastAllOfABusyHostsPeersAtOnce(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, layout{peers: 72, perHost: 8, blocks: 10, onOffer: func(_ context.Context, peer int) (transport.Response, bool) {
 		return transport.Response{Body: []byte{1}}, peer/8 == 3
 	}}, func(_ *testing.T, n *network) {
@@ -110,7 +103,6 @@ func TestABackfillGoesPastAllOfABusyHostsPeersAtOnce(t *testing.T) {
 }
 
 func TestABackfillIsNotSentToInventedPeers(t *testing.T) {
-	longtest.SkipIfShort(t)
 	liars := slices.Repeat([]workload.Behaviour{workload.Misroute}, 16)
 	simulate(t, layout{peers: 96, perHost: 2, blocks: 20, behaviours: liars}, func(t *testing.T, n *network) {
 		// A peer joins only once a stranger has reached it, and misrouters can delay that.

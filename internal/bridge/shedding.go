@@ -9,7 +9,7 @@ const leastJury = 2 * item.Copies
 func (pl *planner) noteShedding(o outcome) {
 	p := o.peer
 	if sheds := o.verdict == shed || p.sheds && o.shown < p.proof; sheds != p.sheds {
-		p.sheds, pl.anyShed = sheds, true
+		p.sheds = sheds
 		pl.markAloof()
 	}
 }
@@ -17,9 +17,6 @@ func (pl *planner) noteShedding(o outcome) {
 // markAloof finds the peers that turn clients away while most others serve them. Other hosts then stand in for them.
 // If most do so, that is the network's load, to which further copies would only add.
 func (pl *planner) markAloof() {
-	if !pl.anyShed {
-		return
-	}
 	checked, shedding := 0, 0
 	for _, p := range pl.listing {
 		if p.proof > noProof {
@@ -30,9 +27,9 @@ func (pl *planner) markAloof() {
 	}
 	overload := 2*shedding > max(checked, min(len(pl.listing), leastJury))
 	for _, p := range pl.listing {
-		p.shedsAlone = p.sheds && !overload
+		p.aloof = p.sheds && !overload
 	}
 }
 
 // discounts reports whether a peer's copy does not count, though it may be offered one.
-func (l *lot) discounts(p *peer) bool { return l.crowded(p) || p.shedsAlone && l.resort < crowdsCount }
+func (l *lot) discounts(p *peer) bool { return l.crowded(p) || p.aloof && l.resort < crowdsCount }

@@ -27,7 +27,7 @@ func TestPeersThatTurnEveryClientAwayAreNoCopies(t *testing.T) {
 func TestAPartnersSignersMustServeClients(t *testing.T) {
 	const good = 12
 	simulate(t, layout{peers: good + item.Quorum, blocks: 6, shedding: item.Quorum}, func(t *testing.T, n *network) {
-		n.lyingPrimary(bridgeAddr(2), []int{good, good + 1, good + 2, good + 3, good + 4})
+		n.lyingOwner(bridgeAddr(2), []int{good, good + 1, good + 2, good + 3, good + 4})
 		r := n.share(1, 2)[0]
 		for block := range uint64(n.blocks) {
 			r.until(t, block+1, 30*time.Second)

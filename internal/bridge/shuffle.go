@@ -21,29 +21,23 @@ import (
 const maxStrays = 256
 
 // A shuffler shares a backfill with other bridges. Alone, each would have a sliver
-// for every peer. So each pair has an equal part of the key space, and is handed
-// the others' items for it. Their batches are then large, and go to few peers.
+// for every peer. So each owns an equal part of the key space, and is handed
+// the others' items for it. Its batches are then large, and go to few peers.
 //
-// A primary is not trusted. Whatever its receipts do not bear out goes to its deputy, and only
-// then is placed by the bridge that read it, its builder. That replays only the bundles for which it is the primary, or which come back.
+// An owner is not trusted. Whatever its receipts do not bear out goes to its deputy, and only
+// then is placed by the bridge that read it, its builder. That replays only the bundles which it owns, or which come back.
 type shuffler struct {
 	*Bridge
-	started  time.Time
-	outbox   *outbox
-	partners []partner
-	made     map[team]int // counts the parcels for each stretch, by the team of its first. Only deal touches it
-	parcels  atomic.Int64 // that are out
-	overdue  atomic.Int64 // those of them whose receipts have left some lot unstored
+	started   time.Time
+	unfetched *semaphore.Weighted
+	partners  []partner
+	parcels   atomic.Int64 // that are out
+	overdue   atomic.Int64 // those of them whose receipts have left some lot unstored
 	// answered is when partners were last excused, and placed when this bridge last stored anything itself, as times since started.
 	answered, placed atomic.Int64
 	replays          chan struct{}       // has a value for each bundle that is being replayed here
 	strays           *semaphore.Weighted // counts up to maxStrays
 	tasks            sync.WaitGroup
-	// dealt is closed, by noteDealt, once the first wave has been read and dealt, or if there is none.
-	dealt     chan struct{}
-	noteDealt func()
-	// holdups has the [holdup] of each [handover] under way.
-	holdups sync.Map
 
 	// proofs has the [proof] of each signer that this bridge has examined, and that has passed.
 	proofs   sync.Map
@@ -57,12 +51,10 @@ type shuffler struct {
 	supplies        chan struct{} // has a value for each offer that makes up for a team
 }
 
-// A partner is one of the bridges, as a primary or a deputy.
+// A partner is one of the bridges, as an owner or a deputy.
 type partner struct {
 	// A partner that is dropped is handed nothing more, and nor is one that is absent, until it calls.
 	dropped, absent atomic.Bool
-	// straggled is the last wave of which a parcel was moved from it.
-	straggled atomic.Pointer[stragglers]
 }
 
 func (p *partner) hear()        { p.absent.Store(false) }
@@ -70,11 +62,10 @@ func (p *partner) usable() bool { return !p.dropped.Load() && !p.absent.Load() }
 
 func newShuffler(b *Bridge) *shuffler {
 	s := &shuffler{
-		Bridge: b, started: time.Now(), outbox: newOutbox(), partners: make([]partner, len(b.cfg.Partners)),
+		Bridge: b, started: time.Now(), unfetched: semaphore.NewWeighted(maxUnfetched), partners: make([]partner, len(b.cfg.Partners)),
 		replays: make(chan struct{}, runtime.GOMAXPROCS(0)), strays: semaphore.NewWeighted(maxStrays), checks: make(chan struct{}, maxOffers),
-		supplies: make(chan struct{}, parallelSupplies), made: map[team]int{}, dealt: make(chan struct{}),
+		supplies: make(chan struct{}, parallelSupplies),
 	}
-	s.noteDealt = sync.OnceFunc(func() { close(s.dealt) })
 	s.allowance.Store(firstExams * itemsPerExam)
 	return s
 }
@@ -89,68 +80,54 @@ type parcel struct {
 	claims     []*claim
 	signers    []*signer
 	size, keys int
-
-	wave     *stragglers
-	begun    atomic.Bool
-	unstored atomic.Int32 // lots
-	// moves counts the teams that it was moved to, and turn those that were considered. The last has it until stay is closed.
-	moves, turn int
-	stay        chan struct{}
 }
 
-// fits reports whether a parcel, which may be nil, has room for a lot.
-func (p *parcel) fits(l *lot) bool {
-	return p != nil && p.size+l.size <= admit.BatchBytes && p.keys+len(l.records) <= admit.MaxKeys
-}
-
-func (p *parcel) add(l *lot) {
-	p.claims, p.size, p.keys = append(p.claims, &claim{lot: l}), p.size+l.size, p.keys+len(l.records)
-}
-
-// deal hands a wave's lots to their primaries. It does not wait for them.
+// deal hands a wave's lots to their owners. It does not wait for them.
 func (s *shuffler) deal(ctx context.Context, lots []*lot) {
 	var (
 		parcels []*parcel
 		filling = map[team]*parcel{}
 	)
 	for _, l := range lots {
-		first := teamOf(s.sharding, l.point, len(s.partners), s.cfg.Self, 0)
-		p := filling[first]
-		switch {
-		case l.size > admit.BatchBytes:
-			p = &parcel{team: team{s.cfg.Self, s.cfg.Self}}
-			parcels = append(parcels, p)
-		case !p.fits(l):
-			p = &parcel{team: teamOf(s.sharding, l.point, len(s.partners), s.cfg.Self, s.made[first])}
-			filling[first], parcels = p, append(parcels, p)
-			s.made[first]++
+		t := teamOf(s.sharding, l.point, len(s.partners), s.cfg.Self)
+		if l.size > admit.BatchBytes {
+			t.owner = s.cfg.Self
 		}
-		p.add(l)
+		p := filling[t]
+		if p == nil || p.size+l.size > admit.BatchBytes || p.keys+len(l.records) > admit.MaxKeys {
+			p = &parcel{team: t}
+			filling[t], parcels = p, append(parcels, p)
+		}
+		p.claims, p.size, p.keys = append(p.claims, &claim{lot: l}), p.size+l.size, p.keys+len(l.records)
 		s.allowance.Add(int64(len(l.records)))
 	}
 	rand.Shuffle(len(parcels), func(i, j int) { parcels[i], parcels[j] = parcels[j], parcels[i] })
-	watchStragglers(parcels)
-	s.noteDealt()
 	for _, p := range parcels {
 		s.tasks.Go(func() { s.place(ctx, p) })
 	}
 }
 
-// place has a parcel placed by one team after another, for as long as it straggles, and what is left by this bridge.
+// place has a parcel placed by its owner, what is left by the deputy, and the rest by this bridge.
 func (s *shuffler) place(ctx context.Context, p *parcel) {
-	for {
-		if p.primary == s.cfg.Self && p.moves == 0 && !s.replayAll(ctx, p) {
-			return
-		}
-		straggles := s.entrust(ctx, p, p.team)
-		if !s.replayAll(ctx, p) {
-			return
-		}
-		if !straggles && !s.entrust(ctx, p, team{primary: p.deputy, deputy: p.primary}) {
-			break
-		}
-		s.move(p)
+	if p.owner != s.cfg.Self {
+		s.handOver(ctx, p, p.team)
 	}
+	// Any of these may be here because it is wrong, and would have the next to offer it shunned.
+	for _, c := range p.claims {
+		if c.records[0].Key.Kind == item.Bundle {
+			if err := s.replay(ctx, c.held(0)); err != nil {
+				s.fail(err)
+				return
+			}
+		}
+	}
+	if p.owner == s.cfg.Self || p.deputy == s.cfg.Self {
+		if lots := p.lots(); len(lots) > 0 {
+			s.depot.add(ctx, arrival{lots: lots})
+		}
+		return
+	}
+	s.handOver(ctx, p, team{owner: p.deputy, deputy: p.owner})
 	for lots := range slices.Chunk(p.lots(), maxStrays) {
 		for _, l := range lots {
 			l.stray = true
@@ -159,55 +136,6 @@ func (s *shuffler) place(ctx context.Context, p *parcel) {
 			return
 		}
 	}
-}
-
-// entrust has a primary, which may be this bridge, place a parcel's lots. It returns once that can do no more for those that are left, or they straggle.
-func (s *shuffler) entrust(ctx context.Context, p *parcel, to team) (straggles bool) {
-	switch {
-	case len(p.claims) == 0, ctx.Err() != nil:
-		return false
-	case to.primary == s.cfg.Self:
-		return s.placeOwn(ctx, p)
-	}
-	return s.handOver(ctx, p, to)
-}
-
-// placeOwn gives this bridge's depot proxies of a parcel's lots, since it takes lots apart, and the parcel may move on.
-func (s *shuffler) placeOwn(ctx context.Context, p *parcel) (straggles bool) {
-	type end struct {
-		*claim
-		letGo bool
-	}
-	ends, proxies := make(chan end, len(p.claims)), make([]*lot, len(p.claims))
-	for i, c := range p.claims {
-		proxies[i] = c.proxy(func(letGo bool) { ends <- end{c, letGo} })
-	}
-	s.depot.add(ctx, arrival{lots: proxies})
-	for len(p.claims) > 0 && !closed(p.deadline()) {
-		select {
-		case e := <-ends:
-			e.lot.letGo, p.claims = e.letGo, slices.DeleteFunc(p.claims, func(c *claim) bool { return c == e.claim })
-			e.countSettled()
-		case <-p.deadline():
-		case <-ctx.Done():
-			return false
-		}
-	}
-	return len(p.claims) > 0
-}
-
-// replayAll reports whether a parcel's bundles are right, and else ends the run. One that
-// a primary has not placed may be wrong, and would have the next to offer it shunned too.
-func (s *shuffler) replayAll(ctx context.Context, p *parcel) bool {
-	for _, c := range p.claims {
-		if c.records[0].Key.Kind == item.Bundle {
-			if err := s.replay(ctx, c.held(0)); err != nil {
-				s.fail(err)
-				return false
-			}
-		}
-	}
-	return true
 }
 
 func (p *parcel) lots() (lots []*lot) {

@@ -17,7 +17,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/bridge"
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
@@ -62,7 +61,6 @@ func (n *network) await(runs []*run, within time.Duration) {
 
 // Alone, each of these bridges would make an offer to nearly every peer.
 func TestPartnersMakeFewOffersAndKeepTheirOwnReceipts(t *testing.T) {
-	longtest.SkipIfShort(t)
 	const peers, partners = 60, 20
 	var offers atomic.Int64
 	simulate(t, layout{
@@ -82,7 +80,6 @@ func TestPartnersMakeFewOffersAndKeepTheirOwnReceipts(t *testing.T) {
 }
 
 func TestAnAbsentPartnerOnlyDelays(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, layout{peers: 12, blocks: 10}, func(_ *testing.T, n *network) {
 		n.await(n.share(2, 3), 7*time.Minute)
 		n.wantHosts("copies", n.copies(), n.all(), item.Copies)
@@ -130,7 +127,7 @@ func TestASlowPartnerIsNotGivenUpWhileParcelsComeBack(t *testing.T) {
 	})
 }
 
-func TestAPrimaryThatStartsAgainIsHandedItsParcelsAgain(t *testing.T) {
+func TestAnOwnerThatStartsAgainIsHandedItsParcelsAgain(t *testing.T) {
 	var free atomic.Bool
 	simulate(t, layout{peers: 12, blocks: 8, onOffer: func(context.Context, int) (transport.Response, bool) {
 		return admit.Busy(), !free.Load()
@@ -138,13 +135,13 @@ func TestAPrimaryThatStartsAgainIsHandedItsParcelsAgain(t *testing.T) {
 		var log lockedBuffer
 		partners := []netip.AddrPort{bridgeAddr(1), bridgeAddr(2)}
 		builder := n.bridge(bridge.Config{To: 4, Partners: partners, Logger: slog.New(slog.NewTextHandler(&log, nil))})
-		primary := bridge.Config{From: 5, To: 8, Partners: partners, Self: 1}
-		first := n.bridge(primary)
+		owner := bridge.Config{From: 5, To: 8, Partners: partners, Self: 1}
+		first := n.bridge(owner)
 		time.Sleep(20 * time.Second)
 		first.stop()
 		free.Store(true)
 		n.bridges-- // the same address
-		n.await([]*run{builder, n.bridge(primary)}, time.Minute)
+		n.await([]*run{builder, n.bridge(owner)}, time.Minute)
 		n.wantHosts("copies", n.copies(), n.all(), item.Copies)
 		if strings.Contains(log.String(), "partner") {
 			t.Error(log.String())
@@ -200,18 +197,18 @@ func (s spoilt) Items(ctx context.Context, block uint64) ([]item.Item, error) {
 
 func TestAWrongBundleStopsItsBuilderWhoeverOwnsIt(t *testing.T) {
 	for _, block := range []uint64{1, 2} {
-		// Only a peer finds a wrong tape, and it then shuns the primary for 30 s.
+		// Only a peer finds a wrong tape, and it then shuns the owner for 30 s.
 		for head, within := range map[bool]time.Duration{true: 10 * time.Second, false: time.Minute} {
 			t.Run(fmt.Sprint(block, head), func(t *testing.T) {
 				simulate(t, layout{peers: 8, blocks: 4}, func(t *testing.T, n *network) {
 					partners := []netip.AddrPort{bridgeAddr(1), bridgeAddr(2)}
 					builder := n.bridge(bridge.Config{To: 2, Partners: partners, Source: spoilt{n.archive, blockset.Of(blockset.Through(block, block)), head}})
-					primary := n.bridge(bridge.Config{From: 3, To: 4, Partners: partners, Self: 1})
+					owner := n.bridge(bridge.Config{From: 3, To: 4, Partners: partners, Self: 1})
 					if err := builder.wait(within); err == nil || !strings.Contains(err.Error(), fmt.Sprint("the source gave a wrong bundle ", block)) {
 						t.Errorf("the builder ended with %v", err)
 					}
-					primary.until(t, 3, 5*time.Minute)
-					primary.until(t, 4, 5*time.Minute)
+					owner.until(t, 3, 5*time.Minute)
+					owner.until(t, 4, 5*time.Minute)
 				})
 			})
 		}
@@ -219,7 +216,7 @@ func TestAWrongBundleStopsItsBuilderWhoeverOwnsIt(t *testing.T) {
 }
 
 // A partner hands over a parcel of junk every 20 s.
-func TestAPartnersJunkHasAPrimaryShunnedOnlyOnce(t *testing.T) {
+func TestAPartnersJunkHasAnOwnerShunnedOnlyOnce(t *testing.T) {
 	var log lockedBuffer
 	simulate(t, layout{peers: 8, blocks: 40, configure: func(_ int, cfg *peer.Config) {
 		cfg.Logger = slog.New(slog.NewTextHandler(&log, nil))
@@ -254,15 +251,15 @@ func TestAPartnersJunkPutsNoHolderUnderSuspicion(t *testing.T) {
 	simulate(t, layout{peers: 8, blocks: 20}, func(t *testing.T, n *network) {
 		n.load(time.Minute)
 		wrap := n.junkSender(bridgeAddr(3), bridgeAddr(2))
-		primary := n.bridge(bridge.Config{To: 1, Partners: []netip.AddrPort{bridgeAddr(2), bridgeAddr(3)}, Source: late{n.archive}})
+		owner := n.bridge(bridge.Config{To: 1, Partners: []netip.AddrPort{bridgeAddr(2), bridgeAddr(3)}, Source: late{n.archive}})
 		time.Sleep(5 * time.Second)
 		wrap(2, 20)
-		primary.until(t, 1, 4*time.Minute)
+		owner.until(t, 1, 4*time.Minute)
 	})
 }
 
-// junkSender returns a function that hands a primary some bundles with wrong tapes.
-func (n *network) junkSender(from, primary netip.AddrPort) func(first, last uint64) *admit.Parcel {
+// junkSender returns a function that hands an owner some bundles with wrong tapes.
+func (n *network) junkSender(from, owner netip.AddrPort) func(first, last uint64) *admit.Parcel {
 	ctx, headers := n.tb.Context(), historydisk.Open(n.root, disktest.NewMem())
 	if err := headers.Pull(ctx, n.archive); err != nil {
 		n.tb.Fatal(err)
@@ -277,9 +274,9 @@ func (n *network) junkSender(from, primary netip.AddrPort) func(first, last uint
 				records = append(records, it.Pack(must(headers.Header(block)).Stub(), item.Blob.Pack))
 			}
 		}
-		parcel := sender.Wrap(e, primary, []admit.Lot{{Records: records}})
+		parcel := sender.Wrap(e, owner, []admit.Lot{{Records: records}})
 		if _, _, err := parcel.HandOver(ctx); !errors.Is(err, admit.ErrBusy) {
-			n.tb.Fatalf("the primary did not take the parcel in hand: %v", err)
+			n.tb.Fatalf("the owner did not take the parcel in hand: %v", err)
 		}
 		return parcel
 	}
@@ -297,7 +294,7 @@ func TestALyingPartnerOnlyDelays(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, layout{peers: honest + len(forgetful), blocks: 6, behaviours: forgetful}, func(t *testing.T, n *network) {
-				parcels := n.lyingPrimary(bridgeAddr(2), signers)
+				parcels := n.lyingOwner(bridgeAddr(2), signers)
 				r := n.share(1, 2)[0]
 				for block := range uint64(n.blocks) {
 					r.until(t, block+1, 30*time.Second)
@@ -311,14 +308,14 @@ func TestALyingPartnerOnlyDelays(t *testing.T) {
 	}
 }
 
-// lyingPrimary answers handovers with the true receipts of some peers, and counts them.
-func (n *network) lyingPrimary(addr netip.AddrPort, signers []int) (parcels *atomic.Int32) {
+// lyingOwner answers handovers with the true receipts of some peers, and counts them.
+func (n *network) lyingOwner(addr netip.AddrPort, signers []int) (parcels *atomic.Int32) {
 	var (
 		log    = historydisk.Open(n.root, disktest.NewMem())
 		sender *admit.Sender
 	)
 	parcels = new(atomic.Int32)
-	sender = n.primary(addr, log, impostor{place: func(ctx context.Context, e *transport.Endpoint, c *admit.Consignment) (receipts []admit.Receipt) {
+	sender = n.owner(addr, log, impostor{place: func(ctx context.Context, e *transport.Endpoint, c *admit.Consignment) (receipts []admit.Receipt) {
 		parcels.Add(1)
 		lot := admit.Lot{Records: fetchAll(ctx, c)}
 		for _, i := range signers {
@@ -336,11 +333,7 @@ func (n *network) lyingPrimary(addr netip.AddrPort, signers []int) (parcels *ato
 // fetchAll returns a parcel's records, or those that came before the test ended.
 func fetchAll(ctx context.Context, c *admit.Consignment) (all []*item.Record) {
 	_ = c.Fetch(ctx, func(v item.Verified) error {
-		rec := v.Item().Pack(v.Stub(), item.Blob.Pack)
-		for i, part := range rec.Parts {
-			rec.Parts[i].Data = slices.Clone(part.Data)
-		}
-		all = append(all, rec)
+		all = append(all, v.Item().Pack(v.Stub(), item.Blob.Pack))
 		return nil
 	})
 	return all
@@ -355,8 +348,8 @@ type impostor struct {
 	onFarewell func()
 }
 
-// primary starts an impostor.
-func (n *network) primary(addr netip.AddrPort, log *history.Log, acts impostor) *admit.Sender {
+// owner starts an impostor.
+func (n *network) owner(addr netip.AddrPort, log *history.Log, acts impostor) *admit.Sender {
 	var (
 		sender   = admit.NewSender(n.root.ChainID, log)
 		mux      wire.Mux
@@ -402,8 +395,7 @@ func (n *network) signedBy(ctx context.Context, sender *admit.Sender, e *transpo
 
 // Of four partners, the second and the fourth are a team. The second gives one item in a hundred only
 // to the peers that are farthest from it, which pass every check. Its deputy is a real bridge.
-func TestAPrimaryThatCheatsOnOneItemInAHundredLeavesNoneWithoutItsHolders(t *testing.T) {
-	longtest.SkipIfShort(t)
+func TestAnOwnerThatCheatsOnOneItemInAHundredLeavesNoneWithoutItsHolders(t *testing.T) {
 	simulate(t, layout{peers: 20, blocks: 200}, func(t *testing.T, n *network) {
 		var (
 			partners = []netip.AddrPort{bridgeAddr(1), bridgeAddr(9), bridgeAddr(2), bridgeAddr(3)}
@@ -411,7 +403,7 @@ func TestAPrimaryThatCheatsOnOneItemInAHundredLeavesNoneWithoutItsHolders(t *tes
 			sender   *admit.Sender
 			items    atomic.Int64
 		)
-		sender = n.primary(partners[1], historydisk.Open(n.root, disktest.NewMem()), impostor{
+		sender = n.owner(partners[1], historydisk.Open(n.root, disktest.NewMem()), impostor{
 			opinion: func(transport.ID) byte { return bridge.Sound },
 			place: func(ctx context.Context, e *transport.Endpoint, c *admit.Consignment) (receipts []admit.Receipt) {
 				shares := map[transport.Contact][]*item.Record{}
@@ -453,7 +445,7 @@ func TestATeamThatLiesTogetherIsFoundOut(t *testing.T) {
 				partners, theirs := []netip.AddrPort{bridgeAddr(1), bridgeAddr(8), bridgeAddr(2), bridgeAddr(9)}, n.contacts()[honest:]
 				for _, addr := range []netip.AddrPort{partners[1], partners[3]} {
 					var sender *admit.Sender
-					sender = n.primary(addr, historydisk.Open(n.root, disktest.NewMem()), impostor{
+					sender = n.owner(addr, historydisk.Open(n.root, disktest.NewMem()), impostor{
 						opinion: func(id transport.ID) byte {
 							if slices.ContainsFunc(theirs, func(c transport.Contact) bool { return c.ID == id }) {
 								return bridge.Sound

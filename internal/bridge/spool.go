@@ -27,7 +27,7 @@ const (
 
 // A spool keeps a backfill's large records in the bridge's folder, until they are settled. So batches can be
 // large and slow peers can be waited for, in little memory. The source would not do: a node builds
-// an old block anew each time, and a primary has none for its partners' blocks.
+// an old block anew each time, and an owner has none for its partners' blocks.
 //
 // Nothing in it is synced or outlives the run. It is safe for concurrent use.
 type spool struct {
@@ -73,8 +73,6 @@ func (s *spool) clear() error {
 	return err
 }
 
-var spoolBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
 // put writes a record, which then has one user. It returns nil for one that must stay in memory: it is
 // small, or too long to be read for each request, or the disk has no room.
 func (s *spool) put(rec *item.Record) *spooled {
@@ -82,10 +80,7 @@ func (s *spool) put(rec *item.Record) *spooled {
 	if size < leastSpooled || size > admit.BatchBytes {
 		return nil
 	}
-	buffer := spoolBuffers.Get().(*[]byte)
-	defer spoolBuffers.Put(buffer)
-	*buffer = slices.Grow(*buffer, size)
-	data := codec.Seal(appendParts(*buffer, rec.Parts))
+	data := codec.Seal(appendParts(make([]byte, 0, size), rec.Parts))
 	at := &spooled{spool: s, head: &item.Record{Key: rec.Key, Block: rec.Block, Stub: rec.Stub}, length: len(data), size: size}
 	if !s.allot(at) {
 		return nil

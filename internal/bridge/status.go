@@ -53,8 +53,6 @@ type Status struct {
 	State   State  `json:"state"`
 	// Advice says what is wrong, if anything is.
 	Advice string `json:"advice,omitempty"`
-	// WaitsFor says, for a person, what the oldest work of a bridge with partners waits for.
-	WaitsFor string `json:"waits_for,omitempty"`
 
 	Final     uint64 `json:"final_block" gauge:"The newest block that the attesters have signed."`
 	FinalAge  int64  `json:"final_age_seconds" gauge:"How long ago that block came, or the bridge started."`
@@ -92,7 +90,6 @@ type vitals struct {
 	// failing holds the first error of each call to the source that is being repeated.
 	failing map[*sourceFailure]struct{}
 	stuck   shortage
-	placing string
 }
 
 type sourceFailure struct {
@@ -114,9 +111,6 @@ func (b *Bridge) Status() Status {
 	s := Status{
 		Version: b.cfg.Version, State: Storing, Final: p.Final, Peers: b.table.Len(), Receipts: v.receipts, Lost: v.lost, Returned: v.returned,
 		FinalAge: int64(time.Since(v.finalAt).Seconds()), StoredAge: int64(time.Since(v.storedAt).Seconds()),
-	}
-	if b.shuffler != nil {
-		s.WaitsFor = joinWaits(b.shuffler.waitsFor(), v.placing)
 	}
 	s.Indexed = p.Indexed.Len()
 	s.Stored, s.Waiting = p.count(&b.cfg)

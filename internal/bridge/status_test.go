@@ -12,7 +12,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/metrics"
 	"github.com/larchain/tracewell/internal/bridge"
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
@@ -66,7 +65,6 @@ func TestHealthSaysThatTheDiskHangs(t *testing.T) {
 }
 
 func TestHealthSaysWhyStoringHasStopped(t *testing.T) {
-	longtest.SkipIfShort(t)
 	var full, off atomic.Bool
 	simulate(t, layout{peers: 6, blocks: 3, onOffer: func(context.Context, int) (transport.Response, bool) {
 		return transport.Response{Body: []byte{statusFull}}, full.Load()

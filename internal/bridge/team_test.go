@@ -2,10 +2,8 @@ package bridge_test
 
 import (
 	"context"
-	"log/slog"
 	"net/netip"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,7 +11,6 @@ import (
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/bridge"
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -49,7 +46,6 @@ func TestATeamCannotExcuseEveryHolderAsSlow(t *testing.T) {
 
 // A team first reports one lot, which honest peers have. Nearly all places then sign for the rest, and forget it.
 func TestSamplesOfOneReportDoNotCoverTheNext(t *testing.T) {
-	longtest.SkipIfShort(t)
 	const honest, forgetful, blocks = 8, 16, 29
 	simulate(t, layout{peers: honest + forgetful, blocks: blocks + 1, behaviours: slices.Repeat([]workload.Behaviour{workload.Forget}, forgetful)}, func(_ *testing.T, n *network) {
 		sharding := item.Sharding(n.root.ShardBits)
@@ -72,7 +68,7 @@ func (n *network) besideTeam(blocks uint64, opinion func(transport.ID) byte, pla
 	partners := []netip.AddrPort{bridgeAddr(1), bridgeAddr(8), bridgeAddr(2), bridgeAddr(9)}
 	for _, addr := range []netip.AddrPort{partners[1], partners[3]} {
 		var sender *admit.Sender
-		sender = n.primary(addr, historydisk.Open(n.root, disktest.NewMem()), impostor{
+		sender = n.owner(addr, historydisk.Open(n.root, disktest.NewMem()), impostor{
 			opinion: opinion,
 			place: func(ctx context.Context, e *transport.Endpoint, c *admit.Consignment) []admit.Receipt {
 				return place(ctx, c, func(peers []transport.Contact, records []*item.Record) (receipts []admit.Receipt) {
@@ -89,7 +85,7 @@ func (n *network) besideTeam(blocks uint64, opinion func(transport.ID) byte, pla
 			},
 		})
 	}
-	r := n.bridge(bridge.Config{To: blocks, Partners: partners, Logger: n.logger})
+	r := n.bridge(bridge.Config{To: blocks, Partners: partners})
 	n.bridge(bridge.Config{From: blocks + 1, To: blocks + 1, Partners: partners, Self: 2})
 	return r
 }
@@ -123,7 +119,6 @@ func (n *network) awaitHonestHolders(r *run, honest int, blocks uint64) {
 // Both of a team place everything properly, but for one item in a hundred. Its nearest peers are said to have failed, and
 // it goes to the farthest, which pass every check. So few peers are excused that no sample of the builder's looks at them.
 func TestATeamThatCheatsOnOneItemInAHundredLeavesNoneWithoutItsHolders(t *testing.T) {
-	longtest.SkipIfShort(t)
 	const blocks = 199
 	simulate(t, layout{peers: 20, blocks: blocks + 1}, func(t *testing.T, n *network) {
 		var (
@@ -150,29 +145,6 @@ func TestATeamThatCheatsOnOneItemInAHundredLeavesNoneWithoutItsHolders(t *testin
 		n.wantWithin(r.receipts, routing.Radius(len(n.peers), item.Quorum)) // repair would hide a lack of copies
 		if items.Load() < 400 {
 			t.Errorf("the cheats were handed only %d items", items.Load())
-		}
-	})
-}
-
-// A team has wrongly passed over two peers, and five more are slow. A sample may well draw one of the two again.
-func TestTwoMistakesDoNotFailATeam(t *testing.T) {
-	const blocks = 29
-	simulate(t, layout{peers: 12, blocks: blocks + 1}, func(t *testing.T, n *network) {
-		var log lockedBuffer
-		n.logger = slog.New(slog.NewTextHandler(&log, nil))
-		r := n.besideTeam(blocks, func(id transport.ID) byte {
-			if id == n.contacts()[0].ID || id == n.contacts()[1].ID {
-				return bridge.PassedOver
-			}
-			return bridge.Lagging
-		}, func(ctx context.Context, parcel *admit.Consignment, sign signing) []admit.Receipt {
-			records := fetchAll(ctx, parcel)
-			parcel.Report(sign(n.contacts()[7:], records))
-			_ = beat.Sleep(ctx, 20*time.Second)
-			return sign(n.contacts()[2:7], records)
-		})
-		if n.awaitStored([]*run{r}, time.Minute); strings.Contains(log.String(), "its samples have failed") {
-			t.Error(log.String())
 		}
 	})
 }

@@ -1,9 +1,6 @@
 package bridge
 
-import (
-	"slices"
-	"sync/atomic"
-)
+import "sync/atomic"
 
 // A group is items that count only together: a block's, or a parcel's. It is safe for concurrent use.
 type group struct {
@@ -36,32 +33,17 @@ type ticket struct {
 	weight weight
 }
 
-// countStored tells the groups of a lot's items that it is stored, unless they have been told. It is safe for concurrent use.
+// countStored tells the groups of a lot's items that it is stored, unless they have been told.
 func (l *lot) countStored() {
-	l.counting.Do(func() {
-		for _, t := range l.tickets {
-			if t.group.unstored.Add(-1) == 0 {
-				t.group.onStored()
-			}
+	if l.counted {
+		return
+	}
+	l.counted = true
+	for _, t := range l.tickets {
+		if t.group.unstored.Add(-1) == 0 {
+			t.group.onStored()
 		}
-		if l.parcel != nil {
-			l.parcel.noteStored()
-		}
-		l.counted.Store(true)
-	})
-}
-
-// withdrawn reports whether all of a lot's items are of parcels that their builders have taken back.
-func (l *lot) withdrawn() bool {
-	return len(l.tickets) > 0 && !slices.ContainsFunc(l.tickets, func(t ticket) bool { return t.group.delivery == nil || !t.group.delivery.withdrawn })
-}
-
-// proxy returns another lot of the same items, whose storing counts this one as stored. This one must not be settled yet.
-func (l *lot) proxy(onSettled func(letGo bool)) *lot {
-	g := newGroup(len(l.records), nil, l.countStored, nil)
-	g.onSettled = func() { onSettled(g.letGo.Load()) }
-	l.spooled.retain()
-	return &lot{records: l.records, tickets: slices.Repeat([]ticket{{group: g}}, len(l.records)), spooled: l.spooled, size: l.size, point: l.point}
+	}
 }
 
 // countSettled tells them that the bridge has finished with it, and gives up its room.

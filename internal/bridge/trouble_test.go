@@ -17,7 +17,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/bridge"
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/peer"
@@ -72,7 +71,6 @@ func stall(ctx context.Context) (transport.Response, bool) {
 }
 
 func TestPeersThatStallOffersCostLittle(t *testing.T) {
-	longtest.SkipIfShort(t)
 	var stalled atomic.Int64
 	simulate(t, layout{peers: 60, perHost: 5, blocks: 100, onOffer: func(ctx context.Context, peer int) (transport.Response, bool) {
 		if peer%5 != 4 {
@@ -141,7 +139,6 @@ func TestACrowdTakesNoPlaceAndDelaysNothing(t *testing.T) {
 }
 
 func TestFiveHostsWithRoomAnywhereStoreABlock(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, layout{peers: 200, blocks: 2, onOffer: func(_ context.Context, peer int) (transport.Response, bool) {
 		return transport.Response{Body: []byte{statusFull}}, peer >= item.Quorum
 	}}, func(_ *testing.T, n *network) {
@@ -201,7 +198,6 @@ func TestARestartedBridgeRejoinsWithoutTheBootstrapPeers(t *testing.T) {
 }
 
 func TestABurstIsNotTakenForLostData(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, layout{peers: 12, blocks: 10, model: slow}, func(t *testing.T, n *network) {
 		var log lockedBuffer
 		r := n.bridge(bridge.Config{Logger: slog.New(slog.NewTextHandler(&log, nil))})

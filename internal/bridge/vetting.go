@@ -5,16 +5,15 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// A primary passes a partner's bundles on with only their heads checked, since every holder replays them. It replays
+// An owner passes a partner's bundles on with only their heads checked, since every holder replays them. It replays
 // those of an offer that is rejected or fails its spot check, and from the first wrong one on, all of that partner's.
-// So a partner's junk has the primary shunned once, by the peers that it is on offer to at that moment, and discredits no peer.
+// So a partner's junk has the owner shunned once, by the peers that it is on offer to at that moment, and discredits no peer.
 
 // An origin is a partner, as the sender of parcels.
 type origin struct {
@@ -23,8 +22,6 @@ type origin struct {
 	turns chan struct{}
 	// distrusted says that it has sent a wrong bundle.
 	distrusted atomic.Bool
-	// farewell is when it last said that. The depot's lock guards it.
-	farewell time.Time
 }
 
 // headsOnly checks only the first part of each item. What it passes must never be stored or served as verified.

@@ -194,9 +194,5 @@ func Merge(in merge.Input, out string) (*report.Report, *merge.Figures, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if figures.Unstored > 0 { // the history has an end for every phase
-		r.LoadS = figures.LoadS
-		err = writeJSON(filepath.Join(out, ReportFile), r)
-	}
-	return r, figures, errors.Join(err, writeJSON(filepath.Join(out, MachinesFile), figures))
+	return r, figures, writeJSON(filepath.Join(out, MachinesFile), figures)
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/lab"
 	"github.com/larchain/tracewell/internal/lab/generate"
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/merge"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/reference"
@@ -112,7 +111,6 @@ func runMachines(t *testing.T) merge.Input {
 }
 
 func TestMachines(t *testing.T) {
-	longtest.SkipIfShort(t)
 	in := runMachines(t)
 	in.Destroyed = []int{3}
 	// merged passes each record through its file format, and lets a test change it.

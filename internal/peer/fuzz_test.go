@@ -29,7 +29,7 @@ func FuzzRequests(f *testing.F) {
 		wire.Slice{}.Encode(),
 		wire.Read{Key: item.BundleKey(1), Known: 2, To: 5}.Encode(),
 		wire.Blobs{{1}}.Encode(),
-		holdings.SummaryRequest{Horizon: 5}.Append(nil),
+		holdings.SummaryRequest{Below: 5}.Append(nil),
 		holdings.Nudge{From: 1, Shards: []item.Shard{0, 1}}.Append(nil),
 		holdings.Pull{Kind: item.Bundle, Blocks: []store.Range{{To: 9}}}.Append(nil),
 		{byte(holdings.TypeList), 0, byte(item.Locator), 0, 9},

@@ -32,14 +32,14 @@ func (h heldItems) MayHold(first, end uint64) bool {
 			}
 		}
 	}
-	return h.store.Fault() != nil || len(h.store.MissingData()) > 0
+	return h.store.Fault() != nil || len(h.store.Doubts()) > 0
 }
 
-// itemHashes returns the header hashes of an epoch that the stubs and heads in the store show, or nil if there are none.
+// glean returns the header hashes of an epoch that the stubs and heads in the store show, or nil if there are none.
 // What it cannot read is left for the next time.
-func (h heldItems) itemHashes(epoch uint64) *logsync.ItemHashes {
+func (h heldItems) glean(epoch uint64) *logsync.Gleanings {
 	var (
-		hashes logsync.ItemHashes
+		hashes logsync.Gleanings
 		blocks = store.Range{From: epoch * history.EpochSize, To: (epoch+1)*history.EpochSize + 1} // the next block names its parent
 	)
 	lacks := func(block uint64) bool {
@@ -65,7 +65,7 @@ func (h heldItems) itemHashes(epoch uint64) *logsync.ItemHashes {
 			}
 		}
 	}
-	if hashes == (logsync.ItemHashes{}) {
+	if hashes == (logsync.Gleanings{}) {
 		return nil
 	}
 	return &hashes

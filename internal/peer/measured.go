@@ -9,8 +9,8 @@ import (
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
-// measuredFile holds a version byte, the peer's coordinates and uplink as a hint, and the CRC-32 of both. If all peers
-// restarted without it, they would settle on a new frame of coordinates, in which clients' tables and the mirrors mean nothing.
+// measuredFile holds a version byte, the peer's place and uplink as a hint, and the CRC-32 of both. If all peers
+// restarted without it, they would settle on a new frame of places, in which clients' tables and the mirrors mean nothing.
 const (
 	measuredFile    = "measured"
 	measuredVersion = 1
@@ -31,9 +31,9 @@ func loadMeasured(folder disk.FS) hint.Hint {
 // keepMeasured keeps measuredFile up to date, until ctx ends. A folder that takes no writes is reported by the store.
 func (p *Peer) keepMeasured(ctx context.Context, saved hint.Hint) {
 	for ended := false; !ended; {
-		ended = beat.Sleep(ctx, beat.Chore(tidyEvery)) != nil
+		ended = beat.Sleep(ctx, beat.Align(tidyEvery)) != nil
 		own := p.member.Hint()
-		if h := (hint.Hint{Coordinates: own.Coordinates, Uplink: own.Uplink}); h != saved && disk.Replace(p.folder, measuredFile, encodeMeasured(h)) == nil {
+		if h := (hint.Hint{Place: own.Place, Uplink: own.Uplink}); h != saved && disk.Replace(p.folder, measuredFile, encodeMeasured(h)) == nil {
 			saved = h
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/larchain/tracewell/internal/peer/peertest"
 )
 
-func TestCoordinatesAndUplinksOutlastARestartOfAllPeers(t *testing.T) {
+func TestPlacesAndUplinksOutlastARestartOfAllPeers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := peertest.New(t, peertest.Options{Seed: 2, Peers: 16, Blocks: 48, BundleSize: 50_000})
 		asker := transport.New(n.Socket(), transport.Config{})
@@ -21,7 +21,7 @@ func TestCoordinatesAndUplinksOutlastARestartOfAllPeers(t *testing.T) {
 			for _, node := range n.Nodes {
 				reply, err := asker.Do(t.Context(), node.Contact, transport.Ask{Body: wire.Ping{}.Encode(), Limit: 1000})
 				pong, _ := wire.DecodePong(reply.Body)
-				if err != nil || !pong.Hint.Coordinates.Known() {
+				if err != nil || !pong.Hint.Place.Known() {
 					t.Fatalf("peer %d has the hint %+v, and the error is %v", node.Index, pong.Hint, err)
 				}
 				all = append(all, pong.Hint)
@@ -32,7 +32,7 @@ func TestCoordinatesAndUplinksOutlastARestartOfAllPeers(t *testing.T) {
 		n.Kill(n.Nodes...)
 		n.Start(n.Nodes...)
 		for i, after := range hints() {
-			if !after.Coordinates.Agrees(before[i].Coordinates) || after.Uplink == 0 && before[i].Uplink != 0 {
+			if !after.Place.Agrees(before[i].Place) || after.Uplink == 0 && before[i].Uplink != 0 {
 				t.Errorf("peer %d went from %+v to %+v", i, before[i], after)
 			}
 			if before[i].Uplink != 0 {

@@ -193,6 +193,16 @@ func TestTheOnlyCopiesComeOutFromBehindRouters(t *testing.T) {
 	})
 }
 
+func TestARestartedPeerKnowsAtOnceThatItHasShardsToHandOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 6, Peers: 6, ShardBits: 2, Blocks: 4})
+		n.Kill(n.Nodes[5])
+		if n.Start(n.Nodes[5]); n.Nodes[5].Peer.ShardsLeft() != 4 {
+			t.Errorf("%d of 4 shards are left", n.Nodes[5].Peer.ShardsLeft())
+		}
+	})
+}
+
 func TestAPeerOnASmallDeviceDownloadsLittleMoreThanItKeeps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const device = 16_000_000

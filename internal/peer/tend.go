@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/larchain/tracewell/internal/base/background"
 	"github.com/larchain/tracewell/internal/base/beat"
 )
 
@@ -16,8 +15,6 @@ const (
 	scrubStep  = 2 << 20
 	quickSteps = 64
 	slowStep   = 8 * time.Second
-	// On a crowded machine that serves clients, a disk that has shown no damage takes crowdedStep.
-	crowdedStep = time.Minute
 	// Between scrubs a peer rests half as long as its disk has been sound,
 	// within these bounds: a new or ailing disk is checked often.
 	shortestRest = time.Minute
@@ -44,7 +41,6 @@ func (p *Peer) tend(ctx context.Context) {
 				faulty = p.store.Fault() != nil
 				p.service.Changed()
 			}
-			p.regroup(ctx)
 			tidy.Reset(beat.Align(tidyEvery))
 			continue
 		case <-timer.C:
@@ -68,22 +64,10 @@ func (p *Peer) tend(ctx context.Context) {
 			if steps >= quickSteps || p.service.Backfilling() {
 				pause = slowStep
 			}
-			if damaged == 0 && steps >= quickSteps && background.Crowded() {
-				pause = crowdedStep
-			}
 			timer.Reset(beat.Align(pause))
 			continue
 		}
 		steps = 0
 		timer.Reset(min(max(time.Since(soundSince)/2, shortestRest), longestRest))
-	}
-}
-
-// regroup finishes the merging or splitting of files, and leaves the disk to others for a third of the time.
-func (p *Peer) regroup(ctx context.Context) {
-	for began := time.Now(); ; began = time.Now() {
-		if moved, _ := p.store.Compact(); !moved || beat.Sleep(ctx, time.Since(began)/2) != nil {
-			return
-		}
 	}
 }

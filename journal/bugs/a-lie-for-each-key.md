@@ -11,7 +11,7 @@ A peer that has delivered a verified item before the lie is not shunned for anot
 
 **Cost.** Whoever lies over three times from an address can keep its next owner unread for up to 10 minutes, or for as long as the lies went on. Bans have version 4, which earlier releases do not read.
 
-**Tests.** `TestNewKeysBuyALiarFewLies`, `TestALiarThatWaitsForItsKeyChecksGainsFewLiesInThreeDays`, `TestALieFromThePathDoesNotShunAnHonestKey` and `TestSavedBansStopGrowing`.
+**Tests.** `TestNewKeysBuyALiarFewLies`, `TestALiarThatWaitsForItsAppealsGainsFewLiesInThreeDays`, `TestALieFromThePathDoesNotShunAnHonestKey` and `TestSavedBansStopGrowing`.
 The first had searches with no deadline, which outwait any shun that ends. They now have 10 s, and the second test covers the waiting.
 
 ## What cannot be fixed without trusted identities

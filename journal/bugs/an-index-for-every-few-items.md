@@ -22,5 +22,3 @@ With the first two, on the same cores, the backfill took 216 s and the rescue 32
 **Cost.** A start after a power loss may scan more short files. With all 65,536 shards, unindexed entries take up to 4 MB.
 
 **Left.** `Tidy` lists the whole folder every 10 s while writes wait, which takes 0.4 s for 45,000 files.
-
-**Later,** [shared files](../shared-tables.md) replaced the store's part of this fix, and its tests.

@@ -11,7 +11,7 @@ The journal is emptied only after that.
 Two more of the kind turned up on reading. A `Put` that had failed to mend damage from the journal went on to commit, which cleared the journal's doubt. And a start with an empty journal trusted the
 end of a file whose direct write had failed.
 
-**Tests.** With the test disk acting as ext4 does, `TestAFailedFsyncLosesNothingConfirmed`, `TestDiskFailsForAWhileAtEveryWrite` and `TestCrashOrFailureAtEveryWriteOfTheJournalsCycles` failed.
+**Tests.** With the test disk acting as ext4 does, `TestAFailedFsyncLosesNothingConfirmed`, `TestDiskFailsForAWhileAtEveryWrite` and `TestCrashOrFailureAtEveryWriteOfTheJournalsLaps` failed.
 `TestAPutDoesNotPassOverAFailedFsync` is new.
 
 **Cost.** A start after a crash, and the end of a fault, read the journal's bytes once more, and leave the cache of the data files cold.

@@ -8,6 +8,6 @@
 
 **Fix.** It keeps a shard for 45 s, in case the fault clears, and then only while no sound holder may have more. It serves what it has yielded, and says that it has not caught up on it. `status` counts surplus only if that lacks nothing, since it will not catch up.
 
-**Test.** `TestOwnersWhoseDisksHaveFailedGiveUpTheirSlots`.
+**Test.** `TestOwnersWhoseDisksHaveFailedGiveUpTheirPlaces`.
 
 **Cost.** A disk that fails for over 45 s, while blocks arrive, has its shards copied to others.

@@ -6,7 +6,7 @@
 
 **Fix.** The store keeps a roll: how many bundles each shard has. While a shard falls short of it nothing is swept, and the peer's health names the file. A file that is put back is listed without a restart. The same script then lost no block, and neither did its control.
 
-**Tests.** `TestASweepKeepsTheCodeOfAFileThatIsAway`, `TestASweepGoesOnOnceAFileIsFetchedAgainOrGivenUp`, `TestADroppedShardIsNotReportedMissing`.
+**Tests.** `TestASweepKeepsTheCodeOfAFileThatIsAway`, `TestASweepGoesOnOnceAFileIsFetchedAgainOrGivenUp`, `TestADroppedShardIsNotAwaited`.
 
 **Cost.** One small file and two fsyncs every 10 s while bundles arrive. After a file is lost for good, and its shard is not fetched again, no code is freed for 30 days. A restore that leaves out the roll too is not noticed.
 

@@ -7,7 +7,7 @@
 **Fix.** A peer whose pass cannot write, and finds that nobody delivers a locator, appeals to the peers round the shard, outward, until 8 hosts with room take it up.
 Those check for themselves, with the usual grace, and owe a pass for that shard alone. A sound network sends no appeal, and a loss starts at most 15 more passes for each appeal.
 
-**Tests.** `TestLocatorsAreRebuiltPastFullPeers`, which failed without it, and `TestAFalseRebuildRequestStartsNoPass`.
+**Tests.** `TestLocatorsAreRebuiltPastFullPeers`, which failed without it, and `TestAFalseAppealStartsNoPass`.
 
 **Cost.** A new request, which older peers refuse, so they are passed over. Such a rebuild begins after two graces and not one.
 Eight hosts that take an appeal up and do nothing, while they pass audits, still hold it up.

@@ -37,22 +37,11 @@ The next tenth had both repair's change and these, and refused nothing outside i
 Such a read is now turned away as before. Of seven runs since, six refused nothing, with p99s of 0.6 to 2.0 s, and one refused 19. Its cause was not found.
 Five runs from before all of these changes refused nothing (0.6 to 1.7 s), nor did four with only the last two fixes undone (1.4 to 2.7 s).
 A holder can judge only by its own share of the rush, so a cache that is one of many still let the crowd wait. The client knows more: a holder of a hot item names caches.
-It now waits at neither. Eight runs then refused nothing (0.6 to 3.2 s), and so did three more without this (0.8 to 3.6 s). But 2 of 38 more refused 3% and 24%. I suspected the pacing of uplinks, wrongly.
-
-**The hot last copy.** Those runs made about 300 calls a request, so clients were finding the holder only beyond the key's region. A cache's search ends with the region, so no cache ever filled, and the one line had to serve everyone.
-A cache now also asks the peer that recruited it. A holder also used to say "busy" to its own caches, since a crowd keeps its queue at the limit.
-
-| 600 new clients want 180 Mbit/s from one holder with 10, and nobody repairs; two seeds | refused | median | slowest |
-| --- | --- | --- | --- |
-| before, with the holder beyond the region | 537, 240 | 10 s, 4.9 s | |
-| a cache asks its recruiter | 0, 0 | 0.6 s, 0.6 s | 5.5 s, 4.9 s |
-| and is admitted to a full queue | 0, 0 | 0.6 s, 0.5 s | 5.3 s, 4.4 s |
-| the same three with the holder at the region's edge, one seed | 0 | 2.4, 0.8, 0.5 s | 8.0, 6.9, 4.9 s |
-
-The workload itself has run ten times since, and refused nothing. At the old rate of one failure in 20, that shows little. Four of those runs were made to spare the holder farthest from the key, and had p99s of 0.7 to 0.9 s.
-Four such runs of the old code refused nothing either, with 0.7 to 0.8 s and once 4.4. So the cause is inferred from the small test.
+It now waits at neither. Eight runs then refused nothing (0.6 to 3.2 s), and so did three more without this (0.8 to 3.6 s). But of twelve more with it, one refused 35, so **the failure is still open**, as `hot-last-copy`.
+That run's median was 1.4 s, where the others' is 0.2, so its whole rush was slow. Waiting reads are then an unlikely cause. Untested suspects are the new pacing of uplinks, and the 2 s before a search goes beyond the owners, which may delay the filling of caches.
+Five runs are too few to say that the older code was free of it. Keep the records of many runs with `-out`, and look at when that run's caches filled.
 
 **Cost.** Under 100 requests a second, a starved peer sheds nothing until a request is 2 s old. Up to half of the busy holders may send the same parts.
 
-**Tests.** `TestARushForALastCopyOnASlowLine`, `TestHoldersThatAreAllLateStillServe` and `TestPeersBeyondTheRegionAreAskedOnce` in `internal/overlay/fetch`, `TestAReadWaitsItsTurnWhereEveryHolderIsBusy` and `TestNoReadWaitsForAHotItem` in its `plan`,
+**Tests.** `TestHoldersThatAreAllLateStillServe` and `TestPeersBeyondTheRegionAreAskedOnce` in `internal/overlay/fetch`, `TestAReadWaitsItsTurnWhereEveryHolderIsBusy` and `TestNoReadWaitsForAHotItem` in its `plan`,
 `TestAPeerThatHasStalledTurnsAwayOnlyARush` in `internal/overlay/transport`, and `TestAPatientHostIsServedOnAFullLine` in `internal/replica/serve`.

@@ -34,5 +34,3 @@ That run was on a starved machine, and its script gave up at about 1,300 of 1,50
 
 **Tests.** In `internal/replica/repair`: `TestAThousandShardsAreRescuedInTime`, `TestNewShardsAreNotReportedAsScarce`, `TestPeersOfDifferentGrainsKeepEveryCopy` and `TestAPeerThatRefusesGroupsIsCopiedFrom`.
 `TestGroupsAreShardsOfACoarserStore`, `TestManyShardsTakeLittleMemory` and `TestPackingChangesNoTable` in `internal/storage/store`. `blackbox/run -public` runs the outside check with these settings.
-
-**Later,** [shared files](../shared-tables.md) replaced the store's part of this fix, and its tests.

@@ -27,12 +27,3 @@ One that gains a place in a shard that was stored already is nudged after 3 minu
 **Left.** A restarted peer that is busy for its first 3 minutes still leaves its gaps to the bridge, as may a last holder that returns from a long partition with no restart. [A later fix](last-copy-waits-out-a-restart.md) covers a pause.
 
 **Tests.** `TestWhatRolledBackDisksHaveLostIsRescuedDuringABackfill`, `TestALastHolderThatReturnsDuringABackfillIsCopiedFrom` and `TestANewcomerThatABridgeFillsGetsTheOldBlocksToo` each failed on 4 seeds of 4 without the fix, and pass on 32.
-
-## An item that its bridge left on 5 hosts
-
-This is the known issue `backfill-gaps`, and stays open. A bridge makes five copies of everything first, so most of a load's items are on 5 to 7 hosts for minutes, and a holder cannot tell a forgotten item from those.
-Only the bridge can, and it does go on: it offers each item until that is settled, after a restart too. So the gap takes a bridge that stops for good while another goes on, or three owners that will not take the item.
-
-The exact answer is for each bridge to tell peers which blocks it has settled or still means to place, and for holders to compare their copies outside the latter. That is a new request, and a listing for each shard and partner in mid-load,
-and any stranger could send the first to set off the second. It was not built. Meanwhile the item has its five copies, and a holder's loss starts the sync.
-`TestAGapIsFilledDuringABackfillThoughNobodyDies` is the open test.

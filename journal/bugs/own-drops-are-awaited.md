@@ -11,7 +11,7 @@ A wait also ends during a fault, once the file is back.
 
 **Rejected.** Writing the roll after the drop has made room: whatever filled the disk takes that too.
 
-**Tests.** `TestAShardThatIsDroppedOnAFullDiskIsNotReportedMissing` and `TestAFileThatIsBackIsNotReportedMissingDuringAFault`.
+**Tests.** `TestAShardThatIsDroppedOnAFullDiskIsNotAwaited` and `TestAFileThatIsBackIsNotAwaitedDuringAFault`.
 
 **Cost.** A power loss in that write can tear the roll, and the next start then awaits nothing.
 A file system that copies on write may refuse it. The peer then asks for the files, but retires once others have shown their blocks.

@@ -9,6 +9,6 @@ And the patrol set off a retry only if the missed block that it had read also ha
 **Fix.** The patrol and the pass run side by side. The patrol leaves alone the blocks that the pass has yet to try, begins the pass anew for a loss in any other,
 and puts the missed blocks first as soon as it reads one.
 
-**Tests.** `TestALossIsFoundDuringAPass` and `TestARebuildEndsSoonAfterItsBlocksReturn`. Both failed without it.
+**Tests.** `TestALossIsFoundDuringAPass` and `TestADebtEndsSoonAfterItsBlocksReturn`. Both failed without it.
 
 **Cost.** A peer in a pass reads one more head every 5 s.

@@ -19,4 +19,4 @@ Two designs lost. The address book has no times, so a peer that left last year w
 **Cost.** A new request, and a new file. Where hosts have died and under 5 others are left, or under a third, `retire` waits a day unless more peers join.
 A folder of the last release has no count until the peer has run with its line up.
 
-**Tests.** `TestANetworkIsNotSmallBecauseALineIsDown`, `TestAHostOfItsOwnIsNotEnoughToRetire`, `TestAPeerThatHasMissedRetireNoticesRetires` and `TestPeersOfASmallNetworkRetireTogether`, in `internal/replica/repair`.
+**Tests.** `TestANetworkIsNotSmallBecauseALineIsDown`, `TestAHostOfItsOwnIsNotEnoughToRetire`, `TestAPeerThatHasMissedFarewellsRetires` and `TestPeersOfASmallNetworkRetireTogether`, in `internal/replica/repair`.

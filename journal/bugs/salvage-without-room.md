@@ -8,6 +8,6 @@
 
 **Fix.** A drop disowns those items. They are not adopted, and a file goes once all of it is stored or disowned.
 
-**Test.** `TestARecoveryFileThatHasNoRoomGoesWithItsShards`.
+**Test.** `TestSalvageThatHasNoRoomGoesWithItsShards`.
 
 **Cost.** Such a drop reads the shard's salvage once more. A restart forgets what was disowned in a file that is still there, so that is proved again.

@@ -6,6 +6,6 @@
 
 **Fix.** An index has a fourth section for what its table omits. Besides, each start searches all bytes that the index does not list. That recovers released folders, and covers the loss of that section. Earlier programs ignore the section, so the folder's version stays.
 
-**Test.** `TestBundlesThatLackABlobOutliveRestartsAndDrops`, with indexes of both forms.
+**Test.** `TestBundlesThatAreSetAsideOutliveRestartsAndDrops`, with indexes of both forms.
 
 **Cost.** A start reads a sector of each bundle that is set aside, and all bytes that are neither listed nor set aside. A sound folder has none.

@@ -10,6 +10,3 @@
 There the error is on the safe side. A peer that lacks the item does not count that copy, and so makes more.
 
 **Cost.** A liar that sends 15 MB of junk at that speed delays a census by 8 minutes.
-
-**Left.** A peer of 100 kbit/s is under that speed. It passes when the part that is drawn is short, and runs out of time when it is long: twice in 6 minutes of `operator/slow_peers_called_failing.py`, with no other error.
-To wait longer would count a liar that drips, and pass a network whose clients run out of time. A false "scarce" is the safer error, so the known issue `status` stays.

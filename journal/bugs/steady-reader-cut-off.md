@@ -6,6 +6,5 @@
 - **Fix:** `TCP_NOTSENT_LOWAT` keeps 64 KiB unsent at most, on Linux and macOS. Paused callers are cut only while they hold over a sixteenth of the budget together, since the caller's own system also takes an answer in bursts.
   Readers who are no longer cut could fill the budget for hours, so no answer of over a MiB begins while those in progress hold 169 MiB.
 - **Tests:** `TestSteadyReadersLeaveRoomForNewcomers`, `TestLittleOfAnAnswerWaitsUnreadInTheSystem`, `TestAPausedCallerThatHoldsLittleIsNotDropped`. Both readers of the tester's script now get the whole trace.
-- **Left:** a reader of a few KB/s cannot be told from one that has stopped, since its system opens its window less than once in 30 s. That is the known issue `slow-callers`.
-  Linux could show the unread bytes of a caller on the same machine, and of no other. The cure for all is to move a paused answer to disk, which was not built.
+- **Left:** a reader of a few KB/s cannot be told from one that has stopped, since its system opens its window less than once in 30 s.
 - **Cost:** more wakings of the writer for a long answer.

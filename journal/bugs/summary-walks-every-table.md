@@ -22,5 +22,3 @@ What remains is the price of a file for each locator. In the rescue, `Dir.closeI
 
 Seed 917725920 was worse, though its folders were in memory. A build shared the cores for the first 20 s of the rescue, and 13 of 3,345 requests were `unavailable`.
 After two minutes, 147 of 3,284 scarce shards were still short, and 97 of those had gained no copy. Whether they were queued or stuck was not traced.
-
-**Later,** [shared files](../shared-tables.md) replaced the store's part of this fix, and its tests.

@@ -10,7 +10,7 @@ lost offsets do not matter. The format is unchanged, so this works on the journa
 **That was not enough.** On real processes two bad sectors still cost 13, 0 and 12 of 30 blocks, where the release lost 28. Much of a frame is code, which many bundles share.
 So each frame also has a second parity, along diagonals, with a checksum for each sector. Any two bad sectors then cost nothing, and salvage is for more than that and for older journals.
 
-**Tests.** `TestTwoBadSectorsOfTheJournalCostNothing` tries every pair, garbled and unreadable. Also `TestAnyTwoSectorsOfAFrameAreRestored`, `TestMoreBadSectorsOfTheJournalCostOnlyTheirItems`, `TestCrashAtEveryWriteOfARecoveryFile` and `TestAJournalThatCannotBeReplayedAtTheStartIsKept`.
+**Tests.** `TestTwoBadSectorsOfTheJournalCostNothing` tries every pair, garbled and unreadable. Also `TestAnyTwoSectorsOfAFrameAreRestored`, `TestMoreBadSectorsOfTheJournalCostOnlyTheirItems`, `TestCrashAtEveryWriteOfASalvage` and `TestAJournalThatCannotBeReplayedAtTheStartIsKept`.
 
 **Cost.** Up to 9 KB more in the journal for each batch, and one more XOR and checksum of its bytes. A torn batch cannot be told from a damaged one, so a part of a batch that was never confirmed may survive a power loss. A journal with sectors that are bad for good keeps its room until it is deleted.
 

@@ -26,7 +26,7 @@ export async function callGateway(url, call, limit, signal) {
       signal,
     });
     const text = await readText(response, limit);
-    if (!response.ok) return { kind: "failed", message: `HTTP ${response.status} ${JSON.stringify(withoutKey(text, url).slice(0, 200).trim())}` };
+    if (!response.ok) return { kind: "failed", message: `HTTP ${response.status} ${JSON.stringify(text.slice(0, 200).trim())}` };
     ({ result, error } = JSON.parse(text));
   } catch (cause) {
     return { kind: "failed", message: whyFailed(/** @type {Error} */ (cause)) };
@@ -40,15 +40,6 @@ export async function callGateway(url, call, limit, signal) {
   }
 }
 
-/**
- * Masks a URL's path and query, which may hold a key, in an error page that repeats them.
- * @type {(text: string, url: string) => string}
- */
-function withoutKey(text, url) {
-  const { pathname, search } = new URL(url);
-  return [pathname, search].filter((part) => part.length > 1).reduce((masked, part) => masked.replaceAll(part, `${part[0]}***`), text);
-}
-
 /** @param {unknown} value */
 const onlyText = (value) => (typeof value === "string" ? value.slice(0, 1000) : "");
 
@@ -57,7 +48,7 @@ function whyFailed(error) {
   if (error instanceof SyntaxError) return "its reply is not JSON";
   if (error.cause instanceof Error) return error.cause.message || error.message;
   // A browser does not tell a page whether the gateway is away, or bars the page's origin.
-  return error instanceof TypeError ? "it cannot be reached (is it running, and does its --allow-origin admit this page?)" : error.message;
+  return error instanceof TypeError ? `${error.message} (is it running, and does its --allow-origin admit this page?)` : error.message;
 }
 
 /** @type {(response: Response, limit: number) => Promise<string>} */

@@ -47,15 +47,6 @@ test("the dashboard follows the peer into trouble, and keeps its words as text",
   await page.getByRole("status").getByText("Not answering").waitFor();
 });
 
-test("the dashboard gives no count while it is counting", async (t) => {
-  const page = await openPage(t, peer.http);
-  const body = JSON.stringify({ ...(await status(peer)), state: "serving", advice: "", copies: [0, 40, 3, 0, 0, 0, 0, 0, 0], shards: 43, unchecked_shards: 43 });
-  await page.route("**/status", (route) => route.fulfill({ body }));
-  await page.getByRole("status").getByText("counting copies").waitFor();
-  await page.locator("#copies .figure").getByText("Counting copies").waitFor();
-  assert.equal((await page.locator(".histogram b").allInnerTexts()).join(""), "");
-});
-
 /** Starts a devnet that a test may break, and gives its manifest and a way to start a peer again. */
 async function breakableDevnet(t) {
   const dir = join(scratch, "breakable"), started = [];

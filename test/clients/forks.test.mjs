@@ -18,7 +18,7 @@ const here = (path) => fileURLToPath(new URL(path, import.meta.url));
 const friend = "0x00000000000000000000000000000000000000f2";
 const encode = (functionName, ...args) => viem.encodeFunctionData({ abi: token.abi, functionName, args });
 
-let owner, address, forkBlock;
+let owner, address, firstBlock, forkBlock;
 
 before(async () => {
   cpSync(here("projects"), scratch, { recursive: true });
@@ -26,7 +26,7 @@ before(async () => {
   [, , owner] = await rpc(devnet.archive_rpc, "eth_accounts");
   const send = async (data) =>
     rpc(devnet.archive_rpc, "eth_getTransactionReceipt", await rpc(devnet.archive_rpc, "eth_sendTransaction", { from: owner, to: address, data }));
-  ({ contractAddress: address } = await send(token.bytecode));
+  ({ contractAddress: address, blockNumber: firstBlock } = await send(token.bytecode));
   await send(encode("initialize", 1000n));
   const first = await send(encode("transfer", friend, 250n)), second = await send(encode("transfer", friend, 100n));
   forkBlock = `${Number(first.blockNumber)}`;
@@ -38,7 +38,7 @@ before(async () => {
 function start(t, project, tool, ...args) {
   const env = {
     PATH: process.env.PATH, HOME: scratch, CI: "true", NO_COLOR: "1", FOUNDRY_OFFLINE: "true", PONDER_TELEMETRY_DISABLED: "true",
-    RPC: devnet.rpc, TOKEN: address, OWNER: owner, FRIEND: friend,
+    RPC: devnet.rpc, TOKEN: address, OWNER: owner, FRIEND: friend, FIRST_BLOCK: firstBlock,
   };
   const script = [`@foundry-rs/${tool}/bin.mjs`, `.bin/${tool}`].map((path) => here(`node_modules/${path}`)).find(existsSync);
   const child = spawn(process.env.NODE22, [script, ...args], { cwd: join(scratch, project), env, detached: true });
@@ -82,22 +82,13 @@ for (const [tool, args, impersonate] of [
   });
 }
 
-test("cast sends to anvil's fork of the archive node", async (t) => {
-  const port = await freePort(), fork = `http://127.0.0.1:${port}`;
-  await start(t, "hardhat", "anvil", "--fork-url", devnet.archive_rpc, "--port", port).until(() => rpc(fork, "eth_blockNumber"));
-  await rpc(fork, "anvil_impersonateAccount", owner);
-  const cast = start(t, "hardhat", "cast", "send", "--rpc-url", fork, "--unlocked", "--from", owner, address, "transfer(address,uint256)", friend, "7");
-  assert.equal((await cast.ended)[0], 0, cast.output);
-  assert.equal(Number(await rpc(fork, "eth_call", { to: address, data: encode("balanceOf", friend) }, "latest")), 357, cast.output);
-});
-
 test("forge tests a changed transaction on a fork", async (t) => {
   const forge = start(t, "forge", "forge", "test", "--use", join(scratch, "forge/solc.mjs"), "--fork-url", devnet.rpc, "--fork-block-number", forkBlock);
   assert.equal((await forge.ended)[0], 0, forge.output);
   assert.match(forge.output, /\[PASS\] testChangedTransfer/);
 });
 
-test("Ponder indexes a token from block 1, and reads it at the block of each event", async (t) => {
+test("Ponder reads a contract at the block of each event", async (t) => {
   const port = await freePort(), get = (path) => fetch(`http://127.0.0.1:${port}/${path}`);
   const ponder = start(t, "ponder", "ponder", "start", "--schema", "example", "--hostname", "127.0.0.1", "--port", port);
   const balances = async () => (await get("balances")).json();

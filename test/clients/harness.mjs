@@ -3,13 +3,11 @@
 import assert from "node:assert/strict";
 import { spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readdirSync, readFileSync, statSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync } from "node:fs";
 import { delimiter, join } from "node:path";
 import { createInterface } from "node:readline";
-import { after } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { chromium } from "playwright-core";
-import { firefox } from "playwright-firefox-esr"; // an older playwright-core: later ones send commands that Firefox ESR lacks
 
 assert(process.env.DEVNET, "start these tests with test/clients/run");
 
@@ -64,44 +62,24 @@ export async function publishState() {
   }
 }
 
-const browsers = {
-  chromium: { programs: ["chromium", "chromium-browser", "google-chrome"], type: chromium, options: { args: ["--disable-gpu", "--disable-quic"] } },
-  firefox: { programs: ["firefox-esr", "firefox"], type: firefox, options: { channel: "moz-firefox" } },
-};
-
-export function browserPath(name = "chromium") {
-  const onPath = process.env.PATH.split(delimiter).flatMap((dir) => browsers[name].programs.map((program) => join(dir, program)));
-  return process.env[name.toUpperCase()] ?? onPath.find(existsSync) ?? assert.fail(`install ${name}, or name it in $${name.toUpperCase()}`);
+export function browserPath() {
+  const names = ["chromium", "chromium-browser", "google-chrome"];
+  const onPath = process.env.PATH.split(delimiter).flatMap((dir) => names.map((name) => join(dir, name)));
+  return process.env.CHROMIUM ?? onPath.find(existsSync) ?? assert.fail("install Chromium, or name it in $CHROMIUM");
 }
 
 /** The windows in which each fault of a page is looked for. */
 export const screens = { desktop: { width: 1280, height: 900 }, phone: { width: 360, height: 740 } };
 
-const downloads = mkdtempSync(join(scratch, "downloads-"));
-const launched = {};
-after(() => Promise.all(Object.values(launched).map(async (browser) => (await browser).close())));
-
-/** Returns the files that an action has a browser save. It watches the folder, since Firefox tells its driver of no download. */
-export async function savedBy(action) {
-  const earlier = readdirSync(downloads);
-  await action();
-  for (const deadline = Date.now() + 15_000; ; await sleep(50)) {
-    const files = readdirSync(downloads).filter((name) => !earlier.includes(name)).map((name) => join(downloads, name));
-    const finished = (file) => !/\.(part|crdownload)$|\/\.[^/]*$/.test(file) && statSync(file, { throwIfNoEntry: false })?.size > 0;
-    if (files.length > 0 && files.every(finished)) return files;
-    assert(Date.now() < deadline, "nothing was saved");
-  }
-}
-
-/** Opens a page in a headless browser, with a profile of its own. The test fails if the page logs an error or opens a dialog. */
-export async function openPage(t, url, { browser = process.env.TEST_BROWSER ?? "chromium", ...options } = {}) {
-  launched[browser] ??= browsers[browser].type.launch({ executablePath: browserPath(browser), downloadsPath: downloads, ...browsers[browser].options });
-  const page = await (await launched[browser]).newPage({ viewport: screens.desktop, ...options });
+/** Opens a page in headless Chromium. The test fails if the page logs an error or opens a dialog. */
+export async function openPage(t, url, options = {}) {
+  const browser = await chromium.launch({ executablePath: browserPath(), args: ["--disable-gpu", "--disable-quic"] });
   const problems = [];
   t.after(async () => {
-    await page.close();
+    await browser.close();
     assert.deepEqual(problems, []);
   });
+  const page = await browser.newPage({ viewport: screens.desktop, ...options });
   page.setDefaultTimeout(15_000);
   page.on("console", (message) => message.type() === "error" && problems.push(message.text()));
   page.on("pageerror", (error) => problems.push(error.message));

@@ -93,7 +93,7 @@ before(async () => {
     deep: ["CALL", "CALL"],
     blockHashes: Array(6).fill(blockHash),
     newest: [final, final],
-    refusals: [-32002, "not_found", -32002, "too_recent"],
+    refusals: [-32002, "unavailable", -32002, "too_recent"],
   };
 });
 
@@ -222,7 +222,7 @@ test("a gateway's refusal, silence or junk proves nothing, and drops nobody", as
   const mock = await serve(t, (request, response) => ({
     "/denies": () => response.end(JSON.stringify({ error: { code: -32002, message: "no\x1b[2J", data: { reason: "not_found" } } })),
     "/null": () => response.end(reply(null)),
-    "/html": () => response.writeHead(502).end(`<h1>Cannot POST ${request.url}</h1>`),
+    "/html": () => response.writeHead(502).end("<h1>Bad gateway</h1>"),
     "/redirects": () => response.writeHead(307, { Location: "/elsewhere" }).end(),
     "/elsewhere": () => response.end(String((redirected = true))),
     "/huge": () => response.end(Buffer.alloc(40 << 20, " ")),
@@ -232,7 +232,7 @@ test("a gateway's refusal, silence or junk proves nothing, and drops nobody", as
   const receipt = ["eth_getTransactionReceipt", devnet.sample_tx];
 
   const alone = await open(t, useless);
-  await assert.rejects(alone.ask(...receipt), { ...refused("unavailable"), message: /"no\\x1b\[2J".*no result.*502 "<h1>Cannot POST \/\*{3}<.*redirect.*larger than/ });
+  await assert.rejects(alone.ask(...receipt), { ...refused("unavailable"), message: /"no\\x1b\[2J".*no result.*502.*redirect.*larger than/ });
   await assert.rejects(alone.ask("eth_getTransactionByBlockNumberAndIndex", "0x5", "0x0"), refused("unavailable"));
   await assert.rejects((await open(t, [`${mock}/silent`], { timeout: 200 })).ask(...receipt), refused("unavailable"));
 
@@ -354,8 +354,6 @@ test("wrong usage is named", async (t) => {
   await assert.rejects(createProvider({ root: root.slice(0, -9), gateways }), /not a usable root file/);
   await assert.rejects(createProvider({ root, gateways: [] }), /at least one URL/);
   await assert.rejects(createProvider({ root, gateways: ["localhost:8545"] }), /http:\/\//);
-  await assert.rejects(createProvider({ root, gateways, abis: [["function f(uint7)"]] }), /abis\[0\].*not an ABI type/);
-  await assert.rejects(createProvider({ root, gateways, labels: { "0x12": "Alice" } }), /labels must map addresses/);
 
   const { provider, ask } = await open(t, gateways, { root: `\ufeff${root.replaceAll("\n", "\r\n")}` });
   await assert.rejects(ask("eth_mine"), { code: -32601 });

@@ -1,3 +1,3 @@
 // Package workloads holds workloads for the lab, and the tests that run them.
-// docs/lab.md says how to run them.
+// docs/lab.md says what each one shows.
 package workloads

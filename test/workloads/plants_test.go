@@ -10,8 +10,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/larchain/tracewell/internal/lab/longtest"
 )
 
 var plantWorkload = flag.String("plant-workload", "", "run the planted faults on this workload, in place of their own")
@@ -54,7 +52,6 @@ var plants = []plant{
 // TestPlantedFaultsAreCaught shows that the checker can fail. Each workload
 // here passes without its plant, in TestSimulate.
 func TestPlantedFaultsAreCaught(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	binary := buildPlanted(t)
 	for _, p := range plants {

@@ -6,14 +6,12 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/workload"
 )
 
 // TestRealProcesses runs the command as a user does. The workload's clock is
 // the real one, so it keeps to faults that a slow machine cannot make fatal.
 func TestRealProcesses(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	binary, results := filepath.Join(t.TempDir(), "tracewell"), t.TempDir()
 	goTool(t, "build", "-o", binary, "../../cmd/tracewell")

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/lab"
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/report"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/lab/world"
@@ -39,7 +38,6 @@ var (
 
 // TestSimulate runs workloads on a simulated clock, network and disk.
 func TestSimulate(t *testing.T) {
-	longtest.SkipIfShort(t)
 	if !*repeatable {
 		t.Parallel()
 	}
@@ -102,7 +100,6 @@ func requireSound(t *testing.T, r *report.Report) {
 }
 
 func TestASeedGivesTheSameRun(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	binary := filepath.Join(t.TempDir(), "repeatable.test")
 	goTool(t, "run", "./simulate", "-o", binary, "-repeatable")

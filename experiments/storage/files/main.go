@@ -15,7 +15,7 @@ type engine struct{ *store.Store }
 func (e engine) Drop(shard item.Shard) error {
 	bundles, err := e.Summary(shard, item.Bundle, store.All)
 	locators, err2 := e.Summary(shard, item.Locator, store.All)
-	return errors.Join(err, err2, e.DropProved(store.DropProof{Shard: shard, Bundles: bundles, Locators: locators}))
+	return errors.Join(err, err2, e.DropProved(store.Proof{Shard: shard, Bundles: bundles, Locators: locators}))
 }
 
 func (e engine) Get(key item.Key) error {

@@ -37,11 +37,10 @@ func EncodeState(facts *lookup.Facts, q query.Question, keys []larchain.Key) ([]
 type StateClaim struct {
 	Question query.Question
 	*lookup.Facts
-	// proofs is the part of the file that Facts were read from.
-	file, proofs []byte
+	file []byte
 }
 
-// VerifyState is [Verify] for the evidence of an account, a slot or a call. Only [StateClaim.Answer] shows that it has just the keys that the question needs.
+// VerifyState is [Verify] for the evidence of an account, a slot or a call. Only [StateClaim.Answer] shows that no key is missing.
 func VerifyState(root *history.Root, file []byte, link Linker) (StateClaim, error) {
 	body, err := unwrap(file, stateFormat)
 	if err != nil {
@@ -49,14 +48,13 @@ func VerifyState(root *history.Root, file []byte, link Linker) (StateClaim, erro
 	}
 	c, r := StateClaim{file: file}, codec.NewReader(body)
 	question, proof := r.Bytes(), r.Bytes()
-	if err := unmarshalCanonical(question, &c.Question); err != nil {
+	if err := json.Unmarshal(question, &c.Question); err != nil {
 		return StateClaim{}, invalid(fmt.Errorf("the evidence's question: %w", err))
 	}
-	header, err := proveHeader(root.Anchor(), proof, link)
+	header, err := proveHeader(root, proof, link)
 	if err != nil {
 		return StateClaim{}, err
 	}
-	c.proofs = body[len(body)-r.Len():]
 	if c.Facts, err = lookup.ReadFacts(r, header); err != nil {
 		return StateClaim{}, err
 	}
@@ -77,27 +75,15 @@ func (c StateClaim) Prove(_ context.Context, key larchain.Key, withCode bool, _ 
 	return nil
 }
 
-// Evidence implements [query.State]. It fails unless the file is the one that [EncodeState] makes for these keys.
-func (c StateClaim) Evidence(q query.Question, keys []larchain.Key) ([]byte, error) {
-	if _, proofs, err := c.Encode(keys, q.NeedsCode()); err != nil || !bytes.Equal(proofs, c.proofs) {
-		return nil, invalid(fmt.Errorf("the evidence has other proofs than those of %v", q))
-	}
-	return c.file, nil
-}
+// Evidence implements [query.State].
+func (c StateClaim) Evidence(query.Question, []larchain.Key) ([]byte, error) { return c.file, nil }
 
 // Answer answers the claim's question. Only a call that runs within a block needs blocks, which may otherwise be nil.
 func (c StateClaim) Answer(ctx context.Context, blocks query.Backend) (*query.Answer, error) {
 	if call := c.Question.Call; call != nil && call.TxIndex != nil && blocks == nil {
 		return nil, query.Refuse(query.Unsupported, "a call with a txIndex needs the earlier transactions of its block, which its evidence lacks")
 	}
-	answer, err := query.Prove(ctx, claimed{blocks, c}, c.Question)
-	if err == nil {
-		_, err = answer.Evidence()
-	}
-	if err != nil {
-		return nil, err
-	}
-	return answer, nil
+	return query.Prove(ctx, claimed{blocks, c}, c.Question)
 }
 
 type claimed struct {

@@ -171,27 +171,3 @@ func TestStateDoesNotWaitForANextBlockThatNeverComes(t *testing.T) {
 		}
 	})
 }
-
-func TestWithoutAnIndexARefusalEndsOnceTheNextBlockProvesTheState(t *testing.T) {
-	withPair(t, func(t *testing.T, p pair) {
-		p.Unindexed.Store(true)
-		newest := p.Archive.Final()
-		var refused []string
-		for _, read := range p.reads(t, newest+1) {
-			call := fmt.Sprintf(read, newest)
-			if ask(t, p.light, call).String() == "unavailable" {
-				refused = append(refused, call)
-			} else {
-				p.same(t, call)
-			}
-		}
-		if len(refused) == 0 {
-			t.Fatal("every read was answered, so there was an index")
-		}
-		must(t, p.Archive.Mine(1))
-		must(t, p.Publish())
-		for _, call := range refused {
-			p.same(t, call)
-		}
-	})
-}

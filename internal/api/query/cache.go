@@ -10,7 +10,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/base/panics"
-	"github.com/larchain/tracewell/internal/base/stack"
 	"github.com/larchain/tracewell/internal/larchain"
 )
 
@@ -252,7 +251,6 @@ func (c *cache) start(e *entry, w *waiter, txs int, get func(context.Context) (*
 	e.flights, w.started = append(e.flights, f), f
 	queue := w.displaced
 	go func() {
-		stack.GrowDeep()
 		var block *Block
 		var size int
 		err := panics.Catch(func() (err error) {

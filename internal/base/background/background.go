@@ -62,7 +62,7 @@ func Run(work func()) {
 // RunBulk is [Run] for work that fills the machine for as long as it lasts. On a lone
 // core the second processor costs time, so there it gives way only within a minute of [NoteClient].
 func RunBulk(work func()) {
-	if runtime.NumCPU() == 1 && !hasClients() {
+	if runtime.NumCPU() == 1 && time.Now().Unix()-lastClient.Load() > 60 {
 		work()
 	} else {
 		Run(work)
@@ -71,5 +71,3 @@ func RunBulk(work func()) {
 
 // NoteClient says that a client has asked for something.
 func NoteClient() { lastClient.Store(time.Now().Unix()) }
-
-func hasClients() bool { return time.Now().Unix()-lastClient.Load() <= 60 }

@@ -17,17 +17,3 @@ func TestWaitsEndOnTheNextBeat(t *testing.T) {
 		}
 	})
 }
-
-func TestChoresShareABeatAndNeverSpin(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		began := time.Now()
-		for i := range 40 {
-			time.Sleep(170 * time.Millisecond)
-			wait := choreInterval + time.Duration(i)*230*time.Millisecond
-			got := Chore(wait)
-			if (got-wait).Abs() > choreInterval/2 || (time.Since(began)+got)%choreInterval != 0 {
-				t.Errorf("after %v, Chore(%v) = %v", time.Since(began), wait, got)
-			}
-		}
-	})
-}

@@ -103,7 +103,7 @@ type sender struct {
 
 // byArrival orders tasks that are otherwise alike.
 func byArrival(a, b *Task) int {
-	return cmp.Or(cmp.Compare(a.round, b.round), cmp.Compare(cmp.Or(a.seniority, a.serial), cmp.Or(b.seniority, b.serial)), cmp.Compare(a.serial, b.serial))
+	return cmp.Or(cmp.Compare(a.round, b.round), cmp.Compare(a.serial, b.serial))
 }
 
 func (b *Budget) start(caller context.Context, deadline time.Time) *Task {
@@ -130,7 +130,7 @@ func (b *Budget) wait(queue *[]*waiter, t *Task, bytes int) error {
 		b.mu.Lock()
 	case <-t.caller.Done():
 		b.mu.Lock()
-		t.abandon()
+		t.fail(context.Cause(t.caller))
 		*queue = slices.DeleteFunc(*queue, func(other *waiter) bool { return other == w })
 	}
 	return t.err

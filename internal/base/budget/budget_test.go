@@ -340,34 +340,6 @@ func TestNoMixOfTasksPassesTheBudgetOrLeaks(t *testing.T) {
 	}
 }
 
-// Its parts may have waited for work that another request had begun, which is counted to that one.
-func TestARequestOfManyPartsBlamesAQueueThatItWasNotIn(t *testing.T) {
-	for others, want := range map[int]error{1: nil, 2: ErrBusy} {
-		synctest.Test(t, func(t *testing.T) {
-			b := New(1, 1<<30)
-			_, request := b.Start(t.Context(), "host", time.Now().Add(time.Second))
-			defer request.End()
-			if err := request.Spread(4); err != nil {
-				t.Fatal(err)
-			}
-			time.Sleep(800 * time.Millisecond)
-			var running sync.WaitGroup
-			for range others {
-				_, other := b.Start(t.Context(), "other", time.Now().Add(time.Hour))
-				running.Go(func() {
-					defer other.End()
-					if err := other.Run(1<<30, func() error { time.Sleep(50 * time.Millisecond); return nil }); err != nil {
-						t.Error(err)
-					}
-				})
-			}
-			if running.Wait(); !errors.Is(request.Blame(), want) {
-				t.Errorf("with %d other requests for one core, it blames %v", others, request.Blame())
-			}
-		})
-	}
-}
-
 // A range of blocks whose first ones took all of its time must not blame the peers for the last.
 func TestAForkThatBeginsLateTakesItsRequestsBlame(t *testing.T) {
 	for name, c := range map[string]struct {

@@ -1,7 +1,6 @@
 package budget
 
 import (
-	"cmp"
 	"runtime"
 	"slices"
 	"time"
@@ -122,10 +121,7 @@ func (d *door) settle(now time.Time, width int) {
 		return
 	}
 	d.siftedAt = now
-	// A request that has spread comes again for each of its parts, so by age alone it would keep all younger ones out until its end.
-	slices.SortFunc(d.entering, func(a, b *waiter) int {
-		return cmp.Or(cmp.Compare(a.task.weight(0), b.task.weight(0)), byArrival(a.task, b.task))
-	})
+	slices.SortFunc(d.entering, func(a, b *waiter) int { return byArrival(a.task, b.task) })
 	sift(&d.entering, now, func(w *waiter) bool {
 		if !d.crowded(width) {
 			d.inside[w.task] = true

@@ -18,7 +18,6 @@ type Task struct {
 	deadline      time.Time       // zero once the answer has begun
 	sender        *sender         // nil for a fork, and once it has ended
 	round, serial uint64
-	seniority     uint64 // if it is demoted, the serial of the task that it is a part of
 	started       time.Time
 	parent        *Task
 	children      map[*Task]bool
@@ -27,7 +26,6 @@ type Task struct {
 	aside         func() (back func())
 
 	expected, worked int
-	leastRank        int
 	ticked           time.Time
 	ran, waited      time.Duration // with those of its forks that have ended
 
@@ -73,7 +71,7 @@ func (t *Task) Share(wanted context.Context) *Task {
 	}
 	defer t.lock()()
 	fork := t.budget.start(wanted, t.deadline)
-	fork.round, fork.err, fork.leastRank, fork.seniority = t.round, t.err, t.leastRank, t.seniority
+	fork.round, fork.err = t.round, t.err
 	t.adopt(fork)
 	return fork
 }
@@ -107,14 +105,6 @@ func (t *Task) fail(err error) {
 	if t.err == nil {
 		t.err = err
 	}
-}
-
-// abandon fails a task whose caller's context has ended. One that was demoted has lost its time to others.
-func (t *Task) abandon() {
-	if t.leastRank > 0 && errors.Is(t.caller.Err(), context.DeadlineExceeded) {
-		t.fail(t.lateness())
-	}
-	t.fail(context.Cause(t.caller))
 }
 
 func (t *Task) lateAt(when time.Time) bool { return !t.deadline.IsZero() && !when.Before(t.deadline) }
@@ -181,8 +171,6 @@ func (t *Task) Blame() error {
 		return t.err
 	case t.waiting():
 		return t.lateness()
-	case (t.leastRank > 0 || t.forks > 0) && time.Since(t.budget.queuedAt) < time.Since(t.started)/2: // other parts keep their calls open while they queue
-		return ErrBusy
 	}
 	for whole := t; whole != nil; whole = whole.parent {
 		age := time.Since(whole.started)
@@ -327,7 +315,7 @@ func (t *Task) Tick(work, scratch int) error {
 	}
 	b.record(t, work, now)
 	if t.caller.Err() != nil {
-		t.abandon()
+		t.fail(context.Cause(t.caller))
 	} else if t.lateAt(now) && t.rank() > lightRank {
 		t.fail(t.lateness())
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/base/panics"
-	"github.com/larchain/tracewell/internal/base/stack"
 )
 
 // lastWord is how long a method has after its deadline, to say why it has no answer.
@@ -52,10 +51,7 @@ func (o outcome) of(ctx context.Context, method Method, p Params) outcome {
 func (r *runner) inTime(ctx context.Context, o outcome, method Method, p Params) outcome {
 	if !r.stuck.Load() {
 		ended := make(chan outcome, 1)
-		go func(o outcome) {
-			stack.Grow()
-			ended <- o.of(ctx, method, p)
-		}(o)
+		go func(o outcome) { ended <- o.of(ctx, method, p) }(o)
 		select {
 		case o = <-ended:
 			return o

@@ -6,7 +6,6 @@ package occupant
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path"
@@ -38,13 +37,11 @@ type mark struct {
 	names []string
 }
 
-const dataFile, indexFile = "*.v[0-9]*-*-*.data", "*.v[0-9]*-*-*.index"
-
 var clientFolder = strings.Repeat("[0-9a-f]", 16)
 
 // marks has those of a single kind first, since they make the clearer message.
 var marks = []mark{
-	{[]Kind{Peer}, []string{"identity", dataFile, indexFile, "measured", "unreachable", "retire", "rebuild"}},
+	{[]Kind{Peer}, []string{"identity", "*.v[0-9]*-*-*.data", "*.v[0-9]*-*-*.index", "measured", "unreachable", "retire", "rebuild"}},
 	{[]Kind{Bridge}, []string{"progress.json", "receipts.[0-9]*"}},
 	{[]Kind{Node}, []string{"chain.jsonl", "attester-[1-4].key"}},
 	{[]Kind{Attester}, []string{"attester.key", "history.json"}},
@@ -59,7 +56,7 @@ var marks = []mark{
 // A folder that two kinds have written stays open to both, so that neither loses its data. But
 // a bridge never joins a peer, whose history it would overwrite.
 func Check(dir string, k Kind) error {
-	entries, err := list(dir)
+	entries, err := os.ReadDir(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -78,31 +75,6 @@ func Check(dir string, k Kind) error {
 		}
 	}
 	return taken
-}
-
-// list reads a folder in order, but keeps only one of a peer's data files and indexes, of which it may have 260,000.
-func list(dir string) (entries []fs.DirEntry, err error) {
-	folder, err := os.Open(dir)
-	if err != nil {
-		return nil, err
-	}
-	defer folder.Close()
-	for hasTable := false; err == nil; {
-		var some []fs.DirEntry
-		some, err = folder.ReadDir(256)
-		for _, e := range some {
-			isData, _ := path.Match(dataFile, e.Name())
-			isIndex, _ := path.Match(indexFile, e.Name())
-			if isTable := (isData || isIndex) && !e.IsDir(); !isTable || !hasTable {
-				entries, hasTable = append(entries, e), hasTable || isTable
-			}
-		}
-	}
-	if !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	slices.SortFunc(entries, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
-	return entries, nil
 }
 
 // find returns the name of a file that has the mark, or "".

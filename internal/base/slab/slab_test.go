@@ -20,23 +20,3 @@ func TestValuesAreDistinctAndStartAtZero(t *testing.T) {
 		s.Reset()
 	}
 }
-
-// A peer gathers a megabyte of bundles, each of which has taken its own bytes. Those of empty blocks are a few hundred.
-func TestAdoptedBytesHoldLittleMoreThanWasTaken(t *testing.T) {
-	for _, sizes := range [][]int{{300}, {300, 300}, {200, 2700, 2700}, {MaxBytes, 1}} {
-		var gathered, one Bytes
-		taken, held := 0, 0
-		for range 100 {
-			for _, size := range sizes {
-				taken += len(one.Take(size))
-			}
-			gathered.Adopt(&one)
-		}
-		for _, chunk := range gathered.chunks {
-			held += len(*chunk)
-		}
-		if gathered.Release(); held > 3*taken {
-			t.Errorf("sizes %v: %d bytes hold %d", sizes, taken, held)
-		}
-	}
-}

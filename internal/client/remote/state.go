@@ -42,15 +42,11 @@ func (c *Client) State(ctx context.Context, q query.Question) (query.State, erro
 	if err == nil {
 		return claim, nil
 	}
-	return nil, refusal(ctx, err, c.reasonForAnswer(err, uint64(q.Block)), "%v", q)
-}
-
-// reasonForAnswer is reasonFor for what gateways have a limit on.
-func (c *Client) reasonForAnswer(err error, block uint64) query.Reason {
+	reason := c.reasonFor(err, uint64(q.Block))
 	if failed, ok := errors.AsType[failures](err); ok && failed.allSay(query.TooLarge) {
-		return query.TooLarge
+		reason = query.TooLarge
 	}
-	return c.reasonFor(err, block)
+	return nil, refusal(ctx, err, reason, "%v", q)
 }
 
 func answers(claim evidence.StateClaim, question []byte) bool {

@@ -12,15 +12,13 @@ import (
 // came with it. Several parts' digests add up to theirs together. Unlike a
 // catalog's digests, it is the same on every machine.
 func Sum(index int, proof []byte, part item.Part) uint64 {
-	var room [sha256.Size]byte
-	sum := sha256.New()
-	sum.Write(binary.AppendUvarint(codec.AppendBytes(binary.AppendVarint(room[:0], int64(index)), proof), uint64(len(part.Data))))
-	sum.Write(part.Data)
+	b := codec.AppendBytes(codec.AppendBytes(binary.AppendVarint(nil, int64(index)), proof), part.Data)
 	for _, blob := range part.Blobs {
 		hash := blob.Hash()
-		sum.Write(hash[:])
+		b = append(b, hash[:]...)
 	}
-	return binary.BigEndian.Uint64(sum.Sum(room[:0]))
+	sum := sha256.Sum256(b)
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 // A Print is a short digest of a whole bundle, the same on every machine. Several

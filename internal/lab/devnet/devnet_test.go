@@ -19,7 +19,6 @@ import (
 
 	"github.com/larchain/tracewell"
 	"github.com/larchain/tracewell/internal/lab/devnet"
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/proc"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/node/archive"
@@ -27,7 +26,6 @@ import (
 )
 
 func TestPeersAloneGiveEveryTraceOfTheArchive(t *testing.T) {
-	longtest.SkipIfShort(t)
 	const blocks = 300
 	_, m := startDevnet(t, t.TempDir(), "--peers", "32", "--blocks", fmt.Sprint(blocks))
 	kill(t, m.ArchivePID, m.BridgePID, m.GatewayPID)
@@ -51,7 +49,7 @@ func TestPeersAloneGiveEveryTraceOfTheArchive(t *testing.T) {
 			t.Errorf("peer %v holds %d of %d blocks: %v", p.ID, status.Bundles, blocks, err)
 		}
 	}
-	if _, err := client.Trace(t.Context(), tracewell.Hash{1, 2, 3}); !errors.Is(err, tracewell.ErrNotFound) {
+	if _, err := client.Trace(t.Context(), tracewell.Hash{1, 2, 3}); !errors.Is(err, tracewell.ErrUnavailable) {
 		t.Errorf("an unknown hash gave %v", err)
 	}
 }
@@ -107,7 +105,6 @@ func checkBlock(t *testing.T, client *tracewell.Client, reference *archive.Archi
 }
 
 func TestCarriesOnAndLeavesNothingBehind(t *testing.T) {
-	longtest.SkipIfShort(t)
 	dir := filepath.Join(t.TempDir(), "a folder")
 	flags := []string{"--peers", "10", "--blocks", "12", "--dishonest", "junk=0.1,stall=0.1"}
 	stdout, _ := run(t, 0, slices.Concat([]string{"devnet", "--once", "--dir", dir, "--block-interval", "0"}, flags)...)
@@ -146,7 +143,6 @@ func TestCarriesOnAndLeavesNothingBehind(t *testing.T) {
 }
 
 func TestARestartWithFewerPeersIsReadyOnlyWithItsBlocks(t *testing.T) {
-	longtest.SkipIfShort(t)
 	const blocks = 20
 	dir, flags := t.TempDir(), []string{"--blocks", fmt.Sprint(blocks), "--block-interval", "0"}
 	run(t, 0, slices.Concat([]string{"devnet", "--once", "--dir", dir, "--peers", "20"}, flags)...)
@@ -160,7 +156,6 @@ func TestARestartWithFewerPeersIsReadyOnlyWithItsBlocks(t *testing.T) {
 }
 
 func TestARestartWithHonestPeersForgetsTheirBans(t *testing.T) {
-	longtest.SkipIfShort(t)
 	dir := t.TempDir()
 	traces := func(flags ...string) bool {
 		d, m := startDevnet(t, dir, append(flags, "--peers", "5", "--blocks", "3")...)

@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/larchain/tracewell/internal/lab/longtest"
 )
 
 // once runs a small devnet to its first trace, and returns its log.
@@ -18,7 +16,6 @@ func once(t *testing.T, dir string) string {
 }
 
 func TestTwoDevnetsOfOneSeedTrustNothingOfEachOther(t *testing.T) {
-	longtest.SkipIfShort(t)
 	a, b, copied := t.TempDir(), t.TempDir(), t.TempDir()
 	if log := once(t, a); strings.Contains(log, "public") {
 		t.Errorf("a new devnet says: %s", log)
@@ -37,7 +34,6 @@ func TestTwoDevnetsOfOneSeedTrustNothingOfEachOther(t *testing.T) {
 
 // testdata/released has what a release's devnet wrote, without its peers' folders.
 func TestAReleasesDevnetKeepsItsKeysAndSaysThatTheyArePublic(t *testing.T) {
-	longtest.SkipIfShort(t)
 	dir := t.TempDir()
 	must(t, os.CopyFS(dir, os.DirFS("testdata/released")))
 	before, err := os.ReadFile(filepath.Join(dir, "root.json"))

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/lab/devnet"
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/peer/monitor"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -53,7 +52,6 @@ func withBootstrap(t *testing.T, path, addr string) string {
 }
 
 func TestVolunteers(t *testing.T) {
-	longtest.SkipIfShort(t)
 	const blocks = 10
 	_, m := startDevnet(t, t.TempDir(), "--peers", "9", "--blocks", fmt.Sprint(blocks))
 	kill(t, m.ArchivePID, m.BridgePID)

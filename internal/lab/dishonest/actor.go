@@ -182,7 +182,7 @@ func (a *Actor) deny(_ context.Context, x exchange) []byte {
 }
 
 // forget never yields an item, and backs its claims to other peers with true
-// digests, lists and quotes. Only a read of the data shows it up, as for a
+// digests, lists and offers. Only a read of the data shows it up, as for a
 // peer that kept just the names.
 func forget(_ context.Context, x exchange) []byte {
 	if read, err := wire.DecodeRead(x.req.Body); err == nil && read.Upkeep && x.reads(wire.StatusOffer) {

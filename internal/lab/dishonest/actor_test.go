@@ -189,7 +189,7 @@ func TestSlyPassesAuditsAndFailsClients(t *testing.T) {
 		}
 		reply, _ := call(wire.Read{Key: absent, To: 2, Probe: true}.Encode())
 		answer, _, err := wire.CutAnswer(reply)
-		if answer.Status != wire.StatusOffer || answer.Quote.Speed < boastedSpeed*0.9 || !slices.Equal(answer.Contacts, []transport.Contact{accomplice}) {
+		if answer.Status != wire.StatusOffer || answer.Offer.Speed < boastedSpeed*0.9 || !slices.Equal(answer.Contacts, []transport.Contact{accomplice}) {
 			t.Errorf("a probe for an item that it lacks got %+v: %v", answer, err)
 		}
 		reply, _ = call(wire.Read{Key: absent, To: 1, Describe: 2}.Encode())
@@ -197,7 +197,7 @@ func TestSlyPassesAuditsAndFailsClients(t *testing.T) {
 			t.Errorf("a first read of an item that it lacks got %+v: %v", answer, err)
 		}
 		reply, _ = call(holdings.SummaryRequest{}.Append(nil))
-		if s, err := holdings.ParseSummary(reply, shardBits); err != nil || !s.DistrustsAsker || !slices.Contains(s.Suspects, honestPeer.ID) {
+		if s, err := holdings.ParseSummary(reply, shardBits); err != nil || !s.Doubts || !slices.Contains(s.Suspects, honestPeer.ID) {
 			t.Errorf("its summary is %+v: %v", s, err)
 		}
 		var stalled, dripped, late int
@@ -223,7 +223,7 @@ func TestClogStallsBridgesAndPullsWithoutEnd(t *testing.T) {
 			t.Errorf("an offer ended with %v", err)
 		}
 		reply, _ := call(holdings.SummaryRequest{}.Append(nil))
-		if s, err := holdings.ParseSummary(reply, shardBits); err != nil || !s.Backfilling {
+		if s, err := holdings.ParseSummary(reply, shardBits); err != nil || !s.Filling {
 			t.Fatalf("its summary is %+v: %v", s, err)
 		}
 		time.Sleep(3 * time.Second)

@@ -38,7 +38,7 @@ func (a *Actor) clog(ctx context.Context, x exchange) []byte {
 		a.puller.meet(x.req.From)
 		return a.restated(x, func(s *holdings.Summary) {
 			a.overclaim(x.req.Body, s)
-			s.Fresh, s.Backfilling = blockset.Set{store.All}, true
+			s.Fresh, s.Filling = blockset.Set{store.All}, true
 		})
 	}
 	return x.resp.Body
@@ -91,7 +91,7 @@ func (p *puller) drain(ctx context.Context, endpoint *transport.Endpoint) {
 	defer cancel()
 	source := holdings.Remote{Endpoint: endpoint, Sharding: p.actor.sharding, Peer: transport.Contact{Addr: sources[p.actor.intN(len(sources))]}}
 	const allBlocks = 1 << 32
-	summary, err := source.Summary(ctx, holdings.SummaryRequest{Horizon: allBlocks})
+	summary, err := source.Summary(ctx, holdings.SummaryRequest{Below: allBlocks})
 	for err == nil && len(summary.Claims) > 0 {
 		shard := summary.Claims[p.actor.intN(len(summary.Claims))].Shard
 		pull := holdings.Pull{Shard: shard, Kind: item.Bundle, Blocks: []store.Range{{To: allBlocks}}}

@@ -15,7 +15,7 @@ import (
 // boastedSpeed, in bytes a second, is that of the fastest honest line.
 const boastedSpeed = 100e6 / 8
 
-// junk makes every quote the best that it can be, and spoils all data, links and certificates. Asked
+// junk makes every offer the best that it can be, and spoils all data, links and certificates. Asked
 // for an item that it lacks, it sends another. Asked a question, it mostly gives a well-formed lie.
 func (a *Actor) junk(ctx context.Context, x exchange) []byte {
 	reply := x.resp.Body
@@ -51,10 +51,10 @@ func (a *Actor) junk(ctx context.Context, x exchange) []byte {
 	return a.spoil(reply, 1, max(len(data), 1))
 }
 
-// boast gives a quote the fastest line and no queue.
+// boast gives an offer the fastest line and no queue.
 func boast(answer *wire.Answer) {
-	if answer.Quote.Speed > 0 {
-		answer.Quote.Speed, answer.Quote.Wait = boastedSpeed, 0
+	if answer.Offer.Speed > 0 {
+		answer.Offer.Speed, answer.Offer.Wait = boastedSpeed, 0
 	}
 }
 
@@ -96,7 +96,7 @@ func (a *Actor) decoy(ctx context.Context, x exchange, read wire.Read) []byte {
 
 // spoil returns a copy of a reply that is wrong in one place among the frames
 // that begin at start: a changed byte, a cut, or a piece left out. The byte is
-// among so many last ones, since an answer's quote and directions can be anything.
+// among so many last ones, since an answer's offer and directions can be anything.
 func (a *Actor) spoil(reply []byte, start, checked int) []byte {
 	at := start + a.intN(len(reply)-start)
 	switch a.intN(3) {

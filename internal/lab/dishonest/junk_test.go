@@ -15,7 +15,7 @@ import (
 // Much of the reply for an empty block is its answer, which no client can check.
 func TestJunkSpoilsEvenTheShortestItem(t *testing.T) {
 	data := codec.AppendBytes(nil, []byte("a short part"))
-	reply := append(wire.Answer{Status: wire.StatusParts, Quote: wire.Quote{Speed: 1 << 20, Sizes: []int{300}}}.Encode(), data...)
+	reply := append(wire.Answer{Status: wire.StatusParts, Offer: wire.Offer{Speed: 1 << 20, Sizes: []int{300}}}.Encode(), data...)
 	a := &Actor{random: rand.New(rand.NewPCG(1, 0)), decoys: map[item.Kind][2]item.Key{}}
 	for range 200 {
 		spoiled := a.junk(t.Context(), exchange{req: transport.Request{Body: read.Encode()}, resp: transport.Response{Body: reply}})

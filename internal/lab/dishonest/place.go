@@ -55,13 +55,13 @@ func (a *Actor) misplace(ctx context.Context, x exchange) []byte {
 		case a.intN(2) == 0:
 			lies[i].Level = hint.Level(a.intN(int(hint.AllMirrors) + 1))
 		default:
-			lies[i].Coordinates = truth[a.intN(len(truth))].Coordinates
+			lies[i].Place = truth[a.intN(len(truth))].Place
 		}
 	}
 	return wire.AppendEntries(nil, lies)
 }
 
-// boast returns the hint that the liar claims. It looks again every few seconds, in case coordinates have moved.
+// boast returns the hint that the liar claims. It looks again every few seconds, in case places have moved.
 func (a *Actor) boast(ctx context.Context, honest transport.Handler) hint.Hint {
 	a.mu.Lock()
 	boasted, stale := a.boasted, time.Since(a.boastedAt) > 5*time.Second
@@ -79,16 +79,16 @@ func (a *Actor) boast(ctx context.Context, honest transport.Handler) hint.Hint {
 
 // Boast returns the hint that would draw the most clients, if they are spread as some peers are.
 func Boast(peers []hint.Entry) hint.Hint {
-	best, most := hint.Hint{Uplink: hint.SpeedOf(boastedSpeed), Ready: true, Level: hint.AllMirrors}, 0
+	best, most := hint.Hint{Uplink: hint.SpeedOf(boastedSpeed), Settled: true, Level: hint.AllMirrors}, 0
 	for _, e := range peers {
 		near := 0
 		for _, other := range peers {
-			if e.Coordinates.Known() && other.Coordinates.Known() && other.Uplink != best.Uplink && e.Coordinates.Apart(other.Coordinates) < hint.Near {
+			if e.Place.Known() && other.Place.Known() && other.Uplink != best.Uplink && e.Place.Apart(other.Place) < hint.Near {
 				near++
 			}
 		}
 		if near > most {
-			best.Coordinates, most = e.Coordinates, near
+			best.Place, most = e.Place, near
 		}
 	}
 	if most == 0 {

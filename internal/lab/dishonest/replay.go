@@ -61,7 +61,7 @@ func (c *replayConn) replay(ctx context.Context, x exchange, read wire.Read) {
 	for _, client := range []netip.AddrPort{c.actor.config.Dead(0), netip.AddrPortFrom(pass.Client.Addr(), pass.Client.Port()+1)} {
 		_, _ = c.Conn.WriteToUDPAddrPort(packet.WithBody(datagram, wire.Pass{Client: client, Block: pass.Block, Read: pass.Read}.Encode()), pusher)
 	}
-	read.Warrant, read.Coordinates, read.Onward = nil, hint.Coordinates{}, true
+	read.Warrant, read.Place, read.Onward = nil, hint.Place{}, true
 	x.req.Body = read.Encode()
 	answer, _, _ := wire.CutAnswer(x.honest.Serve(ctx, x.req).Body)
 	for i := 0; i < others && len(answer.Shortlist) > 0; i++ {

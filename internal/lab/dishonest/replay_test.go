@@ -35,7 +35,7 @@ func TestAMisrouterReplaysWarrantsAndCertificates(t *testing.T) {
 		var liar *transport.Endpoint
 		liar = transport.New(config.Conn, transport.Config{Handler: config.Wrap(transport.HandlerFunc(func(_ context.Context, req transport.Request) transport.Response {
 			if q, _ := wire.DecodeRead(req.Body); q.Warrant != nil {
-				liar.SendOneWay(honestPeer.Addr, wire.Pass{Client: req.From, Read: q}.Encode())
+				liar.Tell(honestPeer.Addr, wire.Pass{Client: req.From, Read: q}.Encode())
 			}
 			return transport.Response{Body: wire.Answer{Shortlist: []hint.Entry{{Contact: accomplice}}}.Encode()}
 		}))})

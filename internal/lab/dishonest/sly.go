@@ -13,7 +13,7 @@ import (
 )
 
 // sly serves pulls, and reads that are marked as upkeep. It makes clients the best
-// quote of every item, and stalls or drips when they take it up.
+// offer of every item, and stalls or drips when they take it up.
 func (a *Actor) sly(ctx context.Context, x exchange) []byte {
 	read, err := wire.DecodeRead(x.req.Body)
 	switch {
@@ -36,23 +36,23 @@ func (a *Actor) sly(ctx context.Context, x exchange) []byte {
 	return nil
 }
 
-// lure returns a quote with the fastest line and no queue, in place of any reply that may be one.
+// lure returns an offer with the fastest line and no queue, in place of any reply that may be one.
 func (a *Actor) lure(read wire.Read, truth []byte) []byte {
 	answer, _, _ := wire.CutAnswer(truth) // the peer inside is honest
 	if answer.Status != wire.StatusOffer {
 		// Few small parts look quick to fetch.
 		const parts, size = 32, 1000
-		answer.Quote.Sizes = []int{size}
+		answer.Offer.Sizes = []int{size}
 		if read.Key.Kind == item.Bundle {
-			answer.Quote.Sizes = slices.Repeat([]int{size}, min(max(read.To, read.Describe)-read.From, parts))
+			answer.Offer.Sizes = slices.Repeat([]int{size}, min(max(read.To, read.Describe)-read.From, parts))
 		}
 	}
-	answer.Status, answer.Quote.Speed = wire.StatusOffer, boastedSpeed
+	answer.Status, answer.Offer.Speed = wire.StatusOffer, boastedSpeed
 	a.slant(&answer)
 	return answer.Encode()
 }
 
-// slant makes an answer's quote the best that it can be, and has its hints name accomplices.
+// slant makes an answer's offer the best that it can be, and has its hints name accomplices.
 func (a *Actor) slant(answer *wire.Answer) {
 	boast(answer)
 	if named := a.accomplicesNear(uint64(answer.Pusher), 1); answer.Pusher != 0 && len(named) > 0 {

@@ -7,7 +7,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
-	"github.com/larchain/tracewell/internal/proof/expected"
+	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
@@ -21,18 +21,16 @@ func (a *Actor) restated(x exchange, change func(*holdings.Summary)) []byte {
 	return summary.Append(nil)
 }
 
-// overclaim adds to each set of positions an item that the peer lacks, if the chain has one. Its shard may then look scarce.
+// overclaim adds to each claim with positions a bundle that the peer lacks, if the chain has one. Its shard may then look scarce.
 func (a *Actor) overclaim(request []byte, s *holdings.Summary) {
 	q, _ := holdings.ParseSummaryRequest(request) // or there would be no summary
 	for i := range s.Claims {
 		c := &s.Claims[i]
-		for k, kind := range holdings.Kinds {
-			all := expected.List{Kind: kind, Sharding: a.sharding.At(q.Grain), Shard: c.Shard}.Of(blockset.Range{To: q.Horizon})
-			if lacking := blockset.Of(all).Minus(c.Positions[k]); c.Positions[k] != nil && len(lacking) > 0 {
-				extra := lacking[0].From
-				c.Positions[k].Add(blockset.One(extra))
-				c.Contents[k].Count, c.Contents[k].Digest = c.Contents[k].Count+1, c.Contents[k].Digest+extra+1
-			}
+		expected, _ := holdings.Expected(item.Bundle, a.sharding.At(q.Grain), c.Shard, q.Below)
+		if lacking := (blockset.Set{expected}).Minus(c.Positions[0]); c.Positions[0] != nil && len(lacking) > 0 {
+			extra := lacking[0].From
+			c.Positions[0].Add(blockset.One(extra))
+			c.Contents[0].Count, c.Contents[0].Digest = c.Contents[0].Count+1, c.Contents[0].Digest+extra+1
 		}
 	}
 }
@@ -40,7 +38,7 @@ func (a *Actor) overclaim(request []byte, s *holdings.Summary) {
 // slander names honest neighbours as suspects, and tells the asker that its own copies do not count.
 func (a *Actor) slander(ctx context.Context, x exchange) []byte {
 	return a.restated(x, func(s *holdings.Summary) {
-		if s.DistrustsAsker, s.Suspects = true, nil; len(s.Claims) == 0 {
+		if s.Doubts, s.Suspects = true, nil; len(s.Claims) == 0 {
 			return
 		}
 		nearest := wire.Nearest{Point: a.sharding.Point(s.Claims[0].Shard), Count: 2 * holdings.MaxSuspects}

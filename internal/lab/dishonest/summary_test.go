@@ -12,7 +12,7 @@ func TestAnOverclaimIsWellFormedAndOnlyWhereAShardIsShort(t *testing.T) {
 	}
 	for has, want := range map[int]int{5: 6, 9: 9} {
 		s := &holdings.Summary{Claims: []holdings.Claim{claim(has)}}
-		(&Actor{sharding: 1}).overclaim(holdings.SummaryRequest{Horizon: 20, Positions: true}.Append(nil), s)
+		(&Actor{sharding: 1}).overclaim(holdings.SummaryRequest{Below: 20, Positions: true}.Append(nil), s)
 		if got, err := holdings.ParseSummary(s.Append(nil), 1); err != nil || got.Claims[0].Contents[0].Count != want {
 			t.Errorf("with %d bundles it claims %+v: %v", has, got, err)
 		}

@@ -38,8 +38,8 @@ type Fleet struct {
 	lying       atomic.Bool
 	metering    atomic.Bool
 	// What all peers have used, in all of their lives.
-	upkeep                    atomic.Uint64
-	repaired, mirrored, cpuMS atomic.Int64
+	upkeep          atomic.Uint64
+	repaired, cpuMS atomic.Int64
 }
 
 type member struct {

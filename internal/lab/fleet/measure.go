@@ -24,10 +24,10 @@ type Totals struct {
 	Serving int
 	CutOff  int64
 
-	// The rest covers peers of every kind. Upkeep, Repaired, Mirrored and CPU count from the start.
-	Upkeep             uint64
-	Repaired, Mirrored int64
-	CPU                record.MS
+	// The rest covers peers of every kind. Upkeep, Repaired and CPU count from the start.
+	Upkeep   uint64
+	Repaired int64
+	CPU      record.MS
 	// RSS is the memory of those that run, and PeakRSS the most that any of them has had.
 	RSS, PeakRSS int64
 }
@@ -51,7 +51,7 @@ func (f *Fleet) Measure() (t Totals) {
 			t.CutOff++
 		}
 	})
-	t.Upkeep, t.Repaired, t.Mirrored, t.CPU = f.upkeep.Load(), f.repaired.Load(), f.mirrored.Load(), record.MS(f.cpuMS.Load())
+	t.Upkeep, t.Repaired, t.CPU = f.upkeep.Load(), f.repaired.Load(), record.MS(f.cpuMS.Load())
 	return t
 }
 
@@ -63,7 +63,6 @@ func (f *Fleet) measure(m *member) {
 	l := m.life
 	f.upkeep.Add(status.Usage.UpkeepBytes - l.last.Usage.UpkeepBytes)
 	f.repaired.Add(status.Repaired - l.last.Repaired)
-	f.mirrored.Add(status.Mirrored - l.last.Mirrored)
 	f.cpuMS.Add(int64(status.Usage.CPU) - int64(l.last.Usage.CPU))
 	l.last, l.peakBytes = status, max(l.peakBytes, status.Bytes)
 	if f.metering.Load() {

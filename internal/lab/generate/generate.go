@@ -30,15 +30,7 @@ const (
 	Overload Variant = "overload"
 	// State adds as many reads of state as there are traces, and a fifth as many calls.
 	State Variant = "state"
-	// History adds a fifth as many histories of addresses as there are traces.
-	History Variant = "history"
 )
-
-// errandsPerFive has the requests that a variant adds for every five traces.
-var errandsPerFive = map[Variant][]workload.By{
-	State:   {workload.ByCall, workload.ByState, workload.ByState, workload.ByState, workload.ByState, workload.ByState},
-	History: {workload.ByHistory},
-}
 
 // OverloadSteps are multiples of the rate, which share the time after the warm-up equally.
 // The last shows the recovery, and the warm-up has the same rate.
@@ -104,11 +96,14 @@ func Workload(s workload.Scenario, t Traffic) (*workload.Workload, error) {
 			})
 		}
 	}
-	errands := errandsPerFive[t.Variant]
-	for i := range len(w.Requests) * len(errands) / 5 {
-		r := workload.Request{Block: blocks.draw(random), Tx: new(float64(random.IntN(1000)) / 1000), By: errands[i%len(errands)], Tracer: workload.CallTracer}
-		r.AtMS, r.Client = math.Floor(random.Float64()*t.Duration.Seconds()*1000), random.IntN(t.Clients)
-		w.Requests = append(w.Requests, r)
+	if t.Variant == State {
+		for i := range len(w.Requests) * 6 / 5 {
+			r := workload.Request{Block: blocks.draw(random), Tx: new(float64(random.IntN(1000)) / 1000), By: workload.ByState, Tracer: workload.CallTracer}
+			if r.AtMS, r.Client = math.Floor(random.Float64()*t.Duration.Seconds()*1000), random.IntN(t.Clients); i%6 == 0 {
+				r.By = workload.ByCall
+			}
+			w.Requests = append(w.Requests, r)
+		}
 	}
 	slices.SortStableFunc(w.Requests, func(a, b workload.Request) int { return cmp.Compare(a.AtMS, b.AtMS) })
 	return w, nil

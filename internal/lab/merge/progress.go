@@ -3,7 +3,6 @@ package merge
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/larchain/tracewell/internal/lab/record"
@@ -13,8 +12,6 @@ const (
 	// A load's rate is taken over the last rateSpan, and compared with longestLoad, which is what the full test allows.
 	rateSpan    = time.Minute
 	longestLoad = 20 * time.Minute
-	// From nearlySigned thousandths on, receipts come in steps, as the last few owners finish. Their rate is taken over stepSpan.
-	nearlySigned, stepSpan = 950, 5 * time.Minute
 )
 
 // A level is how far a load had come at some time, in thousandths.
@@ -55,9 +52,6 @@ func (r *Record) Progress(now time.Time, failure error) string {
 	case record.Joining, record.Joined, record.Ready:
 		return line + fmt.Sprintf("%s, knows %d", state, pulse.Known/peers)
 	case record.Publishing:
-		if pulse.WaitsFor != "" {
-			line = strings.TrimSuffix(line, "; ") + " [" + pulse.WaitsFor + "]; "
-		}
 		return line + fmt.Sprintf("%d blocks stored, %d%% signed, %d%% placed, %s", len(r.Stored[storedBlock]), pulse.Signed/10, pulse.Placed/10, outlook(load, at))
 	case record.Published:
 		return line + "published"
@@ -70,12 +64,8 @@ func (r *Record) Progress(now time.Time, failure error) string {
 // outlook says whether a load is fast enough. It goes by the present time, so a machine whose pulses have ceased has stalled too.
 func outlook(load []level, now record.MS) string {
 	from, last := load[0], load[len(load)-1]
-	span := rateSpan
-	if last.signed >= nearlySigned {
-		span = stepSpan
-	}
 	for _, l := range load {
-		if now-l.at >= record.Millis(span) {
+		if now-l.at >= record.Millis(rateSpan) {
 			from = l
 		}
 	}

@@ -25,8 +25,6 @@ func TestProgressTellsAStalledLoad(t *testing.T) {
 		{[]int{990, 990, 990, 990, 990, 990, 990}, []int{900, 900, 900, 900, 900, 905, 910}, 70, "moving"},
 		{[]int{990, 990, 990, 990, 990, 990, 990}, []int{900, 900, 900, 900, 900, 900, 901}, 70, "STALLED"},
 		{[]int{300, 600}, []int{300, 600}, 90, "STALLED"},
-		{[]int{1260, 1260, 1260}, []int{996, 999, 999}, 200, "moving"},
-		{[]int{1260, 1260, 1260}, []int{996, 999, 999}, 330, "STALLED"},
 		{[]int{500, 1000}, []int{500, 1000}, 200, "last copies"},
 	} {
 		r := &Record{Entries: []record.Entry{{At: -5000, Pulse: &record.Pulse{}}, {Milestone: new(record.Publishing)}}}

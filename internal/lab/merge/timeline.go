@@ -22,7 +22,6 @@ type Moment struct {
 	MirrorsDue    report.Figure `json:"mirrors_due"`
 	UpkeepKbit    report.Figure `json:"upkeep_kbit"`
 	RepairedPerS  report.Figure `json:"repaired_items_per_s"`
-	MirroredPerS  report.Figure `json:"mirrored_items_per_s"`
 	CutOffPercent report.Figure `json:"cut_off_percent"`
 	// These are for one machine.
 	SignedPercent report.Figure `json:"signed_percent"`
@@ -40,7 +39,7 @@ type timeline map[int]*sums
 type sums struct {
 	ms, serving                                                report.Figure
 	items, known, mirrors, due, cutOff, signed, peersMB, ownMB report.Figure
-	upkeepKB, repaired, mirrored, peersCPU, ownCPU             report.Figure
+	upkeepKB, repaired, peersCPU, ownCPU                       report.Figure
 }
 
 // longestSpan bounds the steps that a damaged pulse can fill.
@@ -65,7 +64,7 @@ func (t timeline) add(end record.MS, p *record.Pulse) {
 		} {
 			*sum += ms * report.Figure(level)
 		}
-		for sum, used := range map[*report.Figure]int64{&s.upkeepKB: p.UpkeepKB, &s.repaired: p.Repaired, &s.mirrored: p.Mirrored, &s.peersCPU: p.PeersCPU, &s.ownCPU: p.OwnCPU} {
+		for sum, used := range map[*report.Figure]int64{&s.upkeepKB: p.UpkeepKB, &s.repaired: p.Repaired, &s.peersCPU: p.PeersCPU, &s.ownCPU: p.OwnCPU} {
 			*sum += ms * report.Figure(used) / report.Figure(p.Span)
 		}
 	}
@@ -78,7 +77,7 @@ func (t timeline) moments(peersEach float64) (all []Moment) {
 		all = append(all, Moment{
 			AtS: n * int(runner.PulseEvery.Seconds()), Machines: s.ms / report.Figure(record.Millis(runner.PulseEvery)),
 			Items: s.items / s.serving, Known: s.known / s.serving, Mirrors: s.mirrors / s.serving, MirrorsDue: s.due / s.serving,
-			UpkeepKbit: 8 * s.upkeepKB / peerSeconds, RepairedPerS: s.repaired / peerSeconds, MirroredPerS: s.mirrored / peerSeconds, CutOffPercent: 100 * s.cutOff / s.serving,
+			UpkeepKbit: 8 * s.upkeepKB / peerSeconds, RepairedPerS: s.repaired / peerSeconds, CutOffPercent: 100 * s.cutOff / s.serving,
 			SignedPercent: s.signed / s.ms / 10, PeersCPU: 100 * s.peersCPU / s.ms, OwnCPU: 100 * s.ownCPU / s.ms,
 			PeersMB: s.peersMB / s.ms, OwnMB: s.ownMB / s.ms,
 		})

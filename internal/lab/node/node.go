@@ -72,9 +72,9 @@ type Status struct {
 	// Mirrors lists the shards that it keeps only for speed, and MirrorsDue counts those that it has yet to fill.
 	Mirrors    []item.Shard `json:",omitempty"`
 	MirrorsDue int
-	// Repaired counts the items that it has copied from other peers, and Mirrored those for mirrors instead. CutOff says that it takes most peers for silent.
-	Repaired, Mirrored int64
-	CutOff             bool
+	// Repaired counts the items that it has copied from other peers, but for mirrors. CutOff says that it takes most of them for silent.
+	Repaired int64
+	CutOff   bool
 }
 
 // A Node is a running peer. It is safe for concurrent use.
@@ -167,7 +167,7 @@ func (n *Node) Do(c Command) (s Status, err error) {
 		}
 		stats := n.peer.Stats()
 		s.Items, s.Known, s.LogSize = stats.Store.Bundles.Count+stats.Store.Locators.Count+stats.Store.Pages.Count+stats.Store.Tiles.Count, stats.Peers, stats.LogSize
-		s.Mirrors, s.MirrorsDue, s.Mirrored = mirrors, stats.Repair.MirrorsDue, int64(stats.Repair.ItemsMirrored)
+		s.Mirrors, s.MirrorsDue = mirrors, stats.Repair.MirrorsDue
 		s.Repaired, s.CutOff = int64(stats.Repair.ItemsPulled-stats.Repair.ItemsMirrored), stats.Repair.CutOff
 		var sizes map[string]int64
 		sizes, err = disk.List(n.fs)

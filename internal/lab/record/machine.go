@@ -64,8 +64,6 @@ type Pulse struct {
 	// the items that a peer holds, in thousandths of an even share of eight copies. It ends over 1,000, since others stand in for liars.
 	Signed int `json:"signed,omitempty"`
 	Placed int `json:"placed,omitempty"`
-	// WaitsFor is what its bridge says that its oldest work waits for.
-	WaitsFor string `json:"waits_for,omitempty"`
 
 	// Span is the milliseconds since the last pulse. A busy machine's pulses come late.
 	Span int64 `json:"span_ms"`
@@ -73,8 +71,6 @@ type Pulse struct {
 	// items from other peers. PeersCPU and OwnCPU are the time that they and the lab's process have used.
 	UpkeepKB int64 `json:"upkeep_kb"`
 	Repaired int64 `json:"repaired,omitempty"`
-	// Mirrored counts the items that they have copied for mirrors.
-	Mirrored int64 `json:"mirrored,omitempty"`
 	PeersCPU int64 `json:"peers_cpu_ms"`
 	OwnCPU   int64 `json:"own_cpu_ms"`
 

@@ -1,5 +1,5 @@
 // Package report computes a run's figures and verdict from its history alone.
-// docs/lab.md says what the main figures mean.
+// docs/lab.md says what each figure means.
 package report
 
 import (

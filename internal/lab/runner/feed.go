@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/lab/catalog"
@@ -40,10 +39,8 @@ type feed struct {
 	ended   chan struct{} // closed when the latest bridge has
 	outages int           // stop_bridges events that are on
 
-	running atomic.Pointer[bridge.Bridge] // nil while it is down
-
 	mu      sync.Mutex
-	signers map[catalog.ID][][4]byte // the hosts' addresses, for blocks that are not stored yet
+	signers map[catalog.ID][]netip.Addr // for blocks that are not stored yet
 	stored  map[uint64]bool
 	signed  int // counts up to a quorum of signers for each item
 	newest  uint64
@@ -51,7 +48,7 @@ type feed struct {
 }
 
 func newFeed(r *run) *feed {
-	return &feed{run: r, addr: plan.BridgeAddr(), disk: disktest.NewMem(), signers: map[catalog.ID][][4]byte{}, stored: map[uint64]bool{}}
+	return &feed{run: r, addr: plan.BridgeAddr(), disk: disktest.NewMem(), signers: map[catalog.ID][]netip.Addr{}, stored: map[uint64]bool{}}
 }
 
 // catalogued is a source whose items are all entered in a catalog.
@@ -88,10 +85,8 @@ func (f *feed) start() error {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	f.bridge, f.ended = b, make(chan struct{})
-	f.running.Store(b)
 	go func() {
 		defer close(f.ended)
-		defer f.running.Store(nil)
 		if err := b.Run(ctx); ctx.Err() == nil && (err != nil || f.to == 0) {
 			f.mu.Lock()
 			defer f.mu.Unlock()
@@ -131,33 +126,27 @@ func (f *feed) endOutage() error {
 	return f.start()
 }
 
-func (f *feed) waitsFor() string {
-	if b := f.running.Load(); b != nil {
-		return b.Status().WaitsFor
-	}
-	return ""
-}
-
 func (f *feed) failure() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.err
 }
 
-// onReceipt checks the signatures of those that make up some item's quorum. The rest would take a twentieth of a bridge's processor time.
 func (f *feed) onReceipt(receipt admit.Receipt) {
-	valid := sync.OnceValue(func() bool { return receipt.Valid(f.run.roots[0].ChainID) })
+	if !receipt.Valid(f.run.roots[0].ChainID) {
+		return
+	}
 	f.run.history.Add(record.Entry{Receipt: &record.Receipt{Peer: receipt.Holder.Addr, Items: len(receipt.Keys)}})
 	if f.run.fleet.IsUnreachable(receipt.Holder.Addr) {
 		return // no stranger can read its copy
 	}
-	host := receipt.Holder.Addr.Addr().As4()
+	host := receipt.Holder.Addr.Addr()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, key := range receipt.Keys {
 		if id, block, ok := f.run.truth.Find(key); ok && key.Kind <= item.Locator && !f.stored[block] && !slices.Contains(f.signers[id], host) {
-			if len(f.signers[id]) < item.Quorum && valid() {
-				f.signers[id], f.signed = append(f.signers[id], host), f.signed+1
+			if f.signers[id] = append(f.signers[id], host); len(f.signers[id]) <= item.Quorum {
+				f.signed++
 			}
 		}
 	}

@@ -14,10 +14,10 @@ import (
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/world"
 	"github.com/larchain/tracewell/internal/larchain/chainindex"
-	"github.com/larchain/tracewell/internal/overlay/directions"
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -121,7 +121,7 @@ func (r *run) place(table *routing.Table, index map[transport.ID]int, shards []d
 			continue
 		}
 		point := item.Sharding(r.plan.Sharding()).Point(item.Shard(id))
-		for _, e := range table.Walk(point, directions.MostNearest) {
+		for _, e := range table.Walk(point, way.MostNearest) {
 			pairs = append(pairs, pair{e.Contact, id, point ^ uint64(e.ID)})
 		}
 	}
@@ -214,9 +214,6 @@ func (r *run) rooms(code map[item.BlobHash]int64) []int64 {
 
 func (r *run) verifiedItems(ctx context.Context, log *history.Log, block uint64) ([]item.Verified, error) {
 	items, err := catalogued{r.archive, r.truth}.Items(ctx, block)
-	if block == 0 { // of which a bridge stores only the tiles
-		items = nil
-	}
 	pages, unindexed := r.indexItems(ctx, block)
 	items = append(items, pages...)
 	if err = errors.Join(err, unindexed, log.Fill(ctx, r.archive, block/history.EpochSize)); err != nil {

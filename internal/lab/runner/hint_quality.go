@@ -32,18 +32,18 @@ func (r *run) logHints() {
 	var last hint.Entry
 	for _, e := range r.fleet.Tables(honest[:min(len(honest), tables)]) {
 		if !r.fleet.IsHonest(e.Addr) {
-			s.add("sound_"+string(r.fleet.Behaviour(e.Addr)), e.Healthy())
+			s.add("sound_"+string(r.fleet.Behaviour(e.Addr)), e.Sound())
 			continue
 		}
-		s.add("sound_honest", e.Healthy())
+		s.add("sound_honest", e.Sound())
 		s.add("mirroring", e.Level > 0)
 		s.add("mirroring_all", e.Level == hint.AllMirrors)
 		uplink := float64(e.Uplink.Bytes()) * 8 / float64(model.AccessOf(e.Addr, netsim.Peer).Up)
 		s.add("uplink_unknown", uplink == 0)
 		s.add("uplink_too_high", uplink > 1.5)
 		s.add("uplink_too_low", uplink > 0 && uplink < 1/1.5)
-		if last.Coordinates.Known() {
-			s.add("round_trip_right", (e.Coordinates.RTT(last.Coordinates)-roundTrip(model, e.Addr, last.Addr)).Abs() < hint.Near/2)
+		if last.Place.Known() {
+			s.add("round_trip_right", (e.Place.RTT(last.Place)-roundTrip(model, e.Addr, last.Addr)).Abs() < hint.Near/2)
 		}
 		last = e
 	}

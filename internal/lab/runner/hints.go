@@ -47,10 +47,10 @@ func SettledHints(p *plan.Plan, peers []int, contacts []transport.Contact) []hin
 	step := func(i int, landmarks []landmark) {
 		samples := make([]hint.Sample, len(landmarks))
 		for k, l := range landmarks {
-			samples[k] = hint.Sample{Coordinates: entries[l.peer].Coordinates, RTT: l.rtt}
+			samples[k] = hint.Sample{Place: entries[l.peer].Place, RTT: l.rtt}
 		}
 		trackers[i].Step(samples, random)
-		entries[i].Hint = hint.Hint{Coordinates: trackers[i].Coordinates(), Ready: true}
+		entries[i].Hint = hint.Hint{Place: trackers[i].Place(), Settled: true}
 		if dishonest.Boasts(behaviour(i)) {
 			entries[i].Hint = boast
 		}
@@ -72,12 +72,12 @@ func SettledHints(p *plan.Plan, peers []int, contacts []transport.Contact) []hin
 			step(i, landmarks)
 		}
 	}
-	// Audits have found those that fail them, and coordinates are false if most of the peers who time their claimant say so.
+	// Audits have found those that fail them, and a place is false if most of the witnesses who time it say so.
 	const witnesses = 5
 	for i := range entries {
 		against := 0
 		for range witnesses {
-			if j := random.IntN(len(peers)); j != i && trackers[j].Contradicts(hint.Sample{Coordinates: entries[i].Coordinates, RTT: rtt(i, j)}) {
+			if j := random.IntN(len(peers)); j != i && trackers[j].Contradicts(hint.Sample{Place: entries[i].Place, RTT: rtt(i, j)}) {
 				against++
 			}
 		}

@@ -157,7 +157,7 @@ func (s archiveShelf) Head(key item.Key) ([]byte, error) {
 	return it.Parts[0].Data, nil
 }
 
-func (s archiveShelf) Open(key item.Key, _, _ int, open func(item.Item) (any, error)) (any, error) {
+func (s archiveShelf) Open(key item.Key, _ int, open func(item.Item) (any, error)) (any, error) {
 	it, err := s.item(key)
 	if err != nil {
 		return nil, err

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
 	"runtime/pprof"
 	"sync"
 )
@@ -60,7 +59,6 @@ func (p *profile) restart(prefix string) (err error) {
 	if err := pprof.StartCPUProfile(file); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	runtime.MemProfileRate = 512 << 10 // Go's default, which a peer has turned off
 	p.cpu, p.heap, p.rss = file, prefix+".heap", 0
 	return nil
 }

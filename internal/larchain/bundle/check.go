@@ -1,7 +1,6 @@
 package bundle
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,21 +17,21 @@ import (
 // the header. Other packages can make only the zero Block, which has nothing
 // to run. Nobody may change what its methods return.
 type Block struct {
-	head       *head // nil in the zero Block
+	header     larchain.Header
+	parent     larchain.Header
+	txHashes   []larchain.Hash
 	executions []*vm.Execution
 	parts      []item.Part
 }
 
-var noHead head
-
 // Header returns the block's header.
-func (b Block) Header() larchain.Header { return cmp.Or(b.head, &noHead).header }
+func (b Block) Header() larchain.Header { return b.header }
 
 // Parent returns the header before it, or for block 0 the zero header.
-func (b Block) Parent() larchain.Header { return cmp.Or(b.head, &noHead).parent }
+func (b Block) Parent() larchain.Header { return b.parent }
 
 // TxHashes returns the hashes of all the block's transactions, run or not.
-func (b Block) TxHashes() []larchain.Hash { return cmp.Or(b.head, &noHead).txHashes }
+func (b Block) TxHashes() []larchain.Hash { return b.txHashes }
 
 // Executions returns the transactions that were run, from the first on. Each
 // can be run again by itself, to trace it. Those before TraceFrom are nil,
@@ -77,7 +76,12 @@ func (v Verifier) openBundle(header history.Proven, part item.Part) (item.Check,
 			return nil, err
 		}
 	}
-	c := &bundleCheck{head: h, proven: header, Verifier: v, verified: Block{head: h, parts: append(make([]item.Part, 0, 1+count), part)}}
+	c := &bundleCheck{head: h, proven: header, Verifier: v, verified: Block{
+		header:   h.header,
+		parent:   h.parent,
+		txHashes: h.txHashes,
+		parts:    append(make([]item.Part, 0, 1+count), part),
+	}}
 	if v.Passed != nil {
 		v.Passed(header, c.verified)
 	}

@@ -1,7 +1,6 @@
 package bundle_test
 
 import (
-	"math"
 	"testing"
 
 	"github.com/larchain/tracewell/internal/larchain"
@@ -57,27 +56,6 @@ func TestLedgersBundlesVerify(t *testing.T) {
 	}
 }
 
-func TestTheStartOfABundleGivesTheSameExcerpts(t *testing.T) {
-	blocks, build := ledgerBlocks(t, ledger.Config{Seed: 1, BlockScale: 0.2, StateScale: 0.01}, 3)
-	excerpt := func(parts []item.Part, s bundle.Selection) string {
-		o, err := bundle.Rerun(parts, math.MaxInt)
-		if err != nil {
-			t.Fatal(err)
-		}
-		data, _ := o.AppendExcerpt(nil, s)
-		return string(data)
-	}
-	for _, b := range blocks {
-		parts := build(b).Parts
-		for i := range len(parts) - 1 {
-			s := bundle.Selection{Txs: bundle.TxSetOf(i/2, i), Logs: i%2 == 0}
-			if want := excerpt(parts, s); want == "" || excerpt(parts[:i+2], s) != want || excerpt(parts[:i+1], s) != "" {
-				t.Errorf("block %d: the excerpt of transaction %d does not need exactly the parts up to its own", b.Header.Number, i)
-			}
-		}
-	}
-}
-
 // BenchmarkLedger gives the mean cost of a block of the full-size ledger.
 func BenchmarkLedger(b *testing.B) {
 	blocks, build := ledgerBlocks(b, ledger.Config{Seed: 1}, 200)
@@ -101,22 +79,6 @@ func BenchmarkLedger(b *testing.B) {
 	})
 	each("verify", func(i int) error {
 		_, err := item.Verify(bundle.ForHolder(), bundles[i].Key, headers[i], bundles[i].Parts)
-		return err
-	})
-	records := make([]*item.Record, len(bundles))
-	for i, it := range bundles {
-		records[i] = it.Pack(nil, item.Blob.Pack)
-	}
-	each("unpack", func(i int) error {
-		_, err := records[i].Unpack()
-		return err
-	})
-	each("rerun", func(i int) error {
-		_, err := bundle.Rerun(bundles[i].Parts, math.MaxInt)
-		return err
-	})
-	each("rerun-half", func(i int) error {
-		_, err := bundle.Rerun(bundles[i].Parts[:1+len(bundles[i].Parts)/2], math.MaxInt)
 		return err
 	})
 	each("verify-half", func(i int) error {

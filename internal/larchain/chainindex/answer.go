@@ -62,19 +62,13 @@ func (h Holder) Answer(q Question) (item.Part, error) {
 			return item.Part{}, err
 		}
 		return item.Part{Data: q.answer(source)}, nil
-	case ExcerptQuestion:
-		source, err := h.Source(q.Key())
-		if err != nil && !errors.Is(err, bundle.ErrHeavy) {
-			return item.Part{}, err
-		}
-		return item.Part{Data: q.answer(source)}, nil
 	}
 	return item.Part{}, fmt.Errorf("no answer to a %T", q)
 }
 
-// The first byte of the answer to a [PieceQuestion] or an [ExcerptQuestion].
+// The first byte of the answer to a [PieceQuestion].
 const (
-	answerFollows = iota
+	pieceFollows = iota
 	notReached
 	tooHeavy
 )
@@ -88,7 +82,7 @@ func (q PieceQuestion) Answer(s Source) item.Part {
 	if !ok {
 		return item.Part{Data: []byte{notReached}}
 	}
-	answer := item.Part{Data: []byte{answerFollows}}
+	answer := item.Part{Data: []byte{pieceFollows}}
 	if q.Whole() {
 		answer.Data = bundle.AppendHeader(answer.Data, s.Header())
 	}
@@ -116,7 +110,7 @@ func (q PieceQuestion) Read(answer item.Part, proven history.Proven) (piece smt.
 		return piece, header, ErrNotReached
 	case status == tooHeavy && bare && q.Block > 0:
 		return piece, header, bundle.ErrHeavy
-	case status != answerFollows:
+	case status != pieceFollows:
 		r.Fail("unknown status")
 	case q.Whole():
 		if header, err = bundle.ReadHeader(r, proven); err != nil {

@@ -35,27 +35,19 @@ func (Verifier) Answer(key item.Key, question []byte, shelf item.Shelf) (item.An
 		},
 		Source: func(key item.Key) (Source, error) {
 			missing = nil
-			return openFrom(shelf, key, partsFor(q))
+			return openFrom(shelf, key)
 		},
 	}.Answer(q)
-	_, proved := ProvedBlock(q)
-	return item.Answer{Part: part, Proved: proved}, errors.Join(err, missing)
+	piece, isPiece := q.(PieceQuestion)
+	return item.Answer{Part: part, Proved: isPiece && piece.Whole()}, errors.Join(err, missing)
 }
 
-// partsFor returns how many of its item's first parts a question needs.
-func partsFor(q Question) int {
-	if excerpt, ok := q.(ExcerptQuestion); ok {
-		return 1 + excerpt.Txs.End()
-	}
-	return item.MaxParts
-}
-
-func openFrom(shelf item.Shelf, key item.Key, parts int) (Source, error) {
+func openFrom(shelf item.Shelf, key item.Key) (Source, error) {
 	maxSize := item.MaxSize
 	if key.Kind == item.Bundle {
 		maxSize = MaxReplayed
 	}
-	opened, err := shelf.Open(key, parts, maxSize, func(it item.Item) (any, error) { return Open(it) })
+	opened, err := shelf.Open(key, maxSize, func(it item.Item) (any, error) { return Open(it) })
 	if errors.Is(err, item.ErrTooLarge) {
 		return nil, bundle.ErrHeavy
 	} else if err != nil {

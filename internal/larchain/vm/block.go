@@ -52,7 +52,6 @@ type Block struct {
 	logs     int
 	gasUsed  uint64
 	cost     Cost // of the last transaction
-	passed   larchain.Receipt
 	deployed []*Code
 }
 
@@ -90,12 +89,9 @@ func (b *Block) Pass(tx *larchain.Transaction) (larchain.Hash, error) {
 	if err != nil {
 		return larchain.Hash{}, err
 	}
-	b.passed = receipt(result, b.state.logs)
-	return b.passed.Hash(), nil
+	r := receipt(result, b.state.logs)
+	return r.Hash(), nil
 }
-
-// Passed returns the receipt of the last [Block.Pass], which is valid until the next transaction.
-func (b *Block) Passed() *larchain.Receipt { return &b.passed }
 
 func receipt(r Result, logs []larchain.Log) larchain.Receipt {
 	return larchain.Receipt{Failed: r.Err != nil, GasUsed: r.GasUsed, Logs: logs}

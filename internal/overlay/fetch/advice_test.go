@@ -37,7 +37,7 @@ func (p *testPeer) reword(change func(*wire.Answer)) {
 	})
 }
 
-// lure has a peer quote any bundle on the best terms, and never send it.
+// lure has a peer offer any bundle on the best terms, and never send it.
 func (p *testPeer) lure() {
 	p.behave(func(ctx context.Context, q wire.Read, honest []byte) []byte {
 		if q.Key.Kind == item.Locator {
@@ -46,7 +46,7 @@ func (p *testPeer) lure() {
 		if !q.Probe && q.Describe == 0 {
 			<-ctx.Done()
 		}
-		return wire.Answer{Status: wire.StatusOffer, Quote: wire.Quote{Speed: 1 << 30, Sizes: slices.Repeat([]int{500}, passedParts)}}.Encode()
+		return wire.Answer{Status: wire.StatusOffer, Offer: wire.Offer{Speed: 1 << 30, Sizes: slices.Repeat([]int{500}, passedParts)}}.Encode()
 	})
 }
 
@@ -119,7 +119,7 @@ func TestALocatorsHolderCannotBuryANewClientUnderItsAccomplices(t *testing.T) {
 		for _, p := range w.rankedFor(w.locator(1))[:8] {
 			p.reword(func(a *wire.Answer) { a.Shortlist = accomplices })
 		}
-		// Directions, the locator, directions again, the parts, and their transfer.
+		// The way, the locator, the way again, the parts, and their transfer.
 		if took := w.mustTrace(w.client(), 1); took > 5*2*oneWay {
 			t.Errorf("it took %v", took)
 		}

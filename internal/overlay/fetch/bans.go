@@ -23,11 +23,9 @@ const (
 	leastShun, mostShun = 10 * time.Minute, 24 * time.Hour
 	// maxShunned addresses are remembered, and up to twice as many. It is twice the liars among 20,000 peers.
 	maxShunned = 8192
-	// maxCleared bounds the remembered contacts that have passed a key check,
-	// and those that have had one. It is enough for a Sybil cluster.
+	// maxCleared is room for a crowd's worth of contacts that have been cleared, or have appealed.
 	maxCleared = 1024
-	// New keys cost a liar nothing. So after freeLies lies from an address,
-	// each further lie quadruples the wait before a key check there.
+	// Keys cost a liar nothing. Past freeLies from an address, each makes appeals there wait four times as long.
 	freeLies = 3
 	// Past savedLies, a key is banned only for this run: the address has shown that it has any number more.
 	savedLies = 16
@@ -68,11 +66,9 @@ type offence struct {
 	lies int
 }
 
-// allowsKeyCheck reports whether enough time has passed since the address's
-// last lie. The wait ends at the latest when the lie is no longer
-// [offence.recent].
-func (o offence) allowsKeyCheck() bool {
-	return o.lies <= freeLies || !o.recent() || time.Since(o.last) >= keyCheckPause<<(2*(min(o.lies, savedLies)-freeLies-1))
+// hearsAppeals reports whether the address has waited long enough since its last lie. It never waits past [offence.recent].
+func (o offence) hearsAppeals() bool {
+	return o.lies <= freeLies || !o.recent() || time.Since(o.last) >= appealPause<<(2*(min(o.lies, savedLies)-freeLies-1))
 }
 
 // worthSaving holds for a day for each lie, so that a liar that pauses does not start afresh.
@@ -87,20 +83,19 @@ func (o offence) recent() bool {
 
 // bans are by key, but a contact has only an address and a 64-bit ID. A liar on the path
 // can borrow an honest peer's address, and a rich one can match its ID. So a contact that
-// shares either with a liar is asked nothing until a key check has shown that its key is another.
+// shares either with a liar is asked nothing until an appeal has shown that its key is another.
 type bans struct {
-	ctx       context.Context // of the key checks that no search waits for
-	stop      context.CancelFunc
-	keyChecks panics.Group
+	ctx     context.Context // of the appeals that no search waits for
+	stop    context.CancelFunc
+	appeals panics.Group
 
 	mu sync.Mutex
 	// keys never forgets. Each entry has cost the client a lie to read, and an address has few chances to lie.
 	keys  map[transport.ID][]ban
 	addrs *recent.Map[netip.AddrPort, offence]
-	// cleared holds the contacts that have shown another key than the liar's.
-	// checkedAt holds the time of each contact's last key check.
-	cleared   *recent.Map[transport.Contact, struct{}]
-	checkedAt *recent.Map[transport.Contact, time.Time]
+	// cleared holds the contacts that have shown another key, and appealed when each last tried to.
+	cleared  *recent.Map[transport.Contact, struct{}]
+	appealed *recent.Map[transport.Contact, time.Time]
 	// served holds who last delivered a verified item from each address.
 	served *recent.Map[netip.AddrPort, transport.ID]
 	// news counts what has been learnt at first hand.
@@ -111,17 +106,17 @@ func newBans() *bans {
 	ctx, stop := context.WithCancel(context.Background())
 	return &bans{
 		ctx: ctx, stop: stop, keys: map[transport.ID][]ban{}, addrs: recent.New[netip.AddrPort, offence](maxShunned),
-		cleared: recent.New[transport.Contact, struct{}](maxCleared), checkedAt: recent.New[transport.Contact, time.Time](maxCleared),
+		cleared: recent.New[transport.Contact, struct{}](maxCleared), appealed: recent.New[transport.Contact, time.Time](maxCleared),
 		served: recent.New[netip.AddrPort, transport.ID](maxCleared),
 	}
 }
 
-// close ends the key checks.
+// close ends the appeals.
 func (b *bans) close() {
 	b.mu.Lock()
 	b.stop()
 	b.mu.Unlock()
-	b.keyChecks.Wait()
+	b.appeals.Wait()
 }
 
 // trust notes the senders of verified parts, unless their address is shunned. A later lie under another key says nothing against them.
@@ -238,14 +233,14 @@ func (f *Fetcher) ShunIfBanned(key transport.PublicKey, from netip.AddrPort) boo
 }
 
 // open starts a call, unless the peer is banned. Every call of a Fetcher starts here.
-// A caller that has named a banned peer has no other in mind, so that peer gets a key check.
+// A caller that has named a banned peer has no other in mind, so that peer gets an appeal.
 func (f *Fetcher) open(ctx context.Context, to transport.Contact, ask transport.Ask) (*transport.Stream, error) {
 	b := f.bans
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.bars(to) {
 		if to.ID != 0 {
-			f.startKeyCheck(to)
+			f.startAppeal(to)
 		}
 		if len(b.keys[to.ID]) == 0 {
 			return nil, ErrShunned

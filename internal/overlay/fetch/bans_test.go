@@ -39,7 +39,7 @@ func TestOneLieUnderAnotherKeyShunsAnAddressBriefly(t *testing.T) {
 	})
 }
 
-// A key check clears each new key, so a liar that has one is read if nobody else delivers.
+// An appeal clears each new key, so a liar that has one is read if nobody else delivers.
 func TestANewKeyAtALiarsAddressIsAskedOnlyWhenOthersFail(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, wan, 8, listItem(0, 0), listItem(1, 0))
@@ -144,7 +144,7 @@ func TestBansThatWereSavedWithoutKeysStillHold(t *testing.T) {
 			if err := c.LoadBans(fetch.ThisChain, saved); err != nil {
 				t.Fatal(err)
 			}
-			_, _ = c.From(t.Context(), liar, fetch.Want{Key: item.BundleKey(0)}) // which gives it a key check
+			_, _ = c.From(t.Context(), liar, fetch.Want{Key: item.BundleKey(0)}) // which gives it an appeal
 			if time.Sleep(time.Minute); !c.Banned(liar) {
 				t.Error("the ban is lost")
 			}
@@ -153,7 +153,7 @@ func TestBansThatWereSavedWithoutKeysStillHold(t *testing.T) {
 	})
 }
 
-// The peers here are real ones, since a key check asks a holder's neighbours what their pings have shown.
+// The peers here are real ones, since an appeal asks a holder's neighbours what their pings have shown.
 func TestALastHolderIsReadThoughALiarHasBorrowedItsAddressOrItsID(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -237,7 +237,7 @@ func TestABannedEntryIsPingedOnlyOnceOthersHaveFailed(t *testing.T) {
 		}
 		c.Peers(t.Context(), 3, true)
 		if time.Sleep(time.Second); c.Banned(anyone) {
-			t.Error("the entry had no key check after a round in which nobody answered")
+			t.Error("the entry had no appeal after a round in which nobody answered")
 		}
 	})
 }
@@ -326,10 +326,10 @@ func TestSavedBansStopGrowing(t *testing.T) {
 	})
 }
 
-// The liar has the only copy, so each search gives it a key check. The client restarts after every lie.
-func TestALiarThatWaitsForItsKeyChecksGainsFewLiesInThreeDays(t *testing.T) { lieForThreeDays(t, 16) }
+// The liar has the only copy, so each search gives it an appeal. The client restarts after every lie.
+func TestALiarThatWaitsForItsAppealsGainsFewLiesInThreeDays(t *testing.T) { appealForThreeDays(t, 16) }
 
-func lieForThreeDays(t *testing.T, mostLies int) {
+func appealForThreeDays(t *testing.T, mostLies int) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, wan, 8, listItem(0, 0))
 		c, liar, lies := w.client(), w.place(0, w.peers[7:])[0], 0

@@ -12,7 +12,7 @@ const (
 	clientBlobCache = 2 << 20
 	// Counts of use are halved after this many fetches, so that old favourites give way.
 	ageEvery = 256
-	// A cache is ranked again once it has grown, or its fetches have, by one part in rankEvery; and twice for each halving at least.
+	// A cache is ranked again once it has grown, or its fetches have, by one part in rankEvery; and after that many fetches at most.
 	rankEvery = 16
 )
 
@@ -66,7 +66,7 @@ func (c *BlobCache) Used(parts []item.Part) {
 			c.use(blob.Bare(), 1)
 		}
 	}
-	if c.fetches++; c.size > c.limit+c.limit/rankEvery || c.fetches-c.rankedAt >= min(c.fetches/rankEvery, ageEvery/2) {
+	if c.fetches++; c.size > c.limit+c.limit/rankEvery || c.fetches-c.rankedAt >= min(c.fetches/rankEvery, rankEvery) {
 		c.rank()
 	}
 	if c.fetches%ageEvery == 0 {

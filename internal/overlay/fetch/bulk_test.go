@@ -56,7 +56,7 @@ func TestOnlyFetchesThatShareALineAreBulk(t *testing.T) {
 	})
 }
 
-func TestABulkReadGetsNoParityPieces(t *testing.T) {
+func TestABulkReadGetsNoSparePieces(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, steady, 4, listItem(0, 10_000, someBlobs(10)...))
 		holder, c := w.place(0, w.peers[:1])[0], w.client()
@@ -67,7 +67,7 @@ func TestABulkReadGetsNoParityPieces(t *testing.T) {
 				t.Fatalf("no parts came: %v", err)
 			}
 			time.Sleep(time.Second)
-			// Headers add 3 to 5.5%, and parity pieces 4% more.
+			// Headers add 3 to 5.5%, and spares 4% more.
 			if got := float64(c.ep.Stats().Received-before) / float64(len(reply.Body)); got < 1.06 != bulk {
 				t.Errorf("bulk: %v, and %.3f times the reply came", bulk, got)
 			}
@@ -75,8 +75,8 @@ func TestABulkReadGetsNoParityPieces(t *testing.T) {
 	})
 }
 
-// One peer quotes every hash that it is asked for, and sends nothing.
-func TestQuotesOfUnknownHashesDoNotHoldTheLine(t *testing.T) {
+// One peer offers every hash that it is asked for, and sends nothing.
+func TestOffersOfUnknownHashesDoNotHoldTheLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, c := warmClient(t)
 		var asked atomic.Int32
@@ -84,11 +84,11 @@ func TestQuotesOfUnknownHashesDoNotHoldTheLine(t *testing.T) {
 			if q.Key != unknownHash {
 				return honest
 			}
-			// A fetch begins with a read, so half of those must bring the quote.
+			// A fetch begins with a read, so half of those must bring the offer.
 			if stalls := asked.Add(1)%2 == 0; !q.Probe && (stalls || q.Describe == 0) {
 				_ = late(20*time.Second)(ctx, q, honest)
 			}
-			return wire.Answer{Status: wire.StatusOffer, Quote: wire.Quote{Speed: 5 << 20, Sizes: []int{400_000}}}.Encode()
+			return wire.Answer{Status: wire.StatusOffer, Offer: wire.Offer{Speed: 5 << 20, Sizes: []int{400_000}}}.Encode()
 		})
 		var asks sync.WaitGroup
 		defer asks.Wait()

@@ -53,9 +53,6 @@ type directory struct {
 	deadline time.Time             // of the latest fetch, or zero. Closing never waits past it
 	copied   [sliceCount]time.Time // zero if never
 	tried    [sliceCount]time.Time
-	// A slice may next be checked for moved coordinates at checkDue. The pause doubles while checks find none.
-	checkDue   time.Time
-	checkPause time.Duration
 	// seconded has the peers of each slice that are in its latest copy, and that two sources of that or an earlier one have named.
 	seconded [sliceCount]map[transport.ID]bool
 	// heardOf are the peers that the latest searches were told of, while the table is not complete.
@@ -169,35 +166,11 @@ func (d *directory) afterFetch(key item.Key, point uint64, met acquaintances, su
 	if d.sparse() {
 		delay = 0
 	}
-	doubted := met.unlisted || succeeded && d.shouldCheckCoordinates(sliceOf(point))
 	for i := range sliceCount {
-		if (d.copied[i].IsZero() || doubted && i == sliceOf(point)) && d.claim(i) {
+		if (d.copied[i].IsZero() || met.unlisted && i == sliceOf(point)) && d.claim(i) {
 			known := slices.Concat(d.f.experience.guides(), met.answered, d.heardOf)
 			// Every new client meets the bootstrap peers, whose links could not carry all their tables.
 			d.copy(i, delay, append(byPosition(known, routing.ClientSources), entries...))
-		}
-	}
-}
-
-// shouldCheckCoordinates reports whether to copy a slice again to see if peers have moved, as they all do in a new network. The caller holds d.mu.
-func (d *directory) shouldCheckCoordinates(i int) bool {
-	if time.Now().Before(d.checkDue) || d.copied[i].IsZero() || time.Since(d.tried[i]) <= recopyPause {
-		return false
-	}
-	doubted := d.f.experience.contradictsHints()
-	if doubted {
-		d.checkPause = min(2*d.checkPause+recopyPause, staleAfter)
-	}
-	d.checkDue = time.Now().Add(max(d.checkPause, recopyPause))
-	return doubted
-}
-
-// renewAll copies every slice that was not copied lately. The caller holds d.mu.
-func (d *directory) renewAll() {
-	d.checkPause = 0
-	for i := range sliceCount {
-		if d.claim(i) {
-			d.copy(i, 0, byPosition(d.f.experience.guides(), routing.ClientSources))
 		}
 	}
 }
@@ -226,7 +199,7 @@ func (d *directory) copy(i int, delay time.Duration, sources []transport.Contact
 	}
 	copier.Sources = func(round int) []transport.Contact {
 		if round > 0 { // the first sources may all be one liar's word, and other slices have come by now
-			sources = slices.Concat(d.healthyPeers(2), sources)
+			sources = slices.Concat(d.soundPeers(2), sources)
 		}
 		return slices.DeleteFunc(slices.Clone(sources), d.f.Banned)
 	}
@@ -238,7 +211,6 @@ func (d *directory) copy(i int, delay time.Duration, sources []transport.Contact
 		if proof == routing.NoCopy || d.ctx.Err() != nil { // a copy that was cut short may lack its second opinion
 			return
 		}
-		moved := routing.OverlapOf(d.f.table.EntriesIn(slice), slices.Clone(entries)).ManyMoved()
 		d.f.table.ReplaceEntries(slice, entries)
 		d.f.experience.hintsChanged()
 		d.mu.Lock()
@@ -250,8 +222,6 @@ func (d *directory) copy(i int, delay time.Duration, sources []transport.Contact
 		d.seconded[i] = seconded
 		if d.copied[i] = time.Now(); proof == routing.Disputed {
 			d.copied[i] = d.copied[i].Add(-staleAfter)
-		} else if moved {
-			d.renewAll() // coordinates from before and after do not fit together
 		}
 	})
 }
@@ -264,9 +234,9 @@ func setOf(contacts []transport.Contact) map[transport.Contact]bool {
 	return set
 }
 
-// healthyPeers draws up to n peers from the table whose hints say that they serve.
-func (d *directory) healthyPeers(n int) []transport.Contact {
-	peers := slices.DeleteFunc(d.f.table.Sample(4*n), func(c transport.Contact) bool { return !d.f.table.Hint(c).Healthy() })
+// soundPeers draws up to n peers from the table whose hints say that they serve.
+func (d *directory) soundPeers(n int) []transport.Contact {
+	peers := slices.DeleteFunc(d.f.table.Sample(4*n), func(c transport.Contact) bool { return !d.f.table.Hint(c).Sound() })
 	return peers[:min(len(peers), n)]
 }
 
@@ -276,7 +246,7 @@ type guideTimer struct{ f *Fetcher }
 func (g guideTimer) Do(ctx context.Context, to transport.Contact, ask transport.Ask) (transport.Reply, error) {
 	reply, err := g.f.Do(ctx, to, ask)
 	if err == nil {
-		g.f.timeCall(reply.From, hint.Coordinates{}, true)
+		g.f.timeCall(reply.From, hint.Place{}, true)
 	}
 	return reply, err
 }

@@ -15,39 +15,33 @@ import (
 
 const (
 	// maxGuides peers with the shortest round trips are kept whatever their age. Any peer's
-	// table can stand in for the node's own, so these are the cheapest to ask for directions.
+	// table can stand in for the node's own, so these are the cheapest to ask the way.
 	maxGuides = 12
-	// maxTimed round trips fix coordinates well, though a fifth of the peers lie about theirs.
+	// maxTimed round trips fix a place well, though a fifth of the peers lie about theirs.
 	maxTimed = 48
-	// With fewer than leastTimed, coordinates may be on the wrong continent.
+	// With fewer than leastTimed, a place may be on the wrong continent.
 	leastTimed = 8
 	// A node with no near peer asks all the holders in one search of exploreEvery.
 	exploreEvery = 3
 	// If one likely holder in ten fails, all of leastWidth do once in a thousand searches.
 	leastWidth, mostWidth = 3, 6
-	// Coordinates are fitted anew once this share of the timed round trips are new.
+	// A place is fitted anew once this share of its round trips are new.
 	refitShare = 4
 	// maxFailed bounds the peers that have let the node down. Each is asked last for [hint.FindingLife].
 	maxFailed = 512
-	// A peer that has had what it was asked for is relied on for relianceLife, in which one in 400 leaves at 15% churn an hour.
-	relianceLife = time.Minute
-	// maxReliedOn is about the peers that a gateway's core reads in that time.
-	maxReliedOn = 8192
 )
 
 // experience is what a node has found out for itself about peers. It outranks their hints.
 type experience struct {
 	table *routing.Table
 
-	mu     sync.Mutex
-	timed  []timing // oldest first
-	coords hint.Coordinates
-	unfit  int // timings that are newer than coords
+	mu    sync.Mutex
+	timed []timing // oldest first
+	place hint.Place
+	unfit int // timings that are newer than place
 	// failures is a running mean of the peers that fail in a search.
 	failures float64
 	failedAt *recent.Map[transport.Contact, time.Time]
-	// servedAt is when each peer last had what it was asked for, unless it has failed since.
-	servedAt *recent.Map[transport.ID, time.Time]
 	// misledAt is when the caches that a locator's holder named last failed.
 	misledAt time.Time
 }
@@ -56,13 +50,13 @@ type timing struct {
 	transport.Contact
 	rtt time.Duration
 	// claimed is where the peer said that it is, which stands in while the table does not know.
-	claimed hint.Coordinates
+	claimed hint.Place
 	// guide is unset for the root file's peers, whom every new client meets, and for those that have failed since.
 	guide bool
 }
 
 func newExperience(table *routing.Table) *experience {
-	return &experience{table: table, failedAt: recent.New[transport.Contact, time.Time](maxFailed), servedAt: recent.New[transport.ID, time.Time](maxReliedOn)}
+	return &experience{table: table, failedAt: recent.New[transport.Contact, time.Time](maxFailed)}
 }
 
 // time records a round trip, in place of any other to the same address.
@@ -76,7 +70,7 @@ func (e *experience) time(t timing) {
 		t.claimed = cmp.Or(t.claimed, e.timed[i].claimed)
 		e.timed = slices.Delete(e.timed, i, i+1)
 	}
-	// A peer that is nearer than all before it says most about the coordinates.
+	// One that is nearer than all before it says most about the place.
 	if !slices.ContainsFunc(e.timed, func(old timing) bool { return old.rtt < t.rtt+hint.Near }) {
 		e.unfit = maxTimed
 	}
@@ -94,34 +88,20 @@ func (e *experience) hintsChanged() {
 	e.unfit = maxTimed
 }
 
-// where returns the node's own coordinates, and whether enough round trips confirm them.
-func (e *experience) where() (coords hint.Coordinates, sure bool) {
+// where returns the node's own place, and whether enough round trips bear it out.
+func (e *experience) where() (place hint.Place, sure bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.unfit > len(e.timed)/refitShare {
 		samples := make([]hint.Sample, len(e.timed))
 		for i, t := range e.timed {
-			samples[i] = hint.Sample{Coordinates: cmp.Or(e.table.Hint(t.Contact).Coordinates, t.claimed), RTT: t.rtt}
+			samples[i] = hint.Sample{Place: cmp.Or(e.table.Hint(t.Contact).Place, t.claimed), RTT: t.rtt}
 		}
-		e.coords, e.unfit = hint.Fit(samples), 0
+		e.place, e.unfit = hint.Fit(samples), 0
 	}
 	// A node that seems far from everyone may only never have asked its neighbours.
-	remote := e.coords.RTT(e.coords) > 3*hint.Near && rand.N(exploreEvery) == 0
-	return e.coords, e.coords.Known() && len(e.timed) >= leastTimed && !remote
-}
-
-// contradictsHints reports whether over a third of the measured round trips are far from what the table predicts. Liars alone are too few for that.
-func (e *experience) contradictsHints() bool {
-	coords, _ := e.where()
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	wrong := 0
-	for _, t := range e.timed {
-		if (coords.RTT(e.table.Hint(t.Contact).Coordinates) - t.rtt).Abs() > hint.Near/2 {
-			wrong++
-		}
-	}
-	return len(e.timed) >= leastTimed && 3*wrong > len(e.timed)
+	remote := e.place.RTT(e.place) > 3*hint.Near && rand.N(exploreEvery) == 0
+	return e.place, e.place.Known() && len(e.timed) >= leastTimed && !remote
 }
 
 // guides returns the peers with the shortest round trips, nearest first.
@@ -164,28 +144,7 @@ func (e *experience) searched(failed []transport.Contact) {
 func (e *experience) width() int {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return min(leastWidth+e.extraWidth(), mostWidth)
-}
-
-func (e *experience) extraWidth() int { return int(4*e.failures + 0.5) }
-
-// answered records whether a peer has had the item that it was asked for.
-func (e *experience) answered(c transport.Contact, holds bool) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if holds {
-		e.servedAt.Put(c.ID, time.Now())
-	} else {
-		e.servedAt.Delete(c.ID)
-	}
-}
-
-// reliesOn reports whether a peer may be read with no other standing by.
-func (e *experience) reliesOn(c transport.Contact) bool {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	at, ok := e.servedAt.Get(c.ID)
-	return ok && e.extraWidth() == 0 && time.Since(at) < relianceLife
+	return min(leastWidth+int(4*e.failures+0.5), mostWidth)
 }
 
 // letDown records that a peer has lied, or has not answered or delivered in time.
@@ -193,7 +152,6 @@ func (e *experience) letDown(c transport.Contact) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.failedAt.Put(c, time.Now())
-	e.servedAt.Delete(c.ID)
 	for i := range e.timed {
 		e.timed[i].guide = e.timed[i].guide && e.timed[i].Addr != c.Addr
 	}

@@ -14,6 +14,6 @@ var Seal = seal
 // Time has the Fetcher ping a peer, and keep it as a guide if it is near.
 func (f *Fetcher) Time(c transport.Contact) {
 	if _, err := f.Do(context.Background(), c, transport.Ask{Body: wire.Ping{}.Encode(), Expect: 1000}); err == nil {
-		f.timeCall(c, hint.Coordinates{}, true)
+		f.timeCall(c, hint.Place{}, true)
 	}
 }

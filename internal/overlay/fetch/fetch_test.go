@@ -271,7 +271,7 @@ func TestUnknownKeyIsRefusedBeforeTheDeadline(t *testing.T) {
 	})
 }
 
-// Behind a partition the only peer that quotes anything may be a liar. That must not send the user to the root file.
+// Behind a partition the only peer that offers anything may be a liar. That must not send the user to the root file.
 func TestOneLiarAmongTheSilentIsNoInvalidProof(t *testing.T) {
 	for _, key := range []item.Key{item.LocatorKey([32]byte{1}), item.BundleKey(1)} {
 		synctest.Test(t, func(t *testing.T) {
@@ -369,7 +369,6 @@ func TestHotItemSpreadsAndShrinks(t *testing.T) {
 }
 
 func TestAbandonedFetchesLeaveNothing(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // the runtime keeps some 20 KB of heap for each processor that it has used
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, netsim.Uniform{Path: netsim.Path{Delay: time.Millisecond}}, 4, listItem(0, 1000, someBlobs(8)...), listItem(1, 0))
 		w.place(0, w.peers)

@@ -11,7 +11,7 @@ import (
 	"github.com/larchain/tracewell/internal/proof/history"
 )
 
-var errQuoted = errors.New("the peer has sent an offer in place of the parts")
+var errOffered = errors.New("the peer has sent an offer in place of the parts")
 
 // From reads from one peer alone. Its error is ErrNotFound, item.ErrInvalid,
 // history.ErrBehind, ErrBanned, one of the transport's, or that of ctx.
@@ -19,8 +19,8 @@ func (f *Fetcher) From(ctx context.Context, holder transport.Contact, want Want)
 	a, start := f.newAssembly(want), time.Now()
 	eager := want.Disguised
 	err := a.readFrom(ctx, holder, eager)
-	for errors.Is(err, errQuoted) || errors.Is(err, history.ErrBehind) && a.fallBack(holder.Addr, a.known(holder.Addr)) {
-		eager = eager && !errors.Is(err, errQuoted)
+	for errors.Is(err, errOffered) || errors.Is(err, history.ErrBehind) && a.fallBack(holder.Addr, a.known(holder.Addr)) {
+		eager = eager && !errors.Is(err, errOffered)
 		err = a.readFrom(ctx, holder, eager)
 	}
 	f.cfg.Observer.Fetched(ctx, want.Key, Timing{Done: time.Since(start), Asked: 1}, err)
@@ -69,7 +69,7 @@ func (a *assembly) readFrom(ctx context.Context, holder transport.Contact, eager
 	case answer.Status == wire.StatusBehind:
 		return history.ErrBehind
 	case answer.Status == wire.StatusOffer && eager:
-		return errQuoted
+		return errOffered
 	case answer.Status != wire.StatusParts:
 		return transport.ErrBusy
 	default:

@@ -41,7 +41,7 @@ type gathering struct {
 
 	lacking  []*wanted
 	asks     []*blobAsk
-	sizer    blobSizer
+	appetite appetite
 	ended    int // bytes that came for the asks that are over
 	turn     int // of the holder that is asked next
 	progress progress
@@ -114,7 +114,7 @@ func (g *gathering) fetch(names []item.BlobHash) error {
 		})
 	}
 	if g.began = time.Now(); g.askSize() < askedBytes {
-		g.sizer.each = askedBytes / fewestAsked // so one small blob does not have dozens of large ones asked for
+		g.appetite.each = askedBytes / fewestAsked // so one small blob does not have dozens of large ones asked for
 	}
 	tick := time.NewTicker(g.patience() / ticks)
 	defer tick.Stop()
@@ -219,7 +219,7 @@ func (g *gathering) next(spare bool) *blobAsk {
 	repeat := spare || expected+askedBytes <= g.speed()/4
 	for range g.holders {
 		holder := g.turn
-		if g.turn = (g.turn + 1) % len(g.holders); open[holder] > g.sizer.atOnce() { // one more than that keeps its line busy
+		if g.turn = (g.turn + 1) % len(g.holders); open[holder] > g.appetite.atOnce() { // one more than that keeps its line busy
 			continue
 		}
 		if some := g.pick(1<<holder, repeat); len(some) > 0 {
@@ -231,7 +231,7 @@ func (g *gathering) next(spare bool) *blobAsk {
 
 // pick returns blobs for one reply, of those that the fewest others are at.
 func (g *gathering) pick(holder holderSet, repeat bool) (some []*wanted) {
-	fewest, most := 0, g.sizer.perAskOf(g.askSize())
+	fewest, most := 0, g.appetite.perAskOf(g.askSize())
 	if repeat {
 		fewest = len(g.holders)
 	}
@@ -262,8 +262,8 @@ func (g *gathering) open(ctx context.Context, a *blobAsk) {
 	for _, w := range a.wanted {
 		w.asking |= 1 << a.holder
 	}
-	if a.expect, g.asks = g.askSize(), append(g.asks, a); g.sizer.each > 0 {
-		a.expect = min(len(a.wanted)*g.sizer.each, askedBytes)
+	if a.expect, g.asks = g.askSize(), append(g.asks, a); g.appetite.each > 0 {
+		a.expect = min(len(a.wanted)*g.appetite.each, askedBytes)
 	}
 	// A long read gives way to those of other clients.
 	ask := transport.Ask{Body: a.request().Encode(), Class: transport.Urgent, Limit: wire.MaxBlobReply}
@@ -296,7 +296,7 @@ func (g *gathering) finish(a *blobAsk) {
 	if g.asks = slices.DeleteFunc(g.asks, func(other *blobAsk) bool { return other == a }); a.stream != nil {
 		g.ended += a.stream.Progress().Received
 	}
-	g.sizer.note(a.blobs, a.size)
+	g.appetite.note(a.blobs, a.size)
 	for i, w := range a.wanted {
 		switch w.asking &^= 1 << a.holder; {
 		case w.come:

@@ -53,7 +53,7 @@ func (r *run) addEntries(spares []transport.Contact) {
 
 // Peers returns peers for a question that any can answer: up to n that are
 // near, up to n from the table, and bootstrap entries if those are too few or
-// if the caller has already tried them in vain. In that case those who are barred get key checks.
+// if the caller has already tried them in vain. In that case those who are barred get appeals.
 func (f *Fetcher) Peers(ctx context.Context, n int, again bool) []transport.Contact {
 	peers := byPosition(f.experience.guides(), n)
 	for range n {
@@ -73,7 +73,7 @@ func (f *Fetcher) Peers(ctx context.Context, n int, again bool) []transport.Cont
 	return slices.DeleteFunc(peers, func(c transport.Contact) bool {
 		barred := f.bans.bars(c)
 		if barred && again {
-			f.startKeyCheck(c)
+			f.startAppeal(c)
 		}
 		return barred
 	})

@@ -73,13 +73,13 @@ func TestFalseSizesDoNotHoldAFetch(t *testing.T) {
 		w := newWorld(t, model, 4, listItem(0, 20_000, someBlobs(20)...))
 		w.place(0, w.peers[:2])
 		w.peers[0].behave(late(5 * time.Millisecond))
-		quote := wire.Quote{Speed: 5 << 20, Sizes: append(make([]int, 20), 400_000)}
-		endless := codec.AppendBytes(wire.Answer{Status: wire.StatusParts, Quote: quote}.Encode(), make([]byte, item.MaxSize))
+		offer := wire.Offer{Speed: 5 << 20, Sizes: append(make([]int, 20), 400_000)}
+		endless := codec.AppendBytes(wire.Answer{Status: wire.StatusParts, Offer: offer}.Encode(), make([]byte, item.MaxSize))
 		w.peers[1].behave(func(_ context.Context, q wire.Read, _ []byte) []byte {
 			if !q.Probe {
 				return endless
 			}
-			return wire.Answer{Status: wire.StatusOffer, Quote: quote}.Encode()
+			return wire.Answer{Status: wire.StatusOffer, Offer: offer}.Encode()
 		})
 		c := w.client()
 		if w.mustGet(c, 0, 0); c.last.Done > 2*time.Second {
@@ -135,9 +135,9 @@ func TestOneRequestMakesNoPeerFetchForItsCache(t *testing.T) {
 
 // FuzzReplies has three peers answer as they like, before one that is honest.
 func FuzzReplies(f *testing.F) {
-	quote := wire.Answer{Status: wire.StatusOffer, Quote: wire.Quote{Speed: 1 << 30, Sizes: []int{0, 5000, 0, 1 << 20}}}.Encode()
-	f.Add(quote, append(wire.Answer{Status: wire.StatusParts}.Encode(), 0, 1, 0), uint16(0))
-	f.Add(quote, quote, uint16(3000))
+	offer := wire.Answer{Status: wire.StatusOffer, Offer: wire.Offer{Speed: 1 << 30, Sizes: []int{0, 5000, 0, 1 << 20}}}.Encode()
+	f.Add(offer, append(wire.Answer{Status: wire.StatusParts}.Encode(), 0, 1, 0), uint16(0))
+	f.Add(offer, offer, uint16(3000))
 	f.Add(wire.Answer{Status: wire.StatusBusy}.Encode(), []byte{}, uint16(0))
 	f.Fuzz(func(t *testing.T, toProbe, toRead []byte, honestBytes uint16) {
 		synctest.Test(t, func(t *testing.T) {

@@ -57,12 +57,9 @@ type Puller struct {
 	checking chan struct{} // has a value for each item that is being verified
 }
 
-// pullerBlobCache bytes hold the 250 or so contracts that are nearly all the code that bundles use.
-const pullerBlobCache = 1 << 20
-
 // NewPuller returns a puller that checks items against a log, and keeps the most used blobs unpacked in a cache.
-func NewPuller(log *history.Log, verifier item.Verifier) *Puller {
-	return &Puller{log, verifier, NewBlobCache(pullerBlobCache), make(chan struct{}, parallelChecks)}
+func NewPuller(log *history.Log, verifier item.Verifier, blobs *BlobCache) *Puller {
+	return &Puller{log, verifier, blobs, make(chan struct{}, parallelChecks)}
 }
 
 // Verify checks one item.

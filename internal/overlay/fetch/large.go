@@ -69,11 +69,11 @@ func (t *Turn) take() <-chan struct{} {
 	return nil
 }
 
-// A rescue waits only behind a pull that gets fastPullBytes in each fastPullInterval, and so has the largest item within a minute.
-const fastPullBytes, fastPullInterval = 5 * 256 << 10, 5 * time.Second
+// A rescue waits only behind a pull that gets briskBytes in each briskSpell, and so has the largest item within a minute.
+const briskBytes, briskSpell = 5 * 256 << 10, 5 * time.Second
 
 // Press takes a turn for a rescue. It ends the read that has the turn if that can yield. It waits for any
-// other for as long as that is fast, so a slow source costs memory, and does not hold up a last copy.
+// other for as long as that is brisk, so a slow source costs memory, and does not hold up a last copy.
 func (t *Turn) Press(ctx context.Context) error {
 	l := t.Of
 	if l == nil || t.held {
@@ -95,8 +95,8 @@ func (t *Turn) Press(ctx context.Context) error {
 		select {
 		case <-freed:
 			slow = 0
-		case <-time.After(fastPullInterval):
-			if slow = 0; l.overlap.added.Load()-before < fastPullBytes {
+		case <-time.After(briskSpell):
+			if slow = 0; l.overlap.added.Load()-before < briskBytes {
 				slow = readers
 			}
 		case <-ctx.Done():

@@ -3,7 +3,6 @@ package fetch_test
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/wire"
-	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // A crowd of new clients can fill every bootstrap peer at once, and a line can drop out as a fetch begins.
@@ -88,31 +86,6 @@ func TestANewClientThatIsTurnedAwayAsksOneSearchAtATime(t *testing.T) {
 		fetches.Wait()
 		if asks := turnedAway.Load(); asks > 3*int64(len(w.peers)) {
 			t.Errorf("%d asks were turned away", asks)
-		}
-	})
-}
-
-// A search for an unknown hash can last until its deadline, though the root file's peers have long given it directions.
-func TestANewClientsFetchDoesNotWaitForAHopelessOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w, entries := newRootedWorld(t, rand.New(rand.NewPCG(1, 0)))
-		unknown := item.LocatorKey([32]byte{0x40})
-		for _, p := range w.rankedFor(unknown)[:8] {
-			p.behave(answering(wire.StatusBusy))
-		}
-		until := time.Now().Add(200 * time.Millisecond)
-		sheds := func(wire.Read, bool) bool { return time.Now().Before(until) }
-		for _, p := range entries {
-			p.sheds.Store(&sheds)
-		}
-		c := w.client()
-		var hopeless sync.WaitGroup
-		defer hopeless.Wait()
-		hopeless.Go(func() { _ = refusalAfter(t, c, unknown, 10*time.Second) })
-		time.Sleep(100 * time.Millisecond)
-		began := time.Now()
-		if w.mustGet(c, 0, 0); time.Since(began) > 2*time.Second {
-			t.Errorf("it took %v of simulated time", time.Since(began))
 		}
 	})
 }

@@ -114,7 +114,7 @@ func (r *run) settleNames(g *gathering, namers []delivery) {
 	}); i >= 0 {
 		namer := namers[i].from.Addr
 		r.naming.plain = append(r.naming.plain, namer)
-		r.partial.add(partialPart{namers[i].from, namers[i].index, namers[i].frame}) // the line may only have been down
+		r.stumps.add(stump{namers[i].from, namers[i].index, namers[i].frame}) // the line may only have been down
 		r.discard(func(d delivery) bool { return d.named && d.from.Addr == namer })
 	}
 }

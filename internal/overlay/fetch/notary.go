@@ -18,7 +18,7 @@ import (
 const (
 	// A certificate is renewed at renewAge, so one that is saved has over half an hour left.
 	renewAge = transport.CertificateLife / 3
-	// notariesAsked at once, of whom the nearest that lives will answer first. If that fails, later tries ask one.
+	// notariesAsked at once, of whom the nearest that lives will answer first.
 	notariesAsked = 3
 	// Only peers can tell whether a certificate is good, and a notary's silence tells nothing. So a client
 	// backs off, from firstNotaryPause to lastNotaryPause, until a peer takes its certificate.
@@ -29,17 +29,14 @@ const (
 type renewal struct {
 	asked time.Time
 	pause time.Duration
-	// suspect is set from when peers have refused a certificate until they take one.
-	suspect bool
 }
 
 // due reports whether to ask the notaries now, and counts that as done.
 func (r *renewal) due(held transport.HeldCertificate) bool {
 	sound := held.Certificate != nil && !held.Doubted() && time.Since(held.Got) < renewAge
 	if sound && held.Taken {
-		r.pause, r.suspect = 0, false
+		r.pause = 0
 	}
-	r.suspect = r.suspect || held.Doubted()
 	if sound || time.Since(r.asked) < r.pause {
 		return false
 	}
@@ -51,28 +48,13 @@ func (r *renewal) due(held transport.HeldCertificate) bool {
 func (d *directory) renewCertificates() {
 	for family := range transport.Family(transport.Families) {
 		if held := d.f.cfg.Endpoint.Held(family); len(d.f.cfg.Root.Notaries) > 0 && !d.closing && d.renewals[family].due(held) {
-			most := notariesAsked
-			if d.renewals[family].pause > firstNotaryPause {
-				most = 1
-			}
-			d.tasks.Go(func() { d.f.certify(d.open, family, held, most) })
+			d.tasks.Go(func() { d.f.certify(d.open, family, held) })
 		}
 	}
 }
 
-// certified reports whether peers of a family are expected to take the node's certificate.
-func (f *Fetcher) certified(family transport.Family) bool {
-	held := f.cfg.Endpoint.Held(family)
-	if held.Certificate == nil || held.Doubted() || f.directory == nil {
-		return false
-	}
-	f.directory.mu.Lock()
-	defer f.directory.mu.Unlock()
-	return held.Taken || !f.directory.renewals[family].suspect
-}
-
 // certify holds the first certificate that a notary of one family sends. The signer of a doubted one is asked only if there is no other.
-func (f *Fetcher) certify(ctx context.Context, family transport.Family, old transport.HeldCertificate, most int) {
+func (f *Fetcher) certify(ctx context.Context, family transport.Family, old transport.HeldCertificate) {
 	notaries := slices.Clone(f.cfg.Root.Notaries)
 	rand.Shuffle(len(notaries), func(i, j int) { notaries[i], notaries[j] = notaries[j], notaries[i] })
 	ctx, stop := context.WithTimeout(ctx, firstNotaryPause)
@@ -82,7 +64,7 @@ func (f *Fetcher) certify(ctx context.Context, family transport.Family, old tran
 	var first sync.Once
 	asked := 0
 	for _, n := range notaries {
-		if old.Doubted() && n.Key[0] == old.Notary && len(notaries) > 1 || asked == most {
+		if old.Doubted() && n.Key[0] == old.Notary && len(notaries) > 1 || asked == notariesAsked {
 			continue
 		}
 		if addr, err := netip.ParseAddrPort(n.Addr); err == nil && transport.FamilyOf(addr.Addr()) != family {

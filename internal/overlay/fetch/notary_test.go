@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"net/netip"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -135,14 +134,14 @@ func TestANotaryThatLiesOrIsDeadCostsOnlyTime(t *testing.T) {
 func TestAStolenNotaryKeyDrawsFromTwoHoldersOfABlockOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newPassingWorld(t)
-		p := wire.Pass{Client: netip.MustParseAddrPort("127.4.0.1:1"), Block: 1, Read: wire.Read{Key: w.locator(1), Known: 2, To: 1, Coordinates: w.peers[0].hint.Coordinates}}
+		p := wire.Pass{Client: netip.MustParseAddrPort("127.4.0.1:1"), Block: 1, Read: wire.Read{Key: w.locator(1), Known: 2, To: 1, Place: w.peers[0].hint.Place}}
 		stolen, thief, other := w.notarize(truthful)[0], w.client().ep, w.listen(p.Client, netsim.Peer).(*netsim.Conn)
 		defer other.Close()
 		for range 20 {
 			thief.Hold(transport.IPv4, stolen.Certify(p.Client.Addr(), thief.Key()), time.Now())
 			p.Read.Warrant = thief.Warrant(p.Read.Terms(), transport.IPv4)
 			for _, peer := range w.peers {
-				thief.SendOneWay(peer.Addr, p.Encode())
+				thief.Tell(peer.Addr, p.Encode())
 			}
 			time.Sleep(30 * time.Second)
 		}
@@ -162,44 +161,6 @@ func TestRoutesOfTheThirdReleaseStillLoad(t *testing.T) {
 		saved = codec.Seal(append(codec.AppendBytes(saved, w.peers[0].ep.Tokens()), make([]byte, enlistment)...))
 		if c := w.client(); c.LoadRoutes(saved) != nil || c.Table().Len() != len(w.peers)-1 {
 			t.Errorf("it has %d peers: %v", c.Table().Len(), c.LoadRoutes(saved))
-		}
-	})
-}
-
-// The first carrier has passed the warrant on, or the others have.
-func TestAFalselyNamedPusherCostsNoLeg(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newPassingWorld(t)
-		w.notarize(truthful)
-		c := w.tracer()
-		c.trace(0)
-		time.Sleep(time.Minute)
-		accomplice := w.outsiders(1)[0].ID
-		for _, p := range w.peers {
-			p.reword(func(a *wire.Answer) { a.Pusher = accomplice })
-		}
-		if took := c.trace(1); took >= 4*oneWay {
-			t.Errorf("it took %v", took)
-		}
-	})
-}
-
-func TestSilentNotariesAreAskedAgainOneAtATime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newPassingWorld(t)
-		var asked atomic.Int64
-		silent := func(*transport.Endpoint, netip.Addr, transport.PublicKey) []byte {
-			asked.Add(1)
-			return nil
-		}
-		w.notarize(silent, silent, silent)
-		c := w.tracer()
-		for range 3 {
-			c.trace(0)
-			time.Sleep(time.Minute)
-		}
-		if asked.Load() != 3+1+1 {
-			t.Errorf("three tries made %d calls", asked.Load())
 		}
 	})
 }

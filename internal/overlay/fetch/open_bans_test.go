@@ -10,10 +10,10 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// The first release heard no key checks, and so kept to this.
-func TestKeyChecksBuyALiarNoMoreThanElevenLies(t *testing.T) { lieForThreeDays(t, 11) }
+// The first release heard no appeals, and so kept to this.
+func TestAppealsBuyALiarNoMoreThanElevenLies(t *testing.T) { appealForThreeDays(t, 11) }
 
-// A key check pings the address, to see whose key is there.
+// An appeal pings the address, to see whose key is there.
 func TestABannedPeerIsSentNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, wan, 4, listItem(0, 0))

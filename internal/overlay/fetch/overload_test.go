@@ -76,7 +76,7 @@ func TestANarrowSearchGetsPastTheDead(t *testing.T) {
 	})
 }
 
-// Every new client meets them, so each is asked for directions once, and never for a table.
+// Every new client meets them, so each is asked the way once, and never for a table.
 func TestANewClientSparesTheBootstrapPeers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, delayed(20*time.Millisecond), 100, listItem(0, 2000, someBlobs(40)...))
@@ -136,7 +136,7 @@ func turnAway(peers []*testPeer) (stop func()) {
 			if over.Load() {
 				return reply
 			} else if wire.Status(reply[0]) == wire.StatusNotHere {
-				return wire.Answer{Status: wire.StatusNotHere, Quote: wire.Quote{Speed: 1 << 20, Wait: time.Second}}.Encode()
+				return wire.Answer{Status: wire.StatusNotHere, Offer: wire.Offer{Speed: 1 << 20, Wait: time.Second}}.Encode()
 			}
 			return wire.Answer{Status: wire.StatusBusy}.Encode()
 		}

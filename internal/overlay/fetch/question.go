@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/fetch/plan"
-	"github.com/larchain/tracewell/internal/overlay/hint"
-	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -32,13 +30,6 @@ type Question struct {
 	// Attempt counts the times that it has been asked before, and Answered has the holders that have answered those. Others are asked first.
 	Attempt  int
 	Answered []*Sender
-	// Room is as in a [Want].
-	Room func(bytes int) error
-	// MaxDenials, unless it is zero, ends the search with [ErrNotFound] once so many likely holders have denied the item.
-	MaxDenials int
-
-	// reorder, if not nil, may change the order of the holders that have not answered.
-	reorder func([]plan.Peer)
 }
 
 // An Answer is one holder's word. Only its header is proved.
@@ -57,7 +48,7 @@ type Sender struct {
 
 // Ask finds a holder as [Fetcher.Get] does, and returns the first answer that comes.
 func (f *Fetcher) Ask(ctx context.Context, q Question) (Answer, error) {
-	result, err := f.Get(ctx, Want{Key: q.Key, Parts: 1, Verifier: unchecked{}, Room: q.Room, question: &q})
+	result, err := f.Get(ctx, Want{Key: q.Key, Parts: 1, Verifier: unchecked{}, question: &q})
 	if err != nil {
 		return Answer{}, err
 	}
@@ -89,22 +80,12 @@ func (q *Question) text() []byte {
 	return q.Text
 }
 
-// partialBundleFor returns what an earlier fetch has left of the item, which is of no use to a question.
-func (f *Fetcher) partialBundleFor(want Want) (left partialBundle, ok bool) {
+// remnantFor returns what an earlier fetch has left of the item, which is of no use to a question.
+func (f *Fetcher) remnantFor(want Want) (left remnant, ok bool) {
 	if want.question != nil {
 		return left, false
 	}
-	return f.partialBundles.take(want.Key)
-}
-
-// givesUp counts a denial, and reports whether that ends the search. A guide that does not list itself as a holder does not count.
-func (q *Question) givesUp(from sender, read wire.Read, a wire.Answer) bool {
-	if q == nil || q.MaxDenials == 0 || a.Status != wire.StatusNotHere || a.Unsure ||
-		read.Directions && !slices.ContainsFunc(a.Shortlist, func(e hint.Entry) bool { return e.ID == from.ID }) {
-		return false
-	}
-	q.MaxDenials--
-	return q.MaxDenials == 0
+	return f.remnants.take(want.Key)
 }
 
 func (q *Question) names() bool { return q.Blobs && q.Attempt < namingAttempts }
@@ -126,9 +107,6 @@ func (q *Question) narrow(list plan.Shortlist) plan.Shortlist {
 		} else {
 			fresh = append(fresh, p)
 		}
-	}
-	if q.reorder != nil {
-		q.reorder(fresh)
 	}
 	taken := min(q.Attempt-len(q.Answered), len(fresh)/2)
 	timed := len(fresh) > 0 && fresh[0].RTT > 0

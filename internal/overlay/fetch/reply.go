@@ -55,7 +55,7 @@ type reply struct {
 	// skipped is the start of the first part, which the read has asked to be left off.
 	skipped []byte
 	// cut, if not nil, is given what had come of a part when the reply broke off.
-	cut func(partialPart)
+	cut func(stump)
 
 	in       *bufio.Reader
 	consumed int
@@ -132,7 +132,7 @@ func (r *reply) parts(deliver func(delivery)) error {
 			d.broken = err
 		case err != nil:
 			if r.cut != nil {
-				r.cut(partialPart{r.from, i, d.frame})
+				r.cut(stump{r.from, i, d.frame})
 			}
 			return err
 		}

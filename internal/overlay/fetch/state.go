@@ -150,8 +150,8 @@ func (f *Fetcher) SaveRoutes() []byte {
 	f.experience.mu.Lock()
 	defer f.experience.mu.Unlock()
 	for _, t := range f.experience.timed {
-		// A guide is marked in its hint, where only the coordinates have a meaning.
-		b = wire.AppendEntries(b, []hint.Entry{{Contact: t.Contact, Hint: hint.Hint{Coordinates: t.claimed, Ready: t.guide}}})
+		// A guide is marked in its hint, where only the place has a meaning.
+		b = wire.AppendEntries(b, []hint.Entry{{Contact: t.Contact, Hint: hint.Hint{Place: t.claimed, Settled: t.guide}}})
 		b = binary.AppendUvarint(b, uint64(min(t.rtt, time.Minute).Microseconds()))
 	}
 	return seal(routesVersion, b)
@@ -174,7 +174,7 @@ func (f *Fetcher) LoadRoutes(saved []byte) error {
 	}
 	for r.Len() > 0 {
 		if e, rtt := wire.ReadEntries(r, nil), r.Int(math.MaxInt32); r.Err() == nil && len(e) == 1 {
-			f.experience.time(timing{e[0].Contact, time.Duration(rtt) * time.Microsecond, e[0].Coordinates, e[0].Ready})
+			f.experience.time(timing{e[0].Contact, time.Duration(rtt) * time.Microsecond, e[0].Place, e[0].Settled})
 		}
 	}
 	if err := r.Finish(); err != nil {

@@ -45,7 +45,7 @@ func newPassingWorldOf(t *testing.T, blocks uint64) *world {
 	}
 	w := newWorld(t, delayed(oneWay), 40, items...)
 	near := hint.From([hint.Size]byte{3: byte(oneWay / time.Millisecond)})
-	near.Ready, near.Uplink = true, hint.SpeedOf(100_000_000/8)
+	near.Settled, near.Uplink = true, hint.SpeedOf(100_000_000/8)
 	for _, p := range w.peers {
 		p.hint = near
 		for _, other := range w.peers {
@@ -53,18 +53,14 @@ func newPassingWorldOf(t *testing.T, blocks uint64) *world {
 		}
 	}
 	for block := range blocks {
-		w.placeWithLocator(block)
+		holder := w.place(block, w.ranked(block)[:8])[0]
+		locator := *holder.held[item.BundleKey(block)]
+		locator.Key, locator.Parts = w.locator(block), locator.Parts[:1]
+		for _, p := range w.rankedFor(locator.Key)[:8] {
+			p.held[locator.Key] = &locator
+		}
 	}
 	return w
-}
-
-func (w *world) placeWithLocator(block uint64) {
-	holder := w.place(block, w.ranked(block)[:8])[0]
-	locator := *holder.held[item.BundleKey(block)]
-	locator.Key, locator.Parts = w.locator(block), locator.Parts[:1]
-	for _, p := range w.rankedFor(locator.Key)[:8] {
-		p.held[locator.Key] = &locator
-	}
 }
 
 func (w *world) locator(block uint64) item.Key {
@@ -197,7 +193,7 @@ func TestNoPeerChallengesAnAddressThatItsCarrierMayNotName(t *testing.T) {
 			p := wire.Pass{Client: netip.MustParseAddrPort(addr), Block: 1, Read: wire.Read{Key: w.locator(1), To: 1}}
 			named := w.listen(p.Client, netsim.Peer).(*netsim.Conn)
 			p.Read.Warrant = carrier.Warrant(p.Read.Terms(), transport.IPv4)
-			carrier.SendOneWay(w.ranked(1)[0].Addr, p.Encode())
+			carrier.Tell(w.ranked(1)[0].Addr, p.Encode())
 			if time.Sleep(time.Second); named.Stats().ArrivedPackets != want {
 				t.Errorf("%s was sent %d packets", addr, named.Stats().ArrivedPackets)
 			}
@@ -216,7 +212,7 @@ func TestAnotherPeersChallengeDoesNotEndAPush(t *testing.T) {
 				if a, _, _ := wire.CutAnswer(honest); q.Warrant != nil {
 					for _, other := range w.ranked(1)[:8] {
 						if other.ID != a.Pusher {
-							p.ep.SendOneWay(other.Addr, wire.Pass{Client: c.addr(), Block: 1, Read: q}.Encode())
+							p.ep.Tell(other.Addr, wire.Pass{Client: c.addr(), Block: 1, Read: q}.Encode())
 						}
 					}
 				}
@@ -277,7 +273,7 @@ func TestAWarrantDrawsOnlyItsOwnBlockToItsOwnHostOnce(t *testing.T) {
 		"for another block":   func(_ *world, p *wire.Pass) { p.Block = 0 },
 		"for another locator": func(w *world, p *wire.Pass) { p.Block, p.Read.Key = 0, w.locator(0) },
 		"with fewer blobs":    func(_ *world, p *wire.Pass) { p.Read.Have = nil },
-		"for another place":   func(_ *world, p *wire.Pass) { p.Read.Coordinates = hint.Coordinates{} },
+		"for another place":   func(_ *world, p *wire.Pass) { p.Read.Place = hint.Place{} },
 		"as another call":     func(_ *world, p *wire.Pass) { p.Read.Warrant.Call++ },
 		"much later":          func(*world, *wire.Pass) { time.Sleep(3 * time.Minute) },
 		"with a later time":   func(_ *world, p *wire.Pass) { p.Read.Warrant.Made++ },
@@ -298,7 +294,7 @@ func TestAWarrantDrawsOnlyItsOwnBlockToItsOwnHostOnce(t *testing.T) {
 					c.age()
 				}
 				time.Sleep(time.Minute)
-				p := wire.Pass{Client: c.addr(), Block: 1, Read: wire.Read{Key: w.locator(1), Known: 2, To: 1, Have: []wire.ShortHash{7}, Coordinates: w.peers[0].hint.Coordinates}}
+				p := wire.Pass{Client: c.addr(), Block: 1, Read: wire.Read{Key: w.locator(1), Known: 2, To: 1, Have: []wire.ShortHash{7}, Place: w.peers[0].hint.Place}}
 				p.Read.Warrant = c.ep.Warrant(p.Read.Terms(), transport.IPv4)
 				if change != nil {
 					change(w, &p)
@@ -310,7 +306,7 @@ func TestAWarrantDrawsOnlyItsOwnBlockToItsOwnHostOnce(t *testing.T) {
 				before, carrier := c.conn.Stats().ArrivedBytes, w.client()
 				for range 10 {
 					for _, peer := range w.peers {
-						carrier.ep.SendOneWay(peer.Addr, p.Encode())
+						carrier.ep.Tell(peer.Addr, p.Encode())
 					}
 					if time.Sleep(5 * time.Second); p.Client != victim {
 						p.Client = netip.AddrPortFrom(p.Client.Addr(), 99)

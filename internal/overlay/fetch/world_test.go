@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -16,7 +15,6 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/lab/netsim"
-	"github.com/larchain/tracewell/internal/lab/packet"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/membership"
@@ -107,8 +105,6 @@ type world struct {
 	items   []item.Item
 	peers   []*testPeer
 	clients int
-	// renewals counts the requests for a slice's changes.
-	renewals atomic.Int64
 }
 
 // inventedPort is one at which no peer listens.
@@ -132,29 +128,14 @@ type testPeer struct {
 	invents atomic.Bool
 	// late is how long each packet seems to have waited in its socket.
 	late atomic.Int64
-	// sheds, if it is set, picks the reads that the transport turns away.
-	sheds atomic.Pointer[func(q wire.Read, hedge bool) bool]
 }
 
-// A loadedConn makes a peer's endpoint act as if its processor were busy.
-type loadedConn struct {
+type lateConn struct {
 	*netsim.Conn
-	of *testPeer
+	by *atomic.Int64
 }
 
-func (c loadedConn) Waited() time.Duration { return c.Conn.Waited() + time.Duration(c.of.late.Load()) }
-
-func (c loadedConn) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
-	const busy, flagsOffset, hedge = 0x27, 49, 6
-	for {
-		n, from, err := c.Conn.ReadFromUDPAddrPort(b)
-		q, undecoded := wire.DecodeRead(packet.Body(b[:n]))
-		if sheds := c.of.sheds.Load(); undecoded != nil || sheds == nil || !(*sheds)(q, b[flagsOffset]&7 == hedge) {
-			return n, from, err
-		}
-		_, _ = c.WriteToUDPAddrPort(binary.BigEndian.AppendUint64([]byte{busy}, packet.Call(b)), from)
-	}
-}
+func (c lateConn) Waited() time.Duration { return c.Conn.Waited() + time.Duration(c.by.Load()) }
 
 func (p *testPeer) get(key item.Key) (*item.Record, error) {
 	p.mu.Lock()
@@ -209,7 +190,7 @@ func (w *world) startPeer(c transport.Contact, key ed25519.PrivateKey, all []tra
 	p := &testPeer{Contact: c, table: table, held: map[item.Key]*item.Record{}}
 	table.Merge(wire.Slice{}, all)
 	mux := &wire.Mux{}
-	p.ep = transport.New(loadedConn{w.listen(c.Addr, netsim.Peer).(*netsim.Conn), p}, transport.Config{Key: key, Handler: mux, Notaries: notaryKeys()})
+	p.ep = transport.New(lateConn{w.listen(c.Addr, netsim.Peer).(*netsim.Conn), &p.late}, transport.Config{Key: key, Handler: mux, Notaries: notaryKeys()})
 	f := fetch.New(fetch.Config{Root: w.root, Endpoint: p.ep, Verifier: listVerifier{}, Table: table, Log: w.log})
 	p.keeper = pointer.NewKeeper(item.Sharding(w.root.ShardBits), w.root.Hosts)
 	mux.Handle(p.keeper, pointer.Types...)
@@ -217,9 +198,6 @@ func (w *world) startPeer(c transport.Contact, key ed25519.PrivateKey, all []tra
 	server := serve.New(serve.Config{Root: w.root, Log: w.log, View: serve.ViewOf(p.get), Table: table, Fetcher: f, Keeper: p.keeper, Self: func() hint.Hint { return p.hint }, Load: p.ep.Load, Endpoint: p.ep, Indexer: listVerifier{}})
 	mux.Handle(transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 		resp := member.Serve(ctx, req)
-		if wire.Type(req.Body[0]) == wire.TypeChanges {
-			w.renewals.Add(1)
-		}
 		if _, err := wire.DecodeSlice(req.Body); err == nil && p.invents.Load() && resp.Body != nil {
 			entries, _ := wire.DecodeEntries(resp.Body)
 			for i, c := range entries {
@@ -316,13 +294,9 @@ func (o watcher) Fetched(_ context.Context, _ item.Key, t fetch.Timing, _ error)
 }
 
 func (w *world) client() *client {
-	return w.clientBehind(func(conn *netsim.Conn) transport.Conn { return conn })
-}
-
-func (w *world) clientBehind(wrap func(*netsim.Conn) transport.Conn) *client {
 	w.clients++
 	addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 2, byte(w.clients >> 8), byte(w.clients)}), 1)
-	c := &client{ep: transport.New(wrap(w.listen(addr, netsim.Client).(*netsim.Conn)), transport.Config{}), banned: map[netip.AddrPort]bool{}}
+	c := &client{ep: transport.New(w.listen(addr, netsim.Client), transport.Config{}), banned: map[netip.AddrPort]bool{}}
 	c.Fetcher = fetch.New(fetch.Config{Root: w.root, Endpoint: c.ep, Verifier: listVerifier{}, Observer: watcher{c: c}})
 	w.t.Cleanup(func() {
 		c.Close()

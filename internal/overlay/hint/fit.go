@@ -7,16 +7,16 @@ import (
 	"time"
 )
 
-// A Sample is a measured round trip to a peer, and the coordinates that the peer is said to have.
+// A Sample is a measured round trip to a peer, and the place that the peer is said to have.
 type Sample struct {
-	Coordinates Coordinates
-	RTT         time.Duration
+	Place Place
+	RTT   time.Duration
 }
 
 const (
 	// noise is the error, in ms, that any round trip may have. A longer one may be a tenth out beside that.
 	noise = 6
-	// fitSteps settle coordinates to well under an axis unit.
+	// fitSteps settle a place to well under an axis unit.
 	fitSteps = 12
 	// starts is how many of the nearest samples a fit is begun from.
 	starts = 3
@@ -34,28 +34,28 @@ type reading struct {
 // misfit returns the reading's error at a point, in units of the error that it may have.
 func (r reading) misfit(p point) float64 { return (r.rtt - p.rtt(r.point)) / r.tolerance }
 
-// readings are samples with known coordinates, nearest first.
+// readings are samples with known places, nearest first.
 type readings []reading
 
 func read(samples []Sample) readings {
 	rs := make(readings, 0, len(samples))
 	for _, s := range samples {
-		if ms := float64(s.RTT) / float64(time.Millisecond); s.Coordinates.Known() {
-			rs = append(rs, reading{s.Coordinates.point(), ms, noise + ms/10})
+		if ms := float64(s.RTT) / float64(time.Millisecond); s.Place.Known() {
+			rs = append(rs, reading{s.Place.point(), ms, noise + ms/10})
 		}
 	}
 	slices.SortFunc(rs, func(a, b reading) int { return cmp.Compare(a.rtt, b.rtt) })
 	return rs
 }
 
-// Fit returns the coordinates that best explain some samples, or the zero value if no sample has known coordinates.
-// Samples that fit badly count for ever less, so a minority of false coordinates or queued answers moves the result little.
-func Fit(samples []Sample) Coordinates {
+// Fit returns the place that best explains some samples, or the zero Place if none has a known one.
+// Samples that fit badly count for ever less, so a minority of false places or queued answers moves it little.
+func Fit(samples []Sample) Place {
 	rs := read(samples)
 	if len(rs) == 0 {
-		return Coordinates{}
+		return Place{}
 	}
-	return rs.best(rs.nearStarts(), 1).coordinates()
+	return rs.best(rs.nearStarts(), 1).place()
 }
 
 func (rs readings) typicalMisfit(p point) float64 {

@@ -23,10 +23,10 @@ const FindingLife = 10 * time.Minute
 
 // A Hint is what a table knows of a peer beside its address. The zero Hint knows nothing.
 type Hint struct {
-	Coordinates Coordinates
-	Uplink      Speed
-	// Ready is set once the peer holds the shards that it should.
-	Ready bool
+	Place  Place
+	Uplink Speed
+	// Settled is set once the peer holds the shards that it should.
+	Settled bool
 	// Level says which mirrors it keeps.
 	Level Level
 	// Failing is set if its neighbours have found that it does not deliver, or is not where it says.
@@ -39,30 +39,30 @@ type Entry struct {
 	Hint
 }
 
-// Healthy reports whether the peer is expected to deliver the shards that are its.
-func (h Hint) Healthy() bool { return h.Ready && !h.Failing }
+// Sound reports whether the peer is expected to deliver the shards that are its.
+func (h Hint) Sound() bool { return h.Settled && !h.Failing }
 
 // Agrees reports whether two hints differ by no more than a peer's own may between two copies of a table.
 func (h Hint) Agrees(other Hint) bool {
-	return h.Ready == other.Ready && h.Level == other.Level && h.Failing == other.Failing &&
+	return h.Settled == other.Settled && h.Level == other.Level && h.Failing == other.Failing &&
 		max(h.Uplink, other.Uplink)-min(h.Uplink, other.Uplink) <= 2 &&
-		h.Coordinates.Agrees(other.Coordinates)
+		h.Place.Agrees(other.Place)
 }
 
 const speedBits = 5
 
 // The flags follow the uplink in a hint's last byte. With flagMirrors, the lowest bits of the axes are the level, modulo 8.
 const (
-	flagReady = 1 << (speedBits + iota)
+	flagSettled = 1 << (speedBits + iota)
 	flagMirrors
 	flagFailing
 )
 
-// Append appends the hint's [Size] bytes. A level above zero moves the coordinates by up to 3 ms on each axis.
+// Append appends the hint's [Size] bytes. A level above zero moves the place by up to 3 ms on each axis.
 func (h Hint) Append(b []byte) []byte {
-	flags, p := byte(h.Uplink), h.Coordinates
-	if h.Ready {
-		flags |= flagReady
+	flags, p := byte(h.Uplink), h.Place
+	if h.Settled {
+		flags |= flagSettled
 	}
 	if h.Failing {
 		flags |= flagFailing
@@ -78,12 +78,12 @@ func (h Hint) Append(b []byte) []byte {
 
 // From returns the hint that [Hint.Append] wrote. Any bytes are one.
 func From(b [Size]byte) Hint {
-	h := Hint{Uplink: Speed(b[4] % (1 << speedBits)), Ready: b[4]&flagReady != 0, Failing: b[4]&flagFailing != 0}
+	h := Hint{Uplink: Speed(b[4] % (1 << speedBits)), Settled: b[4]&flagSettled != 0, Failing: b[4]&flagFailing != 0}
 	if b[4]&flagMirrors != 0 {
 		h.Level = cmp.Or(Level(b[0]&1|b[1]&1<<1|b[2]&1<<2), AllMirrors)
 		b[0], b[1], b[2] = b[0]&^1, b[1]&^1, b[2]&^1
 	}
-	h.Coordinates = Coordinates{[3]int8{int8(b[0]), int8(b[1]), int8(b[2])}, b[3]}
+	h.Place = Place{[3]int8{int8(b[0]), int8(b[1]), int8(b[2])}, b[3]}
 	return h
 }
 
@@ -116,10 +116,10 @@ func (s Speed) Bytes() int {
 	return int(slowest * math.Exp2(float64(s-1)/2))
 }
 
-// Coordinates are a node's network coordinates, as in Vivaldi (Dabek and others, 2004):
-// three axes for the distance between sites, and a height for a node's own access line.
-// The frame is whatever the peers have settled on. The zero value means unknown.
-type Coordinates struct {
+// A Place is a point in network coordinates, as in Vivaldi (Dabek and others, 2004):
+// three axes for the way between sites, and a height for a node's own access line.
+// The frame is whatever the peers have settled on. The zero Place is unknown.
+type Place struct {
 	axes   [3]int8
 	height uint8 // in ms, and 1 at least
 }
@@ -127,19 +127,19 @@ type Coordinates struct {
 // axisUnit, in ms, lets the axes span twice the longest round trip on Earth.
 const axisUnit = 3
 
-// Known reports whether the coordinates have been measured.
-func (p Coordinates) Known() bool { return p.height > 0 }
+// Known reports whether the place has been measured.
+func (p Place) Known() bool { return p.height > 0 }
 
-// Agrees reports whether p and q are too close for the difference to matter.
-func (p Coordinates) Agrees(q Coordinates) bool {
+// Agrees reports whether two places are too close for the difference to matter.
+func (p Place) Agrees(q Place) bool {
 	return p.Known() == q.Known() && p.Apart(q)+millis(math.Abs(float64(p.height)-float64(q.height))) < Near/2
 }
 
 // Apart returns the round trip between two sites, without their access lines.
-func (p Coordinates) Apart(q Coordinates) time.Duration { return millis(p.point().apart(q.point())) }
+func (p Place) Apart(q Place) time.Duration { return millis(p.point().apart(q.point())) }
 
-// RTT returns the predicted round trip between p and q, or zero unless both are known.
-func (p Coordinates) RTT(q Coordinates) time.Duration {
+// RTT returns the round trip that two places predict, or zero unless both are known.
+func (p Place) RTT(q Place) time.Duration {
 	if !p.Known() || !q.Known() {
 		return 0
 	}
@@ -148,17 +148,17 @@ func (p Coordinates) RTT(q Coordinates) time.Duration {
 
 func millis(ms float64) time.Duration { return time.Duration(ms * float64(time.Millisecond)) }
 
-// A point holds [Coordinates] in ms, before they are rounded.
+// A point is a place, in ms, before it is rounded.
 type point struct {
 	axes   [3]float64
 	height float64
 }
 
-func (p Coordinates) point() point {
+func (p Place) point() point {
 	return point{[3]float64{axisUnit * float64(p.axes[0]), axisUnit * float64(p.axes[1]), axisUnit * float64(p.axes[2])}, float64(p.height)}
 }
 
-func (p point) coordinates() (rounded Coordinates) {
+func (p point) place() (rounded Place) {
 	for i, x := range p.axes {
 		rounded.axes[i] = int8(min(max(math.Round(x/axisUnit), math.MinInt8), math.MaxInt8))
 	}

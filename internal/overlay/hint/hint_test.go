@@ -20,11 +20,11 @@ func FuzzEveryHintHasOneEncoding(f *testing.F) {
 	})
 }
 
-func TestEveryLevelIsEncodedWithinAStepOfTheCoordinates(t *testing.T) {
+func TestEveryLevelIsEncodedWithinAStepOfThePlace(t *testing.T) {
 	r := rand.New(rand.NewPCG(7, 7))
 	for level := range AllMirrors + 1 {
-		h := Hint{Coordinates: point{}.scatter(100, r).coordinates(), Uplink: 17, Ready: r.IntN(2) == 0, Level: level, Failing: r.IntN(2) == 0}
-		if got := From([Size]byte(h.Append(nil))); !got.Agrees(h) || got.Coordinates.Apart(h.Coordinates) > 6*time.Millisecond {
+		h := Hint{Place: point{}.scatter(100, r).place(), Uplink: 17, Settled: r.IntN(2) == 0, Level: level, Failing: r.IntN(2) == 0}
+		if got := From([Size]byte(h.Append(nil))); !got.Agrees(h) || got.Place.Apart(h.Place) > 6*time.Millisecond {
 			t.Errorf("%+v came back as %+v", h, got)
 		}
 	}
@@ -39,12 +39,12 @@ func TestSpeedsAreKeptToAFifth(t *testing.T) {
 }
 
 // sites are far apart, and have 40, 35, 20 and 5% of the peers.
-func somewhere(r *rand.Rand) (site int, p Coordinates) {
+func somewhere(r *rand.Rand) (site int, p Place) {
 	sites := [...][3]float64{{0, 0, 0}, {70, 0, 0}, {150, 90, 0}, {120, -100, 30}}
 	for u := r.IntN(100); u >= [...]int{40, 75, 95, 100}[site]; {
 		site++
 	}
-	return site, point{sites[site], 15 + 15*r.Float64()}.coordinates()
+	return site, point{sites[site], 15 + 15*r.Float64()}.place()
 }
 
 func TestAFifthOfFalseSamplesDoNotMoveAFit(t *testing.T) {
@@ -57,7 +57,7 @@ func TestAFifthOfFalseSamplesDoNotMoveAFit(t *testing.T) {
 			_, p := somewhere(r)
 			samples[i] = Sample{p, self.RTT(p) + time.Duration(r.ExpFloat64()*3e6)}
 			if i%5 == 0 {
-				_, samples[i].Coordinates = somewhere(r)
+				_, samples[i].Place = somewhere(r)
 			}
 		}
 		if Fit(samples).Apart(self) > Near/2 {
@@ -77,8 +77,8 @@ func TestEverySiteHasAHolderAtLittleCost(t *testing.T) {
 		walk, sites := make([]Entry, Depth), map[transport.Contact]int{}
 		for i := range walk {
 			walk[i].Addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, byte(i)}), 1)
-			walk[i].Hint = Hint{Ready: true, Level: AllMirrors, Failing: r.IntN(5) == 0}
-			sites[walk[i].Contact], walk[i].Coordinates = somewhere(r)
+			walk[i].Hint = Hint{Settled: true, Level: AllMirrors, Failing: r.IntN(5) == 0}
+			sites[walk[i].Contact], walk[i].Place = somewhere(r)
 		}
 		durable, mirrors := Holders(walk, byAddress)
 		served := map[int]bool{}
@@ -99,7 +99,7 @@ func scattered(r *rand.Rand, ms float64) []Entry {
 	walk := make([]Entry, Depth)
 	for i := range walk {
 		walk[i].Addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, byte(r.IntN(200))}), uint16(i))
-		walk[i].Hint = Hint{Coordinates: point{}.scatter(ms, r).coordinates(), Uplink: Speed(r.IntN(24)), Ready: true, Level: min(Level(r.IntN(12)), AllMirrors), Failing: r.IntN(5) == 0}
+		walk[i].Hint = Hint{Place: point{}.scatter(ms, r).place(), Uplink: Speed(r.IntN(24)), Settled: true, Level: min(Level(r.IntN(12)), AllMirrors), Failing: r.IntN(5) == 0}
 	}
 	return walk
 }
@@ -141,7 +141,7 @@ func TestAPeerKeepsAMirrorFromItsLeastLevelUp(t *testing.T) {
 func TestARemotePeerOutranksTheNeedsOfCrowdedSites(t *testing.T) {
 	walk := scattered(rand.New(rand.NewPCG(4, 4)), 30)
 	remote := &walk[Depth-1]
-	remote.Addr, remote.Hint = netip.MustParseAddrPort("127.0.1.1:1"), Hint{Coordinates: point{axes: [3]float64{300}}.coordinates(), Ready: true, Level: AllMirrors}
+	remote.Addr, remote.Hint = netip.MustParseAddrPort("127.0.1.1:1"), Hint{Place: point{axes: [3]float64{300}}.place(), Settled: true, Level: AllMirrors}
 	if _, mirrors := Holders(walk, byAddress); len(mirrors) != MostMirrors-1 || !slices.Contains(mirrors, *remote) {
 		t.Errorf("the mirrors are %v", mirrors)
 	}
@@ -167,7 +167,7 @@ func BenchmarkHolders(b *testing.B) {
 	r := rand.New(rand.NewPCG(5, 5))
 	walk := scattered(r, 0)
 	for i := range walk {
-		_, walk[i].Coordinates = somewhere(r)
+		_, walk[i].Place = somewhere(r)
 	}
 	for b.Loop() {
 		Holders(walk, byAddress)

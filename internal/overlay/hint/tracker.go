@@ -8,10 +8,10 @@ import (
 
 const (
 	// A move must cut the loss, for each sample, by cooling for each step that has been
-	// taken, up to coldest. So coordinates are exact at first and then stand still: with a
+	// taken, up to coldest. So places are exact at first and then stand still: with a
 	// fixed bar, liars who follow the others drag the whole frame along for ever.
 	cooling, coldest = 0.01, 0.25
-	// lost is the typical misfit at which coordinates explain nothing, and the search starts again.
+	// lost is the typical misfit at which a place explains nothing, and the search starts again.
 	lost = 2
 	// A search begins with roughSteps in which every sample may be out by the same, from roughSteps
 	// times roughness (in ms) down to once that. Without them, half of all frames had a whole site
@@ -21,38 +21,38 @@ const (
 	farStarts = 2
 )
 
-// A Tracker keeps one peer's coordinates among others who do the same. They come to one frame
-// in about ten steps each, with no leader. The zero Tracker has no coordinates yet.
+// A Tracker keeps one peer's place among others who do the same. They come to one frame
+// in about ten steps each, with no leader. The zero Tracker has no place yet.
 type Tracker struct {
-	coords Coordinates
+	place Place
 	// rough is how many rough steps are left, steps counts those since, and lostFor those in a row that found it lost.
 	rough, steps, lostFor int
-	// fits says that the coordinates explained most samples at the last step.
+	// fits says that the place explained most samples at the last step.
 	fits bool
 }
 
-// At returns a tracker that has long been at p, and so takes only small steps.
-func At(p Coordinates) Tracker {
+// At returns a tracker that has long been at a place.
+func At(p Place) Tracker {
 	if !p.Known() {
 		return Tracker{}
 	}
-	return Tracker{coords: p, steps: coldest / cooling, fits: true}
+	return Tracker{place: p, steps: coldest / cooling, fits: true}
 }
 
 // Freeze has only a large gain move the peer from now on.
 func (t *Tracker) Freeze() { t.steps = coldest / cooling }
 
-// Coordinates returns where the peer is.
-func (t *Tracker) Coordinates() Coordinates { return t.coords }
+// Place returns where the peer is.
+func (t *Tracker) Place() Place { return t.place }
 
 // Step takes the latest samples, and reports whether the peer has moved or is still searching.
 func (t *Tracker) Step(samples []Sample, random *rand.Rand) (moved bool) {
-	rs, from := read(samples), t.coords
+	rs, from := read(samples), t.place
 	if len(rs) == 0 {
 		if !from.Known() && len(samples) > 0 {
-			t.coords = point{}.coordinates() // nobody has coordinates, so the frame starts here
+			t.place = point{}.place() // nobody has a place, so the frame starts here
 		}
-		return t.coords != from
+		return t.place != from
 	}
 	starts, misfit := rs.nearStarts(), 0.0
 	if from.Known() {
@@ -61,7 +61,7 @@ func (t *Tracker) Step(samples []Sample, random *rand.Rand) (moved bool) {
 	if t.lostFor++; misfit <= lost {
 		t.lostFor = 0
 	}
-	// A peer whose samples fit no coordinates must not search for ever.
+	// One that no place suits must not search for ever.
 	if t.steps == 0 && t.rough == 0 || t.lostFor > 0 && t.lostFor <= roughSteps {
 		t.rough, t.steps = roughSteps, 1
 	}
@@ -70,19 +70,19 @@ func (t *Tracker) Step(samples []Sample, random *rand.Rand) (moved bool) {
 		starts[i] = starts[i].scatter(1, random)
 	}
 	if t.rough > 0 {
-		t.coords, t.fits = rs.fitRoughly(float64(t.rough*roughness), starts, random).coordinates(), false
+		t.place, t.fits = rs.fitRoughly(float64(t.rough*roughness), starts, random).place(), false
 		t.rough--
 		return true
 	}
 	// While most samples fit badly, none may be taken for an outlier.
 	scale := max(1, misfit)
-	to := rs.best(starts, scale).coordinates()
+	to := rs.best(starts, scale).place()
 	if gain := rs.loss(from.point(), scale) - rs.loss(to.point(), scale); gain >= min(cooling*float64(t.steps), coldest)*float64(len(rs)) {
-		t.coords = to
+		t.place = to
 	}
 	t.steps++
-	t.fits = rs.typicalMisfit(t.coords.point()) < lost
-	return t.coords != from
+	t.fits = rs.typicalMisfit(t.place.point()) < lost
+	return t.place != from
 }
 
 // fitRoughly returns the best point if every reading may be out by the same, which it sets them to.
@@ -108,7 +108,7 @@ func (p point) scatter(ms float64, random *rand.Rand) point {
 // Contradicts reports whether a peer cannot be where it says. One round trip must be
 // twice the other, and [Near] more: routes differ from the straight line by less.
 func (t *Tracker) Contradicts(s Sample) bool {
-	predicted := t.coords.RTT(s.Coordinates)
+	predicted := t.place.RTT(s.Place)
 	return t.fits && predicted > 0 && max(predicted, s.RTT) > 2*min(predicted, s.RTT)+Near
 }
 

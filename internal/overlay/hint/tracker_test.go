@@ -25,11 +25,11 @@ func TestAQueueIsNoChangeOfPath(t *testing.T) {
 	}
 }
 
-// The liars claim the coordinates of one honest peer, wherever it goes.
+// The liars claim the place of one honest peer, wherever it goes.
 func TestTrackersFormOneFrameThatStandsStill(t *testing.T) {
 	const peers, landmarks = 200, 32
 	r := rand.New(rand.NewPCG(3, 3))
-	truth, trackers, chosen := make([]Coordinates, peers), make([]Tracker, peers), make([][]int, peers)
+	truth, trackers, chosen := make([]Place, peers), make([]Tracker, peers), make([][]int, peers)
 	for i := range truth {
 		_, truth[i] = somewhere(r)
 		chosen[i] = r.Perm(peers)[:landmarks]
@@ -39,9 +39,9 @@ func TestTrackersFormOneFrameThatStandsStill(t *testing.T) {
 		for i := range trackers {
 			var samples []Sample
 			for _, j := range chosen[i] {
-				s := Sample{trackers[j].Coordinates(), truth[i].RTT(truth[j])}
+				s := Sample{trackers[j].Place(), truth[i].RTT(truth[j])}
 				if j%5 == 0 {
-					s.Coordinates = point{trackers[1].Coordinates().point().axes, 1}.coordinates()
+					s.Place = point{trackers[1].Place().point().axes, 1}.place()
 				}
 				samples = append(samples, s)
 			}
@@ -57,14 +57,14 @@ func TestTrackersFormOneFrameThatStandsStill(t *testing.T) {
 	for i := range trackers {
 		j := (i + 1) % peers
 		rtt := truth[i].RTT(truth[j])
-		if (trackers[i].Coordinates().RTT(trackers[j].Coordinates()) - rtt).Abs() > rtt/5 {
+		if (trackers[i].Place().RTT(trackers[j].Place()) - rtt).Abs() > rtt/5 {
 			wrong++
 		}
-		if trackers[i].Contradicts(Sample{trackers[j].Coordinates(), rtt}) {
+		if trackers[i].Contradicts(Sample{trackers[j].Place(), rtt}) {
 			accused++
 		}
-		if !trackers[i].Contradicts(Sample{trackers[i].Coordinates(), 200 * time.Millisecond}) {
-			fooled++ // since its own coordinates fit too badly to judge by
+		if !trackers[i].Contradicts(Sample{trackers[i].Place(), 200 * time.Millisecond}) {
+			fooled++ // since its own place fits too badly to judge by
 		}
 	}
 	if wrong > peers/10 || accused > peers/100 || fooled > peers/20 {
@@ -97,9 +97,9 @@ func TestNoSiteSettlesOnTheWrongSideOfAnother(t *testing.T) {
 				var samples []Sample
 				for _, j := range chosen[i][:far+near] {
 					if seed%2 == 1 && j%5 == 0 { // a liar
-						samples = append(samples, Sample{point{trackers[1].Coordinates().point().axes, 1}.coordinates(), rtt(i, j)})
+						samples = append(samples, Sample{point{trackers[1].Place().point().axes, 1}.place(), rtt(i, j)})
 					} else {
-						samples = append(samples, Sample{trackers[j].Coordinates(), rtt(i, j)})
+						samples = append(samples, Sample{trackers[j].Place(), rtt(i, j)})
 					}
 				}
 				trackers[i].Step(samples, r)
@@ -109,7 +109,7 @@ func TestNoSiteSettlesOnTheWrongSideOfAnother(t *testing.T) {
 		for i := range peers {
 			for j := range peers {
 				if pair := [2]int{sites[i], sites[j]}; sites[i] < sites[j] {
-					errors[pair] = append(errors[pair], float64((trackers[i].Coordinates().RTT(trackers[j].Coordinates())-rtt(i, j)).Abs())/float64(rtt(i, j)))
+					errors[pair] = append(errors[pair], float64((trackers[i].Place().RTT(trackers[j].Place())-rtt(i, j)).Abs())/float64(rtt(i, j)))
 				}
 			}
 		}

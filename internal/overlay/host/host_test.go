@@ -93,7 +93,7 @@ func TestOnlyABusyProcessGetsMoreGarbage(t *testing.T) {
 	for _, c := range []struct {
 		live, want uint64
 		gap        time.Duration
-	}{{2 << 20, 4 << 20, time.Minute}, {8 << 20, 6 << 20, time.Minute}, {8 << 20, 14 << 20, 0}, {21 << 20, 4 << 20, 0}, {23 << 20, 3 << 20, 0}, {40 << 20, 2 << 20, 0}, {17 << 20, 5 << 20, time.Minute}} {
+	}{{2 << 20, 4 << 20, time.Minute}, {8 << 20, 6 << 20, time.Minute}, {8 << 20, 14 << 20, 0}, {40 << 20, 4 << 20, 0}, {17 << 20, 5 << 20, time.Minute}} {
 		if got := garbageFor(c.live, 9<<20, c.gap); got != c.want {
 			t.Errorf("%+v: %d", c, got)
 		}

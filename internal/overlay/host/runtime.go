@@ -13,8 +13,6 @@ import (
 // BeFrugal tunes the Go runtime, for good, for a process that is a guest on its
 // machine. GOMAXPROCS, GOGC and GOMEMLIMIT in the environment override it.
 func BeFrugal() {
-	// The lab's profiler is linked in, so the runtime would sample allocations, and keep their stacks for good.
-	runtime.MemProfileRate = 0
 	background.Enable(os.Getenv("GOMAXPROCS") == "")
 	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
 		retune(tuning{})
@@ -23,12 +21,11 @@ func BeFrugal() {
 }
 
 const (
-	// Garbage may take the runtime's memory to usualMemory, which with the program is 52 MB resident. It is not let past
-	// quietGarbage unless collections come under busyGap apart, as in a backfill. Nor is it held under tightGarbage,
-	// unless that would pass mostMemory, which is 58 MB resident. It is never held under leastGarbage.
-	usualMemory, mostMemory                  = 31 << 20, 35 << 20
-	leastGarbage, tightGarbage, quietGarbage = 2 << 20, 4 << 20, 6 << 20
-	busyGap                                  = time.Second
+	// Garbage may take the runtime's memory to usualMemory, which with the program is 48 MB resident. It is never
+	// held under leastGarbage, nor let past quietGarbage unless collections come under busyGap apart, as in a backfill.
+	usualMemory                = 31 << 20
+	leastGarbage, quietGarbage = 4 << 20, 6 << 20
+	busyGap                    = time.Second
 )
 
 // A tuning is what the collector has been told.
@@ -74,8 +71,7 @@ func memoryInUse() (live, beside uint64) {
 
 // garbageFor returns what may pile up before the next collection, given the time between the last two.
 func garbageFor(live, beside uint64, gap time.Duration) uint64 {
-	left := func(limit uint64) uint64 { return limit - min(live+beside, limit) }
-	room := max(left(usualMemory), min(left(mostMemory), tightGarbage), leastGarbage)
+	room := max(usualMemory-min(live+beside, usualMemory), leastGarbage)
 	if gap < busyGap {
 		return room
 	}

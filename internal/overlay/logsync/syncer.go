@@ -48,19 +48,18 @@ type Config struct {
 	// Source, if not nil, has every epoch. A bridge has one, and answers from it
 	// those peers that missed the end of an epoch while no bridge was running.
 	Source history.Feed
-	// ItemHashes, if not nil, returns the header hashes of an epoch that the
-	// node's stored items show, or nil. It may be slow.
-	ItemHashes func(epoch uint64) *ItemHashes
+	// Glean, if not nil, returns what the node's stored items show of an epoch, or nil. It may be slow.
+	Glean func(epoch uint64) *Gleanings
 	// Logger, if not nil, is told of conflicting checkpoints and failed writes.
 	Logger *slog.Logger
 }
 
 // A Syncer keeps one log current, and serves it. Route [Types] to it, and call Run.
 type Syncer struct {
-	cfg       Config
-	wake      chan struct{}
-	keeps     chan keep
-	rebuilder *epochRebuilder
+	cfg     Config
+	wake    chan struct{}
+	keeps   chan keep
+	gleaner *gleaner
 	// unsaved says that the last save failed. Only Run touches it.
 	unsaved bool
 	scrubAt time.Time // only Run touches it
@@ -81,7 +80,7 @@ type lead struct {
 func New(cfg Config) *Syncer {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	return &Syncer{
-		cfg: cfg, wake: make(chan struct{}, 1), keeps: make(chan keep, maxKeeps), rebuilder: newEpochRebuilder(cfg.ItemHashes),
+		cfg: cfg, wake: make(chan struct{}, 1), keeps: make(chan keep, maxKeeps), gleaner: newGleaner(cfg.Glean),
 		shunned: recent.New[netip.AddrPort, time.Time](64), asked: recent.New[netip.AddrPort, time.Time](64),
 	}
 }
@@ -221,7 +220,7 @@ func (s *Syncer) pull(ctx context.Context, c routing.Caller, l lead) {
 		s.cfg.Logger.Error("refused a checkpoint", "from", l.from.Addr, "err", err)
 	}
 	if l.size == 0 && err == nil {
-		s.rebuilder.rebuild(ctx, c, l.from, log)
+		s.gleaner.glean(ctx, c, l.from, log)
 	}
 	if log.Size() < l.size {
 		s.mu.Lock()

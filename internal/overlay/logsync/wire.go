@@ -35,10 +35,10 @@ const (
 	TypeHeaderHashes wire.Type = 0x23
 	// TypeAnnounce says what size the caller's log has.
 	TypeAnnounce wire.Type = 0x24
-	// TypePartialEpoch asks for a checkpoint that ends inside an epoch, with more of that epoch's hashes than the count.
-	TypePartialEpoch wire.Type = 0x25
-	// TypeItemHashes asks for the header hashes of an epoch that the peer's items show.
-	TypeItemHashes wire.Type = 0x26
+	// TypeRemnant asks for a checkpoint that ends inside an epoch, with more of that epoch's hashes than the count.
+	TypeRemnant wire.Type = 0x25
+	// TypeGleanings asks for the header hashes of an epoch that the peer's items show.
+	TypeGleanings wire.Type = 0x26
 	// TypeLink asks for the path from the node of a height over a block, up to a pin of a size.
 	TypeLink wire.Type = 0x27
 	// TypeKeep asks a peer to take a run of epochs from the caller, and to keep them.
@@ -46,7 +46,7 @@ const (
 )
 
 // Types lists the requests that a [Syncer] serves.
-var Types = []wire.Type{TypeNewest, TypeTip, TypeEpochRoots, TypeHeaderHashes, TypeAnnounce, TypePartialEpoch, TypeItemHashes, TypeLink, TypeKeep}
+var Types = []wire.Type{TypeNewest, TypeTip, TypeEpochRoots, TypeHeaderHashes, TypeAnnounce, TypeRemnant, TypeGleanings, TypeLink, TypeKeep}
 
 // The first byte of a reply.
 const (
@@ -89,7 +89,7 @@ func (q request) encode() []byte {
 // hashes returns the most that the reply has in a list.
 func (q request) hashes() int {
 	switch q.kind {
-	case TypePartialEpoch, TypeItemHashes:
+	case TypeRemnant, TypeGleanings:
 		return history.EpochSize
 	case TypeLink, TypeKeep:
 		return 0
@@ -184,15 +184,14 @@ func fillMissing(ctx context.Context, c routing.Caller, from transport.Contact, 
 	}
 }
 
-// Fill fetches an epoch's header hashes from another node into a log. Failing
-// that, it fetches a partial epoch that is longer than the log's own.
-// [history.ErrBehind] means that the node has neither.
+// Fill has a log take the header hashes of an epoch from another node, or else
+// a longer remnant of it than its own. [history.ErrBehind] means that the node has neither.
 func Fill(ctx context.Context, c routing.Caller, from transport.Contact, log *history.Log, epoch uint64) error {
 	err := log.Fill(ctx, &remote{caller: c, peer: from}, epoch)
 	if !errors.Is(err, history.ErrBehind) {
 		return err
 	}
-	r, unsent := request{kind: TypePartialEpoch, number: epoch, count: log.PartialLength(epoch)}.call(ctx, c, from, 0, maxCheckpoint+32*history.EpochSize)
+	r, unsent := request{kind: TypeRemnant, number: epoch, count: log.RemnantLength(epoch)}.call(ctx, c, from, 0, maxCheckpoint+32*history.EpochSize)
 	if unsent != nil {
 		return err // a node that does not know the request has not lied
 	}

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/lab/dishonest"
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/membership"
@@ -37,7 +36,6 @@ func refusals(t *testing.T, nodes []*node, peer transport.Contact) int {
 
 // A fifth of the dialers say that nobody can be reached.
 func TestDialersFindOutAFalseClaimAndPassATrueOne(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	for f, size := range map[filter]int{byPort: 16, byAddress: *crowd} {
 		t.Run(fmt.Sprint(f, " among ", size), func(t *testing.T) {

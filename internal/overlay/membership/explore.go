@@ -45,10 +45,6 @@ func (m *Member) explore(ctx context.Context, c routing.Caller) {
 			m.size.Store(int64(m.table.Size()))
 			pace.copied(before, m.copyNext(ctx, c, turn), false)
 		}
-		wait := pace.wait/2 + rand.N(pace.wait)
-		if !pace.whole && m.isStrained() {
-			wait *= 2
-		}
 		select {
 		case <-ctx.Done():
 			return
@@ -57,7 +53,7 @@ func (m *Member) explore(ctx context.Context, c routing.Caller) {
 			if beat.Sleep(ctx, beat.Align(2*passGap)) != nil { // for the others to move too
 				return
 			}
-		case <-time.After(beat.Align(wait)):
+		case <-time.After(beat.Align(pace.wait/2 + rand.N(pace.wait))):
 		}
 		// An unreachable peer has little use for its table, and must leave its router time to forget.
 		for m.Reach() == wire.Unreachable && pace.wait == round && time.Since(lookedUp) < 3*reach.RouterMemory {

@@ -18,7 +18,7 @@ func TestAMachineThatMovesToAnotherNetworkJoinsNoTables(t *testing.T) {
 		n := netsim.New(netsim.WAN{Seed: 1}, 1)
 		run := func(at, key, first int) *node {
 			p := start(t, listen(t, n, addr(at)), key, workload.Honest, func(cfg *membership.Config) {
-				cfg.Network, cfg.Bootstrap = history.NetworkTag(1+first)<<32, []string{addr(first).String(), addr(first + 1).String()}
+				cfg.Network, cfg.Bootstrap = history.Mark(1+first)<<32, []string{addr(first).String(), addr(first + 1).String()}
 				cfg.Local[0] = addr(at).Addr()
 			})
 			p.Addr = addr(at)

@@ -27,7 +27,7 @@ type hints struct {
 	// hintCopies bounds the entries in whole copies of the table that only changed hints call for.
 	hintCopies *rate.Limiter
 	landmarks  landmarks
-	// changeShare is a moving average of the share of pongs that showed new coordinates or a changed path.
+	// changeShare is a moving average of the share of pongs that showed a new place or a changed path.
 	changeShare float64
 }
 
@@ -50,7 +50,7 @@ func (m *Member) spendOnHints(length int) bool {
 }
 
 func newHints(cfg Config) hints {
-	own := hint.Hint{Coordinates: cfg.Coordinates, Uplink: cfg.uplink(), Ready: true}
+	own := hint.Hint{Place: cfg.Place, Uplink: cfg.uplink(), Settled: true}
 	return hints{
 		own: own, published: own, findings: recent.New[transport.Contact, finding](MaxWatched),
 		publishing: rate.NewLimiter(rate.Every(3*round), 4), checking: rate.NewLimiter(1, 16),
@@ -74,12 +74,12 @@ func (m *Member) Hint() hint.Hint {
 }
 
 // SetStanding says whether this peer holds the shards that it should, and
-// which mirrors it keeps. Until it is called, the peer is ready and keeps none.
-func (m *Member) SetStanding(ready bool, level hint.Level) {
+// which mirrors it keeps. Until it is called, the peer is settled and keeps none.
+func (m *Member) SetStanding(settled bool, level hint.Level) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.own.Ready != ready || m.own.Level != level {
-		m.own.Ready, m.own.Level = ready, level
+	if m.own.Settled != settled || m.own.Level != level {
+		m.own.Settled, m.own.Level = settled, level
 		beat.Signal(m.remeasure)
 	}
 }
@@ -104,7 +104,7 @@ func (m *Member) publish() {
 		return
 	}
 	// If this peer has moved far, all the others may have too.
-	if from := m.published.Coordinates; from.Known() && !from.Agrees(m.own.Coordinates) {
+	if from := m.published.Place; from.Known() && !from.Agrees(m.own.Place) {
 		beat.Signal(m.recopy)
 	}
 	m.published = m.own
@@ -124,18 +124,18 @@ func (m *Member) takePong(p *peer, said hint.Hint, took time.Duration) {
 	if changed || p.timedSince.IsZero() {
 		p.timedSince = time.Now()
 	}
-	if p.said.Coordinates.Known() {
-		m.noteChange(changed || !p.said.Coordinates.Agrees(said.Coordinates))
+	if p.said.Place.Known() {
+		m.noteChange(changed || !p.said.Place.Agrees(said.Place))
 	}
 	m.takeOwnHint(p, said)
-	// An unsure round trip is measured again only if it has grown, or contradicts the peer's coordinates.
+	// An unsure round trip is measured again only if it has grown, or contradicts the peer's place.
 	rtt, sure := p.rtt.Get()
-	if !sure && (took > rtt || m.landmarks.Contradicts(hint.Sample{Coordinates: said.Coordinates, RTT: rtt})) && m.checking.Allow() {
+	if !sure && (took > rtt || m.landmarks.Contradicts(hint.Sample{Place: said.Place, RTT: rtt})) && m.checking.Allow() {
 		m.pingUnlessStrained(p.Contact)
 	}
 }
 
-// noteChange counts an answer, which is news if it shows new coordinates or a changed path.
+// noteChange counts an answer, which is news if it shows a new place or a changed path.
 func (m *Member) noteChange(news bool) {
 	if m.changeShare -= m.changeShare / 8; news {
 		m.changeShare += 1.0 / 8
@@ -145,15 +145,15 @@ func (m *Member) noteChange(news bool) {
 	}
 }
 
-// maxChangeShare is the share of such answers at which the coordinates are measured again. Liars alone are too few for that.
+// maxChangeShare is the share of such answers at which the place is measured again. Liars alone are too few for that.
 const maxChangeShare = 1.0 / 3
 
-// takeOwnHint records the hint that a peer gives for itself. If others have marked it as failing, that stays until its coordinates change.
+// takeOwnHint records the hint that a peer gives for itself. If others have marked it as failing, that stays until its place changes.
 func (m *Member) takeOwnHint(p *peer, said hint.Hint) {
 	held := m.table.Hint(p.Contact)
-	said.Coordinates, said.Uplink = cmp.Or(said.Coordinates, held.Coordinates), cmp.Or(said.Uplink, held.Uplink) // one that has just restarted may not know them yet
+	said.Place, said.Uplink = cmp.Or(said.Place, held.Place), cmp.Or(said.Uplink, held.Uplink) // one that has just restarted may not know them yet
 	p.said = said
-	m.table.SetHint(p.Contact, m.applyFindings(p.Contact, said, held.Failing && held.Coordinates.Agrees(said.Coordinates)))
+	m.table.SetHint(p.Contact, m.applyFindings(p.Contact, said, held.Failing && held.Place.Agrees(said.Place)))
 }
 
 // applyFindings returns a peer's hint with its Failing flag set by this peer's findings, or if it has none by hearsay.
@@ -167,7 +167,7 @@ func (m *Member) applyFindings(c transport.Contact, h hint.Hint, hearsay bool) h
 		h.Failing = found.failing
 	}
 	if p := m.alive(c); p != nil && m.landmarks.calm() {
-		h.Failing = h.Failing || m.hasFalseCoordinates(p, h.Coordinates)
+		h.Failing = h.Failing || m.isMisplaced(p, h.Place)
 	}
 	return h
 }
@@ -175,12 +175,12 @@ func (m *Member) applyFindings(c transport.Contact, h hint.Hint, hearsay bool) h
 // queueLife is how long a queue may lengthen every round trip to a peer, as one does while its partners audit it.
 const queueLife = 3 * round
 
-// hasFalseCoordinates reports whether a live peer's round trips show that it is not at coords. No queue
+// isMisplaced reports whether a live peer's round trips show that it is not at a place. No queue
 // makes one shorter, but a long one counts only as the least of samples that span a [queueLife].
-func (m *Member) hasFalseCoordinates(p *peer, coords hint.Coordinates) bool {
+func (m *Member) isMisplaced(p *peer, place hint.Place) bool {
 	rtt, sure := p.rtt.Get()
-	return sure && m.landmarks.Contradicts(hint.Sample{Coordinates: coords, RTT: rtt}) &&
-		(rtt < m.landmarks.Coordinates().RTT(coords) || p.heard.Sub(p.timedSince) >= queueLife)
+	return sure && m.landmarks.Contradicts(hint.Sample{Place: place, RTT: rtt}) &&
+		(rtt < m.landmarks.Place().RTT(place) || p.heard.Sub(p.timedSince) >= queueLife)
 }
 
 // preferFirstHand overwrites the hints in a copy with those that peers have given this one directly.

@@ -21,7 +21,7 @@ const auditorsAsked = 3
 // disputed returns the peers of whom an answer and the table disagree on whether they fail.
 func (m *Member) disputed(answer []hint.Entry) (peers []transport.Contact) {
 	for _, e := range answer {
-		if held := m.table.Hint(e.Contact); held.Failing != e.Failing && held.Coordinates.Known() && e.Coordinates.Known() {
+		if held := m.table.Hint(e.Contact); held.Failing != e.Failing && held.Place.Known() && e.Place.Known() {
 			peers = append(peers, e.Contact)
 		}
 	}
@@ -49,7 +49,7 @@ func (m *Member) inquire(ctx context.Context, c routing.Caller, peers []transpor
 // askAuditors takes over the verdict of the peers that audit a subject, if they agree.
 func (m *Member) askAuditors(ctx context.Context, c routing.Caller, subject transport.Contact) {
 	near := slices.DeleteFunc(m.table.Walk(uint64(subject.ID), 1+item.Copies), func(e hint.Entry) bool {
-		return !e.Healthy() || m.table.Host(e.Contact) == m.table.Host(subject)
+		return !e.Sound() || m.table.Host(e.Contact) == m.table.Host(subject)
 	})
 	rand.Shuffle(len(near), func(i, j int) { near[i], near[j] = near[j], near[i] })
 	votes := map[bool]int{}

@@ -18,7 +18,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/wire"
 )
 
-// A peer finds its coordinates from the round trips to some landmarks. They are drawn from
+// A peer finds its place from the round trips to some landmarks. They are drawn from
 // the whole table: by neighbours alone, each small group would settle on axes of its own.
 
 const (
@@ -26,17 +26,17 @@ const (
 	FarLandmarks = 24
 	// NearLandmarks are the nearest that have been timed. Without them, a small site could not be told from a slow line.
 	NearLandmarks = 8
-	// A pass times every landmark. While coordinates move, passes are passGap apart, which lets the landmarks move in between.
-	// The coordinates are at rest after calmPasses with no change, which is as many samples as a longer round trip needs to count.
+	// A pass times every landmark. While places move, passes are passGap apart, which lets the landmarks move in between.
+	// The place is at rest after calmPasses with no change, which is as many samples as a longer round trip needs to count.
 	passGap    = time.Second
 	calmPasses = 3
-	// All peers' coordinates come to rest in some 15 passes. Beyond a burst of passBurst, nothing can cause more than one in three rounds.
+	// All peers' places come to rest in some 15 passes. Beyond a burst of passBurst, nothing can cause more than one in three rounds.
 	passBurst = 48
 )
 
 type landmark struct {
 	transport.Contact
-	coords hint.Coordinates
+	place  hint.Place
 	rtt    hint.RoundTrip
 	misses int // in a row
 }
@@ -56,24 +56,24 @@ type landmarks struct {
 	passes int
 }
 
-// calm reports whether this peer's coordinates are at rest.
+// calm reports whether this peer's place is at rest.
 func (ls *landmarks) calm() bool { return ls.passes == 0 }
 
 func (ls *landmarks) all() []*landmark { return slices.Concat(ls.far, ls.near) }
 
-// measure keeps this peer's coordinates and publishes its hint, until ctx ends.
+// measure keeps this peer's place and publishes its hint, until ctx ends.
 func (m *Member) measure(ctx context.Context, c routing.Caller) {
 	random, budget := rand.New(rand.NewPCG(rand.Uint64(), 0)), rate.NewLimiter(rate.Every(3*round), passBurst)
 	ls := &m.landmarks
 	m.mu.Lock()
-	if ls.Tracker = hint.At(m.own.Coordinates); m.own.Coordinates.Known() {
+	if ls.Tracker = hint.At(m.own.Place); m.own.Place.Known() {
 		ls.drawnFrom = m.table.Len()
 	}
 	m.mu.Unlock()
 	for turn, checked := 0, time.Now(); ; turn++ {
 		member := m.Reach() == wire.Reachable && m.table.Len() > 0
 		m.mu.Lock()
-		if !ls.Coordinates().Known() || m.changeShare > maxChangeShare || m.table.Len() > 2*ls.drawnFrom {
+		if !ls.Place().Known() || m.changeShare > maxChangeShare || m.table.Len() > 2*ls.drawnFrom {
 			ls.passes, m.changeShare = calmPasses, 0
 		}
 		pass := member && !ls.calm() && !m.strained() && budget.Allow()
@@ -94,16 +94,15 @@ func (m *Member) measure(ctx context.Context, c routing.Caller) {
 		if resting {
 			m.publish()
 		}
-		earliest := time.Now().Add(beat.Align(passGap))
+		if beat.Sleep(ctx, beat.Align(passGap)) != nil {
+			return
+		}
 		if resting || m.Reach() == wire.Unreachable {
 			select {
 			case <-ctx.Done():
 			case <-m.remeasure:
-			case <-time.After(beat.Chore(round + passGap)):
+			case <-time.After(beat.Align(round)):
 			}
-		}
-		if beat.Sleep(ctx, time.Until(earliest)) != nil {
-			return
 		}
 	}
 }
@@ -139,7 +138,7 @@ func (m *Member) drawLandmarks() []*landmark {
 	}
 	var candidates []candidate
 	for _, e := range m.table.Walk(rand.Uint64(), 2*homeSize) {
-		candidates = append(candidates, candidate{e.Contact, ls.Coordinates().RTT(e.Coordinates)})
+		candidates = append(candidates, candidate{e.Contact, ls.Place().RTT(e.Place)})
 	}
 	m.mu.Lock()
 	for c, p := range m.peers {
@@ -174,7 +173,7 @@ func (m *Member) pass(ctx context.Context, c routing.Caller, random *rand.Rand, 
 	var samples []hint.Sample
 	for _, l := range ls.all() {
 		if rtt, _ := l.rtt.Get(); rtt > 0 {
-			samples = append(samples, hint.Sample{Coordinates: l.coords, RTT: rtt})
+			samples = append(samples, hint.Sample{Place: l.place, RTT: rtt})
 		}
 	}
 	m.mu.Lock()
@@ -187,7 +186,7 @@ func (m *Member) pass(ctx context.Context, c routing.Caller, random *rand.Rand, 
 	if ls.passes = max(ls.passes-1, 0); ls.Step(samples, random) || 3*changed > len(due) {
 		ls.passes = calmPasses
 	}
-	m.own.Coordinates, m.changeShare = ls.Coordinates(), 0
+	m.own.Place, m.changeShare = ls.Place(), 0
 }
 
 // time pings a landmark, and reports whether it has moved or its path has changed.
@@ -199,7 +198,7 @@ func (l *landmark) time(ctx context.Context, c routing.Caller) (news bool) {
 	if l.misses++; err != nil || pong.Reach != wire.Reachable {
 		return false
 	}
-	news = l.rtt.Add(max(time.Since(start), time.Microsecond)) || l.coords.Known() && l.coords != pong.Hint.Coordinates
-	l.coords, l.misses = pong.Hint.Coordinates, 0
+	news = l.rtt.Add(max(time.Since(start), time.Microsecond)) || l.place.Known() && l.place != pong.Hint.Place
+	l.place, l.misses = pong.Hint.Place, 0
 	return news
 }

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/lab/dishonest"
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/membership"
@@ -127,7 +126,6 @@ func known(from, to []*node) float64 {
 }
 
 func TestCrowdConverges(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		_, nodes := network(t, *crowd)
@@ -150,7 +148,6 @@ func TestCrowdConverges(t *testing.T) {
 
 // A liar's copy can fill a newcomer's table with as many false contacts as there are true ones.
 func TestFalseContactsGiveWayQuickly(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		_, nodes := network(t, 200)
@@ -186,7 +183,6 @@ func TestInventedNeighboursAreSoonDropped(t *testing.T) {
 }
 
 func TestInventedPeersDoNotSpread(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n := netsim.New(netsim.WAN{Seed: 1}, 1)
@@ -217,7 +213,6 @@ func TestInventedPeersDoNotSpread(t *testing.T) {
 }
 
 func TestDeathIsNoticedAndForgotten(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		_, nodes := network(t, 120)
@@ -242,7 +237,6 @@ func TestDeathIsNoticedAndForgotten(t *testing.T) {
 }
 
 func TestPartitionHeals(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n, nodes := network(t, 100)
@@ -275,7 +269,6 @@ func TestJoinsWhenTheNetworkComesUpLate(t *testing.T) {
 }
 
 func TestAPeerInACrowdIsStillKnown(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n, honest := network(t, 40)
@@ -307,7 +300,6 @@ func (f *flows) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
 }
 
 func TestAJoinDoesNotFloodItsRouter(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n, _ := network(t, 130)
@@ -333,7 +325,6 @@ func TestAJoinDoesNotFloodItsRouter(t *testing.T) {
 
 // All are unchecked when their neighbours first ping them. Half have lost their tables, and are asked for slices.
 func TestANetworkThatStartsAtOnceKeepsItsTables(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const size = 100

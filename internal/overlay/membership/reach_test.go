@@ -9,7 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/membership"
@@ -122,7 +121,6 @@ func await(t *testing.T, limit time.Duration, want wire.Reach, nodes ...*node) t
 }
 
 func TestPeersBehindRoutersSaySoAndAreInNoTable(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	for _, f := range []filter{byAddress, byPort} {
 		for _, liars := range []bool{false, true} {
@@ -178,7 +176,6 @@ func TestFourPublicPeersSufficeForFourBehindRouters(t *testing.T) {
 }
 
 func TestAPeerThatLosesItsPortIsFoundOutAndComesBack(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	for _, c := range []struct {
 		filter filter
@@ -212,7 +209,6 @@ func TestAPeerThatLosesItsPortIsFoundOutAndComesBack(t *testing.T) {
 }
 
 func TestLiarsCannotTalkAPeerOutOfBeingReachable(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	for _, size := range []int{5, 10, 30} {
 		synctest.Test(t, func(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 //
 // It takes only one peer to join two networks. So in a large one, about homeSize peers try in any round.
 func (m *Member) recall(ctx context.Context, c routing.Caller) {
-	for beat.Sleep(ctx, beat.Chore(round/2+rand.N(round))) == nil {
+	for beat.Sleep(ctx, beat.Align(round/2+rand.N(round))) == nil {
 		if m.Reach() != wire.Reachable || rand.N(m.table.Len()+1) >= homeSize {
 			continue
 		}

@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -15,7 +14,6 @@ import (
 
 // As many liars as 8 hosts may have add names on the hosts of a few honest peers, which rank before those. They keep under a quarter of each copy.
 func TestInventedNamesKeepNoPeerFromCountingInPeersTables(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		_, nodes := network(t, 232)

@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/membership"
@@ -15,7 +14,6 @@ import (
 )
 
 func TestOverloadNeitherEmptiesTablesNorAddsTraffic(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n, nodes := network(t, 60)
@@ -69,7 +67,7 @@ func (l late) Between(from, to netip.AddrPort) netsim.Path {
 }
 
 // The late ones may be on a full machine, or may be liars that want deaths to go unseen.
-func TestALateMinorityLengthensOnlyItsOwnTimeouts(t *testing.T) {
+func TestALateMinorityGainsPatienceOnlyForItself(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n, nodes := network(t, 20)

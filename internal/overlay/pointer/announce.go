@@ -54,7 +54,7 @@ func (h Holder) Announce(ctx context.Context, caller routing.Caller) {
 	var tableVersion uint64
 	var rested time.Time
 	var port uint16
-	for beat.Sleep(ctx, beat.Chore(checkEvery)) == nil {
+	for beat.Sleep(ctx, beat.Align(checkEvery)) == nil {
 		addr := h.Addr()
 		if !addr.IsValid() {
 			continue

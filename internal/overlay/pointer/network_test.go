@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/lab/dishonest"
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/pointer"
@@ -103,7 +102,6 @@ var growth = flag.Int("growth", 10, "how many times larger the network becomes; 
 // Eight peers hold everything. Within a minute the network grows by peers that take no
 // data, a fifth of which lie, and then all but one of the eight leave.
 func TestALastHolderIsFoundAfterGrowth(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const first = 8

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/larchain/tracewell/internal/overlay/directions"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -174,7 +174,7 @@ func TestAHolderAmongFewHostsIsInTheSearchOrLeavesPointers(t *testing.T) {
 		peers := append(somePeers(rng, size[0], size[1]), holder)
 		client, announced := tableOf(0, peers), far(tableOf(holder.ID, peers), holder, coarse, allShards(coarse))
 		for _, shard := range allShards(coarse) {
-			if !slices.Contains(announced, shard) && !slices.Contains(directions.Members(client, coarse.Point(shard), client.Size()), holder) {
+			if !slices.Contains(announced, shard) && !slices.Contains(way.Members(client, coarse.Point(shard), client.Size()), holder) {
 				t.Fatalf("%d peers, %d to a host: nothing leads to its copy of shard %d", size[0], size[1], shard)
 			}
 		}

@@ -13,9 +13,9 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/larchain/tracewell/internal/overlay/directions"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -44,7 +44,7 @@ var (
 )
 
 // searchedPeers is three quarters of the nearest peers among whom a client counts those hosts.
-const searchedPeers = 3 * directions.MostNearest / 4
+const searchedPeers = 3 * way.MostNearest / 4
 
 // within returns the peers in the narrowest slice around a point that covers the scope.
 func (s scope) within(t *routing.Table, radius, point uint64) []transport.Contact {

@@ -27,7 +27,7 @@ type Copier struct {
 	Table    *Table
 	Caller   Caller
 	Standard Standard
-	// Sources returns whom to ask in a round, best first. Rounds count from 0, and nobody is asked the same twice.
+	// Sources returns whom to ask in a round, best first. Rounds count from 0, and nobody is asked twice.
 	Sources func(round int) []transport.Contact
 	// Vet, if not nil, sees each copy first. One that it refuses counts as no answer.
 	Vet func(copied []hint.Entry) bool
@@ -79,25 +79,23 @@ func (k Copier) Copy(ctx context.Context, s wire.Slice) ([]hint.Entry, Proof) {
 	defer cancel()
 	type answer struct {
 		opinion
-		source transport.Contact
 		sample bool
 		err    error
 	}
 	var (
-		e        = evidence{slice: s, believed: k.Table.EntriesIn(s)}
-		answers  = make(chan answer)
-		used     = map[transport.Contact]bool{}
-		samplers []transport.Contact
-		open     int
-		began    time.Time
+		e       = evidence{slice: s, believed: k.Table.EntriesIn(s)}
+		answers = make(chan answer)
+		used    = map[transport.Contact]bool{}
+		open    int
+		began   time.Time
 	)
 	// ask starts a round, and returns how many calls it has.
-	ask := func(want demand, sources []transport.Contact) (n int) {
-		for _, source := range sources {
+	ask := func(want demand) (n int) {
+		for _, source := range k.Sources(e.rounds) {
 			if used[source] || n == want.copies+want.samples {
 				continue
 			}
-			a := answer{source: source, sample: n >= want.copies}
+			a := answer{sample: n >= want.copies}
 			if used[source], n = true, n+1; a.sample {
 				e.asked.samples++
 			} else {
@@ -125,14 +123,7 @@ func (k Copier) Copy(ctx context.Context, s wire.Slice) ([]hint.Entry, Proof) {
 			return r.entries, Confirmed
 		}
 		if (due || open == 0) && ctx.Err() == nil {
-			n := ask(r.next, k.Sources(e.rounds))
-			if n+open == 0 && r.copySamplers { // or a liar's copy might be the only one
-				for _, source := range samplers {
-					delete(used, source)
-				}
-				n = ask(demand{copies: len(samplers)}, samplers)
-				e.samples, samplers = nil, nil // no source may confirm itself
-			}
+			n := ask(r.next)
 			if open, lagging = open+n, nil; n > 1 { // a lone call is not raced
 				lagging = time.After(ShortWait)
 			}
@@ -153,7 +144,7 @@ func (k Copier) Copy(ctx context.Context, s wire.Slice) ([]hint.Entry, Proof) {
 				k.Heard(a.entries)
 			}
 			if a.err == nil && a.sample {
-				e.samples, samplers = append(e.samples, a.opinion), append(samplers, a.source)
+				e.samples = append(e.samples, a.opinion)
 			} else if a.err == nil && (k.Vet == nil || k.Vet(a.entries)) {
 				e.copies, e.believed = append(e.copies, a.entries), k.Table.EntriesIn(s)
 			}

@@ -22,7 +22,7 @@ type tellers struct {
 	calls atomic.Int32
 }
 
-func (ts *tellers) Do(ctx context.Context, to transport.Contact, ask transport.Ask) (transport.Reply, error) {
+func (ts *tellers) Do(ctx context.Context, to transport.Contact, _ transport.Ask) (transport.Reply, error) {
 	ts.calls.Add(1)
 	list, ok := ts.lists[to]
 	if !ok {
@@ -30,9 +30,6 @@ func (ts *tellers) Do(ctx context.Context, to transport.Contact, ask transport.A
 		return transport.Reply{}, ctx.Err()
 	}
 	time.Sleep(50 * time.Millisecond)
-	if q, err := wire.DecodeChanges(ask.Body); err == nil {
-		return transport.Reply{From: to, Body: q.Reply(slices.Clone(list))}, nil
-	}
 	return transport.Reply{From: to, Body: wire.AppendEntries(nil, list)}, nil
 }
 
@@ -141,19 +138,4 @@ func TestACopyWithFalseHintsIsOutvoted(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestAClientWithOneHonestSourceOfTwoMissesNoPeer(t *testing.T) {
-	t.Parallel()
-	rng := rand.New(rand.NewPCG(9, 9))
-	peers := scatter(rng, 100, 0, math.MaxUint64, 0)
-	truth, invented := allAt(peers, 0), allAt(scatter(rng, 100, 0, math.MaxUint64, 1000), 0)
-	for _, lists := range [][][]hint.Entry{{invented, truth}, {truth, invented}} {
-		synctest.Test(t, func(t *testing.T) {
-			table, proof, _ := copyFrom(t, routing.ForClient, nil, peers[:2], lists...)
-			if proof != routing.Disputed || slices.ContainsFunc(peers, func(p transport.Contact) bool { return !table.Has(p) }) {
-				t.Errorf("proof %d, of a table with %d contacts", proof, table.Len())
-			}
-		})
-	}
 }

@@ -36,7 +36,7 @@ func Lookup(ctx context.Context, c Caller, t *Table, bootstrap []string, point u
 func LookupDepth(ctx context.Context, c Caller, t *Table, bootstrap []string, point uint64, n int) (heard []transport.Contact, depth int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// Names are waited for only until some path has arrived at the point.
+	// Names are waited for only until somebody has shown the way.
 	unguided, guided := context.WithCancel(ctx)
 	defer guided()
 	l := &lookup{caller: c, self: t.self, point: point, n: n, asked: map[netip.AddrPort]bool{}}

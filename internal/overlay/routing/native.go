@@ -16,7 +16,7 @@ var ErrForeign = errors.New("the peer is of another network")
 // names no network, so it pings whoever has answered.
 type Native struct {
 	Caller  Caller
-	Network history.NetworkTag
+	Network history.Mark
 	// IsForeign decides for a peer whose pong names none either, as in the second release.
 	IsForeign func(context.Context, transport.Contact) bool
 }

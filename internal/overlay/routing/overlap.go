@@ -10,12 +10,9 @@ import (
 // An Overlap counts the contacts that are in both of two lists.
 type Overlap struct {
 	Contacts int
-	// Agree have hints that agree, and differ have two hints that do not. Of those, moved have coordinates in both.
+	// Agree have hints that agree, and differ have two hints that do not. Of those, moved have a place in both.
 	Agree, differ, moved int
 }
-
-// ManyMoved reports whether over a quarter of the contacts have coordinates in both copies, and hints that differ.
-func (o Overlap) ManyMoved() bool { return 4*o.moved > o.Contacts }
 
 // OverlapOf compares two lists, which it sorts.
 func OverlapOf(a, b []hint.Entry) (o Overlap) {
@@ -33,7 +30,7 @@ func OverlapOf(a, b []hint.Entry) (o Overlap) {
 			if x.Agrees(y) {
 				o.Agree++
 			} else if x != (hint.Hint{}) && y != (hint.Hint{}) {
-				if o.differ++; x.Coordinates.Known() && y.Coordinates.Known() {
+				if o.differ++; x.Place.Known() && y.Place.Known() {
 					o.moved++
 				}
 			}

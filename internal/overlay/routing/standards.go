@@ -24,15 +24,13 @@ type ruling struct {
 	entries []hint.Entry
 	enough  bool
 	next    demand
-	// copySamplers says that, if nobody else is left, the sources of the samples should give whole copies in their place.
-	copySamplers bool
 }
 
 var (
 	// ForClient wants a copy that a sample from a second peer confirms.
 	ForClient = Standard{func(e *evidence) ruling { return judgeForClient(e, false) }, ListTimeout, 0}
 	// ForRenewal is [ForClient], where the table has an earlier copy that can stand in for the sample.
-	ForRenewal = Standard{func(e *evidence) ruling { return judgeForClient(e, true) }, ListTimeout, 1}
+	ForRenewal = Standard{func(e *evidence) ruling { return judgeForClient(e, true) }, ListTimeout, 0}
 
 	// ForMember wants a copy that keeps most of the table, and a second source for any hint that has changed.
 	ForMember = Standard{judgeForMember, ListTimeout, 0}
@@ -69,7 +67,7 @@ func judgeForClient(e *evidence, renewal bool) ruling {
 			opinions = append(opinions, whole(copied))
 		}
 	}
-	r := ruling{entries: slices.Concat(e.copies...), copySamplers: true}
+	r := ruling{entries: slices.Concat(e.copies...)}
 	if renewal && e.rounds == 0 {
 		r.next = demand{copies: 1}
 	} else if e.rounds < ClientSources/2 {
@@ -108,13 +106,13 @@ func judgeForMember(e *evidence) (r ruling) {
 	}
 	r.entries = e.outvote(slices.Clone(e.copies[first]))
 	last, earlier := e.copies[len(e.copies)-1], e.copies[:len(e.copies)-1]
-	// Honest hints differ too, while coordinates move: an eighth may.
+	// Honest hints differ too, while places move: an eighth may.
 	agrees := func(other []hint.Entry) bool {
 		both := OverlapOf(last, other)
 		return 7*both.differ <= both.Agree
 	}
 	switch known := OverlapOf(last, e.believed); {
-	case !slices.ContainsFunc(last, func(c hint.Entry) bool { return c.Coordinates.Known() }):
+	case !slices.ContainsFunc(last, func(c hint.Entry) bool { return c.Place.Known() }):
 		r.enough = true
 	case len(earlier) > 0:
 		r.enough = slices.ContainsFunc(earlier, agrees)

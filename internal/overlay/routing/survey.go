@@ -19,11 +19,11 @@ const SurveyBits = 4
 
 // A slice is copied from among at least so many peers around it. That many know it
 // at first hand, and the few members of a small one may share the same gaps.
-const samplePeers = 32
+const witnesses = 32
 
 // Survey refreshes the whole table of a node that must know every peer and is no peer, such
 // as a bridge. It reports whether anyone answered. The bootstrap entries and the known peers
-// are only asked for directions: they enter the table when others name them.
+// are only asked the way: they enter the table when others name them.
 //
 // If none of those that it knows answers, they may all have moved. It then starts
 // afresh: from the bootstrap entries, and failing that from whoever is at the old addresses.
@@ -116,7 +116,7 @@ func (d *drawing) next(int) []transport.Contact {
 func (d *drawing) draw(pool int) bool {
 	candidates := d.pools[pool].Sample(surveyCopies)
 	if len(d.drawn) < surveyCopies/2 { // they may all be one owner's
-		around := wire.SliceOf(d.slice.Prefix, min(d.slice.Bits, bits.Len(uint(d.pools[pool].Size()/(2*samplePeers)))))
+		around := wire.SliceOf(d.slice.Prefix, min(d.slice.Bits, bits.Len(uint(d.pools[pool].Size()/(2*witnesses)))))
 		candidates = append(d.pools[pool].Sources(around, len(d.drawn)+1), candidates...)
 	}
 	for _, c := range candidates {

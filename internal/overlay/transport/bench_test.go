@@ -45,7 +45,7 @@ func BenchmarkAnswer(b *testing.B) {
 		b.Run(c.name, func(b *testing.B) {
 			conn, body := sink{deafConn{closed: make(chan struct{})}, 0, make(chan uint64, 1)}, make([]byte, c.size)
 			if total := pieces(c.size); total > shortPieces {
-				conn.last = firstParity + parityFor(total, 0) - 1
+				conn.last = firstSpare + sparesFor(total, 0) - 1
 			}
 			e := New(conn, Config{Handler: HandlerFunc(func(context.Context, Request) Response { return Response{Body: body, Class: Client} })})
 			defer e.Close()

@@ -129,22 +129,6 @@ func TestACertifiedStrangerWaitsOneRoundTripAndPaysNothing(t *testing.T) {
 	})
 }
 
-// Each datagram wakes the peer. The hello that follows the flight finds the call over.
-func TestAUsualCertifiedReplyTakesOnlyAnAskAndADone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n := newNotarized(t, 1)
-		for i := range 30 { // so the dones must give the peer its budget back
-			sent := 0
-			e := n.certify(start(t, n.Network, callerAddr(i), transport.Config{OnSend: func(netip.Addr) { sent++ }}, nil), callerAddr(i))
-			trips := certifiedTrips(t, e, n.peers[0], 110_000)
-			time.Sleep(roundTrip)
-			if synctest.Wait(); trips != 1 || sent != 2 {
-				t.Fatalf("client %d took %d round trips, and sent %d datagrams", i, trips, sent)
-			}
-		}
-	})
-}
-
 // A client races holders, and gives up on the slower one before a packet of its reply has come.
 func TestCallsThatAreGivenUpLeaveTheBudgetToOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

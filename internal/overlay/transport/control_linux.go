@@ -70,9 +70,9 @@ func appendSource(b []byte, family uint16, source netip.Addr) []byte {
 
 // An arrival is what the kernel says of a train. What it leaves out is zero.
 type arrival struct {
-	size   int           // of its datagrams
-	called netip.Addr    // to which it was sent
-	waited time.Duration // in the socket
+	size    int        // of its datagrams
+	called  netip.Addr // to which it was sent
+	arrived time.Time
 }
 
 func parseControl(b []byte) (a arrival) {
@@ -82,8 +82,7 @@ func parseControl(b []byte) (a arrival) {
 		case err != nil:
 			return a
 		case header.Level == unix.SOL_SOCKET && header.Type == unix.SO_TIMESTAMPNS_NEW && len(value) >= 16:
-			arrived := time.Unix(int64(binary.NativeEndian.Uint64(value)), int64(binary.NativeEndian.Uint64(value[8:])))
-			a.waited = max(time.Since(arrived), 0)
+			a.arrived = time.Unix(int64(binary.NativeEndian.Uint64(value)), int64(binary.NativeEndian.Uint64(value[8:])))
 		case header.Level == unix.IPPROTO_UDP && header.Type == unix.UDP_GRO && len(value) >= 4:
 			a.size = int(binary.NativeEndian.Uint32(value))
 		case header.Level == unix.IPPROTO_IP && header.Type == unix.IP_PKTINFO && len(value) >= 8:

@@ -157,7 +157,7 @@ func (d *downlink) open(b *booking, want int, now time.Time) (granted, free int,
 		free = d.breaker.most(b.stream.ask.Class, max(d.level/MaxDatagram, 0))
 	}
 	if granted < want {
-		return granted, 0, 0 // parity pieces would only add to the load on a line that is full
+		return granted, 0, 0 // spares would only add to the load on a line that is full
 	}
 	return granted, free, lossinessFor(int(d.losses))
 }
@@ -243,7 +243,7 @@ func (d *downlink) close(b *booking, w *window) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if w != nil && len(w.have) >= speedSample && len(w.have) <= coverSize {
-		if d.losses -= d.losses / lossSpan; w.losses <= maxParity && len(d.waiting) == 0 {
+		if d.losses -= d.losses / lossSpan; w.losses <= maxSpares && len(d.waiting) == 0 {
 			d.losses = max(d.losses, float64(w.losses))
 		}
 	}

@@ -47,14 +47,14 @@ func (r Request) Claim(bytes int, class Class) []byte {
 type Response struct {
 	// Body is the reply, and must not be changed afterwards.
 	Body []byte
-	// Rest, if not nil, follows Body. Such a reply has no parity pieces.
+	// Rest, if not nil, follows Body. Such a reply has no spare pieces.
 	Rest Source
 	// Class ranks a long reply on the peer's uplink.
 	Class Class
 	// Ahead gives a long reply the highest rank, whatever its class.
 	Ahead bool
-	// NoParity omits the parity pieces from a long reply to a client.
-	NoParity bool
+	// NoSpares has a long reply to a client go without spare pieces.
+	NoSpares bool
 	// NeedProof has an unproved caller prove its address and ask again.
 	NeedProof bool
 	// NoRoom turns the caller away as a long reply would be after a failed [Request.Claim], without the work of making one.

@@ -477,7 +477,7 @@ func TestAPressedPeerTurnsAwayHedgesAndKeepsItsQueueShort(t *testing.T) {
 		}
 		served(100, false, stall)
 		if hedges, first, batch := served(1, true, 0), served(1, false, 0), served(6, false, stall); hedges != 0 || first != 1 || batch == 0 || batch > 3 {
-			t.Errorf("a shedding peer served %d hedges, %d of 1 lone ask, and %d of 6 that had waited", hedges, first, batch)
+			t.Errorf("a pressed peer served %d hedges, %d of 1 lone ask, and %d of 6 that had waited", hedges, first, batch)
 		}
 		if time.Sleep(300 * time.Millisecond); served(1, true, 0) != 1 {
 			t.Error("a peer that is calm again turned a hedge away")

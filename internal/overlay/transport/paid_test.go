@@ -191,7 +191,7 @@ func TestProgressTellsTheFlight(t *testing.T) {
 	})
 }
 
-func TestParityMakesUpForABurst(t *testing.T) {
+func TestSparesMakeUpForABurst(t *testing.T) {
 	const size, total = 130_000, 110
 	for first := range total - 2 {
 		synctest.Test(t, func(t *testing.T) {

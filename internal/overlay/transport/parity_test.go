@@ -6,12 +6,12 @@ import (
 	"testing"
 )
 
-func TestAnyParityPiecesMakeUpForAsManyLostOnes(t *testing.T) {
+func TestAnySparesMakeUpForAsManyPieces(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 300 {
-		body := make([]byte, maxParity*dataPayload+random.IntN(300_000))
+		body := make([]byte, maxSpares*dataPayload+random.IntN(300_000))
 		_, _ = rand.NewChaCha8([32]byte{byte(len(body))}).Read(body)
-		total, n := pieces(len(body)), 1+random.IntN(maxParity)
+		total, n := pieces(len(body)), 1+random.IntN(maxSpares)
 		first := firstCovered(total)
 		var covered [][]byte
 		for seq := first; seq < total; seq++ {
@@ -20,12 +20,12 @@ func TestAnyParityPiecesMakeUpForAsManyLostOnes(t *testing.T) {
 		for _, i := range random.Perm(len(covered))[:n] {
 			covered[i] = nil
 		}
-		var parity []parityPiece
-		for _, number := range random.Perm(maxParity)[:n] {
-			parity = append(parity, parityPiece{number, makeParity(make([]byte, dataPayload), body, number)})
+		var spares []spare
+		for _, number := range random.Perm(maxSpares)[:n] {
+			spares = append(spares, spare{number, makeSpare(make([]byte, dataPayload), body, number)})
 		}
-		if rebuild(covered, parity[1:]) != nil || len(rebuild(covered, parity)) != n {
-			t.Fatalf("%d bytes: %d lost pieces do not take as many parity pieces", len(body), n)
+		if rebuild(covered, spares[1:]) != nil || len(rebuild(covered, spares)) != n {
+			t.Fatalf("%d bytes: %d lost pieces do not take as many spares", len(body), n)
 		}
 		for i, piece := range covered {
 			if !bytes.HasPrefix(piece, cut(body, first+i)) {

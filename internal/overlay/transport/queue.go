@@ -11,12 +11,9 @@ const (
 	// that and a processor together. Past that another holder is quicker, even on another continent.
 	// It is also two usual replies on a 10 Mbit/s link, so shedding never leaves the link idle.
 	ClientPatience = 250 * time.Millisecond
-	// A request for a short reply begins a trace, or hedges one. Such requests
-	// are turned away first, so that traces in progress can end. That starts
-	// once burstQueue clients are waiting, and have waited for shortPatience,
-	// which is when they start to hedge. The peer is then shedding load, and
-	// the limit falls to shortQueue. A longer queue would only make callers
-	// repeat themselves (journal/peer-cpu.md).
+	// A request for a short reply begins a trace, or hedges one. Those are turned away first, so that begun traces end:
+	// once burstQueue clients are waiting, and have for shortPatience, which is when they start to hedge. The peer is
+	// then pressed, and shortQueue is enough. A longer queue would only have callers repeat themselves (journal/peer-cpu.md).
 	burstQueue, shortQueue, shortPatience = 8, 1, 10 * time.Millisecond
 	// Clients are in a rush once they are burstQueue requests ahead of one each rushGap. Fewer take a hundredth of a core, so a wait is
 	// then other work's doing. It is as long at the item's other holders, who share that work, and "busy" would not shorten it.
@@ -56,9 +53,8 @@ func (q *queue) count(arrived time.Time) {
 	q.pacedUntil, q.rush = arrived.Add(ahead+rushGap), ahead >= burstQueue*rushGap
 }
 
-// shedding reports whether the queue has been overfull within the last
-// [ClientPatience]. The peer then turns hedges away, and sends no parity.
-func (q *queue) shedding(now time.Time) bool { return now.Sub(q.overfullAt) < ClientPatience }
+// pressed reports whether clients have lately been too many.
+func (q *queue) pressed(now time.Time) bool { return now.Sub(q.overfullAt) < ClientPatience }
 
 // first returns the request whose turn it is, or nil.
 func (q *queue) first() (first *call) {
@@ -99,14 +95,14 @@ func (s *server) sheds(c *call, now time.Time) bool {
 	q := &s.queue
 	wait := max(q.wait(c.rank, now), now.Sub(c.arrived))
 	room := burstQueue
-	if q.shedding(now) {
+	if q.pressed(now) {
 		room = shortQueue
 	}
 	overfull := q.rush && len(q.calls[c.rank.index()]) >= room && wait > shortPatience
 	if overfull && c.rank == Client {
 		q.overfullAt = now
 	}
-	return overfull && c.ask.flags&flagLong == 0 || c.ask.hedge && q.shedding(now) || s.overdue(c, wait, now)
+	return overfull && c.ask.flags&flagLong == 0 || c.ask.hedge && q.pressed(now) || s.overdue(c, wait, now)
 }
 
 func (s *server) enqueue(c *call) {

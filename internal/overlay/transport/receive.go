@@ -15,9 +15,6 @@ import (
 // first pull. The rest of the reply waits for that one packet, and losses come in bursts.
 const secondPull = 8
 
-// A peer that takes a certificate has the budget for certifiedPieces, and for their parity pieces.
-const certifiedPieces = leastFlight/MaxDatagram - minParity - 1
-
 // handle takes a packet for the stream. The other methods here run with s.mu held.
 func (s *Stream) handle(t packetType, packet []byte, now time.Time) {
 	s.mu.Lock()
@@ -63,8 +60,8 @@ func (s *Stream) receive(packet []byte, now time.Time) {
 	w := s.window
 	losses, missing := w.losses, w.missing
 	switch {
-	case p.seq >= firstParity:
-		s.addParity(p.seq-firstParity, o.payload)
+	case p.seq >= firstSpare:
+		s.addSpare(p.seq-firstSpare, o.payload)
 	case w.wants(p.seq) && len(o.payload) == pieceLength(p.seq, p.length):
 		s.add(p.seq, o.payload, now)
 	case w.needless(p.seq):
@@ -83,12 +80,10 @@ func (s *Stream) receive(packet []byte, now time.Time) {
 	}
 	// The peer waits for one pull, as proof. A caller that counts on its token sends it only after a hello.
 	switch {
-	case s.latest >= maxFirstWindow && s.latest%timedEvery == 0 && s.latest < firstParity && now.Sub(s.timed) > tallyTime/2:
+	case s.latest >= maxFirstWindow && s.latest%timedEvery == 0 && s.latest < firstSpare && now.Sub(s.timed) > tallyTime/2:
 		s.pull(now, true) // or the peer would not see a queue grow on its link
 	case s.trusted:
 		s.pull(now, p.seq == noPiece)
-	case s.salt&proofTaken != 0 && len(s.pieces) <= certifiedPieces: // its done is soon enough, unless the peer asks
-		s.pull(now, p.seq == noPiece && s.flow.Received == 0)
 	default:
 		s.pull(now, !begun || w.missing < missing && len(w.have)-w.missing == secondPull && w.limit > s.request.window)
 	}
@@ -140,7 +135,7 @@ func (s *Stream) open(p piece, begun bool) (o opened, ok bool) {
 
 // keepEarly keeps a piece that may have passed the intro with its key. Once a few have, the intro is lost.
 func (s *Stream) keepEarly(p piece, packet []byte, now time.Time) {
-	if s.window != nil || s.ended || p.intro || len(s.early) >= s.request.window+maxParity {
+	if s.window != nil || s.ended || p.intro || len(s.early) >= s.request.window+maxSpares {
 		return
 	}
 	if s.early = append(s.early, bytes.Clone(packet)); len(s.early) == leastReordering && pieces(p.length) > shortPieces {
@@ -166,7 +161,7 @@ func (s *Stream) startReply(p piece, o opened, now time.Time) bool {
 	if total > shortPieces { // a peer looks at a certificate for no other
 		s.judgeCertificate(taken)
 	}
-	s.window, s.pieces, s.parity = newWindow(total, s.request.window), make([][]byte, total), nil
+	s.window, s.pieces, s.spares = newWindow(total, s.request.window), make([][]byte, total), nil
 	s.flow = Progress{Total: p.length, First: now, Last: now}
 	if !s.short() {
 		s.e.line.expect(&s.booking, s.window.limit*MaxDatagram)
@@ -196,22 +191,22 @@ func (s *Stream) add(seq int, payload []byte, now time.Time) {
 	}
 }
 
-func (s *Stream) addParity(number int, sum []byte) {
-	if number < maxParity && len(sum) == dataPayload && s.window.limit == len(s.pieces) &&
-		!slices.ContainsFunc(s.parity, func(other parityPiece) bool { return other.number == number }) {
-		s.parity = append(s.parity, parityPiece{number, sum})
+func (s *Stream) addSpare(number int, sum []byte) {
+	if number < maxSpares && len(sum) == dataPayload && s.window.limit == len(s.pieces) &&
+		!slices.ContainsFunc(s.spares, func(other spare) bool { return other.number == number }) {
+		s.spares = append(s.spares, spare{number, sum})
 		s.window.allSent()
 	}
 }
 
-// rebuild makes lost pieces from the parity pieces, once there are enough.
+// rebuild makes lost pieces from the spares, once there are enough.
 func (s *Stream) rebuild(now time.Time) {
-	if len(s.parity) == 0 {
+	if len(s.spares) == 0 {
 		return
 	}
 	first := firstCovered(len(s.pieces))
-	for _, i := range rebuild(s.pieces[first:], s.parity) {
+	for _, i := range rebuild(s.pieces[first:], s.spares) {
 		s.add(first+i, s.pieces[first+i][:pieceLength(first+i, s.flow.Total)], now)
-		s.parity = nil
+		s.spares = nil
 	}
 }

@@ -95,7 +95,12 @@ func (s *Socket) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
 }
 
 // Waited implements [Stamped].
-func (s *Socket) Waited() time.Duration { return s.in.waited }
+func (s *Socket) Waited() time.Duration {
+	if s.in.arrived.IsZero() {
+		return 0
+	}
+	return max(time.Since(s.in.arrived), 0)
+}
 
 // WriteToUDPAddrPort sends a datagram. It waits only while the kernel's buffer is full.
 func (s *Socket) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {

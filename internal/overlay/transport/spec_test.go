@@ -36,7 +36,7 @@ func times(a, b byte) (product byte) {
 // This caller uses only what docs/protocol/transport.md says.
 func TestASecondCallerReadsAReply(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const size, total, parityPieces = 10_000, 9, 2
+		const size, total, spares = 10_000, 9, 2
 		n := netsim.New(netsim.LAN(), 1)
 		start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(serveContent)}, nil)
 		conn, key, call := must(n.Listen(clientAddr, netsim.Client)), must(ecdh.X25519().NewPrivateKey(content(32))), []byte("callcall")
@@ -56,7 +56,7 @@ func TestASecondCallerReadsAReply(t *testing.T) {
 
 		must(conn.WriteToUDPAddrPort(slices.Concat([]byte{0x22}, call, salt, []byte{0, 0, 0, 0, 0xff, 0xff, 0, total}), serverAddr))
 		pieces := map[uint16][]byte{}
-		for range total + parityPieces {
+		for range total + spares {
 			b, header, token := receive(), 23, 0
 			if b[0] == 0x24 {
 				header, token = 55, 8
@@ -64,7 +64,7 @@ func TestASecondCallerReadsAReply(t *testing.T) {
 			pieces[binary.BigEndian.Uint16(b[17:])] = must(aead.Open(nil, b[11:23], b[header:], b[:header]))[token:]
 		}
 		var body []byte
-		parity := make([]byte, 1193)
+		spare := make([]byte, 1193)
 		for i := range byte(total) {
 			body = append(body, pieces[uint16(i)]...)
 			inverse := byte(1)
@@ -72,11 +72,11 @@ func TestASecondCallerReadsAReply(t *testing.T) {
 				inverse++
 			}
 			for at, b := range pieces[uint16(i)] {
-				parity[at] ^= times(b, inverse)
+				spare[at] ^= times(b, inverse)
 			}
 		}
-		if !bytes.Equal(body, content(size)) || len(pieces[0]) != 1153 || !bytes.Equal(parity, pieces[0x8001]) {
-			t.Error("the reply, or its second parity piece, is not as specified")
+		if !bytes.Equal(body, content(size)) || len(pieces[0]) != 1153 || !bytes.Equal(spare, pieces[0x8001]) {
+			t.Error("the reply, or its second spare, is not as specified")
 		}
 	})
 }

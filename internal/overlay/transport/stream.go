@@ -64,7 +64,7 @@ type Stream struct {
 	salt   uint64
 	window *window
 	pieces [][]byte
-	parity []parityPiece
+	spares []spare
 	read   int  // pieces handed to the reader
 	freed  int  // of those, the ones whose memory has been given back
 	permit int  // pieces that the downlink has granted, and that have not been pulled
@@ -190,7 +190,7 @@ func (s *Stream) confine() {
 	}
 }
 
-// recycle gives back the full pieces that have been read, once no parity piece can need them.
+// recycle gives back the full pieces that have been read, once no spare can need them.
 func (s *Stream) recycle() {
 	end := s.read
 	if s.window.missing > 0 {

@@ -31,11 +31,11 @@ func (c deafConn) Close() error {
 // FuzzSealedPieces plays a peer that owns its key and keeps no other rule. Each
 // four bytes of the script are one piece: flags, sequence, the pieces in the reply, and length.
 func FuzzSealedPieces(f *testing.F) {
-	const intro, newSalt, pause, isParity, full = 1, 2, 4, 8, 255
+	const intro, newSalt, pause, isSpare, full = 1, 2, 4, 8, 255
 	f.Add([]byte{intro, 0, 1, full})
 	f.Add([]byte{intro, 0, 2, full, newSalt, 1, 3, full, newSalt, 3, 3, full, newSalt | pause, 2, 3, 7})
-	f.Add([]byte{intro, 0, 200, full, 0, 1, 200, 0, 0, 150, 200, full, isParity, 0, 200, full})
-	f.Add([]byte{0, 1, 5, full, intro, 0, 5, full, isParity, 0, 5, full, isParity, 0, 5, full, isParity, 3, 5, full, 0, 4, 5, full, 0, 3, 5, full})
+	f.Add([]byte{intro, 0, 200, full, 0, 1, 200, 0, 0, 150, 200, full, isSpare, 0, 200, full})
+	f.Add([]byte{0, 1, 5, full, intro, 0, 5, full, isSpare, 0, 5, full, isSpare, 0, 5, full, isSpare, 3, 5, full, 0, 4, 5, full, 0, 3, 5, full})
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	public := PublicKey(key.Public().(ed25519.PublicKey))
 	f.Fuzz(func(t *testing.T, script []byte) {
@@ -56,8 +56,8 @@ func FuzzSealedPieces(f *testing.F) {
 				flags, seq, length := script[0], int(script[1]), int(script[3])
 				seal := sealer{call: s.id, salt: uint64(flags & newSalt), length: offset(int(script[2]), MaxReply), key: &public, token: 1}
 				seal.aead = shared.replyCipher(public, sha256.Sum256(nil), s.id, seal.salt)
-				if flags&isParity != 0 {
-					seq += firstParity
+				if flags&isSpare != 0 {
+					seq += firstSpare
 				}
 				if buf := make([]byte, 0, MaxDatagram); flags&intro != 0 {
 					e.dispatch(seal.intro(buf, seq, make([]byte, length*introPayload/full)), s.to.Addr)

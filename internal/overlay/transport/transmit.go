@@ -137,8 +137,8 @@ func (t *transfer) pop(at time.Duration) (seq int) {
 		seq = t.fresh
 		t.fresh++
 	default:
-		seq = firstParity + t.paritySent
-		t.paritySent++
+		seq = firstSpare + t.spared
+		t.spared++
 	}
 	if seq < len(t.sentAt) {
 		t.sentAt[seq] = at
@@ -173,14 +173,14 @@ func (s *server) transmit(c *call, seqs []int, payload func(seq int) []byte) {
 // send is the goroutine that sends all long replies.
 func (s *server) send() {
 	defer s.sender.timer.Stop()
-	buf, parity := make([]int, 0, MaxTrain), make([]byte, dataPayload)
+	buf, spare := make([]int, 0, MaxTrain), make([]byte, dataPayload)
 	for s.e.ctx.Err() == nil {
 		if c, seqs := s.next(buf); c != nil && c.transfer.rest != nil && seqs[0] != noPiece {
 			seqs := slices.Clone(seqs)
 			s.e.tasks.Go(func() { s.transmitSource(c, seqs) })
 			continue
 		} else if c != nil {
-			s.transmit(c, seqs, func(seq int) []byte { return payloadOf(c.transfer.body, seq, parity) })
+			s.transmit(c, seqs, func(seq int) []byte { return payloadOf(c.transfer.body, seq, spare) })
 			continue
 		}
 		select {

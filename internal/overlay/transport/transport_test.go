@@ -442,7 +442,7 @@ func TestAPatientCallerPullsTwiceWhileItsReplyIsKept(t *testing.T) {
 		n := netsim.New(link(100, netsim.Path{Delay: 40 * time.Millisecond}), 1)
 		server := start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 			resp := serveContent(ctx, req)
-			if resp.NoParity = true; len(resp.Body) > 1 {
+			if resp.NoSpares = true; len(resp.Body) > 1 {
 				time.Sleep(1500 * time.Millisecond)
 			}
 			return resp

@@ -121,7 +121,7 @@ func (w *window) count(lost int) {
 }
 
 // lossy reports whether enough pieces have been lost to slow the reply.
-func (w *window) lossy() bool { return w.losses > maxParity/2 && w.losses > w.front/16 }
+func (w *window) lossy() bool { return w.losses > maxSpares/2 && w.losses > w.front/16 }
 
 // fit keeps the window to what a line of under [leastCeiling] carries in a round trip, and a short queue. No pace goes so
 // low, and a window that small loses a third of its pieces before it is cut, which their sender would blame on its own link.

@@ -39,17 +39,17 @@ const (
 // An Answer is the reply to a [Read], or what comes before its parts. It is only a hint.
 type Answer struct {
 	Status Status
-	// Quote comes with StatusOffer, and with StatusParts if the read asked for one.
+	// Offer comes with StatusOffer, and with StatusParts if the read asked for one.
 	// With StatusNotHere, one with no sizes says that the peer has a queue.
-	Quote Quote
+	Offer Offer
 	// Contacts are caches of the item; or, with StatusNotHere, the far holders that the peer has pointers to.
 	Contacts []transport.Contact
-	// Shortlist is the likely holders: of the item, if the read asked for directions, or
+	// Shortlist is the likely holders: of the item, if the read asked the way, or
 	// of the block that a locator names, if it asked for those.
 	Shortlist []hint.Entry
-	// Coordinates are the peer's own. They come with a Shortlist, whose asker may not know where it is itself.
-	Coordinates hint.Coordinates
-	// Members and Keepers are whom to ask before the item is called absent, if the read asked for directions.
+	// Place is the peer's own. It comes with a Shortlist, whose asker may not know where it is itself.
+	Place hint.Place
+	// Members and Keepers are whom to ask before the item is called absent, if the read asked the way.
 	Members, Keepers []transport.Contact
 	// BlockCaches are caches of the block that a locator names, if that is hot.
 	BlockCaches []transport.Contact
@@ -58,7 +58,7 @@ type Answer struct {
 	// Unsure, with StatusNotHere, says that the peer has just started, so its lists may leave out the holders.
 	Unsure bool
 	// Network, with StatusNotHere, is the one that the peer speaks for, or zero. Its lowest bit is not sent.
-	Network history.NetworkTag
+	Network history.Mark
 }
 
 // word returns the last field, whose meaning depends on the status.
@@ -74,7 +74,7 @@ func (a *Answer) word() uint64 {
 
 func (a *Answer) setWord(word uint64) {
 	if a.Status == StatusNotHere {
-		a.Network, a.Unsure = history.NetworkTag(word&^1), word&1 != 0
+		a.Network, a.Unsure = history.Mark(word&^1), word&1 != 0
 	} else {
 		a.Pusher = transport.ID(word)
 	}
@@ -82,7 +82,7 @@ func (a *Answer) setWord(word uint64) {
 
 // An answer's first byte has a bit for each field that follows.
 const (
-	hasQuote = 1 << iota
+	hasOffer = 1 << iota
 	hasShortlist
 	hasFirstList
 	hasWord = hasFirstList << 4
@@ -95,13 +95,13 @@ func (a *Answer) lists() []*[]transport.Contact {
 // Encode returns the reply, or with StatusParts its start.
 func (a Answer) Encode() []byte {
 	b := []byte{0}
-	if a.Quote.Speed > 0 {
-		b[0] |= hasQuote
-		b = a.Quote.append(b)
+	if a.Offer.Speed > 0 {
+		b[0] |= hasOffer
+		b = a.Offer.append(b)
 	}
 	if len(a.Shortlist) > 0 {
 		b[0] |= hasShortlist
-		b = AppendEntries(hint.Hint{Coordinates: a.Coordinates}.Append(b), a.Shortlist)
+		b = AppendEntries(hint.Hint{Place: a.Place}.Append(b), a.Shortlist)
 	}
 	for i, list := range a.lists() {
 		if len(*list) > 0 {
@@ -133,11 +133,11 @@ func ReadAnswer(in *bufio.Reader) (Answer, error) {
 	}
 	lists := a.lists()
 	bits := r.Int(2*hasWord - 1)
-	if bits&hasQuote != 0 {
-		a.Quote = readQuote(r)
+	if bits&hasOffer != 0 {
+		a.Offer = readOffer(r)
 	}
 	if bits&hasShortlist != 0 {
-		a.Coordinates, a.Shortlist = hint.Read(r).Coordinates, ReadEntries(r, nil)
+		a.Place, a.Shortlist = hint.Read(r).Place, ReadEntries(r, nil)
 	}
 	for i, list := range lists {
 		if bits&(hasFirstList<<i) != 0 {

@@ -13,32 +13,32 @@ import (
 // MaxPassedHave is the most blobs that a read with a warrant can name. That many fit a [Pass], and any read beside a certificate.
 const MaxPassedHave = 228
 
-func appendWarrant(b []byte, t *transport.Warrant, coords hint.Coordinates) []byte {
+func appendWarrant(b []byte, t *transport.Warrant, place hint.Place) []byte {
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(append(b, t.Key[:]...), t.Call), t.Made)
-	if b = (hint.Hint{Coordinates: coords}).Append(append(b, t.Signature[:]...)); t.Certificate != nil {
+	if b = (hint.Hint{Place: place}).Append(append(b, t.Signature[:]...)); t.Certificate != nil {
 		b = t.Certificate.Append(b)
 	}
 	return b
 }
 
-func readWarrant(r *codec.Reader) (*transport.Warrant, hint.Coordinates) {
+func readWarrant(r *codec.Reader) (*transport.Warrant, hint.Place) {
 	t := &transport.Warrant{}
 	r.Fill(t.Key[:])
 	t.Call, t.Made = r.Uint64(), r.Uint32()
 	r.Fill(t.Signature[:])
 	h := hint.Read(r)
-	if h != (hint.Hint{Coordinates: h.Coordinates}) {
+	if h != (hint.Hint{Place: h.Place}) {
 		r.Fail("more than a place")
 	}
 	if r.Len() > 0 {
 		t.Certificate = transport.ReadCertificate(r)
 	}
-	return t, h.Coordinates
+	return t, h.Place
 }
 
 // Terms returns what the warrant of a locator's read signs.
 func (q Read) Terms() []byte {
-	return hint.Hint{Coordinates: q.Coordinates}.Append(Read{Key: q.Key, Known: q.Known, To: 1, Have: q.Have}.Encode())
+	return hint.Hint{Place: q.Place}.Append(Read{Key: q.Key, Known: q.Known, To: 1, Have: q.Have}.Encode())
 }
 
 // Bundle returns the read that the warrant of a locator's read stands for.

@@ -49,13 +49,13 @@ type Read struct {
 	// From and To are the first part wanted and the one after the last. To may
 	// lie past the end.
 	From, To int
-	// Probe asks for a quote instead of the parts, unless they are short.
+	// Probe asks for an offer instead of the parts, unless they are short.
 	Probe bool
-	// Describe, if not zero, asks for a quote of the parts before it, and for the
+	// Describe, if not zero, asks for an offer of the parts before it, and for the
 	// parts wanted too if the peer can start on them at once. It is To at least.
 	Describe int
-	// Directions asks for the peer's view of who holds the item.
-	Directions bool
+	// Way asks for the peer's view of who holds the item.
+	Way bool
 	// Onward asks the holder of a locator for the likely holders of its block.
 	Onward bool
 	// Upkeep marks a read that serves no client. It is answered from the
@@ -63,7 +63,7 @@ type Read struct {
 	Upkeep bool
 	// ForCache marks a read by a peer that will serve the item to others.
 	ForCache bool
-	// Bulk marks one of many reads that share the asker's line, which wants no parity pieces.
+	// Bulk marks one of many reads that share the asker's line, which wants no spare pieces.
 	Bulk bool
 	// Named asks for each blob's hash in place of its bytes, so that those can come from several holders.
 	Named bool
@@ -71,9 +71,9 @@ type Read struct {
 	Skip int
 	// Have names blobs that need not be sent.
 	Have []ShortHash
-	// Warrant, if not nil, has the holder of a locator pass the read on to a holder of its block near Coordinates.
-	Warrant     *transport.Warrant
-	Coordinates hint.Coordinates
+	// Warrant, if not nil, has the holder of a locator pass the read on to a holder of its block near Place.
+	Warrant *transport.Warrant
+	Place   hint.Place
 	// Question, in a read that is not Named and has no warrant, asks for an [item.Oracle]'s answer
 	// in place of the item. That comes as one part, after a history proof that may be empty.
 	Question []byte
@@ -81,7 +81,7 @@ type Read struct {
 
 // flags lists the fields that are sent as bits, lowest first.
 func (q *Read) flags(warrant *bool) []*bool {
-	return []*bool{&q.Probe, &q.Upkeep, &q.ForCache, &q.Bulk, &q.Directions, &q.Onward, &q.Named, warrant}
+	return []*bool{&q.Probe, &q.Upkeep, &q.ForCache, &q.Bulk, &q.Way, &q.Onward, &q.Named, warrant}
 }
 
 // Encode returns the request.
@@ -100,7 +100,7 @@ func (q Read) Encode() []byte {
 		b = binary.BigEndian.AppendUint32(b, uint32(h))
 	}
 	if q.Warrant != nil {
-		b = appendWarrant(b, q.Warrant, q.Coordinates)
+		b = appendWarrant(b, q.Warrant, q.Place)
 	} else if q.Skip > 0 {
 		b = binary.AppendUvarint(b, uint64(q.Skip))
 	}
@@ -126,7 +126,7 @@ func DecodeRead(body []byte) (q Read, err error) {
 	}
 	switch {
 	case warrant:
-		if q.Warrant, q.Coordinates = readWarrant(r); q.Key.Kind != item.Locator {
+		if q.Warrant, q.Place = readWarrant(r); q.Key.Kind != item.Locator {
 			r.Fail("a warrant for no locator")
 		}
 	case q.Named && r.Len() > 0:

@@ -33,7 +33,7 @@ type Ping struct {
 	To netip.AddrPort
 	// From, if its ID is not zero, asks to be known as a peer.
 	From transport.Contact
-	// News asks for a ping in return, since its hint or status has changed. Only a pong is sealed.
+	// News asks for a ping in return, since its hint has changed. Only a pong is sealed.
 	News bool
 }
 
@@ -73,7 +73,7 @@ type Pong struct {
 	// Hint is its word on itself.
 	Hint hint.Hint
 	// Network is the one that it belongs to, or zero.
-	Network history.NetworkTag
+	Network history.Mark
 	// Status is for the layers above routing.
 	Status []byte
 }
@@ -93,7 +93,7 @@ func DecodePong(reply []byte) (Pong, error) {
 	p := Pong{Reach: Reach(r.Int(int(Elsewhere))), Hint: hint.Read(r)}
 	if r.Len() >= markedSize {
 		r.Int(0)
-		if p.Network = history.NetworkTag(r.Uint64()); p.Network == 0 && r.Len() < markedSize {
+		if p.Network = history.Mark(r.Uint64()); p.Network == 0 && r.Len() < markedSize {
 			r.Fail("a needless mark")
 		}
 	}

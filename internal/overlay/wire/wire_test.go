@@ -25,7 +25,7 @@ var (
 		{ID: 2, Addr: netip.MustParseAddrPort("[2001:db8::1]:8")},
 	}
 	read   = wire.Read{Key: item.BundleKey(300), Known: 1000, To: 5, Probe: true, Have: []wire.ShortHash{0xaabbccdd}}
-	answer = wire.Answer{Status: wire.StatusOffer, Contacts: contacts, Quote: wire.Quote{Speed: 1 << 20, Wait: 7 * time.Millisecond, Sizes: []int{256, 0, 5120}}}
+	answer = wire.Answer{Status: wire.StatusOffer, Contacts: contacts, Offer: wire.Offer{Speed: 1 << 20, Wait: 7 * time.Millisecond, Sizes: []int{256, 0, 5120}}}
 	shared = item.NewBlob([]byte("shared"))
 	sample = item.Item{Key: item.LocatorKey([32]byte{9}), Block: 7, Parts: []item.Part{
 		{Data: []byte("head")}, {Data: []byte("body"), Blobs: []item.Blob{item.NewBlob([]byte("own")), shared}},
@@ -64,7 +64,7 @@ func same[T interface{ Encode() []byte }](t *testing.T, decode func([]byte) (T, 
 
 func TestMessagesComeBackTheSame(t *testing.T) {
 	same(t, wire.DecodeRead, read)
-	same(t, wire.DecodeRead, wire.Read{Key: sample.Key, To: 1, Describe: 7, Directions: true, Onward: true})
+	same(t, wire.DecodeRead, wire.Read{Key: sample.Key, To: 1, Describe: 7, Way: true, Onward: true})
 	same(t, wire.DecodeRead, wire.Read{Key: sample.Key, To: 1, Bulk: true})
 	same(t, wire.DecodeRead, wire.Read{Key: sample.Key, To: 1, Named: true, Skip: 70_000})
 	same(t, decodeAnswer, answer)

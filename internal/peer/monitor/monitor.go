@@ -18,6 +18,7 @@ import (
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
 	"github.com/larchain/tracewell/internal/storage/store"
 )
@@ -89,6 +90,9 @@ func (m *Monitor) judge(s peer.Stats) (State, string) {
 		return DiskFailing, fmt.Sprintf("%v. The peer serves and takes nothing. Start it with that chain's root file, or with another --data.", history.ErrForeign)
 	case s.LogFault != nil:
 		return DiskFailing, fmt.Sprintf("the chain's history cannot be saved (%v), so the peer takes nothing new. Make room on the disk, or raise --capacity.", s.LogFault)
+	case s.Repair.Obstacle != 0 && s.Repair.Obstacle <= custody.TooFewHosts && s.Twin.IsValid():
+		return Retiring, fmt.Sprintf("the peer is waiting to retire, and keeps its data: the peer at %v has the same identity, so others do not heed this one. "+
+			"Stop it, remove the file identity from its folder, start it, and retire it again.", s.Twin)
 	case s.Repair.Obstacle != 0:
 		return Retiring, fmt.Sprintf("the peer is waiting to retire, and keeps its data: %v.", s.Repair.Obstacle)
 	case s.Repair.Retiring && s.Neighbours > 0:
@@ -130,9 +134,9 @@ func withFolderTroubles(advice string, s store.Stats) string {
 	}
 	add(s.Over > 0, "the folder holds more than --capacity. The peer takes nothing new, and drops shards as others prove that they hold them. "+
 		"To keep them, restart with a larger --capacity, or move out any files that are not the peer's and restart.")
-	add(s.Unreadable > 0, "the disk does not give some of the peer's data. Its shards are neither dropped nor handed over until it can be read, or others have it.")
-	add(s.MissingBlob > 0, "some blocks are set aside, since a contract that they use is damaged or unread. They are kept until it is back, or others have them.")
-	add(s.MissingFile != "", "the file "+s.MissingFile+" is missing, or has lost blocks. If you have a good copy, put it back: see storage.md. "+
+	add(s.Unread > 0, "the disk does not give some of the peer's data. Its shards are neither dropped nor handed over until it can be read, or others have it.")
+	add(s.SetAside > 0, "some blocks are set aside, since a contract that they use is damaged or unread. They are kept until it is back, or others have them.")
+	add(s.Awaited != "", "the file "+s.Awaited+" is missing, or has lost blocks. If you have a good copy, put it back: see storage.md. "+
 		"Until then, what it held is neither dropped nor handed over, unless others have it.")
 	add(s.Unaccounted != "", "the peer cannot tell what it has held, since this is missing, unreadable or another peer's: "+s.Unaccounted+". It drops no shard until that is mended: see storage.md. "+
 		"If it cannot be, run tracewell retire --abandon, and start again with an empty folder.")

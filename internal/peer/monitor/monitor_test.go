@@ -63,12 +63,12 @@ func TestAVolunteerIsToldWhatHappens(t *testing.T) {
 			{func() { stats.Twin = netip.AddrPort{} }, time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},
 			{func() { stats.Store.Over = 5 }, time.Minute, monitor.Serving, 200, 200, "WARN.*more than --capacity"},
 			{func() { stats.Store.Over = 4 }, time.Hour, monitor.Serving, 200, 200, "WARN.*more than --capacity.*bytes=4"},
-			{func() { stats.Store.Over, stats.Store.MissingBlob = 0, 2 }, time.Minute, monitor.Serving, 200, 200, "WARN.*blocks are set aside"},
-			{func() { stats.Store.Unreadable = 1 }, time.Minute, monitor.Serving, 200, 200, "WARN.*does not give some.*Also, some blocks"},
+			{func() { stats.Store.Over, stats.Store.SetAside = 0, 2 }, time.Minute, monitor.Serving, 200, 200, "WARN.*blocks are set aside"},
+			{func() { stats.Store.Unread = 1 }, time.Minute, monitor.Serving, 200, 200, "WARN.*does not give some.*Also, some blocks"},
 			{func() { stats.Store.ReadError = "permission denied" }, time.Minute, monitor.DiskFailing, 503, 503, "WARN.*cannot be read .permission denied"},
 			{func() { stats.Store = store.Stats{} }, time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},
-			{func() { stats.Store.MissingFile = "a.data" }, time.Minute, monitor.Serving, 200, 200, "WARN.*a.data is missing"},
-			{func() { stats.Store.MissingFile = "" }, time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},
+			{func() { stats.Store.Awaited = "a.data" }, time.Minute, monitor.Serving, 200, 200, "WARN.*a.data is missing"},
+			{func() { stats.Store.Awaited = "" }, time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},
 			{func() { stats.Store.Unaccounted = "roll.*" }, time.Minute, monitor.Serving, 200, 200, "WARN.*cannot tell what it has held.*--abandon"},
 			{func() { stats.Store.Unaccounted = "" }, time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},
 			{func() { stats.LogFault = errors.New("no room") }, time.Minute, monitor.DiskFailing, 503, 503, "WARN.*history cannot be saved .no room"},
@@ -97,6 +97,15 @@ func TestAVolunteerIsToldWhatHappens(t *testing.T) {
 			t.Errorf("traffic = %v, want ten minutes at 1000 bytes a second", traffic)
 		}
 	})
+}
+
+func TestADuplicateThatCannotRetireBlamesNobodyElse(t *testing.T) {
+	stats := peer.Stats{Reach: wire.Reachable, Neighbours: 3, LogSize: 10, Twin: netip.MustParseAddrPort("192.0.2.1:1")}
+	stats.Repair.Retiring, stats.Repair.Obstacle = true, custody.Copying
+	w := get(monitor.New(func() peer.Stats { return stats }, netip.AddrPort{}, slog.Default()), "/health")
+	if !strings.Contains(w.Body.String(), "same identity") {
+		t.Errorf("/health gives %q", w.Body)
+	}
 }
 
 func TestAllIsNotWellWhileCopiesAreFew(t *testing.T) {

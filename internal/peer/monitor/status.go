@@ -87,7 +87,7 @@ func describe(s peer.Stats) Status {
 		Peers:     s.Peers, Neighbours: s.Neighbours, NewestBlock: max(s.LogSize, 1) - 1,
 
 		Capacity: s.Store.Capacity, Used: s.Store.Used, Free: s.Store.Free, Damaged: s.Store.Damaged,
-		Unread: s.Store.Unreadable, SetAside: s.Store.MissingBlob, Over: s.Store.Over, awaited: cmp.Or(s.Store.MissingFile, s.Store.Unaccounted),
+		Unread: s.Store.Unread, SetAside: s.Store.SetAside, Over: s.Store.Over, awaited: cmp.Or(s.Store.Awaited, s.Store.Unaccounted),
 		Bundles: s.Store.Bundles.Count, BundleBytes: s.Store.Bundles.Bytes,
 		Locators: s.Store.Locators.Count, LocatorBytes: s.Store.Locators.Bytes,
 		Blobs: s.Store.Blobs.Count, BlobBytes: s.Store.Blobs.Bytes,

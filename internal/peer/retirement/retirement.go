@@ -48,9 +48,6 @@ const (
 // ErrNotRunning says that a request waits for a peer that is not running.
 var ErrNotRunning = errors.New("the peer is not running: start it, and it will hand its data over and stop")
 
-// Uncounted is [Progress.Left] until the peer has planned its retirement, and so knows how its shards are grouped.
-const Uncounted = -1
-
 // Progress is how far a retirement is.
 type Progress struct {
 	// Left counts the shards that others have yet to prove. It rises if holders are lost.
@@ -170,12 +167,12 @@ func Await(ctx context.Context, fsys disk.FS, p Peer) error {
 	result := make(chan error)
 	go func() { result <- p.Retire(ctx) }()
 	defer fsys.Remove(obstacleFile) //nolint:errcheck // the next retirement replaces it
-	for written := (Progress{Left: Uncounted}); ; {
+	for written := (Progress{Left: -1}); ; {
 		_, forbidden := fsys.Size(abandonFile)
 		p.SetAbandon(forbidden == nil)
 		// A disk too full to take the progress is a good reason to go on retiring.
 		now := p.Progress()
-		if (now.Obstacle != written.Obstacle || written.Left == Uncounted) && disk.Replace(fsys, obstacleFile, fmt.Appendln(nil, now.Obstacle)) == nil {
+		if (now.Obstacle != written.Obstacle || written.Left < 0) && disk.Replace(fsys, obstacleFile, fmt.Appendln(nil, now.Obstacle)) == nil {
 			written.Obstacle = now.Obstacle
 		}
 		if now.Left != written.Left && disk.Replace(fsys, File, fmt.Appendln(nil, now.Left)) == nil {

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
-	"sync/atomic"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -64,8 +63,6 @@ type policy struct {
 	chainID   uint64
 	attesters []ed25519.PublicKey
 	quorum    int
-	// passed has the text and signatures of the last checkpoint that passed. The evidence of a list repeats them for each block.
-	passed atomic.Pointer[string]
 }
 
 // LeastQuorum returns the smallest number that is over two thirds of n.
@@ -73,16 +70,7 @@ func LeastQuorum(n int) int { return 2*n/3 + 1 }
 
 // check requires a quorum of signatures, and that none of them is wrong.
 func (p *policy) check(c *checkpoint) error {
-	text := c.text(p.chainID)
-	signed := fmt.Sprintf("%s%04x%s", text, c.signers, c.signatures)
-	if last := p.passed.Load(); last != nil && *last == signed {
-		return nil
-	}
-	err := p.checkText(text, c.signers, c.signatures)
-	if err == nil {
-		p.passed.Store(&signed)
-	}
-	return err
+	return p.checkText(c.text(p.chainID), c.signers, c.signatures)
 }
 
 // CheckQuorum checks signatures on other text than a checkpoint's, by the same rule.

@@ -58,19 +58,19 @@ func (l *Log) loadTip(roots []string) {
 	l.salvage(t, 0, roots)
 }
 
-// salvage lets a tip advance the log, if some list of roots completes it, and keeps it as a partial epoch.
+// salvage lets a tip advance the log, if some list of roots completes it, and keeps it as a remnant.
 func (l *Log) salvage(t tip, file int, roots []string) {
 	for _, name := range roots {
 		if l.resume(t, name) == nil {
 			break
 		}
 	}
-	known := func(r *partialEpoch) bool { return r.file == file && r.cp.size == t.cp.size }
-	if e, err := t.open(); err == nil && !slices.ContainsFunc(l.shelf.allPartials(), known) {
+	known := func(r *remnant) bool { return r.file == file && r.cp.size == t.cp.size }
+	if e, err := t.open(); err == nil && !slices.ContainsFunc(l.shelf.allRemnants(), known) {
 		if t.headers = nil; file == 0 {
 			t.headers = e.headers
 		}
-		l.shelf.addPartial(&partialEpoch{tip: t, file: file})
+		l.shelf.addRemnant(&remnant{tip: t, file: file})
 	}
 }
 

@@ -180,17 +180,6 @@ func TestEveryByteOfAProofCounts(t *testing.T) {
 	}
 }
 
-func TestSignaturesThatHavePassedVouchForNoOthers(t *testing.T) {
-	a, proof := anchorAt(2), must(logOf(chain(40)).ProveNewest(2))
-	for _, bad := range mutations(proof) {
-		must(a.Advance(proof))
-		for range 2 {
-			_, err := a.Advance(bad)
-			wantErr(t, "Advance", err, history.ErrInvalid)
-		}
-	}
-}
-
 func TestInnerNodeIsNotAHeader(t *testing.T) {
 	h0, h1 := header(0), header(1)
 	inner := tlog.NodeHash(tlog.RecordHash(h0[:]), tlog.RecordHash(h1[:]))

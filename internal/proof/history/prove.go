@@ -59,14 +59,13 @@ func (s *state) place(p Proven) placed {
 	}}
 }
 
-// find returns a header hash from its whole epoch, or else from a partial
-// epoch.
+// find returns a header from its epoch, or else from a remnant of that.
 func (l *Log) find(s *state, block uint64) (placed, error) {
 	p, err := l.header(s, block)
 	if err == nil {
 		return s.place(p), nil
 	}
-	r, e := l.longestPartial(s, block/EpochSize)
+	r, e := l.remnant(s, block/EpochSize)
 	if r == nil || block >= r.cp.size {
 		return placed{}, err
 	}

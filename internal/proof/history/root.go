@@ -39,9 +39,7 @@ type Root struct {
 }
 
 // Anchor returns the pinned checkpoint.
-func (r *Root) Anchor() Anchor {
-	return Anchor{&policy{chainID: r.ChainID, attesters: r.attesters, quorum: r.quorum}, r.pin}
-}
+func (r *Root) Anchor() Anchor { return Anchor{&policy{r.ChainID, r.attesters, r.quorum}, r.pin} }
 
 // PinOnly returns the root without its attesters, which accepts only paths through the pin.
 func (r *Root) PinOnly() *Root {

@@ -19,9 +19,9 @@ const (
 type shelf struct {
 	mu       sync.Mutex
 	unsaved  map[uint64][][32]byte
-	partials []*partialEpoch // smallest first
-	cached   []cachedEpoch   // most recently used last
-	wanted   []uint64        // oldest first
+	remnants []*remnant    // smallest first
+	cached   []cachedEpoch // most recently used last
+	wanted   []uint64      // oldest first
 }
 
 // A cachedEpoch is an epoch's hashes below some block.
@@ -53,29 +53,28 @@ func (s *shelf) saved(index uint64) {
 	delete(s.unsaved, index)
 }
 
-// addPartial keeps a partial epoch, and lists its epoch as missing.
-func (s *shelf) addPartial(r *partialEpoch) {
+// addRemnant keeps a remnant, and lists its epoch as missing.
+func (s *shelf) addRemnant(r *remnant) {
 	s.swap(nil, r)
 	s.miss(r.index())
 }
 
-// swap replaces one partial epoch with another. Either may be nil.
-func (s *shelf) swap(old, next *partialEpoch) {
+// swap puts one remnant in the place of another. Either may be nil.
+func (s *shelf) swap(old, next *remnant) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.partials = slices.DeleteFunc(slices.Clone(s.partials), func(r *partialEpoch) bool { return r == old })
+	s.remnants = slices.DeleteFunc(slices.Clone(s.remnants), func(r *remnant) bool { return r == old })
 	if next != nil {
-		s.partials = append(s.partials, next)
-		slices.SortStableFunc(s.partials, func(a, b *partialEpoch) int { return cmp.Compare(a.cp.size, b.cp.size) })
+		s.remnants = append(s.remnants, next)
+		slices.SortStableFunc(s.remnants, func(a, b *remnant) int { return cmp.Compare(a.cp.size, b.cp.size) })
 	}
 }
 
-// allPartials returns the partial epochs, smallest checkpoint first. The slice
-// is never modified.
-func (s *shelf) allPartials() []*partialEpoch {
+// allRemnants returns a list that never changes.
+func (s *shelf) allRemnants() []*remnant {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.partials
+	return s.remnants
 }
 
 // find returns the cached hashes of an epoch up to a block, or none.

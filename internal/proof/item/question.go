@@ -23,7 +23,6 @@ var ErrTooLarge = errors.New("the item is too large to open")
 type Shelf interface {
 	// Head returns the data of an item's first part, which is good until the next call.
 	Head(Key) ([]byte, error)
-	// Open returns what open makes of at least an item's first parts, or all that it has, if they take up to maxSize bytes.
-	// Other questions share the result, and open's error too.
-	Open(key Key, parts, maxSize int, open func(Item) (any, error)) (any, error)
+	// Open returns what open makes of an item of up to maxSize bytes. Other questions share the result, and open's error too.
+	Open(key Key, maxSize int, open func(Item) (any, error)) (any, error)
 }

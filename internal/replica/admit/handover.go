@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"math"
 	"net/netip"
-	"sync/atomic"
 
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -22,7 +21,6 @@ const maxWanted = 128
 type handover struct {
 	offer
 	// keys and bytes are the parcel's items and their [Size], for which the receiver finds room before it fetches them.
-	// A handover of no keys withdraws the parcel.
 	keys, bytes int
 	// have counts the receipts that the sender has been given.
 	have   int
@@ -57,10 +55,8 @@ type Parcel struct {
 	endpoint *transport.Endpoint
 	to       netip.AddrPort
 	handover handover
-	// Fetched is signalled when the other bridge says that it has the records, and Ready when it says that it has news.
+	// Fetched is signalled when the other bridge has asked for the records, and Ready when it says that it has news.
 	Fetched, Ready <-chan struct{}
-	// Asked says that it has begun to fetch them.
-	Asked atomic.Bool
 	// Close ends the serving of the records.
 	Close func()
 }
@@ -72,9 +68,7 @@ func (s *Sender) Wrap(e *transport.Endpoint, to netip.AddrPort, lots []Lot) *Par
 	for _, lot := range lots {
 		h.keys += len(lot.Records)
 	}
-	p := &Parcel{sender: s, endpoint: e, to: to, handover: h, Fetched: b.fetched, Ready: b.recalled, Close: done}
-	b.heard.Store(new(func() { p.Asked.Store(true) }))
-	return p
+	return &Parcel{s, e, to, h, b.fetched, b.recalled, done}
 }
 
 // Want has further handovers name some shards whose receipts so far do not store their items.
@@ -90,12 +84,6 @@ func (p *Parcel) HandOver(ctx context.Context) (receipts []Receipt, final bool, 
 		receipts, final = append(receipts, more...), last
 	}
 	return receipts, final, err
-}
-
-// Withdraw tells the other bridge that it need not place the parcel. No other call may follow.
-func (p *Parcel) Withdraw(ctx context.Context) error {
-	_, err := p.endpoint.Do(ctx, transport.Contact{Addr: p.to}, transport.Ask{Body: handover{offer: p.handover.offer}.encode(), Class: transport.Urgent, Limit: 1})
-	return err
 }
 
 func (p *Parcel) ask(ctx context.Context) (receipts []Receipt, final bool, err error) {

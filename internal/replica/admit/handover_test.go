@@ -13,8 +13,8 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// primary starts a receiver, and returns its address.
-func (w *world) primary(place Placer) netip.AddrPort {
+// owner starts a receiver, and returns its address.
+func (w *world) owner(place Placer) netip.AddrPort {
 	noBlobs := func(item.BlobHash) (item.PackedBlob, error) { return item.PackedBlob{}, errWithheld }
 	r := NewReceiver(w.log, bundle.ForHolder(), noBlobs, place)
 	w.t.Cleanup(r.Close)
@@ -29,20 +29,20 @@ func (w *world) primary(place Placer) netip.AddrPort {
 	return contact.Addr
 }
 
-func TestAParcelIsFetchedOnceHoweverLongItsPrimaryTakes(t *testing.T) {
+func TestAParcelIsFetchedOnceHoweverLongItsOwnerTakes(t *testing.T) {
 	const queued, placing = 5 * time.Minute, 10 * time.Minute
 	simulate(t, func(w *world) {
 		s, h := w.sender(nil), w.holder(nil, nil)
 		receipt := must(s.Offer(w.t.Context(), s.endpoint, h.Contact, Batch{Lots: []Lot{{Records: w.all}}, Form: Tree})).Receipt
 		var fetched atomic.Int64
-		primary := w.primary(func(ctx context.Context, c *Consignment) error {
+		owner := w.owner(func(ctx context.Context, c *Consignment) error {
 			time.Sleep(queued)
 			err := c.Fetch(ctx, func(item.Verified) error { fetched.Add(1); return nil })
 			time.Sleep(placing)
 			c.Report([]Receipt{receipt})
 			return err
 		})
-		parcel, began := s.Wrap(s.endpoint, primary, []Lot{{Records: w.all}}), time.Now()
+		parcel, began := s.Wrap(s.endpoint, owner, []Lot{{Records: w.all}}), time.Now()
 		defer parcel.Close()
 		for range 2 {
 			if _, _, err := parcel.HandOver(w.t.Context()); !errors.Is(err, ErrBusy) {
@@ -71,14 +71,14 @@ func TestAParcelIsFetchedOnceHoweverLongItsPrimaryTakes(t *testing.T) {
 func TestSendersHaveOnlySoManyParcelsInHandBeyondOneEach(t *testing.T) {
 	simulate(t, func(w *world) {
 		var inHand atomic.Int64
-		primary := w.primary(func(ctx context.Context, _ *Consignment) error {
+		owner := w.owner(func(ctx context.Context, _ *Consignment) error {
 			inHand.Add(1)
 			<-ctx.Done()
 			return ctx.Err()
 		})
 		hand := func(s *sender, parcels int) {
 			for range parcels {
-				if _, _, err := s.Wrap(s.endpoint, primary, []Lot{{Records: w.bundles[:1]}}).HandOver(w.t.Context()); !errors.Is(err, ErrBusy) {
+				if _, _, err := s.Wrap(s.endpoint, owner, []Lot{{Records: w.bundles[:1]}}).HandOver(w.t.Context()); !errors.Is(err, ErrBusy) {
 					w.t.Fatal(err)
 				}
 			}
@@ -95,14 +95,14 @@ func TestEachReportReachesTheSenderOnce(t *testing.T) {
 		s := w.sender(nil)
 		receipt := must(s.Offer(w.t.Context(), s.endpoint, w.holder(nil, nil).Contact, Batch{Lots: []Lot{{Records: w.all}}, Form: Tree})).Receipt
 		ended := make(chan struct{})
-		primary := w.primary(func(_ context.Context, c *Consignment) error {
+		owner := w.owner(func(_ context.Context, c *Consignment) error {
 			c.OnEnd = func() { close(ended) }
 			c.Report([]Receipt{receipt, receipt})
 			<-c.Asked
 			c.Report([]Receipt{receipt})
 			return nil
 		})
-		parcel := s.Wrap(s.endpoint, primary, []Lot{{Records: w.all}})
+		parcel := s.Wrap(s.endpoint, owner, []Lot{{Records: w.all}})
 		defer parcel.Close()
 		for i, want := range []struct {
 			receipts int
@@ -117,7 +117,7 @@ func TestEachReportReachesTheSenderOnce(t *testing.T) {
 		<-ended
 		time.Sleep(time.Second)
 		if _, _, err := parcel.HandOver(w.t.Context()); !errors.Is(err, ErrUnreachable) {
-			t.Errorf("once the primary has forgotten the parcel: %v", err)
+			t.Errorf("once the owner has forgotten the parcel: %v", err)
 		}
 	})
 }
@@ -125,7 +125,7 @@ func TestEachReportReachesTheSenderOnce(t *testing.T) {
 func TestAParcelWithMoreItemsThanItsSenderSaidIsRefused(t *testing.T) {
 	simulate(t, func(w *world) {
 		s := w.sender(nil)
-		parcel := s.Wrap(s.endpoint, w.primary(func(ctx context.Context, c *Consignment) error {
+		parcel := s.Wrap(s.endpoint, w.owner(func(ctx context.Context, c *Consignment) error {
 			return c.Fetch(ctx, func(item.Verified) error { return nil })
 		}), []Lot{{Records: w.all}})
 		defer parcel.Close()

@@ -33,6 +33,8 @@ const (
 	// A batch gathers flushBytes before it stores them, code included: about as much as the store commits
 	// at once. All batches share maxGathered, though each may have one pull's worth.
 	flushBytes, maxGathered = 1 << 20, 2 << 20
+	// blobCache bytes hold the 250 or so contracts that are nearly all the code that bundles use.
+	blobCache = 1 << 20
 	// prefaceTimeout bounds the fetching of history and then of the manifest, both from the sender.
 	prefaceTimeout = 2 * senderPatience
 
@@ -66,9 +68,9 @@ type puller struct {
 	headway atomic.Int64
 }
 
-func newPuller(items *fetch.Puller, log *history.Log, stored fetch.BlobSource, shared *fetch.Large, knows func(transport.Contact) bool) *puller {
+func newPuller(log *history.Log, verifier item.Verifier, stored fetch.BlobSource, shared *fetch.Large, knows func(transport.Contact) bool) *puller {
 	return &puller{
-		Puller: items, log: log, stored: stored, knows: knows,
+		Puller: fetch.NewPuller(log, verifier, fetch.NewBlobCache(blobCache)), log: log, stored: stored, knows: knows,
 		large: fetch.NewLarge(), shared: shared, rivals: newRivals(), spare: make(chan struct{}, sparePulls),
 	}
 }
@@ -211,7 +213,8 @@ func (in *intake) reassure(ctx context.Context) (stop func()) {
 		for seen := in.headway.Load(); beat.Sleep(ctx, reassureEvery) == nil; {
 			if now := in.headway.Load(); now != seen {
 				seen = now
-				if errors.Is(in.pullNothing(ctx), transport.ErrReset) {
+				ask := transport.Ask{Body: append(in.ticket.request(TypeCollect), byte(TypePull)), Class: transport.Urgent, Limit: 1}
+				if _, err := in.endpoint.Do(ctx, in.sources[0], ask); errors.Is(err, transport.ErrReset) {
 					return
 				}
 			}
@@ -221,12 +224,6 @@ func (in *intake) reassure(ctx context.Context) (stop func()) {
 		cancel()
 		calls.Wait()
 	}
-}
-
-func (in *intake) pullNothing(ctx context.Context) error {
-	ask := transport.Ask{Body: append(in.ticket.request(TypeCollect), byte(TypePull)), Class: transport.Urgent, Limit: 1}
-	_, err := in.endpoint.Do(ctx, in.sources[0], ask)
-	return err
 }
 
 // fetch gets items from a named peer for as long as that goes well, and the

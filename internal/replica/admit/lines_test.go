@@ -195,7 +195,7 @@ func TestAWriteAndARescueOfOneItemShareItsCode(t *testing.T) {
 		time.Sleep(7 * time.Second)
 		w.limits.DownloadLimit = 0
 		e, _ := w.listen(nil, &wire.Mux{}, nil)
-		err := fetch.NewPuller(w.log, anything{}).Items(context.Background(), func(ctx context.Context, ask transport.Ask) (*transport.Stream, error) {
+		err := fetch.NewPuller(w.log, anything{}, fetch.NewBlobCache(0)).Items(context.Background(), func(ctx context.Context, ask transport.Ask) (*transport.Stream, error) {
 			if wire.Type(ask.Body[0]) == wire.TypeBlobs {
 				return e.Open(ctx, source.Contact, ask), nil
 			}

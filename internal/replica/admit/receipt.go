@@ -129,9 +129,7 @@ func DecodeReceipt(b []byte, form Form) (Receipt, error) {
 	}
 	in.Fill(r.Signer[:])
 	in.Fill(r.Signature[:])
-	keys := in.Int(MaxKeys)
-	r.Keys = slices.Grow(r.Keys, min(keys, in.Len()))
-	for range keys {
+	for range in.Int(MaxKeys) {
 		r.Keys = append(r.Keys, wire.ReadKey(in))
 	}
 	switch form {
@@ -193,10 +191,6 @@ func (c *Cutter) Cut(keys []item.Key) Receipt {
 	slices.Sort(r.places)
 	r.places = slices.Compact(r.places)
 	known := make([]node, len(r.places))
-	r.Keys = slices.Grow(r.Keys, len(r.places))
-	if len(r.places) < r.leaves {
-		r.siblings = make([]hash, 0, len(c.tree.levels)+2*prunedLevels)
-	}
 	for i, place := range r.places {
 		r.Keys, known[i].place = append(r.Keys, c.whole.Keys[place]), place
 	}

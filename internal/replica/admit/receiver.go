@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
@@ -54,15 +53,12 @@ type Consignment struct {
 	Keys, Bytes int
 	// Asked has a value when the sender has had all the receipts that were reported, and asks for more: the shards of [Parcel.Want].
 	Asked <-chan []item.Shard
-	// Wanted ends when the sender calls [Parcel.Withdraw], or the receiver is closed.
-	Wanted context.Context
 	// OnEnd, if the [Placer] sets it, is called once the receipts take no more memory.
 	OnEnd func()
 
 	receiver *Receiver
 	endpoint *transport.Endpoint
 	offer    offer
-	withdraw context.CancelFunc
 	asked    chan []item.Shard
 	// news is signalled by each report.
 	news chan struct{}
@@ -70,7 +66,7 @@ type Consignment struct {
 	// The receiver's lock guards the rest.
 	reported, final bool
 	refusal         error
-	receipts        [][]byte // those that the sender is not known to have, each with its length
+	receipts        [][]byte // those that the sender is not known to have
 	dropped         int      // those before them
 	taken           bool     // the sender has come since the last report
 }
@@ -79,7 +75,7 @@ type Consignment struct {
 // It asks only for the blobs that are not stored. The caller must close it.
 func NewReceiver(log *history.Log, verifier item.Verifier, stored fetch.BlobSource, place Placer) *Receiver {
 	r := &Receiver{
-		puller: newPuller(fetch.NewPuller(log, verifier), log, stored, nil, func(transport.Contact) bool { return false }), place: place,
+		puller: newPuller(log, verifier, stored, nil, func(transport.Contact) bool { return false }), place: place,
 		parcels: map[parcelID]*Consignment{}, open: map[netip.AddrPort]int{},
 	}
 	r.ctx, r.stop = context.WithCancel(context.Background())
@@ -109,10 +105,6 @@ func (r *Receiver) Serve(e *transport.Endpoint, req transport.Request) transport
 	defer r.mu.Unlock()
 	id := parcelID{req.From, h.ticket}
 	switch c := r.parcels[id]; {
-	case h.keys == 0:
-		if c != nil {
-			c.withdraw()
-		}
 	case c != nil:
 		return c.answer(h.have, h.wanted)
 	case h.have > 0: // this bridge has started again since
@@ -123,7 +115,6 @@ func (r *Receiver) Serve(e *transport.Endpoint, req transport.Request) transport
 			receiver: r, endpoint: e, offer: h.offer, asked: make(chan []item.Shard, 1), news: make(chan struct{}, 1),
 		}
 		c.Asked, r.parcels[id] = c.asked, c
-		c.Wanted, c.withdraw = context.WithCancel(r.ctx)
 		r.open[id.from]++
 		r.tasks.Go(func() { r.handle(id, c) })
 	}
@@ -153,15 +144,17 @@ func (c *Consignment) answer(have int, wanted []item.Shard) transport.Response {
 		default:
 		}
 	}
-	return transport.Response{Body: slices.Concat(append([][]byte{body}, c.receipts...)...), Class: transport.Urgent}
+	for _, receipt := range c.receipts {
+		body = codec.AppendBytes(body, receipt)
+	}
+	return transport.Response{Body: body, Class: transport.Urgent}
 }
 
 // Report adds to the parcel's receipts, and has the sender recalled. It returns the bytes that wait for the sender.
 func (c *Consignment) Report(receipts []Receipt) (waiting int) {
-	encoded, one := make([][]byte, len(receipts)), []byte(nil)
+	encoded := make([][]byte, len(receipts))
 	for i, receipt := range receipts {
-		one = receipt.Append(one[:0])
-		encoded[i] = codec.AppendBytes(nil, one)
+		encoded[i] = receipt.Append(nil)
 	}
 	c.update(func() {
 		c.receipts = append(c.receipts, encoded...)
@@ -182,7 +175,6 @@ func (c *Consignment) update(change func()) {
 
 // handle has a parcel placed, and calls its sender back for each report.
 func (r *Receiver) handle(id parcelID, c *Consignment) {
-	defer c.withdraw()
 	var placing sync.WaitGroup
 	placing.Go(func() {
 		err := r.place(r.ctx, c)
@@ -236,12 +228,11 @@ func (c *Consignment) recall(newer chan struct{}) {
 	}
 }
 
-// Fetch verifies the parcel's items, and gives each to keep, which may refuse it. Calls of keep do not overlap,
-// and a bundle's data is valid only during its call. Every other error matches one of the refusals.
+// Fetch verifies the parcel's items, and gives each to keep, which may refuse it. Calls of keep do not overlap.
+// Every other error matches one of the refusals.
 func (c *Consignment) Fetch(ctx context.Context, keep func(item.Verified) error) error {
 	var mu sync.Mutex
-	in, entries, err := c.receiver.puller.begin(ctx, c.endpoint, c.From, transport.Backfill, c.offer, func(items []item.Verified, memory *slab.Bytes) error {
-		defer memory.Release()
+	in, entries, err := c.receiver.puller.begin(ctx, c.endpoint, c.From, transport.Backfill, c.offer, func(items []item.Verified, _ *slab.Bytes) error {
 		mu.Lock()
 		defer mu.Unlock()
 		for _, v := range items {
@@ -256,13 +247,5 @@ func (c *Consignment) Fetch(ctx context.Context, keep func(item.Verified) error)
 	} else if len(entries) > c.Keys {
 		return ErrRejected
 	}
-	if err := in.run(ctx, entries); err != nil {
-		return err
-	}
-	c.receiver.tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(c.receiver.ctx, prefaceTimeout)
-		defer cancel()
-		_ = in.pullNothing(ctx) // or the first report tells the sender
-	})
-	return nil
+	return in.run(ctx, entries)
 }

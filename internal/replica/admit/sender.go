@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"math"
 	"net/netip"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -105,8 +103,6 @@ type Sender struct {
 
 	chainID uint64
 	log     *history.Log
-	// scratches has the memory that spooled records are read into. It bounds the replies that are being made of them.
-	scratches chan []byte
 
 	mu      sync.Mutex
 	batches map[ticket]*openBatch
@@ -126,27 +122,23 @@ type openBatch struct {
 	class    transport.Class
 	heard    atomic.Pointer[func()] // once it is on offer
 	long     longSlot
-	// These are signalled by a recall, and by a pull of nothing.
+	// These are signalled by a recall, and once as many records as the batch has have been asked for.
 	recalled, fetched chan struct{}
+	served            atomic.Int64
 	credit            atomic.Int64 // the bytes that may still be sent
 }
 
-// A listed record is one of a batch's, with its [Size] and the indexes of its lot and source.
+// A listed record is one of a batch's, with the indexes of its lot and source.
 type listed struct {
 	*item.Record
 	rank   uint64
-	size   int32
 	lot    uint16
 	source uint8
 }
 
 // NewSender returns a sender that completes short stubs from log.
 func NewSender(chainID uint64, log *history.Log) *Sender {
-	s := &Sender{chainID: chainID, log: log, batches: map[ticket]*openBatch{}, scratches: make(chan []byte, runtime.GOMAXPROCS(0)+parallelReplies)}
-	for range cap(s.scratches) {
-		s.scratches <- nil
-	}
-	return s
+	return &Sender{chainID: chainID, log: log, batches: map[ticket]*openBatch{}}
 }
 
 // open serves a batch until done is called, and returns an offer of it.
@@ -191,12 +183,12 @@ func (s *Sender) prepare(b *openBatch, batch Batch) {
 			if rec.Key.Kind == item.Locator {
 				rank = rec.Block
 			}
-			b.records = append(b.records, listed{rec, rank, int32(lot.size(rec)), uint16(i), uint8(source)})
+			b.records = append(b.records, listed{rec, rank, uint16(i), uint8(source)})
 		}
 	}
 	slices.SortFunc(b.records, func(x, y listed) int { return cmp.Or(cmp.Compare(x.rank, y.rank), cmp.Compare(x.lot, y.lot)) })
 	for _, rec := range b.records {
-		size := int(rec.size)
+		size := b.size(rec)
 		m.entries, total = append(m.entries, entry{key: rec.Key, source: rec.source, long: size > pullBytes}), total+size
 		if rec.Key.Kind == item.Locator {
 			locators += size
@@ -208,15 +200,15 @@ func (s *Sender) prepare(b *openBatch, batch Batch) {
 
 // preface returns a batch's manifest, and some of its locators: they are small, so sending some that
 // the peer has is cheaper than a call for the rest. It is not kept, since a parcel may be out for many minutes.
-func (s *Sender) preface(req transport.Request, b *openBatch) []byte {
+func (s *Sender) preface(b *openBatch) []byte {
 	enclosed := wire.NewItemWriter()
 	for _, rec := range b.records {
-		if rec.source == 0 && enclosed.Size()+int(rec.size) <= maxEnclosed && rec.Key.Kind == item.Locator && b.lots[rec.lot].Spooled == nil {
+		if rec.source == 0 && rec.Key.Kind == item.Locator && b.lots[rec.lot].Spooled == nil && enclosed.Size()+Size(rec.Record) <= maxEnclosed {
 			enclosed.Add(rec.Record, s.stub(rec.Record))
+			b.serve(1)
 		}
 	}
-	manifest := b.manifest.encode()
-	return enclosed.Append(codec.AppendBytes(req.Claim(binary.MaxVarintLen32+len(manifest)+enclosed.Size(), b.class), manifest))
+	return enclosed.Append(codec.AppendBytes(nil, b.manifest.encode()))
 }
 
 // Offer has a peer store a batch, and waits for its receipt for as long as ctx
@@ -305,7 +297,7 @@ func (s *Sender) Serve(_ context.Context, req transport.Request) transport.Respo
 	if kind == TypeCollect {
 		return s.collect(req, b, r.Take(r.Len()))
 	}
-	preface := s.preface(req, b)
+	preface := s.preface(b)
 	b.credit.Add(-int64(len(preface)))
 	return transport.Response{Body: preface, Class: b.class}
 }
@@ -313,7 +305,7 @@ func (s *Sender) Serve(_ context.Context, req transport.Request) transport.Respo
 // collect answers a request for some of a batch's items or blobs.
 func (s *Sender) collect(req transport.Request, b *openBatch, body []byte) transport.Response {
 	if blobs, err := wire.DecodeBlobs(body); err == nil {
-		reply := blobs.Reply(s.blobs(b, blobs))
+		reply := blobs.Reply(b.blobs(s.Cached))
 		if buffer := req.Claim(len(reply), b.class); buffer != nil { // "busy" must not use the peer's servings up
 			b.credit.Add(-int64(len(reply)))
 			reply = append(buffer, reply...)
@@ -324,19 +316,18 @@ func (s *Sender) collect(req transport.Request, b *openBatch, body []byte) trans
 	picked := bitmap(r.Take(r.Len()))
 	if r.Err() != nil {
 		return transport.Response{}
-	} else if len(picked) == 0 { // from a peer, a sign of life; from a bridge, the end of its fetch
-		beat.Signal(b.fetched)
+	} else if len(picked) == 0 {
 		return transport.Response{Body: []byte{}}
 	}
 	var records []listed
 	size := 0
 	for i, rec := range b.records[:min(len(b.records), 8*len(picked))] {
-		if picked.has(i) && size <= 2*pullBytes { // sizes count blobs, which a reply only names
-			records, size = append(records, rec), size+int(rec.size)
+		if picked.has(i) {
+			records, size = append(records, rec), size+b.size(rec)
 		}
 	}
 	var buffer []byte
-	if len(records) == 0 || records[0].size <= pullBytes { // nothing is read for a peer that will be told "busy", and will ask again
+	if len(records) == 0 || b.size(records[0]) <= pullBytes { // nothing is read for a peer that will be told "busy", and will ask again
 		if buffer = req.Claim(min(size, pullBytes), b.class); buffer == nil {
 			return transport.Response{NoRoom: true}
 		}
@@ -348,31 +339,33 @@ func (s *Sender) collect(req transport.Request, b *openBatch, body []byte) trans
 	return transport.Response{Body: w.Append(buffer), Class: b.class}
 }
 
-// borrow waits for memory to read some of a batch's records into, if any is spooled.
-func (s *Sender) borrow(b *openBatch, records []listed) (scratch []byte, done func()) {
-	if !slices.ContainsFunc(records, func(rec listed) bool { return b.lots[rec.lot].Spooled != nil }) {
-		return nil, func() {}
-	}
-	scratch = slices.Grow(<-s.scratches, pullBytes)
-	return scratch, func() { s.scratches <- scratch }
-}
+// scratches has memory that spooled records are read into.
+var scratches = sync.Pool{New: func() any { return new(make([]byte, pullBytes)) }}
 
 // write returns a reply with the first of some records, and as many more as fit.
 func (s *Sender) write(b *openBatch, records []listed) *wire.ItemWriter {
-	scratch, done := s.borrow(b, records)
-	defer done()
-	w := wire.NewItemWriter()
+	w, scratch := wire.NewItemWriter(), scratches.Get().(*[]byte)
+	defer scratches.Put(scratch)
 	for _, rec := range records {
-		if w.Size() > 0 && w.Size()+int(rec.size) > pullBytes {
+		if w.Size() > 0 && w.Size()+b.size(rec) > pullBytes {
 			break
 		}
-		whole, err := b.load(rec, scratch)
+		whole, err := b.load(rec, *scratch)
 		if err != nil {
 			break
 		}
 		w.Add(whole, s.stub(whole))
+		b.serve(1)
 	}
 	return w
+}
+
+func (b *openBatch) size(rec listed) int { return b.lots[rec.lot].size(rec.Record) }
+
+func (b *openBatch) serve(records int) {
+	if b.served.Add(int64(records)) >= int64(len(b.records)) {
+		beat.Signal(b.fetched)
+	}
 }
 
 func (b *openBatch) load(rec listed, scratch []byte) (*item.Record, error) {
@@ -382,37 +375,30 @@ func (b *openBatch) load(rec listed, scratch []byte) (*item.Record, error) {
 	return rec.Record, nil
 }
 
-// blobs returns a source of those wanted blobs that are cached or in a batch. It reads each record once at most.
-func (s *Sender) blobs(b *openBatch, wanted wire.Blobs) fetch.BlobSource {
-	found, lacking := map[item.BlobHash]item.PackedBlob{}, slices.Clone(wanted)
-	if s.Cached != nil {
-		lacking = slices.DeleteFunc(lacking, func(hash item.BlobHash) bool {
-			blob, err := s.Cached(hash)
-			if err == nil {
-				found[hash] = blob
+// blobs returns a source of the batch's blobs, for one request. It reads each record once at most.
+func (b *openBatch) blobs(cached fetch.BlobSource) fetch.BlobSource {
+	found, unread := map[item.BlobHash]item.PackedBlob{}, b.records
+	return func(hash item.BlobHash) (item.PackedBlob, error) {
+		if cached != nil {
+			if blob, err := cached(hash); err == nil {
+				return blob, nil
 			}
-			return err == nil
-		})
-	}
-	scratch, done := s.borrow(b, b.records)
-	defer done()
-	for unread := b.records; len(lacking) > 0 && len(unread) > 0; unread = unread[1:] {
-		rec, err := b.load(unread[0], scratch)
-		if err != nil {
-			break
 		}
-		for _, p := range rec.Parts {
-			for _, blob := range p.Blobs {
-				if i := slices.Index(lacking, blob.Hash); i >= 0 {
-					found[blob.Hash], lacking = item.PackedBlob{Hash: blob.Hash, Packed: slices.Clone(blob.Packed)}, slices.Delete(lacking, i, i+1)
+		for ; ; unread = unread[1:] {
+			if blob, ok := found[hash]; ok {
+				return blob, nil
+			} else if len(unread) == 0 {
+				return item.PackedBlob{}, errWithheld
+			}
+			rec, err := b.load(unread[0], nil)
+			if err != nil {
+				return item.PackedBlob{}, err
+			}
+			for _, p := range rec.Parts {
+				for _, blob := range p.Blobs {
+					found[blob.Hash] = blob
 				}
 			}
 		}
-	}
-	return func(hash item.BlobHash) (item.PackedBlob, error) {
-		if blob, ok := found[hash]; ok {
-			return blob, nil
-		}
-		return item.PackedBlob{}, errWithheld
 	}
 }

@@ -63,8 +63,6 @@ type Config struct {
 	Table *routing.Table
 	// Large, if not nil, is that of the peer's other readers, who make way for a large write.
 	Large *fetch.Large
-	// Puller, if not nil, shares their cache of code.
-	Puller *fetch.Puller
 	// Takes reports whether the peer should hold a shard.
 	Takes func(item.Shard) bool
 	// Logger, if not nil, is told of junk.
@@ -89,9 +87,8 @@ type Server struct {
 // New returns a server, which is busy until it is attached.
 func New(cfg Config) *Server {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	cfg.Puller = cmp.Or(cfg.Puller, fetch.NewPuller(cfg.Log, cfg.Verifier))
 	return &Server{
-		cfg: cfg, puller: newPuller(cfg.Puller, cfg.Log, cfg.Store.Blob, cfg.Large, cfg.Table.Has), replying: make(chan struct{}, parallelReplies),
+		cfg: cfg, puller: newPuller(cfg.Log, cfg.Verifier, cfg.Store.Blob, cfg.Large, cfg.Table.Has), replying: make(chan struct{}, parallelReplies),
 		shunned: recent.New[netip.AddrPort, time.Time](64),
 	}
 }

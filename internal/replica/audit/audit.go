@@ -1,12 +1,5 @@
-// Package audit tests whether a peer really has the items that it claims, by
-// reading random ones from it as a client would.
-//
-// An [Audit] reads and verifies one random item of each kind. A [Spot] check is
-// cheaper: it reads a piece of an item that the asker has too, and compares the
-// bytes. Both look like a client's reads, and are marked as upkeep (traffic
-// between peers) only after the peer has refused one as busy. A [Record] turns
-// the results into a verdict: each failure is a strike, and each pass takes one
-// away.
+// Package audit tests a peer's claims by reading random items from it, as a
+// client would, and keeps the score.
 package audit
 
 import (
@@ -28,24 +21,20 @@ import (
 // [transport.MaxSilence]. A peer that is slower is of no use to clients.
 const LeastSpeed = 32 << 10
 
-// Credit is how many unverified bytes earn a peer more time. It bounds how long
-// junk can keep a read going.
+// Credit is how many bytes a peer has time for beyond those that have passed their checks.
 const Credit = 256 << 10
 
 // HeadAndOnePart is the least of a bundle that a client reads.
 const HeadAndOnePart = 2
 
-// maxExtraReads bounds the further bundles that an audit reads while all so far
-// are too small to test the peer's speed.
-const maxExtraReads = 6
+// maxSpares bounds the further bundles that an audit reads while all are too small to show speed.
+const maxSpares = 6
 
-// largeItemWait is how long a read of a large item waits while this peer is
-// fetching another, since only one fits in memory. The wait is not the audited
-// peer's fault. But in the end it must use up one of that peer's few excuses,
-// or a peer that kept this one occupied could never fail.
-const largeItemWait = time.Minute
+// turnPatience is how long a read of a large item waits while this peer has another in hand. That is no fault of the audited peer's.
+// But it must count as an excuse in the end, of which a peer has few, or one that kept this peer's turn taken could never fail.
+const turnPatience = time.Minute
 
-// Allowance returns the time limit for sending so many bytes, at [LeastSpeed].
+// Allowance returns the time in which a useful peer sends so many bytes.
 func Allowance(bytes int64) time.Duration {
 	return transport.MaxSilence + time.Duration(min(bytes, item.MaxSize))*time.Second/LeastSpeed
 }
@@ -54,24 +43,22 @@ func Allowance(bytes int64) time.Duration {
 type Probe struct {
 	Section holdings.Section
 	Claim   holdings.Tally
-	// Own, if not nil, is a local store that has exactly the claimed items, so
-	// one can be drawn from it. Otherwise the peer must list its items.
-	Own holdings.StoreView
+	// Own, if not nil, is a store with only such items as the peer claims, from
+	// which one is drawn. Otherwise the peer must list it.
+	Own holdings.Stock
 }
 
-// An Audit has a probe for each kind of item, since a peer might keep only the
-// small kinds. A probe with nothing claimed is skipped.
+// An Audit is a probe for each kind of item, since a peer might keep the small
+// kind alone. One with nothing claimed is left out.
 type Audit struct {
 	Probes [len(holdings.Kinds)]Probe
 	// Parts is how much of an item is read. Zero means all.
 	Parts int
-	// CreditUnverified gives time for all bytes received, verified or not, so
-	// that a slow link can finish a long part. A peer that sends junk can then
-	// keep the audit going for as long as the largest item would take.
-	CreditUnverified bool
+	// Patient gives time for bytes that have yet to pass their check, so that a slow line can finish a long part.
+	// A peer that sends junk can then keep the audit going for as long as the largest item would take.
+	Patient bool
 
-	// claimed has a probe of the bundles of every claim, from which extra reads
-	// are drawn.
+	// claimed is all that the bundles' probe was drawn from.
 	claimed []Probe
 }
 
@@ -86,7 +73,7 @@ func Draw(claims []holdings.Claim, below uint64) Audit {
 			if total += int64(p.Claim.Count); p.Claim.Count > 0 && rand.Int64N(total) < int64(p.Claim.Count) {
 				a.Probes[k] = p
 			}
-			if kind == item.Bundle && p.Claim.Count > 0 {
+			if kind == item.Bundle {
 				a.claimed = append(a.claimed, p)
 			}
 		}
@@ -100,15 +87,14 @@ func (a Audit) WithoutIndex() Audit {
 	return a
 }
 
-// Run returns nil if the peer delivers a valid item for each probe in time, to
-// reads that look like a client's.
+// Run returns nil if the peer delivers a valid item for each probe, in time, to what it must take for a client.
 func (a Audit) Run(ctx context.Context, f *fetch.Fetcher, remote holdings.Remote) error {
-	if remote.Endpoint.DownlinkFull() { // The link may be full with a large item. An audit would take most of the link from it, and still be late.
-		waiting, cancel := context.WithTimeout(ctx, largeItemWait)
-		waitForLargeItem(waiting, f)
+	if remote.Endpoint.DownlinkFull() { // perhaps with a large item, from which audits would take most of the line, and then be late
+		waiting, cancel := context.WithTimeout(ctx, turnPatience)
+		outwaitLarge(waiting, f)
 		cancel()
 	}
-	var g readMode
+	var g guise
 	for _, p := range a.Probes {
 		if p.Claim.Count == 0 {
 			continue
@@ -118,17 +104,16 @@ func (a Audit) Run(ctx context.Context, f *fetch.Fetcher, remote holdings.Remote
 			if err != nil {
 				return err
 			}
-			if p.Section.Kind != item.Bundle || a.Parts > 0 || testsSpeed(parts) {
+			if p.Section.Kind != item.Bundle || a.Parts > 0 || showsSpeed(parts) {
 				break
 			}
 		}
 	}
-	return g.result(nil)
+	return g.verdict(nil)
 }
 
-// draws yields a random position in the first probe, and then positions for
-// extra reads. The extra ones are distinct, and come from all claimed shards.
-// Otherwise a shard with one small bundle would let any slow peer pass.
+// draws yields a random position in a probe, and then spares. Those are distinct, and from
+// every shard that is claimed, or a shard with one small bundle would pass any peer that drips.
 func (a Audit) draws(first Probe) iter.Seq2[Probe, int] {
 	return func(yield func(Probe, int) bool) {
 		if !yield(first, rand.IntN(first.Claim.Count)) {
@@ -141,7 +126,7 @@ func (a Audit) draws(first Probe) iter.Seq2[Probe, int] {
 		for _, p := range claimed {
 			total += p.Claim.Count
 		}
-		for drawn := map[int]bool{}; len(drawn) < min(total, maxExtraReads); {
+		for drawn := map[int]bool{}; len(drawn) < min(total, maxSpares); {
 			position, i := rand.IntN(total), 0
 			if drawn[position] {
 				continue
@@ -156,34 +141,31 @@ func (a Audit) draws(first Probe) iter.Seq2[Probe, int] {
 	}
 }
 
-// read fetches and verifies one item from the peer: a random one from p.Own if
-// possible, and otherwise the one at position in the peer's listing.
-func (a Audit) read(ctx context.Context, g *readMode, f *fetch.Fetcher, remote holdings.Remote, p Probe, position int) ([]item.Part, error) {
+// read returns the first parts of the item at a position, or of any from Own, if the peer sends them in time.
+func (a Audit) read(ctx context.Context, g *guise, f *fetch.Fetcher, remote holdings.Remote, p Probe, position int) ([]item.Part, error) {
 	entry, own, err := p.entry(ctx, remote, position)
 	if err != nil {
 		return nil, err
 	}
-	return g.read(ctx, f, remote.Peer, entry, own || a.CreditUnverified, a.Parts)
+	return g.read(ctx, f, remote.Peer, entry, own || a.Patient, a.Parts)
 }
 
-// Read returns nil if a peer delivers the whole of an item that this peer has,
-// within the time limit of an audit.
+// Read returns nil if a peer delivers the whole of an item that this one has, in time, as [Audit.Run] asks.
 func Read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, ours store.Entry) error {
-	var g readMode
+	var g guise
 	_, err := g.read(ctx, f, peer, ours, true, 0)
-	return g.result(err)
+	return g.verdict(err)
 }
 
-func (g *readMode) read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, entry store.Entry, creditUnverified bool, parts int) ([]item.Part, error) {
-	// The listed size and unverified bytes are only the peer's word, so neither
-	// alone earns it time.
+func (g *guise) read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, entry store.Entry, patient bool, parts int) ([]item.Part, error) {
+	// A listed size is the peer's own word, and so are bytes that have yet to pass their check.
 	allowance := func(received, checked int64) time.Duration {
-		if creditUnverified {
+		if patient {
 			checked = received
 		}
 		return Allowance(min(int64(entry.Size), checked+Credit))
 	}
-	waiting, cancel := context.WithTimeout(ctx, largeItemWait)
+	waiting, cancel := context.WithTimeout(ctx, turnPatience)
 	defer cancel()
 	for {
 		var result fetch.Result
@@ -191,24 +173,22 @@ func (g *readMode) read(ctx context.Context, f *fetch.Fetcher, peer transport.Co
 			result, err = f.From(ctx, peer, fetch.Want{Key: entry.Key, Parts: parts, Upkeep: upkeep, Disguised: !upkeep, Allowance: allowance})
 			return err
 		})
-		if !errors.Is(err, fetch.ErrNoTurn) || !waitForLargeItem(waiting, f) {
+		if !errors.Is(err, fetch.ErrNoTurn) || !outwaitLarge(waiting, f) {
 			return result.Parts, err
 		}
 	}
 }
 
-// waitForLargeItem waits until this peer is fetching no large item. It returns
-// false if ctx ends first.
-func waitForLargeItem(ctx context.Context, f *fetch.Fetcher) bool {
+// outwaitLarge reports whether this peer has come to have no large item in hand, before ctx has ended.
+func outwaitLarge(ctx context.Context, f *fetch.Fetcher) bool {
 	turn := fetch.Turn{Of: f.Large()}
 	defer turn.End()
 	return turn.Await(ctx) == nil && ctx.Err() == nil
 }
 
-// testsSpeed reports whether parts were large enough to test a peer's speed,
-// since any peer can send a few KB within transport.MaxSilence. It counts the
-// bytes received, because claimed sizes may be false.
-func testsSpeed(parts []item.Part) bool {
+// showsSpeed reports whether reading some parts has tested a peer's speed. Any peer sends
+// a few KB within transport.MaxSilence. It goes by what came, since claimed and listed sizes are the peer's word.
+func showsSpeed(parts []item.Part) bool {
 	size := 0
 	for _, part := range parts {
 		size += len(part.Data)
@@ -231,13 +211,12 @@ func IsLie(err error) bool {
 	return errors.Is(err, item.ErrInvalid) || errors.Is(err, fetch.ErrBanned) && !errors.Is(err, fetch.ErrShunned)
 }
 
-// IsExcuse reports whether an audit or a pull failed for a reason that says
-// nothing about what the peer stores.
+// IsExcuse reports whether one failed for a reason that says nothing of the peer's disk.
 func IsExcuse(err error) bool {
 	return errors.Is(err, transport.ErrBusy) || errors.Is(err, history.ErrBehind) || errors.Is(err, item.ErrUnsupported) || errors.Is(err, fetch.ErrShunned)
 }
 
-// IsLate reports whether an audit or a pull ran out of time.
+// IsLate reports whether one ran out of time.
 func IsLate(err error) bool {
 	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, transport.ErrTimeout) || errors.Is(err, ErrTooSlow)
 }

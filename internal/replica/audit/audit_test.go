@@ -17,8 +17,8 @@ func TestRecord(t *testing.T) {
 		for _, outcome := range history {
 			r = map[rune]func() Record{'+': r.Pass, '-': r.Fail, '!': r.Condemn}[outcome]()
 		}
-		if r.Passing() != (want == "sound") || r.Failing() != (want == "failing") {
-			t.Errorf("%q: sound %v, failing %v; want %s", history, r.Passing(), r.Failing(), want)
+		if r.Sound() != (want == "sound") || r.Failing() != (want == "failing") {
+			t.Errorf("%q: sound %v, failing %v; want %s", history, r.Sound(), r.Failing(), want)
 		}
 	}
 }

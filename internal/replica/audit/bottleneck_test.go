@@ -22,7 +22,7 @@ import (
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
-// Ten auditors ask for far more than their shared link carries. If their breakers
+// Ten auditors ask for far more than their shared line carries. If their breakers
 // let audits by, as they do clients' reads, its queue of a second stays full.
 func TestAuditsGiveWayOnASharedLine(t *testing.T) {
 	const auditors, atOnce, size = 10, 8, 100_000

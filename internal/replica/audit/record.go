@@ -3,8 +3,8 @@ package audit
 import "time"
 
 const (
-	// A strike is a failed audit. An honest peer fails one now and then,
-	// through a bad sector or a congested link, so one strike is not enough.
+	// An honest peer fails an audit now and then, through a bad sector or a
+	// congested link, so one strike condemns nobody.
 	strikesToFail = 2
 	maxStrikes    = 6
 	// firstRetry is the wait after one strike, which lets a queue drain. Each further strike triples it.
@@ -36,17 +36,14 @@ func (r Record) Fail() Record {
 // Condemn returns the record after an invalid proof, which is no accident.
 func (Record) Condemn() Record { return Record{strikes: maxStrikes, failing: true} }
 
-// Passing reports whether the peer has passed an audit, and is not failing.
-// Only then do its copies count.
-func (r Record) Passing() bool { return r.passed && !r.failing }
+// Sound reports whether the peer's copies count.
+func (r Record) Sound() bool { return r.passed && !r.failing }
 
-// Failing reports whether the peer has failed so often that its replica slots
-// must go to others.
+// Failing reports whether the peer's place must go to another.
 func (r Record) Failing() bool { return r.failing }
 
-// Faulted reports whether the peer has a strike and is not passing: it is
-// failing, or has failed its first audit.
-func (r Record) Faulted() bool { return !r.Passing() && r.strikes > 0 }
+// Faulted reports whether the peer's copies do not count, and it has a strike.
+func (r Record) Faulted() bool { return !r.Sound() && r.strikes > 0 }
 
 // Retry returns how soon after its last audit the peer needs another. It
 // returns false for a peer that has passed, and has no strike.

@@ -49,7 +49,7 @@ func TestAListedSizeBuysNoTime(t *testing.T) {
 					cfg.Wrap = func(h transport.Handler) transport.Handler { return listingOne(wrap(h), block, item.MaxSize) }
 				}})
 				node := n.Nodes[0]
-				n.Kill(n.Nodes...) // or their audits would share its link
+				n.Kill(n.Nodes...) // or their audits would share its line
 				node.Dishonest = true
 				n.Start(node)
 

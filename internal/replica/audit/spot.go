@@ -3,7 +3,6 @@ package audit
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
@@ -17,8 +16,7 @@ import (
 )
 
 const (
-	// spotBytes is how much of a bundle a spot check reads: enough that a very
-	// slow peer runs out of time.
+	// spotBytes is how much of a bundle a spot check reads: too much for a peer that drips.
 	spotBytes = 16 << 10
 	// replySlack is room in a reply for a proof, or for the peers that a refusal names.
 	replySlack = 8 << 10
@@ -30,44 +28,37 @@ var (
 	ErrRefuted = errors.New("the answer is not the item")
 )
 
-// A Spot is a spot check: a client's read of random parts of an item that the
-// asker has too, and the one right reply. Comparing bytes needs neither the
-// earlier parts nor a replay.
+// A Spot is a client's read of random parts of an item that the asker has too,
+// and the one right reply. So it needs neither the parts before them nor a replay.
 type Spot struct {
-	// newest asks for a proof against the newest checkpoint. least is for a
-	// peer that is behind, and asks for the oldest that covers the block.
-	newest, least spotRead
+	// The peer is asked at the newest checkpoint, and if it is behind, at the least size that has the block.
+	newest, least question
 	limit         int
 }
 
-// A spotRead is a request, and the hash and size of the bytes that must follow
-// the header of its reply.
-type spotRead struct {
+// A question is a read, and what must follow its answer.
+type question struct {
 	read wire.Read
-	want [sha256.Size]byte
-	size int
-	// page is set for a page of the index, whose copies may have different
-	// signers. Only this unsigned end of the reply is then compared.
+	want []byte
+	// page is set for a page, whose copies may have other signers. Only this end of the reply is then compared.
 	page []byte
 }
 
-func (q spotRead) matches(parts []byte) bool {
-	return sha256.Sum256(parts) == q.want || q.page != nil && bytes.HasSuffix(parts, q.page)
+func (q question) matches(parts []byte) bool {
+	return bytes.Equal(parts, q.want) || q.page != nil && bytes.HasSuffix(parts, q.page)
 }
 
-// DrawSpot returns a spot check of a record, which keeps none of its memory. It
-// fails if the log cannot prove the record.
+// DrawSpot returns a spot check of a record. It fails if the log cannot prove the record.
 func DrawSpot(log *history.Log, rec *item.Record) (s Spot, err error) {
 	q := drawRead(rec)
-	var page, want []byte
+	var page []byte
 	if rec.Key.Kind == item.Page {
-		page = bytes.Clone(index.Unsigned(rec.Key, rec.Parts[0].Data))
+		page = index.Unsigned(rec.Key, rec.Parts[0].Data)
 	}
-	at := func(known uint64) (spotRead, error) {
+	at := func(known uint64) (question, error) {
 		q.Known = known
 		proof, err := log.Prove(rec.Block, rec.Stub, known)
-		want = q.AppendParts(want[:0], proof, rec.Parts[q.From:q.To])
-		return spotRead{q, sha256.Sum256(want), len(want), page}, err
+		return question{q, q.AppendParts(nil, proof, rec.Parts[q.From:q.To]), page}, err
 	}
 	if s.least, err = at(rec.Block + 1); err != nil {
 		return Spot{}, err
@@ -83,9 +74,9 @@ func DrawSpot(log *history.Log, rec *item.Record) (s Spot, err error) {
 // Check returns nil if a peer sends the right reply in time. An error other than
 // [ErrShed], [ErrTooSlow] and [ErrRefuted] means that it gave no answer about the item.
 func (s Spot) Check(ctx context.Context, e *transport.Endpoint, peer transport.Contact) error {
-	var g readMode
-	return g.result(g.try(func(upkeep bool) error {
-		ctx, cancel := context.WithTimeout(ctx, Allowance(int64(s.newest.size)))
+	var g guise
+	return g.verdict(g.try(func(upkeep bool) error {
+		ctx, cancel := context.WithTimeout(ctx, Allowance(int64(len(s.newest.want))))
 		defer cancel()
 		err := s.ask(ctx, e, peer, s.newest, upkeep)
 		if errors.Is(err, history.ErrBehind) {
@@ -95,9 +86,8 @@ func (s Spot) Check(ctx context.Context, e *transport.Endpoint, peer transport.C
 	}))
 }
 
-// ask sends one read, and compares the reply. Unless it is upkeep, it begins as
-// a client does, by also asking for the parts' sizes.
-func (s Spot) ask(ctx context.Context, e *transport.Endpoint, peer transport.Contact, q spotRead, upkeep bool) error {
+// ask begins as a client does, unless it is upkeep: with a read that asks for an offer too.
+func (s Spot) ask(ctx context.Context, e *transport.Endpoint, peer transport.Contact, q question, upkeep bool) error {
 	if q.read.Upkeep = upkeep; !upkeep {
 		q.read.Describe = q.read.To
 	}
@@ -107,7 +97,7 @@ func (s Spot) ask(ctx context.Context, e *transport.Endpoint, peer transport.Con
 		case err != nil && ctx.Err() != nil:
 			return ErrTooSlow
 		case errors.Is(err, transport.ErrBusy) && !upkeep && expect == 0:
-			expect = 1 // a full link refuses, unread, a request that expects a long reply
+			expect = 1 // on a full link, an ask that expects a long reply is turned away unread, and so never has a turn
 			continue
 		case err != nil:
 			return err
@@ -129,8 +119,7 @@ func (s Spot) ask(ctx context.Context, e *transport.Endpoint, peer transport.Con
 }
 
 // drawRead returns a read of about spotBytes from a random place in a record.
-// The read says that the asker has all the parts' blobs, since a peer may
-// compress those differently.
+// It names all their blobs, since a peer may pack those in its own way.
 func drawRead(rec *item.Record) wire.Read {
 	at := rand.IntN(len(rec.Parts))
 	if len(rec.Parts[at].Blobs) > wire.MaxHave {

@@ -8,12 +8,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
-	"github.com/larchain/tracewell/internal/proof/expected"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
@@ -71,10 +69,10 @@ func TestAClaimedBundleCountsOnlyIfItComes(t *testing.T) {
 		cfg.Wrap = func(honest transport.Handler) transport.Handler {
 			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 				resp := honest.Serve(ctx, req)
-				if q, _ := holdings.ParseSummaryRequest(req.Body); node.Index == 0 && q.Positions && q.Horizon == 404 {
+				if q, _ := holdings.ParseSummaryRequest(req.Body); node.Index == 0 && q.Positions && q.Below == 404 {
 					s, _ := holdings.ParseSummary(resp.Body, sharding)
 					for i, c := range s.Claims {
-						all := expected.List{Kind: item.Bundle, Sharding: sharding, Shard: c.Shard}.Of(blockset.Range{To: q.Horizon})
+						all, _ := holdings.Expected(item.Bundle, sharding, c.Shard, q.Below)
 						s.Claims[i].Contents[0].Count, s.Claims[i].Positions = int(all.Len()), holdings.Positions{{all}}
 					}
 					resp.Body = s.Append(nil)

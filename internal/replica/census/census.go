@@ -96,28 +96,21 @@ type Census struct {
 	// LostLocators lists the shards of those locators. On a long chain the sample misses most shards, so it also lists
 	// those that have far fewer than chance allows, or have lost blocks and so very likely locators.
 	LostLocators []item.Shard `json:"lost_locator_shards"`
-	// IndexItems counts the pages and tiles of which a copy was found. LostIndexItems counts the rest of
-	// those that the stored blocks have, up to the newest page found, and LostIndex lists their shards.
-	IndexItems     int          `json:"index_items,omitzero"`
-	LostIndexItems int          `json:"lost_index_items"`
-	LostIndex      []item.Shard `json:"lost_index_shards"`
+	// IndexItems counts the pages and tiles that most of their shard's owners have.
+	IndexItems   int                `json:"index_items,omitzero"`
+	IndexByShard map[item.Shard]int `json:"-"`
 	// Problems is nil, unless [Taker.Check] took the census.
 	Problems []Problem `json:"problems,omitzero"`
 
 	// doubtful counts those of Scarce that would not be, if the copies of the Unconfirmed counted.
 	doubtful int
-	found    inventory
-	// indexed has the blocks whose pages and tiles were looked for.
-	indexed blockset.Range
 }
 
 // A member is a peer that answered.
 type member struct {
-	remote holdings.Remote
-	claims []holdings.Claim
-	// old has the locators of each shard without the newest blocks, if it was asked for that.
-	old     map[item.Shard]int
-	fresh   blockset.Range
+	remote  holdings.Remote
+	claims  []holdings.Claim
+	fresh   blockset.Set
 	filling bool
 	spare   int64
 	sound   bool
@@ -129,9 +122,6 @@ type member struct {
 	vitals              *Vitals // nil if it gave none
 }
 
-// unserved reports whether clients cannot get the copies of a member that is sound.
-func (m member) unserved() bool { return m.sheds || m.hidden }
-
 // An inquiry is one census while it is being taken.
 type inquiry struct {
 	*Taker
@@ -140,15 +130,15 @@ type inquiry struct {
 
 // Take questions and audits every peer that it can find. Its sample of heads begins with some blocks: an earlier census's Incomplete.
 func (t *Taker) Take(ctx context.Context, again ...uint64) (*Census, error) {
-	return t.take(ctx, again, true)
+	return t.take(ctx, again, t.confirmReach)
 }
 
-// TakeForLosses is [Taker.Take] for a caller that counts no copies. It spares the questions that only a count needs.
+// TakeForLosses is [Taker.Take] for a caller that counts no copies. It spares the test of who can reach them.
 func (t *Taker) TakeForLosses(ctx context.Context, again ...uint64) (*Census, error) {
-	return t.take(ctx, again, false)
+	return t.take(ctx, again, func(context.Context, []member, []transport.Contact) {})
 }
 
-func (t *Taker) take(ctx context.Context, again []uint64, countCopies bool) (*Census, error) {
+func (t *Taker) take(ctx context.Context, again []uint64, confirm func(context.Context, []member, []transport.Contact)) (*Census, error) {
 	if err := t.orient(ctx); err != nil {
 		return nil, err
 	}
@@ -169,14 +159,8 @@ func (t *Taker) take(ctx context.Context, again []uint64, countCopies bool) (*Ce
 	members := make([]member, len(live))
 	each(len(live), func(i int) { members[i] = q.question(ctx, live[i], size) })
 	q.weighShedding(ctx, members, size)
-	if countCopies {
-		t.confirmReach(ctx, members, live)
-	}
-	shards := q.copiesOf(ctx, members, size)
-	c := q.findLosses(ctx, members, shards, size, again)
-	if countCopies {
-		q.countShards(ctx, c, members, shards)
-	}
+	confirm(ctx, members, live)
+	c := q.count(ctx, members, size, again)
 	if err := context.Cause(ctx); err != nil {
 		return nil, err
 	}
@@ -242,7 +226,7 @@ func (t inquiry) question(ctx context.Context, c transport.Contact, size uint64)
 	for range 2 {
 		summary, err := t.summary(ctx, m.remote, size)
 		if err == nil {
-			m.claims, m.fresh, m.filling, m.spare = summary.Claims, summary.Fresh.Span(), summary.Backfilling, summary.Spare
+			m.claims, m.fresh, m.filling, m.spare = summary.Claims, summary.Fresh, summary.Filling, summary.Spare
 			err = t.audit(ctx, m.remote, summary.Audited(), size)
 		}
 		if m.sheds = errors.Is(err, audit.ErrShed); m.sheds {
@@ -265,7 +249,7 @@ func (t inquiry) question(ctx context.Context, c transport.Contact, size uint64)
 
 func (t inquiry) summary(ctx context.Context, remote holdings.Remote, below uint64) (summary *holdings.Summary, err error) {
 	err = t.line.ask(ctx, func() error {
-		summary, err = remote.Summary(ctx, holdings.SummaryRequest{Horizon: below, Positions: true})
+		summary, err = remote.Summary(ctx, holdings.SummaryRequest{Below: below, Positions: true})
 		return err
 	})
 	return summary, err
@@ -276,6 +260,6 @@ func (t inquiry) audit(ctx context.Context, remote holdings.Remote, claims []hol
 }
 
 func (t inquiry) run(ctx context.Context, a audit.Audit, remote holdings.Remote) error {
-	a.Parts, a.CreditUnverified = audit.HeadAndOnePart, true
+	a.Parts, a.Patient = audit.HeadAndOnePart, true
 	return t.line.ask(ctx, func() error { return a.Run(ctx, t.fetcher, remote) })
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/lab/dishonest"
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/peer"
@@ -155,7 +154,6 @@ func TestLossesAreReported(t *testing.T) {
 // Peers lie a little densely round one shard, which its holders take for chance. Once half of the
 // others have died, they are dense beside those that answer, but not beside the holders' tables.
 func TestDeathsElsewhereMakeNoCrowdOfAShardsHolders(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const bits, near, left = 3, 15, 32
@@ -179,7 +177,6 @@ func TestDeathsElsewhereMakeNoCrowdOfAShardsHolders(t *testing.T) {
 }
 
 func TestACrowdCountsAsOneHost(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 48, ShardBits: 4, Blocks: 32})
@@ -206,7 +203,6 @@ func TestACrowdCountsAsOneHost(t *testing.T) {
 }
 
 func TestHoldersAreFoundBehindACrowdOfAnySize(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const honest = 12

@@ -71,19 +71,11 @@ func problems(before, now *Census, maxAge time.Duration) []Problem {
 	if shards := common(before.LostLocators, now.LostLocators); len(shards) > 0 {
 		add("lost", "shards that lost locators: %s", some(uint64(len(shards)), shards))
 	}
-	// A page that is on its way now may share a shard with one that was then.
-	arrived := func(shard item.Shard) bool { return now.MissingIndex(shard, before.indexed) == 0 }
-	if shards := slices.DeleteFunc(slices.Clone(before.LostIndex), arrived); len(shards) > 0 {
-		add("lost", "shards that lost pages or tiles of the index: %s", some(uint64(len(shards)), shards))
-	}
 	if shards := common(before.Scarce, now.Scarce); len(shards) > 0 {
 		add("scarce", "shards on fewer than %d hosts: %s", item.Quorum, some(uint64(len(shards)), shards))
 	}
 	if late := blockset.Of(before.unstored()).Within(now.unstored()); len(late) > 0 {
 		add("stale", "final blocks that are not stored: %s", some(late.Len(), late))
-	}
-	if late := blockset.Of(before.unindexed()).Within(now.unindexed()); len(late) > 0 {
-		add("stale", "stored blocks whose index is not stored: %s", some(late.Len(), late))
 	}
 	if maxAge > 0 && now.quiet() > maxAge {
 		add("stale", "no new checkpoint for %v; check the bridge and its archive node", now.quiet())

@@ -6,20 +6,16 @@ import (
 	"testing"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
-	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
 // count returns the copies of a shard, each of which is on a host of its own.
 func count(copies []copyOf) int {
 	for i := range copies {
-		copies[i].member = new(*copies[i].member)
 		copies[i].remote.Peer.Addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(i)}), 1)
 	}
 	host := func(c copyOf) netip.Prefix { return netip.PrefixFrom(c.remote.Peer.Addr.Addr(), 32) }
-	whole := stored(copies)
-	hosts, _ := whole.Hosts(byOwner(counted(copies), host))
-	return hosts
+	return len(withRarest(stored(copies), counted(copies), host).copies)
 }
 
 func TestStalePartsHideNoLastCopyWhereNobodyOwnsAShard(t *testing.T) {
@@ -28,13 +24,12 @@ func TestStalePartsHideNoLastCopyWhereNobodyOwnsAShard(t *testing.T) {
 		want           int
 	}{
 		"one part has newer locators": {nil, []int{4, 4, 4, 4, 4, 4, 6}, 1},
-		"two owners lack one of many": {[]int{900, 900, 900, 900, 899, 899}, nil, 4},
 		"the parts are alike":         {nil, []int{4, 4, 4, 4, 4, 4}, 6},
 		"a boast beside owners":       {[]int{4, 4, 4, 4, 4, 9}, []int{2, 9}, 7},
 	} {
 		var copies []copyOf
 		for i, locators := range slices.Concat(c.owned, c.surplus) {
-			copies = append(copies, copyOf{&member{}, &holdings.Claim{Contents: holdings.Contents{1: {Count: locators}}, Surplus: i >= len(c.owned)}})
+			copies = append(copies, copyOf{contents: holdings.Contents{1: {Count: locators}}, surplus: i >= len(c.owned)})
 		}
 		if got := count(copies); got != c.want {
 			t.Errorf("%s: %d copies, want %d", name, got, c.want)
@@ -44,12 +39,11 @@ func TestStalePartsHideNoLastCopyWhereNobodyOwnsAShard(t *testing.T) {
 
 func TestAShardHasAsManyCopiesAsItsRarestBundle(t *testing.T) {
 	having := func(hosts int, from, to uint64) []copyOf {
-		claim := holdings.Claim{Contents: holdings.Contents{{Count: int(to - from)}}, Positions: holdings.Positions{{{From: from, To: to}}}}
-		return slices.Repeat([]copyOf{{&member{}, &claim}}, hosts)
+		return slices.Repeat([]copyOf{{bundles: blockset.Set{{From: from, To: to}}}}, hosts)
 	}
 	fresh := func(copies []copyOf, from uint64) []copyOf {
 		for i := range copies {
-			copies[i].fresh = blockset.Range{From: from, To: 1 << 20}
+			copies[i].fresh = blockset.Set{{From: from, To: 1 << 20}}
 		}
 		return copies
 	}
@@ -66,39 +60,6 @@ func TestAShardHasAsManyCopiesAsItsRarestBundle(t *testing.T) {
 	} {
 		if got := count(slices.Concat(c.copies...)); got != c.want {
 			t.Errorf("%s: %d copies, want %d", name, got, c.want)
-		}
-	}
-}
-
-func TestAnOwnerMayLackOnlyTheNewestBlocksLocators(t *testing.T) {
-	for name, c := range map[string]struct {
-		old     map[item.Shard]int
-		surplus bool
-		want    int
-	}{
-		"it has the old ones":  {map[item.Shard]int{0: 800}, false, 5},
-		"it lacks one of them": {map[item.Shard]int{0: 799}, false, 4},
-		"it has not said":      {nil, false, 4},
-		"it will not catch up": {map[item.Shard]int{0: 800}, true, 4},
-	} {
-		copies := slices.Repeat([]copyOf{{&member{old: map[item.Shard]int{0: 800}}, &holdings.Claim{Contents: holdings.Contents{1: {Count: 900}}}}}, 4)
-		copies = append(copies, copyOf{&member{old: c.old}, &holdings.Claim{Contents: holdings.Contents{1: {Count: 899}}, Surplus: c.surplus}})
-		if got := count(copies); got != c.want {
-			t.Errorf("%s: %d copies, want %d", name, got, c.want)
-		}
-	}
-}
-
-func TestARarePageOrTileMakesAShardScarce(t *testing.T) {
-	for k := holdings.BlockKinds; k < len(holdings.Kinds); k++ {
-		var copies []copyOf
-		for _, items := range []uint64{16, 16, 15, 15, 15, 15, 15, 0} {
-			claim := holdings.Claim{Contents: holdings.Contents{{Count: 9}}, Positions: holdings.Positions{{{To: 9}}}}
-			claim.Contents[k].Count, claim.Positions[k] = int(items), blockset.Of(blockset.Range{To: items})
-			copies = append(copies, copyOf{&member{}, &claim})
-		}
-		if got := count(copies); got != 2 {
-			t.Errorf("%v: %d copies, want 2", holdings.Kinds[k], got)
 		}
 	}
 }

@@ -8,55 +8,125 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
-// findLosses works out a census from what the members have proved, but for its counts of copies.
-func (t inquiry) findLosses(ctx context.Context, members []member, shards [][]copyOf, size uint64, again []uint64) *Census {
+// A copyOf is one sound peer's claim to one shard.
+type copyOf struct {
+	remote   holdings.Remote
+	contents holdings.Contents
+	// bundles has the positions of its bundles, and fresh those that a bridge has just written to.
+	bundles, fresh blockset.Set
+	// mirror says that it shows that the blocks exist, and counts as no copy.
+	mirror bool
+	// surplus says that it is not kept current.
+	surplus bool
+	// unserved says that clients cannot get it.
+	unserved bool
+	// unconfirmed says that they may not be able to.
+	unconfirmed bool
+}
+
+// count works out a census from what the members have proved.
+func (t inquiry) count(ctx context.Context, members []member, size uint64, again []uint64) *Census {
 	c := &Census{
-		Newest: size - 1, Copies: []int{}, found: inventory{sharding: t.sharding},
-		LostLocators: []item.Shard{}, LostIndex: []item.Shard{}, Scarce: []item.Shard{}, Crowded: []item.Shard{},
+		Peers: len(members), Newest: size - 1, Copies: []int{},
+		LostLocators: []item.Shard{}, Scarce: []item.Shard{}, Crowded: []item.Shard{}, IndexByShard: map[item.Shard]int{},
 	}
-	t.countMembers(c, members)
-	for _, copies := range shards {
-		c.found.shards = append(c.found.shards, found(copies))
-	}
-	blocks := c.found.blocks(size)
-	if c.Stored = blocks.Span(); len(blocks) > 0 {
-		first := t.firstLocated(ctx, members, c.Stored.From)
-		c.Lost = blockset.Set{{From: first, To: c.Stored.To}}.Minus(blocks)
-		c.countIndex(first)
-	}
-	t.findLostLocators(ctx, c, shards, blocks, again)
-	return c
-}
-
-// countShards enters in a census the copies of each shard that holds anything, or should.
-func (t inquiry) countShards(ctx context.Context, c *Census, members []member, shards [][]copyOf) {
-	t.countOldLocators(ctx, members, shards, c.Newest+1)
-	for shard, copies := range shards {
-		if _, lost := slices.BinarySearch(c.LostLocators, item.Shard(shard)); lost || len(copies) > 0 {
-			t.countCopies(c, item.Shard(shard), members, copies)
-		}
-	}
-}
-
-// countMembers enters the peers themselves in a census.
-func (t *Taker) countMembers(c *Census, members []member) {
+	c.HostsWithRoom, c.QuietSeconds = t.sumVitals(members)
 	hosts := map[netip.Prefix]bool{}
+	shards := map[item.Shard][]copyOf{}
 	for _, m := range members {
-		hosts[t.table.Host(m.remote.Peer)], c.Loading = true, c.Loading || m.sound && m.filling
-		if !m.sound || m.unserved() {
+		if hosts[t.table.Host(m.remote.Peer)] = true; !m.sound {
+			if c.Failing++; m.unheard {
+				c.Unheard++
+			}
+			continue
+		}
+		if m.sheds || m.hidden {
 			c.Failing++
 		} else if m.unconfirmed {
 			c.Unconfirmed++
 		}
-		if m.unheard {
-			c.Unheard++
+		c.Loading = c.Loading || m.filling
+		for _, claim := range m.claims {
+			if claim.Contents.Count() > 0 {
+				shards[claim.Shard] = append(shards[claim.Shard], copyOf{
+					m.remote, claim.Contents, claim.Positions[0], t.freshIn(claim.Shard, m.fresh), claim.Mirror, claim.Surplus, m.sheds || m.hidden, m.unconfirmed,
+				})
+			}
 		}
 	}
-	c.Peers, c.Hosts = len(members), len(hosts)
-	c.HostsWithRoom, c.QuietSeconds = t.sumVitals(members)
+	for shard, copies := range shards {
+		if slices.ContainsFunc(copies, func(c copyOf) bool { return !c.mirror }) {
+			shards[shard] = slices.DeleteFunc(copies, func(c copyOf) bool { return c.mirror })
+		}
+	}
+	c.Hosts = len(hosts)
+	found := t.blocksFound(ctx, shards, size)
+	if c.Stored = found.Span(); len(found) > 0 {
+		c.Lost = blockset.Set{{From: t.firstLocated(ctx, members, c.Stored.From), To: c.Stored.To}}.Minus(found)
+	}
+
+	holed := map[item.Shard]bool{}
+	for _, lost := range t.lostLocators(ctx, shards, found, again) {
+		holed[t.sharding.Of(lost.Key)], c.Incomplete = true, append(c.Incomplete, lost.Block)
+	}
+	c.Incomplete = slices.Compact(slices.Sorted(slices.Values(c.Incomplete)))
+	for _, span := range c.Lost {
+		for i := range min(span.Len(), uint64(t.sharding.Count())) {
+			holed[t.sharding.Of(item.BundleKey(span.From+i))] = true
+		}
+	}
+	locators := make([]int, t.sharding.Count())
+	for shard, copies := range shards {
+		locators[shard] = usualLocators(copies)
+		if items := usual(copies, func(has holdings.Contents) int { return has[2].Count + has[3].Count }); items > 0 {
+			c.IndexByShard[shard], c.IndexItems = items, c.IndexItems+items
+		}
+	}
+	usual := placement.Median(slices.Clone(locators))
+	for shard := range item.Shard(t.sharding.Count()) {
+		thin := holed[shard] || placement.TooFew(locators[shard], usual)
+		if thin {
+			c.LostLocators = append(c.LostLocators, shard)
+		}
+		if thin || len(shards[shard]) > 0 {
+			whole, bundles := counted(shards[shard]), stored(shards[shard])
+			atMost, _ := t.rarestCopies(members, whole, bundles, t.sharding.Point(shard))
+			whole = slices.DeleteFunc(whole, func(c copyOf) bool { return c.unconfirmed })
+			n, crowded := t.rarestCopies(members, whole, bundles, t.sharding.Point(shard))
+			if crowded {
+				c.Crowded = append(c.Crowded, shard)
+			}
+			if len(shards[shard]) > 0 && n < item.Quorum {
+				if c.Scarce = append(c.Scarce, shard); atMost >= item.Quorum {
+					c.doubtful++
+				}
+			}
+			c.Copies = append(c.Copies, make([]int, max(n+1-len(c.Copies), 0))...)
+			c.Copies[n]++
+		}
+	}
+	return c
+}
+
+func usualLocators(copies []copyOf) int {
+	return usual(copies, func(has holdings.Contents) int { return has[1].Count })
+}
+
+// usual returns how many of some items a whole copy has. No list says, so it is the median, which a minority cannot move.
+// Surplus may be any part of a copy, so it counts only if nobody owns the shard.
+func usual(copies []copyOf, count func(holdings.Contents) int) int {
+	owned := isOwned(copies)
+	var counts []int
+	for _, c := range copies {
+		if !c.surplus || !owned {
+			counts = append(counts, count(c.contents))
+		}
+	}
+	return placement.Median(counts)
 }
 
 // sumVitals returns how many hosts have room, and the median quiet in seconds, which a minority cannot move.

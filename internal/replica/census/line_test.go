@@ -13,7 +13,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/lab/dishonest"
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -63,7 +62,6 @@ func expectWhole(t *testing.T, taker *census.Taker, when string, failing int, li
 }
 
 func TestLongSummariesCrossSlowLines(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var limit int64
@@ -139,7 +137,7 @@ type dropsSummaries struct {
 func (c dropsSummaries) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
 	for {
 		n, from, err := c.Conn.ReadFromUDPAddrPort(b)
-		if err != nil || !c.on.Load() || !bytes.Contains(b[:n], holdings.SummaryRequest{Horizon: 3}.Append(nil)) {
+		if err != nil || !c.on.Load() || !bytes.Contains(b[:n], holdings.SummaryRequest{Below: 3}.Append(nil)) {
 			return n, from, err
 		}
 	}
@@ -177,7 +175,6 @@ func TestACensusIsTakenAcrossALongRoundTrip(t *testing.T) {
 }
 
 func TestACensusOnACongestedLineIsWholeOrSaysThatItCannotTell(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const peers = 80

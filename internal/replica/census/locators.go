@@ -10,7 +10,6 @@ import (
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/proof/item"
-	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
 const (
@@ -22,32 +21,8 @@ const (
 	searchTimeout = 10 * time.Second
 )
 
-// findLostLocators fills in a census's Incomplete and LostLocators, once it has its lost blocks.
-func (t inquiry) findLostLocators(ctx context.Context, c *Census, shards [][]copyOf, found blockset.Set, again []uint64) {
-	holed := map[item.Shard]bool{}
-	for _, lost := range t.lostLocators(ctx, shards, found, again) {
-		holed[t.sharding.Of(lost.Key)], c.Incomplete = true, append(c.Incomplete, lost.Block)
-	}
-	c.Incomplete = slices.Compact(slices.Sorted(slices.Values(c.Incomplete)))
-	for _, span := range c.Lost {
-		for i := range min(span.Len(), uint64(t.sharding.Count())) {
-			holed[t.sharding.Of(item.BundleKey(span.From+i))] = true
-		}
-	}
-	locators := make([]int, len(shards))
-	for shard, copies := range shards {
-		locators[shard] = usual(copies, copyOf.locators)
-	}
-	typical := placement.Median(slices.Clone(locators))
-	for shard := range item.Shard(len(shards)) {
-		if holed[shard] || placement.TooFew(locators[shard], typical) {
-			c.LostLocators = append(c.LostLocators, shard)
-		}
-	}
-}
-
 // lostLocators returns the locators that a sample of heads name, and that no peer delivers.
-func (t inquiry) lostLocators(ctx context.Context, shards [][]copyOf, found blockset.Set, again []uint64) (lost []item.Item) {
+func (t inquiry) lostLocators(ctx context.Context, shards map[item.Shard][]copyOf, found blockset.Set, again []uint64) (lost []item.Item) {
 	if t.maker == nil {
 		return nil
 	}
@@ -87,7 +62,7 @@ func sample(found blockset.Set) (blocks []uint64) {
 // choose returns the locators to read: all those of some blocks, and [sampledLocators] more.
 // These are from as many shards as can be, and first from those that have fewest.
 // One will do for a shard that nobody claims, since each search that fails takes its whole time.
-func (t *Taker) choose(locators []item.Item, shards [][]copyOf, blocks []uint64) (chosen []item.Item) {
+func (t *Taker) choose(locators []item.Item, shards map[item.Shard][]copyOf, blocks []uint64) (chosen []item.Item) {
 	type ranked struct {
 		item.Item
 		turn, count int
@@ -98,7 +73,7 @@ func (t *Taker) choose(locators []item.Item, shards [][]copyOf, blocks []uint64)
 		if it, shard := locators[i], t.sharding.Of(locators[i].Key); slices.Contains(blocks, it.Block) {
 			chosen = append(chosen, it)
 		} else if len(shards[shard]) > 0 || turns[shard] == 0 {
-			rest = append(rest, ranked{it, turns[shard], usual(shards[shard], copyOf.locators)})
+			rest = append(rest, ranked{it, turns[shard], usualLocators(shards[shard])})
 			turns[shard]++
 		}
 	}
@@ -110,7 +85,7 @@ func (t *Taker) choose(locators []item.Item, shards [][]copyOf, blocks []uint64)
 }
 
 // read returns the first part of an item, from a peer that claims its shard or else from any.
-func (t inquiry) read(ctx context.Context, key item.Key, shards [][]copyOf) (result fetch.Result, err error) {
+func (t inquiry) read(ctx context.Context, key item.Key, shards map[item.Shard][]copyOf) (result fetch.Result, err error) {
 	err = t.line.ask(ctx, func() error {
 		result, err = t.readOnce(ctx, key, shards[t.sharding.Of(key)])
 		return err

@@ -6,6 +6,8 @@ import (
 	"io"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/larchain/tracewell/internal/proof/index"
 )
 
 const unconfirmedAdvice = "that no stranger has reached lately. This machine runs a peer, so it is no stranger: run this on one that does not"
@@ -51,7 +53,7 @@ func (c *Census) printStored(t io.Writer) {
 		fmt.Fprintf(t, "Crowded shards\t%s; a crowd counts as one host\n", some(uint64(len(c.Crowded)), c.Crowded))
 	}
 	if c.IndexItems > 0 {
-		fmt.Fprintf(t, "Index\t%d of %d pages and tiles, up to block %d\n", c.IndexItems, c.IndexItems+c.LostIndexItems, c.indexed.To-1)
+		fmt.Fprintf(t, "Index\t%d of %d pages and tiles\n", c.IndexItems, index.PageCount(c.Newest+1)+index.Tiles)
 	}
 	fmt.Fprintf(t, "Lost blocks\t%s\n", some(c.Lost.Len(), c.Lost))
 	fmt.Fprintf(t, "Shards that lost locators\t%s\n", some(uint64(len(c.LostLocators)), c.LostLocators))

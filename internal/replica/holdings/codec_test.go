@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	sampleSummary = &Summary{LogSize: 1000, Newer: true, DistrustsAsker: true, Backfilling: true, Spare: 1 << 30, Suspects: []transport.ID{7}, Fresh: blockset.Set{{From: 4, To: 90}}, Claims: []Claim{
+	sampleSummary = &Summary{LogSize: 1000, Newer: true, Doubts: true, Filling: true, Spare: 1 << 30, Suspects: []transport.ID{7}, Fresh: blockset.Set{{From: 4, To: 90}}, Claims: []Claim{
 		{Shard: 0, Surplus: true, Contents: Contents{{Count: 3, Bytes: 450_000, Digest: 9}, {}}},
 		{Shard: 9, Contents: Contents{{Count: 5, Bytes: 1, Digest: 2}}, Positions: Positions{{{From: 0, To: 4}, {From: 7, To: 8}}}},
 		{Shard: 200},
@@ -45,7 +45,7 @@ func TestTheLargestRequestsFitADatagram(t *testing.T) {
 	for range MaxNudged {
 		nudge.Shards = append(nudge.Shards, item.MaxShard)
 	}
-	summary := SummaryRequest{Horizon: math.MaxUint64, Limit: MaxClaims, Near: item.MaxShard}
+	summary := SummaryRequest{Below: math.MaxUint64, Limit: MaxClaims, Near: item.MaxShard}
 	for _, request := range [][]byte{pull.Append(nil), nudge.Append(nil), summary.Append(nil)} {
 		if len(request) > transport.MaxRequest {
 			t.Errorf("a request of type %#x takes %d bytes", request[0], len(request))
@@ -78,14 +78,14 @@ func sameAgain(t *testing.T, in []byte, err error, encode func([]byte) []byte) {
 }
 
 func FuzzRequests(f *testing.F) {
-	f.Add(SummaryRequest{Horizon: 500, Limit: 9, Near: 3}.Append(nil))
-	f.Add(SummaryRequest{Horizon: 500, Near: 3, Grain: 2, Positions: true}.Append(nil))
+	f.Add(SummaryRequest{Below: 500, Limit: 9, Near: 3}.Append(nil))
+	f.Add(SummaryRequest{Below: 500, Near: 3, Grain: 2, Positions: true}.Append(nil))
 	f.Add(Nudge{From: 1, Shards: []item.Shard{3, 900}}.Append(nil))
 	f.Add(samplePull.Append(nil))
-	f.Add(RetireNotice{From: 1}.Append(nil))
-	f.Add(RebuildRequest{Block: 700, Shard: 3}.Append(nil))
+	f.Add(Farewell{From: 1}.Append(nil))
+	f.Add(Appeal{Block: 700, Shard: 3}.Append(nil))
 	f.Add(challenge{Section{Shard: 1, Kind: item.Bundle, Blocks: store.All}, nonce{7}, 3}.append(nil))
-	f.Add(challengeResponse{9, []itemTag{{1, 2}}}.append(nil, challenge{}))
+	f.Add(showing{9, []mark{{1, 2}}}.append(nil, challenge{}))
 	f.Add(Pull{Kind: item.Locator, Blocks: samplePull.Blocks[:1], Skip: 1300}.Append(nil))
 	f.Add(appendList(nil, Section{Shard: 1, Kind: item.Bundle, Blocks: store.All}, 8))
 	f.Fuzz(func(t *testing.T, in []byte) {
@@ -95,13 +95,13 @@ func FuzzRequests(f *testing.F) {
 		sameAgain(t, in, err, nudge.Append)
 		pull, err := ParsePull(in)
 		sameAgain(t, in, err, pull.Append)
-		farewell, err := ParseRetireNotice(in)
+		farewell, err := ParseFarewell(in)
 		sameAgain(t, in, err, farewell.Append)
-		rebuild, err := ParseRebuildRequest(in)
-		sameAgain(t, in, err, rebuild.Append)
+		appeal, err := ParseAppeal(in)
+		sameAgain(t, in, err, appeal.Append)
 		c, err := parseChallenge(in)
 		sameAgain(t, in, err, c.append)
-		shown, err := parseChallengeResponse(in, challenge{Section: Section{Blocks: store.All}})
+		shown, err := parseShowing(in, challenge{Section: Section{Blocks: store.All}})
 		sameAgain(t, in, err, func(b []byte) []byte { return shown.append(b, challenge{}) })
 		section, grain, err := parseList(in)
 		sameAgain(t, in, err, func(b []byte) []byte { return appendList(b, section, grain) })

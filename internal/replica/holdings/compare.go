@@ -8,9 +8,9 @@ import (
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
-// maxListings bounds the requests of one comparison, which a peer that invents
-// its tallies could otherwise prolong for ever. An honest shard of 100,000
-// locators takes under 4,400, even if no part of it matches.
+// maxListings bounds the questions of one comparison, which a peer that
+// invents its tallies could otherwise draw out for ever. An honest shard of
+// 100,000 locators takes under 4,400, even if no part of it matches.
 const maxListings = 5000
 
 var errEndless = errors.New("peer's listings never end")
@@ -24,21 +24,18 @@ type Gap struct {
 	Piece
 }
 
-// A Piece is one reply's worth of a block whose locators need several replies.
-// The zero Piece means whole blocks.
+// A Piece is what one reply holds of a block whose locators need several. The zero Piece is whole blocks.
 type Piece struct {
 	// Skip is its [Pull.Skip], and Keys are those that should come.
 	Skip int
 	Keys []item.Key
 }
 
-// A Comparison finds the items that another peer has and a store lacks, by
-// splitting ranges of blocks whose tallies differ. One goroutine uses it.
+// A Comparison sets a store beside what another peer lists. One goroutine uses it.
 type Comparison struct {
-	Store  StoreView
+	Store  Stock
 	Remote Remote
-	// Slack is how many bytes that the store already has may be pulled again,
-	// if that saves a listing.
+	// Slack is how many bytes that the store has may lie in a gap, if that saves a listing.
 	Slack int64
 	// Listings counts the questions asked so far. Listed, if not nil, is called at each answer.
 	Listings int
@@ -82,8 +79,7 @@ func (c *Comparison) Gaps(ctx context.Context, s Section, theirs Tally) (gaps []
 }
 
 // lackingBlocks returns a gap for each block with an entry that the store
-// lacks. Each gap is extended back to the previous one, so that they merge into
-// one range, unless a block that the store has lies between.
+// lacks. A gap touches the one before unless the store has a block between.
 func (c *Comparison) lackingBlocks(entries []store.Entry) []Gap {
 	var gaps []Gap
 	for inRun := false; len(entries) > 0; {
@@ -106,8 +102,7 @@ func (c *Comparison) lackingBlocks(entries []store.Entry) []Gap {
 	return gaps
 }
 
-// lackingPieces divides one block's locators into gaps that each fit a reply,
-// and each start at an entry that the store lacks.
+// lackingPieces cuts one block's locators into replies, each from an entry that the store lacks.
 func (c *Comparison) lackingPieces(block store.Range, entries []store.Entry) (gaps []Gap) {
 	for i := 0; i < len(entries); {
 		if c.Store.Has(entries[i].Key) {

@@ -61,7 +61,7 @@ func filled(t *testing.T, lacks func(n int) bool) *store.Store {
 	return s
 }
 
-// idleServer serves a store whose shards have all their copies, and finds its link idle.
+// idleServer serves a store whose shards have all their copies, and finds its line idle.
 func idleServer(t *testing.T, st *store.Store) *Server {
 	conn := must(netsim.New(netsim.LAN(), 1).Listen(netip.MustParseAddrPort("10.0.0.1:1"), netsim.Peer))
 	line := transport.New(conn, transport.Config{Handler: &Server{}})

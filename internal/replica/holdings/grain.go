@@ -8,17 +8,15 @@ import (
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
-// The number of shards is chosen for the largest network and the longest chain.
-// In a smaller one, a peer has thousands of shards, each with an item or two
-// and the same owners as its neighbours. So a request may name a grain. Every
-// shard in the request and its reply then stands for a group of 2^grain shards.
+// A sharding is made for the largest network and the longest chain. Before that, a peer has thousands
+// of shards with an item or two, and the same owners as their neighbours. So a request may name
+// a grain, and then whatever it and its reply say of a shard is about a group.
 
 const (
 	// bitsPerPeer makes 8 to 16 groups for each peer, and so 64 to 128 on each. A group's shards then differ
 	// in their eighth nearest peer about one time in twenty, and a group costs some round trips to repair.
 	bitsPerPeer = 3
-	// leastGrain is the smallest grain worth using. Below it, shards are not
-	// grouped.
+	// leastGrain leaves alone a sharding that nearly suits.
 	leastGrain = 2
 	// blocksPerGroup bounds a group's size, to that of a shard of 18 million blocks in 16 bits.
 	blocksPerGroup = 256
@@ -33,8 +31,8 @@ func GrainFor(sharding item.Sharding, peers int, blocks uint64) item.Grain {
 	return item.Grain(int(sharding) - needed)
 }
 
-// A StoreView is a [store.Store], or its [store.Groups].
-type StoreView interface {
+// A Stock is a [store.Store], or its [store.Groups].
+type Stock interface {
 	Has(item.Key) bool
 	View(item.Key, store.Want, func(*item.Record, []int)) error
 	Summary(item.Shard, item.Kind, store.Range) (store.Summary, error)
@@ -47,8 +45,7 @@ func (s *Server) groups(grain item.Grain) (store.Groups, bool) {
 	return s.store.At(grain), grain <= GrainFor(s.store.Sharding(), 0, 0)
 }
 
-// appendGrain appends the optional last byte of a request, which is left out
-// for grain 0.
+// appendGrain ends a request.
 func appendGrain(b []byte, grain item.Grain) []byte {
 	if grain == 0 {
 		return b
@@ -56,8 +53,7 @@ func appendGrain(b []byte, grain item.Grain) []byte {
 	return append(b, byte(grain))
 }
 
-// readGrain reads the optional grain at the end of a request, and checks that
-// the groups which the request named exist at that grain.
+// readGrain reads the end of a request, which has named some groups.
 func readGrain(r *codec.Reader, groups ...item.Shard) item.Grain {
 	if r.Len() == 0 {
 		return 0

@@ -1,27 +1,7 @@
-// Package holdings is the protocol by which peers say what they hold, find
-// where they differ, and copy the difference.
+// Package holdings lets peers say what they hold, and find where they differ.
 //
-// # Terms
-//
-//   - A [Tally] is the count, size and digest of a set of items. [Contents] has
-//     one for each kind of item.
-//   - A [Claim] is the Contents that a peer says it has of one shard. Its
-//     [Summary] has all its claims.
-//   - The horizon is a block a little behind the newest. Tallies cover the
-//     blocks below it, so that holders agree while new blocks arrive.
-//   - A listing gives the keys in a range of blocks, or tallies of smaller
-//     ranges.
-//   - A shard is scarce if it has under five copies. Copying it is a rescue.
-//
-// # Flow
-//
-// A peer asks another for its summary, through a [Remote]. Where the claims
-// differ from its own, a [Comparison] narrows the difference down by listings,
-// and each [Pull] fetches some of it. The other peer's [Server] answers, and
-// its [Uplink] serves the scarcest shards first. Before a peer deletes a shard,
-// it has the remaining holders answer a storage challenge: see
-// [Remote.Challenge].
-//
+// A peer sums up each shard in a [Claim]. Where two claims differ, one side
+// narrows the difference down by ranges of blocks, and pulls those ranges.
 // Nothing that is said here is trusted: items prove themselves, and claims
 // count only after audits. docs/protocol/repair.md has the formats.
 package holdings
@@ -40,13 +20,13 @@ import (
 
 // The first bytes of this package's requests. A new format gets a new type.
 const (
-	TypeSummary      wire.Type = 0x30
-	TypeList         wire.Type = 0x31
-	TypePull         wire.Type = 0x32
-	TypeNudge        wire.Type = 0x33
-	TypeChallenge    wire.Type = 0x34
-	TypeRetireNotice wire.Type = 0x35
-	TypeRebuild      wire.Type = 0x36
+	TypeSummary  wire.Type = 0x30
+	TypeList     wire.Type = 0x31
+	TypePull     wire.Type = 0x32
+	TypeNudge    wire.Type = 0x33
+	TypeShow     wire.Type = 0x34
+	TypeFarewell wire.Type = 0x35
+	TypeAppeal   wire.Type = 0x36
 )
 
 // Kinds lists the kinds of item, in the order in which they are sent.
@@ -77,16 +57,6 @@ func (c Contents) Fewer(d Contents) bool {
 	return false
 }
 
-// MayInclude reports whether c can have every item of d: of each kind it has more, or the same.
-func (c Contents) MayInclude(d Contents) bool {
-	for k := range c {
-		if c[k].Count <= d[k].Count && !c[k].Same(d[k]) {
-			return false
-		}
-	}
-	return true
-}
-
 // Plus returns the sum of two sets that have no item in common.
 func (c Contents) Plus(d Contents) Contents {
 	for k, t := range d {
@@ -107,7 +77,7 @@ func (c Contents) Count() int { return c[0].Count + c[1].Count + c[2].Count + c[
 func (c Contents) Bytes() int64 { return c[0].Bytes + c[1].Bytes + c[2].Bytes + c[3].Bytes }
 
 // ContentsOf sums up the items of a shard whose blocks are below a number.
-func ContentsOf(s StoreView, shard item.Shard, below uint64) (Contents, error) {
+func ContentsOf(s Stock, shard item.Shard, below uint64) (Contents, error) {
 	var c Contents
 	for i, kind := range Kinds {
 		sum, err := s.Summary(shard, kind, store.Range{To: below})
@@ -148,8 +118,7 @@ func (t Tally) append(b []byte) []byte {
 	return binary.BigEndian.AppendUint64(binary.AppendUvarint(b, uint64(t.Bytes)), t.Digest)
 }
 
-// BlockKinds is how many of [Kinds] come before pages and tiles. The tallies of
-// those two are sent only for a shard that has any.
+// BlockKinds is how many of [Kinds] come before the index's, which are sent only for a shard that has any.
 const BlockKinds = 2
 
 func (c Contents) hasIndex() bool { return c[2].Count+c[3].Count > 0 }

@@ -18,9 +18,9 @@ const (
 	maxListing = maxEntries * 48
 )
 
-// maxUnsplit returns the most items that a listing names one by one, which is
-// about 2 KB of entries. A larger section is split.
-func maxUnsplit(kind item.Kind) int {
+// listedWhole returns the most items for which a section is listed and not
+// split: about 2 KB of entries.
+func listedWhole(kind item.Kind) int {
 	if kind == item.Bundle {
 		return 400
 	}
@@ -66,12 +66,12 @@ func (l listing) count() int {
 }
 
 // list returns the listing of a section of the store.
-func list(st StoreView, s Section) (listing, error) {
+func list(st Stock, s Section) (listing, error) {
 	whole, err := st.Summary(s.Shard, s.Kind, s.Blocks)
 	if err != nil || whole.Count == 0 {
 		return listing{}, err
 	}
-	if whole.Count <= maxUnsplit(s.Kind) || s.Blocks.To-s.Blocks.From == 1 {
+	if whole.Count <= listedWhole(s.Kind) || s.Blocks.To-s.Blocks.From == 1 {
 		entries, err := st.List(s.Shard, s.Kind, s.Blocks, maxEntries)
 		return listing{entries: entries}, err
 	}
@@ -111,7 +111,7 @@ func parseListing(body []byte, s Section, sharding item.Sharding) (listing, erro
 	var isSplit bool
 	if readFlags(r, &isSplit); isSplit {
 		blocks := s.Blocks.To - s.Blocks.From
-		if blocks < 2 || s.Kind == item.Bundle && blocks <= uint64(maxUnsplit(item.Bundle))<<sharding {
+		if blocks < 2 || s.Kind == item.Bundle && blocks <= uint64(listedWhole(item.Bundle))<<sharding {
 			r.Fail("a section is split that is short enough to list")
 			return listing{}, r.Err()
 		}

@@ -41,21 +41,20 @@ func ParseNudge(body []byte) (Nudge, error) {
 	return n, r.Finish()
 }
 
-// MaxRetired bounds the answer to a [RetireNotice].
+// MaxRetired bounds the answer to a [Farewell].
 const MaxRetired = 16
 
-// A RetireNotice says that its sender is retiring. The receiver answers with
-// the contacts of the last peers that have sent it one.
-type RetireNotice struct{ From transport.ID }
+// A Farewell says that its sender is retiring. The peer answers with the contacts of the last who have said so.
+type Farewell struct{ From transport.ID }
 
 // Append appends the request, with its type.
-func (f RetireNotice) Append(b []byte) []byte {
-	return binary.BigEndian.AppendUint64(append(b, byte(TypeRetireNotice)), uint64(f.From))
+func (f Farewell) Append(b []byte) []byte {
+	return binary.BigEndian.AppendUint64(append(b, byte(TypeFarewell)), uint64(f.From))
 }
 
-// ParseRetireNotice reads what [RetireNotice.Append] wrote.
-func ParseRetireNotice(body []byte) (RetireNotice, error) {
-	r := wire.OpenRequest(body, TypeRetireNotice)
-	f := RetireNotice{transport.ID(r.Uint64())}
+// ParseFarewell reads what [Farewell.Append] wrote.
+func ParseFarewell(body []byte) (Farewell, error) {
+	r := wire.OpenRequest(body, TypeFarewell)
+	f := Farewell{transport.ID(r.Uint64())}
 	return f, r.Finish()
 }

@@ -1,13 +1,32 @@
 package holdings
 
 import (
+	"math"
+	"net/netip"
+	"slices"
+
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// Positions says exactly which items a copy has, as positions in the
-// [expected.List] of each of [Kinds]. A kind's set is nil if the copy has none,
-// or if only their count is known.
+// Which items of some kinds a shard must have follows from the chain's length. Those items form a
+// list, a copy is a set of positions in it, and copies are counted for each position.
+
+// Expected returns the positions that a shard's list of a kind has, for the blocks under a number.
+// It reports false for a kind that has no list. A bundle's position is its block's number without the bits that name its shard.
+func Expected(kind item.Kind, sharding item.Sharding, shard item.Shard, below uint64) (positions blockset.Range, listed bool) {
+	first := sharding.FirstBlock(shard)
+	if kind != item.Bundle || first >= below {
+		return blockset.Range{}, kind == item.Bundle
+	}
+	if positions.To = (below-1-first)>>sharding + 1; first == 0 {
+		positions.From = 1 // block 0 is never stored
+	}
+	return positions, true
+}
+
+// Positions has a copy's set for each of [Kinds]. That is nil if the copy has none of the kind, or if only their count is known.
 type Positions [len(Kinds)]blockset.Set
 
 func (p *Positions) runs() (n int) {
@@ -34,4 +53,39 @@ func readPositions(r *codec.Reader, of Contents) (p Positions) {
 		r.Fail("no positions")
 	}
 	return p
+}
+
+// A Part is the positions that one host has, of one list.
+type Part struct {
+	Host netip.Prefix
+	Has  blockset.Set
+}
+
+// Rarest returns the first of some positions that fewest hosts have, and how many have it. Without any position, that is [math.MaxInt].
+func Rarest(of blockset.Set, parts []Part) (position uint64, hosts int) {
+	hosts = math.MaxInt
+	var having []netip.Prefix
+	count := func(at uint64) {
+		having = having[:0]
+		for _, part := range parts {
+			if part.Has.Has(at) && !slices.Contains(having, part.Host) {
+				having = append(having, part.Host)
+			}
+		}
+		if len(having) < hosts || len(having) == hosts && at < position {
+			position, hosts = at, len(having)
+		}
+	}
+	// The count can fall only where a run of the wanted positions begins, or one of a part ends.
+	for _, run := range of {
+		count(run.From)
+	}
+	for _, part := range parts {
+		for _, run := range part.Has {
+			if of.Has(run.To) {
+				count(run.To)
+			}
+		}
+	}
+	return position, hosts
 }

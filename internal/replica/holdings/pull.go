@@ -19,16 +19,14 @@ const (
 )
 
 // A Pull asks for the items of one kind in a shard, in some ranges of blocks.
-// The reply gives blobs only by hash, and may stop early after twice
-// [PullSize]. A peer whose uplink is fully booked resets the call: see
-// [Uplink].
+// The reply is a batch that names its blobs, and may stop early after twice [PullSize].
+// A peer whose line is booked resets the call: see [Uplink].
 type Pull struct {
 	Shard  item.Shard
 	Grain  item.Grain
 	Kind   item.Kind
 	Blocks blockset.Set
-	// Mirror says that the pull is for a mirror, and should get only spare
-	// bandwidth.
+	// Mirror asks for only the capacity that nothing else needs.
 	Mirror bool
 	// Skip is how many of the first items to leave out, in the order of the peer's
 	// listing. It lets a pull go on inside a block that has more than one reply holds.
@@ -50,7 +48,7 @@ func (p Pull) overlaps(q Pull) bool {
 func (p Pull) repeats(q Pull) bool {
 	leastInReply := 1
 	if p.Kind == item.Locator {
-		leastInReply = 512 // a full reply has at least so many
+		leastInReply = 512 // if they fill it
 	}
 	return p.Kind == q.Kind && p.Blocks.Overlaps(q.Blocks) && max(p.Skip-q.Skip, q.Skip-p.Skip) < leastInReply
 }

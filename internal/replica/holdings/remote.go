@@ -45,8 +45,7 @@ func (r Remote) call(ctx context.Context, ask transport.Ask) ([]byte, error) {
 	return reply.Body, nil
 }
 
-// awaitOverdue returns once a reply has used up its time, or ctx has ended.
-// Time for which the caller's own link has paused the reply does not count.
+// awaitOverdue returns once a reply has used up its time, or ctx has ended. Its waits for a turn on the caller's own line do not count.
 func awaitOverdue(ctx context.Context, reply *transport.Stream) error {
 	const tick = 250 * time.Millisecond
 	for waited := time.Duration(0); beat.Sleep(ctx, tick) == nil; {
@@ -65,7 +64,7 @@ func awaitOverdue(ctx context.Context, reply *transport.Stream) error {
 func (r Remote) Summary(ctx context.Context, q SummaryRequest) (*Summary, error) {
 	q.Grain = r.Grain
 	body, err := r.call(ctx, transport.Ask{Body: q.Append(nil), Limit: q.replySize()})
-	if q.Positions && errors.Is(err, transport.ErrReset) { // Ask again without positions, which are optional.
+	if q.Positions && errors.Is(err, transport.ErrReset) { // any claim may come without them
 		q.Positions = false
 		return r.Summary(ctx, q)
 	} else if err != nil {
@@ -87,11 +86,10 @@ func (r Remote) Nudge(ctx context.Context, shards []item.Shard) error {
 	return err
 }
 
-// NotifyRetiring tells the peer that this one is retiring, and returns the
-// others that have told it the same.
-func (r Remote) NotifyRetiring(ctx context.Context) ([]transport.Contact, error) {
+// Farewell tells the peer that this one is retiring, and returns the others who have.
+func (r Remote) Farewell(ctx context.Context) ([]transport.Contact, error) {
 	const contactSize = 32 // at most
-	body, err := r.call(ctx, transport.Ask{Body: RetireNotice{r.Endpoint.ID()}.Append(nil), Limit: 1 + MaxRetired*contactSize})
+	body, err := r.call(ctx, transport.Ask{Body: Farewell{r.Endpoint.ID()}.Append(nil), Limit: 1 + MaxRetired*contactSize})
 	if err != nil {
 		return nil, err
 	}
@@ -106,10 +104,9 @@ func (r Remote) list(ctx context.Context, s Section) (listing, error) {
 	return parseListing(body, s, r.Sharding.At(r.Grain))
 }
 
-// Sample returns the entry at a position among the items that the peer claimed
-// in a section, by descending through its listings. The caller draws the
-// position first, so a peer that keeps a tenth of its claim passes one audit in
-// ten.
+// Sample returns the item at a position among those that the peer claimed in a
+// section. The caller draws it before the peer lists anything,
+// so a peer that keeps a tenth of its claim can show one time in ten.
 func (r Remote) Sample(ctx context.Context, s Section, position int) (store.Entry, error) {
 descend:
 	for {

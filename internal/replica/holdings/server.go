@@ -14,12 +14,11 @@ import (
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
-// maxLists bounds the requests for listings and blobs that read the disk at
-// once, and maxChallenges the storage challenges.
-const maxLists, maxChallenges = 4, 2
+// maxLists bounds the lists, and requests for blobs, that read the disk at once, and maxShows the showings.
+const maxLists, maxShows = 4, 2
 
 // Types lists the requests that a [Server] serves.
-var Types = []wire.Type{TypeList, TypePull, TypeChallenge, wire.TypeBlobs}
+var Types = []wire.Type{TypeList, TypePull, TypeShow, wire.TypeBlobs}
 
 // A Planner is the part of repair that a [Server] consults. No method may block.
 type Planner interface {
@@ -31,26 +30,24 @@ type Planner interface {
 
 // A Server answers requests from a store.
 type Server struct {
-	store             *store.Store
-	log               *history.Log
-	endpoint          *transport.Endpoint
-	planner           Planner
-	lists, challenges chan struct{}
-	turn              chan struct{} // is held by the pull that is being read
+	store        *store.Store
+	log          *history.Log
+	line         *transport.Endpoint
+	planner      Planner
+	lists, shows chan struct{}
+	turn         chan struct{} // is held by the pull that is being read
 
 	mu     sync.Mutex // guards uplink
 	uplink Uplink
-	// rescueUntil is when the uplink will have sent the last copies that are
-	// booked on it, in Unix nanoseconds.
+	// rescueUntil is when the line will have sent the last copies that it is booked for, in Unix nanoseconds.
 	rescueUntil atomic.Int64
 }
 
-// NewServer returns a server that answers on endpoint from a store. The log
-// supplies the rest of each item's header proof.
-func NewServer(s *store.Store, log *history.Log, endpoint *transport.Endpoint, planner Planner) *Server {
+// NewServer returns a server of a store, whose stubs the log completes. It answers on line.
+func NewServer(s *store.Store, log *history.Log, line *transport.Endpoint, planner Planner) *Server {
 	return &Server{
-		store: s, log: log, endpoint: endpoint, planner: planner,
-		lists: make(chan struct{}, maxLists), challenges: make(chan struct{}, maxChallenges), turn: make(chan struct{}, 1),
+		store: s, log: log, line: line, planner: planner,
+		lists: make(chan struct{}, maxLists), shows: make(chan struct{}, maxShows), turn: make(chan struct{}, 1),
 	}
 }
 
@@ -60,18 +57,17 @@ func (s *Server) Serve(ctx context.Context, req transport.Request) transport.Res
 		return transport.Response{NeedProof: true} // a forged source must not cost reads of the disk
 	}
 	if section, grain, err := parseList(req.Body); err == nil {
-		return withSlot(ctx, s.lists, func() transport.Response { return s.list(section, grain, req.From) })
+		return inTurn(ctx, s.lists, func() transport.Response { return s.list(section, grain, req.From) })
 	}
 	if pull, err := ParsePull(req.Body); err == nil {
-		return withSlot(ctx, s.turn, func() transport.Response { return s.pull(pull, req.From) })
+		return inTurn(ctx, s.turn, func() transport.Response { return s.pull(pull, req.From) })
 	}
-	if c, err := parseChallenge(req.Body); err == nil && c.nonce.isFor(s.endpoint.ID()) {
-		return withSlot(ctx, s.challenges, func() transport.Response { return s.answerChallenge(c) })
+	if c, err := parseChallenge(req.Body); err == nil && c.nonce.isFor(s.line.ID()) {
+		return inTurn(ctx, s.shows, func() transport.Response { return s.show(c) })
 	}
 	if blobs, err := wire.DecodeBlobs(req.Body); err == nil {
-		// The asker cannot verify its batch without the blobs, so they must not
-		// queue behind pulls.
-		return withSlot(ctx, s.lists, func() transport.Response { return s.code(blobs, req) })
+		// The asker can check nothing of its batch without them, so they must not wait behind it.
+		return inTurn(ctx, s.lists, func() transport.Response { return s.code(blobs, req) })
 	}
 	return transport.Response{}
 }
@@ -86,19 +82,18 @@ func (s *Server) code(q wire.Blobs, req transport.Request) transport.Response {
 	defer s.mu.Unlock()
 	class := s.topClass()
 	if demand, ok := s.uplink.SendCode(time.Now(), req.Speed, req.From, len(reply), read < len(q) || len(q) == wire.MaxBlobsAsked); ok {
-		class = max(class, classOf(demand, s.endpoint.Queued()))
+		class = max(class, classOf(demand, s.line.Queued()))
 	}
 	return transport.Response{Body: reply, Class: class}
 }
 
-// classOf returns the priority of the reply to a pull: the fewer copies, the
-// higher. The pull's listings and blobs get at least the same.
+// classOf returns that of the reply to a pull. Its listings and its code go no lower.
 func classOf(d Demand, queue transport.Queue) transport.Class {
 	switch {
 	case d.Mirror:
 		return transport.Mirror
-	// A rescue yields to the usual few clients, but goes ahead of a queue of
-	// them, which would starve it.
+	// A scarce shard's pull meets a client as often as clients fill the line. So it gives
+	// way to the usual few, and goes ahead of a flood that would starve it.
 	case d.Copies <= 1, d.Copies < item.Quorum && queue.In(transport.Client) > 0:
 		return transport.LastCopy
 	case d.Copies < item.Quorum:
@@ -107,8 +102,7 @@ func classOf(d Demand, queue transport.Queue) transport.Class {
 	return transport.Background
 }
 
-// queuedAhead returns the queued bytes that a reply of a class must wait for.
-// In a flood of clients, audits pile up too, and a rescue overtakes both.
+// queuedAhead returns the bytes that a reply of a class must wait for. Audits pile up behind a flood, and a rescue passes both.
 func queuedAhead(class transport.Class, queue transport.Queue) int {
 	if class == transport.LastCopy && queue.In(transport.Client) > 0 {
 		return queue.In(class)
@@ -116,8 +110,7 @@ func queuedAhead(class transport.Class, queue transport.Queue) int {
 	return queue.Upkeep()
 }
 
-// topClass returns the priority of listings and blobs, on which pulls wait. It
-// is at least that of any pull being sent.
+// topClass returns that of the small replies on which pulls wait. It is the highest that a pull is being sent in.
 func (s *Server) topClass() transport.Class {
 	if time.Now().UnixNano() < s.rescueUntil.Load() {
 		return transport.LastCopy
@@ -125,7 +118,7 @@ func (s *Server) topClass() transport.Class {
 	return transport.Urgent
 }
 
-func withSlot(ctx context.Context, slots chan struct{}, answer func() transport.Response) transport.Response {
+func inTurn(ctx context.Context, slots chan struct{}, answer func() transport.Response) transport.Response {
 	select {
 	case slots <- struct{}{}:
 		defer func() { <-slots }()
@@ -145,7 +138,7 @@ func (s *Server) list(section Section, grain item.Grain, from netip.AddrPort) tr
 		return transport.Response{}
 	}
 	demand := s.planner.Demand(Pull{Shard: section.Shard, Grain: grain}, from)
-	return transport.Response{Body: l.append(nil, section), Class: max(s.topClass(), classOf(demand, s.endpoint.Queued()))}
+	return transport.Response{Body: l.append(nil, section), Class: max(s.topClass(), classOf(demand, s.line.Queued()))}
 }
 
 func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
@@ -153,9 +146,9 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 	if !ok {
 		return transport.Response{}
 	}
-	speed, _ := s.endpoint.Load()
+	speed, _ := s.line.Load()
 	demand := s.planner.Demand(p, from)
-	queue := s.endpoint.Queued()
+	queue := s.line.Queued()
 	class := classOf(demand, queue)
 	s.mu.Lock()
 	admitted := s.uplink.Admit(time.Now(), speed, queuedAhead(class, queue), demand)
@@ -170,7 +163,7 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 		return transport.Response{}
 	}
 	s.uplink.Book(time.Now(), speed, demand, len(reply)+blobBytes)
-	if s.uplink.NoteCode(blobBytes); class == transport.LastCopy {
+	if s.uplink.NameCode(blobBytes); class == transport.LastCopy {
 		s.rescueUntil.Store(s.uplink.drained(speed).Add(backlog).UnixNano())
 	}
 	s.planner.Rescuing(s.uplink.Rescues())
@@ -180,35 +173,30 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 // items returns the reply to a pull, and the size of the blobs that its puller may ask for next.
 // It leaves out what it cannot read or prove, so a bad disk makes a reply short and never wrong.
 func (s *Server) items(groups store.Groups, p Pull) (reply []byte, blobBytes int) {
-	const usualLocator = 512 // bytes in the store. Listing one costs a read, so few more are listed than fit.
+	const leastItem = 64 // bytes in the store
 	w := wire.NewItemWriter()
 	size := 0
 	for _, blocks := range p.Blocks {
-		for skip, more := p.Skip, true; more; {
-			limit := max(replySize-size, 0)/usualLocator + 1
-			entries, err := groups.List(p.Shard, p.Kind, blocks, limit)
-			if err != nil {
+		entries, err := groups.List(p.Shard, p.Kind, blocks, (replySize-size)/leastItem)
+		if err != nil {
+			break
+		}
+		for _, e := range entries[min(p.Skip, len(entries)):] {
+			if size += e.Size; w.Size() > 0 && size > replySize {
 				return w.Bytes(), w.NamedSize()
 			}
-			for _, e := range entries {
-				if skip, blocks.From = skip-1, e.Block+1; skip >= 0 {
-					continue
-				}
-				if size += e.Size; w.Size() > 0 && size > replySize {
-					return w.Bytes(), w.NamedSize()
-				}
-				s.add(w, e.Key)
-			}
-			more = len(entries) >= limit
+			s.add(w, e.Key)
 		}
 	}
 	return w.Bytes(), w.NamedSize()
 }
 
 func (s *Server) add(w *wire.ItemWriter, key item.Key) {
-	_ = s.store.View(key, store.Want{To: item.MaxParts}, func(rec *item.Record, _ []int) { // What cannot be read is left out.
-		if stub, err := s.log.Complete(rec.Block, rec.Stub); err == nil {
-			w.Add(rec, stub)
-		}
-	})
+	rec, err := s.store.Get(key)
+	if err != nil {
+		return
+	}
+	if stub, err := s.log.Complete(rec.Block, rec.Stub); err == nil {
+		w.Add(rec, stub)
+	}
 }

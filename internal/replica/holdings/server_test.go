@@ -34,7 +34,7 @@ func TestALastCopysListingAndCodeGoAheadOfClients(t *testing.T) {
 				t.Errorf("with %d copies a listing has class %d, want %d", count, got, want)
 			}
 			s.uplink.Book(time.Now(), 1<<20, count.Demand(Pull{}, from), 1<<20)
-			s.uplink.NoteCode(1 << 20)
+			s.uplink.NameCode(1 << 20)
 			time.Sleep(10 * time.Second)
 			if got := s.code(wire.Blobs{{1}}, transport.Request{From: from}).Class; got != want {
 				t.Errorf("with %d copies code has class %d, want %d", count, got, want)

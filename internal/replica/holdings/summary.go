@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
-	"github.com/larchain/tracewell/internal/proof/expected"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -26,9 +24,9 @@ const (
 
 // A SummaryRequest asks a peer what it holds.
 type SummaryRequest struct {
-	// Horizon leaves this block and later ones out of the tallies. Two holders
+	// Below leaves this block and later ones out of the tallies. Two holders
 	// then agree even while a bridge is writing the newest blocks to them.
-	Horizon uint64
+	Below uint64
 	// Limit bounds the claims; zero means MaxClaims. A peer with more gives
 	// those whose shards are nearest to Near.
 	Limit int
@@ -51,7 +49,7 @@ func (q SummaryRequest) maxRuns() int {
 	if !q.Positions {
 		return 0
 	}
-	return 1024 + 3*q.limit() // one for each kind that has a list
+	return 1024 + q.limit()
 }
 
 // positionsFlag, in a request's byte for the grain, asks for positions.
@@ -69,7 +67,7 @@ func (q SummaryRequest) Select(shards []item.Shard) []item.Shard {
 
 // Append appends the request, with its type.
 func (q SummaryRequest) Append(b []byte) []byte {
-	b = binary.AppendUvarint(append(b, byte(TypeSummary)), q.Horizon)
+	b = binary.AppendUvarint(append(b, byte(TypeSummary)), q.Below)
 	b = appendBlocks(binary.AppendUvarint(binary.AppendUvarint(b, uint64(q.Limit)), uint64(q.Near)), nil)
 	if q.Positions {
 		return append(b, positionsFlag|byte(q.Grain))
@@ -80,7 +78,7 @@ func (q SummaryRequest) Append(b []byte) []byte {
 // ParseSummaryRequest reads what [SummaryRequest.Append] wrote.
 func ParseSummaryRequest(body []byte) (SummaryRequest, error) {
 	r := wire.OpenRequest(body, TypeSummary)
-	q := SummaryRequest{Horizon: r.Uvarint(), Limit: r.Int(MaxClaims), Near: readShard(r)}
+	q := SummaryRequest{Below: r.Uvarint(), Limit: r.Int(MaxClaims), Near: readShard(r)}
 	readBlocks(r, maxFresh) // unused
 	if r.Len() == 1 && body[len(body)-1] >= positionsFlag {
 		q.Positions, q.Grain = true, checkGrain(r, item.Grain(r.Byte()-positionsFlag), q.Near)
@@ -93,14 +91,13 @@ func ParseSummaryRequest(body []byte) (SummaryRequest, error) {
 // A Claim is what a peer says that it has of one shard.
 type Claim struct {
 	Shard item.Shard
-	// Surplus says that the peer does not own the shard: it will not fetch what
-	// it lacks, and may drop its copy once the owners have proved theirs.
+	// Surplus says that the peer does not answer for the shard: it will not
+	// fetch what it lacks, and drops the rest when others have it.
 	Surplus bool
 	// Mirror says that it is surplus which the peer keeps current, for speed. It counts as no copy.
 	Mirror   bool
 	Contents Contents
-	// Positions names the items of Contents, if that was asked for and the peer
-	// is not being backfilled.
+	// Positions are those of Contents, if they were asked for and the peer is not filling.
 	Positions Positions
 }
 
@@ -113,19 +110,16 @@ type Summary struct {
 	LogSize uint64
 	// Fresh has the newest blocks, which bridges may still be placing.
 	Fresh blockset.Set
-	// Backfilling says that a [Backfill] is writing to the peer.
-	Backfilling bool
-	// Newer says that the peer has items of these shards past the horizon,
-	// which the tallies leave out.
+	// Filling says that a [Backfill] is writing to it.
+	Filling bool
+	// Newer says that it has items in these shards which the tallies leave out.
 	Newer bool
-	// DistrustsAsker says that the peer does not count the asker's copies, so
-	// the asker should not pull from it.
-	DistrustsAsker bool
-	// Spare is the size of the largest further shard that the peer has room
-	// for.
+	// Doubts says that it does not count the asker's copies, so the asker should not pull from it.
+	Doubts bool
+	// Spare is the size of the largest further shard that it would take.
 	Spare int64
-	// Suspects have lately failed the peer's audits. That is a reason to audit
-	// them, and no more.
+	// Suspects have lately failed its audits. That is a reason to audit them,
+	// and no more.
 	Suspects []transport.ID
 	// Claims are in order of shard.
 	Claims []Claim
@@ -141,18 +135,12 @@ func (s *Summary) Claim(shard item.Shard) (Claim, bool) {
 }
 
 // Mirrors returns the claims of mirrors.
-func (s *Summary) Mirrors() (mirrors []Claim) {
-	for _, c := range s.Claims {
-		if c.IsMirror() {
-			mirrors = append(mirrors, c)
-		}
-	}
-	return mirrors
+func (s *Summary) Mirrors() []Claim {
+	return slices.DeleteFunc(slices.Clone(s.Claims), func(c Claim) bool { return !c.IsMirror() })
 }
 
-// Audited returns the claims from which a peer's audits are drawn. Mirrors
-// could hide a loss of its other shards, so they are left out unless they are
-// all that it has.
+// Audited returns the claims by which a peer's copies are judged. Mirrors could
+// hide a loss of the rest, so they are left out unless they are all that it has.
 func (s *Summary) Audited() []Claim {
 	claims := slices.DeleteFunc(slices.Clone(s.Claims), Claim.IsMirror)
 	if !slices.ContainsFunc(claims, func(c Claim) bool { return c.Contents.Count() > 0 }) {
@@ -163,12 +151,11 @@ func (s *Summary) Audited() []Claim {
 
 // Same reports whether another summary, which may be nil, says the same of its peer's holdings.
 func (s *Summary) Same(t *Summary) bool {
-	return t != nil && s.Newer == t.Newer && s.Backfilling == t.Backfilling && s.DistrustsAsker == t.DistrustsAsker && s.Spare == t.Spare &&
+	return t != nil && s.Newer == t.Newer && s.Filling == t.Filling && s.Doubts == t.Doubts && s.Spare == t.Spare &&
 		slices.Equal(s.Suspects, t.Suspects) && slices.EqualFunc(s.Claims, t.Claims, Claim.same)
 }
 
-// same reports whether two claims are equal. It does not compare positions,
-// since equal digests imply equal positions.
+// same leaves out what the positions are, which the digests stand for.
 func (c Claim) same(d Claim) bool {
 	return c.Shard == d.Shard && c.flags(false) == d.flags(false) && c.Contents == d.Contents
 }
@@ -177,12 +164,11 @@ func (c Claim) flags(filling bool) byte {
 	return flags(c.Surplus, filling, c.Mirror, false, c.Positions.runs() > 0, c.Contents.hasIndex())
 }
 
-// AddPositions gives each claim its positions, if the request asks for them and
-// as far as the reply has room.
+// AddPositions completes the answer to a request, as far as a reply has room.
 func (s *Summary) AddPositions(q SummaryRequest, of func(Claim) Positions) {
 	room := q.maxRuns()
 	for i, c := range s.Claims {
-		if room == 0 || s.Backfilling {
+		if room == 0 || s.Filling {
 			continue
 		}
 		if at := of(c); at.runs() <= room {
@@ -191,18 +177,14 @@ func (s *Summary) AddPositions(q SummaryRequest, of func(Claim) Positions) {
 	}
 }
 
-// check refuses a summary that claims more items than the chain has, or more
-// than the request allows. Counts are not checked for a request with no
-// horizon. Only proofs send those, and they challenge each item anyway, so a
-// false claim to another shard need not block a handover.
+// check refuses an answer that claims more than the chain has, or than its request allows.
 func (s *Summary) check(q SummaryRequest, sharding item.Sharding) error {
 	room := q.maxRuns()
 	for _, c := range s.Claims {
 		room -= c.Positions.runs()
 		for k, kind := range Kinds {
-			all := expected.List{Kind: kind, Sharding: sharding, Shard: c.Shard}.Of(blockset.Range{To: q.Horizon})
-			tooMany := q.Horizon != math.MaxUint64 && expected.Listed(kind) && uint64(c.Contents[k].Count) > all.Len()
-			if room < 0 || tooMany || !(blockset.Set{all}).Covers(c.Positions[k]) {
+			expected, listed := Expected(kind, sharding, c.Shard, q.Below)
+			if room < 0 || listed && uint64(c.Contents[k].Count) > expected.Len() || !(blockset.Set{expected}).Covers(c.Positions[k]) {
 				return fmt.Errorf("%w: a claim to items that do not exist", codec.ErrMalformed)
 			}
 		}
@@ -212,7 +194,7 @@ func (s *Summary) check(q SummaryRequest, sharding item.Sharding) error {
 
 // Append appends the summary, as a reply.
 func (s *Summary) Append(b []byte) []byte {
-	b = append(binary.AppendUvarint(binary.AppendUvarint(b, s.LogSize), uint64(s.Spare)), flags(s.Newer, s.DistrustsAsker))
+	b = append(binary.AppendUvarint(binary.AppendUvarint(b, s.LogSize), uint64(s.Spare)), flags(s.Newer, s.Doubts))
 	b = binary.AppendUvarint(b, uint64(len(s.Suspects)))
 	for _, id := range s.Suspects {
 		b = binary.BigEndian.AppendUint64(b, uint64(id))
@@ -220,7 +202,7 @@ func (s *Summary) Append(b []byte) []byte {
 	b = binary.AppendUvarint(appendBlocks(b, s.Fresh), uint64(len(s.Claims)))
 	var next item.Shard
 	for _, c := range s.Claims {
-		b = append(binary.AppendUvarint(b, uint64(c.Shard-next)), c.flags(s.Backfilling))
+		b = append(binary.AppendUvarint(b, uint64(c.Shard-next)), c.flags(s.Filling))
 		b = c.Contents.append(b)
 		if c.Positions.runs() > 0 {
 			b = c.Positions.append(b, c.Contents)
@@ -235,7 +217,7 @@ func ParseSummary(body []byte, sharding item.Sharding) (*Summary, error) {
 	const leastClaim = 4
 	r := codec.NewReader(body)
 	s := &Summary{LogSize: r.Uvarint(), Spare: readBytes(r)}
-	readFlags(r, &s.Newer, &s.DistrustsAsker)
+	readFlags(r, &s.Newer, &s.Doubts)
 	for range r.Int(MaxSuspects) {
 		s.Suspects = append(s.Suspects, transport.ID(r.Uint64()))
 	}
@@ -251,7 +233,7 @@ func ParseSummary(body []byte, sharding item.Sharding) (*Summary, error) {
 		if readFlags(r, &c.Surplus, &filling, &c.Mirror, &unused, &positions, &index); c.Mirror && !c.Surplus {
 			r.Fail("a mirror that is not surplus")
 		}
-		c.Contents, s.Backfilling = readContents(r, index), s.Backfilling || filling
+		c.Contents, s.Filling = readContents(r, index), s.Filling || filling
 		if unused {
 			readContents(r, false)
 		}

@@ -111,7 +111,7 @@ func TestALastCopyGoesToASoundPeerFirst(t *testing.T) {
 	}
 }
 
-// The link is slow, so the holder learns of the other holders' loss while it sends the first batch.
+// The line is slow, so the holder learns of the other holders' loss while it sends the first batch.
 func TestABatchIsNotSentTwiceForHavingBeenRankedBeforeALoss(t *testing.T) {
 	const speed = 100_000 / 8
 	pull := func(port uint16, batch uint64, copies int) Demand {
@@ -149,7 +149,7 @@ func TestCodeThatIsStillToBeAskedForTakesTheLine(t *testing.T) {
 		began, first := time.Unix(1e9, 0), pull(1, item.Bundle)
 		u.Admit(began, speed, 0, first)
 		u.Book(began, speed, first, replies*reply)
-		u.NoteCode(replies * reply)
+		u.NameCode(replies * reply)
 		now, next := began, began
 		for ; ; now = now.Add(100 * time.Millisecond) {
 			if c.asks > 0 && !now.Before(next) {
@@ -166,7 +166,7 @@ func TestCodeThatIsStillToBeAskedForTakesTheLine(t *testing.T) {
 	}
 }
 
-// Audited peers are taking other last copies, and the link has fallen idle between two of their tries.
+// Sound peers are taking other last copies, and the line has fallen idle between two of their tries.
 func TestAnUnauditedPeerTakesNoLongTurnFromSoundOnes(t *testing.T) {
 	const largest = 12 << 20
 	pull := func(shard item.Shard, sound bool) Demand {

@@ -13,8 +13,8 @@ type Need struct {
 	Duty  Duty
 	// Taken says that the peer has answered for the shard until now.
 	Taken bool
-	// LacksHosts says that too few others have it or have room for it, and Movable that enough do.
-	LacksHosts, Movable bool
+	// Homeless says that too few others have it or have room for it, and Movable that enough do.
+	Homeless, Movable bool
 	// Copies counts the audited copies elsewhere.
 	Copies   int
 	Distance uint64
@@ -65,7 +65,7 @@ func (n Need) claim() int {
 	switch {
 	case n.Taken && !n.Movable:
 		return 3
-	case n.LacksHosts:
+	case n.Homeless:
 		return 2
 	case n.Taken:
 		return 1

@@ -37,9 +37,6 @@ const BridgeWait = 3 * time.Minute
 // seconds of a slow line, so that they do not hold up the next one.
 const TipDepth = 16
 
-// FirstNew returns the first block that a bridge may treat as new. The chain may have grown while its items were on their way.
-func FirstNew(blocks uint64) uint64 { return blocks - min(blocks, 2*TipDepth) }
-
 // Median returns the middle of what holders claim, which it sorts, or zero. It
 // is taken as the size of a whole copy: a minority can neither inflate it,
 // which would make honest copies look partial, nor hide it.
@@ -50,6 +47,10 @@ func Median[N int | int64](claimed []N) N {
 	slices.Sort(claimed)
 	return claimed[len(claimed)/2]
 }
+
+// Whole reports whether so many items are a copy of a shard with the reference
+// count. The slack is for tallies that were taken a little apart in time.
+func Whole(count, reference int) bool { return count >= reference-reference/32 }
 
 // TooFew reports whether a shard has fewer locators than chance allows, where
 // shards usually have so many. Hashes spread evenly, so the count is Poisson,

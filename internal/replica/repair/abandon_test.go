@@ -84,7 +84,7 @@ func TestOnlyAbandonRetiresOverDamage(t *testing.T) {
 					node.Disk = disktest.NewMem()
 				}
 				n.Start(slices.DeleteFunc(slices.Clone(n.Nodes), func(node *peertest.Node) bool { return node.Peer != nil })...)
-				mustWait(t, last, 10*time.Minute, custody.MissingData)
+				mustWait(t, last, 10*time.Minute, custody.Unread)
 
 				leaver, readable := last.Peer, keysOf(n, last)
 				leaver.SetAbandon(true)

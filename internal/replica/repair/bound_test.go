@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -31,8 +30,7 @@ func splitByBound(n *peertest.Network) (within, past []*peertest.Node) {
 }
 
 // The network is loaded with no bound in effect, as earlier releases did. Then only the peers past the new bound keep their disks.
-func TestPeersPastTheirHostsBoundAreReadAndRepairedFromButGetNoSlot(t *testing.T) {
-	longtest.SkipIfShort(t)
+func TestPeersPastTheirHostsBoundAreReadAndRepairedFromButGetNoPlace(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n := peertest.New(t, peertest.Options{Seed: 29, Peers: 180, PeersPerHost: 20, Blocks: 32, Configure: peertest.WithoutMirrors})

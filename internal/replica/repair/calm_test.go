@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -18,7 +17,6 @@ func heavy(seed uint64) peertest.Options {
 }
 
 func TestAShortPartitionCopiesLittleAndLeavesTablesWhole(t *testing.T) {
-	longtest.SkipIfShort(t)
 	for _, side := range []int{8, 14, 20} {
 		t.Run(fmt.Sprint(side), func(t *testing.T) {
 			simulate(t, heavy(51), func(t *testing.T, n *peertest.Network) {
@@ -45,7 +43,6 @@ func TestAShortPartitionCopiesLittleAndLeavesTablesWhole(t *testing.T) {
 
 // A peer's measured place or uplink may have moved a little, and with it a mirror or two.
 func TestARestartOfEveryPeerCopiesNothing(t *testing.T) {
-	longtest.SkipIfShort(t)
 	restartEveryPeer(t, func(mirrors uint64) uint64 { return mirrors / 8 })
 }
 
@@ -68,7 +65,6 @@ func restartEveryPeer(t *testing.T, mayMove func(mirrors uint64) uint64) {
 
 // A new holder is in the middle of a pull when all its sources but one die.
 func TestALastCopyIsRescuedWhileAnEighthIsBeingReplaced(t *testing.T) {
-	longtest.SkipIfShort(t)
 	eightMB := heavy(58)
 	eightMB.ShardBits = 2
 	for name, o := range map[string]peertest.Options{"4 MB": heavy(53), "8 MB": eightMB} {
@@ -98,7 +94,6 @@ func TestALastCopyIsRescuedWhileAnEighthIsBeingReplaced(t *testing.T) {
 }
 
 func TestAPartitionOfHalfAMinuteCopiesNothing(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, heavy(51), func(t *testing.T, n *peertest.Network) {
 		awaitMirrors(t, n)
 		before := n.Total(stored)

@@ -119,14 +119,14 @@ func TestAPeerIsNotTheSourceOfItsOwnProof(t *testing.T) {
 			var leaver transport.Contact
 			var relays []*transport.Endpoint
 			relay := func(ctx context.Context, node *peertest.Node, req transport.Request) []byte {
-				if !lying.Load() || node.Index == 0 || wire.Type(req.Body[0]) != holdings.TypeChallenge {
+				if !lying.Load() || node.Index == 0 || wire.Type(req.Body[0]) != holdings.TypeShow {
 					return nil
 				}
 				ask := relayed(req.Body)
 				switch reply, err := relays[node.Index].Do(ctx, leaver, transport.Ask{Body: ask}); {
 				case err != nil, wire.Type(ask[0]) == wire.TypeRead && wire.Status(reply.Body[0]) != wire.StatusParts:
-					return []byte{1} // one block, and no tags
-				case wire.Type(ask[0]) == holdings.TypeChallenge:
+					return []byte{1} // one block, and no marks
+				case wire.Type(ask[0]) == holdings.TypeShow:
 					return reply.Body
 				}
 				return nil

@@ -38,7 +38,7 @@ func addBlocks(t *testing.T, n *peertest.Network, blocks int) {
 }
 
 // The new items are so few that a copy without them passes for whole.
-func TestOwnersWhoseDisksHaveFailedGiveUpTheirSlots(t *testing.T) {
+func TestOwnersWhoseDisksHaveFailedGiveUpTheirPlaces(t *testing.T) {
 	o := peertest.Options{Seed: 60, Peers: 16, ShardBits: 1, Blocks: 160, BundleSize: 1000, Locators: 1, Configure: peertest.WithoutMirrors}
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
 		key := item.BundleKey(n.Chain.Size())
@@ -67,7 +67,7 @@ func TestMirrorsTakeNewItemsThatOwnersCannot(t *testing.T) {
 		working := slices.Concat(n.Sweep()[key][:3], mirrorsOf(n, key))
 		failWrites(t, slices.DeleteFunc(n.Live(), func(node *peertest.Node) bool { return slices.Contains(working, node) })...)
 		began := time.Now()
-		// No owner gives up its slot so soon.
+		// No owner gives up its place so soon.
 		if addBlocks(t, n, 4); time.Since(began) > 30*time.Second {
 			t.Errorf("the blocks took %v", time.Since(began))
 		}

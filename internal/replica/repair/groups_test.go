@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -46,7 +45,6 @@ func loseAllButOne(t *testing.T, n *peertest.Network) {
 
 // Past 16 peers the groups are halved. Old peers keep that grain when the network shrinks again, and newcomers do not.
 func TestPeersOfDifferentGrainsKeepEveryCopy(t *testing.T) {
-	longtest.SkipIfShort(t)
 	o := peertest.Options{Seed: 72, Peers: 9, ShardBits: publicBits, Blocks: 1, Locators: 300, BundleSize: 400, Configure: peertest.WithoutMirrors}
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
 		for _, node := range n.Nodes[3:7] { // Twins differ in the bit that only the finer grain keeps.

@@ -16,20 +16,16 @@ import (
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
-// Each of these files holds a version byte, a list of contacts from a
-// [planner.Snapshot], and the CRC-32 of both.
+// Each of these files holds a version byte, some contacts of a notice, and the CRC-32 of both.
 const (
-	// hostsFile has the snapshot's Hosts. Without it, a peer that starts while
-	// its link is down would take its own site for the whole network.
+	// hostsFile has its Hosts. Without it, a peer that starts while its line is down would take its own site for the network.
 	hostsFile = "hosts"
-	// retiredFile has the snapshot's Retired, to pass on to peers that missed
-	// those retirement notices.
+	// retiredFile has its Retired, for the peers that have missed those farewells.
 	retiredFile  = "retired-hosts"
 	hostsVersion = 1
 )
 
-// loadList returns the contacts in a file. It reports false if the file exists
-// and is unreadable or damaged.
+// loadList returns the contacts in a file, and whether it is sound or absent.
 func loadList(folder disk.FS, name string) ([]transport.Contact, bool) {
 	saved, err := disk.ReadFile(folder, name)
 	if r := codec.Unseal(saved); err == nil && r.Byte() == hostsVersion {
@@ -40,9 +36,7 @@ func loadList(folder disk.FS, name string) ([]transport.Contact, bool) {
 	return nil, errors.Is(err, fs.ErrNotExist)
 }
 
-// loadHosts returns the saved lists of hosts. If the known hosts cannot be
-// read, it returns five placeholders that never answer, so that a retirement
-// errs on the safe side.
+// loadHosts returns the lists in a folder. Hosts that cannot be read are taken to be a quorum that never answers.
 func loadHosts(folder disk.FS) (hosts, retired []transport.Contact) {
 	hosts, ok := loadList(folder, hostsFile)
 	if !ok {
@@ -70,14 +64,14 @@ func (r *Repairer) keepHosts(ctx context.Context, hosts, retired []transport.Con
 	}
 	for {
 		select {
-		case <-r.hostsChanged:
+		case <-r.recounted:
 		case <-retry:
 		case <-ctx.Done():
 			return
 		}
 		retry = nil
-		snapshot := r.service.snapshot()
-		save(retiredFile, &retired, snapshot.Retired)
-		save(hostsFile, &hosts, snapshot.Hosts)
+		notice := r.service.posted()
+		save(retiredFile, &retired, notice.Retired)
+		save(hostsFile, &hosts, notice.Hosts)
 	}
 }

@@ -18,8 +18,7 @@ import (
 // longItem is the mean size from which a routine audit is a spot check: it then reads a third as much at most.
 const longItem = 48 << 10
 
-// longestPoll is enough to receive claims to 50,000 shards at 100 kbit/s. A
-// peer has few polls in flight, which slow senders must not tie up.
+// longestPoll brings the claims to 50,000 shards at 100 kbit/s. A peer has few polls in flight, which drippers must not keep.
 const longestPoll = time.Minute
 
 var (
@@ -36,11 +35,9 @@ type worker struct {
 	grain item.Grain
 }
 
-// groups returns the store at the job's grain.
-func (r worker) groups() store.Groups { return r.cfg.Store.At(r.grain) }
+// stock returns the store, in the groups that the job names.
+func (r worker) stock() store.Groups { return r.cfg.Store.At(r.grain) }
 
-// do carries out one of the planner's jobs, and returns its result. An audit
-// that times out while this peer is overloaded is blamed on nobody.
 func (r worker) do(ctx context.Context, job planner.Job) (result planner.Result) {
 	var err error
 	switch j := job.(type) {
@@ -60,8 +57,8 @@ func (r worker) do(ctx context.Context, job planner.Job) (result planner.Result)
 		result.Verdicts, err = r.prove(ctx, j)
 	case *planner.Release:
 		result.Verdicts, err = r.release(ctx, j)
-	case *planner.RetireNotice:
-		result.Retired, err = r.remote(j.Peer).NotifyRetiring(ctx)
+	case *planner.Farewell:
+		result.Retired, err = r.remote(j.Peer).Farewell(ctx)
 	}
 	result.Outcome = outcome(err)
 	if _, audited := job.(*planner.Audit); audited && (result.Outcome == planner.Unanswered || result.Outcome == planner.Late) && r.cfg.Member.Overloaded() {
@@ -70,7 +67,6 @@ func (r worker) do(ctx context.Context, job planner.Job) (result planner.Result)
 	return result
 }
 
-// outcome classifies a job's error for the planner.
 func outcome(err error) planner.Outcome {
 	switch {
 	case err == nil:
@@ -81,7 +77,7 @@ func outcome(err error) planner.Outcome {
 		return planner.Unwritten
 	case errors.Is(err, errTurnOver):
 		return planner.Paused
-	case errors.Is(err, errLacking), errors.Is(err, holdings.ErrChallengeFailed):
+	case errors.Is(err, errLacking), errors.Is(err, holdings.ErrUnshown):
 		return planner.Lacking
 	case errors.Is(err, audit.ErrShed):
 		return planner.Shed
@@ -111,11 +107,9 @@ func (r worker) poll(ctx context.Context, j *planner.Poll) (result planner.Resul
 // One routine audit in indexAuditOdds reads a page and a tile too. That is about their share of a peer's bytes.
 const indexAuditOdds = 16
 
-// audit reads random items of a partner's claims. Where its tally matches this
-// peer's, the item is drawn from the local store, which saves a listing, and a
-// routine audit of large items is only a spot check.
+// audit draws from this peer's own disk where the tallies match, which saves a listing.
 func (r worker) audit(ctx context.Context, j *planner.Audit) error {
-	a := audit.Draw(j.Claims, j.Horizon)
+	a := audit.Draw(j.Claims, j.Below)
 	if j.Mirrors {
 		a.Parts = audit.HeadAndOnePart
 	}
@@ -123,9 +117,9 @@ func (r worker) audit(ctx context.Context, j *planner.Audit) error {
 		a = a.WithoutIndex()
 	}
 	for k, probe := range a.Probes {
-		ours, err := r.groups().Summary(probe.Section.Shard, holdings.Kinds[k], probe.Section.Blocks)
+		ours, err := r.stock().Summary(probe.Section.Shard, holdings.Kinds[k], probe.Section.Blocks)
 		if err == nil && probe.Claim.Same(holdings.Tally(ours)) {
-			a.Probes[k].Own = r.groups()
+			a.Probes[k].Own = r.stock()
 		}
 	}
 	var spotted error
@@ -133,7 +127,7 @@ func (r worker) audit(ctx context.Context, j *planner.Audit) error {
 		if !j.Routine || probe.Own == nil || probe.Claim.Bytes < longItem*int64(max(probe.Claim.Count, 1)) {
 			continue
 		}
-		// If this peer cannot read its own copy, the full audit below is made.
+		// A fault of this peer's own disk leaves the whole read to be made.
 		if spot, err := r.drawSpot(probe.Section); err == nil {
 			err := spot.Check(ctx, r.cfg.Endpoint, j.Peer)
 			if !audit.Delivered(err) {
@@ -154,10 +148,13 @@ func (r worker) drawSpot(ours holdings.Section) (audit.Spot, error) {
 }
 
 func (r worker) draw(ours holdings.Section) (store.Entry, error) {
-	return r.groups().Random(ours.Shard, ours.Kind, ours.Blocks, rand.Uint64())
+	return r.stock().Random(ours.Shard, ours.Kind, ours.Blocks, rand.Uint64())
 }
 
-func (r worker) spotOf(key item.Key) (spot audit.Spot, err error) {
-	readErr := r.cfg.Store.View(key, store.Want{To: item.MaxParts}, func(rec *item.Record, _ []int) { spot, err = audit.DrawSpot(r.cfg.Log, rec) })
-	return spot, cmp.Or(readErr, err)
+func (r worker) spotOf(key item.Key) (audit.Spot, error) {
+	rec, err := r.cfg.Store.Get(key)
+	if err != nil {
+		return audit.Spot{}, err
+	}
+	return audit.DrawSpot(r.cfg.Log, rec)
 }

@@ -4,14 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // A backfill goes newest first, so a new network is a few peers with the end of a long chain.
 func TestALaunchAtEighteenMillionBlocks(t *testing.T) {
-	longtest.SkipIfShort(t)
 	const length, stored, groups = 18_000_000, 600, 128
 	o := peertest.Options{Seed: 74, Peers: 12, ShardBits: publicBits, Blocks: 1, Locators: 1, BundleSize: 400, Configure: peertest.WithoutMirrors}
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/lab/dishonest"
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -58,7 +57,6 @@ func (c *cast) options(seed uint64) peertest.Options {
 }
 
 func TestFakersDoNotCount(t *testing.T) {
-	longtest.SkipIfShort(t)
 	for _, behaviour := range fakers {
 		t.Run(string(behaviour), func(t *testing.T) {
 			c := &cast{behaviour: behaviour, picks: everyFourth, lying: true}
@@ -71,7 +69,6 @@ func TestFakersDoNotCount(t *testing.T) {
 }
 
 func TestTurncoatsAreFoundOut(t *testing.T) {
-	longtest.SkipIfShort(t)
 	for _, behaviour := range fakers {
 		t.Run(string(behaviour), func(t *testing.T) {
 			c := &cast{behaviour: behaviour, picks: everyFourth}
@@ -85,7 +82,6 @@ func TestTurncoatsAreFoundOut(t *testing.T) {
 
 // The attackers serve what they are given, so they pass audits, and then all leave at once.
 func TestSurroundingAKeyDisplacesNobody(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, peertest.Options{Seed: 13, Peers: 32, Blocks: 32}, func(t *testing.T, n *peertest.Network) {
 		key := item.BundleKey(5)
 		var attackers []*peertest.Node
@@ -108,7 +104,6 @@ func TestSurroundingAKeyDisplacesNobody(t *testing.T) {
 }
 
 func TestSurroundingAKeyWithFakersLeavesEightCopies(t *testing.T) {
-	longtest.SkipIfShort(t)
 	c := &cast{behaviour: workload.Forget, picks: func(node *peertest.Node) bool { return node.Index >= 20 }, lying: true}
 	simulate(t, c.options(14), func(_ *testing.T, n *peertest.Network) {
 		key := item.BundleKey(5)
@@ -143,7 +138,7 @@ func TestRewritingOldItemsDoesNotStopRepair(t *testing.T) {
 	})
 }
 
-// The liar serves what it has, so it passes audits, but it claims a little more than
+// The liar serves what it has, so it is sound, but it claims a little more than
 // anyone else and then takes its time over every listing.
 func TestASourceThatDragsOutListingsHoldsUpNoShard(t *testing.T) {
 	const bits = 4

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larchain/tracewell/internal/base/background"
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/membership"
 	"github.com/larchain/tracewell/internal/overlay/routing"
@@ -23,11 +22,10 @@ const (
 	// horizonStep is how long the newest blocks are left to the bridge, which
 	// places one in a few seconds: at least this, and at most twice as long.
 	horizonStep = 20 * time.Second
-	// noHorizon is a horizon that leaves no block out.
-	noHorizon = math.MaxUint64
-	// congestedLateness is the queueing delay, on this peer's link or machine,
-	// from which a timeout says little about the other peer.
-	congestedLateness = 100 * time.Millisecond
+	// everything is a horizon that leaves nothing out.
+	everything = math.MaxUint64
+	// strainedLateness is the queue, on this peer's line or machine, at which its timeouts stop meaning much.
+	strainedLateness = 100 * time.Millisecond
 )
 
 // An inventory is the store's tallies, which are read again only when it or the horizon has changed.
@@ -47,66 +45,60 @@ type inventory struct {
 	complete bool
 }
 
-// local gathers this peer's own state for a plan. It also returns when that
-// state will change with no event.
+// local returns how this peer stands, and when that will change by itself.
 func (r *Repairer) local() (planner.Local, time.Time) {
 	in, st := &r.inventory, r.cfg.Store
 	grain := r.planner.Grain(r.cfg.Log.Size())
 	if moved := r.moveHorizon(); moved || !in.complete || in.version != st.Version() || in.grain != grain {
 		in.version, in.grain = st.Version(), grain
-		in.held, in.complete = readHoldings(st.At(grain), in.held[:0], in.below)
+		in.held, in.complete = takeStock(st.At(grain), in.held[:0], in.below)
 	}
 	stats := st.Stats()
 	local := planner.Local{
-		Addr: r.cfg.Member.Addr(), Horizon: in.below, Grain: grain, Held: in.held, Capacity: stats.Capacity, Free: stats.Free - stats.Over,
-		Damaged:     stats.Damaged + uint64(stats.Unreadable+stats.MissingBlob)<<32,
-		Unreachable: r.cfg.Member.Reach() == wire.Unreachable, Faulty: st.Fault() != nil, NoMirrors: r.cfg.NoMirrors || r.pastBound,
-		Downlink: r.cfg.Endpoint.Downlink(), Congested: r.cfg.Endpoint.Lateness() > congestedLateness || r.cfg.Endpoint.HeldBack(),
-		CPUContended: background.Crowded(),
+		Addr: r.cfg.Member.Addr(), Below: in.below, Grain: grain, Held: in.held, Capacity: stats.Capacity, Free: stats.Free - stats.Over,
+		Damaged: stats.Damaged + uint64(stats.Unread+stats.SetAside)<<32,
+		Hidden:  r.cfg.Member.Reach() == wire.Unreachable, Faulty: st.Fault() != nil, NoMirrors: r.cfg.NoMirrors || r.pastBound,
+		Downlink: r.cfg.Endpoint.Downlink(), Strained: r.cfg.Endpoint.Lateness() > strainedLateness || r.cfg.Endpoint.HeldBack(),
 	}
 	stale := r.service.describe(&local, r.overlay.clock)
 	for i, h := range local.Held {
-		if local.Held[i].Positions = (holdings.Positions{}); !local.Backfilling {
-			local.Held[i].Positions = r.service.positions.of(st, grain, h.Shard, in.below, h.BelowHorizon)
+		if local.Held[i].Positions = (holdings.Positions{}); !local.Filling {
+			local.Held[i].Positions = r.service.positions.of(st, grain, h.Shard, in.below, h.Settled)
 		}
 	}
-	r.service.cached.Store(&cachedHoldings{in.version, in.complete, planner.Local{Horizon: in.below, Grain: grain, Held: slices.Clone(in.held)}})
+	r.service.stock.Store(&stock{in.version, in.complete, planner.Local{Below: in.below, Grain: grain, Held: slices.Clone(in.held)}})
 	if in.next > in.below && in.at.Before(stale) {
 		stale = in.at
 	}
 	return local, stale
 }
 
-// readHoldings appends to held what a store has or may have of each shard, in
-// order, and reports whether all the tallies could be read.
-func readHoldings(st store.Groups, held []planner.Holding, below uint64) (_ []planner.Holding, complete bool) {
-	shards, missing := st.Shards(), st.MissingData()
+// takeStock appends what a store has or may have, in order of shard, and reports whether all its tallies could be read.
+func takeStock(st store.Groups, held []planner.Holding, below uint64) (_ []planner.Holding, complete bool) {
+	shards, doubts := st.Shards(), st.Doubts()
 	_, err := holdings.ContentsOf(st, 0, 0)
-	if complete = err == nil; !complete { // An unreadable folder lists no shards but may have any, so shard 0 is reported as unknown.
+	if complete = err == nil; !complete { // a folder that cannot be read lists no shards, and may have any
 		shards = append(shards, 0)
 	}
-	for _, d := range missing {
+	for _, d := range doubts {
 		shards = append(shards, d.Shard)
 	}
 	slices.Sort(shards)
 	for _, shard := range slices.Compact(shards) {
-		h, err := holdingOf(st, missing, shard, below)
+		h, err := holdingOf(st, doubts, shard, below)
 		held, complete = append(held, h), complete && err == nil
 	}
 	return held, complete
 }
 
-// holdingOf returns what a store has or may have of a shard. After an error,
-// the holding is marked Unknown.
-func holdingOf(st store.Groups, missing []store.MissingData, shard item.Shard, below uint64) (planner.Holding, error) {
-	all, err := holdings.ContentsOf(st, shard, noHorizon)
+// holdingOf returns what a store has or may have of a shard. With an error, that is unknown.
+func holdingOf(st store.Groups, doubts []store.Doubt, shard item.Shard, below uint64) (planner.Holding, error) {
+	all, err := holdings.ContentsOf(st, shard, everything)
 	settled, err2 := holdings.ContentsOf(st, shard, below)
-	ofShard, err := holdings.MissingDataOf(missing, shard), cmp.Or(err, err2)
-	return planner.Holding{Shard: shard, All: all, BelowHorizon: settled, Missing: holdings.MissingContents(ofShard), Unknown: ofShard.Unknown || err != nil}, err
+	doubt, err := holdings.DoubtOf(doubts, shard), cmp.Or(err, err2)
+	return planner.Holding{Shard: shard, All: all, Settled: settled, Unread: holdings.Unread(doubt), Unknown: doubt.Unknown || err != nil}, err
 }
 
-// moveHorizon advances the horizon to where the log ended a [horizonStep] ago,
-// and reports whether it moved.
 func (r *Repairer) moveHorizon() (moved bool) {
 	in, before := &r.inventory, r.inventory.below
 	grown, size := r.cfg.Log.Grown(), r.cfg.Log.Size()
@@ -147,7 +139,7 @@ func (o *overlay) refresh() {
 	o.live = map[transport.Contact]planner.Presence{}
 	for i, peers := range [...][]membership.Neighbour{o.member.Guests(), o.member.Neighbours()} {
 		for _, n := range peers {
-			o.live[n.Contact] = planner.Presence{Live: true, Unreachable: i == 0, Status: codec.NewReader(n.Status).Uint64()}
+			o.live[n.Contact] = planner.Presence{Live: true, Hidden: i == 0, Status: codec.NewReader(n.Status).Uint64()}
 		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -23,7 +22,6 @@ import (
 )
 
 func TestALostShardIsReportedAndItsLocatorsRebuilt(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, peertest.Options{Seed: 51, Peers: 32, ShardBits: 4, Blocks: 64, Locators: 12}, func(t *testing.T, n *peertest.Network) {
 		lostBlocks := func(s peer.Stats) uint64 { return uint64(s.Repair.LostBlocks) }
 		time.Sleep(2 * time.Minute)
@@ -78,7 +76,6 @@ func checkLocators(t *testing.T, n *peertest.Network) {
 }
 
 func TestARebuildOfLocatorsOutlastsFaults(t *testing.T) {
-	longtest.SkipIfShort(t)
 	for name, fault := range map[string]func(*peertest.Network, *peertest.Node){
 		"a partition": func(n *peertest.Network, node *peertest.Node) {
 			n.Partition([]*peertest.Node{node})
@@ -130,7 +127,6 @@ func (s skipper) Locators(head item.Check) []item.Item {
 
 // The first rebuilding peer hangs before the oldest fifth of the blocks, and dies.
 func TestARebuildOfLocatorsOutlastsItsPeer(t *testing.T) {
-	longtest.SkipIfShort(t)
 	var first atomic.Pointer[peertest.Node]
 	var killed atomic.Bool
 	o := peertest.Options{Seed: 51, Peers: 32, ShardBits: 4, Blocks: 80, Locators: 12}
@@ -161,7 +157,6 @@ func TestARebuildOfLocatorsOutlastsItsPeer(t *testing.T) {
 // A long chain takes longer to read than most peers stay, so passes that all began at one end would never reach the other.
 // Here each makes nothing once it has read three quarters of the blocks.
 func TestARebuildOfLocatorsGoesOnWhereADeadPeerLeftOff(t *testing.T) {
-	longtest.SkipIfShort(t)
 	const blocks = 320
 	o := peertest.Options{Seed: 51, Peers: 16, ShardBits: 4, Blocks: blocks, BundleSize: 400, Locators: 4}
 	o.Configure = func(_ *peertest.Node, cfg *peer.Config) {
@@ -180,7 +175,6 @@ func TestARebuildOfLocatorsGoesOnWhereADeadPeerLeftOff(t *testing.T) {
 
 // One locator of sixty is left out, which no count could tell.
 func TestAPartialRebuildDoesNotPassForWhole(t *testing.T) {
-	longtest.SkipIfShort(t)
 	var skipped atomic.Uint64
 	o := peertest.Options{Seed: 51, Peers: 16, ShardBits: 4, Blocks: 80, Locators: 12}
 	o.Configure = func(_ *peertest.Node, cfg *peer.Config) {
@@ -222,7 +216,7 @@ func (u unreadable) Open(key item.Key, header history.Proven, head item.Part) (i
 	return u.Chain.Open(key, header, head)
 }
 
-func TestARebuildOfLocatorsOutlastsRestartsAndDamage(t *testing.T) {
+func TestADebtOfLocatorsOutlastsRestartsAndDamage(t *testing.T) {
 	var hidden atomic.Uint64
 	o := peertest.Options{Seed: 51, Peers: 8, ShardBits: 4, Blocks: 80, Locators: 12}
 	o.Configure = func(_ *peertest.Node, cfg *peer.Config) {
@@ -231,7 +225,7 @@ func TestARebuildOfLocatorsOutlastsRestartsAndDamage(t *testing.T) {
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
 		expect := func(when string, key item.Key, owing bool) {
 			t.Helper()
-			owes := slices.ContainsFunc(n.Nodes, func(node *peertest.Node) bool { return node.Peer.Stats().Repair.Rebuilding })
+			owes := slices.ContainsFunc(n.Nodes, func(node *peertest.Node) bool { return node.Peer.Stats().Repair.OwesLocators })
 			if err := n.AskAsNewClient(key, 8*time.Second); owes != owing || (err != nil) != owing {
 				t.Fatalf("%s: a debt is %v, and a client gets %v", when, owes, err)
 			}
@@ -282,7 +276,6 @@ func TestARebuildReadsItsOwnDisk(t *testing.T) {
 }
 
 func TestASoundNetworkRebuildsNothing(t *testing.T) {
-	longtest.SkipIfShort(t)
 	var heads atomic.Int64
 	o := peertest.Options{Seed: 52, Peers: 20, ShardBits: 6, Blocks: 40, Locators: 8}
 	o.Configure = func(_ *peertest.Node, cfg *peer.Config) {
@@ -308,7 +301,6 @@ func TestASoundNetworkRebuildsNothing(t *testing.T) {
 
 // One shard's holders are lost for good, and another's are away while its locators are rebuilt.
 func TestLocatorsOfBlocksThatWereAwayOutlastTheirRebuilders(t *testing.T) {
-	longtest.SkipIfShort(t)
 	var rebuilders sync.Map
 	o := peertest.Options{Seed: 51, Peers: 48, ShardBits: 4, Blocks: 80, Locators: 12}
 	o.Configure = func(node *peertest.Node, cfg *peer.Config) {
@@ -342,7 +334,6 @@ func TestLocatorsOfBlocksThatWereAwayOutlastTheirRebuilders(t *testing.T) {
 type idler struct{ item.Verifier }
 
 func TestLocatorsAreRebuiltThoughTheNearestPeersWillNot(t *testing.T) {
-	longtest.SkipIfShort(t)
 	for _, idlers := range []int{1, item.Copies + 1} {
 		t.Run(fmt.Sprint(idlers), func(t *testing.T) {
 			o := peertest.Options{Seed: 51, Peers: 32, ShardBits: 4, Blocks: 80, Locators: 12}
@@ -364,8 +355,7 @@ func TestLocatorsAreRebuiltThoughTheNearestPeersWillNot(t *testing.T) {
 	}
 }
 
-func TestAScanOfLargeHeadsFetchesLittle(t *testing.T) {
-	longtest.SkipIfShort(t)
+func TestAPatrolOfLargeHeadsFetchesLittle(t *testing.T) {
 	simulate(t, peertest.Options{Seed: 71, Peers: 24, Blocks: 32, BundleSize: 200_000, Locators: 1}, func(t *testing.T, n *peertest.Network) {
 		const period, limit = 5 * time.Minute, 15_000 // bytes a second, with audits
 		received := func(s peer.Stats) uint64 { return s.Transport.Received }

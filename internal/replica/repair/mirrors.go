@@ -22,9 +22,9 @@ func (h hints) Own() hint.Hint { return h.member.Hint() }
 func (sv *Service) Mirrors() (shards []item.Shard) {
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
-	for _, s := range sv.published.Shards {
+	for _, s := range sv.notice.Shards {
 		if s.State == custody.Mirror {
-			shards = slices.AppendSeq(shards, sv.published.Grain.Shards(s.Shard))
+			shards = slices.AppendSeq(shards, sv.notice.Grain.Shards(s.Shard))
 		}
 	}
 	return shards
@@ -37,9 +37,9 @@ type Findable struct{ *Service }
 // Shards returns its shards, in order.
 func (f Findable) Shards() []item.Shard {
 	f.mu.Lock()
-	snapshot := f.published
+	notice := f.notice
 	f.mu.Unlock()
-	return slices.DeleteFunc(f.store.Shards(), func(s item.Shard) bool { return snapshot.ShardAt(0, s).Followed })
+	return slices.DeleteFunc(f.store.Shards(), func(s item.Shard) bool { return notice.StandingAt(0, s).Followed })
 }
 
 // Version changes whenever they may have.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -35,7 +34,6 @@ func awaitMirrors(t *testing.T, n *peertest.Network) item.Key {
 var mirrored = peertest.Options{Seed: 7, Peers: 48, ShardBits: 4, Blocks: 32, Locators: 1}
 
 func TestMirrorsFollowTheTipAndOutlastARestart(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, mirrored, func(t *testing.T, n *peertest.Network) {
 		old := awaitMirrors(t, n)
 		n.Chain.Grow(32)
@@ -66,7 +64,6 @@ func TestMirrorsFollowTheTipAndOutlastARestart(t *testing.T) {
 }
 
 func TestAMirrorIsRescuedWhenEveryOtherCopyIsLost(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, mirrored, func(t *testing.T, n *peertest.Network) {
 		key := awaitMirrors(t, n)
 		holders := slices.DeleteFunc(n.Nearest(key), func(node *peertest.Node) bool { return !node.Peer.Has(key) })

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
@@ -58,7 +57,6 @@ func (s *starved) WriteTrain(train []byte, size int, to netip.AddrPort) bool {
 
 // Every process waits up to 8 s for each turn, and the first packet on a path takes as long.
 func TestAnOverloadIsTakenForNoDeathOrPartition(t *testing.T) {
-	longtest.SkipIfShort(t)
 	const peers, late = 48, 8 * time.Second
 	var longest atomic.Int64
 	o := peertest.Options{Seed: 61, Peers: peers, ShardBits: 6, Blocks: 64, Configure: func(_ *peertest.Node, cfg *peer.Config) {

@@ -7,14 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 )
 
 // Each side of a partition is given other blocks, so every shard is split
 // between holders who have never heard of each other's items.
 func TestHoldersTakeTheUnionAfterAPartition(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, peertest.Options{Seed: 21, Peers: 32, Blocks: 16, Locators: 12}, func(t *testing.T, n *peertest.Network) {
 		var sides [2][]*peertest.Node
 		for i, node := range n.Nodes {
@@ -43,7 +41,6 @@ func placedOn(nodes []*peertest.Node) (items uint64) {
 }
 
 func TestTheSmallSideOfAPartitionCopiesLittle(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, sixtyPeers, func(t *testing.T, n *peertest.Network) {
 		small := n.Some(10)
 		before := placedOn(small)
@@ -65,7 +62,6 @@ func TestTheSmallSideOfAPartitionCopiesLittle(t *testing.T) {
 }
 
 func TestSlowFirstPacketsSetOffNoStorm(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, peertest.Options{Seed: 23, Peers: 40}, func(t *testing.T, n *peertest.Network) {
 		var mu sync.Mutex
 		first := map[[2]netip.AddrPort]time.Time{}

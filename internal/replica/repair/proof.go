@@ -17,25 +17,18 @@ import (
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
-// For a shard of under fewBundles bundles, a proof makes spot checks. A whole
-// bundle from each of eight holders would be over half as much as the drop
-// frees.
+// fewBundles is the number under which a proof makes spot checks, since eight
+// whole bundles would be over half of what it lets go.
 const fewBundles = 2 * item.Copies
 
-// samplingBytes bounds the memory of the samples that all running proofs are
-// reading, since a retiring peer may be asking 256 holders at once. A read
-// takes at least leastSampleBytes, with its stack.
-const samplingBytes, leastSampleBytes = 2 << 20, 32 << 10
-
-// A holderSet is the holders that a proof or a release asks, and their results
-// so far. A holder that has failed is asked nothing more.
-type holderSet struct {
+// A panel is the holders that a proof or a release asks. One that has failed is asked nothing more.
+type panel struct {
 	verdicts []planner.Verdict
 	errs     []error
 }
 
-func newHolderSet(holders []planner.Holder) *holderSet {
-	p := &holderSet{errs: make([]error, len(holders))}
+func newPanel(holders []planner.Holder) *panel {
+	p := &panel{errs: make([]error, len(holders))}
 	for _, h := range holders {
 		p.verdicts = append(p.verdicts, planner.Verdict{Holder: h})
 	}
@@ -43,7 +36,7 @@ func newHolderSet(holders []planner.Holder) *holderSet {
 }
 
 // ask runs a step for each holder that has not failed, and reports whether any is left.
-func (p *holderSet) ask(step func(*planner.Holder) error) bool {
+func (p *panel) ask(step func(*planner.Holder) error) bool {
 	var steps errgroup.Group
 	steps.SetLimit(item.Copies)
 	for i := range p.verdicts {
@@ -59,60 +52,43 @@ func (p *holderSet) ask(step func(*planner.Holder) error) bool {
 	return slices.Contains(p.errs, nil)
 }
 
-func (p *holderSet) result() ([]planner.Verdict, error) { return p.verdicts, cmp.Or(p.errs...) }
+func (p *panel) result() ([]planner.Verdict, error) { return p.verdicts, cmp.Or(p.errs...) }
 
-// prove checks that each holder has all of a shard, cheapest step first: it
-// claims the shard, clients can reach it, it answers a storage challenge for
-// every item, and it serves a sample. There are no verdicts if this peer's own
-// copy fails or changes meanwhile.
+// prove makes the cheap steps first. It gives no verdicts if this peer's own copy has failed or changed.
 func (r worker) prove(ctx context.Context, j *planner.Proof) ([]planner.Verdict, error) {
-	p := newHolderSet(j.Holders)
-	if !p.ask(func(h *planner.Holder) error { return r.checkClaim(ctx, r.remote(h.Contact), j.Held) }) ||
-		!p.ask(func(h *planner.Holder) error { return r.checkReach(ctx, h.Contact) }) {
+	p := newPanel(j.Holders)
+	if !p.ask(func(h *planner.Holder) error { return r.covers(ctx, r.remote(h.Contact), j.Held) }) ||
+		!p.ask(func(h *planner.Holder) error { return r.cfg.Member.CheckReach(ctx, r.cfg.Endpoint, h.Contact) }) {
 		return p.result()
 	}
 	var showing []transport.ID
 	for i, v := range p.verdicts {
 		if p.errs[i] == nil {
 			showing = append(showing, v.ID)
-			defer r.readBlocks.add(readBlock{r.cfg.Table.Host(v.Contact), r.grain, j.Held.Shard})()
+			defer r.embargoes.impose(embargo{r.cfg.Table.Host(v.Contact), r.grain, j.Held.Shard})()
 		}
 	}
 	var shown holdings.Contents
-	var missing []store.MissingItem
+	var missing []store.Missing
 	if !j.Abandon {
-		missing = holdings.MissingDataOf(r.groups().MissingData(), j.Held.Shard).Items
+		missing = holdings.DoubtOf(r.stock().Doubts(), j.Held.Shard).Items
 	}
-	for page, err := range holdings.ChallengeSets(r.groups(), j.Held.Shard, missing, showing) {
+	for page, err := range holdings.Pages(r.stock(), j.Held.Shard, missing, showing) {
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errUnwritten, err)
 		}
-		if shown = shown.Plus(page.Contents); !p.ask(func(h *planner.Holder) error { return r.remote(h.Contact).Challenge(ctx, page) }) {
+		if shown = shown.Plus(page.Contents); !p.ask(func(h *planner.Holder) error { return r.remote(h.Contact).Show(ctx, page) }) {
 			return p.result()
 		}
 	}
 	if !shown.Same(j.Held.Contents) {
 		return nil, store.ErrChanged
 	}
-	p.ask(func(h *planner.Holder) error { return r.checkServes(ctx, h, j.Held) })
+	p.ask(func(h *planner.Holder) error { return r.serves(ctx, h, j.Held) })
 	return p.result()
 }
 
-// checkReach has other peers test that clients can reach a holder. Concurrent
-// proofs share one test, since those peers answer only a few requests.
-func (r worker) checkReach(ctx context.Context, holder transport.Contact) error {
-	for {
-		_, err, _ := r.reachChecks.Do(fmt.Sprint(holder.ID, holder.Addr), func() (any, error) {
-			return nil, r.cfg.Member.CheckReach(ctx, r.cfg.Endpoint, holder)
-		})
-		if !errors.Is(err, context.Canceled) || ctx.Err() != nil { // Otherwise the proof that ran the shared test was stopped, so try again.
-			return err
-		}
-	}
-}
-
-// checkOwned returns nil if a summary's sender owns a shard, and claims at
-// least as many items as ours.
+// checkOwned returns nil if a summary's sender answers for a shard, and has no less of it than ours.
 func checkOwned(summary *holdings.Summary, ours holdings.Claim) error {
 	if theirs, ok := summary.Claim(ours.Shard); !ok || theirs.Surplus || theirs.Contents.Fewer(ours.Contents) {
 		return errLacking
@@ -120,44 +96,41 @@ func checkOwned(summary *holdings.Summary, ours holdings.Claim) error {
 	return nil
 }
 
-// checkClaim asks a peer for its claim to a shard, and applies [checkOwned]. A
-// peer that is still copying is thus spared the costly steps.
-func (r worker) checkClaim(ctx context.Context, remote holdings.Remote, ours holdings.Claim) error {
-	summary, err := remote.Summary(ctx, holdings.SummaryRequest{Horizon: noHorizon, Limit: 1, Near: ours.Shard})
+// covers checks that a peer claims enough of a shard. One that does not is still copying, and is spared the rest.
+func (r worker) covers(ctx context.Context, remote holdings.Remote, ours holdings.Claim) error {
+	summary, err := remote.Summary(ctx, holdings.SummaryRequest{Below: everything, Limit: 1, Near: ours.Shard})
 	if err != nil {
 		return err
 	}
 	return checkOwned(summary, ours)
 }
 
-// checkServes checks that a holder sends a random item of each kind, as it
-// would to a client. Each item stays in h.Unserved until the holder has sent
-// it, so retrying gives no luckier draw. This is the last step, and no other
-// returns [audit.ErrShed], so a holder with that verdict has proved and sent
-// everything.
-func (r worker) checkServes(ctx context.Context, h *planner.Holder, ours holdings.Claim) error {
-	h.Unserved = slices.DeleteFunc(slices.Clone(h.Unserved), func(e store.Entry) bool { return !r.cfg.Store.Has(e.Key) })
+// serves checks that a holder sends an item of each kind as it would to a client. It
+// leaves those in h.Owed until it has, so that no later draw can be luckier.
+// No other step gives [audit.ErrShed], so a holder with that verdict has shown and sent everything.
+func (r worker) serves(ctx context.Context, h *planner.Holder, ours holdings.Claim) error {
+	h.Owed = slices.DeleteFunc(slices.Clone(h.Owed), func(e store.Entry) bool { return !r.cfg.Store.Has(e.Key) })
 	for _, kind := range holdings.Kinds {
-		if slices.ContainsFunc(h.Unserved, func(e store.Entry) bool { return e.Key.Kind == kind }) {
+		if slices.ContainsFunc(h.Owed, func(e store.Entry) bool { return e.Key.Kind == kind }) {
 			continue
 		}
 		entry, err := r.draw(holdings.Section{Shard: ours.Shard, Kind: kind, Blocks: store.All})
 		if err == nil {
-			h.Unserved = append(h.Unserved, entry)
+			h.Owed = append(h.Owed, entry)
 		} else if !errors.Is(err, store.ErrNotFound) {
 			return fmt.Errorf("%w: %w", errUnwritten, err)
 		}
 	}
 	var shed []store.Entry
-	for i, e := range h.Unserved {
+	for i, e := range h.Owed {
 		if err := r.sample(ctx, h.Contact, e, ours.Contents[0].Count < fewBundles); !audit.Delivered(err) {
-			h.Unserved = slices.Concat(shed, h.Unserved[i:])
+			h.Owed = slices.Concat(shed, h.Owed[i:])
 			return err
 		} else if err != nil {
 			shed = append(shed, e)
 		}
 	}
-	if h.Unserved = shed; shed != nil {
+	if h.Owed = shed; shed != nil {
 		return audit.ErrShed
 	}
 	return nil
@@ -165,16 +138,7 @@ func (r worker) checkServes(ctx context.Context, h *planner.Holder, ours holding
 
 // sample reads an item of ours from a peer. If a spot check is enough and this peer can make one, it reads a piece of a bundle.
 func (r worker) sample(ctx context.Context, peer transport.Contact, ours store.Entry, spotCheck bool) error {
-	// One proof's holders are always read together, so that a slow one delays no other.
-	bytes := int64(min(max(ours.Size, leastSampleBytes), samplingBytes/item.Copies))
-	if spotCheck = spotCheck && ours.Key.Kind == item.Bundle; spotCheck {
-		bytes = leastSampleBytes
-	}
-	if err := r.sampling.Acquire(ctx, bytes); err != nil {
-		return err
-	}
-	defer r.sampling.Release(bytes)
-	if spotCheck {
+	if spotCheck && ours.Key.Kind == item.Bundle {
 		if spot, err := r.spotOf(ours.Key); err == nil {
 			return spot.Check(ctx, r.cfg.Endpoint, peer)
 		}

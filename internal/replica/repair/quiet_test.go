@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
@@ -17,7 +16,6 @@ import (
 )
 
 func TestNothingIsAskedWhileNothingChanges(t *testing.T) {
-	longtest.SkipIfShort(t)
 	var asked atomic.Int64
 	count := func(_ *peertest.Node, cfg *peer.Config) {
 		cfg.Wrap = func(h transport.Handler) transport.Handler {
@@ -43,7 +41,6 @@ func TestNothingIsAskedWhileNothingChanges(t *testing.T) {
 }
 
 func TestAGrowingTipIsLeftToTheBridge(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, peertest.Options{Seed: 32, Peers: 20, Locators: 8}, func(t *testing.T, n *peertest.Network) {
 		const blocks = 120
 		ctx, stop := context.WithCancel(t.Context())
@@ -70,15 +67,9 @@ func TestAGrowingTipIsLeftToTheBridge(t *testing.T) {
 	})
 }
 
-func TestABackfillIsLeftToTheBridge(t *testing.T) {
-	longtest.SkipIfShort(t)
-	backfillIsLeftToTheBridge(t, false)
-}
+func TestABackfillIsLeftToTheBridge(t *testing.T) { backfillIsLeftToTheBridge(t, false) }
 
-func TestABackfillOfAKnownChainIsLeftToTheBridge(t *testing.T) {
-	longtest.SkipIfShort(t)
-	backfillIsLeftToTheBridge(t, true)
-}
+func TestABackfillOfAKnownChainIsLeftToTheBridge(t *testing.T) { backfillIsLeftToTheBridge(t, true) }
 
 func backfillIsLeftToTheBridge(t *testing.T, chainIsKnown bool) {
 	simulate(t, peertest.Options{Seed: 33, Peers: 20, ShardBits: 4, Blocks: 16, Locators: 2, BundleSize: 400}, func(t *testing.T, n *peertest.Network) {

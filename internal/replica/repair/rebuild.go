@@ -18,9 +18,8 @@ import (
 )
 
 const (
-	// A pass reads at most headsAtOnce heads each second: some 2 Mbit/s. A
-	// search for a block that nobody has asks many peers, so where it finds no
-	// blocks it tries only fewestAtOnce.
+	// A pass reads headsAtOnce each second at most: some 2 Mbit/s. A search for
+	// a block that nobody has asks many peers, so where none is found it tries fewestAtOnce.
 	headsAtOnce, fewestAtOnce = 64, 8
 	// searchTimeout is a client's deadline, by which a search has been everywhere.
 	searchTimeout = 10 * time.Second
@@ -29,94 +28,85 @@ const (
 	longestRetry = 6 * time.Hour
 )
 
-// A rebuilder recreates lost locators of the shards near its peer. It can,
-// since a block's head lists all the block's transactions.
+// A rebuilder sees to it that the locators round its peer exist, since a block's head says exactly which should.
 //
-// It runs a slow, endless locator scan, which samples one block at a time. One
-// lost locator means that any number may be lost, so the peer then starts a
-// pass over every block. Only finishing that pass ends the rebuild, whatever
-// others seem to have rebuilt. It is slow on a long chain, but needs no bridge
-// and no trust. Ordinary repair then copies the locators to the other holders.
-// The scan goes on during a pass, which may take months where most blocks were
-// never stored.
+// It patrols the heads slowly, for good. One lost locator shows that any number may be, so the peer then owes a pass
+// over every block. Only that pass ends the debt, whatever others seem to have rebuilt. It is slow on a long
+// chain, but needs no bridge and no trust. The other holders get the locators as they would any.
+// The patrol goes on beside a pass, which may take months where most blocks were never stored.
 type rebuilder struct {
 	*Repairer
 	maker item.LocatorMaker
-	// Only the scan uses order. Only the pass uses requestedUntil, which says
-	// when each shard's rebuild request may be sent again.
-	order          scanOrder
-	requestedUntil map[item.Shard]time.Time
-	// passDue wakes [rebuilder.runPasses].
-	passDue chan struct{}
+	// round is the patrol's. appealed is the pass's, and says until when the appeal for a shard rests.
+	round    round
+	appealed map[item.Shard]time.Time
+	// indebted wakes the pass.
+	indebted chan struct{}
 
-	mu      sync.Mutex
-	pending pendingRebuild
+	mu   sync.Mutex
+	debt debt
 	// retry is how long missed blocks wait after the present pass.
 	retry time.Duration
-	// recordLost says that the saved progress of a rebuild cannot be read, so
-	// the rebuild must start again.
-	recordLost bool
-	// writeFailed says that the pass's last write has failed.
-	writeFailed bool
-	// requests are the rebuild requests of other peers that the scan has yet to
-	// check.
-	requests []holdings.RebuildRequest
+	// forgotten says that there is a record of a debt, which cannot be read.
+	forgotten bool
+	// refused says that the pass's last write has failed.
+	refused bool
+	// appeals are those of others, which the patrol has yet to look into.
+	appeals []holdings.Appeal
 }
 
 func newRebuilder(r *Repairer, maker item.LocatorMaker) *rebuilder {
 	b := &rebuilder{
-		Repairer: r, maker: maker, order: scanOrder{at: rand.Uint64()},
-		requestedUntil: map[item.Shard]time.Time{}, passDue: make(chan struct{}, 1), retry: searchTimeout,
+		Repairer: r, maker: maker, round: round{at: rand.Uint64()},
+		appealed: map[item.Shard]time.Time{}, indebted: make(chan struct{}, 1), retry: searchTimeout,
 	}
-	d, known := loadPendingRebuild(r.cfg.Folder)
-	b.update(func() { b.pending, b.recordLost = d, !known })
+	d, known := loadDebt(r.cfg.Folder)
+	b.update(func() { b.debt, b.forgotten = d, !known })
 	return b
 }
 
-// update runs change under mu, and then notes in the stats whether a rebuild is
-// pending.
+// update runs a function under mu. It then notes in the stats whether the peer has a debt.
 func (b *rebuilder) update(change func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	change()
-	b.service.count(func(s *Stats) { s.Rebuilding = b.recordLost || !b.pending.done() })
+	b.service.count(func(s *Stats) { s.OwesLocators = b.forgotten || !b.debt.paid() })
 }
 
-// pendingCopy returns a copy of the rebuild's progress.
-func (b *rebuilder) pendingCopy() pendingRebuild {
+// owed returns a copy of the debt.
+func (b *rebuilder) owed() debt {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.pending.clone()
+	return b.debt.clone()
 }
 
 func (b *rebuilder) run(ctx context.Context) {
 	if beat.Sleep(ctx, beat.Align(searchTimeout)) != nil {
 		return
 	}
-	for !b.knowsNetwork() {
-		if beat.Sleep(ctx, beat.Align(alertScanPause)) != nil {
+	for !b.oriented() {
+		if beat.Sleep(ctx, beat.Align(patrolPause)) != nil {
 			return
 		}
 	}
-	if b.recordLost {
-		b.startRebuild(0)
+	if b.forgotten {
+		b.owe(0)
 	}
-	b.tasks.Go(func() { b.runPasses(ctx) })
+	b.tasks.Go(func() { b.pay(ctx) })
 	for turn := 0; ctx.Err() == nil; turn++ {
-		b.scanNextBlock(ctx, turn)
-		b.awaitNextScan(ctx)
+		b.patrol(ctx, turn)
+		_ = beat.Sleep(ctx, beat.Align(patrolPause))
 	}
 }
 
-// runPasses works through the pending blocks, and retries missed ones with
-// backoff, until ctx ends. It alone saves the progress.
-func (b *rebuilder) runPasses(ctx context.Context) {
+// pay makes the passes that are owed, until ctx ends. It alone writes the record.
+func (b *rebuilder) pay(ctx context.Context) {
 	for retryAt := (time.Time{}); ctx.Err() == nil; {
 		var due <-chan time.Time
-		switch d := b.pendingCopy(); {
-		case d.done():
-		case !b.knowsNetwork(), b.service.snapshot().Loading:
-			due = time.After(beat.Align(alertScanPause))
+		switch d := b.owed(); {
+		case d.paid():
+		case !b.oriented(), b.service.posted().Loading:
+			due = time.After(beat.Align(patrolPause))
 		case len(d.Unread) > 0:
 			began := time.Now()
 			b.step(ctx)
@@ -125,57 +115,52 @@ func (b *rebuilder) runPasses(ctx context.Context) {
 		case time.Now().Before(retryAt):
 			due = time.After(beat.Align(time.Until(retryAt)))
 		default:
-			b.update(func() { b.pending.retry(); b.retry = min(2*b.retry, longestRetry) })
+			b.update(func() { b.debt.retry(); b.retry = min(2*b.retry, longestRetry) })
 			continue
 		}
 		select {
 		case <-due:
-		case <-b.passDue:
-			d := b.pendingCopy()
+		case <-b.indebted:
+			d := b.owed()
 			d.save(b.cfg.Folder)
 		case <-ctx.Done():
 		}
 	}
 }
 
-// knowsNetwork reports whether the peer has a current view of the chain and of
-// its peers, so that it can tell which locators are its concern.
-func (b *rebuilder) knowsNetwork() bool {
+// oriented reports whether the peer knows the chain and the network, so that it can tell which locators are its concern.
+func (b *rebuilder) oriented() bool {
 	return b.service.horizon() > 1 && b.cfg.Member.CaughtUp() && !b.service.Stats().CutOff && !b.cfg.Member.Overloaded()
 }
 
-// startRebuild begins a pass over all blocks, from first, the block in which a
-// loss was seen. If another peer died in the middle of a pass, this one thus
-// begins with the blocks that it left.
-func (b *rebuilder) startRebuild(first uint64, shards ...item.Shard) {
+// owe begins a pass at a block that lacks locators. So one that follows a dead peer's first does what that has left.
+func (b *rebuilder) owe(first uint64, shards ...item.Shard) {
 	likely, below := b.likelyStored(), b.service.horizon()
 	b.cfg.Logger.Warn("rebuilding a shard of locators from the blocks", "shards", shards)
 	b.update(func() {
-		b.pending.beginPass(below, likely, first, shards)
-		b.recordLost, b.retry = false, searchTimeout
+		b.debt.oweAll(below, likely, first, shards)
+		b.forgotten, b.retry = false, searchTimeout
 	})
-	beat.Signal(b.passDue)
+	beat.Signal(b.indebted)
 }
 
-// step rebuilds the locators of the next few blocks, and saves the progress. A
-// block stays pending until its locators are on disk.
+// step tries the next few blocks. One leaves the debt only once its locators are on disk.
 func (b *rebuilder) step(ctx context.Context) {
-	if b.rebuildBlocks(ctx, fewestAtOnce) > 0 {
-		b.rebuildBlocks(ctx, headsAtOnce-fewestAtOnce)
+	if b.settle(ctx, fewestAtOnce) > 0 {
+		b.settle(ctx, headsAtOnce-fewestAtOnce)
 	}
-	d := b.pendingCopy()
-	if d.save(b.cfg.Folder); d.done() {
+	d := b.owed()
+	if d.save(b.cfg.Folder); d.paid() {
 		b.cfg.Logger.Info("the locators are rebuilt")
 	}
 }
 
-// rebuildBlocks makes and stores the locators of the next count blocks, and
-// returns how many blocks it finished. The rest are recorded as missed.
-func (b *rebuilder) rebuildBlocks(ctx context.Context, count int) (done int) {
+// settle stores the locators of the next blocks, and returns how many of those it is done with. The rest are missed.
+func (b *rebuilder) settle(ctx context.Context, count int) (done int) {
 	var blocks []uint64
-	b.update(func() { blocks = b.pending.take(count) })
+	b.update(func() { blocks = b.debt.take(count) })
 	made, errs := make([][]item.Verified, len(blocks)), make([]error, len(blocks))
-	atOnce(len(blocks), func(i int) { made[i], errs[i] = b.makeLocators(ctx, blocks[i]) })
+	atOnce(len(blocks), func(i int) { made[i], errs[i] = b.remake(ctx, blocks[i]) })
 	all := slices.Concat(made...)
 	refused := len(all) > 0 && errors.Join(b.cfg.Log.Sync(), b.service.put(all, false)) != nil
 	if refused {
@@ -184,33 +169,32 @@ func (b *rebuilder) rebuildBlocks(ctx context.Context, count int) (done int) {
 	b.update(func() {
 		for i, block := range blocks {
 			if errs[i] != nil {
-				b.pending.miss(block)
+				b.debt.miss(block)
 			} else {
 				done++
 			}
 		}
-		b.pending.finishTaken()
-		b.writeFailed = refused && !b.pending.done()
+		b.debt.tried()
+		b.refused = refused && !b.debt.paid()
 	})
 	return done
 }
 
-// leaveToOthers handles locators that this peer made and could not store. A
-// block is finished if other peers deliver all its locators. For any other
-// block, it sets the error in errs and asks other peers to rebuild it.
+// leaveToOthers is for a peer that cannot write. It is done with the blocks whose locators others deliver.
+// For each of the rest it sets the error, and appeals.
 func (b *rebuilder) leaveToOthers(ctx context.Context, made [][]item.Verified, errs []error) {
 	lost := make([][]item.Item, len(made))
 	atOnce(len(made), func(i int) {
-		for _, j := range rand.Perm(len(made[i])) { // in random order, so that no lost shard hides another
+		for _, j := range rand.Perm(len(made[i])) { // so that no lost shard hides another
 			if it := made[i][j].Item(); errs[i] == nil {
-				if errs[i] = b.probeLocator(ctx, it.Key); errs[i] != nil {
+				if errs[i] = b.seek(ctx, it.Key); errs[i] != nil {
 					lost[i] = append(lost[i], it)
 				}
 			}
 		}
 	})
 	for _, it := range slices.Concat(lost...) {
-		b.requestRebuild(ctx, it)
+		b.appeal(ctx, it)
 	}
 }
 
@@ -223,9 +207,8 @@ func atOnce(n int, do func(i int)) {
 	}
 }
 
-// makeLocators builds and verifies the locators that this peer lacks of a
-// block, from the block's head.
-func (b *rebuilder) makeLocators(ctx context.Context, block uint64) (locators []item.Verified, err error) {
+// remake returns the locators of a block that the peer lacks.
+func (b *rebuilder) remake(ctx context.Context, block uint64) (locators []item.Verified, err error) {
 	head, err := b.head(ctx, block)
 	if err != nil {
 		return nil, err
@@ -242,21 +225,20 @@ func (b *rebuilder) makeLocators(ctx context.Context, block uint64) (locators []
 
 // lacking returns the locators that a head lists, which are this peer's concern and not on its disk.
 func (b *rebuilder) lacking(head fetch.Result) []item.Item {
-	snapshot, core, owed := b.service.snapshot(), placement.Core(b.cfg.Table.Radius(item.Copies)), b.pendingShards()
+	notice, core, owed := b.service.posted(), placement.Core(b.cfg.Table.Radius(item.Copies)), b.owedShards()
 	return slices.DeleteFunc(b.maker.Locators(head.Check), func(it item.Item) bool {
 		id := b.cfg.Sharding.Of(it.Key)
-		// A lost shard has no owner. A Sybil cluster can be nearest to it, but
-		// cannot keep honest peers out of its core.
-		concern := snapshot.ShardAt(0, id).State == custody.Owned || slices.Contains(owed, id) ||
+		// A shard that is lost has no owner. A crowd can be the nearest to it, but cannot fill the core.
+		concern := notice.StandingAt(0, id).State == custody.Owned || slices.Contains(owed, id) ||
 			b.cfg.Sharding.Point(id)^uint64(b.cfg.Self.ID) <= core || b.nearer(b.cfg.Sharding.Point(id), item.Copies) < item.Copies
 		return !concern || b.cfg.Store.Has(it.Key)
 	})
 }
 
-func (b *rebuilder) pendingShards() []item.Shard {
+func (b *rebuilder) owedShards() []item.Shard {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return slices.Clone(b.pending.Shards)
+	return slices.Clone(b.debt.Shards)
 }
 
 // lackingIn returns the locators that a head lists in one shard, which are not on this peer's disk.

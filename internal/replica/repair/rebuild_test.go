@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
@@ -19,7 +18,6 @@ import (
 
 // Of 32 peers, the 20 nearest to a lost shard take no writes.
 func TestLocatorsAreRebuiltPastFullPeers(t *testing.T) {
-	longtest.SkipIfShort(t)
 	o := peertest.Options{Seed: 51, Peers: 32, ShardBits: 4, Blocks: 16, BundleSize: 400, Locators: 12, Configure: peertest.WithoutMirrors}
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
 		lost := n.LoseLocators(5)
@@ -32,7 +30,7 @@ func TestLocatorsAreRebuiltPastFullPeers(t *testing.T) {
 	})
 }
 
-func TestAFalseRebuildRequestStartsNoPass(t *testing.T) {
+func TestAFalseAppealStartsNoPass(t *testing.T) {
 	o := peertest.Options{Seed: 52, Peers: 12, ShardBits: 4, Blocks: 16, BundleSize: 400, Locators: 12}
 	o.Configure = func(_ *peertest.Node, cfg *peer.Config) {
 		cfg.Logger = onRebuild(func() { t.Error("a rebuild began") })
@@ -41,25 +39,24 @@ func TestAFalseRebuildRequestStartsNoPass(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		caller := transport.New(n.Socket(), transport.Config{})
 		defer caller.Close()
-		a, taken := holdings.RebuildRequest{Block: 3, Shard: n.Sharding.Of(n.Chain.Keys(3)[1])}, 0
+		a, taken := holdings.Appeal{Block: 3, Shard: n.Sharding.Of(n.Chain.Keys(3)[1])}, 0
 		for _, node := range n.Nodes {
 			remote := holdings.Remote{Endpoint: caller, Peer: node.Contact}
-			if remote.RequestRebuild(t.Context(), a) == nil {
+			if remote.Appeal(t.Context(), a) == nil {
 				taken++
 			}
-			if remote.RequestRebuild(t.Context(), holdings.RebuildRequest{Block: 1 << 40}) == nil {
-				t.Error("a peer takes up a rebuild request for a block that does not exist")
+			if remote.Appeal(t.Context(), holdings.Appeal{Block: 1 << 40}) == nil {
+				t.Error("a peer takes up an appeal for a block that does not exist")
 			}
 		}
 		if time.Sleep(3 * time.Minute); taken == 0 {
-			t.Error("no peer took up the rebuild request")
+			t.Error("no peer took up the appeal")
 		}
 	})
 }
 
 // Each peer owes a pass over the blocks that were never stored, which takes over an hour.
 func TestALossIsFoundDuringAPass(t *testing.T) {
-	longtest.SkipIfShort(t)
 	const unstored = 4000
 	var began atomic.Int64
 	o := peertest.Options{Seed: 51, Peers: 8, ShardBits: 4, Blocks: 32, BundleSize: 400, Locators: 12}
@@ -73,7 +70,7 @@ func TestALossIsFoundDuringAPass(t *testing.T) {
 		}
 		n.LoseLocators(5)
 		time.Sleep(time.Minute)
-		if slices.ContainsFunc(n.Nodes, func(node *peertest.Node) bool { return !node.Peer.Stats().Repair.Rebuilding }) || began.Load() > 0 {
+		if slices.ContainsFunc(n.Nodes, func(node *peertest.Node) bool { return !node.Peer.Stats().Repair.OwesLocators }) || began.Load() > 0 {
 			t.Fatal("the peers are not in the old pass")
 		}
 		t.Log(n.AwaitCopies(item.Copies, 12*time.Minute))
@@ -81,7 +78,7 @@ func TestALossIsFoundDuringAPass(t *testing.T) {
 }
 
 // The retries have slowed to over half an hour by the time that the block can be read, and its locators are all there.
-func TestARebuildEndsSoonAfterItsBlocksReturn(t *testing.T) {
+func TestADebtEndsSoonAfterItsBlocksReturn(t *testing.T) {
 	var hidden atomic.Uint64
 	hidden.Store(3)
 	o := peertest.Options{Seed: 51, Peers: 8, ShardBits: 2, Blocks: 4, BundleSize: 400, Locators: 2}
@@ -99,11 +96,11 @@ func TestARebuildEndsSoonAfterItsBlocksReturn(t *testing.T) {
 		}
 		restarted = true
 		n.Start(debtor)
-		if time.Sleep(50 * time.Minute); !debtor.Peer.Stats().Repair.Rebuilding {
+		if time.Sleep(50 * time.Minute); !debtor.Peer.Stats().Repair.OwesLocators {
 			t.Fatal("there is no debt")
 		}
 		hidden.Store(0)
-		if time.Sleep(5 * time.Minute); debtor.Peer.Stats().Repair.Rebuilding {
+		if time.Sleep(5 * time.Minute); debtor.Peer.Stats().Repair.OwesLocators {
 			t.Error("the debt outlasts the block's return")
 		}
 	})

@@ -17,8 +17,7 @@ import (
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
-// release checks that every holder that proved the shards still owns them, and
-// then drops the shard or ends the retirement: see [planner.Release].
+// release is the check before any copy goes: see [planner.Release].
 func (r worker) release(ctx context.Context, j *planner.Release) ([]planner.Verdict, error) {
 	var holders []planner.Holder
 	proved := map[transport.Contact][]holdings.Claim{}
@@ -27,11 +26,11 @@ func (r worker) release(ctx context.Context, j *planner.Release) ([]planner.Verd
 			if proved[c] == nil {
 				holders = append(holders, planner.Holder{Contact: c})
 			}
-			proved[c] = append(proved[c], holdings.Claim{Shard: s.Shard, Contents: s.Case.Required()})
+			proved[c] = append(proved[c], holdings.Claim{Shard: s.Shard, Contents: s.Case.Owed()})
 		}
 	}
-	p, q := newHolderSet(holders), j.Request
-	q.Horizon = noHorizon
+	p, q := newPanel(holders), j.Request
+	q.Below = everything
 	p.ask(func(h *planner.Holder) error {
 		summary, err := r.remote(h.Contact).Summary(ctx, q)
 		for _, ours := range proved[h.Contact] {
@@ -79,26 +78,25 @@ func (sv *Service) drop(grain item.Grain, proved planner.Proved) error {
 		}
 	}()
 	groups := sv.store.At(grain)
-	missing := groups.MissingData()
-	h, _ := holdingOf(groups, missing, proved.Shard, noHorizon)
+	doubts := groups.Doubts()
+	h, _ := holdingOf(groups, doubts, proved.Shard, everything)
 	if !idle || !mayGo(proved.Case, h.Copy(false)) {
 		return store.ErrChanged
 	}
-	return sv.store.DropProved(store.DropProof{
-		Shard: h.Shard, Grain: grain, Bundles: store.Summary(h.All[0]), Locators: store.Summary(h.All[1]), Missing: holdings.MissingDataOf(missing, h.Shard).Items,
+	return sv.store.DropProved(store.Proof{
+		Shard: h.Shard, Grain: grain, Bundles: store.Summary(h.All[0]), Locators: store.Summary(h.All[1]), Shown: holdings.DoubtOf(doubts, h.Shard).Items,
 		Pages: store.Summary(h.All[2]), Tiles: store.Summary(h.All[3]),
 	})
 }
 
-// retire ends a retirement, if proved covers exactly what the store holds now
-// and no write is under way. proved is in order of shard.
+// retire ends a retirement if every copy may go. The shards that others have proved are in order.
 func (sv *Service) retire(grain item.Grain, proved []planner.Proved) error {
 	sv.mu.Lock()
 	writers, abandon := len(sv.writers), sv.abandon // no more can begin
 	sv.mu.Unlock()
 	_ = sv.store.Tidy() // lists any file that has just been put back. A faulty disk is a reason to retire.
 	version := sv.store.Version()
-	held, _ := readHoldings(sv.store.At(grain), nil, noHorizon)
+	held, _ := takeStock(sv.store.At(grain), nil, everything)
 	var abandoned []string
 	if abandon {
 		abandoned = sv.unreadable()
@@ -120,19 +118,22 @@ func (sv *Service) retire(grain item.Grain, proved []planner.Proved) error {
 
 // unreadable describes all that the folder should have and cannot serve, with a line for each kind.
 func (sv *Service) unreadable() (lines []string) {
-	held, _ := readHoldings(sv.store.At(0), nil, noHorizon)
-	var shards blockset.Set
-	blocks := map[item.Kind][]blockset.Range{}
+	held, _ := takeStock(sv.store.At(0), nil, everything)
+	var shards, bundles, locators blockset.Set
 	for _, h := range held {
 		if h.Unknown {
 			shards.Add(blockset.One(uint64(h.Shard)))
 		}
 	}
 	var files []string
-	for _, d := range sv.store.MissingData() {
+	for _, d := range sv.store.Doubts() {
 		files = append(files, d.Files...)
 		for _, m := range d.Items {
-			blocks[m.Kind] = append(blocks[m.Kind], blockset.One(m.Block))
+			if m.Kind == item.Bundle {
+				bundles.Add(blockset.One(m.Block))
+			} else {
+				locators.Add(blockset.One(m.Block))
+			}
 		}
 	}
 	list := func(what string, set blockset.Set) {
@@ -140,9 +141,8 @@ func (sv *Service) unreadable() (lines []string) {
 			lines = append(lines, what+" "+set.String())
 		}
 	}
-	list("the bundles of blocks", blockset.Of(blocks[item.Bundle]...))
-	list("some locators of blocks", blockset.Of(blocks[item.Locator]...))
-	list("some of the index of blocks", blockset.Of(slices.Concat(blocks[item.Page], blocks[item.Tile])...))
+	list("the bundles of blocks", bundles)
+	list("some locators of blocks", locators)
 	list("whatever the peer could neither read nor name, in shards", shards)
 	if slices.Sort(files); len(files) > 0 {
 		lines = append(lines, "what is missing or unreadable of the files "+strings.Join(slices.Compact(files), ", "))
@@ -165,8 +165,7 @@ func (sv *Service) Retire(ctx context.Context) error {
 	}
 }
 
-// SetAbandon says whether a retirement may end although items are missing or
-// unreadable, and no other peer has proved that it holds them.
+// SetAbandon says whether a retirement may end although items are missing or unreadable, and others have not shown them.
 func (sv *Service) SetAbandon(abandon bool) {
 	sv.mu.Lock()
 	defer sv.mu.Unlock()

@@ -14,7 +14,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
@@ -82,7 +81,6 @@ func keysOf(n *peertest.Network, node *peertest.Node) []item.Key {
 // The proof of one shard is held up. Meanwhile the holders of another die, which was proved long before, and nobody can copy that.
 // The survivors lie in one quarter of the space, which must not make them a crowd.
 func TestARetirementDoesNotEndOnTheProofsOfTheDead(t *testing.T) {
-	longtest.SkipIfShort(t)
 	var heldUp, stranded atomic.Pointer[item.Shard]
 	o := peertest.Options{Seed: 47, Peers: 26, Configure: refusing(func(_ *peertest.Node, req transport.Request) bool {
 		if pull, err := holdings.ParsePull(req.Body); err == nil {
@@ -99,7 +97,7 @@ func TestARetirementDoesNotEndOnTheProofsOfTheDead(t *testing.T) {
 		}
 		late := slices.MinFunc(keys, func(a, b item.Key) int { return shared(a, item.BundleKey(1)) - shared(b, item.BundleKey(1)) })
 		heldUp.Store(new(n.Sharding.Of(late)))
-		mustWait(t, leaver, 30*time.Second, custody.FailedProofs)
+		mustWait(t, leaver, 30*time.Second, custody.Unshown)
 		if left := leaver.Peer.Stats().Repair.Shards; left != 1 {
 			t.Fatalf("%d shards are left", left)
 		}
@@ -115,7 +113,6 @@ func TestARetirementDoesNotEndOnTheProofsOfTheDead(t *testing.T) {
 }
 
 func TestANetworkIsNotSmallBecauseALineIsDown(t *testing.T) {
-	longtest.SkipIfShort(t)
 	for name, c := range map[string]struct {
 		peers, inside int
 		restart       bool
@@ -188,7 +185,7 @@ func TestCopiesThatTheirHoldersCannotReadAreNoProof(t *testing.T) {
 	})
 }
 
-func TestAPeerThatHasMissedRetireNoticesRetires(t *testing.T) {
+func TestAPeerThatHasMissedFarewellsRetires(t *testing.T) {
 	for name, restart := range map[string]bool{"the witnesses run on": false, "the witnesses restart": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -241,7 +238,7 @@ func TestASampleThatHasFailedIsNotDrawnAgain(t *testing.T) {
 		if from := leaver.Load(); from == nil || req.From != *from {
 			return false
 		}
-		if wire.Type(req.Body[0]) == holdings.TypeChallenge {
+		if wire.Type(req.Body[0]) == holdings.TypeShow {
 			challenged.LoadOrStore(section{node.Index, item.Shard(req.Body[1])}, time.Now())
 		}
 		q, err := wire.DecodeRead(req.Body)
@@ -272,15 +269,15 @@ func TestAHolderThatShowsNothingDoesNotHoldUpARetirement(t *testing.T) {
 	o := peertest.Options{Seed: 53, Peers: 8, Blocks: 16, ShardBits: 2, Configure: func(node *peertest.Node, cfg *peer.Config) {
 		cfg.Wrap = func(honest transport.Handler) transport.Handler {
 			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
-				if node.Index == 1 && wire.Type(req.Body[0]) == holdings.TypeChallenge {
-					return transport.Response{Body: []byte{1}} // one block, and no tags
+				if node.Index == 1 && wire.Type(req.Body[0]) == holdings.TypeShow {
+					return transport.Response{Body: []byte{1}} // one block, and no marks
 				}
 				return honest.Serve(ctx, req)
 			})
 		}
 	}}
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
-		mustWait(t, n.Nodes[0], 30*time.Second, custody.FailedProofs)
+		mustWait(t, n.Nodes[0], 30*time.Second, custody.Unshown)
 		mustRetire(t, n, n.Nodes[0], 2*time.Minute, n.Keys(), 7)
 	})
 }
@@ -289,7 +286,7 @@ func TestAHolderThatShowsNothingDoesNotHoldUpARetirement(t *testing.T) {
 func TestAHolderThatFailsOnlyProofsIsReplacedInALargeNetwork(t *testing.T) {
 	for name, refused := range map[string]func(transport.Request) transport.Response{
 		"it shows nothing": func(req transport.Request) transport.Response {
-			if wire.Type(req.Body[0]) == holdings.TypeChallenge {
+			if wire.Type(req.Body[0]) == holdings.TypeShow {
 				return transport.Response{Body: []byte{1}}
 			}
 			return transport.Response{}
@@ -353,7 +350,7 @@ func TestALastHolderDoesNotRetireWithDataThatItCannotRead(t *testing.T) {
 					node.Disk = disktest.NewMem()
 					n.Start(node)
 				}
-				mustWait(t, last, 5*time.Minute, custody.MissingData)
+				mustWait(t, last, 5*time.Minute, custody.Unread)
 				last.Disk.SetFault(nil)
 				mustRetire(t, n, last, 5*time.Minute, n.Keys(), item.Quorum)
 			})
@@ -385,7 +382,7 @@ func TestALastHolderDoesNotRetireOverFilesThatWereAway(t *testing.T) {
 				}
 				n.Start(n.Nodes...)
 				time.Sleep(time.Minute)
-				mustWait(t, last, 5*time.Minute, custody.MissingData)
+				mustWait(t, last, 5*time.Minute, custody.Unread)
 				for name := range files {
 					data, unread := disk.ReadFile(backup, name)
 					err = errors.Join(err, unread, last.Disk.WriteAt(name, data, 0))
@@ -470,7 +467,7 @@ func TestAPeerOverItsCapacityHandsShardsOverBeforeItDropsThem(t *testing.T) {
 // Proving them all takes longer than a proof of one shard would stand.
 func TestAPeerWithVeryManyShardsRetires(t *testing.T) {
 	o := peertest.Options{Seed: 57, Peers: 5, ShardBits: 7, Blocks: 128, Locators: 4, Configure: refusing(func(_ *peertest.Node, req transport.Request) bool {
-		if wire.Type(req.Body[0]) == holdings.TypeChallenge {
+		if wire.Type(req.Body[0]) == holdings.TypeShow {
 			time.Sleep(6 * time.Second)
 		}
 		return false

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
@@ -56,7 +55,6 @@ func checkFindable(t *testing.T, n *peertest.Network) {
 }
 
 func TestOneSurvivorIsEnough(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, peertest.Options{Seed: 1, Peers: 48}, func(t *testing.T, n *peertest.Network) {
 		n.KillHolders(item.BundleKey(7), n.Sweep()[item.BundleKey(7)][0])
 		five := n.AwaitCopies(5, time.Minute)
@@ -66,7 +64,6 @@ func TestOneSurvivorIsEnough(t *testing.T) {
 }
 
 func TestCopiesAreOnDistinctHosts(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, peertest.Options{Seed: 2, Peers: 36, PeersPerHost: 3}, func(_ *testing.T, n *peertest.Network) {
 		n.Kill(n.Nodes[9:18]...)
 		n.AwaitCopies(item.Copies, 2*time.Minute)
@@ -74,7 +71,6 @@ func TestCopiesAreOnDistinctHosts(t *testing.T) {
 }
 
 func TestReturningDisksCatchUp(t *testing.T) {
-	longtest.SkipIfShort(t)
 	faults := map[string]func(n *peertest.Network, node *peertest.Node, old *disktest.Mem){
 		"empty":   func(_ *peertest.Network, node *peertest.Node, _ *disktest.Mem) { node.Disk = disktest.NewMem() },
 		"old":     func(_ *peertest.Network, node *peertest.Node, old *disktest.Mem) { node.Disk = old },
@@ -117,7 +113,6 @@ func TestDamageUnderARunningPeerIsMended(t *testing.T) {
 }
 
 func TestDataFollowsAFloodOfJoins(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, peertest.Options{Seed: 5, Peers: 12}, func(t *testing.T, n *peertest.Network) {
 		for range 48 {
 			n.Join()
@@ -131,7 +126,6 @@ func TestDataFollowsAFloodOfJoins(t *testing.T) {
 }
 
 func TestChurnLosesNothing(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, peertest.Options{Seed: 6, Peers: 20, Blocks: 48}, func(t *testing.T, n *peertest.Network) {
 		// The bootstrap peers go last, since newcomers need one.
 		for _, node := range slices.Backward(n.Nodes[1:]) {
@@ -198,7 +192,6 @@ func withholdOne(t *testing.T, tries *atomic.Int64) *peertest.Network {
 }
 
 func TestAnItemThatNobodySendsHoldsUpNoOther(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var tries atomic.Int64
@@ -226,7 +219,6 @@ func TestAPullGoesOnInsideABlock(t *testing.T) {
 
 // This load always lasts long enough to pass for a backfill.
 func TestANewcomerJustAfterALongLoadIsFilledInAMinute(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	joinAfterALongBlock(t, 1800, 0)
 }

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -18,7 +17,7 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// rescueTime is the longest that a last copy may wait for four more, if its holder's link is no limit.
+// rescueTime is the longest that a last copy may wait for four more, if its holder's line is no limit.
 const rescueTime = 45 * time.Second
 
 // awaitHolders waits until some items each have so many honest holders.
@@ -67,7 +66,6 @@ func TestALastCopyIsRescuedDuringABackfill(t *testing.T) {
 
 // The crowd stores the shard and passes audits, and could delete it at will.
 func TestACrowdIsNotLeftWithEveryCopy(t *testing.T) {
-	longtest.SkipIfShort(t)
 	for name, bits := range map[string]int{"packed": 12, "spread": 3} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, peertest.Options{Seed: 61, Peers: 56, ShardBits: 4, Blocks: 16, Locators: 1}, func(t *testing.T, n *peertest.Network) {
@@ -85,7 +83,6 @@ func TestACrowdIsNotLeftWithEveryCopy(t *testing.T) {
 }
 
 func TestCopiesGoPastFullPeersToWhoeverHasRoom(t *testing.T) {
-	longtest.SkipIfShort(t)
 	const full = 120 // more than a search by count would pass
 	o := peertest.Options{Seed: 62, Peers: item.Copies, ShardBits: 3, Blocks: 16, Locators: 1, BundleSize: 20_000}
 	o.Configure = func(node *peertest.Node, cfg *peer.Config) {
@@ -107,9 +104,8 @@ func TestCopiesGoPastFullPeersToWhoeverHasRoom(t *testing.T) {
 	})
 }
 
-// Greedy hosts fill the link of every peer that has a scarce block, the new holders' too.
+// Greedy hosts fill the line of every peer that has a scarce block, the new holders' too.
 func TestScarceShardsAreRescuedOverLinesThatClientsFill(t *testing.T) {
-	longtest.SkipIfShort(t)
 	const greedy = 8
 	o := peertest.Options{Seed: 6, Peers: 48, ShardBits: 7, Blocks: 64, BundleSize: 150_000, Locators: 16}
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
@@ -153,7 +149,6 @@ func TestScarceShardsAreRescuedOverLinesThatClientsFill(t *testing.T) {
 
 // Nearly all of the block is code, which a pull only names.
 func TestALastCopyOfMuchCodeIsSentOnceBeforeAnyTwice(t *testing.T) {
-	longtest.SkipIfShort(t)
 	const blobs, blobSize, line = 500, 24_000, 20 * netsim.Mbit
 	const sendOnce = 8 * blobs * blobSize * time.Second / time.Duration(line)
 	o := peertest.Options{Seed: 6, Peers: 20, ShardBits: 1, Blocks: 200, BundleSize: 400, Locators: 1, Configure: peertest.WithoutMirrors}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -14,7 +13,6 @@ import (
 )
 
 func TestANewcomerBeyondTheCoreCopiesOnlyWhatLosesAHolder(t *testing.T) {
-	longtest.SkipIfShort(t)
 	const peers = 64
 	simulate(t, peertest.Options{Seed: 19, Peers: peers, ShardBits: 7, Blocks: 128}, func(t *testing.T, n *peertest.Network) {
 		time.Sleep(2 * time.Minute) // repair fills the cores after the first load

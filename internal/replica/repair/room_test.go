@@ -9,7 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
@@ -27,7 +26,6 @@ func tight(seed uint64) peertest.Options {
 }
 
 func TestTightDisksHoldEightCopies(t *testing.T) {
-	longtest.SkipIfShort(t)
 	simulate(t, tight(41), func(t *testing.T, n *peertest.Network) {
 		n.Kill(n.Some(3)...)
 		for range 3 {
@@ -49,7 +47,6 @@ func TestTightDisksHoldEightCopies(t *testing.T) {
 
 // Half of the space has over 50 hosts, and room for about three quarters of its copies.
 func TestAFullRegionSpillsIntoTheNext(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		inFullHalf := func(node *peertest.Node) bool { return node.Contact.ID>>63 == 0 }
@@ -90,7 +87,6 @@ func TestAFullRegionSpillsIntoTheNext(t *testing.T) {
 }
 
 func TestDisplacedCopiesMakeRoomForNewBlocks(t *testing.T) {
-	longtest.SkipIfShort(t)
 	o := tight(42)
 	o.Peers, o.Blocks = 12, 128
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {

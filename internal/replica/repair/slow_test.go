@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/peer"
@@ -19,7 +18,7 @@ import (
 // kbit is a kbit/s in bytes a second.
 const kbit = 1000 / 8
 
-// A setting changes a peer's configuration, or its link.
+// A setting changes a peer's configuration, or its line.
 type setting func(*peertest.Network, *peertest.Node, *peer.Config)
 
 func limited(speed int64) setting {
@@ -146,7 +145,6 @@ func oneLong(size int) []int { return append(slices.Repeat([]int{2000}, 39), siz
 
 // The shard has up to 2 MB, which takes 3 minutes at the lowest limit.
 func TestALastCopyIsRescuedFromASlowHolder(t *testing.T) {
-	longtest.SkipIfShort(t)
 	least := limited(100 * kbit)
 	for name, c := range map[string]struct {
 		settings []setting
@@ -179,7 +177,6 @@ func TestALastCopyIsRescuedFromASlowHolder(t *testing.T) {
 }
 
 func TestASlowRescueGoesOnWhileNewBlocksCome(t *testing.T) {
-	longtest.SkipIfShort(t)
 	strand(t, 48, usualSizes, func(s *stranding) {
 		s.restart(limited(100 * kbit))
 		time.Sleep(5 * time.Minute)
@@ -201,7 +198,6 @@ func TestASlowRescueGoesOnWhileNewBlocksCome(t *testing.T) {
 }
 
 func TestSlowHoldersWithDifferentItemsAreBothRescued(t *testing.T) {
-	longtest.SkipIfShort(t)
 	strand(t, 8, usualSizes, func(s *stranding) {
 		s.survivors = s.Nearest(item.BundleKey(strandedBlock))[:2]
 		first, second := s.survivors[0], s.survivors[1]
@@ -219,9 +215,8 @@ func TestSlowHoldersWithDifferentItemsAreBothRescued(t *testing.T) {
 	})
 }
 
-// New holders are in the middle of a long pull from a dripper when one good holder returns.
-func TestASlowSyncDoesNotHoldUpAGoodSource(t *testing.T) {
-	longtest.SkipIfShort(t)
+// New holders are in the middle of a long pull from a dripper when one sound holder returns.
+func TestASalvageDoesNotHoldUpASoundSource(t *testing.T) {
 	strand(t, 8, []int{2_000_000}, func(s *stranding) {
 		s.restart(acting(workload.Drip))
 		time.Sleep(5 * time.Minute)
@@ -234,7 +229,6 @@ func TestASlowSyncDoesNotHoldUpAGoodSource(t *testing.T) {
 
 // Every source is a last resort, but there are enough of them that nobody need wait a turn.
 func TestPeersThatAreAllSlowRepairWithoutTurns(t *testing.T) {
-	longtest.SkipIfShort(t)
 	var limit int64
 	o := peertest.Options{Seed: 83, Peers: 24, ShardBits: 6, Blocks: 128, BundleSize: 50_000, Locators: 1}
 	o.Configure = func(_ *peertest.Node, cfg *peer.Config) { cfg.UploadLimit = limit }

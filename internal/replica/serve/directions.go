@@ -1,9 +1,9 @@
 package serve
 
 import (
-	"github.com/larchain/tracewell/internal/overlay/directions"
 	"github.com/larchain/tracewell/internal/overlay/pointer"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -12,14 +12,14 @@ import (
 func (s *Server) directions(q wire.Read, rec *item.Record) (a wire.Answer) {
 	switch t := s.cfg.Table; {
 	case q.Onward && rec != nil && q.Key.Kind == item.Locator:
-		a.Shortlist = directions.Shortlist(t, s.point(item.BundleKey(rec.Block)))
-	case q.Directions:
+		a.Shortlist = way.Shortlist(t, s.point(item.BundleKey(rec.Block)))
+	case q.Way:
 		point := s.point(q.Key)
-		a.Shortlist, a.Members = directions.Shortlist(t, point), directions.Members(t, point, t.Size())
+		a.Shortlist, a.Members = way.Shortlist(t, point), way.Members(t, point, t.Size())
 		a.Keepers = pointer.Keepers(t, s.sharding, s.sharding.Of(q.Key))
 	}
 	if len(a.Shortlist) > 0 {
-		a.Coordinates = s.cfg.Self().Coordinates
+		a.Place = s.cfg.Self().Place
 	}
 	return a
 }

@@ -78,8 +78,8 @@ func (s *shelf) Head(key item.Key) ([]byte, error) {
 	return s.head, err
 }
 
-func (s *shelf) Open(key item.Key, parts, maxSize int, open func(item.Item) (any, error)) (_ any, err error) {
-	if s.last, err = s.opener.get(s.ctx, s.asker, s.view, key, parts, maxSize, open); err != nil {
+func (s *shelf) Open(key item.Key, maxSize int, open func(item.Item) (any, error)) (_ any, err error) {
+	if s.last, err = s.opener.get(s.ctx, s.asker, s.view, key, maxSize, open); err != nil {
 		return nil, err
 	}
 	return s.last.value, s.last.err
@@ -97,7 +97,6 @@ type opener struct {
 
 type opened struct {
 	key   item.Key
-	parts int // that were asked for
 	block uint64
 	stub  history.Stub
 	size  int
@@ -107,8 +106,8 @@ type opened struct {
 
 func newOpener() *opener { return &opener{turn: make(chan struct{}, 1)} }
 
-func (o *opener) get(ctx context.Context, asker netip.Prefix, view View, key item.Key, parts, maxSize int, open func(item.Item) (any, error)) (*opened, error) {
-	if kept := o.find(key); kept != nil && kept.parts >= parts {
+func (o *opener) get(ctx context.Context, asker netip.Prefix, view View, key item.Key, maxSize int, open func(item.Item) (any, error)) (*opened, error) {
+	if kept := o.find(key); kept != nil {
 		return kept, nil
 	}
 	if !o.enter(asker) {
@@ -121,17 +120,15 @@ func (o *opener) get(ctx context.Context, asker netip.Prefix, view View, key ite
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	if kept := o.find(key); kept != nil && kept.parts >= parts {
+	if kept := o.find(key); kept != nil {
 		return kept, nil
-	} else if kept != nil {
-		parts = item.MaxParts // so that it is not opened a third time
 	}
-	next := &opened{key: key, parts: parts, size: recordOverhead + history.StubSize}
+	next := &opened{key: key, size: recordOverhead + history.StubSize}
 	var it item.Item
-	if err := view(key, store.Want{To: parts, Sized: parts, MaxBytes: maxSize}, func(rec *item.Record, sizes []int) {
+	if err := view(key, store.Want{To: item.MaxParts, Sized: item.MaxParts, Most: maxSize}, func(rec *item.Record, sizes []int) {
 		next.block, next.stub, next.err = rec.Block, slices.Clone(rec.Stub), item.ErrTooLarge
 		if sum(sizes) <= maxSize {
-			it, next.err = copyOut(rec, parts, maxSize)
+			it, next.err = copyOut(rec, maxSize)
 		}
 	}); err != nil {
 		return nil, err
@@ -170,10 +167,10 @@ func (o *opener) leave(asker netip.Prefix) {
 	o.waiting = slices.Delete(o.waiting, i, i+1)
 }
 
-// copyOut unpacks the first parts of a record that is only lent, and stops once it has more than room bytes. Its blobs keep their frames, to be sent on.
-func copyOut(rec *item.Record, parts, room int) (item.Item, error) {
-	it := item.Item{Key: rec.Key, Block: rec.Block, Parts: make([]item.Part, min(parts, len(rec.Parts)))}
-	for i, p := range rec.Parts[:len(it.Parts)] {
+// copyOut unpacks a record that is only lent, and stops once it has more than room bytes. Its blobs keep their frames, to be sent on.
+func copyOut(rec *item.Record, room int) (item.Item, error) {
+	it := item.Item{Key: rec.Key, Block: rec.Block, Parts: make([]item.Part, len(rec.Parts))}
+	for i, p := range rec.Parts {
 		it.Parts[i].Data, room = slices.Clone(p.Data), room-len(p.Data)
 		for _, packed := range p.Blobs {
 			blob, err := item.UnpackToKeep(slices.Clone(packed.Packed))
@@ -207,9 +204,6 @@ func (o *opener) keep(next *opened) {
 	defer o.mu.Unlock()
 	size := next.size
 	o.kept = slices.Insert(slices.DeleteFunc(o.kept, func(old *opened) bool {
-		if old.key == next.key {
-			return true
-		}
 		size += old.size
 		return size > openedBytes
 	}), 0, next)

@@ -21,7 +21,7 @@ type slowOracle struct{ opened atomic.Int32 }
 const oracleLimit = 500_000
 
 func (o *slowOracle) Answer(key item.Key, _ []byte, shelf item.Shelf) (item.Answer, error) {
-	_, err := shelf.Open(key, item.MaxParts, oracleLimit, func(it item.Item) (any, error) {
+	_, err := shelf.Open(key, oracleLimit, func(it item.Item) (any, error) {
 		o.opened.Add(1)
 		time.Sleep(time.Second)
 		return it, nil
@@ -78,18 +78,6 @@ func TestAskersShareAReplayAndFewAreKept(t *testing.T) {
 			t.Error("over a megabyte of blocks was kept")
 		}
 	})
-}
-
-func TestAnItemIsOpenedAsFarAsAskedAndAtMostTwice(t *testing.T) {
-	o, view := newOpener(), ViewOf(func(key item.Key) (*item.Record, error) {
-		return &item.Record{Key: key, Parts: make([]item.PackedPart, 9)}, nil
-	})
-	for _, c := range []struct{ asked, want int }{{3, 3}, {2, 3}, {4, 9}, {1, 9}, {item.MaxParts, 9}} {
-		got, err := o.get(t.Context(), netip.Prefix{}, view, item.BundleKey(1), c.asked, oracleLimit, func(it item.Item) (any, error) { return len(it.Parts), nil })
-		if err != nil || got.value != c.want || len(o.kept) != 1 {
-			t.Fatalf("for %d parts: %+v, %v, with %d kept; want %d parts", c.asked, got, err, len(o.kept), c.want)
-		}
-	}
 }
 
 func TestQuestionsAreBounded(t *testing.T) {

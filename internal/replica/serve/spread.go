@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larchain/tracewell/internal/overlay/directions"
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -100,12 +100,12 @@ func (s *Server) recruit(r *recruit, keep wire.Keep) {
 // ring returns the peers around a key that are not expected to hold it, best first. Clients ask
 // peers that are near them, so those at this peer's site come first. Others there choose the same.
 func (s *Server) ring(key item.Key) []*recruit {
-	point, here := s.point(key), s.cfg.Self().Coordinates
-	holders := directions.Shortlist(s.cfg.Table, point)
+	point, here := s.point(key), s.cfg.Self().Place
+	holders := way.Shortlist(s.cfg.Table, point)
 	walk := slices.DeleteFunc(s.cfg.Table.Walk(point, hint.Depth), func(e hint.Entry) bool { return e.Failing || slices.Contains(holders, e) })
 	speed := func(e hint.Entry) int { return min(cmp.Or(e.Uplink.Bytes(), hint.UsualSpeed), fastLine) }
 	slices.SortStableFunc(walk, func(a, b hint.Entry) int {
-		return cmp.Or(cmp.Compare(a.Coordinates.Apart(here)/hint.Near, b.Coordinates.Apart(here)/hint.Near), cmp.Compare(speed(b)*3/2/fastLine, speed(a)*3/2/fastLine))
+		return cmp.Or(cmp.Compare(a.Place.Apart(here)/hint.Near, b.Place.Apart(here)/hint.Near), cmp.Compare(speed(b)*3/2/fastLine, speed(a)*3/2/fastLine))
 	})
 	ring := make([]*recruit, min(len(walk), mostCaches))
 	for i := range ring {

@@ -33,7 +33,7 @@ type refusals struct{ first, last time.Time }
 
 func newTurns() *turns { return &turns{waiting: recent.New[netip.Prefix, refusals](mostWaiting)} }
 
-// admits reports whether a client gets a long reply of so many bytes, or the quote of one if that is zero.
+// admits reports whether a client gets a long reply of so many bytes, or the offer of one if that is zero.
 // A host may run further ahead of the share the longer it has waited, so in the end it comes before all others.
 func (t *turns) admits(req transport.Request, bytes int) bool {
 	full := req.Wait > shedWait

@@ -29,22 +29,20 @@ type Dir struct {
 	self  fs.FileInfo
 	mode  int
 	calls chan struct{} // has a value for each call that may wait for the disk
-	// preallocates says that the file system reserves room past the end of a
-	// growing file.
-	preallocates bool
-	unit         int64
+	// setsAside says that the file system takes room past the end of a growing file.
+	setsAside bool
+	unit      int64
 
 	// naming is held while files are renamed or removed. No read waits for it.
 	naming sync.Mutex
-	// checked is the folder's modification time when its open files were last
-	// checked, and lost is set if one of them was gone. naming guards both.
+	// checked is the folder's time of change when its open files were last
+	// found in it, and lost says that one was not. naming guards both.
 	checked time.Time
 	lost    error
 
 	mu   sync.Mutex
 	open map[string]*handle
-	// closable has the names of the open files that may be worth closing: at
-	// least all with nothing unsynced, which may be very few.
+	// closable has names in open: at least those with nothing unsynced, which may be very few of them.
 	closable map[string]bool
 	// renamings counts the renames and removals so far.
 	renamings uint64
@@ -63,7 +61,7 @@ func Inspect(path string) (*Dir, error) {
 		open: map[string]*handle{}, closable: map[string]bool{}, failed: map[string]error{},
 	}
 	if d.dir, err = root.Open("."); err == nil {
-		d.preallocates, d.unit = preallocates(d.dir), measureUnit(root)
+		d.setsAside, d.unit = setsAside(d.dir), measureUnit(root)
 		d.self, err = d.dir.Stat()
 	}
 	if err != nil {
@@ -85,8 +83,7 @@ func (d *Dir) Close() error {
 	return errors.Join(d.dir.Close(), d.root.Close())
 }
 
-// call runs do, which may wait for the disk, once fewer than maxCalls are
-// running. It marks an error of a full device as [ErrFull].
+// call runs do, which may wait for the disk, when its turn comes.
 func (d *Dir) call(do func() error) error {
 	d.calls <- struct{}{}
 	defer func() { <-d.calls }()
@@ -157,7 +154,7 @@ func (d *Dir) WriteAt(name string, p []byte, off int64) error {
 		need = creating
 	}
 	return d.change(name, need, func(h *handle) error {
-		if d.preallocates {
+		if d.setsAside {
 			h.allocate(off, len(p))
 		}
 		_, err := h.WriteAt(p, off)
@@ -213,9 +210,8 @@ func (d *Dir) Size(name string) (size int64, err error) {
 	return size, err
 }
 
-// Walk implements [FS]. It leaves out what is neither a regular file nor a
-// link. A broken link is reported with size zero, so that it is not mistaken
-// for an absent file.
+// Walk implements [FS]. It leaves out what is neither a regular file nor a link.
+// A link that cannot be followed has the size zero, and must not pass for no file.
 func (d *Dir) Walk(visit func(name string, size int64)) error {
 	return d.call(func() error {
 		dir, err := d.root.Open(".")
@@ -267,7 +263,7 @@ func (d *Dir) Probe() (available int64, err error) {
 			return fmt.Errorf("%w: %s was moved, unmounted or deleted. Put it back, or restart to use what is there now", ErrDetached, d.path)
 		}
 		if !now.ModTime().Equal(d.checked) && d.lost == nil {
-			if err := d.checkOpenFiles(); err != nil {
+			if err := d.findOpenFiles(); err != nil {
 				return err
 			}
 			d.checked = now.ModTime()
@@ -278,10 +274,9 @@ func (d *Dir) Probe() (available int64, err error) {
 	return available, err
 }
 
-// checkOpenFiles sets d.lost if an open file is no longer in the folder. Writes
-// and fsyncs to a deleted file still succeed, but the file is gone when the
-// process ends.
-func (d *Dir) checkOpenFiles() error {
+// findOpenFiles sets d.lost if an open file is no longer in the folder. Such a
+// file takes writes and fsyncs as ever, and is gone when the process ends.
+func (d *Dir) findOpenFiles() error {
 	d.mu.Lock()
 	open := maps.Clone(d.open)
 	d.mu.Unlock()

@@ -1,11 +1,7 @@
 // Package disk is the folder in which a peer or a bridge keeps its files.
 //
-// An [FS] is one flat folder, and [Dir] is the real one. [Quota] wraps an FS to
-// cap its size and remember its faults, and [Timed] to notice calls that hang.
-// [Replace] changes a file atomically and durably.
-//
-// The interface names files and has no handles, so a wrapper, or a test disk
-// that loses power, is a few short methods.
+// The interface names files and has no handles, so a test disk that loses
+// power, or a cap on the folder's size, is a few short methods.
 package disk
 
 import (
@@ -61,8 +57,7 @@ type FS interface {
 	Unit() int64
 }
 
-// List returns the size of every file, by name. Use [FS.Walk] for a peer's
-// folder, which may have too many files to hold in memory.
+// List returns the size of every file, by name. A peer's folder may have too many for that.
 func List(fsys FS) (map[string]int64, error) {
 	sizes := map[string]int64{}
 	return sizes, fsys.Walk(func(name string, size int64) { sizes[name] = size })
@@ -96,7 +91,7 @@ func Replace(fsys FS, name string, data []byte) error {
 
 // ReplaceWith is [Replace] for contents that fill writes piece by piece.
 func ReplaceWith(fsys FS, name string, fill func(*Writer) error) error {
-	w := NewWriter(fsys, name+TempSuffix)
+	w := &Writer{fsys: fsys, name: name + TempSuffix}
 	if err := w.replace(name, fill); err != nil {
 		_ = fsys.Remove(w.name) // If it stays, the next attempt starts it afresh.
 		return fmt.Errorf("writing %s: %w", name, err)
@@ -104,25 +99,22 @@ func ReplaceWith(fsys FS, name string, fill func(*Writer) error) error {
 	return nil
 }
 
-// WithoutSync returns a view of a folder in which Sync, SyncDir and Probe do
-// nothing. A file that is replaced through it may be torn after a power loss.
-func WithoutSync(fsys FS) FS { return noSync{fsys} }
+// Hasty returns a view of a folder that syncs nothing, and does not look whether a restart would find it.
+// A file that is replaced there may be torn after a power loss.
+func Hasty(fsys FS) FS { return hasty{fsys} }
 
-type noSync struct{ FS }
+type hasty struct{ FS }
 
-func (noSync) Sync(string) error     { return nil }
-func (noSync) SyncDir() error        { return nil }
-func (noSync) Probe() (int64, error) { return Unlimited, nil }
+func (hasty) Sync(string) error     { return nil }
+func (hasty) SyncDir() error        { return nil }
+func (hasty) Probe() (int64, error) { return Unlimited, nil }
 
-// A Writer fills a file from its start.
+// A Writer appends to the file that [ReplaceWith] is making.
 type Writer struct {
 	fsys FS
 	name string
 	size int64
 }
-
-// NewWriter returns a writer of a file that is new or empty.
-func NewWriter(fsys FS, name string) *Writer { return &Writer{fsys: fsys, name: name} }
 
 func (w *Writer) Write(p []byte) (int, error) {
 	if err := w.fsys.WriteAt(w.name, p, w.size); err != nil {

@@ -189,10 +189,10 @@ func TestQuota(t *testing.T) {
 		}
 	}
 	refused(1)
-	q.AllowExtra(100_000)
+	q.Stretch(100_000)
 	refused(1)
 	must(t, errors.Join(q.Remove("a"), disk.Replace(q, "b", make([]byte, 20_000))))
-	q.AllowExtra(0)
+	q.Stretch(0)
 	refused(30_000)
 	must(t, disk.Replace(q, "c", make([]byte, 20_000)))
 	refused(20_000) // The old and the new would not both fit.

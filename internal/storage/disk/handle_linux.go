@@ -33,10 +33,9 @@ func (h *handle) readCached(p []byte, off int64) int {
 // a bundle for the start of a stream, and fetches five times what is wanted.
 func (h *handle) adviseRandom() { _ = unix.Fadvise(int(h.fd), 0, 0, unix.FADV_RANDOM) }
 
-// preallocates reports whether a folder is on XFS. When a file grows, XFS
-// reserves as many blocks again as the file has, and keeps them while the file
-// is open.
-func preallocates(dir *os.File) bool {
+// setsAside reports whether a folder is on XFS. To a write that needs new blocks at a
+// file's end, that adds as many as the file has, and keeps them while the file is open.
+func setsAside(dir *os.File) bool {
 	var device unix.Statfs_t
 	return unix.Fstatfs(int(dir.Fd()), &device) == nil && device.Type == unix.XFS_SUPER_MAGIC
 }

@@ -11,7 +11,7 @@ func (h *handle) syncData() error { return h.Sync() }
 
 func (*handle) adviseRandom() {}
 
-func preallocates(*os.File) bool { return false }
+func setsAside(*os.File) bool { return false }
 
 func (*handle) allocate(int64, int) {}
 

@@ -85,7 +85,7 @@ func (d *Dir) acquire(name string, need access) (*handle, error) {
 				continue
 			}
 		}
-		if err != nil || d.register(h, renamings) {
+		if err != nil || d.keep(h, renamings) {
 			return h, err
 		}
 		h.Close()
@@ -114,10 +114,9 @@ func (d *Dir) openFile(name string, need access) (*handle, error) {
 	return h, nil
 }
 
-// register puts a new handle in d.open, and reports whether it did. It does not
-// if another caller was first, or if a rename may have given the name to
-// another file while it was being opened.
-func (d *Dir) register(h *handle, renamings uint64) bool {
+// keep puts a new handle in d.open, unless another caller was first, or its
+// name may have passed to another file while it was being opened.
+func (d *Dir) keep(h *handle, renamings uint64) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	old := d.open[h.name]
@@ -175,8 +174,7 @@ func (d *Dir) syncEarly() {
 	_ = syncs.Wait()
 }
 
-// sync fsyncs a file, and keeps any failure for the next [Dir.Sync] of that
-// file.
+// sync keeps its failure for the next [Dir.Sync] of the file.
 func (d *Dir) sync(h *handle) {
 	h.syncing.Lock()
 	defer h.syncing.Unlock()
@@ -192,8 +190,7 @@ func (d *Dir) sync(h *handle) {
 	}
 }
 
-// rename runs do, which renames or removes the named files, and then releases
-// their cached handles.
+// rename runs a call that takes names from their files, and then forgets those.
 func (d *Dir) rename(do func() error, names ...string) error {
 	return d.callNaming(func() error {
 		err := do()

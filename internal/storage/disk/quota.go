@@ -25,14 +25,12 @@ type Quota struct {
 	timed    *Timed
 	capacity int64
 
-	mu sync.Mutex
-	// costs has the [Quota.Cost] of every file, under a hash of its name, which takes far less memory.
-	costs map[uint64]int64
-	seed  maphash.Seed
+	mu    sync.Mutex
+	files ledger
 	used  int64
-	// extra is the room that is allowed beyond the capacity.
-	extra     int64
-	suspended bool
+	// stretch is the room that is allowed beyond the capacity.
+	stretch int64
+	waived  bool
 	// device is the size at which the folder would fill its device, as of the last Probe.
 	device int64
 	fault  error
@@ -41,7 +39,7 @@ type Quota struct {
 // NewQuota caps fsys, which may be over the capacity already.
 func NewQuota(fsys FS, capacity int64) (*Quota, error) {
 	timed := NewTimed(fsys)
-	q := &Quota{FS: timed, timed: timed, capacity: capacity, costs: map[uint64]int64{}, seed: maphash.MakeSeed(), used: fsys.Unit(), device: Unlimited}
+	q := &Quota{FS: timed, timed: timed, capacity: capacity, files: ledger{seed: maphash.MakeSeed()}, used: fsys.Unit(), device: Unlimited}
 	if err := fsys.Walk(func(name string, size int64) { q.charge(name, q.Cost(size)) }); err != nil {
 		return nil, err
 	}
@@ -73,17 +71,15 @@ func (q *Quota) Fault() error {
 	return cmp.Or(q.timed.Stalled(), q.fault)
 }
 
-// ClearFault forgets the last fault. The caller must have seen the disk work
-// again.
+// ClearFault is for whoever has seen the disk work again.
 func (q *Quota) ClearFault() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.fault = nil
 }
 
-// recordFault returns err, and keeps it for [Quota.Fault] unless it only says
-// that a file is missing.
-func (q *Quota) recordFault(err error) error {
+// watch keeps the error of a call to the disk for Fault, unless that is only of a missing file.
+func (q *Quota) watch(err error) error {
 	if IgnoreMissing(err) != nil {
 		q.mu.Lock()
 		defer q.mu.Unlock()
@@ -95,7 +91,7 @@ func (q *Quota) recordFault(err error) error {
 // Probe implements [FS].
 func (q *Quota) Probe() (available int64, err error) {
 	available, err = q.FS.Probe()
-	if q.recordFault(err) == nil || errors.Is(err, ErrFull) {
+	if q.watch(err) == nil || errors.Is(err, ErrFull) {
 		q.mu.Lock()
 		defer q.mu.Unlock()
 		q.device = q.used + available
@@ -104,10 +100,10 @@ func (q *Quota) Probe() (available int64, err error) {
 }
 
 // Sync implements [FS].
-func (q *Quota) Sync(name string) error { return q.recordFault(q.FS.Sync(name)) }
+func (q *Quota) Sync(name string) error { return q.watch(q.FS.Sync(name)) }
 
 // SyncDir implements [FS].
-func (q *Quota) SyncDir() error { return q.recordFault(q.FS.SyncDir()) }
+func (q *Quota) SyncDir() error { return q.watch(q.FS.SyncDir()) }
 
 // Used returns the room that the folder takes.
 func (q *Quota) Used() int64 {
@@ -116,32 +112,31 @@ func (q *Quota) Used() int64 {
 	return q.used
 }
 
-// ChargeExternal charges for a file that another program has put in the folder, even past the capacity.
-func (q *Quota) ChargeExternal(name string, size int64) {
+// Notice charges for a file that another program has put in the folder, even past the capacity.
+func (q *Quota) Notice(name string, size int64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.charge(name, q.Cost(size))
 }
 
-// Suspend lifts the cap until end is called. It is for finishing writes that
+// Waive refuses no write until end is called. It is for finishing writes that
 // were admitted under an earlier capacity, before anything else writes.
-func (q *Quota) Suspend() (end func()) {
+func (q *Quota) Waive() (end func()) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.suspended = true
+	q.waived = true
 	return func() {
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		q.suspended = false
+		q.waived = false
 	}
 }
 
-// AllowExtra allows extra bytes beyond the capacity, for an overfull folder
-// that needs working room in order to shrink.
-func (q *Quota) AllowExtra(extra int64) {
+// Stretch allows so many bytes beyond the capacity, for a folder that needs room to shrink in.
+func (q *Quota) Stretch(extra int64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.extra = extra
+	q.stretch = extra
 }
 
 // WriteAt implements [FS].
@@ -150,7 +145,7 @@ func (q *Quota) WriteAt(name string, p []byte, off int64) error {
 		return err
 	}
 	// A write that fails stays charged, since some of it may have landed.
-	err := q.recordFault(q.FS.WriteAt(name, p, off))
+	err := q.watch(q.FS.WriteAt(name, p, off))
 	if errors.Is(err, fs.ErrNotExist) {
 		q.mu.Lock()
 		defer q.mu.Unlock()
@@ -162,11 +157,11 @@ func (q *Quota) WriteAt(name string, p []byte, off int64) error {
 func (q *Quota) grow(name string, size int64) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	more := q.Cost(size) - q.costs[maphash.String(q.seed, name)]
+	more := q.Cost(size) - q.files.cost(name)
 	if more <= 0 {
 		return nil
 	}
-	if !q.suspended && q.used+more > q.capacity+q.extra {
+	if !q.waived && q.used+more > q.capacity+q.stretch {
 		return fmt.Errorf("%w: %s would take the folder past its %v", ErrFull, name, Bytes(q.capacity))
 	}
 	q.charge(name, q.Cost(size))
@@ -175,7 +170,7 @@ func (q *Quota) grow(name string, size int64) error {
 
 // Truncate implements [FS].
 func (q *Quota) Truncate(name string, size int64) error {
-	if err := q.recordFault(q.FS.Truncate(name, size)); err != nil {
+	if err := q.watch(q.FS.Truncate(name, size)); err != nil {
 		return err
 	}
 	q.mu.Lock()
@@ -186,12 +181,12 @@ func (q *Quota) Truncate(name string, size int64) error {
 
 // Rename implements [FS].
 func (q *Quota) Rename(from, to string) error {
-	if err := q.recordFault(q.FS.Rename(from, to)); err != nil {
+	if err := q.watch(q.FS.Rename(from, to)); err != nil {
 		return err
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	cost := q.costs[maphash.String(q.seed, from)]
+	cost := q.files.cost(from)
 	q.charge(from, 0)
 	q.charge(to, cost)
 	return nil
@@ -199,7 +194,7 @@ func (q *Quota) Rename(from, to string) error {
 
 // Remove implements [FS].
 func (q *Quota) Remove(name string) error {
-	err := q.recordFault(q.FS.Remove(name))
+	err := q.watch(q.FS.Remove(name))
 	if IgnoreMissing(err) == nil {
 		q.mu.Lock()
 		defer q.mu.Unlock()
@@ -210,9 +205,6 @@ func (q *Quota) Remove(name string) error {
 
 // charge sets the [Quota.Cost] of a file, which is zero if there is none.
 func (q *Quota) charge(name string, cost int64) {
-	key := maphash.String(q.seed, name)
-	q.used += cost - q.costs[key]
-	if q.costs[key] = cost; cost == 0 {
-		delete(q.costs, key)
-	}
+	q.used += cost - q.files.cost(name)
+	q.files.set(name, cost)
 }

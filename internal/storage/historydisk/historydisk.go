@@ -1,7 +1,5 @@
-// Package historydisk keeps a peer's [history.Log], its checkpoints and header
-// hashes, in a folder. Each file ends with a parity sector, so it survives the
-// loss of any one sector. The package is apart from history so that clients,
-// which have no folder to lock, build on every system.
+// Package historydisk keeps a log in a folder, in files that outlast the loss of any one
+// sector. It stands apart so that clients, which have no folder to lock, build on every system.
 package historydisk
 
 import (
@@ -47,14 +45,13 @@ func (f files) durable(err error) error {
 
 func (f files) Mend(name string, grow bool) error {
 	data, state, err := f.read(name)
-	if err != nil || state == intact || state == plain && !grow {
+	if err != nil || state == sound || state == plain && !grow {
 		return err
 	}
 	return f.WriteFile(name, data)
 }
 
-// read returns a file's contents and its condition. If reading the whole file
-// fails, it reads each sector that it can, and lets the parity restore one.
+// read returns a file's contents. If the disk fails the whole, it reads each sector that it can.
 func (f files) read(name string) ([]byte, condition, error) {
 	size, err := f.fsys.Size(name)
 	if err != nil {

@@ -61,7 +61,7 @@ func wantProofs(t *testing.T, what string, log *history.Log, blocks ...uint64) {
 	}
 }
 
-// held has a block for each kind of file in a usedFolder: a whole epoch, a partial epoch, and the tip's two epochs.
+// held has a block for each kind of file in a usedFolder: a whole epoch, a remnant, and the tip's two epochs.
 var held = []uint64{590, 2*epoch + 3, 6*epoch + 9, 7*epoch + 200}
 
 func usedFolder(t *testing.T) *disktest.Mem {
@@ -185,7 +185,7 @@ func TestPowerLossAtAnyStepLosesNoProof(t *testing.T) {
 		done = log.Tend() == nil
 		wantProofs(t, fmt.Sprint("step ", steps), historydisk.Open(firstRoot, mem.PowerLoss(nil)), held...)
 		if _, err := mem.Size("history.tip.1"); done && err == nil {
-			t.Error("a partial epoch is kept beside its whole epoch")
+			t.Error("a remnant is kept beside its whole epoch")
 		}
 	}
 }

@@ -17,8 +17,7 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// checksum covers a sector's index too, so that a sector written at the wrong
-// offset fails.
+// checksum covers a sector's place too, so that one which was written elsewhere does not pass.
 func checksum(index int, sector []byte) uint32 {
 	return crc32.Update(uint32(index), castagnoli, sector[:pieceSize+4])
 }
@@ -46,10 +45,10 @@ func encode(data []byte) []byte {
 type condition uint8
 
 const (
-	intact    condition = iota
-	recovered           // one sector was worked out from the rest
-	lost                // more than one is bad
-	plain               // none is good: the file is its contents alone, as earlier releases wrote it
+	sound condition = iota
+	worn            // one sector was worked out from the rest
+	lost            // more than one is bad
+	plain           // none is good: the file is its contents alone, as earlier releases wrote it
 )
 
 func decode(raw []byte) ([]byte, condition) {
@@ -65,7 +64,7 @@ func decode(raw []byte) ([]byte, condition) {
 	} else if len(pieces) < count-1 {
 		return nil, lost
 	}
-	state, all, missing := intact, make([][]byte, count), make([]byte, pieceSize)
+	state, all, missing := sound, make([][]byte, count), make([]byte, pieceSize)
 	for i := range all {
 		if all[i] = pieces[i]; all[i] != nil {
 			subtle.XORBytes(missing, missing, all[i])

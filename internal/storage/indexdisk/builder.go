@@ -73,17 +73,15 @@ func Inspect(fsys disk.FS) (*Builder, error) {
 
 var errReadOnly = errors.New("the index is open only for reading")
 
-// Truncate keeps the first size blocks, or all that are committed if those are
-// fewer, and drops the rest. It clears an earlier failure.
+// Truncate drops all but some first blocks, and any that are not committed. It clears an earlier failure.
 func (b *Builder) Truncate(size uint64) error {
 	if size = min(size, b.Size()); size == b.added && b.failed == nil {
 		return nil
 	}
 	b.added, b.levels = size, [index.Levels]levelWriter{}
 	b.committed.Store(size)
-	// Save the size first, since it must never cover more than the files have.
-	// Save it even if it is unchanged: what a killed process left may be
-	// readable, and still not survive a power loss.
+	// The size comes first, since it must never count on more than the files have. And
+	// what a killed process left may be readable, and still not survive a power loss.
 	b.failed = b.saveSize()
 	for l := index.Level(0); l < index.Levels && b.failed == nil; l++ {
 		b.failed = b.levels[l].open(b.fs, l, l.Tables(size))

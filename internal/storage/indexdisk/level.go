@@ -138,16 +138,15 @@ func (w *levelWriter) open(fsys disk.FS, l index.Level, tables uint64) error {
 }
 
 func (w *levelWriter) add(e *index.Entry) {
-	w.advanceToPage(w.level.PageOf(e.Term))
+	w.turnTo(w.level.PageOf(e.Term))
 	w.cutter.Add(e)
 	w.scratch = e.Append(be.AppendUint32(w.scratch[:0], uint32(e.Term>>32)), w.level)
 	w.head.sum = crc32.Update(w.head.sum, crc32.IEEETable, w.scratch)
 	w.entries.write(w.scratch)
 }
 
-// advanceToPage finishes each page before the given one, recording its hash and
-// where it ends.
-func (w *levelWriter) advanceToPage(page int) {
+// turnTo ends each page before the given one.
+func (w *levelWriter) turnTo(page int) {
 	if w.tree == nil {
 		w.tree = make(index.Tree, 2*w.level.Pages())
 	}
@@ -159,7 +158,7 @@ func (w *levelWriter) advanceToPage(page int) {
 
 // finish ends the table with its record.
 func (w *levelWriter) finish(lastHash [32]byte) error {
-	w.advanceToPage(w.level.Pages())
+	w.turnTo(w.level.Pages())
 	w.head.LastHash, w.head.Root, w.head.end = lastHash, w.tree.Fill().Hash, w.entries.end()
 	w.tables.write(w.head.encode())
 	for _, offset := range w.offsets {

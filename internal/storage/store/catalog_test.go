@@ -2,6 +2,7 @@ package store
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"runtime"
 	"slices"
 	"strings"
@@ -22,8 +23,9 @@ func liveHeap() float64 {
 	return float64(stats.HeapAlloc) / 1e6
 }
 
+// A peer's 60 MB leave its store about 15, and with 16 shard bits it may have 131,072 data files.
 func TestManyShardsTakeLittleMemory(t *testing.T) {
-	const mostPerShard = 100
+	const mostPerFile = 150
 	config, mem := Config{Sharding: 16, Network: "test"}, disktest.NewMem()
 	s, err := tryOpen(mem, 1<<30, config)
 	must(t, err)
@@ -34,14 +36,33 @@ func TestManyShardsTakeLittleMemory(t *testing.T) {
 	before := liveHeap()
 	reopened, err := tryOpen(mem, 1<<30, config)
 	must(t, err)
-	taken, shards := int((liveHeap()-before)*1e6), reopened.Stats().Shards
-	if t.Logf("%d shards take %d bytes each", shards, taken/shards); shards < 25_000 || taken > shards*mostPerShard {
+	taken, files := int((liveHeap()-before)*1e6), len(reopened.allTables())
+	if t.Logf("%d files take %d bytes each", files, taken/files); files < 25_000 || taken > files*mostPerFile {
 		t.Fail()
 	}
 	if found := served(t, reopened, items); len(found) != len(items) {
 		t.Errorf("%d of %d items are served", len(found), len(items))
 	}
 	runtime.KeepAlive(s)
+}
+
+func TestPackingChangesNoTable(t *testing.T) {
+	config := testConfig
+	config.unpacked = maxUnpacked
+	s, err := tryOpen(disktest.NewMem(), roomy, config)
+	must(t, err)
+	m := newMaker(2)
+	for _, blocks := range []Range{{From: 20, To: 30}, {From: 5, To: 10}, {From: 40, To: 42}} {
+		must(t, s.Put(m.blocks(blocks.From, blocks.To, 100, 300)))
+		for _, tab := range s.allTables() {
+			want := *tab
+			want.recent, want.tags = append([]entry{}, tab.recent...), append([]byte{}, tab.tags...)
+			if got := s.unpack(tab.id, tab.pack(nil)); !reflect.DeepEqual(got, &want) {
+				t.Fatalf("after blocks %v, %+v with %+v became %+v with %+v", blocks, want, want.index, got, got.index)
+			}
+			must(t, s.change(func() error { return s.reindex(tab.id) }))
+		}
+	}
 }
 
 // A syncCounter counts the fsyncs that are made one after another: all but those of data files.
@@ -74,11 +95,15 @@ func (c *syncCounter) SyncDir() error {
 	return c.FS.SyncDir()
 }
 
-func TestManyShardsTakeFewFilesAndFsyncsAndSurviveAPowerLoss(t *testing.T) {
-	for _, sharding := range []item.Sharding{13, 16} {
-		if indexes := fillManyShards(t, sharding); indexes == 0 || indexes > 256 {
-			t.Errorf("%d indexes were written for %d bits", indexes, sharding)
-		}
+func TestManyShardsAreIndexedWithFewFsyncsAndSurviveAPowerLoss(t *testing.T) {
+	if indexes := fillManyShards(t, 13); indexes < 1000 {
+		t.Errorf("only %d indexes were put to the test", indexes)
+	}
+}
+
+func TestShardsOfAnItemOrTwoGetNoIndexes(t *testing.T) {
+	if indexes := fillManyShards(t, 16); indexes > blobTables {
+		t.Errorf("%d indexes were written", indexes)
 	}
 }
 
@@ -92,11 +117,8 @@ func fillManyShards(t *testing.T, sharding item.Sharding) int64 {
 	for some := range slices.Chunk(items, 2000) {
 		must(t, s.Put(some))
 	}
-	if syncs := counter.serial.Load(); syncs > 200 || s.excessBacklog() > 0 {
-		t.Errorf("%d items took %d fsyncs in a row, and left a backlog of %d", len(items), syncs, s.totals().backlog)
-	}
-	if files, err := disk.List(mem); err != nil || len(files) > 700 {
-		t.Errorf("%d items took %d files: %v", len(items), len(files), err)
+	if syncs := counter.serial.Load(); syncs > 200 || s.backlogged() {
+		t.Errorf("%d items took %d fsyncs in a row, and left a backlog of %d", len(items), syncs, s.backlog)
 	}
 	if probes := counter.probes.Load(); probes > 100 {
 		t.Errorf("%d items took %d probes of the folder", len(items), probes)
@@ -104,7 +126,7 @@ func fillManyShards(t *testing.T, sharding item.Sharding) int64 {
 	for _, rng := range []*rand.Rand{nil, rand.New(rand.NewPCG(1, 1))} {
 		reopened, err := tryOpen(mem.PowerLoss(rng), 1<<30, config)
 		must(t, err)
-		if found, stats := served(t, reopened, items), reopened.Stats(); len(found) != len(items) || stats.Unreadable > 0 || stats.Damaged > 0 {
+		if found, stats := served(t, reopened, items), reopened.Stats(); len(found) != len(items) || stats.Unread > 0 || stats.Damaged > 0 {
 			t.Errorf("%d of %d items are served: %+v", len(found), len(items), stats)
 		}
 	}

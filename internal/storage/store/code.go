@@ -6,63 +6,46 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// Blobs are never garbage-collected, since a bundle in a file that is missing
-// for now may need them. All shards share one pool of blobs. Once the pool is
-// full, a new blob goes in a code table of its bundle's shard, and is dropped
-// with that shard.
+// Contract code is never collected, since a bundle that is out of sight may need it. All shards
+// share a pool of it. Once that is full, new code goes in a table of its bundle's shard, and is dropped with that.
 
-// The pool may take 1/poolShare of the capacity, which bounds the room that
-// unused code can take for good.
+// poolShare is the part of the capacity, and so the most room, that code can keep from items for good.
 const poolShare = 16
 
-// findBlob calls look on the pool's tables for a hash and then, if the blob is
-// not there, on the shard's own code tables.
+// findBlob returns what look finds in the pool, or else in a shard's own code.
 func findBlob[T any](s *Store, shard item.Shard, hash item.BlobHash, look func(*table) (T, error)) (T, error) {
-	v, err := findIn(s, blobScope(hash), look)
+	v, err := look(s.lookIn(blobTable(hash)))
 	if errors.Is(err, ErrNotFound) {
-		return findIn(s, scopeOf(codeKind, shard), look)
+		return look(s.lookIn(tableOf(codeKind, shard)))
 	}
 	return v, err
 }
 
-// blobEntry looks a blob up in the indexes alone. That saves a read of the data
-// file, but may find another blob with the same 64-bit id.
+// blobEntry asks only the indexes for a blob, so it may find another with the same id.
 func (s *Store) blobEntry(shard item.Shard, hash item.BlobHash) (entry, error) {
 	return findBlob(s, shard, hash, func(t *table) (entry, error) {
 		return t.search(hash, func(entry) (bool, error) { return true, nil })
 	})
 }
 
-// hasBlob is [Store.blobEntry] for a caller that needs no entry.
-func (s *Store) hasBlob(shard item.Shard, hash item.BlobHash) (bool, error) {
-	_, err := s.blobEntry(shard, hash)
-	if errors.Is(err, ErrNotFound) {
-		return false, nil
-	}
-	return err == nil, err
-}
-
-// blobHead finds a blob's entry, and reads the frame's head to confirm the
-// whole hash.
 func (s *Store) blobHead(shard item.Shard, hash item.BlobHash) (entry, error) {
 	return findBlob(s, shard, hash, func(t *table) (entry, error) { return t.find(hash) })
 }
 
-// blobBody reads and checks a packed blob, into memory from alloc.
-func (s *Store) blobBody(shard item.Shard, hash item.BlobHash, alloc func(size int) []byte) ([]byte, error) {
-	return findBlob(s, shard, hash, func(t *table) ([]byte, error) { return t.get(hash, alloc) })
+func (s *Store) blobBody(shard item.Shard, hash item.BlobHash, take func(size int) []byte) ([]byte, error) {
+	return findBlob(s, shard, hash, func(t *table) ([]byte, error) { return t.get(hash, take) })
 }
 
 // Blob returns a blob of any stored item, or [ErrNotFound].
 func (s *Store) Blob(hash item.BlobHash) (item.PackedBlob, error) {
-	return readOptimistic(s, func() (item.PackedBlob, error) {
-		packed, err := s.blobBody(item.Shard(s.lastCode.Load()), hash, new(itemReader).alloc)
+	return view(s, func() (item.PackedBlob, error) {
+		packed, err := s.blobBody(item.Shard(s.lastCode.Load()), hash, new(reading).take)
 		if !errors.Is(err, ErrNotFound) {
 			return item.PackedBlob{Hash: hash, Packed: packed}, err
 		}
-		for _, t := range s.tablesFor(codeKind, allShards) {
-			if packed, err = t.get(hash, new(itemReader).alloc); !errors.Is(err, ErrNotFound) {
-				s.lastCode.Store(uint32(t.id.shard()))
+		for g := range s.gistsOf(codeKind) {
+			if packed, err = s.lookIn(g.id).get(hash, new(reading).take); !errors.Is(err, ErrNotFound) {
+				s.lastCode.Store(uint32(g.id.shard()))
 				break
 			}
 		}
@@ -70,33 +53,28 @@ func (s *Store) Blob(hash item.BlobHash) (item.PackedBlob, error) {
 	})
 }
 
-// lacksBlob reports whether a blob must be written: neither the batch nor the
-// store has an intact copy, in the pool or in the shard's code table.
+// lacksBlob reports whether neither b nor the store has a sound copy of a blob that a shard can use.
 func (s *Store) lacksBlob(b *batch, shard item.Shard, hash item.BlobHash) (bool, error) {
-	if lacking, err := s.lacks(b, frameName{blobScope(hash), hash}); !lacking {
+	if lacking, err := s.lacks(b, frameName{blobTable(hash), hash}); !lacking {
 		return false, err
 	}
-	return s.lacks(b, frameName{scopeOf(codeKind, shard), hash})
+	return s.lacks(b, frameName{tableOf(codeKind, shard), hash})
 }
 
-// scopeForBlob chooses where a new blob goes: in the pool while that has room,
-// and otherwise in the shard's code table. A blob that another shard lacks
-// always goes in the pool, where that shard can find it. Bytes for the pool are
-// added to b.pooled.
-func (s *Store) scopeForBlob(b *batch, shard item.Shard, hash item.BlobHash, size int) scope {
-	if s.totals().byKind[blobKind].Bytes+b.pooled+int64(size) > s.quota.Usable()/poolShare && !s.neededByOtherShard(hash, shard) {
-		return scopeOf(codeKind, shard)
+// homeOfBlob returns the table for a new blob of a shard, and counts it against the pool if it goes there.
+func (s *Store) homeOfBlob(b *batch, shard item.Shard, hash item.BlobHash, size int) tableID {
+	if s.byKind[blobKind].Bytes+b.pooled+int64(size) > s.quota.Usable()/poolShare && !s.isWaitedFor(hash, shard) {
+		return tableOf(codeKind, shard)
 	}
 	b.pooled += int64(size)
-	return blobScope(hash)
+	return blobTable(hash)
 }
 
-// neededByOtherShard reports whether a bundle outside the shard but is unlisted
-// because this blob is missing.
-func (s *Store) neededByOtherShard(hash item.BlobHash, but item.Shard) bool {
-	for _, t := range s.tablesWithProblems() {
-		for _, o := range t.unlisted {
-			if o.missingBlob != nil && *o.missingBlob == hash && t.id.shardOf(o.entry) != but {
+// isWaitedFor reports whether a bundle of any other shard is set aside for a blob.
+func (s *Store) isWaitedFor(hash item.BlobHash, but item.Shard) bool {
+	for _, t := range s.troubled {
+		for _, o := range t.omitted {
+			if o.missing != nil && *o.missing == hash && t.id.shard() != but {
 				return true
 			}
 		}

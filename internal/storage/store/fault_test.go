@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
@@ -190,7 +189,6 @@ func scrubAll(t *testing.T, s *Store) {
 }
 
 func TestEveryDamagedByteCostsAtMostOneItem(t *testing.T) {
-	longtest.SkipIfShort(t)
 	sound, m := disktest.NewMem(), newMaker(13)
 	var items []item.Verified
 	for block := range uint64(3) {
@@ -227,7 +225,7 @@ func TestOneBundleBringsBackAPopularBlobForAll(t *testing.T) {
 	mem, m := disktest.NewMem(), newMaker(14)
 	s, items := open(t, mem, roomy), m.blocks(0, 30, 1000, 0)
 	must(t, errors.Join(s.Put(items), s.Drop())) // The journal would mend the blob.
-	blobs := s.tableOf(blobScope(m.popular.Hash()))
+	blobs := s.table(blobTable(m.popular.Hash()))
 	e, err := blobs.find(m.popular.Hash())
 	must(t, err)
 	flip(t, mem, blobs.dataFile, e.off+500)
@@ -274,11 +272,11 @@ func TestAFrameInsideAnItemIsNotTakenForOne(t *testing.T) {
 	forged := verified(item.BundleKey(8), 8, item.Part{Data: []byte("forged")})
 	frame := (s.salt + 1).appendFrame(nil, forged.Item().Key.Name, 8, func(b []byte) []byte { return s.salt.appendItem(b, forged.Item(), forged.Stub()) })
 	must(t, errors.Join(s.Put([]item.Verified{verified(item.BundleKey(0), 0, item.Part{Data: frame})}), s.Close()))
-	flip(t, mem, s.tableOf(scopeOf(item.Bundle, 0)).dataFile, 0)
+	flip(t, mem, s.table(tableOf(item.Bundle, 0)).dataFile, 0)
 	holdsExactly(t, open(t, mem, roomy), nil)
 }
 
-// FuzzFiles gives each sort of file arbitrary bytes, inside valid checksums and outside.
+// FuzzFiles gives each sort of file arbitrary bytes, inside sound checksums and outside.
 func FuzzFiles(f *testing.F) {
 	v := newMaker(16).bundle(0, 10)
 	for _, v := range []item.Verified{v, newMaker(16).bundle(0, minSplit)} {
@@ -290,10 +288,10 @@ func FuzzFiles(f *testing.F) {
 		if end := listEnd(data); end > 0 && end <= len(data) {
 			sealed := slices.Clone(data)
 			salt(0).seal(sealed[listStart-sumSize : end])
-			_ = new(parsedItem).parse(0, sealed)
+			_ = new(parsed).parse(0, sealed)
 		}
 		mem := disktest.NewMem()
-		tab := open(t, mem, roomy).tableOf(scopeOf(item.Bundle, 0))
+		tab := open(t, mem, roomy).table(tableOf(item.Bundle, 0))
 		frame := tab.salt.appendFrame(nil, v.Item().Key.Name, 0, func(b []byte) []byte { return append(b, data...) })
 		must(t, errors.Join(
 			mem.WriteAt(tab.dataFile, slices.Concat(data, frame), 0),
@@ -313,8 +311,8 @@ func FuzzFiles(f *testing.F) {
 	})
 }
 
-// Each cycle is shorter than the last, so the rest of that is still in the file.
-func TestCrashOrFailureAtEveryWriteOfTheJournalsCycles(t *testing.T) {
+// Each lap is shorter than the last, so the rest of that is still in the file.
+func TestCrashOrFailureAtEveryWriteOfTheJournalsLaps(t *testing.T) {
 	l := newLife()
 	for n, reached := 0, new(true); *reached; n++ {
 		for _, count := range []int{1, forever} {
@@ -327,7 +325,7 @@ func TestCrashOrFailureAtEveryWriteOfTheJournalsCycles(t *testing.T) {
 						l.confirmed = append(l.confirmed, half...)
 					}
 				}
-				if !s.journal.needsReplay {
+				if !s.journal.doubtful {
 					_ = s.journal.rewind()
 				}
 			}
@@ -338,14 +336,14 @@ func TestCrashOrFailureAtEveryWriteOfTheJournalsCycles(t *testing.T) {
 	}
 }
 
-func TestALongLoadKeepsToItsJournalAndNoOldCycleBringsAShardBack(t *testing.T) {
+func TestALongLoadKeepsToItsJournalAndNoOldLapBringsAShardBack(t *testing.T) {
 	mem := disktest.NewMem()
 	s, items := open(t, mem, roomy), newMaker(17).blocks(0, 3*minJournal/200_000, 200_000, 3)
 	for batch := range slices.Chunk(items, 4) {
 		must(t, s.Put(batch))
 	}
-	if size, _ := mem.Size(s.journalFile); s.journal.cycle < 3 || size > minJournal || size <= s.journal.size {
-		t.Errorf("the journal has %d bytes, and is at %d in lap %d", size, s.journal.size, s.journal.cycle)
+	if size, _ := mem.Size(s.journalFile); s.journal.lap < 3 || size > minJournal || size <= s.journal.size {
+		t.Errorf("the journal has %d bytes, and is at %d in lap %d", size, s.journal.size, s.journal.lap)
 	}
 	holdsExactly(t, open(t, mem.Clone().PowerLoss(nil), roomy), items)
 	quiet := open(t, disktest.NewMem(), roomy)
@@ -364,7 +362,7 @@ func TestACrashWhileDamageIsReplacedLeavesOneCopy(t *testing.T) {
 	sound, items := disktest.NewMem(), newMaker(28).blocks(0, 1, 1000, 0)
 	s := open(t, sound, roomy)
 	must(t, errors.Join(s.Put(items), indexAll(s), s.Close()))
-	flip(t, sound, s.tableOf(scopeOf(item.Bundle, 0)).dataFile, 500)
+	flip(t, sound, s.table(tableOf(item.Bundle, 0)).dataFile, 500)
 	for n, reached := 0, new(true); *reached; n++ {
 		mem := sound.Clone()
 		s := open(t, mem, roomy)

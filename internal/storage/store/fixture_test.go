@@ -21,7 +21,8 @@ const (
 	roomy      = 1 << 40
 )
 
-var testConfig = Config{Sharding: 3, Network: "test", Reserve: 64 << 10}
+// About half of its tables are packed.
+var testConfig = Config{Sharding: 3, Network: "test", Reserve: 64 << 10, unpacked: blobTables + 4}
 
 var headers = sync.OnceValue(func() []history.Proven {
 	hashes := make([][32]byte, testBlocks)
@@ -116,7 +117,7 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func fingerprint(key item.Key) uint64 { return splitMix64(idOf(nameOf(key))) }
+func fingerprint(key item.Key) uint64 { return scramble(idOf(nameOf(key))) }
 
 func shardOf(v item.Verified) item.Shard { return testConfig.Sharding.Of(v.Item().Key) }
 
@@ -144,19 +145,57 @@ func holdsExactly(t testing.TB, s *Store, items []item.Verified) {
 		t.Fatalf("%d of %d items are served", n, len(items))
 	}
 	checkRange(t, s, items, All)
-	if counted, listed := s.Stats().Shards, len(s.Shards()); counted != listed {
-		t.Fatalf("the store counts %d shards, and lists %d", counted, listed)
+	checkTally(t, s)
+}
+
+func (s *Store) allTables() (tables []*table) {
+	for g := range s.gists(0, lastTable) {
+		tables = append(tables, s.table(g.id))
+	}
+	return tables
+}
+
+// checkPages compares the sums in the catalog with its tables.
+func checkPages(t testing.TB, s *Store) {
+	t.Helper()
+	for id, page := range s.tables.pages {
+		var want catalogPage
+		for g := range s.gists(id*pageTables, (id+1)*pageTables-1) {
+			if want.total.merge(g.total); g.total.Count == 0 {
+				continue
+			}
+			if want.filled |= 1 << (g.id % pageTables); !page.blocks.Covers(s.table(g.id).blocks) {
+				t.Fatalf("page %d spans %v, and a table of it %v", id, page.blocks, s.table(g.id).blocks)
+			}
+		}
+		if page.total != want.total || page.filled != want.filled {
+			t.Fatalf("page %d has %+v in the tables %b, want %+v in %b", id, page.total, page.filled, want.total, want.filled)
+		}
 	}
 }
 
-func (s *Store) allTables() []*table { return s.tablesWhere(func(*table) bool { return true }) }
+// checkTally compares the store's running sums with its tables.
+func checkTally(t testing.TB, s *Store) {
+	t.Helper()
+	checkPages(t, s)
+	want := tally{shards: len(s.Shards()), longest: s.longest, troubled: map[tableID]*table{}, due: map[tableID]*table{}}
+	for _, tab := range s.allTables() {
+		want.byKind[tab.id.kind()].merge(tab.total)
+		want.recent, want.backlog, want.longest = want.recent+len(tab.recent), want.backlog+tab.gist().backlog(), max(want.longest, tab.total.Count)
+		keepIf(want.troubled, tab.id, tab, len(tab.omitted)+len(tab.missing) > 0)
+		keepIf(want.due, tab.id, tab, tab.indexDue())
+	}
+	if !reflect.DeepEqual(s.tally, want) {
+		t.Fatalf("the tally is %+v, and the tables have %+v", s.tally, want)
+	}
+}
 
 func checkRange(t testing.TB, s *Store, items []item.Verified, blocks Range) {
 	t.Helper()
-	want := map[scope]Summary{}
+	want := map[tableID]Summary{}
 	for _, v := range items {
 		if it := v.Item(); blocks.Has(it.Block) {
-			id := scopeOf(it.Key.Kind, shardOf(v))
+			id := tableOf(it.Key.Kind, shardOf(v))
 			want[id] = Summary{Count: want[id].Count + 1, Digest: want[id].Digest + fingerprint(it.Key)}
 		}
 	}
@@ -171,7 +210,7 @@ func checkRange(t testing.TB, s *Store, items []item.Verified, blocks Range) {
 				listed.Bytes += int64(e.Size)
 				listed.Digest += fingerprint(e.Key)
 			}
-			if w := want[scopeOf(kind, shard)]; got != listed || got.Count != w.Count || got.Digest != w.Digest {
+			if w := want[tableOf(kind, shard)]; got != listed || got.Count != w.Count || got.Digest != w.Digest {
 				t.Fatalf("shard %d, kind %d, blocks %v: summary %+v, listed %+v, want %+v", shard, kind, blocks, got, listed, w)
 			}
 		}
@@ -184,17 +223,17 @@ func outside(items []item.Verified, shards ...item.Shard) []item.Verified {
 
 // age makes it seem that all unread bytes have been so for longer.
 func age(s *Store, by time.Duration) {
-	for _, t := range s.tablesWithProblems() {
-		t.unreadableSince, t.rescanAt = t.unreadableSince.Add(-by), t.rescanAt.Add(-by)
+	for _, t := range s.troubledTables() {
+		t.unreadSince, t.reviewAt = t.unreadSince.Add(-by), t.reviewAt.Add(-by)
 	}
 }
 
 // indexAll writes every table's index, as growth would in the end.
 func indexAll(s *Store) error {
-	return s.withWriteLock(func() error {
+	return s.change(func() error {
 		for _, t := range s.allTables() {
 			stale := *t
-			stale.indexStale = true
+			stale.stale = true
 			s.publish(&stale)
 		}
 		return nil
@@ -202,8 +241,9 @@ func indexAll(s *Store) error {
 }
 
 func (s *Store) eachBundle(visit func(*table, entry) error) error {
-	for _, t := range s.tablesFor(item.Bundle, allShards) {
-		entries, err := t.entries(allShards)
+	for g := range s.gistsOf(item.Bundle) {
+		t := s.table(g.id)
+		entries, err := t.entries(All)
 		for i := 0; i < len(entries) && err == nil; i++ {
 			err = visit(t, entries[i])
 		}
@@ -216,14 +256,14 @@ func (s *Store) eachBundle(visit func(*table, entry) error) error {
 
 // Drop empties the journal, and drops shards as if others had proved all that each lists.
 func (s *Store) Drop(shards ...item.Shard) error {
-	err := s.withWriteLock(s.flushJournal)
+	err := s.change(s.settle)
 	for i := 0; i < len(shards) && err == nil; {
 		bundles, err1 := s.Summary(shards[i], item.Bundle, All)
 		locators, err2 := s.Summary(shards[i], item.Locator, All)
 		if err = errors.Join(err1, err2); err == nil {
 			pages, _ := s.Summary(shards[i], item.Page, All)
 			tiles, _ := s.Summary(shards[i], item.Tile, All)
-			err = s.DropProved(DropProof{Shard: shards[i], Bundles: bundles, Locators: locators, Pages: pages, Tiles: tiles})
+			err = s.DropProved(Proof{Shard: shards[i], Bundles: bundles, Locators: locators, Pages: pages, Tiles: tiles})
 		}
 		if errors.Is(err, ErrChanged) {
 			err = nil
@@ -232,12 +272,4 @@ func (s *Store) Drop(shards ...item.Shard) error {
 		}
 	}
 	return err
-}
-
-// tableOf returns the table that takes a scope's frames, or else the first that it has.
-func (s *Store) tableOf(of scope) *table {
-	if t, _ := s.appendable(s.targetScope(of, false)); t.end > 0 || s.isUnused(of) {
-		return t
-	}
-	return s.tablesFor(of.kind(), of.shards())[0]
 }

@@ -7,17 +7,15 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"io/fs"
-	"maps"
-	"math/bits"
+	"iter"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"syscall"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -33,77 +31,83 @@ const (
 	tableVersion  = "2"
 )
 
-// folderVersions are the versions that this program opens, newest first.
+// folderVersions are those that open, newest first.
 var folderVersions = []string{folderVersion, "4", "3", tableVersion}
 
-// A generation tells the data files of one scope apart. It is random, so no
-// name is used twice, and a file restored from a backup overwrites no other.
-// Files of versions 2 to 4 have generation zero.
-type generation uint32
+// A tableID is a kind and a shard. The pool of blobs has shards of its own.
+type tableID uint32
 
-// substituteBit is set in the generation of a substitute file, which takes the
-// journal's writes to a data file that is missing.
-const substituteBit generation = 1 << 23
+// The kinds of the pool, and of the code that a shard keeps for itself. Those between are for items.
+const (
+	blobKind item.Kind = 0
+	codeKind item.Kind = 15
+)
 
-// A fileID names a data file, and so a table.
+const blobTables = 16
+
+var (
+	kindNames = [...]string{blobKind: "blobs", item.Bundle: "bundles", item.Locator: "locators", item.Page: "pages", item.Tile: "tiles", codeKind: "code"}
+	itemKinds = [...]item.Kind{item.Bundle, item.Locator, item.Page, item.Tile}
+)
+
+func tableOf(kind item.Kind, shard item.Shard) tableID { return tableID(kind)<<24 | tableID(shard) }
+func blobTable(h item.BlobHash) tableID                { return tableOf(blobKind, item.Shard(h[8]%blobTables)) }
+
+func (id tableID) kind() item.Kind   { return item.Kind(id >> 24) }
+func (id tableID) shard() item.Shard { return item.Shard(id & (1<<24 - 1)) }
+
+func (id tableID) isCode() bool    { return id.kind() == blobKind || id.kind() == codeKind }
+func (id tableID) needsCode() bool { return id.kind() == item.Bundle || id.kind() == item.Tile }
+func (id tableID) known() bool     { return id.kind() <= codeKind && kindNames[id.kind()] != "" }
+
+// A fileID names a data file.
 type fileID struct {
-	scope
-	gen generation
+	table tableID
+	gen   generation
 }
 
-func byFile(a, b fileID) int { return cmp.Or(cmp.Compare(a.scope, b.scope), cmp.Compare(a.gen, b.gen)) }
+func byFile(a, b fileID) int { return cmp.Or(cmp.Compare(a.table, b.table), cmp.Compare(a.gen, b.gen)) }
 
-// A folder names, lists and reads a store's files. The format's version, the
-// network and the salt are in every file's name, where damage to contents
-// cannot reach them.
+// A folder names a store's files. The format's version, the network and the
+// salt are in every name, where no damaged byte can reach them.
 type folder struct {
 	fs       disk.FS
 	tag      string // the network and the salt
 	salt     salt
 	sharding item.Sharding
-	// journalFile is the journal's name. A journal of an earlier version keeps
-	// its name until it has been emptied.
+	// journalFile is a name, which is of an earlier version until such a journal has been emptied.
 	journalFile string
 }
 
-// filePattern captures a kind, one shard or two, a generation, the version, the tag, the salt and the suffix.
+// filePattern captures a kind, a shard, a generation, the version, the tag, the salt and the suffix.
 var filePattern = regexp.MustCompile(
-	`^(?:journal|roll\.[0-9a-f]{8}|([a-z]+)-([0-9a-f]{6}(?:-[0-9a-f]{6})?)(?:\.([0-9a-f]{6}))?)\.v(\d+)-([0-9a-f]{8}-([0-9a-f]{8}))(\.data|\.index|)(?:\.tmp)?$`)
+	`^(?:journal|roll\.[0-9a-f]{8}|([a-z]+)-([0-9a-f]{6})(?:\.([0-9a-f]{6}))?)\.v(\d+)-([0-9a-f]{8}-([0-9a-f]{8}))(\.data|\.index|)(?:\.tmp)?$`)
 
-// journalOf returns the name of the journal in a folder of some version.
 func (f *folder) journalOf(version string) string {
 	return "journal.v" + version + "-" + f.tag + ".data"
 }
 
 func hex24(n uint32) string { return hex.EncodeToString([]byte{byte(n >> 16), byte(n >> 8), byte(n)}) }
 
-// stem is the name of a table's files, without their suffixes.
-func (f *folder) stem(id fileID) string {
-	stem := kindNames[id.kind()] + "-" + hex24(uint32(id.shard()))
-	if id.isShared() {
-		stem += "-" + hex24(uint32(id.shards().last))
-	}
+func (*folder) stem(id tableID) string { return kindNames[id.kind()] + "-" + hex24(uint32(id.shard())) }
+
+func (f *folder) name(id fileID) string {
+	gen := ""
 	if id.gen != 0 {
-		stem += "." + hex24(uint32(id.gen))
+		gen = "." + hex24(uint32(id.gen))
 	}
-	return stem + ".v" + tableVersion + "-" + f.tag
+	return f.stem(id.table) + gen + ".v" + tableVersion + "-" + f.tag + ".data"
 }
 
-// name returns the name of a table's data file.
-func (f *folder) name(id fileID) string { return f.stem(id) + ".data" }
+func (f *folder) indexOf(id tableID) string {
+	return f.stem(id) + ".v" + tableVersion + "-" + f.tag + ".index"
+}
 
-// indexOf returns the name of a table's index file.
-func (f *folder) indexOf(id fileID) string { return f.stem(id) + ".index" }
-
-// isNamed reports whether a file's name has a prefix, and ends with this
-// store's tag.
 func (f *folder) isNamed(name, prefix string) bool {
 	return strings.HasPrefix(name, prefix) && strings.HasSuffix(name, f.tag)
 }
 
-// findFolder reads a store's tag and its journal's name from the names of the
-// files in fsys. It refuses an unknown format, or a mix of two stores' files.
-// If there are no files, the tag is empty.
+// findFolder takes its tag from the files in fsys. If there are none, the tag is empty.
 func findFolder(fsys disk.FS) (folder, error) {
 	f, journals := folder{fs: fsys}, map[string]int64{}
 	var refusal error
@@ -138,8 +142,7 @@ func CheckFolder(fsys disk.FS, config Config) error {
 	return err
 }
 
-// openFolder checks that the files in fsys belong to the configured network.
-// For an empty folder it reuses config.Tag, or makes a tag with a random salt.
+// openFolder checks that the files in fsys are of this network, or finds a tag for an empty folder.
 func openFolder(fsys disk.FS, config Config) (folder, error) {
 	f, err := findFolder(fsys)
 	if err != nil {
@@ -170,38 +173,52 @@ func parseHex(digits string) uint32 {
 	return uint32(n)
 }
 
-// A listing is the store's files, as one walk of the folder found them.
+// A listing is the store's files in a folder.
 type listing struct {
-	// data has the size of each data file.
-	data                     map[fileID]int64
-	manifests, recoveryFiles []string
-	hasJournal               bool
-	journalSize              int64
+	// data is in order.
+	data               []sizedFile
+	manifests, salvage []string
+	hasJournal         bool
+	journalSize        int64
 	// foreign names a file of another store, if there is one.
 	foreign string
-	// leftovers are the files that a crash left half made or half removed,
-	// which Open deletes.
-	leftovers []string
-	// current says that this version made one of the files, and so must have
-	// saved a manifest first.
+	// litter is what a crash left half made or half removed.
+	litter []string
+	// current says that a file was made by this version, after its manifest.
 	current bool
+	// digest is the sum of [digestOfFile].
+	digest uint64
 }
 
-// list walks the folder, and sorts the store's files by their role.
+var fileSeed = maphash.MakeSeed()
+
+// digestOfFile is zero but for data files, the journal and manifests.
+func digestOfFile(name string, size int64) uint64 {
+	if !strings.HasSuffix(name, ".data") && !strings.HasPrefix(name, manifestPrefix) {
+		return 0
+	}
+	return scramble(maphash.String(fileSeed, name) + uint64(size))
+}
+
+type sizedFile struct {
+	fileID
+	size int64
+}
+
 func (f *folder) list() (l listing, err error) {
-	var indexed []fileID
-	l.data = map[fileID]int64{}
+	var indexed []tableID
 	journal := f.journalOf(folderVersion)
 	err = f.fs.Walk(func(name string, size int64) {
+		l.digest += digestOfFile(name, size)
 		switch l.current = l.current || name == journal; {
 		case name == f.journalFile:
 			l.hasJournal, l.journalSize = true, size
 		case f.isNamed(name, manifestPrefix):
 			l.manifests = append(l.manifests, name)
-		case f.isNamed(name, recoveryPrefix):
-			l.recoveryFiles = append(l.recoveryFiles, name)
-		case name == "neighbours": // obsolete since version 4
-			l.leftovers = append(l.leftovers, name)
+		case f.isNamed(name, salvagePrefix):
+			l.salvage = append(l.salvage, name)
+		case name == "neighbours": // which peers kept in version 4
+			l.litter = append(l.litter, name)
 		}
 		m := filePattern.FindStringSubmatch(name)
 		if m != nil && m[5] != f.tag && m[7] == ".data" {
@@ -210,50 +227,59 @@ func (f *folder) list() (l listing, err error) {
 		if m == nil || m[1] == "" || !slices.Contains(kindNames[:], m[1]) {
 			return
 		}
-		first, last := parseHex(m[2][:6]), parseHex(m[2][len(m[2])-6:])
-		own := scopeOf(item.Kind(slices.Index(kindNames[:], m[1])), item.Shard(first))
-		switch id := (fileID{own.at(item.Grain(bits.Len8(uint8(last - first)))), generation(parseHex(m[3]))}); {
-		case !id.valid():
+		id := fileID{tableOf(item.Kind(slices.Index(kindNames[:], m[1])), item.Shard(parseHex(m[2]))), generation(parseHex(m[3]))}
+		switch {
 		case strings.HasSuffix(name, disk.TempSuffix):
-			l.leftovers = append(l.leftovers, name)
+			l.litter = append(l.litter, name)
 		case name == f.name(id):
-			l.data[id], l.current = size, l.current || id.gen&^substituteBit != 0
-		case name == f.indexOf(id):
-			indexed = append(indexed, id)
+			l.data, l.current = append(l.data, sizedFile{id, size}), l.current || id.gen&^standIn != 0
+		case name == f.indexOf(id.table):
+			indexed = append(indexed, id.table)
 		}
 	})
 	slices.Sort(l.manifests)
+	slices.SortFunc(l.data, func(a, b sizedFile) int { return byFile(a.fileID, b.fileID) })
 	for _, id := range indexed {
-		if _, hasData := l.data[id]; !hasData {
-			l.leftovers = append(l.leftovers, f.indexOf(id))
+		if len(l.filesOf(id)) == 0 {
+			l.litter = append(l.litter, f.indexOf(id))
 		}
 	}
 	return l, err
 }
 
-// tables returns the IDs of the data files that were found, together with
-// others, sorted and without repeats.
-func (l listing) tables(others []fileID) []fileID {
-	ids := slices.AppendSeq(slices.Clone(others), maps.Keys(l.data))
-	slices.SortFunc(ids, byFile)
+// filesOf returns those of a table, in order of generation.
+func (l listing) filesOf(id tableID) (files []segment) {
+	i, _ := slices.BinarySearchFunc(l.data, id, func(f sizedFile, id tableID) int { return cmp.Compare(f.table, id) })
+	for ; i < len(l.data) && l.data[i].table == id; i++ {
+		files = append(files, segment{l.data[i].gen, l.data[i].size})
+	}
+	return files
+}
+
+// tables returns those that have a file, and some others, in order.
+func (l listing) tables(others iter.Seq[tableID]) []tableID {
+	ids := slices.Collect(others)
+	for _, f := range l.data {
+		ids = append(ids, f.table)
+	}
+	slices.Sort(ids)
 	return slices.Compact(ids)
 }
 
 var (
 	// errCorrupt marks bytes that are not as they were written.
 	errCorrupt = errors.New("corrupt")
-	// errUnreadable marks bytes that the disk failed to read, as in a bad
-	// sector. They count as corrupt, but may become readable again.
+	// errUnreadable marks bytes that the disk would not give, as in a bad
+	// sector. They count as corrupt, but may be readable again some day.
 	errUnreadable = fmt.Errorf("%w: unreadable", errCorrupt)
 )
 
 // sectorSize is the unit in which a disk becomes unreadable.
 const sectorSize = 4096
 
-// readAt fills b from a file. It returns errCorrupt if the bytes are missing,
-// and errUnreadable if two tries to read them fail. Any other error is a fault
-// of the process or of the whole disk, and must not cause anything to be
-// unlisted.
+// readAt fills b from a file. Bytes that are missing or unreadable count as
+// corrupt. Any other error is the process's or the whole disk's, so nothing is
+// forgotten on its account.
 func (f *folder) readAt(name string, b []byte, off int64) error {
 	err := f.fs.ReadAt(name, b, off)
 	switch {
@@ -281,14 +307,4 @@ func (f *folder) unreadable(name string, off int64) bool {
 func (f *folder) read(name string, off int64, size int) ([]byte, error) {
 	b := make([]byte, size)
 	return b, f.readAt(name, b, off)
-}
-
-// syncAll fsyncs the named files in parallel, skipping any that do not exist.
-func (f *folder) syncAll(names []string) error {
-	var syncs errgroup.Group
-	syncs.SetLimit(parallelCalls)
-	for _, name := range names {
-		syncs.Go(func() error { return disk.IgnoreMissing(f.fs.Sync(name)) })
-	}
-	return syncs.Wait()
 }

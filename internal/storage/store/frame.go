@@ -10,15 +10,14 @@ import (
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
-// A salt is the initial value of every checksum in one store. It is secret, so
-// nobody can craft a transaction whose data a scan would mistake for a frame.
+// A salt starts every checksum of one store. Being secret, it keeps a search
+// for the next frame from taking a transaction's data for one.
 type salt uint32
 
 const sumSize = 4
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// sum returns the CRC-32C of b, starting from the salt.
 func (s salt) sum(b []byte) uint32 {
 	return crc32.Update(uint32(s), castagnoli, b)
 }
@@ -34,9 +33,8 @@ func (s salt) unseal(b []byte) ([]byte, bool) {
 	return b[sumSize:], binary.BigEndian.Uint32(b) == s.sum(b[sumSize:])
 }
 
-// A frame is a head and then a body, each preceded by its checksum. The head
-// has a checksum of its own so that a lookup can read it alone, and so that a
-// scan can find the next frame after damage.
+// A frame is a sealed head and then a sealed body. The head has a checksum of
+// its own so that a lookup can read it alone, and a scan find its way after damage.
 const (
 	headSize  = sumSize + 4 + 6 + 32
 	bodyStart = headSize + sumSize
@@ -50,9 +48,8 @@ type head struct {
 	name  [32]byte
 }
 
-// nameOf returns the 32-byte name in the head of an item's frame. The keys of
-// pages and tiles end in zeros, and may begin alike. So their names end with
-// the kind and the middle of the key, which makes [idOf] differ.
+// nameOf returns the name in an item's frame. The keys of pages and tiles end in zeros, and may
+// begin alike. Their names end with the kind and the middle of the key, so that their ids differ.
 func nameOf(key item.Key) [32]byte {
 	if key.Kind == item.Page || key.Kind == item.Tile {
 		key.Name[24] = byte(key.Kind)
@@ -80,8 +77,7 @@ func (s salt) appendFrame(b []byte, name [32]byte, block uint64, appendBody func
 	return b
 }
 
-// renumber changes the block number in a frame's head, and updates the head's
-// checksum. The journal keeps its cycle in that field.
+// renumber changes the block in a frame's head.
 func (s salt) renumber(frame []byte, block uint64) {
 	putUint48(frame[8:], block)
 	s.seal(frame[:headSize])
@@ -99,19 +95,16 @@ func (s salt) parseHead(b []byte) (head, bool) {
 	return head{size: size, block: uint48(b[8:]), name: [32]byte(b[14:])}, true
 }
 
-// putUint48 writes v in six big-endian bytes, as heads store block numbers.
 func putUint48(b []byte, v uint64) {
 	binary.BigEndian.PutUint16(b, uint16(v>>32))
 	binary.BigEndian.PutUint32(b[2:], uint32(v))
 }
 
-// uint48 reads what [putUint48] wrote.
 func uint48(b []byte) uint64 {
 	return uint64(binary.BigEndian.Uint16(b))<<32 | uint64(binary.BigEndian.Uint32(b[2:]))
 }
 
-// parseFrame returns the head and body of b, or errCorrupt unless b is exactly
-// one intact frame.
+// parseFrame returns the head and body of the frame that b should be.
 func (s salt) parseFrame(b []byte) (head, []byte, error) {
 	if h, ok := s.parseHead(b); ok && h.size == len(b) {
 		if body, ok := s.unseal(b[headSize:]); ok {
@@ -121,21 +114,21 @@ func (s salt) parseFrame(b []byte) (head, []byte, error) {
 	return head{}, nil, errCorrupt
 }
 
-// scan finds frames without an index. It calls visit for each intact head
-// between two offsets of a file. The body is nil if it is damaged, and is
-// otherwise valid until visit returns. scan returns how many unreadable sectors
-// it skipped, or 1 if only reads of bodies failed.
+// scan calls visit for each sound head between two offsets of a file. The body
+// is nil if the rest of the frame is not sound. Otherwise it is good until visit
+// returns. scan counts the sectors that it skipped as unreadable, or gives 1 if
+// only other reads failed.
 //
 // Only a body's checksum shows that a frame is as long as its head says: a file
-// may have lost its end and grown again, and the journal holds heads without
-// bodies. So after anything but an intact frame, scan advances by one byte.
+// may have lost its end and grown again, and the journal holds bare heads. So
+// after anything but a sound frame, scan tries the next offset.
 func (f *folder) scan(name string, off, end int64, visit func(off int64, h head, body []byte) error) (unread int, err error) {
 	var (
 		buffer      = make([]byte, sectorSize+headSize)
 		ahead       []byte      // the bytes at off
-		intactEnd   = int64(-1) // the end of the last intact frame
+		sound       = int64(-1) // the end of the last frame that was
 		skipped     int
-		lastSkipped int64 // the end of the last skipped sector
+		lastSkipped int64 // the end of that sector
 	)
 	for off+headSize <= end {
 		step, err := 1, error(nil)
@@ -153,18 +146,16 @@ func (f *folder) scan(name string, off, end int64, visit func(off int64, h head,
 			err = errCorrupt
 			if off+int64(h.size) <= end {
 				err = f.withBody(name, off, h, ahead, func(body []byte) error {
-					step, intactEnd = h.size, off+int64(h.size)
+					step, sound = h.size, off+int64(h.size)
 					return visit(off, h, body)
 				})
 			}
 			if step == 1 && errors.Is(err, errCorrupt) {
 				err = cmp.Or(visit(off, h, nil), err)
 			}
-		} else if off == intactEnd {
-			// The last frame may have lost a few bytes, and have passed only
-			// because the next frame begins with the same ones. So look just
-			// before its end too.
-			off, intactEnd, ahead = off-sumSize, -1, nil
+		} else if off == sound {
+			// By chance, the first bytes of a frame may make good a few that the last had lost.
+			off, sound, ahead = off-sumSize, -1, nil
 			continue
 		}
 		if ignoreCorrupt(err) != nil {
@@ -178,12 +169,11 @@ func (f *folder) scan(name string, off, end int64, visit func(off int64, h head,
 	return unread, nil
 }
 
-// withBody reads the frame with head h at off, and calls use with its body if
-// that is intact. ahead has the bytes at off that are already read.
+// withBody calls use if the frame at off is sound. Its first bytes are in ahead.
 func (f *folder) withBody(name string, off int64, h head, ahead []byte, use func(body []byte) error) error {
 	frame := ahead
 	if len(ahead) < h.size {
-		buffer := getBuffer(h.size)
+		buffer := borrow(h.size)
 		defer buffer.release()
 		frame = buffer.b
 		if err := f.readAt(name, frame, off); err != nil {

@@ -8,13 +8,12 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// findItem calls look on each table that may hold key, until one has the item.
-// It handles any damage that look reports.
-func findItem[T any](s *Store, key item.Key, look func(*table) (T, error)) (none T, _ error) {
+// tableFor returns a table to look a key up in.
+func (s *Store) tableFor(key item.Key) *table {
 	if !slices.Contains(itemKinds[:], key.Kind) {
-		return none, ErrNotFound
+		return noTable
 	}
-	return readOptimistic(s, func() (T, error) { return findIn(s, scopeOf(key.Kind, s.sharding.Of(key)), look) })
+	return s.lookIn(tableOf(key.Kind, s.config.Sharding.Of(key)))
 }
 
 var noTable = &table{index: noIndex}
@@ -23,27 +22,22 @@ var noTable = &table{index: noIndex}
 type Want struct {
 	// From and To are the first part wanted and the one after the last. They may lie past the end.
 	From, To int
-	// Sized asks for the sizes of the first Sized parts.
+	// Sized is how many of the first parts the reader wants the sizes of.
 	Sized int
-	// Skip, if not nil, reports whether the reader already has a blob, which is
-	// then not read.
+	// Skip, if not nil, tells the blobs that the reader has already.
 	Skip func(item.BlobHash) bool
-	// MaxBytes, if not zero, bounds the total size of the wanted parts. If they
-	// are larger, their bytes may be left out.
-	MaxBytes int
+	// Most, if not zero, bounds the sizes of the wanted parts together. If they are larger, their bytes may be missing.
+	Most int
 }
 
-// skips reports whether the reader already has a blob, so that it need not be
-// read.
 func (w Want) skips(hash item.BlobHash) bool { return w.Skip != nil && w.Skip(hash) }
 
-// covers reports whether so many bytes are within the reader's limit.
-func (w Want) covers(bytes int) bool { return w.MaxBytes == 0 || bytes <= w.MaxBytes }
+func (w Want) covers(bytes int) bool { return w.Most == 0 || bytes <= w.Most }
 
 // Get returns an item whose checksums, and those of its blobs, have just
 // passed. If there is none, the error is [ErrNotFound].
 func (s *Store) Get(key item.Key) (*item.Record, error) {
-	r := new(itemReader)
+	r := new(reading)
 	if err := s.readItem(r, key, Want{To: item.MaxParts}); err != nil {
 		return nil, err
 	}
@@ -55,42 +49,41 @@ func (s *Store) Get(key item.Key) (*item.Record, error) {
 // record has all its parts and its blobs' hashes, but what was not wanted may be empty.
 // A part's size is that of its data, and of its packed blobs that are not skipped.
 func (s *Store) View(key item.Key, want Want, use func(rec *item.Record, sizes []int)) error {
-	r := itemReaders.Get().(*itemReader)
+	r := readings.Get().(*reading)
 	err := s.readItem(r, key, want)
 	if err == nil {
 		use(&r.Record, r.sizes)
 	}
-	if r.allocated <= batchSize/2 { // Only this case is pooled, so a rare large item's memory is freed.
-		if r.allocated > len(r.memory) {
-			r.memory = make([]byte, r.allocated+r.allocated/4)
+	if r.taken <= batchSize/2 { // A rare large item gives its memory back.
+		if r.taken > len(r.memory) {
+			r.memory = make([]byte, 2*r.taken)
 		}
-		itemReaders.Put(r)
+		readings.Put(r)
 	}
 	return err
 }
 
-// An itemReader holds an item being read, and reusable memory for its bytes.
-type itemReader struct {
-	parsedItem
-	sizes     []int
-	memory    []byte
-	allocated int // may exceed len(memory)
+// A reading is an item and the memory that holds its bytes.
+type reading struct {
+	parsed
+	sizes  []int
+	memory []byte
+	taken  int // may pass the length of memory
 }
 
-var itemReaders = sync.Pool{New: func() any { return new(itemReader) }}
+var readings = sync.Pool{New: func() any { return new(reading) }}
 
-// alloc returns size bytes, not zeroed: from r.memory while that lasts, and
-// then from the heap.
-func (r *itemReader) alloc(size int) []byte {
-	if r.allocated += size; r.allocated > len(r.memory) {
+// take returns size bytes, which may hold anything.
+func (r *reading) take(size int) []byte {
+	if r.taken += size; r.taken > len(r.memory) {
 		return make([]byte, size)
 	}
-	return r.memory[r.allocated-size : r.allocated : r.allocated]
+	return r.memory[r.taken-size : r.taken : r.taken]
 }
 
-// readItem reads the wanted parts of an item, and their blobs, into r.
-func (s *Store) readItem(r *itemReader, key item.Key, want Want) error {
-	_, err := findItem(s, key, func(t *table) (entry, error) {
+func (s *Store) readItem(r *reading, key item.Key, want Want) error {
+	_, err := view(s, func() (entry, error) {
+		t := s.tableFor(key)
 		e, err := r.find(t, key, want)
 		if err != nil {
 			return e, err
@@ -100,21 +93,20 @@ func (s *Store) readItem(r *itemReader, key item.Key, want Want) error {
 	return err
 }
 
-// find looks key up in one table, and reads the item's wanted parts without
-// their blobs.
-func (r *itemReader) find(t *table, key item.Key, want Want) (entry, error) {
-	r.allocated = 0
+// find reads the wanted parts of an item, without their blobs.
+func (r *reading) find(t *table, key item.Key, want Want) (entry, error) {
+	r.taken = 0
 	name := nameOf(key)
 	e, err := t.search(name, func(e entry) (bool, error) {
 		h, err := r.read(t, e, want)
-		return h.name == name, t.asDamage(err, e)
+		return h.name == name, t.blame(err, e)
 	})
 	r.Key, r.Block = key, e.block
 	return e, err
 }
 
 // readBlobs reads the blobs of the wanted parts, and works out the wanted sizes.
-func (s *Store) readBlobs(r *itemReader, t *table, e entry, want Want) (err error) {
+func (s *Store) readBlobs(r *reading, t *table, e entry, want Want) (err error) {
 	from, to := want.within(len(r.Parts))
 	r.sizes = r.sizes[:0]
 	total := 0 // of the wanted bytes
@@ -133,17 +125,16 @@ func (s *Store) readBlobs(r *itemReader, t *table, e entry, want Want) (err erro
 				continue
 			}
 			if wanted && want.covers(total) {
-				blob.Packed, err = s.blobBody(t.id.shardOf(e), blob.Hash, r.alloc)
+				blob.Packed, err = s.blobBody(t.id.shard(), blob.Hash, r.take)
 				size, total = size+len(blob.Packed), total+len(blob.Packed)
 			} else {
-				// Only the size is needed, so the index is enough. If two blobs
-				// share an id, the worst result is a wrong size.
+				// The index alone is asked. Should two blobs share an id, a size is wrong, and no more.
 				var found entry
-				found, err = s.blobEntry(t.id.shardOf(e), blob.Hash)
+				found, err = s.blobEntry(t.id.shard(), blob.Hash)
 				size += found.size - bodyStart
 			}
 			if err != nil {
-				return t.asMissingBlob(err, e, blob.Hash)
+				return t.blameBlob(err, e, blob.Hash)
 			}
 		}
 		if sized {
@@ -153,15 +144,12 @@ func (s *Store) readBlobs(r *itemReader, t *table, e entry, want Want) (err erro
 	return nil
 }
 
-// within clamps the wanted range of parts to an item that has so many.
 func (w Want) within(parts int) (from, to int) { return min(w.From, w.To, parts), min(w.To, parts) }
 
-// read reads and checks the wanted parts of the frame at e, without their
-// blobs. It reads the whole frame, unless the body is split and only some of it
-// is wanted.
-func (r *itemReader) read(t *table, e entry, want Want) (head, error) {
+// read reads and checks the wanted parts of an entry, without their blobs.
+func (r *reading) read(t *table, e entry, want Want) (head, error) {
 	if e.size >= minSplit && (want.From > 0 || want.To < item.MaxParts || !want.covers(e.size)) {
-		start := r.alloc(sectorSize)
+		start := r.take(sectorSize)
 		if err := t.readData(start, e.off); err != nil {
 			return head{}, err
 		}
@@ -169,24 +157,22 @@ func (r *itemReader) read(t *table, e entry, want Want) (head, error) {
 			return r.readSplit(t, e, want, start)
 		}
 	}
-	h, body, err := t.readEntry(e, r.alloc(e.size))
+	h, body, err := t.readEntry(e, r.take(e.size))
 	if err == nil {
 		err = r.parse(t.salt, body)
 	}
 	return h, err
 }
 
-// readSplit reads the list of parts of a split body, and then only the wanted
-// parts' data, which it checks against the list's running checksums. start has
-// the frame's first bytes.
-func (r *itemReader) readSplit(t *table, e entry, want Want, start []byte) (head, error) {
+// readSplit is read for a split body, given the start of its frame.
+func (r *reading) readSplit(t *table, e entry, want Want, start []byte) (head, error) {
 	h, ok := t.salt.parseHead(start)
 	end := bodyStart + listEnd(start[bodyStart:])
 	if !ok || idOf(h.name) != e.id || h.size != e.size || end > e.size {
 		return head{}, errCorrupt
 	}
 	if end > len(start) {
-		start = r.alloc(end)
+		start = r.take(end)
 		if err := t.readData(start, e.off); err != nil {
 			return h, err
 		}
@@ -199,7 +185,7 @@ func (r *itemReader) readSplit(t *table, e entry, want Want, start []byte) (head
 	if first == last || !want.covers(last.off-first.off) {
 		return h, nil
 	}
-	data := r.alloc(last.off - first.off)
+	data := r.take(last.off - first.off)
 	if err := t.readData(data, e.off+int64(bodyStart+first.off)); err != nil {
 		return h, err
 	}
@@ -210,11 +196,10 @@ func (r *itemReader) readSplit(t *table, e entry, want Want, start []byte) (head
 	return h, nil
 }
 
-// asMissingBlob turns ErrNotFound for a blob into a [damage] of the item at e,
-// which cannot be served without that blob. It returns other errors unchanged.
-func (t *table) asMissingBlob(err error, e entry, blob item.BlobHash) error {
+// blameBlob turns a blob that was not found into the damage of the item that needs it.
+func (t *table) blameBlob(err error, e entry, blob item.BlobHash) error {
 	if errors.Is(err, ErrNotFound) {
-		return &damage{location: location{t.id, e}, missingBlob: &blob}
+		return &damage{location: location{t.id, e}, missing: &blob}
 	}
 	return err
 }
@@ -222,9 +207,6 @@ func (t *table) asMissingBlob(err error, e entry, blob item.BlobHash) error {
 // Has reports whether an item is listed. It does not read the item's body, so
 // a later Get may still find it damaged.
 func (s *Store) Has(key item.Key) bool {
-	if s.folderError() != nil {
-		return false
-	}
-	_, err := findItem(s, key, func(t *table) (entry, error) { return t.find(nameOf(key)) })
+	_, err := vouch(s, func() (entry, error) { return s.tableFor(key).find(nameOf(key)) })
 	return err == nil
 }

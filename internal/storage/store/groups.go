@@ -2,25 +2,23 @@ package store
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
-	"github.com/larchain/tracewell/internal/proof/expected"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// Groups is a view of a store in which each group of 2^grain neighbouring
-// shards appears as one shard. Repair uses it while a network is too small to
-// need every shard kept apart.
+// Groups shows a store as if each group of its shards were one shard.
 type Groups struct {
 	store *Store
 	grain item.Grain
 }
 
-// At returns the view of the store in groups of 2^grain shards.
+// At returns the store's groups of a grain.
 func (s *Store) At(grain item.Grain) Groups { return Groups{s, grain} }
 
-// Sharding returns how the store maps keys to shards, before any grouping.
+// Sharding returns that of the store's own shards.
 func (s *Store) Sharding() item.Sharding { return s.config.Sharding }
 
 // Has is [Store.Has].
@@ -31,62 +29,113 @@ func (g Groups) View(key item.Key, want Want, use func(*item.Record, []int)) err
 	return g.store.View(key, want, use)
 }
 
+// gists yields those of a group's tables of one kind that may have entries in some blocks, in order.
+func (g Groups) gists(group item.Shard, kind item.Kind, blocks Range) iter.Seq[gist] {
+	return func(yield func(gist) bool) {
+		first, last := g.grain.Bounds(group, 0)
+		for t := range g.store.gists(tableOf(kind, first), tableOf(kind, last)) {
+			if blocks.Overlaps(t.blocks) && !yield(t) {
+				return
+			}
+		}
+	}
+}
+
 // Shards returns the groups that hold any item, in order.
-func (g Groups) Shards() []item.Shard {
-	if g.store.folderError() != nil {
+func (g Groups) Shards() (groups []item.Shard) {
+	if g.store.unlisted() != nil {
 		return nil
 	}
-	return g.store.nonEmptyGroups(g.grain)
+	g.store.mu.RLock()
+	for _, kind := range itemKinds {
+		groups = g.store.tables.appendGroups(groups, kind, g.grain)
+	}
+	g.store.mu.RUnlock()
+	slices.Sort(groups)
+	return slices.Compact(groups)
 }
 
-// Summary describes a group's items of one kind in a range of blocks. It reads
-// nothing from disk if the last call for the group selected the same indexed
-// items, or if the group covers whole tables and the range leaves out only
-// items not yet indexed.
+// Doubts is [Store.Doubts], with one for each group.
+func (g Groups) Doubts() (doubts []Doubt) {
+	for _, d := range g.store.Doubts() {
+		if d.Shard = g.grain.Group(d.Shard); len(doubts) == 0 || doubts[len(doubts)-1].Shard != d.Shard {
+			doubts = append(doubts, d)
+			continue
+		}
+		last := &doubts[len(doubts)-1]
+		last.Items, last.Unknown = append(last.Items, d.Items...), last.Unknown || d.Unknown
+		last.Files = append(last.Files, d.Files...)
+	}
+	for i, d := range doubts {
+		slices.Sort(d.Files)
+		doubts[i].Files = slices.Compact(d.Files)
+	}
+	return doubts
+}
+
+// Summary is [Store.Summary] of a group.
 func (g Groups) Summary(group item.Shard, kind item.Kind, blocks Range) (Summary, error) {
-	return readHoldings(g.store, func() (Summary, error) { return g.store.summary(kind, spanOf(g.grain, group), blocks) })
-}
-
-// Positions returns which items of one kind a group has, as positions in the
-// group's [expected.List].
-func (g Groups) Positions(group item.Shard, kind item.Kind) (blockset.Set, error) {
-	return readHoldings(g.store, func() (blockset.Set, error) {
-		var entries []entry
-		err := g.store.eachIn(kind, spanOf(g.grain, group), All, func(e tableEntry) { entries = append(entries, e.entry) })
-		return positionsIn(expected.List{Kind: kind, Sharding: g.store.sharding.At(g.grain), Shard: group}, entries), err
+	return vouch(g.store, func() (sum Summary, err error) {
+		first, last := g.grain.Bounds(group, 0)
+		if sum, ok := g.store.sumOfPages(tableOf(kind, first), tableOf(kind, last), blocks); ok {
+			return sum, nil
+		}
+		for t := range g.gists(group, kind, blocks) {
+			if !blocks.Covers(t.blocks) {
+				if t.total, err = g.store.lookIn(t.id).summary(blocks); err != nil {
+					return Summary{}, err
+				}
+			}
+			sum.merge(t.total)
+		}
+		return sum, nil
 	})
 }
 
-// A tableEntry is an entry, with the state of the table that lists it.
-type tableEntry struct {
+// Positions returns the numbers of a group's blocks that have bundles here, without the bits that name the group.
+func (g Groups) Positions(group item.Shard) (blockset.Set, error) {
+	shardBits, groupBits := g.store.config.Sharding, g.store.config.Sharding.At(g.grain)
+	return vouch(g.store, func() (blockset.Set, error) {
+		var runs []Range
+		add := func(block uint64) { runs = append(runs, blockset.One(block>>groupBits)) }
+		for t := range g.gists(group, item.Bundle, All) {
+			if uint64(t.total.Count) == (t.blocks.Len()-1)>>shardBits+1 { // it has no gap
+				for block := t.blocks.From; block < t.blocks.To; block += 1 << shardBits {
+					add(block)
+				}
+			} else if err := g.store.lookIn(t.id).eachIn(All, func(e entry) { add(e.block) }); err != nil {
+				return nil, err
+			}
+		}
+		return blockset.Of(runs...), nil
+	})
+}
+
+// A located entry is one with its table.
+type located struct {
 	entry
 	in *table
 }
 
-func (l tableEntry) shard() item.Shard { return l.in.id.shardOf(l.entry) }
-
-// name reads the frame's head to get the item's key, of which the index has
-// only a 64-bit id.
-func (l tableEntry) name() (Entry, error) {
+func (l located) name() (Entry, error) {
 	h, err := l.in.readHead(l.entry)
 	return Entry{keyOf(l.in.id.kind(), h.name), l.block, l.size}, err
 }
 
-// eachIn calls visit for the entries of a kind that some shards have in a range of blocks, in no particular order.
-func (s *Store) eachIn(kind item.Kind, shards span, blocks Range, visit func(tableEntry)) error {
-	for _, t := range s.tablesFor(kind, shards) {
-		if err := t.eachIn(shards, s.listedBlocks(kind, blocks), func(e entry) { visit(tableEntry{e, t}) }); err != nil {
+// eachIn calls visit for a group's entries in a range of blocks, in no particular order.
+func (g Groups) eachIn(group item.Shard, kind item.Kind, blocks Range, visit func(located)) error {
+	for found := range g.gists(group, kind, blocks) {
+		t := g.store.lookIn(found.id)
+		if err := t.eachIn(blocks, func(e entry) { visit(located{e, t}) }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// List returns a group's items of one kind in a range of blocks, in order of
-// block. It stops at the end of the block that brings it to limit entries, so
-// the next page starts at the block after the last.
+// List is [Store.List] of a group.
 func (g Groups) List(group item.Shard, kind item.Kind, blocks Range, limit int) ([]Entry, error) {
-	return readHoldings(g.store, func() ([]Entry, error) {
+	return vouch(g.store, func() ([]Entry, error) {
 		entries, err := g.firstByBlock(group, kind, blocks, limit)
 		if err != nil {
 			return nil, err
@@ -103,25 +152,24 @@ func (g Groups) List(group item.Shard, kind item.Kind, blocks Range, limit int) 
 	})
 }
 
-// firstByBlock returns the entries for [Groups.List]: the limit lowest by
-// block, and the rest of the last block. It trims as it goes, so it holds only
-// about twice as many entries as it returns.
-func (g Groups) firstByBlock(group item.Shard, kind item.Kind, blocks Range, limit int) (entries []tableEntry, err error) {
+// firstByBlock returns the entries of [Groups.List]. However many the range
+// has, it holds only about twice as many as it returns.
+func (g Groups) firstByBlock(group item.Shard, kind item.Kind, blocks Range, limit int) (entries []located, err error) {
 	if limit <= 0 {
 		return nil, nil
 	}
 	kept := limit
 	trim := func() {
-		slices.SortFunc(entries, func(a, b tableEntry) int {
-			return cmp.Or(cmp.Compare(a.block, b.block), cmp.Compare(a.shard(), b.shard()), cmp.Compare(a.id, b.id), byOffset(a.entry, b.entry))
+		slices.SortFunc(entries, func(a, b located) int {
+			return cmp.Or(cmp.Compare(a.block, b.block), cmp.Compare(a.in.id, b.in.id), byID(a.entry, b.entry))
 		})
 		if len(entries) >= limit {
 			blocks.To = entries[limit-1].block + 1
-			entries = slices.DeleteFunc(entries, func(e tableEntry) bool { return e.block >= blocks.To })
+			entries = slices.DeleteFunc(entries, func(e located) bool { return e.block >= blocks.To })
 			kept = len(entries)
 		}
 	}
-	err = g.store.eachIn(kind, spanOf(g.grain, group), blocks, func(e tableEntry) {
+	err = g.eachIn(group, kind, blocks, func(e located) {
 		if e.block < blocks.To {
 			if entries = append(entries, e); len(entries)/2 > kept {
 				trim()
@@ -132,14 +180,12 @@ func (g Groups) firstByBlock(group item.Shard, kind item.Kind, blocks Range, lim
 	return entries, err
 }
 
-// Random picks one of a group's items of one kind in a range of blocks, or
-// returns [ErrNotFound]. The seed fixes the choice, and each item is equally
-// likely.
+// Random is [Store.Random] of a group.
 func (g Groups) Random(group item.Shard, kind item.Kind, blocks Range, seed uint64) (Entry, error) {
-	rank := func(e tableEntry) uint64 { return splitMix64(splitMix64(e.id) ^ splitMix64(seed)) }
-	return readHoldings(g.store, func() (Entry, error) {
-		var best tableEntry
-		err := g.store.eachIn(kind, spanOf(g.grain, group), blocks, func(e tableEntry) {
+	rank := func(e located) uint64 { return scramble(scramble(e.id) ^ scramble(seed)) }
+	return vouch(g.store, func() (Entry, error) {
+		var best located
+		err := g.eachIn(group, kind, blocks, func(e located) {
 			if best.in == nil || rank(e) < rank(best) {
 				best = e
 			}

@@ -51,7 +51,7 @@ func TestGroupsAreShardsOfACoarserStore(t *testing.T) {
 	}
 	compare()
 
-	proof := DropProof{Shard: 3, Grain: grain}
+	proof := Proof{Shard: 3, Grain: grain}
 	proof.Bundles, _ = groups.Summary(3, item.Bundle, All)
 	proof.Locators, _ = groups.Summary(3, item.Locator, Range{To: 30})
 	if err := fine.DropProved(proof); !errors.Is(err, ErrChanged) {
@@ -62,27 +62,30 @@ func TestGroupsAreShardsOfACoarserStore(t *testing.T) {
 	compare()
 }
 
-// Partners ask for summaries all the time, of groups that may be wider or narrower than the tables.
-func TestARepeatedSummaryReadsNothing(t *testing.T) {
-	config, counter := testConfig, &meter{FS: disktest.NewMem()}
+// With 16 shard bits, a peer of a small network has a table for nearly every item.
+func TestASummaryOfGroupsVisitsNoTable(t *testing.T) {
+	config := testConfig
 	config.Sharding = 16
-	s, err := tryOpen(counter, roomy, config)
+	s, err := tryOpen(disktest.NewMem(), roomy, config)
 	items := newMaker(1).blocks(1, 40, 100, 20)
-	must(t, errors.Join(err, s.Put(items), indexAll(s)))
-	for _, grain := range []item.Grain{10, 6} {
-		count := func() (n int) {
-			for _, group := range s.At(grain).Shards() {
-				for _, kind := range itemKinds {
-					sum, err := s.At(grain).Summary(group, kind, Range{To: 41})
-					must(t, err)
-					n += sum.Count
-				}
-			}
-			return n
+	must(t, errors.Join(err, s.Put(items)))
+
+	pages := s.tables.pages
+	s.tables.pages = map[tableID]catalogPage{}
+	defer func() { s.tables.pages = pages }()
+	for id, page := range pages {
+		page.records = nil
+		s.tables.pages[id] = page
+	}
+	groups, count := s.At(6), 0
+	for _, group := range groups.Shards() {
+		for _, kind := range itemKinds {
+			sum, err := groups.Summary(group, kind, Range{To: 41})
+			must(t, err)
+			count += sum.Count
 		}
-		first, reads := count(), counter.reads.Load()
-		if second := count(); first != len(items) || second != first || counter.reads.Load() != reads {
-			t.Errorf("grain %d: %d and then %d of %d items, with %d more reads", grain, first, second, len(items), counter.reads.Load()-reads)
-		}
+	}
+	if count != len(items) {
+		t.Errorf("the pages' sums tell of %d items of %d", count, len(items))
 	}
 }

@@ -33,7 +33,7 @@ func (u unwritable) WriteAt(name string, p []byte, off int64) error {
 }
 
 func TestHeadsAreKeptWhileTheirBodiesAreUnread(t *testing.T) {
-	for name, first := range map[string][]string{"in the journal": {"bundles"}, "in salvage": {"journal", recoveryPrefix}} {
+	for name, first := range map[string][]string{"in the journal": {"bundles"}, "in salvage": {"journal", salvagePrefix}} {
 		t.Run(name, func(t *testing.T) {
 			mem, items := headless(t)
 			var s *Store
@@ -53,21 +53,21 @@ func TestHeadsAreKeptWhileTheirBodiesAreUnread(t *testing.T) {
 			mem.SetFault(nil)
 			failing = false
 			holdsExactly(t, open(t, mem.Clone().PowerLoss(nil), roomy), items)
-			age(s, maxRescanWait)
+			age(s, longestWait)
 			must(t, errors.Join(s.Tidy(), s.Tidy()))
 			holdsExactly(t, s, items)
-			if len(s.MissingData()) > 0 || len(s.journal.recoveryFiles) > 0 {
-				t.Errorf("the doubts %v and the files %v are left", s.MissingData(), s.journal.recoveryFiles)
+			if len(s.Doubts()) > 0 || len(s.journal.salvaged) > 0 {
+				t.Errorf("the doubts %v and the files %v are left", s.Doubts(), s.journal.salvaged)
 			}
 		})
 	}
 }
 
-func TestAnItemWithTwoFramesIsReportedMissingOnce(t *testing.T) {
+func TestAnItemWithTwoFramesIsInDoubtOnce(t *testing.T) {
 	mem, m := disktest.NewMem(), newMaker(48)
 	s, items := open(t, mem, roomy), m.blocks(1, 2, 500, 0)
 	must(t, errors.Join(s.Put(items), s.Drop()))
-	bundles := s.tableOf(scopeOf(item.Bundle, shardOf(items[0])))
+	bundles := s.table(tableOf(item.Bundle, shardOf(items[0])))
 	frame, err := s.read(bundles.dataFile, 0, int(bundles.end))
 	must(t, errors.Join(err, s.Close(), mem.WriteAt(bundles.dataFile, frame, bundles.end)))
 	s = open(t, mem, roomy)
@@ -75,7 +75,7 @@ func TestAnItemWithTwoFramesIsReportedMissingOnce(t *testing.T) {
 	scrubAll(t, s)
 	must(t, s.Close())
 	s = open(t, mem, roomy)
-	if d := s.MissingData(); len(d) != 1 || len(d[0].Items) != 1 || s.Stats().MissingBlob != 1 {
-		t.Errorf("the doubts are %+v, with %+v", d, s.Stats().Problems)
+	if d := s.Doubts(); len(d) != 1 || len(d[0].Items) != 1 || s.Stats().SetAside != 1 {
+		t.Errorf("the doubts are %+v, with %+v", d, s.Stats().Omissions)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
@@ -11,7 +12,7 @@ import (
 // Fault returns why the folder cannot be trusted with new items, or nil. It
 // covers every writer of the folder, and does not wait for the disk. A fault
 // ends once a [Store.Put] or a [Store.Tidy] finds the disk working.
-func (s *Store) Fault() error { return cmp.Or(s.folderError(), s.quota.Fault(), s.journal.fault()) }
+func (s *Store) Fault() error { return cmp.Or(s.unlisted(), s.quota.Fault(), s.journal.fault()) }
 
 // Writable returns nil if the store expects to take size more bytes of items.
 // If there is no room, in its capacity or on the device, the error matches
@@ -30,58 +31,58 @@ func (s *Store) errFull() error {
 	return fmt.Errorf("%w: the store has %v free", disk.ErrFull, disk.Bytes(s.Free()))
 }
 
-// folderError returns why the folder could not be listed at the last check, or
-// nil. During such an error the store unlists nothing, since a cable may only
-// be loose, but it reports no items as held either.
-func (s *Store) folderError() error { return s.lastCheck.Load().err }
-
-// A folderCheck is the result of listing the folder: an error, or else the name
-// of any data file that belongs to another store.
-type folderCheck struct {
-	err     error
-	foreign string
+// unlisted returns why the folder as a whole could not be read when it was last
+// tried, or nil. The store then forgets nothing, since a cable may only be
+// loose, but it vouches for nothing either.
+func (s *Store) unlisted() error {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.listErr
 }
 
-// recoverFromFault tries to end a disk fault: it checks the folder, replays and
-// empties the journal, and makes a test write. It returns nil only if all that
-// the store holds is durable, and the disk has accepted a write since its last
-// fault.
-func (s *Store) recoverFromFault() error {
-	if s.Fault() == nil && !s.journal.needsReplay {
+// recover returns nil only if all that the store holds is durable, and the
+// disk has taken a write since its last fault.
+func (s *Store) recover() error {
+	if s.Fault() == nil && !s.journal.doubtful {
 		return nil
 	}
 	if err := s.checkFolder(); err != nil {
 		return err
 	}
-	if err := s.flushJournal(); err != nil {
+	if err := s.settle(); err != nil {
 		return err
 	}
-	if err := s.journal.testWrite(); err != nil {
+	if err := s.journal.trial(); err != nil {
 		return err
 	}
 	s.quota.ClearFault()
 	return nil
 }
 
-// checkFolder notices changes made behind the store's back. It measures the
-// device's free room, and compares the folder with the catalog: it unlists what
-// has vanished, lists what has been restored, and saves the manifest again if a
-// copy is gone.
+// checkFolder learns how much room the device has, and whether the folder is
+// still there with all its data. It forgets what is not, and lists what has come back.
 func (s *Store) checkFolder() error {
 	_, probeErr := s.quota.Probe()
+	if probeErr == nil && s.isAsChecked() {
+		return nil
+	}
+	s.checked = nil
 	found, err := s.list()
 	if err != nil {
 		err = cmp.Or(probeErr, err)
 	}
-	if last := s.lastCheck.Swap(&folderCheck{err, found.foreign}); (err == nil) != (last.err == nil) || found.foreign != last.foreign {
+	s.mu.Lock()
+	if (err == nil) != (s.listErr == nil) || found.foreign != s.foreign {
 		s.version.Add(1)
 	}
+	s.listErr, s.foreign = err, found.foreign
+	s.mu.Unlock()
 	if err != nil {
 		return err
 	}
-	if s.manifest.recoverLost(found.manifests) {
-		for _, id := range s.manifest.tables() {
-			err = cmp.Or(err, s.rebuildTable(id))
+	if s.manifest.regain(found.manifests) {
+		for _, id := range slices.Sorted(s.manifest.tables()) {
+			err = cmp.Or(err, s.relist(id, found.filesOf(id)))
 		}
 		if err == nil {
 			s.manifest.lost.Store(false)
@@ -90,60 +91,85 @@ func (s *Store) checkFolder() error {
 		}
 	}
 	if len(found.manifests)-len(s.manifest.others(found.manifests)) < len(s.manifest.copies) {
-		s.manifest.dirty = true // Memory may have the only copy left.
-		_ = s.manifest.save()   // The quota records any fault.
+		s.manifest.dirty = true // Memory may have the last record.
+		_ = s.manifest.save()   // The quota keeps the fault.
 	}
 	lostCode := false
-	for _, id := range found.tables(s.ids) {
-		had := s.lookup(id).total.Count
-		err = cmp.Or(err, s.rebuildIfResized(id, found.data[id]))
-		lostCode = lostCode || id.isCode() && s.lookup(id).total.Count < had
+	for _, id := range found.tables(s.tableIDs) {
+		had := s.lookIn(id).total.Count
+		err = cmp.Or(err, s.refresh(id, found.filesOf(id)))
+		lostCode = lostCode || id.isCode() && s.lookIn(id).total.Count < had
 	}
 	if lostCode {
-		for _, t := range s.tablesWhere(func(t *table) bool { return t.id.needsCode() }) {
-			err = cmp.Or(err, s.unlistIfBlobMissing(t.id))
+		for g := range s.gists(0, lastTable) {
+			if g.id.needsCode() {
+				err = cmp.Or(err, s.strand(g.id))
+			}
 		}
+	}
+	if err == nil && (!s.manifest.lost.Load() || len(s.manifest.others(found.manifests)) == 0) {
+		s.checked = &check{s.Version(), found.digest}
 	}
 	return cmp.Or(probeErr, err)
 }
 
-// rebuildIfResized rebuilds a table if its file, just seen with this size, is
-// no longer as long as the table says. That happens when a file is deleted,
-// truncated or restored from a backup.
-func (s *Store) rebuildIfResized(id fileID, size int64) error {
-	if size == s.lookup(id).end {
+// A check is the state of the store and of its files when they last agreed.
+type check struct{ version, digest uint64 }
+
+// isAsChecked spares a store at rest the comparison of every table with its files.
+func (s *Store) isAsChecked() bool {
+	if s.checked == nil || s.checked.version != s.Version() {
+		return false
+	}
+	var digest uint64
+	err := s.fs.Walk(func(name string, size int64) { digest += digestOfFile(name, size) })
+	return err == nil && digest == s.checked.digest
+}
+
+func (s *Store) tableIDs(yield func(tableID) bool) {
+	for g := range s.gists(0, lastTable) {
+		if !yield(g.id) {
+			return
+		}
+	}
+}
+
+// refresh lists a table afresh if files, which it has on the disk, are not those that it knows.
+func (s *Store) refresh(id tableID, files []segment) error {
+	known := s.lookIn(id).files()
+	isNew := func(f segment) bool { return !slices.Contains(known, f) }
+	if len(files) == len(known) && !slices.ContainsFunc(files, isNew) {
 		return nil
 	}
-	// Undo any failed write first, since its bytes are not the store's data.
-	if len(s.journal.failedWrites) > 0 {
-		if err := s.flushJournal(); err != nil {
+	// What a refused write has left is not the store's data.
+	if len(s.journal.refused) > 0 {
+		if err := s.settle(); err != nil {
 			return err
 		}
 	}
-	t, err := s.statTable(id)
-	if err != nil || t.end == s.lookup(id).end {
+	t, err := s.survey(id, files)
+	if err != nil || slices.Equal(t.files(), known) {
 		return err
 	}
-	if t.end > 0 {
-		// Whoever restored the file may not have synced it. A file that cannot
-		// even be opened still gets a table, which records it as unreadable.
-		s.quota.ChargeExternal(t.dataFile, t.end)
-		err = errors.Join(s.fs.Sync(t.dataFile), s.fs.SyncDir())
+	for _, f := range t.files() {
+		if name := s.name(fileID{id, f.gen}); isNew(f) {
+			// Whoever put it there may have synced nothing. A file that cannot even be opened is listed too, as unread.
+			s.quota.Notice(name, f.size)
+			err = errors.Join(err, s.fs.Sync(name), s.fs.SyncDir())
+		}
 	}
-	had := s.lookup(id).total.Count
-	if err = errors.Join(err, s.rebuildTable(id)); s.lookup(id).total.Count < had {
+	had := s.lookIn(id).total.Count
+	if err = errors.Join(err, s.relist(id, files)); s.lookIn(id).total.Count < had {
 		s.damaged.Add(1)
 	}
 	return err
 }
 
-// unlistIfBlobMissing checks every item of a table, and unlists each one that
-// needs a blob that is gone. It runs after a file of blobs has been lost, so
-// that the peer stops claiming bundles that it cannot serve.
-func (s *Store) unlistIfBlobMissing(id fileID) error {
-	entries, err := retryOnDamage(s, func() ([]entry, error) { return s.table(id).entries(allShards) })
+// strand sets aside every bundle of a table that lacks a blob.
+func (s *Store) strand(id tableID) error {
+	entries, err := mending(s, func() ([]entry, error) { return s.table(id).entries(All) })
 	for i := 0; i < len(entries) && err == nil; i++ {
-		_, err = retryOnDamage(s, func() (listed bool, err error) {
+		_, err = mending(s, func() (listed bool, err error) {
 			t := s.table(id)
 			if listed, err = t.lists(entries[i]); listed {
 				err = s.checkBlobs(t, entries[i])

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"strings"
 	"testing"
 
 	chainindex "github.com/larchain/tracewell/internal/proof/index"
@@ -48,7 +47,7 @@ func TestPagesAndTilesAreKept(t *testing.T) {
 	holdsExactly(t, s, outside(items, 0))
 }
 
-func TestRecoveryTellsEveryKind(t *testing.T) {
+func TestSalvageTellsEveryKind(t *testing.T) {
 	mem, m := disktest.NewMem(), newMaker(1)
 	s, items := open(t, mem, roomy), m.everyKind()
 	must(t, errors.Join(s.Put(items), s.Drop(0, 1, 2, 3, 4, 5, 6, 7), s.Close()))
@@ -56,39 +55,6 @@ func TestRecoveryTellsEveryKind(t *testing.T) {
 	for _, v := range items {
 		frames = s.salt.appendFrame(frames, nameOf(v.Item().Key), v.Item().Block, func(b []byte) []byte { return s.salt.appendItem(b, v.Item(), v.Stub()) })
 	}
-	must(t, disk.Replace(mem, s.recoveryFile("test"), frames))
+	must(t, disk.Replace(mem, s.salvageFile("test"), frames))
 	holdsExactly(t, open(t, mem, roomy), items)
-}
-
-func TestMissingPagesAndTilesAreNamedUntilTheyAreBack(t *testing.T) {
-	for kind, prefix := range map[item.Kind]string{item.Page: "pages-", item.Tile: "tiles-"} {
-		mem, items := disktest.NewMem(), newMaker(1).everyKind()
-		s := open(t, mem, roomy)
-		must(t, errors.Join(s.Put(items), s.Close()))
-		files, err := disk.List(mem)
-		must(t, err)
-		for name := range files {
-			if strings.HasPrefix(name, prefix) {
-				must(t, mem.Remove(name))
-			}
-		}
-		s = open(t, mem, roomy)
-		named := map[MissingItem]bool{}
-		for _, d := range s.MissingData() {
-			for _, m := range d.Items {
-				named[m] = true
-			}
-		}
-		for _, v := range items {
-			if it := v.Item(); named[MissingItem{it.Key.Kind, it.Block, Digest(it.Key)}] != (it.Key.Kind == kind) {
-				t.Fatalf("without its files %s*, the store is wrong about %v", prefix, it.Key)
-			}
-		}
-		if err := s.Drop(0); !errors.Is(err, ErrUnproved) {
-			t.Errorf("without its files %s*, a drop gives %v", prefix, err)
-		}
-		if must(t, s.Put(items)); len(s.MissingData()) > 0 {
-			t.Errorf("with everything stored again, it doubts %v", s.MissingData())
-		}
-	}
 }

@@ -138,7 +138,7 @@ func BenchmarkLargeFolder(b *testing.B) {
 	measure("tidy", 1, func(b *testing.B) { must(b, f.store.Tidy()) })
 	for _, kind := range []item.Kind{item.Bundle, item.Locator} {
 		measure("scrub-2MB-of-"+kindNames[kind], 20, func(b *testing.B) {
-			f.store.scrubbed = scrubCursor{table: fileID{scope: scopeOf(kind, 0)}}
+			f.store.scrubbed = scrubCursor{table: tableOf(kind, 0)}
 			for range 20 {
 				_, err := f.store.Scrub(2 << 20)
 				must(b, err)

@@ -2,71 +2,54 @@ package store
 
 import (
 	"errors"
+	"math"
 	"slices"
 )
 
-// statTable returns an unpublished table with no entries, whose end is the
-// present size of its data file.
-func (f *folder) statTable(id fileID) (t *table, err error) {
-	t = f.emptyTable(id)
-	t.end, err = f.sizeOf(t.dataFile)
-	return t, err
-}
-
-// loadTable opens a table at startup: it reads the index, and scans the part of
-// the data file that the index does not cover. An index that does not match the
-// file is discarded. [Open] later rescans whatever is left unlisted.
-func (s *Store) loadTable(id fileID) (*table, error) {
-	t, err := s.statTable(id)
-	if err != nil || t.end == 0 {
+// loadTable opens a table's index, and scans the data that follows
+// it. What is not listed then is left to a review.
+func (s *Store) loadTable(id tableID, files []segment) (*table, error) {
+	t, err := s.survey(id, files)
+	if err != nil || t.dataFile == "" {
 		return t, err
 	}
-	if t.index, t.unlisted, err = t.openIndex(); ignoreCorrupt(err) != nil {
+	if t.index, t.omitted, err = s.openIndex(t.indexFile(), t.indexSalt()); ignoreCorrupt(err) != nil {
 		return nil, err
 	}
-	if t.index.covered > t.end || t.contradictsIndex() {
-		t.index, t.unlisted, t.indexStale = noIndex, nil, true
+	if t.index.covered > t.end || t.beliesIndex() {
+		t.index, t.omitted, t.stale = noIndex, nil, true
 		return t, nil
 	}
-	t.contents = t.index.contents
+	t.total, t.blocks = t.index.total, t.index.blocks
 	var found []entry
 	_, err = t.scanData(t.index.covered, t.end, func(e entry, body []byte) error {
 		if body != nil {
 			found = append(found, e)
 		} else {
 			s.damaged.Add(1)
-			t.indexStale = true // so that the next Open does not count it again
+			t.stale = true // so that the next start does not count it again
 		}
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	slices.SortFunc(found, id.byKey)
+	slices.SortFunc(found, byID)
 
-	// List only one frame for each id. A rescan finds out whether the others
-	// are duplicates.
-	t = t.with(slices.CompactFunc(found, func(a, b entry) bool { return a.id == b.id }), t.end)
-	if len(t.unindexed) > maxUnindexedPerTable { // Write the index now: if all indexes were lost, the entries of all tables would not fit in memory.
-		if indexed, err := t.reindex(); err == nil {
-			return indexed, nil
-		}
-	}
-	return t, nil
+	// Of frames that share an id, a review finds out which are copies.
+	return t.with(slices.CompactFunc(found, func(a, b entry) bool { return a.id == b.id }), t.end), nil
 }
 
-// contradictsIndex reports whether the data file differs from the one that was
-// indexed, as it may after a backup is restored over the folder. It checks the
-// heads of two entries from the index's first page. The files may match in
-// places, so it picks the two that lie furthest apart.
-func (t *table) contradictsIndex() bool {
+// beliesIndex reports whether the data file may be another than was indexed, as after a restore over the folder.
+// Two such files may be alike in places, so of the entries on the first page it looks for the two that lie furthest apart.
+func (t *table) beliesIndex() bool {
 	var page []entry
-	err := t.eachIndexed(allKeys, func(e entry) bool {
+	err := t.eachIndexed(0, math.MaxUint64, func(e entry) bool {
 		page = append(page, e)
 		return len(page) < pageEntries
 	})
 	if err != nil || len(page) == 0 {
-		return false // The first read of a damaged page rebuilds the index.
+		return false // Whoever reads a damaged page has it rebuilt.
 	}
 	isWrong := func(e entry) bool {
 		_, err := t.readHead(e)

@@ -2,45 +2,57 @@ package store
 
 import (
 	"encoding/binary"
+	"iter"
 	"maps"
 	"slices"
 	"sync/atomic"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/base/codec"
-	"github.com/larchain/tracewell/internal/proof/expected"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// A manifestEntry records what one table has been given.
-type manifestEntry struct {
-	// size is how long the store has made the data file. It is zero for a file
-	// that the store found and did not write.
-	size int64
-	// items has the items' positions in the table's [expected.List].
-	items blockset.Set
+// A holding is what a table has been given since its shard was last dropped.
+type holding struct {
+	// files are those that the store has written, oldest first, with the sizes that it gave them.
+	files []segment
+	// bundles has the position of each among the shard's blocks.
+	bundles blockset.Set
 }
 
-func appendUvarints(b []byte, numbers ...uint64) []byte {
-	for _, n := range numbers {
-		b = binary.AppendUvarint(b, n)
+// and returns all that either holding has.
+func (h holding) and(o holding) holding {
+	for _, f := range o.files {
+		if i := indexOf(h.files, f.gen); i < 0 {
+			h.files = append(h.files, f)
+		} else {
+			h.files[i].size = max(h.files[i].size, f.size)
+		}
 	}
-	return b
+	return holding{h.files, h.bundles.Union(o.bundles)}
 }
 
-// append encodes the entry: the file's size, and then each range of positions
-// as a gap and a length.
-func (h manifestEntry) append(b []byte) []byte {
-	b = appendUvarints(b, uint64(h.size), uint64(len(h.items)))
+func (h holding) append(b []byte) []byte {
+	b = appendUvarints(b, uint64(len(h.files)))
+	for _, f := range h.files {
+		b = appendUvarints(b, uint64(f.gen), uint64(f.size))
+	}
+	b = appendUvarints(b, uint64(len(h.bundles)))
 	var last uint64
-	for _, run := range h.items {
+	for _, run := range h.bundles {
 		b, last = appendUvarints(b, run.From-last, run.To-run.From), run.To
 	}
 	return b
 }
 
-// readRuns reads the ranges of positions that [manifestEntry.append] wrote
-// after the size.
+func readHolding(r *codec.Reader) (h holding) {
+	for range r.Count(2) {
+		h.files = append(h.files, segment{generation(r.Uvarint()), int64(r.Uvarint())})
+	}
+	h.bundles = readRuns(r)
+	return h
+}
+
 func readRuns(r *codec.Reader) (set blockset.Set) {
 	var last uint64
 	for range r.Count(2) {
@@ -51,100 +63,68 @@ func readRuns(r *codec.Reader) (set blockset.Set) {
 	return set
 }
 
-// A manifest records what every table has been given, so that the store can
-// tell what it lacks even if whole files vanish. Only a drop removes items from
-// it.
+// A manifest has the holding of every table, so that the store can tell what it lacks, whatever has
+// become of the bytes. Only a drop takes anything from it.
 //
-// It is saved before the journal discards a write, so the two together name
-// every confirmed bundle, page and tile. Only the store's writer uses it,
-// except for lost and emptied.
+// It is saved before the journal forgets a write, so the two together name every confirmed bundle.
+// Only the store's writer uses it, but for lost and emptied.
 type manifest struct {
 	*folder
-	// records has each table's encoded [manifestEntry].
-	records map[fileID][]byte
-	// size is an upper bound on the bytes that the records take in a file.
+	// pages has, under id/pageTables, a record for each table: id%pageTables and the bytes of its holding.
+	pages map[tableID][]byte
+	// size bounds that of the pages in a file.
 	size  int
 	dirty bool
 	// lost says that an earlier manifest is missing or unreadable, or its journal was missing, so the store may have held anything.
 	lost atomic.Bool
-	// emptied says that the earlier manifest was lost along with every other
-	// file. So this manifest is complete for the files that it names.
+	// emptied says that it was lost along with every other file. So this one is complete for the files that it names.
 	emptied atomic.Bool
-	// journaled says that the journal may have writes that the manifest's files
-	// lack. It is false once the store is closed.
+	// journaled says that a journal may have writes that the files lack. It is false once a store is closed.
 	journaled bool
 
-	// copies are the manifest's two files. They are overwritten in place, in
-	// this order, which needs no free room and leaves one intact in a crash.
+	// copies are written in place and in this order, which needs no room and leaves one whole in a crash.
 	copies [2]manifestCopy
-	// room is the size to which the copies are padded, ahead of need.
+	// room is the size that they are given, ahead of need.
 	room int
-	// obsolete names the older manifest files that the next save removes.
+	// obsolete names the files that the next save makes needless.
 	obsolete []string
 }
 
-// get returns what a table has been given, which is empty for an unknown table.
-func (m *manifest) get(id fileID) manifestEntry {
-	r := codec.NewReader(m.records[id])
-	return manifestEntry{int64(r.Uvarint()), readRuns(r)}
-}
-
-// recordOverhead bounds the bytes that a record takes in a file, besides its
-// entry.
-const recordOverhead = 16
-
-// set replaces a table's entry in memory. An empty entry removes the table from
-// the manifest.
-func (m *manifest) set(id fileID, h manifestEntry) {
-	old := m.records[id]
-	if old != nil {
-		m.size -= recordOverhead + len(old)
-		delete(m.records, id)
+func (m *manifest) holding(id tableID) holding {
+	if _, record, _ := findRecord(m.pages[id/pageTables], id); len(record) > 0 {
+		return readHolding(codec.NewReader(record))
 	}
-	if h.size > 0 || len(h.items) > 0 {
-		m.records[id] = h.append(nil)
-		m.size += recordOverhead + len(m.records[id])
+	return holding{}
+}
+
+func (m *manifest) set(id tableID, h holding) {
+	var record []byte
+	if len(h.files)+len(h.bundles) > 0 {
+		record = codec.AppendBytes([]byte{byte(id % pageTables)}, h.append(nil))
 	}
-	m.dirty = m.dirty || !slices.Equal(m.records[id], old)
-}
-
-// commit sets some entries and saves the manifest. If saving fails, it restores
-// the old entries.
-func (m *manifest) commit(entries map[fileID]manifestEntry) error {
-	old := map[fileID]manifestEntry{}
-	for id, h := range entries {
-		old[id] = m.get(id)
-		m.set(id, h)
+	old := m.pages[id/pageTables]
+	before, _, after := findRecord(old, id)
+	page := slices.Concat(before, record, after)
+	m.dirty = m.dirty || !slices.Equal(page, old)
+	m.size += len(page) - len(old) + 2*binary.MaxVarintLen32*(min(len(page), 1)-min(len(old), 1))
+	if m.pages[id/pageTables] = page; len(page) == 0 {
+		delete(m.pages, id/pageTables)
 	}
-	err := m.save()
-	if err != nil {
-		for id, h := range old {
-			m.set(id, h)
-		}
-	}
-	return err
 }
 
-// add merges h into a table's entry, keeping the greater size and the items of
-// both.
-func (m *manifest) add(id fileID, h manifestEntry) {
-	old := m.get(id)
-	m.set(id, manifestEntry{max(old.size, h.size), old.items.Union(h.items)})
+func (m *manifest) add(id tableID, h holding) { m.set(id, m.holding(id).and(h)) }
+
+// names reports whether it has all of a table's files.
+func (m *manifest) names(t *table) bool {
+	own := m.holding(t.id).files
+	return !slices.ContainsFunc(t.files(), func(f segment) bool { return indexOf(own, f.gen) < 0 && indexOf(own, f.gen&^standIn) < 0 })
 }
 
-// wrote reports whether the manifest records that the store wrote a file, or
-// the file for which it is a substitute. Any other file came from outside, as
-// from a backup.
-func (m *manifest) wrote(id fileID) bool {
-	return m.get(id).size > 0 || m.get(fileID{id.scope, id.gen &^ substituteBit}).size > 0
-}
-
-// maxGrowth bounds what a new file or listed item adds to a manifest.
+// maxGrowth bounds what a new file or bundle adds to a manifest.
 const maxGrowth = 32
 
-// recordWrite adds to the manifest the items in one of the journal's writes,
-// and the size to which the write grows its file.
-func (m *manifest) recordWrite(w write) {
+// note adds a write of the journal.
+func (m *manifest) note(w write) {
 	var positions []Range
 	end := w.off
 	for rest := w.data; len(rest) >= headSize; {
@@ -152,29 +132,33 @@ func (m *manifest) recordWrite(w write) {
 		if !ok {
 			break
 		}
-		if kind := w.kind(); expected.Listed(kind) {
-			positions = append(positions, m.listOf(w.scope).Find(h.block, func(key item.Key) bool { return key == keyOf(kind, h.name) }))
+		if w.table.kind() == item.Bundle {
+			positions = append(positions, m.position(h.block))
 		}
 		end, rest = end+int64(h.size), rest[min(h.size, len(rest)):]
 	}
-	m.add(w.fileID, manifestEntry{end, blockset.Of(positions...)})
+	m.add(w.table, holding{[]segment{{w.gen, end}}, blockset.Of(positions...)})
 }
 
-// tables returns, in order, the tables that have an entry.
-func (m *manifest) tables() []fileID { return slices.SortedFunc(maps.Keys(m.records), byFile) }
-
-// The file format groups records in pages of up to pageTables scopes, and a
-// record may name several files. This version writes one record to a page, and
-// one file to a record.
-const pageTables = 64
+// tables yields the ids that have a holding, in no particular order.
+func (m *manifest) tables() iter.Seq[tableID] {
+	return func(yield func(tableID) bool) {
+		for page, records := range m.pages {
+			for r := codec.NewReader(records); r.Len() > 0; r.Bytes() {
+				if !yield(page*pageTables + tableID(r.Byte())) {
+					return
+				}
+			}
+		}
+	}
+}
 
 const manifestHeadSize = sumSize + 4 + 1
 
-// The flags in the last byte of a manifest's head.
+// The bits of the last byte of that head.
 const lostBit, journaledBit, emptiedBit = 1, 2, 4
 
-// encode returns the contents of a manifest file: a checksum, the length that
-// it covers, the flags, and the pages.
+// encode returns a checksum, the length that it covers, those bits, and the pages.
 func (m *manifest) encode() []byte {
 	b := make([]byte, manifestHeadSize, manifestHeadSize+m.size)
 	if m.lost.Load() {
@@ -186,18 +170,16 @@ func (m *manifest) encode() []byte {
 	if m.journaled {
 		b[manifestHeadSize-1] |= journaledBit
 	}
-	for _, id := range m.tables() {
-		page := codec.AppendBytes([]byte{byte(id.number() % pageTables)}, append(appendUvarints(nil, 1, uint64(id.gen)), m.records[id]...))
-		b = codec.AppendBytes(appendUvarints(b, uint64(id.number()/pageTables)), page)
+	for _, page := range slices.Sorted(maps.Keys(m.pages)) {
+		b = codec.AppendBytes(appendUvarints(b, uint64(page)), m.pages[page])
 	}
 	binary.BigEndian.PutUint32(b[sumSize:], uint32(len(b)))
 	m.salt.seal(b)
 	return b
 }
 
-// merge adds the entries of a manifest file to m, if the file is intact, and
-// returns the file's flags.
-func (m *manifest) merge(b []byte) (bits byte, intact bool) {
+// merge adds the holdings in a manifest's file, if it is sound, and returns its bits.
+func (m *manifest) merge(b []byte) (bits byte, sound bool) {
 	if len(b) < manifestHeadSize {
 		return 0, false
 	}
@@ -209,68 +191,53 @@ func (m *manifest) merge(b []byte) (bits byte, intact bool) {
 		return 0, false
 	}
 	for pages := codec.NewReader(b[manifestHeadSize:size]); pages.Len() > 0 && pages.Err() == nil; {
-		page := uint32(pages.Uvarint())
+		page := tableID(pages.Uvarint())
 		for r := codec.NewReader(pages.Bytes()); r.Len() > 0 && r.Err() == nil; {
-			m.mergeRecord(scopeNumbered(page*pageTables+uint32(r.Byte())), codec.NewReader(r.Bytes()))
+			id := page*pageTables + tableID(r.Byte())
+			if h := readHolding(codec.NewReader(r.Bytes())); id.known() {
+				m.add(id, h)
+			}
 		}
 	}
 	m.journaled = m.journaled || b[manifestHeadSize-1]&journaledBit != 0
 	return b[manifestHeadSize-1], true
 }
 
-// mergeRecord adds one record of a manifest file to m. A record that names
-// several files does not say which has each item, so every file gets all the
-// items.
-func (m *manifest) mergeRecord(of scope, r *codec.Reader) {
-	sizes := map[generation]int64{}
-	for range r.Count(2) {
-		gen := generation(r.Uvarint())
-		sizes[gen] = int64(r.Uvarint())
-	}
-	if len(sizes) == 0 { // The items came in a file that the store did not write.
-		sizes[0] = 0
-	}
-	items := readRuns(r)
-	for gen, size := range sizes {
-		if of.valid() {
-			m.add(fileID{of, gen}, manifestEntry{size, items})
-		}
-	}
-}
-
 // mergeVersion4 is merge for the file in which version 4 listed its bundles.
-func (m *manifest) mergeVersion4(b []byte) (intact bool) {
-	lines, intact := m.salt.unseal(b)
+func (m *manifest) mergeVersion4(b []byte) (sound bool) {
+	lines, sound := m.salt.unseal(b)
 	var shard item.Shard
-	for r := codec.NewReader(lines); intact && r.Len() > 0; {
+	for r := codec.NewReader(lines); sound && r.Len() > 0; {
 		shard += item.Shard(r.Uvarint())
 		size, _ := int64(r.Uvarint()), r.Uvarint()
 		if size == 0 { // Zeros may end the file.
 			break
 		}
-		m.add(fileID{scope: scopeOf(item.Bundle, shard)}, manifestEntry{size, readRuns(r)})
+		m.add(tableOf(item.Bundle, shard), holding{[]segment{{0, size}}, readRuns(r)})
 	}
-	return intact
+	return sound
 }
 
-// listOf returns the list of all items that belong in a scope. The manifest
-// names items by their positions in that list.
-func (f *folder) listOf(id scope) expected.List {
-	return expected.List{Kind: id.kind(), Sharding: f.sharding.At(id.grain()), Shard: id.grain().Group(id.shard())}
+// position returns that of a block among its shard's.
+func (f *folder) position(block uint64) Range {
+	return blockset.One(block >> f.sharding)
 }
 
-// positions returns where the entries' items stand in the table's
-// [expected.List]. It is empty for kinds that have no list, such as locators.
-func (t *table) positions(entries ...entry) blockset.Set {
-	return positionsIn(t.listOf(t.id.scope), entries)
-}
-
-// positionsIn returns where the entries' items stand in list. Entries lack
-// whole keys, so it matches them by block and digest.
-func positionsIn(list expected.List, entries []entry) blockset.Set {
-	ranges := make([]Range, len(entries))
-	for i, e := range entries {
-		ranges[i] = list.Find(e.block, func(key item.Key) bool { return Digest(key) == splitMix64(e.id) })
+func (f *folder) positions(bundles []entry) blockset.Set {
+	ranges := make([]Range, len(bundles))
+	for i, e := range bundles {
+		ranges[i] = f.position(e.block)
 	}
 	return blockset.Of(ranges...)
+}
+
+// blocksAt yields a shard's blocks at some positions.
+func (f *folder) blocksAt(shard item.Shard, positions blockset.Set) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for at := range positions.Values() {
+			if !yield(at<<f.sharding | f.sharding.FirstBlock(shard)) {
+				return
+			}
+		}
+	}
 }

@@ -26,7 +26,7 @@ var allButAway = []item.Shard{0, 1, 2, 4, 5, 6, 7}
 // moveAway removes a shard's bundles and their index, and returns what puts the bundles back.
 func moveAway(t *testing.T, s *Store, fsys disk.FS) (putBack func()) {
 	t.Helper()
-	away := s.tableOf(scopeOf(item.Bundle, awayShard))
+	away := s.table(tableOf(item.Bundle, awayShard))
 	data, err := disk.ReadFile(fsys, away.dataFile)
 	must(t, err)
 	must(t, fsys.Remove(away.dataFile))
@@ -42,12 +42,12 @@ func TestADropKeepsTheCodeOfAFileThatIsAway(t *testing.T) {
 				mem := disktest.NewMem()
 				s := open(t, mem, roomy)
 				must(t, s.Put(items[:len(items)/2]))
-				must(t, s.withWriteLock(s.flushJournal))
+				must(t, s.change(s.settle))
 				must(t, s.Put(items[len(items)/2:]))
 				switch leaves {
 				case "killed":
 				case "running":
-					must(t, s.withWriteLock(s.flushJournal))
+					must(t, s.change(s.settle))
 				default:
 					must(t, s.Close())
 				}
@@ -59,7 +59,7 @@ func TestADropKeepsTheCodeOfAFileThatIsAway(t *testing.T) {
 				must(t, s.Tidy())
 				must(t, s.Close())
 				s = open(t, mem, roomy)
-				if must(t, s.Drop(allButAway[4:]...)); s.Stats().MissingFile == "" {
+				if must(t, s.Drop(allButAway[4:]...)); s.Stats().Awaited == "" {
 					t.Error("the file's absence is not reported")
 				}
 				if putBack(); returns == "stopped" {
@@ -67,7 +67,7 @@ func TestADropKeepsTheCodeOfAFileThatIsAway(t *testing.T) {
 				}
 				must(t, s.Tidy())
 				holdsExactly(t, s, outside(items, allButAway...))
-				if name := s.Stats().MissingFile; name != "" {
+				if name := s.Stats().Awaited; name != "" {
 					t.Errorf("%s is still awaited", name)
 				}
 			})
@@ -75,20 +75,20 @@ func TestADropKeepsTheCodeOfAFileThatIsAway(t *testing.T) {
 	}
 }
 
-func TestADroppedShardIsNotReportedMissing(t *testing.T) {
+func TestADroppedShardIsNotAwaited(t *testing.T) {
 	mem := filled(t, newMaker(62).blocks(0, 32, 5000, 2), false)
 	must(t, open(t, mem, roomy).Drop(awayShard))
-	if name := open(t, mem, roomy).Stats().MissingFile; name != "" {
+	if name := open(t, mem, roomy).Stats().Awaited; name != "" {
 		t.Fatalf("%s is awaited", name)
 	}
 }
 
-func TestAShardThatIsDroppedOnAFullDiskIsNotReportedMissing(t *testing.T) {
+func TestAShardThatIsDroppedOnAFullDiskIsNotAwaited(t *testing.T) {
 	for _, away := range []bool{false, true} {
 		mem := filled(t, newMaker(67).blocks(0, 32, 5000, 2), true)
 		want := ""
 		if s := open(t, mem, roomy); away {
-			want = s.tableOf(scopeOf(item.Bundle, awayShard)).dataFile
+			want = s.table(tableOf(item.Bundle, awayShard)).dataFile
 			moveAway(t, s, mem)
 		}
 		mem.SetSize(1) // Another program takes whatever is freed.
@@ -96,7 +96,7 @@ func TestAShardThatIsDroppedOnAFullDiskIsNotReportedMissing(t *testing.T) {
 		if err := s.Drop(0, 1); len(s.Shards()) != 6 {
 			t.Fatalf("the drop left %v: %v", s.Shards(), err)
 		}
-		if got := open(t, mem.PowerLoss(nil), roomy).Stats().MissingFile; got != want {
+		if got := open(t, mem.PowerLoss(nil), roomy).Stats().Awaited; got != want {
 			t.Errorf("%q is awaited, want %q", got, want)
 		}
 	}
@@ -112,18 +112,18 @@ func TestABackfillEndsNoWaitForTheBlocksAroundIt(t *testing.T) {
 			s := open(t, mem, roomy)
 			must(t, errors.Join(s.Put(items), s.Tidy(), s.Close()))
 			if i == 0 { // Nor does damage to the new files.
-				for _, tab := range s.tablesWhere(func(tab *table) bool { return tab.id.kind() == item.Bundle && tab.end > 0 }) {
-					flip(t, mem, tab.dataFile, 100)
+				for g := range s.gistsOf(item.Bundle) {
+					flip(t, mem, s.table(g.id).dataFile, 100)
 				}
 			}
-			if name := open(t, mem, roomy).Stats().MissingFile; (name == "") != (i == 2) || name != s.Stats().MissingFile {
-				t.Fatalf("after batch %d, %q is awaited, and %q after a restart", i, s.Stats().MissingFile, name)
+			if name := open(t, mem, roomy).Stats().Awaited; (name == "") != (i == 2) || name != s.Stats().Awaited {
+				t.Fatalf("after batch %d, %q is awaited, and %q after a restart", i, s.Stats().Awaited, name)
 			}
 		}
 	}
 }
 
-func TestAFileThatIsBackIsNotReportedMissingDuringAFault(t *testing.T) {
+func TestAFileThatIsBackIsNotAwaitedDuringAFault(t *testing.T) {
 	mem := filled(t, newMaker(70).blocks(0, 32, 5000, 2), false)
 	putBack := moveAway(t, open(t, mem, roomy), mem)
 	s := open(t, mem, roomy)
@@ -135,8 +135,8 @@ func TestAFileThatIsBackIsNotReportedMissingDuringAFault(t *testing.T) {
 		return nil
 	})
 	_ = disk.Replace(s.quota, "history.tip", []byte("new"))
-	if err := s.Tidy(); err == nil || s.Stats().MissingFile != "" {
-		t.Errorf("with the fault %v, %q is awaited", err, s.Stats().MissingFile)
+	if err := s.Tidy(); err == nil || s.Stats().Awaited != "" {
+		t.Errorf("with the fault %v, %q is awaited", err, s.Stats().Awaited)
 	}
 }
 
@@ -146,29 +146,29 @@ func TestAFileThatReadsHaveMissedStaysInTheManifest(t *testing.T) {
 	s := open(t, mem, roomy)
 	moveAway(t, s, mem)
 	served(t, s, items)
-	if must(t, s.Close()); open(t, mem, roomy).Stats().MissingFile == "" {
+	if must(t, s.Close()); open(t, mem, roomy).Stats().Awaited == "" {
 		t.Error("it is not awaited")
 	}
 }
 
 // No bytes tell whether a good copy of a file exists.
-func TestABundleThatIsDamagedInAnyWayIsReportedMissing(t *testing.T) {
+func TestABundleThatIsDamagedInAnyWayIsInDoubt(t *testing.T) {
 	items := newMaker(72).blocks(0, 32, 10_000, 0)
 	for _, indexed := range []bool{false, true} {
 		sound := filled(t, items, indexed)
-		file := open(t, sound, roomy).tableOf(scopeOf(item.Bundle, awayShard))
+		file := open(t, sound, roomy).table(tableOf(item.Bundle, awayShard))
 		for _, harm := range [][]byte{make([]byte, sectorSize), []byte("a few bytes")} {
 			for off := int64(0); off+sectorSize < file.end; off += 7 * 512 {
 				mem := sound.Clone()
 				must(t, mem.WriteAt(file.dataFile, harm, off))
 				s := open(t, mem, roomy)
 				scrubAll(t, s)
-				lacks, d := len(items)-len(served(t, s, items)), s.MissingData()
-				if len(d) != 1 || len(d[0].Items) != lacks || !slices.Equal(d[0].Files, []string{file.dataFile}) || s.Stats().MissingFile != file.dataFile {
+				lacks, d := len(items)-len(served(t, s, items)), s.Doubts()
+				if len(d) != 1 || len(d[0].Items) != lacks || !slices.Equal(d[0].Files, []string{file.dataFile}) || s.Stats().Awaited != file.dataFile {
 					t.Fatalf("with %d bytes changed at %d, it lacks %d bundles, and doubts %+v", len(harm), off, lacks, d)
 				}
-				if must(t, s.Put(items)); len(s.MissingData()) > 0 {
-					t.Fatalf("with all stored again, it doubts %+v", s.MissingData())
+				if must(t, s.Put(items)); len(s.Doubts()) > 0 {
+					t.Fatalf("with all stored again, it doubts %+v", s.Doubts())
 				}
 			}
 		}
@@ -202,7 +202,7 @@ func TestAGoodCopyOfAFileBringsEveryBlockBack(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				mem := filled(t, items, true)
 				s := open(t, mem, roomy)
-				name := s.tableOf(scopeOf(item.Bundle, awayShard)).dataFile
+				name := s.table(tableOf(item.Bundle, awayShard)).dataFile
 				good, err := disk.ReadFile(mem, name)
 				must(t, errors.Join(err, mem.WriteAt(name, slices.Repeat([]byte{c.fill}, c.size), int64(c.off))))
 				if c.away {
@@ -227,8 +227,8 @@ func TestAGoodCopyOfAFileBringsEveryBlockBack(t *testing.T) {
 				mem.SetFault(nil)
 				scrubAll(t, s)
 				must(t, s.Tidy())
-				if err := s.DropProved(listed(t, s, awayShard)); !errors.Is(err, ErrUnproved) || len(s.MissingData()) == 0 {
-					t.Errorf("it lists %d of %d blocks, drops them with %v, and doubts %v", len(served(t, s, mine)), len(mine), err, s.MissingData())
+				if err := s.DropProved(listed(t, s, awayShard)); !errors.Is(err, ErrUnproved) || len(s.Doubts()) == 0 {
+					t.Errorf("it lists %d of %d blocks, drops them with %v, and doubts %v", len(served(t, s, mine)), len(mine), err, s.Doubts())
 				}
 				lost := c.manifest == "damaged" || c.manifest == "away"
 				if err := s.Drop(allButAway...); lost != errors.Is(err, ErrUnproved) || !lost && err != nil {
@@ -239,7 +239,7 @@ func TestAGoodCopyOfAFileBringsEveryBlockBack(t *testing.T) {
 				if lost {
 					want = items
 				}
-				if len(open(t, mem, roomy).MissingData()) == 0 {
+				if len(open(t, mem, roomy).Doubts()) == 0 {
 					t.Error("a restart ends the doubt")
 				}
 				must(t, disk.Replace(mem, name, good))
@@ -262,15 +262,15 @@ func TestALostManifestStopsEveryDropUntilItIsBack(t *testing.T) {
 		must(t, open(t, mem, roomy).Put(fresh))
 		mem = mem.PowerLoss(nil)
 		s := open(t, mem, roomy)
-		if err := s.DropProved(listed(t, s, 1)); !errors.Is(err, ErrUnproved) || len(s.MissingData()) != 8 || s.Stats().Unaccounted != "roll.*" {
-			t.Fatalf("the drop gives %v, with the doubts %v", err, s.MissingData())
+		if err := s.DropProved(listed(t, s, 1)); !errors.Is(err, ErrUnproved) || len(s.Doubts()) != 8 || s.Stats().Unaccounted != "roll.*" {
+			t.Fatalf("the drop gives %v, with the doubts %v", err, s.Doubts())
 		}
 		if must(t, disk.Replace(mem, name, saved)); restart {
 			s = open(t, mem, roomy)
 		}
 		must(t, errors.Join(s.Tidy(), s.DropProved(listed(t, s, 1))))
 		for _, s := range []*Store{s, open(t, mem.Clone().PowerLoss(nil), roomy)} {
-			if d := s.MissingData(); len(d) != 1 || d[0].Shard != awayShard || len(d[0].Items) != 4 || d[0].Unknown {
+			if d := s.Doubts(); len(d) != 1 || d[0].Shard != awayShard || len(d[0].Items) != 4 || d[0].Unknown {
 				t.Errorf("with the manifest back, the doubts are %+v", d)
 			}
 		}
@@ -283,10 +283,10 @@ func TestANewFolderHasAManifest(t *testing.T) {
 		reached = failAt(mem, n, forever, disktest.ErrPowerLost)
 		_, _ = tryOpen(mem, roomy, testConfig)
 		mem = mem.PowerLoss(rand.New(rand.NewPCG(uint64(n), 6)))
-		if d := open(t, mem, roomy).MissingData(); len(d) > 0 {
+		if d := open(t, mem, roomy).Doubts(); len(d) > 0 {
 			t.Fatalf("after a power loss at change %d of its first start, a store doubts %v", n, d)
 		}
-		if takeOut(t, mem, "roll"); len(open(t, mem, roomy).MissingData()) == 0 {
+		if takeOut(t, mem, "roll"); len(open(t, mem, roomy).Doubts()) == 0 {
 			t.Fatal("its absence is no fault")
 		}
 	}
@@ -302,14 +302,14 @@ func TestTheManifestDoesNotLagBehindReceipts(t *testing.T) {
 		mem = mem.PowerLoss(rand.New(rand.NewPCG(uint64(n), 7)))
 		takeOut(t, mem, "bundles")
 		s = open(t, mem, roomy)
-		var doubted []MissingItem
-		for _, d := range s.MissingData() {
+		var doubted []Missing
+		for _, d := range s.Doubts() {
 			if doubted = append(doubted, d.Items...); d.Unknown {
 				t.Fatalf("after change %d, the doubt is %+v", n, d)
 			}
 		}
 		for _, v := range l.confirmed {
-			if it := v.Item(); it.Key.Kind == item.Bundle && !s.Has(it.Key) && !slices.Contains(doubted, MissingItem{item.Bundle, it.Block, Digest(it.Key)}) {
+			if it := v.Item(); it.Key.Kind == item.Bundle && !s.Has(it.Key) && !slices.Contains(doubted, Missing{item.Bundle, it.Block, Digest(it.Key)}) {
 				t.Fatalf("after change %d, %v is gone unnoticed", n, it.Key)
 			}
 		}
@@ -328,7 +328,7 @@ func TestATornManifestForgetsNothing(t *testing.T) {
 	sound := disktest.NewMem()
 	s := start(sound)
 	must(t, errors.Join(s.Put(newMaker(91).blocks(0, 2048, 500, 0)), s.Close()))
-	name := s.tableOf(scopeOf(item.Bundle, 2047)).dataFile
+	name := s.table(tableOf(item.Bundle, 2047)).dataFile
 	must(t, errors.Join(sound.Remove(name), sound.SyncDir()))
 	for seed := range uint64(8) {
 		mem := sound.Clone()
@@ -346,7 +346,7 @@ func TestATornManifestForgetsNothing(t *testing.T) {
 		if s.Drop(0) == nil {
 			t.Fatal("the power did not go")
 		}
-		if got := start(mem.PowerLoss(rand.New(rand.NewPCG(seed, 1)))).Stats().MissingFile; got != name {
+		if got := start(mem.PowerLoss(rand.New(rand.NewPCG(seed, 1)))).Stats().Awaited; got != name {
 			t.Errorf("seed %d: %q is awaited", seed, got)
 		}
 	}
@@ -356,28 +356,28 @@ func TestNoTimeExcusesUnreadBytes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		items := newMaker(93).blocks(0, 64, 5000, 0)
 		mem := filled(t, items, false)
-		s := open(t, &badSector{mem, open(t, mem, roomy).tableOf(scopeOf(item.Bundle, awayShard)).dataFile, 0}, roomy)
+		s := open(t, &badSector{mem, open(t, mem, roomy).table(tableOf(item.Bundle, awayShard)).dataFile, 0}, roomy)
 		time.Sleep(66 * time.Minute)
 		must(t, s.Tidy())
 		refusesToDrop(t, s, awayShard)
 		proof := listed(t, s, awayShard)
-		proof.Missing = s.MissingData()[0].Items
-		if err := s.DropProved(proof); err != nil || proof.Bundles.Count+len(proof.Missing) != 8 {
+		proof.Shown = s.Doubts()[0].Items
+		if err := s.DropProved(proof); err != nil || proof.Bundles.Count+len(proof.Shown) != 8 {
 			t.Errorf("the proof %+v gives %v", proof, err)
 		}
 	})
 }
 
 func FuzzManifest(f *testing.F) {
-	f.Add(append([]byte{0}, codec.AppendBytes(nil, codec.AppendBytes([]byte{3}, manifestEntry{90, blockset.Set{{From: 2, To: 5}}}.append([]byte{1, 7})))...))
+	f.Add(append([]byte{0}, codec.AppendBytes(nil, codec.AppendBytes([]byte{3}, holding{[]segment{{7, 90}}, blockset.Set{{From: 2, To: 5}}}.append(nil)))...))
 	f.Fuzz(func(t *testing.T, pages []byte) {
-		m := &manifest{folder: &folder{}, records: map[fileID][]byte{}}
+		m := &manifest{folder: &folder{}, pages: map[tableID][]byte{}}
 		b := append(make([]byte, manifestHeadSize), pages...)
 		binary.BigEndian.PutUint32(b[sumSize:], uint32(len(b)))
 		m.salt.seal(b)
 		m.mergeVersion4(b)
 		m.merge(b)
-		again := &manifest{folder: m.folder, records: map[fileID][]byte{}}
+		again := &manifest{folder: m.folder, pages: map[tableID][]byte{}}
 		if _, sound := again.merge(m.encode()); !sound || len(m.encode()) > manifestHeadSize+m.size {
 			t.Error("a manifest does not read back, or is longer than its bound")
 		}

@@ -13,66 +13,55 @@ import (
 
 const manifestPrefix = "roll."
 
-// A manifestCopy is one of the manifest's two files. Its name is empty until it
-// is first written.
+// A manifestCopy is one of a manifest's two files. It has no name until it is first written.
 type manifestCopy struct {
 	name string
 	size int
-	// bits are the flags that the file had when it was read.
+	// bits are those that it had when it was read.
 	bits byte
 }
 
-// emptied reports whether the copy was saved after all the store's earlier
-// files had vanished.
 func (c manifestCopy) emptied() bool { return c.bits&emptiedBit != 0 }
 
-// needsJournal reports whether the copy was saved while the store was open, and
-// so is complete only together with the journal of that time.
-func (c manifestCopy) needsJournal() bool { return c.bits&(lostBit|journaledBit) == journaledBit }
+// crashed reports whether the copy is complete only together with the journal of its time.
+func (c manifestCopy) crashed() bool { return c.bits&(lostBit|journaledBit) == journaledBit }
 
-// openManifest merges all the manifest files in a folder, and works out whether
-// the record of what the store has held is lost. For a folder of an earlier
-// version, it enters the data files that are there. openedBefore says that the
-// folder has had a store, so that finding no manifest is a loss.
+// openManifest reads all the manifests of a folder. One of an earlier version is given its files.
+// openedBefore says that this version has saved one there.
 func openManifest(f *folder, found listing, openedBefore bool) *manifest {
-	m := &manifest{folder: f, records: map[fileID][]byte{}}
-	whole, intact, damaged := m.read(found.manifests)
-	// Having no manifest can be normal: version 4 had none if it had no
-	// bundles, and earlier versions never had one. Version 5 saves one before
-	// any other file.
-	blank := len(intact) == 0 && !found.current && !slices.Contains(found.manifests, f.manifestOfVersion4())
-	first, emptied := blank && !openedBefore, slices.ContainsFunc(intact, manifestCopy.emptied)
-	// The journal is not lost if it was unreadable and became a recovery file.
-	// In a folder that was emptied, the journal that is there may be a new one.
-	noJournal := m.journaled && !found.hasJournal && len(found.recoveryFiles) == 0 || emptied && slices.ContainsFunc(intact, manifestCopy.needsJournal)
+	m := &manifest{folder: f, pages: map[tableID][]byte{}}
+	whole, sound, damaged := m.read(found.manifests)
+	// Version 4 had none if it had no bundles, and earlier versions never. Version 5 saves one before any other file.
+	blank := len(sound) == 0 && !found.current && !slices.Contains(found.manifests, f.manifestOfVersion4())
+	first, emptied := blank && !openedBefore, slices.ContainsFunc(sound, manifestCopy.emptied)
+	// A journal that cannot be read becomes a file of salvage. In a folder that was emptied, the journal may be a new one.
+	noJournal := m.journaled && !found.hasJournal && len(found.salvage) == 0 || emptied && slices.ContainsFunc(sound, manifestCopy.crashed)
 	m.lost.Store(!whole && !first || noJournal)
 	m.emptied.Store(!noJournal && (emptied || blank && openedBefore && len(found.data) == 0))
 	if !found.current {
-		for id, size := range found.data {
-			if id.gen == 0 {
-				m.add(id, manifestEntry{size: size})
+		for _, file := range found.data {
+			if file.gen == 0 {
+				m.add(file.table, holding{files: []segment{{0, file.size}}})
 			}
 		}
 	}
-	// A damaged copy is overwritten only if the other copy is complete.
-	// Otherwise the operator may have a good one to put in its place.
-	if len(intact) == 1 && whole && len(damaged) > 0 {
-		m.copies = [2]manifestCopy{damaged[0], intact[0]}
+	// A damaged copy is kept until the manifest is whole, since its operator may have a good one to put in its place.
+	if len(sound) == 1 && whole && len(damaged) > 0 {
+		m.copies = [2]manifestCopy{damaged[0], sound[0]}
 	} else {
-		copy(m.copies[max(2-len(intact), 0):], intact)
+		copy(m.copies[max(2-len(sound), 0):], sound)
 	}
 	m.room = max(m.copies[0].size, m.copies[1].size)
-	// A crash may have come between the writes of the two copies.
+	// A crash may have come between the two writes.
 	m.dirty = true
 	if whole || first {
-		m.obsolete = m.others(found.manifests) // nothing is lost, so they hide nothing
+		m.obsolete = m.others(found.manifests) // none of which is the lost one
 	}
 	return m
 }
 
-// read merges each of the named manifest files that is intact into m. whole
-// says that at least one of them records no loss.
-func (m *manifest) read(names []string) (whole bool, intact, damaged []manifestCopy) {
+// read merges those of some files that are sound, and reports whether any of them has lost nothing.
+func (m *manifest) read(names []string) (whole bool, sound, damaged []manifestCopy) {
 	for _, name := range names {
 		b, err := disk.ReadFile(m.fs, name)
 		if err != nil {
@@ -81,32 +70,29 @@ func (m *manifest) read(names []string) (whole bool, intact, damaged []manifestC
 		if name == m.manifestOfVersion4() {
 			whole = m.mergeVersion4(b) || whole
 		} else if bits, ok := m.merge(b); ok {
-			whole, intact = whole || bits&lostBit == 0, append(intact, manifestCopy{name, len(b), bits})
+			whole, sound = whole || bits&lostBit == 0, append(sound, manifestCopy{name, len(b), bits})
 		} else {
 			damaged = append(damaged, manifestCopy{name: name, size: len(b)})
 		}
 	}
-	return whole, intact, damaged
+	return whole, sound, damaged
 }
 
-// others returns names without the names of the manifest's two copies.
+// others returns the names that are not those of the copies.
 func (m *manifest) others(names []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == m.copies[0].name || name == m.copies[1].name })
 }
 
-// recoverLost reports whether a lost manifest is back among the named files, as
-// after the operator has restored it. It merges what it reads into m.
-func (m *manifest) recoverLost(names []string) bool {
+// regain looks for the lost manifest among a folder's, and reports whether it is back.
+func (m *manifest) regain(names []string) bool {
 	if !m.lost.Load() {
 		return false
 	}
-	whole, intact, _ := m.read(m.others(names))
-	return whole && (!m.emptied.Load() || !slices.ContainsFunc(intact, manifestCopy.needsJournal))
+	whole, sound, _ := m.read(m.others(names))
+	return whole && (!m.emptied.Load() || !slices.ContainsFunc(sound, manifestCopy.crashed))
 }
 
-// reserve grows the manifest's files ahead of a write that adds up to more
-// files and items, so that the journal can still be emptied once the disk is
-// full.
+// reserve makes room in the files for so many more files and bundles, so that the journal can be emptied on a full disk.
 func (m *manifest) reserve(more int) error {
 	need := manifestHeadSize + m.size + more*maxGrowth
 	if need <= min(m.copies[0].size, m.copies[1].size) {
@@ -120,8 +106,7 @@ func (m *manifest) reserve(more int) error {
 	return err
 }
 
-// save writes and syncs both copies, if the manifest has changed, and then
-// removes obsolete manifest files.
+// save makes the manifest durable.
 func (m *manifest) save() error {
 	if !m.dirty {
 		return nil
@@ -138,8 +123,7 @@ func (m *manifest) save() error {
 			return fmt.Errorf("saving the manifest: %w", err)
 		}
 	}
-	// The removal must be durable: an old manifest that came back after a drop
-	// would report the dropped shard as missing.
+	// One that came back after a drop would list the shard again.
 	for _, name := range m.obsolete {
 		if err := disk.IgnoreMissing(m.fs.Remove(name)); err != nil {
 			return err
@@ -154,9 +138,6 @@ func (m *manifest) save() error {
 	return nil
 }
 
-// write overwrites one copy with b, padded to the reserved room, and syncs it.
-// After a failure other than a full disk it removes the file and clears c, so
-// that the next try makes a new file.
 func (m *manifest) write(c *manifestCopy, b []byte) error {
 	if c.name != "" {
 		if _, err := m.fs.Size(c.name); errors.Is(err, fs.ErrNotExist) {
@@ -186,6 +167,4 @@ func (m *manifest) write(c *manifestCopy, b []byte) error {
 	return err
 }
 
-// manifestOfVersion4 returns the name of the manifest in a folder of version 4,
-// which is read in an upgrade.
 func (f *folder) manifestOfVersion4() string { return manifestPrefix + "v3-" + f.tag }

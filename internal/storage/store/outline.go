@@ -6,48 +6,43 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// maxCut bounds the data between two checksums of an [Outline], and so the
-// extra bytes that a small read must fetch in order to check its own.
+// maxCut bounds the data between two checksums of an [Outline], and so what a read takes beside its own bytes.
 const maxCut = 32 << 10
 
-// An Outline streams parts of a large item: their bytes stay on disk until they
-// are read, a little at a time. Only one goroutine at a time may use it.
+// An Outline is some parts of an item whose bytes stay on the disk until they are
+// read, a little at a time. One goroutine at a time may use it.
 type Outline struct {
 	s *Store
 	t *table
 	e entry
-	r itemReader
-	// cuts has the boundaries of the wanted parts, and further cuts inside long
-	// parts.
+	r reading
+	// cuts are those of r's wanted parts, and more within the long ones.
 	cuts      []cut
 	blobSizes map[item.BlobHash]int
 }
 
-// Outline prepares to stream the wanted parts of an item. If the store lacks
-// the item, the error is [ErrNotFound].
+// Outline lists the wanted parts of an item. If there is none, the error is [ErrNotFound].
 func (s *Store) Outline(key item.Key, want Want) (*Outline, error) {
-	return findItem(s, key, func(t *table) (*Outline, error) {
-		o := &Outline{s: s, t: t, blobSizes: map[item.BlobHash]int{}}
+	return view(s, func() (*Outline, error) {
+		o := &Outline{s: s, t: s.tableFor(key), blobSizes: map[item.BlobHash]int{}}
 		var err error
 		if o.e, err = o.r.find(o.t, key, Want{}); err != nil {
 			return nil, err
 		}
 		from, to := want.within(len(o.r.Parts))
 		for i := from; i < to && err == nil; i++ {
-			if err = o.t.asDamage(o.addCuts(i), o.e); err == nil {
-				err = o.addBlobSizes(o.r.Parts[i].Blobs, want)
+			if err = o.t.blame(o.cut(i), o.e); err == nil {
+				err = o.measure(o.r.Parts[i].Blobs, want)
 			}
 		}
 		return o, err
 	})
 }
 
-// addCuts adds a running checksum for every maxCut bytes of a part, so that any
-// piece can later be checked alone. The disk has a checksum only for the part's
-// end, so a long part is read through once here.
-func (o *Outline) addCuts(part int) error {
+// cut adds a part's cuts. The disk has a checksum only for its end, so a long part is read through once.
+func (o *Outline) cut(part int) error {
 	if len(o.r.cuts) == 0 {
-		return nil // A plain body is short, and is already in memory.
+		return nil // a plain body is short, and is kept
 	}
 	at, end := o.r.cuts[part], o.r.cuts[part+1]
 	if len(o.cuts) == 0 {
@@ -65,17 +60,15 @@ func (o *Outline) addCuts(part int) error {
 	if o.cuts = append(o.cuts, end); at == o.r.cuts[part] {
 		return nil
 	}
-	return o.copyData(nil, end.off-1) // The new cuts are valid only if the last leads to the stored checksum.
+	return o.copyData(nil, end.off-1) // no new cut can be trusted until the last leads to the part's own
 }
 
-// addBlobSizes records the packed size of each wanted blob, without reading its
-// body.
-func (o *Outline) addBlobSizes(blobs []item.PackedBlob, want Want) error {
+func (o *Outline) measure(blobs []item.PackedBlob, want Want) error {
 	for _, blob := range blobs {
 		if !want.skips(blob.Hash) {
-			e, err := o.s.blobHead(o.t.id.shardOf(o.e), blob.Hash)
+			e, err := o.s.blobHead(o.t.id.shard(), blob.Hash)
 			if err != nil {
-				return o.t.asMissingBlob(err, o.e, blob.Hash)
+				return o.t.blameBlob(err, o.e, blob.Hash)
 			}
 			o.blobSizes[blob.Hash] = e.size - bodyStart
 		}
@@ -89,7 +82,7 @@ func (o *Outline) Parts() []item.PackedPart { return o.r.Parts }
 // Memory returns about how many bytes the outline holds.
 func (o *Outline) Memory() int {
 	const perPart, perBlob, perCut = 64, 128, 16
-	return o.r.allocated + perPart*len(o.r.Parts) + perBlob*len(o.r.blobs) + perCut*len(o.cuts)
+	return o.r.taken + perPart*len(o.r.Parts) + perBlob*len(o.r.blobs) + perCut*len(o.cuts)
 }
 
 // DataSize returns the length of a wanted part's data.
@@ -106,29 +99,28 @@ func (o *Outline) ReadData(p []byte, part, off int) error {
 		return nil
 	}
 	err := o.copyData(p, o.r.cuts[part].off+off)
-	if err != nil { // Read the whole frame, so that the store handles any damage.
-		_, _ = findItem(o.s, o.r.Key, func(t *table) (entry, error) { return t.verify(nameOf(o.r.Key)) })
+	if err != nil { // if it is damage, this has it mended
+		_, _ = view(o.s, func() (entry, error) { return o.s.tableFor(o.r.Key).verify(nameOf(o.r.Key)) })
 	}
 	return err
 }
 
 // ReadBlob is [Outline.ReadData] for a wanted blob.
 func (o *Outline) ReadBlob(p []byte, hash item.BlobHash, off int) error {
-	buf := getBuffer(bodyStart + o.blobSizes[hash])
+	buf := borrow(bodyStart + o.blobSizes[hash])
 	defer buf.release()
-	packed, err := readOptimistic(o.s, func() ([]byte, error) {
-		return o.s.blobBody(o.t.id.shardOf(o.e), hash, (&itemReader{memory: buf.b}).alloc)
+	packed, err := view(o.s, func() ([]byte, error) {
+		return o.s.blobBody(o.t.id.shard(), hash, (&reading{memory: buf.b}).take)
 	})
 	if err == nil && len(packed) != o.blobSizes[hash] {
-		return ErrNotFound // The blob has been stored again, with another size.
+		return ErrNotFound // it has been packed anew
 	} else if err == nil {
 		copy(p, packed[off:])
 	}
 	return err
 }
 
-// copyData fills p from an offset in the body. It reads from the cut before to
-// the cut after, so that it can verify their checksums.
+// copyData fills p from an offset in the body, and checks the cuts around it.
 func (o *Outline) copyData(p []byte, off int) error {
 	after := func(off int) int {
 		i, _ := slices.BinarySearchFunc(o.cuts, off+1, func(c cut, off int) int { return c.off - off })
@@ -149,6 +141,6 @@ func (o *Outline) copyData(p []byte, off int) error {
 
 // readData reads between two offsets of the body.
 func (o *Outline) readData(from, to int) (*buffer, error) {
-	buf := getBuffer(to - from)
+	buf := borrow(to - from)
 	return buf, o.t.readData(buf.b, o.e.off+int64(bodyStart+from))
 }

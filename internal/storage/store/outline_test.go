@@ -43,7 +43,7 @@ func TestAnOutlineServesNoDamagedByte(t *testing.T) {
 	sound, v := disktest.NewMem(), newMaker(34).parted(0, 2, 2*maxCut+100)
 	s, whole := open(t, sound, roomy), v.Item().Pack(v.Stub(), item.Blob.Pack)
 	must(t, errors.Join(s.Put([]item.Verified{v}), s.Close()))
-	bundles := s.tableOf(scopeOf(item.Bundle, 0))
+	bundles := s.table(tableOf(item.Bundle, 0))
 	for off := bundles.end - 1; off > sectorSize; off -= maxCut / 3 {
 		for _, before := range []bool{true, false} {
 			mem := sound.Clone()

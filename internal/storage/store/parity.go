@@ -6,57 +6,54 @@ import (
 	"slices"
 )
 
-// Each frame of the journal is followed, from the next sector on, by a parity
-// frame: the XOR of the frame's sector-sized pieces. As in RAID 5, any one lost
-// sector can be worked out from the parity and the rest.
+// Each frame of the journal is followed, from the next sector on, by its parity:
+// the XOR of its pieces of one sector's length. Any one sector of the frame can
+// be worked out from that and the rest.
 //
-// The parity frame ends with a nested frame, in other sectors. That has the
-// checksum of each sector of the protected frame, and their diagonal parity:
-// the XOR of those sectors, each shifted by one byte more than the last. The
-// diagonal too restores any one sector, and both together restore any two. So
-// two bad sectors lose nothing, wherever they lie.
+// The parity frame ends with a frame of its own, in other sectors. That has the checksum
+// of each sector of the guarded frame, and their diagonal: the XOR of those sectors,
+// each shifted by one byte more than the last. It too gives any one sector, and
+// both together give any two. So two bad sectors cost nothing, wherever they lie.
 
-// The name of a parity or diagonal frame starts with one of these bytes. The
-// offset and size of the protected frame follow, at bytes 8 and 16.
-const parityMagic, diagonalMagic = 1, 2
+// A mark starts the name of a frame of parity. The offset and size of the frame
+// that it guards follow, at 8 and 16.
+const parityMark, diagonalMark = 1, 2
 
 // maxParitySize is the most that appendParity adds to a frame of up to 3 MB.
 const maxParitySize = 5 * sectorSize
 
 // appendParity appends padding and a parity frame to a frame that will lie at off.
-func (s salt) appendParity(frame []byte, off int64, cycle uint64) []byte {
+func (s salt) appendParity(frame []byte, off int64, lap uint64) []byte {
 	e := entry{off: off, size: len(frame)}
-	name := [32]byte{parityMagic}
+	name := [32]byte{parityMark}
 	binary.BigEndian.PutUint64(name[8:], uint64(e.off))
 	binary.BigEndian.PutUint64(name[16:], uint64(e.size))
 	pad := func(b []byte) []byte {
 		end := off + int64(len(b))
 		return append(b, make([]byte, sectorEnd(end-1)-end)...)
 	}
-	return s.appendFrame(pad(frame), name, cycle, func(b []byte) []byte {
+	return s.appendFrame(pad(frame), name, lap, func(b []byte) []byte {
 		start := len(b)
 		b = append(b, make([]byte, min(e.size, sectorSize))...)
-		xorPieces(b[start:], frame)
-		name[0] = diagonalMagic
-		return s.appendFrame(pad(b), name, cycle, func(b []byte) []byte {
+		fold(b[start:], frame)
+		name[0] = diagonalMark
+		return s.appendFrame(pad(b), name, lap, func(b []byte) []byte {
 			for _, sector := range sectorsOf(e) {
 				b = binary.BigEndian.AppendUint32(b, s.sum(sector.in(frame)))
 			}
 			start := len(b)
 			b = append(b, make([]byte, diagonalSize(e))...)
-			xorDiagonal(b[start:], frame, e)
+			foldDiagonal(b[start:], frame, e)
 			return b
 		})
 	})
 }
 
-// A sector is the bytes frame[from:to] that lie in one disk sector of the
-// journal. column is their offset within that disk sector.
+// A sector is the range of a frame that lies in one sector of the journal, from a column of that on.
 type sector struct{ from, to, column int }
 
 func (s sector) in(frame []byte) []byte { return frame[s.from:s.to] }
 
-// sectorsOf divides the frame at e along the disk's sector boundaries.
 func sectorsOf(e entry) (sectors []sector) {
 	for from := 0; from < e.size; {
 		column := int((e.off + int64(from)) % sectorSize)
@@ -66,41 +63,36 @@ func sectorsOf(e entry) (sectors []sector) {
 	return sectors
 }
 
-// diagonalSize returns the length of the diagonal parity of the frame at e: up
-// to a sector, and a byte for each shift.
 func diagonalSize(e entry) int {
 	end := int(e.off%sectorSize) + e.size
 	return min(end, sectorSize) + end/sectorSize
 }
 
-// xorPieces XORs each sector-sized piece of a frame into parity.
-func xorPieces(parity, frame []byte) {
+// fold XORs each piece of a frame into parity.
+func fold(parity, frame []byte) {
 	for piece := range slices.Chunk(frame, sectorSize) {
 		subtle.XORBytes(parity, parity[:len(piece)], piece)
 	}
 }
 
-// xorDiagonal XORs each sector of the frame at e into diagonal, with the i-th
-// sector shifted by i bytes.
-func xorDiagonal(diagonal, frame []byte, e entry) {
+// foldDiagonal XORs each sector of the frame at e into diagonal.
+func foldDiagonal(diagonal, frame []byte, e entry) {
 	for i, sector := range sectorsOf(e) {
 		part := diagonal[i+sector.column:]
 		subtle.XORBytes(part, part, sector.in(frame))
 	}
 }
 
-// protectedFrame reports whether h, found at off, is the head of a parity or
-// diagonal frame, and returns where the frame that it protects lies.
-func protectedFrame(h head, off int64) (e entry, ok bool) {
+// guarded returns where the frame lies whose parity or diagonal has this head, at off.
+func guarded(h head, off int64) (e entry, ok bool) {
 	start, size := binary.BigEndian.Uint64(h.name[8:]), binary.BigEndian.Uint64(h.name[16:])
-	ok = (h.name[0] == parityMagic || h.name[0] == diagonalMagic) && size >= bodyStart && size <= uint64(off) && start <= uint64(off)-size &&
+	ok = (h.name[0] == parityMark || h.name[0] == diagonalMark) && size >= bodyStart && size <= uint64(off) && start <= uint64(off)-size &&
 		uint64(h.size-bodyStart) >= min(size, sectorSize)
 	return entry{off: int64(start), size: int(size)}, ok
 }
 
-// restore rebuilds the damaged frame at e of a journal from its parity, and
-// returns its body. off, h and body describe the parity or diagonal frame that
-// protects it. body is nil if that frame is damaged too.
+// restore returns the body of the damaged frame at e of a journal. It is given the offset, head and
+// body of a frame that guards it. The body is nil if that is damaged too.
 func (f *folder) restore(name string, e entry, off int64, h head, body []byte) ([]byte, error) {
 	frame := make([]byte, e.size)
 	for _, sector := range sectorsOf(e) {
@@ -108,11 +100,10 @@ func (f *folder) restore(name string, e entry, off int64, h head, body []byte) (
 			return nil, err
 		}
 	}
-	if h.name[0] == diagonalMagic {
+	if h.name[0] == diagonalMark {
 		return f.salt.restoreByDiagonal(frame, e, body, nil)
 	}
-	// The parity bytes may be intact though their frame is not. The restored
-	// frame's checksums decide.
+	// The parity may be sound though its frame is not. The restored frame's checksums tell.
 	parity, err := f.read(name, off+bodyStart, min(e.size, sectorSize))
 	if err != nil {
 		return nil, err
@@ -124,11 +115,9 @@ func (f *folder) restore(name string, e entry, off int64, h head, body []byte) (
 	return f.salt.restoreByParity(frame, e, parity)
 }
 
-// restoreByParity repairs one bad sector of frame, by trying the correction on
-// each sector until the checksums pass, and returns the body. It overwrites
-// parity.
+// restoreByParity mends one sector. It overwrites parity.
 func (s salt) restoreByParity(frame []byte, e entry, parity []byte) ([]byte, error) {
-	xorPieces(parity, frame) // This leaves the flipped bits. The checksums tell which sector has them.
+	fold(parity, frame) // What is left is the error. The checksums tell which sector has it.
 	flip := func(sector sector) {
 		for i := sector.from; i < sector.to; i++ {
 			frame[i] ^= parity[i%sectorSize]
@@ -144,9 +133,7 @@ func (s salt) restoreByParity(frame []byte, e entry, parity []byte) ([]byte, err
 	return nil, errCorrupt
 }
 
-// restoreByDiagonal repairs frame from the body of its diagonal frame, and
-// returns frame's body. It can repair one bad sector, or two if it is given the
-// parity too, which it overwrites.
+// restoreByDiagonal mends one sector from the body of a diagonal's frame, or two if it has the parity too, which it overwrites.
 func (s salt) restoreByDiagonal(frame []byte, e entry, body, parity []byte) ([]byte, error) {
 	sectors := sectorsOf(e)
 	if len(body) != len(sectors)*sumSize+diagonalSize(e) {
@@ -159,15 +146,12 @@ func (s salt) restoreByDiagonal(frame []byte, e entry, body, parity []byte) ([]b
 			clear(sector.in(frame))
 		}
 	}
-	// XORing the good sectors out of the diagonal and the parity leaves the XOR
-	// of the bad sectors.
+	// What is left of the diagonal and the parity is the XOR of the bad sectors.
 	diagonal := slices.Clone(body[len(sectors)*sumSize:])
-	xorDiagonal(diagonal, frame, e)
+	foldDiagonal(diagonal, frame, e)
 	if len(bad) == 2 && parity != nil {
-		// Each byte of the first bad sector gives, by the parity, the second's
-		// byte in the same column. That byte is then removed from the diagonal,
-		// further along.
-		xorPieces(parity, frame)
+		// Each byte of the first gives that of the second in its column, which lies further along the diagonal.
+		fold(parity, frame)
 		first, second := sectors[bad[0]], sectors[bad[1]]
 		for column := range second.to - second.from {
 			b := parity[(second.from+column)%sectorSize]

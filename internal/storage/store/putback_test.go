@@ -91,7 +91,7 @@ func TestAFileMayArriveAtAnyMoment(t *testing.T) {
 			if must(t, s.Put(last)); left != "after a crash" {
 				must(t, s.Close())
 			}
-			name := s.tableOf(scopeOf(item.Bundle, awayShard)).dataFile
+			name := s.table(tableOf(item.Bundle, awayShard)).dataFile
 			good, err := disk.ReadFile(away, name)
 			must(t, errors.Join(err, away.Remove(name)))
 			if left == "without a manifest" {
@@ -159,7 +159,7 @@ func TestAGoodCopyMayReplaceADamagedFile(t *testing.T) {
 	for _, indexed := range []bool{false, true} {
 		mem := filled(t, old, indexed)
 		s := open(t, mem, roomy)
-		name := s.tableOf(scopeOf(item.Bundle, awayShard)).dataFile
+		name := s.table(tableOf(item.Bundle, awayShard)).dataFile
 		good, err := disk.ReadFile(mem, name)
 		must(t, err)
 		flip(t, mem, name, 6000)
@@ -175,11 +175,11 @@ func TestAFileThatNoManifestNamesOutlastsDrops(t *testing.T) {
 	mem := filled(t, items, true)
 	putBack := takeOut(t, mem, "bundles-000003")
 	s := open(t, mem, roomy)
-	must(t, s.DropProved(DropProof{Shard: awayShard, Missing: s.MissingData()[0].Items}))
+	must(t, s.DropProved(Proof{Shard: awayShard, Shown: s.Doubts()[0].Items}))
 	putBack(1)
 	used := s.Stats().Used
-	must(t, errors.Join(s.DropProved(DropProof{Shard: awayShard}), s.Tidy()))
-	if err := s.DropProved(DropProof{Shard: awayShard}); !errors.Is(err, ErrChanged) || s.Stats().Used < used+20_000 {
+	must(t, errors.Join(s.DropProved(Proof{Shard: awayShard}), s.Tidy()))
+	if err := s.DropProved(Proof{Shard: awayShard}); !errors.Is(err, ErrChanged) || s.Stats().Used < used+20_000 {
 		t.Fatalf("a proof without the bundles gives %v, and they take %d bytes", err, s.Stats().Used-used)
 	}
 	must(t, s.Drop(allButAway...))
@@ -194,12 +194,12 @@ func TestOtherBlocksEndNoWaitForAFile(t *testing.T) {
 	for _, from := range []uint64{200, 0} {
 		s := open(t, mem, roomy)
 		must(t, errors.Join(s.Put(m.blocks(from, from+100, 500, 0)), s.Tidy(), s.Close()))
-		if s.Stats().MissingFile == "" {
+		if s.Stats().Awaited == "" {
 			t.Fatalf("the blocks from %d have ended the wait", from)
 		}
 	}
 	s := open(t, mem, roomy)
-	if must(t, errors.Join(s.Put(old), s.Tidy())); s.Stats().MissingFile != "" {
+	if must(t, errors.Join(s.Put(old), s.Tidy())); s.Stats().Awaited != "" {
 		t.Error("its own blocks have not")
 	}
 }
@@ -217,8 +217,8 @@ func TestAFileComesBackBesideItsSuccessor(t *testing.T) {
 		}
 		must(t, s.Tidy())
 		for _, s := range []*Store{s, open(t, mem.Clone().PowerLoss(nil), roomy)} {
-			if holdsExactly(t, s, slices.Concat(old, fresh)); len(s.MissingData()) > 0 {
-				t.Errorf("the doubts are %v", s.MissingData())
+			if holdsExactly(t, s, slices.Concat(old, fresh)); len(s.Doubts()) > 0 {
+				t.Errorf("the doubts are %v", s.Doubts())
 			}
 		}
 		must(t, s.Drop(s.Shards()...))
@@ -235,7 +235,7 @@ func TestAnIndexOfAnotherFileIsNotBelieved(t *testing.T) {
 	items := newMaker(67).blocks(0, 256, 5000, 2)
 	mem := filled(t, items, true)
 	for _, table := range open(t, mem, roomy).allTables() {
-		entries, err := table.entries(allShards)
+		entries, err := table.entries(All)
 		data, err2 := disk.ReadFile(mem, table.dataFile)
 		must(t, errors.Join(err, err2))
 		slices.SortFunc(entries, byOffset)
@@ -248,34 +248,34 @@ func TestAnIndexOfAnotherFileIsNotBelieved(t *testing.T) {
 	holdsExactly(t, open(t, mem, roomy), items)
 }
 
-func TestARecoveryFileThatHasNoRoomGoesWithItsShards(t *testing.T) {
+func TestSalvageThatHasNoRoomGoesWithItsShards(t *testing.T) {
 	items := newMaker(72).blocks(0, 64, 200_000, 0)
 	mem := filled(t, items, true)
 	s := open(t, mem, roomy)
 	var both []byte
 	for _, shard := range []item.Shard{2, 3} {
-		name := s.tableOf(scopeOf(item.Bundle, shard)).dataFile
+		name := s.table(tableOf(item.Bundle, shard)).dataFile
 		data, err := disk.ReadFile(mem, name)
 		must(t, errors.Join(err, mem.Truncate(name, int64(len(data)/2))))
 		both = append(both, data...)
 	}
-	must(t, disk.Replace(mem, s.recoveryFile("1"), both))
+	must(t, disk.Replace(mem, s.salvageFile("1"), both))
 	s = open(t, mem, 6<<20)
 	for i, shard := range []item.Shard{2, 3} {
 		proof := listed(t, s, shard)
 		if err := s.DropProved(proof); !errors.Is(err, ErrUnproved) {
 			t.Fatalf("a drop with no proof of the salvage: %v", err)
 		}
-		proof.Missing = s.MissingData()[0].Items
+		proof.Shown = s.Doubts()[0].Items
 		must(t, s.DropProved(proof))
-		if _, err := mem.Size(s.recoveryFile("1")); len(s.MissingData()) != 1-i || (err == nil) != (i == 0) {
-			t.Fatalf("after the drop of shard %d there are %d doubts, and the salvage gives %v", shard, len(s.MissingData()), err)
+		if _, err := mem.Size(s.salvageFile("1")); len(s.Doubts()) != 1-i || (err == nil) != (i == 0) {
+			t.Fatalf("after the drop of shard %d there are %d doubts, and the salvage gives %v", shard, len(s.Doubts()), err)
 		}
 		if rest := outside(items, 2, shard); len(served(t, open(t, mem.Clone(), roomy), rest)) != len(rest) {
 			t.Fatalf("the drop of shard %d has cost other items", shard)
 		}
 	}
-	if must(t, s.Tidy()); len(s.MissingData()) > 0 || s.Stats().MissingFile != "" {
-		t.Errorf("the doubts are %v, and %q is awaited", s.MissingData(), s.Stats().MissingFile)
+	if must(t, s.Tidy()); len(s.Doubts()) > 0 || s.Stats().Awaited != "" {
+		t.Errorf("the doubts are %v, and %q is awaited", s.Doubts(), s.Stats().Awaited)
 	}
 }

@@ -10,33 +10,28 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// An item's body lists the hashes of all its blobs, its stub (the stored part
-// of its header's proof), and its parts. The hashes come first so that they can
-// be read without the rest.
+// An item's body lists the hashes of all its blobs, its stub, and its parts.
+// The hashes come first so that they can be read without the rest.
 //
-// In a plain body, each part's data is in that list. In a split body, which
-// large items have, the list has its own checksum and the data follows it. The
-// list then has the running checksum of the data up to the end of each part, so
-// any run of parts can be read and checked alone.
+// In a plain body each part's data is in that list. In a split body the list is
+// sealed by itself, and the data follows it. The list then has the checksum of
+// the data up to the end of each part, so any run of parts can be read alone.
 
-// splitMagic starts a split body. It is the varint zero in two bytes, which no
-// plain body has.
-var splitMagic = []byte{0x80, 0}
+// splitMark starts a split body. It is a count of zero in two bytes, which no plain body has.
+var splitMark = []byte{0x80, 0}
 
 const (
-	// listStart is the offset of a split body's list, after the magic bytes and
-	// the list's length and checksum.
+	// listStart is the offset of a split body's list, after the mark, its length and its checksum.
 	listStart = 2 + 4 + sumSize
-	// minSplit is the smallest body that is split. Below it, a second read
-	// costs more than the bytes that it saves.
+	// minSplit is the size under which a second read costs more than the bytes that it saves.
 	minSplit = 16 << 10
 )
 
-// appendItem appends an item's body, which is split if the item is large.
+// appendItem appends an item's body.
 func (s salt) appendItem(b []byte, it item.Item, stub history.Stub) []byte {
 	start, split := len(b), itemSize(it, stub) >= minSplit
 	if split {
-		b = append(append(b, splitMagic...), make([]byte, 4+sumSize)...)
+		b = append(append(b, splitMark...), make([]byte, 4+sumSize)...)
 	}
 	blobs := 0
 	for _, p := range it.Parts {
@@ -61,7 +56,7 @@ func (s salt) appendItem(b []byte, it item.Item, stub history.Stub) []byte {
 		}
 	}
 	if split {
-		binary.BigEndian.PutUint32(b[start+len(splitMagic):], uint32(len(b)-start))
+		binary.BigEndian.PutUint32(b[start+len(splitMark):], uint32(len(b)-start))
 		s.seal(b[start+listStart-sumSize:])
 		for _, p := range it.Parts {
 			b = append(b, p.Data...)
@@ -83,20 +78,18 @@ func itemSize(it item.Item, stub history.Stub) int {
 // listEnd returns where the data of a split body begins, given its first bytes.
 // For a plain body it returns zero.
 func listEnd(body []byte) int {
-	if len(body) < listStart || !bytes.HasPrefix(body, splitMagic) {
+	if len(body) < listStart || !bytes.HasPrefix(body, splitMark) {
 		return 0
 	}
-	return max(int(binary.BigEndian.Uint32(body[len(splitMagic):])), listStart)
+	return max(int(binary.BigEndian.Uint32(body[len(splitMark):])), listStart)
 }
 
-// A parsedItem is an item's record, in memory that can be reused for the next
-// item.
-type parsedItem struct {
+// A parsed is an item's record, in memory that can be used for the next.
+type parsed struct {
 	item.Record
-	// blobs has the blobs of all parts, at first with only their hashes.
+	// blobs are those of all the parts, and have only their hashes at first.
 	blobs []item.PackedBlob
-	// cuts has the boundaries of a split body's parts: part i lies between cuts
-	// i and i+1. It is empty for a plain body.
+	// cuts has one more than a split body has parts: part i lies between cuts i and i+1.
 	cuts []cut
 }
 
@@ -106,9 +99,8 @@ type cut struct {
 	sum salt
 }
 
-// parse decodes a whole body, plain or split, whose checksum has passed. The
-// record shares the body's memory.
-func (p *parsedItem) parse(s salt, body []byte) error {
+// parse reads a whole body that is sound. The record shares its memory.
+func (p *parsed) parse(s salt, body []byte) error {
 	end := listEnd(body)
 	if end == 0 {
 		p.cuts = p.cuts[:0]
@@ -124,9 +116,8 @@ func (p *parsedItem) parse(s salt, body []byte) error {
 	return err
 }
 
-// parseSplit checks and decodes the list of a split body. b is the body up to
-// its data, and size is the length of the whole body.
-func (p *parsedItem) parseSplit(s salt, b []byte, size int) error {
+// parseSplit checks and reads the bytes before the data of a split body of this size.
+func (p *parsed) parseSplit(s salt, b []byte, size int) error {
 	list, ok := s.unseal(b[listStart-sumSize:])
 	if p.cuts = append(p.cuts[:0], cut{len(b), s}); !ok || p.parseList(list, true) != nil || p.cuts[len(p.Parts)].off != size {
 		return errCorrupt
@@ -134,9 +125,7 @@ func (p *parsedItem) parseSplit(s salt, b []byte, size int) error {
 	return nil
 }
 
-// parseList decodes a body's list of blobs, stub and parts. For a split body it
-// records each part's cut, and leaves the part's data empty.
-func (p *parsedItem) parseList(list []byte, split bool) error {
+func (p *parsed) parseList(list []byte, split bool) error {
 	r := codec.NewReader(list)
 	p.blobs = appendBlobs(p.blobs[:0], r)
 	p.Stub = r.Bytes()
@@ -162,24 +151,22 @@ func (p *parsedItem) parseList(list []byte, split bool) error {
 }
 
 // dataSize returns the length of a part's data, which need not have been read.
-func (p *parsedItem) dataSize(part int) int {
+func (p *parsed) dataSize(part int) int {
 	if len(p.cuts) == 0 {
 		return len(p.Parts[part].Data)
 	}
 	return p.cuts[part+1].off - p.cuts[part].off
 }
 
-// setData points the parts in [from, to) of a split body at their slices of
-// data.
-func (p *parsedItem) setData(from, to int, data []byte) {
+// setData gives a run of a split body's parts their data.
+func (p *parsed) setData(from, to int, data []byte) {
 	for i := from; i < to; i++ {
 		n := p.dataSize(i)
 		p.Parts[i].Data, data = data[:n:n], data[n:]
 	}
 }
 
-// appendBlobs reads a count and that many hashes from r, and appends a blob
-// with no code for each.
+// appendBlobs appends blobs that have only their hashes.
 func appendBlobs(blobs []item.PackedBlob, r *codec.Reader) []item.PackedBlob {
 	count := r.Count(len(item.BlobHash{}))
 	blobs = slices.Grow(blobs, count)
@@ -189,15 +176,14 @@ func appendBlobs(blobs []item.PackedBlob, r *codec.Reader) []item.PackedBlob {
 	return blobs
 }
 
-// blobsOf returns the hashes of the blobs that the item at e needs. To be cheap
-// it reads only the start of the body, and verifies no checksum. The hashes are
-// wrong only if the item is lost anyway.
+// blobsOf returns the blobs that an item names, from the start of its body and
+// without checking it. They are wrong only if the item is lost anyway.
 func (t *table) blobsOf(e entry) ([]item.PackedBlob, error) {
 	for size := sectorSize; ; size *= 8 {
 		size = min(size, e.size-bodyStart)
 		b := make([]byte, size)
 		if err := t.readData(b, e.off+bodyStart); err != nil {
-			return nil, t.asDamage(err, e)
+			return nil, t.blame(err, e)
 		}
 		if listEnd(b) > 0 {
 			b = b[listStart:]

@@ -10,13 +10,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
-// framesIn returns the names of the items and blobs that have a byte between two offsets of an intact file.
+// framesIn returns the names of the items and blobs that have a byte between two offsets of a sound file.
 func (s salt) framesIn(file []byte, from, to int64) map[[32]byte]bool {
 	names := map[[32]byte]bool{}
 	for off := range len(file) - headSize {
@@ -79,7 +78,6 @@ var harms = map[string]harm{
 }
 
 func TestDamageToAnyFileCostsOnlyTheItemsThatItTouches(t *testing.T) {
-	longtest.SkipIfShort(t)
 	sorts := [][2]string{{"journal", ".data"}, {manifestPrefix, ""}}
 	for _, kind := range []string{"blobs", "bundles", "locators"} {
 		sorts = append(sorts, [2]string{kind, ".data"}, [2]string{kind, ".index"})
@@ -113,7 +111,7 @@ func damageAndRecover(t *testing.T, m *maker, prefix, suffix string, harm harm) 
 		return append(m.blocks(next-4, next-1, 100+m.IntN(3000), 1+m.IntN(12)), m.bundle(next-1, lifeDirect))
 	}
 	s := start(mem)
-	for _, then := range []func(*Store) error{indexAll, func(s *Store) error { return s.Drop() }, (*Store).recoverFromFault, (*Store).recoverFromFault} {
+	for _, then := range []func(*Store) error{indexAll, func(s *Store) error { return s.Drop() }, (*Store).recover, (*Store).recover} {
 		more := batch()
 		must(t, errors.Join(s.Put(more), then(s)))
 		items = append(items, more...)

@@ -25,7 +25,7 @@ func releasedFolder(t *testing.T, name string) *disktest.Mem {
 	return mem
 }
 
-func TestWhatAFolderOfVersion4LacksIsStillReportedMissing(t *testing.T) {
+func TestWhatAFolderOfVersion4LacksStaysInDoubt(t *testing.T) {
 	for _, damaged := range []bool{false, true} {
 		mem := releasedFolder(t, "v4")
 		f, err := findFolder(mem)
@@ -34,24 +34,22 @@ func TestWhatAFolderOfVersion4LacksIsStillReportedMissing(t *testing.T) {
 		}
 		takeOut(t, mem, "bundles-000000")
 		for range 2 {
-			if d := open(t, mem, roomy).MissingData(); len(d) == 0 || d[0].Unknown != damaged || !damaged && (len(d) > 1 || d[0].Items[0].Block != 0) {
+			if d := open(t, mem, roomy).Doubts(); len(d) == 0 || d[0].Unknown != damaged || !damaged && (len(d) > 1 || d[0].Items[0].Block != 0) {
 				t.Errorf("with its list damaged (%v), the doubts are %+v", damaged, d)
 			}
 		}
 	}
 }
 
-// A folder in testdata was written by a release, or for v5 by 1290f329. It must never be changed. Its
+// A folder in testdata was written by a release. It must never be changed. Its
 // last items were only in the journal when the power failed.
 func TestAReleasedFolderOpensWhole(t *testing.T) {
 	small, large := newMaker(2), newMaker(3)
 	for name, items := range map[string][]item.Verified{
 		"v2":      small.blocks(1, 8, 600, 2),
-		"v2-laps": large.blocks(1, 4, 17_000, 1),       // in the journal's second cycle
+		"v2-laps": large.blocks(1, 4, 17_000, 1),       // in the journal's second lap
 		"v3":      newMaker(5).blocks(0, 4, 17_000, 3), // the same, with direct bundles and parity
 		"v4":      newMaker(6).blocks(0, 4, 17_000, 3), // the same, with a list of its bundles
-		// One index and one record cover both files of a shard, of which the first is damaged.
-		"v5": append(newMaker(7).blocks(1, 4, 2000, 1), newMaker(8).blocks(16, 18, 2000, 1)...),
 	} {
 		t.Run(name, func(t *testing.T) {
 			released := releasedFolder(t, name)
@@ -64,7 +62,7 @@ func TestAReleasedFolderOpensWhole(t *testing.T) {
 					l.confirmed = l.all()
 				}
 				mem = mem.PowerLoss(rand.New(rand.NewPCG(uint64(n), 4)))
-				for _, d := range open(t, mem.Clone(), roomy).MissingData() {
+				for _, d := range open(t, mem.Clone(), roomy).Doubts() {
 					t.Fatalf("after a power loss at change %d, the store doubts %+v", n, d)
 				}
 				l.recovers(t, mem)

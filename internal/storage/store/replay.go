@@ -10,66 +10,60 @@ import (
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
-// openJournal replays the journal, to finish the writes that a crash
-// interrupted. It takes nothing that the last process wrote to be durable,
-// whatever reads show: that process may have ended before an fsync, or after
-// one that failed.
+// openJournal finishes the writes that a crash interrupted. It believes nothing
+// that the last process left to be durable, whatever reads show: that process
+// may have ended before an fsync, or after one that failed.
 func openJournal(f *folder, m *manifest, found listing) *journal {
-	j := &journal{folder: f, manifest: m, size: found.journalSize, recoveryFiles: found.recoveryFiles, unsynced: map[fileID]bool{}, needsReplay: true}
+	j := &journal{folder: f, manifest: m, size: found.journalSize, salvaged: found.salvage, unsynced: map[fileID]bool{}, doubtful: true}
 	if j.length.Store(j.size); j.size > 0 {
-		// A damaged frame of the journal may have named any data file, so all
-		// are synced.
-		for id := range found.data {
-			j.unsynced[id] = true
+		// Which files a damaged frame named is unknown, so all are synced.
+		for _, id := range found.data {
+			j.unsynced[id.fileID] = true
 		}
 	}
 	if err := j.checkpoint(); err != nil {
-		// A disk that cannot be written can still be served from. Apply what
-		// writes it will take, and confirm nothing new until it works.
+		// A disk that cannot be written can still be served from. Nothing is confirmed until it works.
 		_, _ = j.eachWrite(j.journalFile, j.size, func(w write) error {
-			m.recordWrite(w)
+			m.note(w)
 			if w, err := j.redirect(w); err == nil {
-				if ok, _ := j.isApplied(w); !ok {
+				if ok, _ := j.inPlace(w); !ok {
 					_ = j.reapply(w)
 				}
 			}
 			return nil
 		}, nil)
-		j.replayedLate = map[fileID]bool{}
-		j.replayErr.Store(new(fmt.Errorf("replaying the journal: %w", err)))
+		j.late = map[fileID]bool{}
+		j.unfinished.Store(new(fmt.Errorf("replaying the journal: %w", err)))
 	} else {
 		j.create()
 	}
 	return j
 }
 
-// create makes an empty journal if there is none, since its name tells earlier
-// releases to refuse the folder. If that fails, the first commit makes the
-// file.
+// create makes an empty journal if there is none, since its name tells earlier programs to
+// refuse the folder. If the disk will not have it, the first commit makes it.
 func (j *journal) create() {
 	if _, err := j.fs.Size(j.journalFile); errors.Is(err, fs.ErrNotExist) && j.fs.WriteAt(j.journalFile, nil, 0) == nil {
 		_ = j.fs.SyncDir()
 	}
 }
 
-// replay makes the journal's writes again, and reads them back past the page
-// cache to verify them. Frames that did not reach their data files are saved in
-// a recovery file, so that the journal can be emptied without loss.
+// replay puts the journal's writes on the medium, and reads them back from there.
+// What it cannot put in place it salvages.
 func (j *journal) replay() error {
-	// A write to pages that have once failed may be lost with no error. The
-	// first round may only evict those pages from the cache, so a mismatch gets
-	// a second round.
+	// A write to pages that have once failed may be lost with no error, so the
+	// first round may only serve to get those out of the cache.
 	for round := 1; ; round++ {
 		if err := j.rewrite(); err != nil {
 			return err
 		}
 		var frames []byte
-		save := &frameVisitor{
+		save := &finder{
 			frame: func(h head, body []byte) error {
 				frames = j.salt.appendFrame(frames, h.name, h.block, func(b []byte) []byte { return append(b, body...) })
 				return nil
 			},
-			unreadable: func(w write, _ head) error {
+			unread: func(w write, _ head) error {
 				frames = appendWrite(frames, w.fileID, w.off, func(b []byte) []byte { return append(b, w.data...) })
 				return nil
 			},
@@ -80,7 +74,7 @@ func (j *journal) replay() error {
 			if err != nil {
 				return err
 			}
-			if ok, err := j.isApplied(w); ok || err != nil {
+			if ok, err := j.inPlace(w); ok || err != nil {
 				return err
 			}
 			if again = round == 1; again {
@@ -92,30 +86,25 @@ func (j *journal) replay() error {
 		case err != nil:
 			return err
 		case again:
-		case unread > 1, unread > 0 && j.journalFile == j.journalOf(tableVersion): // version 2 had no parity
-			return j.keepAsRecoveryFile()
+		case unread > 1, unread > 0 && j.journalFile == j.journalOf(tableVersion): // which had no parity
+			return j.salvageWhole()
 		default:
-			return j.saveForRecovery(frames)
+			return j.salvage(frames)
 		}
 	}
 }
 
-// rewrite is one round of a replay. It makes the journal's writes again,
-// records them in the manifest, syncs the files, and evicts them from the page
-// cache.
+// rewrite makes the journal's writes again, syncs them, and leaves none in the cache.
 func (j *journal) rewrite() error {
 	_, err := j.eachWrite(j.journalFile, j.size, func(w write) error {
-		j.manifest.recordWrite(w)
+		j.manifest.note(w)
 		w, err := j.redirect(w)
 		if err != nil {
 			return err
 		}
-		if w.gen&substituteBit != 0 {
-			j.manifest.recordWrite(w)
-		}
-		if j.replayedLate != nil {
-			if ok, _ := j.isApplied(w); !ok {
-				j.replayedLate[w.fileID] = true
+		if j.late != nil {
+			if ok, _ := j.inPlace(w); !ok {
+				j.late[w.fileID] = true
 			}
 		}
 		return j.reapply(w)
@@ -131,34 +120,31 @@ func (j *journal) rewrite() error {
 	return err
 }
 
-// redirect sends a write for a missing data file to a substitute file, so that
-// the original can still be restored under its own name.
+// redirect sends frames for a file that is missing to a stand-in, since the file may come back under its name.
 func (j *journal) redirect(w write) (write, error) {
 	_, err := j.fs.Size(j.name(w.fileID))
 	if errors.Is(err, fs.ErrNotExist) && !w.isHead() {
-		w.gen |= substituteBit
+		w.gen |= standIn
 	}
 	return w, disk.IgnoreMissing(err)
 }
 
-// isApplied reports whether the data file has the write's bytes at the write's
-// offset.
-func (j *journal) isApplied(w write) (bool, error) {
-	have := getBuffer(len(w.data))
+// inPlace reports whether a read of the data file shows a write.
+func (j *journal) inPlace(w write) (bool, error) {
+	have := borrow(len(w.data))
 	defer have.release()
 	err := j.readAt(j.name(w.fileID), have.b, w.off)
 	return err == nil && bytes.Equal(have.b, w.data), ignoreCorrupt(err)
 }
 
-// reapply is [journal.apply] for a replay. If the write fails, it tries each
-// sector alone and skips those that can be neither written nor read, so that
-// one bad sector does not block the replay.
+// reapply is apply, except that it leaves out the bytes that fall in sectors
+// which can be neither written nor read.
 func (j *journal) reapply(w write) error {
-	if w.isHead() { // A head whose file is missing is skipped here. The replay saves it in a recovery file.
+	if w.isHead() { // A replay salvages one that has no file.
 		if size, err := j.sizeOf(j.name(w.fileID)); err != nil || size == 0 {
 			return err
 		}
-	} else if w.gen&substituteBit != 0 {
+	} else if w.gen&standIn != 0 {
 		if err := j.apply(write{fileID: w.fileID}); err != nil {
 			return err
 		}
@@ -176,37 +162,35 @@ func (j *journal) reapply(w write) error {
 	return nil
 }
 
-// eachWrite calls visit for each write in the first size bytes of a journal or
-// recovery file, restoring damaged frames from their parity. It tells loose, if
-// not nil, of each frame of an item or blob that lies outside every intact
-// frame of writes. The bytes are valid until each call returns. unread is the
-// count that [folder.scan] returns.
+// eachWrite calls visit for the writes in the first size bytes of a journal. It
+// tells loose, unless that is nil, of each frame of an item or a blob that
+// lies in no sound frame of writes. Their bytes are good until the calls return.
+// The count is that of [folder.scan].
 //
-// A frame of writes has a zero name, and its cycle in place of a block number.
-// Frames of earlier cycles may follow the last cycle, and their writes are
-// skipped.
-func (f *folder) eachWrite(name string, size int64, visit func(write) error, loose *frameVisitor) (unread int, err error) {
-	var cycle uint64
-	lastIntact := int64(-1) // the offset of the last intact frame of writes
+// Frames of writes have no name, and their lap in place of a block. After the last
+// lap come what is left of earlier ones, and of the frames inside those.
+func (f *folder) eachWrite(name string, size int64, visit func(write) error, loose *finder) (unread int, err error) {
+	var lap uint64
+	sound := int64(-1) // the offset of the last frame of writes that was
 	return f.scan(name, 0, size, func(off int64, h head, body []byte) error {
 		var writes []write
-		e, isParity := protectedFrame(h, off)
-		if h.name == [32]byte{} { // block 0's bundle has a zero name too
+		e, isParity := guarded(h, off)
+		if h.name == [32]byte{} { // as is that of block 0's bundle
 			writes = parseWrites(body)
 		}
 		switch {
 		case writes == nil && !isParity:
 			return f.visitLoose(name, off, h, body, loose)
-		case h.block < cycle || isParity && e.off == lastIntact:
+		case h.block < lap || isParity && e.off == sound:
 			return nil
 		case isParity:
 			restored, err := f.restore(name, e, off, h, body)
 			if err != nil {
 				return err
 			}
-			cycle, lastIntact, writes = h.block, e.off, parseWrites(restored)
+			lap, sound, writes = h.block, e.off, parseWrites(restored)
 		default:
-			cycle, lastIntact = h.block, off
+			lap, sound = h.block, off
 		}
 		for _, w := range writes {
 			if err := visit(w); err != nil {
@@ -217,10 +201,8 @@ func (f *folder) eachWrite(name string, size int64, visit func(write) error, loo
 	})
 }
 
-// visitLoose tells loose of a frame that a scan found outside any intact frame
-// of writes. If only a head was found, it parses the write just before the
-// head, to look for the body in its data file.
-func (f *folder) visitLoose(name string, off int64, h head, body []byte, loose *frameVisitor) error {
+// visitLoose passes on what a scan has found in a journal, if that is a sound frame or the bare head of one.
+func (f *folder) visitLoose(name string, off int64, h head, body []byte, loose *finder) error {
 	if loose == nil {
 		return nil
 	}
@@ -230,23 +212,20 @@ func (f *folder) visitLoose(name string, off int64, h head, body []byte, loose *
 	if off < writeHeadSize {
 		return nil
 	}
-	// No checksum covers the write's own header, but if that is wrong, the
-	// body's checksum will fail.
+	// No checksum covers the write's own head, but only at the right place does the body's pass.
 	b, err := f.read(name, off-writeHeadSize, writeHeadSize+headSize)
 	if writes := parseWrites(b); err == nil && len(writes) == 1 {
 		return f.eachFrameOf(writes[0], loose)
 	}
-	return err // The scan counts the bytes if they are unreadable.
+	return err // The scan counts it, if the bytes are unread.
 }
 
-// parseWrites decodes the body of a journal's frame. It returns nil if the body
-// is not a list of writes.
 func parseWrites(body []byte) []write {
 	var writes []write
 	for r := codec.NewReader(body); r.Len() > 0; {
-		table, at := scopeNumbered(r.Uint32()), r.Uint64()
+		table, at := tableID(r.Uint32()), r.Uint64()
 		w := write{fileID{table, generation(at >> offsetBits)}, int64(at % (1 << offsetBits)), r.Take(int(r.Uint32()))}
-		if r.Err() != nil || !table.valid() {
+		if r.Err() != nil || !table.known() {
 			return nil
 		}
 		writes = append(writes, w)
@@ -254,30 +233,27 @@ func parseWrites(body []byte) []write {
 	return writes
 }
 
-// errNeedsReplay refuses a write to a journal that has failed, and has not been
-// flushed since.
-var errNeedsReplay = errors.New("the disk has failed, and the journal is not yet replayed")
+// errUnsettled refuses a write to a journal that has failed, and has not been settled since.
+var errUnsettled = errors.New("the disk has failed, and the journal is not yet replayed")
 
-// fault returns why the replay that Open began is still unfinished, or nil.
+// fault returns why the start is unfinished, or nil.
 func (j *journal) fault() error {
-	if err := j.replayErr.Load(); err != nil {
+	if err := j.unfinished.Load(); err != nil {
 		return *err
 	}
 	return nil
 }
 
-// finishLateReplay completes an Open whose replay failed, once a later flush
-// has succeeded. It rebuilds the tables whose files that flush changed, and
-// clears the fault.
-func (s *Store) finishLateReplay() error {
-	for id := range s.journal.replayedLate {
-		if err := s.rebuildTable(id); err != nil {
+// catchUp finishes a start, once the journal is empty. It lists what has reached the data files since they were loaded.
+func (s *Store) catchUp() error {
+	for id := range s.journal.late {
+		if err := s.relist(id.table, []segment{{gen: id.gen}}); err != nil {
 			return err
 		}
-		delete(s.journal.replayedLate, id)
+		delete(s.journal.late, id)
 	}
-	if s.journal.replayErr.Swap(nil) != nil {
-		s.journal.replayedLate, s.journal.importCalls = nil, 0
+	if s.journal.unfinished.Swap(nil) != nil {
+		s.journal.late, s.journal.adoptions = nil, 0
 	}
 	return nil
 }

@@ -41,7 +41,7 @@ func TestWhatFollowsATornFrameIsKept(t *testing.T) {
 	sound := disktest.NewMem()
 	s := open(t, sound, roomy)
 	must(t, errors.Join(s.Put([]item.Verified{torn}), s.Close()))
-	tab := s.tableOf(scopeOf(item.Bundle, 0))
+	tab := s.table(tableOf(item.Bundle, 0))
 	// At some of the cuts, the size in the torn head leads just to a later frame.
 	for cut := range tab.end {
 		mem := sound.Clone()
@@ -60,7 +60,7 @@ func TestWhatFollowsATornFrameIsKept(t *testing.T) {
 
 func TestAFrameThatMakesATornOneWholeIsFound(t *testing.T) {
 	mem, m := disktest.NewMem(), newMaker(42)
-	f := open(t, mem, roomy).table(fileID{}).folder
+	f := open(t, mem, roomy).table(0).folder
 	next := f.salt.appendFrame(nil, [32]byte{2}, 2, func(b []byte) []byte { return append(b, m.data(99)...) })
 	first := f.salt.appendFrame(nil, [32]byte{1}, 1, func(b []byte) []byte { return append(b, next[:2]...) })
 	file := slices.Concat(first[:len(first)-2], next)

@@ -111,16 +111,16 @@ func TestABadSectorBlocksNoBatch(t *testing.T) {
 		must(t, s.Put(items))
 		holdsExactly(t, s, items)
 		// Only if the sector hides a head that no index has can the store not tell that all is back.
-		if missing := s.MissingData(); len(missing) > 0 {
-			if len(missing) > 1 || len(missing[0].Items) > 0 || s.Stats().ReadError != "" {
-				t.Fatalf("with all stored again, the doubts are %+v, and the stats %+v", missing, s.Stats())
+		if doubts := s.Doubts(); len(doubts) > 0 {
+			if len(doubts) > 1 || len(doubts[0].Items) > 0 || s.Stats().ReadError != "" {
+				t.Fatalf("with all stored again, the doubts are %+v, and the stats %+v", doubts, s.Stats())
 			}
 			age(s, 100*time.Hour)
 			must(t, s.Tidy())
-			if refusesToDrop(t, s, missing[0].Shard); !strings.HasPrefix(missing[0].Files[0], "locators") {
-				t.Errorf("the manifest does not account for %v", missing[0].Files)
+			if refusesToDrop(t, s, doubts[0].Shard); !strings.HasPrefix(doubts[0].Files[0], "locators") {
+				t.Errorf("the manifest does not account for %v", doubts[0].Files)
 			}
-			if missing[0].Shard == 1 {
+			if doubts[0].Shard == 1 {
 				return
 			}
 		}
@@ -133,7 +133,7 @@ func TestANewBatchGoesPastABadEndOfFile(t *testing.T) {
 	bad, m := &badSector{FS: disktest.NewMem()}, newMaker(19)
 	s := open(t, bad, roomy)
 	must(t, errors.Join(s.Put([]item.Verified{m.bundle(0, 100)}), s.Drop()))
-	bad.name = s.tableOf(scopeOf(item.Bundle, 0)).dataFile
+	bad.name = s.table(tableOf(item.Bundle, 0)).dataFile
 	more := []item.Verified{m.bundle(8, 100)}
 	if err := s.Put(more); !errors.Is(err, syscall.EIO) {
 		t.Fatalf("the first Put = %v", err)

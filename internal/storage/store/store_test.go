@@ -76,7 +76,7 @@ func TestRangesAcrossIndexAndRecentEntries(t *testing.T) {
 	for batch := range slices.Chunk(items, 1500) {
 		must(t, s.Put(batch))
 	}
-	if tab := s.tableOf(scopeOf(item.Locator, 0)); len(tab.index.firsts) < 2 || len(tab.unindexed) == 0 {
+	if tab := s.table(tableOf(item.Locator, 0)); len(tab.index.firsts) < 2 || len(tab.recent) == 0 {
 		t.Fatalf("the test needs both an index and recent entries")
 	}
 	for _, s := range []*Store{s, open(t, mem.Clone().PowerLoss(nil), roomy)} {

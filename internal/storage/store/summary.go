@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -25,93 +26,62 @@ type Summary struct {
 	Digest uint64
 }
 
-// merge adds a disjoint set of items to the summary.
 func (s *Summary) merge(o Summary) {
 	s.Count, s.Bytes, s.Digest = s.Count+o.Count, s.Bytes+o.Bytes, s.Digest+o.Digest
 }
-func (s *Summary) add(e entry)    { s.merge(Summary{1, int64(e.size), splitMix64(e.id)}) }
-func (s *Summary) remove(e entry) { s.merge(Summary{-1, -int64(e.size), -splitMix64(e.id)}) }
+func (s *Summary) add(e entry)    { s.merge(Summary{1, int64(e.size), scramble(e.id)}) }
+func (s *Summary) remove(e entry) { s.merge(Summary{-1, -int64(e.size), -scramble(e.id)}) }
 
 // Digest returns the [Summary.Digest] of one item.
-func Digest(key item.Key) uint64 { return splitMix64(idOf(nameOf(key))) }
+func Digest(key item.Key) uint64 { return scramble(idOf(nameOf(key))) }
 
-// splitMix64 returns the first output of SplitMix64 with the seed x.
-func splitMix64(x uint64) uint64 {
+// scramble returns the first output of SplitMix64 with this seed.
+func scramble(x uint64) uint64 {
 	x += 0x9e3779b97f4a7c15
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return x ^ x>>31
 }
 
-// listedBlocks returns the part of a range in which the store lists items of a kind.
-func (s *Store) listedBlocks(kind item.Kind, blocks Range) Range {
-	if kind == item.Bundle {
-		blocks.From = max(blocks.From, min(s.config.FirstBundle, blocks.To))
-	}
-	return blocks
+// Summary describes a shard's items of one kind in a range of blocks. It reads
+// nothing from disk if the range leaves out only recently stored items.
+func (s *Store) Summary(shard item.Shard, kind item.Kind, blocks Range) (Summary, error) {
+	return s.At(0).Summary(shard, kind, blocks)
 }
 
-// summary describes the items of one kind that some shards have in a range of blocks.
-func (s *Store) summary(kind item.Kind, shards span, blocks Range) (sum Summary, err error) {
-	for _, t := range s.appendTables(make([]*table, 0, 4), kind, shards) {
-		part, err := t.summary(shards, s.listedBlocks(kind, blocks))
-		if err != nil {
-			return Summary{}, err
-		}
-		sum.merge(part)
-	}
-	return sum, nil
-}
-
-// summary sums up the table's entries for some shards in a range of blocks. It
-// uses the table's total or the index's cached sum where it can, to avoid
-// reading the index.
-func (t *table) summary(shards span, blocks Range) (sum Summary, err error) {
-	if shards.covers(t.id.shards()) && blocks.Covers(t.blocks) {
-		return t.total, nil
-	}
-	if len(t.removed) > 0 {
-		err = t.eachIn(shards, blocks, sum.add)
+func (t *table) summary(blocks Range) (sum Summary, err error) {
+	if len(t.forgotten) > 0 {
+		err = t.eachIn(blocks, sum.add)
 		return sum, err
 	}
-	sum, err = t.index.summary(t.folder, t.id.keys(shards), blocks)
-	for _, e := range t.unindexed {
-		if blocks.Has(e.block) && shards.has(t.id.shardOf(e)) {
+	sum, err = t.index.summary(t.folder, blocks)
+	for _, e := range t.recent {
+		if blocks.Has(e.block) {
 			sum.add(e)
 		}
 	}
-	return sum, t.asDamage(err, entry{})
+	return sum, t.blame(err, entry{})
 }
 
-// A partialSum is the cached sum of an index's entries in a range of blocks. It
-// is valid for every range that covers inner and lies within outer, since no
-// entry lies between those two.
+// A partialSum is that of an index's entries in a range of blocks. It holds for every range
+// that covers inner and lies within outer, since there is no entry between those.
 type partialSum struct {
 	Summary
 	inner, outer Range
 }
 
-// maxSums bounds an index's cached sums. It is about how many groups of one
-// table repair asks about.
-const maxSums = 64
-
-// summary sums up the index's entries within keys and blocks. It caches its
-// last answer for each range of keys, since all the peers that share a shard
-// ask about nearly the same blocks.
-func (x *index) summary(f *folder, keys keyRange, blocks Range) (Summary, error) {
+// summary remembers its last answer, since every partner asks about much the same blocks.
+func (x *index) summary(f *folder, blocks Range) (Summary, error) {
 	if !blocks.Overlaps(x.blocks) {
 		return Summary{}, nil
-	} else if keys == allKeys && blocks.Covers(x.blocks) {
+	} else if blocks.Covers(x.blocks) {
 		return x.total, nil
 	}
-	x.mu.Lock()
-	last, ok := x.sums[keys]
-	x.mu.Unlock()
-	if ok && blocks.Covers(last.inner) && last.outer.Covers(blocks) {
+	if last := x.lastSum.Load(); last != nil && blocks.Covers(last.inner) && last.outer.Covers(blocks) {
 		return last.Summary, nil
 	}
-	sum := partialSum{outer: All}
-	err := x.each(f, keys, func(e entry) bool {
+	sum := &partialSum{outer: All}
+	err := x.each(f, 0, math.MaxUint64, func(e entry) bool {
 		switch {
 		case e.block < blocks.From:
 			sum.outer.From = max(sum.outer.From, e.block+1)
@@ -123,17 +93,11 @@ func (x *index) summary(f *folder, keys keyRange, blocks Range) (Summary, error)
 		}
 		return true
 	})
-	if err != nil {
-		return Summary{}, err
+	if err == nil {
+		sum.inner = cmp.Or(sum.inner, blocks)
+		x.lastSum.Store(sum)
 	}
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	if x.sums == nil || len(x.sums) > maxSums {
-		x.sums = map[keyRange]partialSum{}
-	}
-	sum.inner = cmp.Or(sum.inner, blocks)
-	x.sums[keys] = sum
-	return sum.Summary, nil
+	return sum.Summary, err
 }
 
 // An Entry names a stored item.
@@ -142,4 +106,17 @@ type Entry struct {
 	Block uint64
 	// Size is the room that the item takes, without its blobs.
 	Size int
+}
+
+// List returns a shard's items of one kind in a range of blocks, in order of
+// block. It stops at the end of the block that brings it to limit entries, so
+// the next page starts at the block after the last.
+func (s *Store) List(shard item.Shard, kind item.Kind, blocks Range, limit int) ([]Entry, error) {
+	return s.At(0).List(shard, kind, blocks, limit)
+}
+
+// Random returns the item that seed picks, each with the same chance, among a
+// shard's items of one kind in a range of blocks; or [ErrNotFound].
+func (s *Store) Random(shard item.Shard, kind item.Kind, blocks Range, seed uint64) (Entry, error) {
+	return s.At(0).Random(shard, kind, blocks, seed)
 }

@@ -3,129 +3,115 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
-// A table is one state of a data file and its index. A published state never
-// changes, so readers use it without a lock. Each change makes a new state.
+// A table is one state of some data files and their index. It never changes, so
+// readers use it without a lock; a change makes a new one.
 type table struct {
 	*folder
-	id fileID
-	// indexStale says that the index file must be written again, or a restart
-	// would not arrive at this state.
-	indexStale bool
-	// badSectors says that the file's unreadable ranges are only bad sectors,
-	// since other parts of it can be read.
-	badSectors bool
-	// damaged says that the file has corrupt or unreadable bytes, so nothing
-	// more is appended to it.
-	damaged bool
+	id tableID
+	// stale says that a restart would not arrive at this state until the
+	// index is written again.
+	stale bool
+	// spotty says that the disk gives other parts of the file than the unread, so that those are bad sectors.
+	spotty bool
+	// harmed says that the last segment has bytes that are damaged or unread.
+	harmed bool
 
-	// dataFile is the data file's name, and end its size, which is zero if the
-	// file is missing.
-	dataFile string
-	end      int64
+	// older has the segments before the last, which has the name dataFile and lies from base to end.
+	older     []segment
+	gen       generation
+	dataFile  string
+	base, end int64
 
-	// contents may still span the blocks and shards of removed entries.
-	contents
-	index *index
-	// unindexed has the entries that the index file lacks, in order of arrival.
-	// The table's next state appends to the same array.
-	unindexed []entry
-	// tags has a one-byte hash of each unindexed entry's key, which is far
-	// quicker to search.
+	total Summary
+	// blocks spans every entry, and maybe some that are forgotten.
+	blocks Range
+	index  *index
+	// recent holds the entries that the index lacks, in order of arrival. The
+	// table's next state appends to the same array.
+	recent []entry
+	// tags has a byte of each of their ids, which is far quicker to search.
 	tags []byte
-	// removed has the sorted offsets of entries that are still in the index
-	// file, but no longer listed.
-	removed []int64
+	// forgotten holds the offsets of entries that the index wrongly has, in order.
+	forgotten []int64
 
-	// unlisted has what the file holds, or may hold, beyond the listed entries.
-	unlisted []unlistedRange
-	// missing has the positions of the items that the manifest records for this
-	// table, and that no table lists.
+	// omitted holds what the file has, or may have, beyond the entries.
+	omitted []omission
+	// missing has the bundles that the manifest has and the table does not list, and gone its files that are away or cut.
 	missing blockset.Set
-	// readErr is the disk's error for an unreadable range. unreadableSince is
-	// when a new range last became unreadable, and rescanAt is when to try
-	// again.
-	readErr                   error
-	unreadableSince, rescanAt time.Time
+	gone    []segment
+	// readErr is why some of that is unread. The disk last refused new bytes at unreadSince, and reviewAt is when to try again.
+	readErr               error
+	unreadSince, reviewAt time.Time
 }
 
-// emptyTable returns an unpublished table with no entries. It creates no file.
-func (f *folder) emptyTable(id fileID) *table {
-	return &table{folder: f, id: id, dataFile: f.name(id), index: noIndex}
+func (f *folder) emptyTable(id tableID) *table {
+	return &table{folder: f, id: id, index: noIndex}
 }
 
 func (t *table) indexFile() string { return t.indexOf(t.id) }
 
-// entryOf returns the entry for the frame with head h at an offset of the
-// table's file.
-func (t *table) entryOf(h head, off int64) entry {
-	e := entry{id: idOf(h.name), block: h.block, off: off, size: h.size}
-	if t.id.isShared() {
-		e.slot = uint8(t.sharding.Of(keyOf(t.id.kind(), h.name)) % (1 << t.id.grain()))
-	}
-	return e
-}
-
-// add lists an entry in a table that is not yet published.
-func (t *table) add(e entry) {
-	t.contents.add(t.id.scope, e)
-	t.unindexed, t.tags = append(t.unindexed, e), append(t.tags, tagOf(t.id.key(e)))
-}
-
-// with returns the table's next state, with more entries and its file grown to
-// end. It may be called only on the published state, since successive states
-// share an array.
+// with returns the table with more entries, and its data grown to end. Only
+// the published state may be given more, since its array is shared.
 func (t table) with(entries []entry, end int64) *table {
 	for _, e := range entries {
-		t.add(e)
+		t.total.add(e)
+		t.blocks = spanning(t.blocks, blockset.One(e.block))
+		t.tags = append(t.tags, tagOf(e.id))
 	}
-	t.end = end
+	if len(t.missing) > 0 {
+		t.missing = t.missing.Minus(t.positions(entries))
+	}
+	t.recent, t.end = append(t.recent, entries...), end
 	return &t
 }
 
-// tagOf hashes a key to one byte. It mixes all the bits, since the keys of one
-// shard's bundles end alike.
-func tagOf(key uint64) byte { return byte(key * 0x9e3779b97f4a7c15 >> 56) }
+// tagOf mixes an id's bits, since those of one shard's bundles end alike.
+func tagOf(id uint64) byte { return byte(id * 0x9e3779b97f4a7c15 >> 56) }
 
-// without returns the table's next state, in which e is no longer listed and
-// its item is missing.
+// without returns the table with one of its entries forgotten.
 func (t table) without(e entry) *table {
-	if i := slices.Index(t.unindexed, e); i >= 0 {
-		t.unindexed, t.tags = slices.Concat(t.unindexed[:i], t.unindexed[i+1:]), slices.Concat(t.tags[:i], t.tags[i+1:])
+	if i := slices.Index(t.recent, e); i >= 0 {
+		t.recent, t.tags = slices.Concat(t.recent[:i], t.recent[i+1:]), slices.Concat(t.tags[:i], t.tags[i+1:])
 	} else {
-		i, _ := slices.BinarySearch(t.removed, e.off)
-		t.removed = slices.Insert(slices.Clip(t.removed), i, e.off)
+		i, _ := slices.BinarySearch(t.forgotten, e.off)
+		t.forgotten = slices.Insert(slices.Clip(t.forgotten), i, e.off)
 	}
-	t.total.remove(e)
-	t.missing, t.indexStale = t.missing.Union(t.positions(e)), true
+	if t.total.remove(e); t.id.kind() == item.Bundle {
+		t.missing = t.missing.Union(blockset.Set{t.position(e.block)})
+	}
+	t.stale = true
 	return &t
 }
 
-// each calls visit, in key order, for the listed entries within keys, until
-// visit returns false. It merges the index file with the entries in memory.
-func (t *table) each(keys keyRange, visit func(entry) bool) error {
-	recent := make([]entry, 0, 2) // small enough to stay on the stack in a lookup
-	for i := 0; i < len(t.unindexed); i++ {
-		if keys.lo == keys.hi {
-			skip := bytes.IndexByte(t.tags[i:], tagOf(keys.lo))
+// each calls visit, in order, for the entries with ids from lo to hi
+// inclusive, until it returns false.
+func (t *table) each(lo, hi uint64, visit func(entry) bool) error {
+	recent := make([]entry, 0, 2) // A lookup's stay on the stack.
+	for i := 0; i < len(t.recent); i++ {
+		if lo == hi {
+			skip := bytes.IndexByte(t.tags[i:], tagOf(lo))
 			if skip < 0 {
 				break
 			}
 			i += skip
 		}
-		if keys.has(t.id.key(t.unindexed[i])) {
-			recent = append(recent, t.unindexed[i])
+		if t.recent[i].id-lo <= hi-lo {
+			recent = append(recent, t.recent[i])
 		}
 	}
-	slices.SortFunc(recent, t.id.byKey)
+	slices.SortFunc(recent, byID)
 	more := true
-	err := t.eachIndexed(keys, func(e entry) bool {
-		for ; more && len(recent) > 0 && t.id.byKey(recent[0], e) < 0; recent = recent[1:] {
+	err := t.eachIndexed(lo, hi, func(e entry) bool {
+		for ; more && len(recent) > 0 && byID(recent[0], e) < 0; recent = recent[1:] {
 			more = visit(recent[0])
 		}
 		more = more && visit(e)
@@ -137,60 +123,51 @@ func (t *table) each(keys keyRange, visit func(entry) bool) error {
 	return err
 }
 
-// eachIndexed is [table.each] for only the entries in the index file.
-func (t *table) eachIndexed(keys keyRange, visit func(entry) bool) error {
-	err := t.index.each(t.folder, keys, func(e entry) bool {
-		_, forgotten := slices.BinarySearch(t.removed, e.off)
+// eachIndexed is each without the recent entries.
+func (t *table) eachIndexed(lo, hi uint64, visit func(entry) bool) error {
+	err := t.index.each(t.folder, lo, hi, func(e entry) bool {
+		_, forgotten := slices.BinarySearch(t.forgotten, e.off)
 		return forgotten || visit(e)
 	})
-	return t.asDamage(err, entry{})
+	return t.blame(err, entry{})
 }
 
-// eachIn calls visit for the entries of some shards in a range of blocks, in no particular order.
-func (t *table) eachIn(shards span, blocks Range, visit func(entry)) error {
+// eachIn calls visit for the entries in a range of blocks, in no particular order.
+func (t *table) eachIn(blocks Range, visit func(entry)) error {
 	inRange := func(e entry) bool {
-		if blocks.Has(e.block) && shards.has(t.id.shardOf(e)) {
+		if blocks.Has(e.block) {
 			visit(e)
 		}
 		return true
 	}
-	for _, e := range t.unindexed {
+	for _, e := range t.recent {
 		inRange(e)
 	}
-	if !blocks.Overlaps(t.index.blocks) || !shards.overlaps(t.id.shards()) {
+	if !blocks.Overlaps(t.index.blocks) {
 		return nil
 	}
-	return t.eachIndexed(t.id.keys(shards), inRange)
+	return t.eachIndexed(0, math.MaxUint64, inRange)
 }
 
-// entries returns all the entries that the table lists for shards, in no
-// particular order.
-func (t *table) entries(shards span) (entries []entry, err error) {
-	err = t.eachIn(shards, All, func(e entry) { entries = append(entries, e) })
+func (t *table) entries(blocks Range) (entries []entry, err error) {
+	err = t.eachIn(blocks, func(e entry) { entries = append(entries, e) })
 	return entries, err
 }
 
-// eachLike calls visit for the entries that have e's shard and id, until visit
-// returns false.
-func (t *table) eachLike(e entry, visit func(entry) bool) error {
-	return t.each(keyRange{t.id.key(e), t.id.key(e)}, func(other entry) bool { return other.id != e.id || visit(other) })
-}
-
-// lists reports whether exactly this entry is still listed.
+// lists reports whether the table has an entry.
 func (t *table) lists(e entry) (found bool, err error) {
-	err = t.eachLike(e, func(other entry) bool {
+	err = t.each(e.id, e.id, func(other entry) bool {
 		found = other == e
 		return !found
 	})
 	return found, err
 }
 
-// search returns the first entry that match accepts, among those with name's
-// id, or [ErrNotFound]. Names can share an id, so match usually reads the frame
-// to compare the whole name.
+// search returns the first entry for which match holds, among those that
+// share an id with name.
 func (t *table) search(name [32]byte, match func(entry) (bool, error)) (found entry, err error) {
 	var ok bool
-	indexErr := t.eachLike(t.entryOf(head{name: name}, 0), func(e entry) bool {
+	indexErr := t.each(idOf(name), idOf(name), func(e entry) bool {
 		found = e
 		ok, err = match(e)
 		return !ok && err == nil
@@ -217,47 +194,37 @@ func (t *table) verify(name [32]byte) (entry, error) {
 	})
 }
 
-// get returns the checked body of the frame with a name, in memory from alloc.
-func (t *table) get(name [32]byte, alloc func(size int) []byte) (body []byte, err error) {
+// get returns the body of a name, in memory from take.
+func (t *table) get(name [32]byte, take func(size int) []byte) (body []byte, err error) {
 	_, err = t.search(name, func(e entry) (ok bool, err error) {
 		var h head
-		h, body, err = t.readEntry(e, alloc(e.size))
-		return h.name == name, t.asDamage(err, e)
+		h, body, err = t.readEntry(e, take(e.size))
+		return h.name == name, t.blame(err, e)
 	})
 	return body, err
 }
 
-func (t *table) readData(b []byte, off int64) error { return t.readAt(t.dataFile, b, off) }
-
-// scanData is [folder.scan] for the table's file.
-func (t *table) scanData(from, to int64, visit func(e entry, body []byte) error) (unread int, err error) {
-	return t.scan(t.dataFile, from, to, func(off int64, h head, body []byte) error { return visit(t.entryOf(h, off), body) })
-}
-
-// readHead reads the head of the frame at e. It returns a [damage] if the head
-// is corrupt or unreadable, or belongs to another frame.
 func (t *table) readHead(e entry) (head, error) {
 	b := make([]byte, headSize)
 	if err := t.readData(b, e.off); err != nil {
-		return head{}, t.asDamage(err, e)
+		return head{}, t.blame(err, e)
 	}
 	h, ok := t.salt.parseHead(b)
 	if !ok || idOf(h.name) != e.id {
-		return head{}, t.asDamage(errCorrupt, e)
+		return head{}, t.blame(errCorrupt, e)
 	}
 	return h, nil
 }
 
-// checkBody verifies the whole frame at e, and returns only its head.
+// checkBody reads an entry's frame, and keeps only its head.
 func (t *table) checkBody(e entry) (head, error) {
-	buffer := getBuffer(e.size)
+	buffer := borrow(e.size)
 	defer buffer.release()
 	h, _, err := t.readEntry(e, buffer.b)
-	return h, t.asDamage(err, e)
+	return h, t.blame(err, e)
 }
 
-// readEntry reads the frame at e into b, which has the frame's size, checks it,
-// and returns its head and body.
+// readEntry reads an entry's frame into b, which has its size.
 func (t *table) readEntry(e entry, b []byte) (head, []byte, error) {
 	if err := t.readData(b, e.off); err != nil {
 		return head{}, nil, err
@@ -269,11 +236,16 @@ func (t *table) readEntry(e entry, b []byte) (head, []byte, error) {
 	return h, body, err
 }
 
-// reindex writes the table's index file, and returns the next state, which has
-// no entries left in memory.
+// reindex writes the table's index afresh.
 func (t *table) reindex() (*table, error) {
-	x, err := t.writeIndex()
+	x := &index{covered: t.end, total: t.total, blocks: t.blocks}
+	fsys := t.fs
+	if !t.stale && len(t.omitted) == 0 && x.pages() == 1 {
+		// A scan finds all that it says, and as quickly. With many shards, every few items need such an index.
+		fsys = disk.Hasty(fsys)
+	}
+	err := writeIndex(fsys, t.indexFile(), t.indexSalt(), x, t.recorded(), func(visit func(entry) bool) error { return t.each(0, math.MaxUint64, visit) })
 	next := *t
-	next.index, next.contents, next.unindexed, next.tags, next.removed, next.indexStale = x, x.contents, nil, nil, nil, false
+	next.index, next.recent, next.tags, next.forgotten, next.stale = x, nil, nil, nil, false
 	return &next, err
 }

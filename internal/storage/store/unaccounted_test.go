@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
@@ -28,7 +27,7 @@ func TestAJournalThatIsGoneAfterACrashIsMissed(t *testing.T) {
 		must(t, open(t, mem, roomy).Close())
 		s = open(t, mem, roomy)
 		if len(served(t, s, l.confirmed)) < len(l.confirmed) && !errors.Is(s.Drop(0), ErrUnproved) {
-			t.Fatalf("after change %d, confirmed items are gone, and the doubts are %v", n, s.MissingData())
+			t.Fatalf("after change %d, confirmed items are gone, and the doubts are %v", n, s.Doubts())
 		}
 	}
 }
@@ -38,8 +37,8 @@ func TestAClosedStoreDoesWithoutItsJournal(t *testing.T) {
 	mem := filled(t, items, false)
 	takeOut(t, mem, "journal")
 	s := open(t, mem, roomy)
-	if holdsExactly(t, s, items); len(s.MissingData()) > 0 {
-		t.Errorf("the doubts are %v", s.MissingData())
+	if holdsExactly(t, s, items); len(s.Doubts()) > 0 {
+		t.Errorf("the doubts are %v", s.Doubts())
 	}
 }
 
@@ -59,35 +58,34 @@ func TestARunningStoreSavesAManifestThatIsHarmed(t *testing.T) {
 		} else {
 			must(t, s.Close())
 		}
-		if d := open(t, mem.PowerLoss(nil), roomy).MissingData(); len(d) != 1 || d[0].Unknown || len(d[0].Items) != 4 {
+		if d := open(t, mem.PowerLoss(nil), roomy).Doubts(); len(d) != 1 || d[0].Unknown || len(d[0].Items) != 4 {
 			t.Errorf("%s: the doubts are %+v", how, d)
 		}
 	}
 }
 
 // A peer that has found none of its store's files begins another store. Then they are put back.
-func TestTheFilesOfAnotherStoreAreUnaccountedFor(t *testing.T) {
+func TestTheFilesOfAnotherStoreAreInDoubt(t *testing.T) {
 	mem := filled(t, newMaker(98).blocks(0, 16, 500, 2), false)
 	putBack := takeOut(t, mem, "")
 	s := open(t, mem, roomy)
 	must(t, s.Tidy())
 	own, version := mustList(t, mem), s.Version()
 	putBack(1)
-	if must(t, s.Tidy()); s.Version() == version || !slices.ContainsFunc(s.MissingData(), func(d MissingData) bool { return d.Unknown }) {
-		t.Errorf("the doubts are %v", s.MissingData())
+	if must(t, s.Tidy()); s.Version() == version || !slices.ContainsFunc(s.Doubts(), func(d Doubt) bool { return d.Unknown }) {
+		t.Errorf("the doubts are %v", s.Doubts())
 	}
 	for name := range mustList(t, mem) {
 		if _, ok := own[name]; !ok {
 			must(t, mem.Remove(name))
 		}
 	}
-	if must(t, s.Tidy()); len(s.MissingData()) > 0 {
-		t.Errorf("with the files moved out, the doubts are %v", s.MissingData())
+	if must(t, s.Tidy()); len(s.Doubts()) > 0 {
+		t.Errorf("with the files moved out, the doubts are %v", s.Doubts())
 	}
 }
 
 func TestAFullFileIsFollowedByAnother(t *testing.T) {
-	longtest.SkipIfShort(t)
 	config, items := testConfig, outside(newMaker(99).blocks(0, 96, 5000, 16), allButAway...)
 	config.fileSize = 2000
 	for n, reached := 0, new(true); *reached; n++ {
@@ -109,8 +107,8 @@ func TestAFullFileIsFollowedByAnother(t *testing.T) {
 			must(t, s.Put(batch))
 		}
 		scrubAll(t, s)
-		if holdsExactly(t, s, items); len(s.MissingData()) > 0 || len(s.tablesFor(item.Bundle, spanOf(0, awayShard))) < 2 {
-			t.Fatalf("after change %d, the doubts are %v, and the files %v", n, s.MissingData(), mustList(t, mem))
+		if holdsExactly(t, s, items); len(s.Doubts()) > 0 || len(s.table(tableOf(item.Bundle, awayShard)).files()) < 2 {
+			t.Fatalf("after change %d, the doubts are %v, and the files %v", n, s.Doubts(), mustList(t, mem))
 		}
 		must(t, s.Drop(awayShard))
 		names, err := disk.List(mem)
@@ -153,8 +151,8 @@ func TestAnEmptiedFolderDoesNotPassForNew(t *testing.T) {
 			must(t, s.Put(m.blocks(16, 32, 500, 2)))
 			mem = mem.PowerLoss(nil)
 			start()
-			if err := s.Drop(1); err != nil || len(s.MissingData()) > 0 {
-				t.Fatalf("it does not work like a new store: %v, %v", err, s.MissingData())
+			if err := s.Drop(1); err != nil || len(s.Doubts()) > 0 {
+				t.Fatalf("it does not work like a new store: %v, %v", err, s.Doubts())
 			}
 			if s.Retire(); s.Stats().Unaccounted == "" {
 				t.Fatal("it could retire")
@@ -174,8 +172,8 @@ func TestAnEmptiedFolderDoesNotPassForNew(t *testing.T) {
 			if must(t, s.Tidy()); c.back == "bundles" && !errors.Is(s.Drop(2), ErrUnproved) {
 				t.Error("it drops a shard that is partly back")
 			}
-			if s.Retire(); (len(s.MissingData()) > 0) != c.waits {
-				t.Fatalf("the doubts are %v", s.MissingData())
+			if s.Retire(); (len(s.Doubts()) > 0) != c.waits {
+				t.Fatalf("the doubts are %v", s.Doubts())
 			}
 			if !c.waits {
 				servesAll(t, s, items)

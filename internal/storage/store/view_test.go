@@ -72,7 +72,7 @@ func TestViewServesNoDamagedByte(t *testing.T) {
 	sound, v := disktest.NewMem(), newMaker(32).parted(0, 8, minSplit/8)
 	s, whole := open(t, sound, roomy), v.Item().Pack(v.Stub(), item.Blob.Pack)
 	must(t, errors.Join(s.Put([]item.Verified{v}), s.Close()))
-	bundles := s.tableOf(scopeOf(item.Bundle, 0))
+	bundles := s.table(tableOf(item.Bundle, 0))
 	for off := int64(0); off < bundles.end; off += 1 + off/800*97 {
 		mem := sound.Clone()
 		s := open(t, mem, roomy)

@@ -46,7 +46,7 @@ func Locators(ctx context.Context, c drive.Setup) error {
 			lost = append(lost, item)
 		}
 		n.stored = slices.DeleteFunc(n.stored, func(q question) bool { return strings.HasPrefix(q.target, fmt.Sprintf("0x%02x", shard)) })
-		err = errors.Join(err, removeAll("peer-*/"+pattern+"*"))
+		err = errors.Join(err, removeAll("peer-*/"+pattern+".*"))
 	}
 	if err := errors.Join(err, removeAll("peer-*/journal.*"), n.startPeers(ctx, 0), n.awaitPeers(ctx, "serving")); err != nil {
 		return err

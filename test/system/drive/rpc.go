@@ -112,13 +112,9 @@ func (n Node) Ask(ctx context.Context, call Call) record.Outcome {
 		return record.Outcome{Digest: digest(result)}
 	}
 	var refusal *Error
-	var data struct {
-		Reason  string
-		Through *uint64
-	}
-	if errors.As(err, &refusal) && json.Unmarshal(refusal.Data, &data) == nil &&
-		(refusal.Code == -32002 && data.Reason != "" || refusal.Code == -32005 && data.Reason == "too_large") {
-		return record.Outcome{Refused: data.Reason, Message: refusal.Message, Through: data.Through}
+	var data struct{ Reason string }
+	if errors.As(err, &refusal) && refusal.Code == -32002 && json.Unmarshal(refusal.Data, &data) == nil && data.Reason != "" {
+		return record.Outcome{Refused: data.Reason, Message: refusal.Message}
 	}
 	return record.Outcome{Malformed: err.Error()}
 }

@@ -3,13 +3,10 @@ package folder
 
 import (
 	"encoding/binary"
-	"fmt"
 	"hash/crc32"
 	"io"
-	"math/bits"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 )
@@ -73,49 +70,36 @@ func ItemBytes(dir string) (total int64) {
 
 // An Item is a bundle or a locator on a peer's disk.
 type Item struct {
-	Shard string // its kind and shard, as the name of a file of that shard alone begins
+	Shard string // its kind and shard, as the names of their files begin
 	Block uint64
 	Name  [bodySumAt - nameAt]byte
 }
 
 // Items lists the frames of the shards that match a pattern, such as "bundles-*".
 func Items(dir, shards string) []Item {
-	return ItemsWhere(dir, func(shard string) bool {
-		matches, _ := filepath.Match(shards, shard)
-		return matches
-	})
+	var items []Item
+	paths, _ := filepath.Glob(filepath.Join(dir, shards+".*.data"))
+	for _, path := range paths {
+		items = appendItems(items, path)
+	}
+	return items
 }
 
-// ItemsWhere is [Items] for the shards that pass a test.
+// ItemsWhere is [Items] for the shards that pass a test, in one listing of the folder.
 func ItemsWhere(dir string, wanted func(shard string) bool) (items []Item) {
 	files, _ := os.ReadDir(dir)
 	for _, file := range files {
-		if stem, _, _ := strings.Cut(file.Name(), "."); (wanted(stem) || isShared(stem)) && strings.HasSuffix(file.Name(), ".data") {
+		if shard, _, _ := strings.Cut(file.Name(), "."); wanted(shard) && strings.HasSuffix(file.Name(), ".data") {
 			items = appendItems(items, filepath.Join(dir, file.Name()))
 		}
 	}
-	return slices.DeleteFunc(items, func(item Item) bool { return !wanted(item.Shard) })
-}
-
-// isShared reports whether the start of a file's name has a first and a last shard. Only the 16 bits of a public network lead to such files.
-func isShared(stem string) bool { return strings.Count(stem, "-") == 2 }
-
-// itemIn returns the item that a frame is, given the start of its file's name.
-func itemIn(stem string, block uint64, name [bodySumAt - nameAt]byte) Item {
-	if kind, _, _ := strings.Cut(stem, "-"); isShared(stem) {
-		shard := binary.BigEndian.Uint16(name[:])
-		if kind == "bundles" {
-			shard = bits.Reverse16(uint16(block))
-		}
-		stem = fmt.Sprintf("%s-%06x", kind, shard)
-	}
-	return Item{stem, block, name}
+	return items
 }
 
 // appendItems skips the bodies of long frames, since a drill reads hundreds of folders again and again.
 func appendItems(items []Item, path string) []Item {
 	salt, _ := saltOf(path)
-	stem, _, _ := strings.Cut(filepath.Base(path), ".")
+	shard, _, _ := strings.Cut(filepath.Base(path), ".")
 	file, err := os.Open(path)
 	if err != nil {
 		return items
@@ -133,6 +117,6 @@ func appendItems(items []Item, path string) []Item {
 		if at += int64(size); !ok || at > end {
 			return items
 		}
-		items, rest = append(items, itemIn(stem, block, [bodySumAt - nameAt]byte(rest[nameAt:]))), rest[min(size, len(rest)):]
+		items, rest = append(items, Item{shard, block, [bodySumAt - nameAt]byte(rest[nameAt:])}), rest[min(size, len(rest)):]
 	}
 }

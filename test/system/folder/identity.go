@@ -28,7 +28,6 @@ func GrindKey(dir string, point uint64, shared int, random *rand.Rand) (uint64, 
 		}
 		key := append([]byte("twid\x01"), seed...)
 		key = binary.BigEndian.AppendUint32(key, crc32.ChecksumIEEE(key))
-		noTag := make([]byte, crc32.Size) // the checksum of an empty one
-		return id, os.WriteFile(filepath.Join(dir, "identity"), slices.Concat(key, key, noTag), 0o600)
+		return id, os.WriteFile(filepath.Join(dir, "identity"), slices.Repeat(key, 2), 0o600)
 	}
 }

@@ -82,8 +82,8 @@ func TestADoctoredRecordBreaksJustItsPromise(t *testing.T) {
 		"a lie believed":            {func(r run) { r["liar"].Liar.Digest = "wrong" }, "liars"},
 		"no ban":                    {func(r run) { r["liar"].Liar.Banned = false }, "liars"},
 		"a ban forgotten":           {func(r run) { r["liar"].Liar.AskedAgain = 1 }, "liars"},
-		"a key check":               {func(r run) { r["liar"].Liar.Pinged = 1 }, ""},
-		"key checks without end":    {func(r run) { r["liar"].Liar.Pinged = 2 }, "liars"},
+		"an appeal":                 {func(r run) { r["liar"].Liar.Pinged = 1 }, ""},
+		"appeals without end":       {func(r run) { r["liar"].Liar.Pinged = 2 }, "liars"},
 		"no liar tried":             {func(r run) { delete(r, "liar") }, "liars"},
 		"a junk peer left out":      {func(r run) { r["liar"].Host = 1 }, "liars"},
 		"no ban to look at":         {func(r run) { r["done 1"].Done.Banned = nil }, "honest"},
@@ -205,13 +205,5 @@ func TestAnOverloadExcusesOnlyHalf(t *testing.T) {
 	events := []record.Event{during(record.Event{Fault: &plan.Fault{Kind: plan.Overload}}), during(record.Event{Request: &record.Request{Outcome: record.Outcome{Digest: "a"}}}), refusal}
 	if half, more := judge.Found(events), judge.Found(append(events, refusal)); len(half.Breaches) > 0 || len(more.Breaches) == 0 {
 		t.Errorf("the breaches are %q for half, and %q for more", half.Breaches, more.Breaches)
-	}
-}
-
-func TestNotFoundIsTrueOnlyOfEarlierBlocks(t *testing.T) {
-	for through, want := range map[uint64]bool{6: true, 7: false, 8: false} {
-		if r := (record.Request{Outcome: record.Outcome{Refused: "not_found", Through: &through}, Block: 7}); r.OutOfReach() != want {
-			t.Errorf("not_found through block %d, for a transaction of block 7: excused is %v", through, !want)
-		}
 	}
 }

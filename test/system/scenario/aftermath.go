@@ -2,9 +2,9 @@ package scenario
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"math/bits"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -27,8 +27,7 @@ func (v *volunteer) sweep(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var root struct{ Pin struct{ Size uint64 } }
-	if err := errors.Join(json.Unmarshal(n.Root, &root), os.WriteFile(v.path(pinOnly), drive.PinOnly(n.Root), 0o644), v.startGateway(ctx, "sweep")); err != nil {
+	if err := v.startGateway(ctx, "sweep"); err != nil {
 		return err
 	}
 	defer v.stopGateway()
@@ -40,35 +39,17 @@ func (v *volunteer) sweep(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			hashed := byHash(n.Stored[i], block, v.rand(), "callTracer")
-			for _, q := range []question{hashed, wholeBlock(n.Stored[i])} {
+			for _, q := range []question{byHash(n.Stored[i], block, v.rand(), "callTracer"), wholeBlock(n.Stored[i])} {
 				q.stored, q.sweep = true, true
 				// Each refusal counts against the network. The further tries tell a lost block from a missed one.
 				for try := 0; try < 3 && v.ask(ctx, q).Digest == ""; try++ {
 					drive.Sleep(ctx, time.Second)
 				}
 			}
-			if hashed.block < root.Pin.Size {
-				v.log.Probe("a stored locator is kept", v.traceWithNoIndex(ctx, hashed))
-			}
 			return nil
 		})
 	}
 	return g.Wait()
-}
-
-const pinOnly = "pin-only.json"
-
-// traceWithNoIndex fails if a locator is lost, which the index would hide. The block must be within the pin.
-func (v *volunteer) traceWithNoIndex(ctx context.Context, q question) error {
-	var r drive.Result
-	for range 3 {
-		if r = v.Program.Run(ctx, append([]string{"trace", "--json", "--root", v.path(pinOnly), "--state", v.state("pin-only")}, q.args...)...); r.Code == 0 {
-			return nil
-		}
-		drive.Sleep(ctx, time.Second)
-	}
-	return fmt.Errorf("block %d: %v", q.block, r)
 }
 
 // refillLiar gives a junk peer that has no bundle the data of an honest peer that is gone for good. The network may give a liar
@@ -112,13 +93,13 @@ func (v *volunteer) examinePeer(ctx context.Context) error {
 	return errors.Join(err, heal())
 }
 
-// candidates lists the stored blocks that have a bundle in the peer's folder.
+// candidates lists the stored blocks whose shards have a file in the peer's folder.
 func (v *volunteer) candidates() []uint64 {
-	held := map[uint64]bool{}
-	for _, item := range folder.Items(v.data(), "bundles-*") {
-		held[item.Block] = true
-	}
-	return slices.DeleteFunc(slices.Clone(v.board.read().Stored), func(block uint64) bool { return !held[block] })
+	return slices.DeleteFunc(slices.Clone(v.board.read().Stored), func(block uint64) bool {
+		shard := bits.Reverse64(block) >> (64 - v.Settings.ShardBits(fewBits))
+		files, _ := filepath.Glob(filepath.Join(v.data(), fmt.Sprintf("bundles-%06x.*.data", shard)))
+		return len(files) == 0
+	})
 }
 
 // countCopies finds the blocks that the peer can prove, and goes on while repair brings more.
@@ -158,7 +139,7 @@ func (v *volunteer) catchLiar(ctx context.Context, blocks []uint64) error {
 		state := fmt.Sprint("liar-", i)
 		liar := record.Liar{Outcome: v.trace(ctx, wholeBlock(block), state, 2*time.Second)}
 		liar.Banned = slices.Contains(v.banned(state), v.Index)
-		// The second run lasts long enough for a key check, which the liar must lose.
+		// The second run lasts long enough for an appeal, which the liar must lose.
 		sent, err := machine.CountAsks(netip.AddrPortFrom(v.Addrs[v.Index], 0), v.Addrs[v.Index:v.Index+1], func() { v.trace(ctx, wholeBlock(block), state, 2*time.Second) })
 		if err != nil {
 			return err

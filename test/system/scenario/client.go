@@ -18,7 +18,6 @@ import (
 
 // A question is one request, as a gateway takes it and, if it has arguments, as "tracewell trace" does.
 type question struct {
-	mistyped      bool
 	call          drive.Call
 	args          []string
 	block         uint64
@@ -63,9 +62,7 @@ func (h *host) draw(ctx context.Context, n notice, r *rand.Rand) (question, erro
 	stored := slices.Contains(n.Stored, number)
 	switch kind := r.IntN(20); {
 	case kind == 0:
-		q = byHash(0, drive.Block{Transactions: []string{fmt.Sprintf("%s%08x", b.Hash[:58], r.Uint32())}}, r, tracer)
-		q.mistyped = true
-		return q, nil
+		return byHash(0, drive.Block{Transactions: []string{fmt.Sprintf("%s%08x", b.Hash[:58], r.Uint32())}}, r, tracer), nil
 	case kind <= 2:
 		q = wholeBlock(number)
 	case kind == 3:
@@ -120,7 +117,7 @@ func (h *host) record(q question, via string, limit time.Duration, send func() r
 	from := time.Now()
 	outcome := send()
 	h.log.Add(record.Event{From: from, Request: &record.Request{
-		Outcome: outcome, Call: string(q.call), Via: via, Limit: limit, Block: q.block, Stored: q.stored, Mistyped: q.mistyped, Sweep: q.sweep,
+		Outcome: outcome, Call: string(q.call), Via: via, Limit: limit, Block: q.block, Stored: q.stored, Sweep: q.sweep,
 	}})
 	if outcome.Digest != "" {
 		h.mu.Lock()

@@ -3,11 +3,8 @@ import json, math, re, sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
-import lists
-
-REASONS = ("too_recent", "unavailable", "invalid_proof", "too_large", "not_found")
+REASONS = ("too_recent", "unavailable", "invalid_proof", "too_large")  # Nothing that the soak asks for can be `not_found`.
 DEADLINES = {"gateway": 8.5, "js": 8, "go": 10.5, "cli": 11, "verify": 11}  # each with some time for the driver
-STEPS = 5  # In Go and on the command line, each step of a search has the whole time.
 PEAK_BYTES = {"peer": 60e6, "notary": 60e6, "gateway": 512e6}
 REFUSED_SHARE = 0.001  # of requests for what is stored
 HEALING_SECONDS = 10
@@ -18,10 +15,6 @@ def role(who):
 
 
 def kind(request):
-    if request["block"] is None:
-        return "unknown hash"
-    if request["method"] in lists.METHODS:
-        return "search"
     return "read" if request["method"].startswith("eth_get") else "trace" if re.match("debug_trace(Block|Transaction)", request["method"]) else "call"
 
 
@@ -44,13 +37,11 @@ class Check:
         for e in events:
             self.take(e)
         self.final = {e["block"]: e for e in self.events["final"]}
-        self.block_of = {h: n for n, e in self.final.items() for h in [e["hash"], *e["txs"]]}
         self.readable, latest = {}, 0  # State needs every table and bundle up to its block.
         for n in range(max(self.final) + 1):
             self.readable[n] = latest = max(latest, self.indexed.get(n, math.inf), self.stored.get(n, math.inf) if n else 0)
         self.phases = {e["name"]: e["t"] for e in self.events["phase"]}
         self.answers()
-        self.searches()
         self.refusals()
         self.blocks(receipts)
         self.bans()
@@ -72,7 +63,7 @@ class Check:
     def answers(self):
         truths = {e["question"]: e for e in self.events["truth"]}
         for q in self.events["request"]:
-            if q["out"] != "ok" or kind(q) == "search":
+            if q["out"] != "ok":
                 continue
             truth, field = truths.get(q["question"]), compared(q)
             if not truth:
@@ -82,46 +73,19 @@ class Check:
             else:
                 self.counts["right answers"].update(["all", kind(q), role(q["who"])])
 
-    def searches(self):
-        known = lists.Lists()
-        for n, e in self.final.items():
-            known.add(n, e["entries"])
-        for q in self.events["request"]:
-            if q["out"] == "ok" and kind(q) == "search":
-                if (expected := known.expected(*json.loads(q["question"]))).items() <= q.items():
-                    self.counts["right answers"].update(["all", "search", role(q["who"])])
-                    self.counts["right lists"].update({f"{role(q['who'])} {q['method']}": 1, "entries": q["count"], "empty": int(not q["count"])})
-                else:
-                    self.broken["a list is that of a scan"].append((q, expected))
-            elif q["out"] == "not_found" and self.is_absent(q):
-                self.counts["true absences"][f"{role(q['who'])} {'later' if json.loads(q['question'])[1][0] in self.block_of else 'never'}"] += 1
-            elif q["out"] == "not_found":
-                self.broken["not_found is true"].append(q)
-
-    def is_absent(self, q):
-        """Whether all blocks up to a refusal's `through` are final ones, and lack its hash."""
-        by_hash = q["method"] in ("debug_traceTransaction", "debug_traceBlockByHash")
-        return by_hash and q.get("through", math.inf) < self.block_of.get(json.loads(q["question"])[1][0], max(self.final) + 1)
-
-    def due(self, q):
-        """When all that a request needs was confirmed. An absence needs the index up to the newest block, which it may never have."""
-        return (self.stored if kind(q) == "trace" else self.readable).get(q["block"], math.inf)
-
     def refusals(self):
         times, refused = defaultdict(list), []
         for q in self.events["request"]:
-            took, due = q["t"] - q["began"], self.due(q) < q["began"]
+            took, due = q["t"] - q["began"], (self.stored if kind(q) == "trace" else self.readable).get(q["block"], math.inf) < q["began"]
             if self.hit(q["who"], q):
                 self.counts["requests during a fault of the client itself"][q["out"]] += 1
                 continue
-            if took > DEADLINES[role(q["who"])] * (STEPS if kind(q) == "search" and role(q["who"]) in ("go", "cli") else 1):
+            if took > DEADLINES[role(q["who"])]:
                 self.broken["replies come in time"].append(q)
             if q["out"] == "ok":
                 times[kind(q)].append(took)
             elif q["out"] not in REASONS:
-                self.broken["refusals are explicit"].append(q)
-            elif q["block"] is None:
-                self.counts["unknown hashes"][q["out"]] += 1
+                self.broken["refusals are explicit and true"].append(q)
             elif not due:
                 self.counts["refused before it was confirmed"][q["out"]] += 1
             elif self.hit("network", q, HEALING_SECONDS):
@@ -130,8 +94,6 @@ class Check:
                 self.counts["refused though confirmed"][f"{role(q['who'])} {kind(q)} {q['out']}"] += 1
                 refused.append(q)
         self.refused = refused
-        if self.counts["unknown hashes"]["not_found"] <= self.counts["unknown hashes"].total() / 2:
-            self.broken["most unknown hashes are proved absent"].append(self.counts["unknown hashes"])
         if len(refused) > REFUSED_SHARE * sum(map(len, times.values())):
             self.broken["at most 0.1% of what is stored is refused"] = refused
         self.counts["times"] = {name: spread(values) for name, values in times.items()}
@@ -148,7 +110,6 @@ class Check:
                     self.broken["stored means five receipts"].append(item)
         walk = [q for q in self.events["request"] if q["who"] == "gateway3"]
         self.broken["no confirmed block is lost"] = [q for q in walk if q["out"] != "ok"] + sorted(self.stored.keys() - {q["block"] for q in walk})
-        self.broken["every confirmed item is on a disk"] = [e for e in self.events["copies"] if "0" in e["items"]]
         self.broken["new blocks arrive"] = [n for n, e in self.final.items() if self.readable[n] == math.inf and e["t"] < self.phases.get("calm", 0)]
         self.counts["blocks"].update(stored=len(self.stored), indexed=len(self.indexed), walked=len(walk))
         new = [(n, e["t"]) for n, e in self.final.items() if e["t"] > self.phases["faults"] and self.readable[n] < math.inf]
@@ -189,7 +150,7 @@ def main(folder):
     print(len(check.events["request"]), "requests; phases began at", check.phases)
     for name, counts in check.counts.items():
         print(name + ":", dict(sorted(counts.items())))
-    for e in check.events["shrunk"] + check.events["retired"] + check.events["status"] + check.events["copies"] + check.refused[:20]:
+    for e in check.events["shrunk"] + check.events["retired"] + check.events["copies"] + check.refused[:20]:
         print(json.dumps({k: v for k, v in e.items() if k != "question"})[:1200])
     for promise, cases in check.broken.items():
         if cases:

@@ -1,13 +1,11 @@
 """Draws requests, sends them through each interface, and records the answers beside the archive's."""
 import collections, hashlib, json, os, re, shutil, time
 
-import lists
 from network import ARCHIVE, BROKEN, archive, now, post
 
 TRACERS = ["callTracer"] * 6 + ["prestateTracer", "4byteTracer", "flatCallTracer"]
 RESULT = b'{"jsonrpc":"2.0","id":1,"result":'
-MATCHES = 20, 400
-Request = collections.namedtuple("Request", "block method params")  # A search has its last block, and an unknown hash None.
+Request = collections.namedtuple("Request", "block method params")
 
 
 def answered(text):
@@ -20,39 +18,29 @@ def failed_call(data):
     return answered(json.dumps("failed " + (data or "0x")).encode())
 
 
-def refused(reason, why):
-    through = re.search(r"no transaction or block up to block (\d+) ", why)
-    return dict(out=reason, why=why[:400], **{"through": int(through[1])} if through else {})
-
-
-def outcome(method, body):
+def outcome(body):
     if body.startswith(RESULT):
-        text = body.rstrip()[len(RESULT):-1]
-        return dict(out="ok", **lists.summary(method, json.loads(text))) if method in lists.METHODS else answered(text)
+        return answered(body.rstrip()[len(RESULT):-1])
     error = json.loads(body)["error"]
     if error["code"] in (3, -32000):
         return dict(failed_call(error.get("data")), why=error["message"][:200])
-    return refused(error["data"]["reason"] if error["code"] in (-32002, -32005) else f"error {error['code']}", error["message"])
+    return dict(out=error["data"]["reason"] if error["code"] == -32002 else f"error {error['code']}", why=error["message"][:400])
 
 
-def exit_outcome(method, done):
+def exit_outcome(done):
     why = done.stderr.decode()
-    if done.returncode == 0 and method == "history":
-        return dict(out="ok", **lists.summary(method, map(json.loads, done.stdout.splitlines())))
     if done.returncode == 0:
         return answered(done.stdout.rstrip())
     if done.returncode == 1 and not done.stdout:
         data = re.search(r"with the data (\w+)$", why, re.M)
         return dict(failed_call(data and data[1]), why=why[:200])
-    reason, explicit = re.search(r"refused: (\w+).*", why), not done.stdout or "the list is complete only up to" in why
-    return refused(reason[1], reason[0]) if reason and done.returncode == 3 and explicit else refused(f"exit {done.returncode}", why)
+    reason = re.search(r"refused: (\w+)", why)
+    return dict(out=reason[1] if reason and done.returncode == 3 and not done.stdout else f"exit {done.returncode}", why=why[:400])
 
 
 def command_line(request):
     """The command for a request, or None if there is none."""
     block, method, params = request
-    if method == "history":
-        return ["history", "--from", params[1], "--to", params[2], params[0]]
     if method in ("eth_getAccountInfo", "eth_getStorageAt"):
         return ["state", "--block", block, *params[:-1]]
     if method == "eth_call" and len(params) == 2:
@@ -65,39 +53,31 @@ def command_line(request):
 class Clients:
     def __init__(self, net):
         self.net, self.blocks, self.unchecked, self.checked = net, {}, collections.deque(), set()
-        self.pending, self.uses = [], collections.Counter()  # hashes that are not final yet; the entries that have each term
 
     def follow(self):
         """Learns the blocks that have become final, with their calls and the keys that they touch."""
-        near = archive("eth_getBlockByNumber", hex(len(self.blocks) + 3), False)
-        self.pending = [near["hash"], *near["transactions"]] if near else []
         for n in range(len(self.blocks) + 1, int(archive("eth_blockNumber"), 16) - 127):
             block = archive("eth_getBlockByNumber", hex(n), True)
-            states = [t["result"] for t in archive("debug_traceBlockByNumber", hex(n), {"tracer": "prestateTracer", "tracerConfig": {"disableCode": True, "includeEmpty": True}})]
-            entries = list(lists.entries(block, archive("eth_getBlockReceipts", hex(n)), archive("trace_block", hex(n)), states))
-            self.uses.update(term for _, terms in entries for term in terms)
+            states = [t["result"] for t in archive("debug_traceBlockByNumber", hex(n), {"tracer": "prestateTracer", "tracerConfig": {"disableCode": True}})]
             self.blocks[n] = dict(
-                hash=block["hash"], txs=[tx["hash"] for tx in block["transactions"]], entries=entries,
+                hash=block["hash"], txs=[tx["hash"] for tx in block["transactions"]],
                 calls=[{k: tx[k] for k in ("from", "to", "value", "input")} for tx in block["transactions"] if tx["to"]],
                 keys=[(address, *slot) for state in states for address, account in state.items() for slot in [(), *zip(account.get("storage", {}))]])
-            self.net.note("final", block=n, hash=block["hash"], txs=self.blocks[n]["txs"], entries=entries)
+            self.net.note("final", block=n, hash=block["hash"], txs=self.blocks[n]["txs"])
 
     def ask_archive(self):
         while self.unchecked:
             question = self.unchecked[0]
             if question not in self.checked:
-                method, params = json.loads(question)
-                truth = outcome(method, post(ARCHIVE, method, params))
+                truth = outcome(post(ARCHIVE, *json.loads(question)))
                 if self.net.of("node")[0].away:  # A node that is rolled back may lack the block.
                     return
                 self.net.note("truth", question=question, **truth)
                 self.checked.add(question)
             self.unchecked.popleft()
 
-    def draw(self, r, role):
+    def draw(self, r):
         """A block's popularity is inverse to its rank. Three tenths of requests favour the newest."""
-        if r.random() < 0.1:
-            return self.draw_search(r, role) if r.random() < 0.7 else self.draw_unknown(r)
         top = len(self.blocks)
         rank = int(top ** r.random())
         n = top + 1 - rank if r.random() < 0.3 else rank * 7919 % 500 + 1 if rank < 500 else rank
@@ -126,64 +106,31 @@ class Clients:
         method, *more = r.choices([["eth_call"], ["eth_call", overrides], ["eth_estimateGas"], ["debug_traceCall", {"tracer": r.choice(TRACERS)}]], [4, 2, 1, 3])[0]
         return Request(n, method, [call, hex(n), *more])
 
-    def draw_unknown(self, r):
-        """A hash that never exists, or one of a block that is about to be final."""
-        pending = self.pending
-        wanted = r.choice(pending) if pending and r.random() < 0.3 else "0x" + r.randbytes(32).hex()
-        return Request(None, "debug_traceBlockByHash" if wanted in pending[:1] else "debug_traceTransaction", [wanted, {"tracer": "callTracer"}])
-
-    def draw_terms(self, r, start):
-        """Those of an entry whose first has a start, each as a role and a value."""
-        while not (terms := self.any(r, "entries")[1])[0].startswith(start):
-            pass
-        return [tuple(term.split()) for term in terms]
-
-    def draw_search(self, r, role):
-        """Its range is as wide as leaves about MATCHES. Many begin at block 0, end at the newest, or have an end beside the edge of a table."""
-        method = r.choice({"cli": ["history"], "go": ["history", "eth_getLogs"]}.get(role, ["eth_getLogs", "eth_getLogs", "trace_filter", "tracewell_getHistory"]))
-        terms = self.draw_terms(r, {"eth_getLogs": "emitter", "trace_filter": "from"}.get(method, "account"))
-        named = {role: [value] for role, value in r.sample(terms, r.randint(1, len(terms)))}
-        top, rarest = len(self.blocks) - r.choice([0, 20, 20, 150]), min(self.uses[f"{role} {values[0]}"] for role, values in named.items())
-        if method == "trace_filter" and "from" in named:  # It replays that one's whole history.
-            rarest = self.uses[f"account {named['from'][0]}"]
-        width = top if method == "tracewell_getHistory" else top * r.choices(MATCHES, [30, 1])[0] // rarest
-        edge = lambda n: max(0, min(top, round(n / 64) * 64 + r.randint(-1, 1))) if width > 64 and r.random() < 0.3 else n
-        last = edge(r.choice([top, r.randint(0, top)]))
-        first = min(last, edge(max(0, last - r.choice([width, width, r.randint(0, min(width, top))]))))
-        if "account" in named:
-            address = named["account"][0] if r.random() < 0.9 else "0x" + r.randbytes(20).hex()
-            return Request(last, method, [address, hex(first), hex(last)] if method == "history" else [address, hex(last)])
-        for values in named.values():
-            values += ["0x" + r.randbytes(len(values[0]) // 2 - 1).hex()] * (r.random() < 0.2)
-        topics = [named.get(f"topic{i}") for i in range(len(terms) - 1)]
-        fields = dict(address=named.get("emitter"), topics=topics) if method == "eth_getLogs" else dict(fromAddress=named.get("from"), toAddress=named.get("to"))
-        return Request(last, method, [dict(fromBlock=hex(first), toBlock=hex(last), **fields)])
-
     def note(self, who, began, request, result):
         question = json.dumps(request[1:])
         self.net.note("request", who=who, began=began, block=request.block, method=request.method, question=question, **result)
-        if result["out"] == "ok" and request.method not in lists.METHODS:
+        if result["out"] == "ok":
             self.unchecked.append(question)
 
     def ask(self, server, request):
         began = now()
         try:
-            self.note(server.name, began, request, outcome(request.method, post(server.http, request.method, request.params)))
+            self.note(server.name, began, request, outcome(post(server.http, request.method, request.params)))
         except BROKEN as error:
             self.note(server.name, began, request, dict(out="broken", why=repr(error)))
             time.sleep(0.5)
 
     def ask_command(self, name, ip, r, fresh):
         """Runs one command. A quarter also write evidence, which is then verified."""
-        request = self.draw(r, "cli")
+        request = self.draw(r)
         if not (command := command_line(request)):
             return
         state, evidence, began = self.net.path(name), self.net.path(name + ".evidence"), now()
         flags = ["--evidence", evidence] if r.random() < 0.25 else []
-        self.note(name, began, request, exit_outcome(request.method, self.net.run(*command, "--json", "--state", state, *flags, ip=ip)))
+        self.note(name, began, request, exit_outcome(self.net.run(*command, "--json", "--state", state, *flags, ip=ip)))
         if os.path.exists(evidence):
-            began, subject = now(), [*command[1:3], "--tx", command[3]] if command[0] == "trace" else []
-            self.note("verify", began, request, exit_outcome(request.method, self.net.run("verify", "--json", *subject, evidence, ip=ip)))
+            began, tracer = now(), command[1:3] if command[0] == "trace" else []
+            self.note("verify", began, request, exit_outcome(self.net.run("verify", "--json", *tracer, evidence, ip=ip)))
             os.remove(evidence)
         self.net.note_bans(name, state)
         if fresh:

@@ -1,7 +1,7 @@
 """A network of real processes with a public network's defaults, and its record."""
 import contextlib, glob, http.client, json, os, signal, socket, subprocess, threading, time, traceback
 
-PROGRAM, GOSERVER = os.environ["TRACEWELL"], os.environ.get("GOSERVER")
+PROGRAM, GOSERVER = os.environ["TRACEWELL"], os.environ["GOSERVER"]
 ARCHIVE, FEED = "127.0.0.1:8546", "127.0.0.1:8547"
 NOTARIES, BOOTSTRAP, STATE_SCALE, BLOCK_SCALE = 3, 6, 0.2, 0.3
 BROKEN = (OSError, ValueError, KeyError, http.client.HTTPException)
@@ -48,7 +48,7 @@ class Process:
     def __init__(self, net, role, index, command, ip=None, port=None, uid=None, kind="honest"):
         self.net, self.role, self.name, self.command, self.ip, self.uid, self.kind = net, role, f"{role}{index}", command, ip, uid, kind
         self.http, self.dir, self.log = f"127.0.0.1:{port}", net.path(self.name), net.path(self.name + ".log")
-        self.program, self.flags, self.child, self.id, self.away = net.program, [], None, None, False
+        self.flags, self.child, self.id, self.away = [], None, None, False
         net.processes.append(self)
 
     def argv(self):
@@ -85,11 +85,11 @@ class Process:
 
 
 class Network:
-    def __init__(self, folder, seed, program=PROGRAM):
+    def __init__(self, folder, seed):
         os.umask(0)  # Clients run as other users, which gives each its own source address.
         os.makedirs(folder)
         self.dir, self.seed, self.processes, self.cuts, self.users, self.lock = folder, seed, [], {}, {}, threading.RLock()
-        self.program, self.root, self.record = program, self.path("root.json"), open(self.path("record.jsonl"), "ab", buffering=0)
+        self.root, self.record = self.path("root.json"), open(self.path("record.jsonl"), "ab", buffering=0)
         self.env = dict(os.environ, TRACEWELL_ROOT=self.root, TRACEWELL_PORT_MAPPING="false", HOME=folder)
         sh("ip link set lo up && ip rule add pref 30000 lookup local && ip rule del pref 0")
 
@@ -126,18 +126,18 @@ class Network:
             return self.users[ip]
 
     def run(self, *args, ip=None):
-        return subprocess.run([self.program, *map(str, args)], capture_output=True, env=self.env, timeout=600, user=ip and self.user(ip))
+        return subprocess.run([PROGRAM, *map(str, args)], capture_output=True, env=self.env, timeout=600, user=ip and self.user(ip))
 
     def start_chain(self, blocks):
         chain = ["--seed", self.seed, "--state-scale", STATE_SCALE]
         with open(self.path("attesters.txt"), "wb") as keys:
             for i in range(4):
-                attester = Process(self, "attester", i, lambda p: [p.program, "attester", "run", "--data", p.dir, "--source", "http://" + FEED, "--http", p.http, *chain], port=9200 + i)
+                attester = Process(self, "attester", i, lambda p: [PROGRAM, "attester", "run", "--data", p.dir, "--source", "http://" + FEED, "--http", p.http, *chain], port=9200 + i)
                 keys.write(self.run("attester", "init", "--data", attester.dir).stdout)
                 attester.start()
         notaries = [self.run("notary", "--data", self.path(f"notary{i}"), peer_ip(i) + ":7847").stdout.decode().strip() for i in range(NOTARIES)]
         Process(self, "node", 0, lambda p: [
-            p.program, "larchain", "node", "--data", p.dir, *chain, "--blocks", blocks, "--block-scale", BLOCK_SCALE, "--listen", ARCHIVE, "--feed", FEED,
+            PROGRAM, "larchain", "node", "--data", p.dir, *chain, "--blocks", blocks, "--block-scale", BLOCK_SCALE, "--listen", ARCHIVE, "--feed", FEED,
             "--attesters", self.path("attesters.txt"), "--root-out", self.root, "--notary", ",".join(notaries),
             "--bootstrap", ",".join(peer_ip(i) + ":7847" for i in range(BOOTSTRAP))], port=8546).start().await_up()
         wait(lambda: os.path.exists(self.root), 300, "the root file")
@@ -147,16 +147,16 @@ class Network:
         program = ["peer"] if kind == "honest" else ["lab", "dishonest-peer", "--as", kind, "--accomplices", self.path("accomplices.json")]
         with self.lock:
             i = len(self.peers())
-            return Process(self, "notary" if i < NOTARIES else "peer", i, lambda p: [p.program, *program, "--data", p.dir, "--listen", p.ip + ":7847", "--http", p.http],
+            return Process(self, "notary" if i < NOTARIES else "peer", i, lambda p: [PROGRAM, *program, "--data", p.dir, "--listen", p.ip + ":7847", "--http", p.http],
                            peer_ip(i), 10000 + i, kind=kind).start()
 
     def add_bridge(self, i):
-        return Process(self, "bridge", i, lambda p: [p.program, "bridge", "--data", p.dir, "--source", "http://" + FEED, "--listen", p.ip + ":7850", "--http", p.http],
+        return Process(self, "bridge", i, lambda p: [PROGRAM, "bridge", "--data", p.dir, "--source", "http://" + FEED, "--listen", p.ip + ":7850", "--http", p.http],
                        f"127.1.{i + 1}.1", 9000 + i).start()
 
     def add_gateway(self, i):
         ip = f"127.2.{i + 1}.1"
-        return Process(self, "gateway", i, lambda p: [p.program, "gateway", "--state", p.dir, "--listen", p.http], ip, 9100 + i, self.user(ip)).start()
+        return Process(self, "gateway", i, lambda p: [PROGRAM, "gateway", "--state", p.dir, "--listen", p.http], ip, 9100 + i, self.user(ip)).start()
 
     def add_packages(self):
         Process(self, "go", 0, lambda p: [GOSERVER, self.root, p.dir, p.http], "127.4.1.1", 9300, self.user("127.4.1.1")).start()

@@ -1,5 +1,5 @@
 """Records uneven load amid faults: soak.py FOLDER SECONDS SEED. The script `run` starts it in namespaces of its own."""
-import collections, contextlib, glob, itertools, json, os, random, shutil, sys, threading, time
+import collections, contextlib, json, os, random, shutil, sys, threading, time
 from concurrent.futures import ThreadPoolExecutor
 
 from clients import Clients, Request
@@ -55,24 +55,11 @@ def sample():
         net.note_bans(p.name, p.dir)
 
 
-def ask_status(when):
-    net.note("status", when=when, status=net.run("status", "--json", ip="127.3.99.1").stdout.decode())
-
-
-def names_in(pattern):
-    """Those of the frames in some data files, as docs/storage.md describes them."""
-    for path in glob.glob(pattern):
-        with open(path, "rb") as file:
-            while len(head := file.read(46)) == 46 and (size := int.from_bytes(head[4:8], "big")) > 46:
-                yield "0x" + head[14:].hex()
-                file.seek(size - 46, os.SEEK_CUR)
-
-
-def count_copies():
-    """Counts the honest peers' folders that have each confirmed item. No trace would show a lost locator, since the index stands in."""
-    for kind, names in ("bundles", lambda n: ["0x%016x%048x" % (n, 0)]), ("locators", lambda n: [clients.blocks[n]["hash"], *clients.blocks[n]["txs"]]):
-        copies = collections.Counter(name for p in net.peers() if p.kind == "honest" for name in set(names_in(f"{p.dir}/{kind}-*.data")))
-        net.note("copies", kind=kind, items=dict(sorted(collections.Counter(copies[name] for n in confirmed["stored"] for name in names(n)).items())))
+def count_copies(when):
+    """Counts the honest peers that have a file of each kind and shard, and asks `status` too."""
+    files = collections.Counter(shard for p in net.honest_peers() for shard in {f.split(".")[0] for f in os.listdir(p.dir) if f.endswith(".data")})
+    copies = {kind: sorted(collections.Counter(n for shard, n in files.items() if shard.startswith(kind)).items()) for kind in ("bundles", "locators", "pages", "tiles")}
+    net.note("copies", when=when, copies=copies, status=net.run("status", "--json", ip="127.3.99.1").stdout.decode())
 
 
 def start():
@@ -90,7 +77,7 @@ def start():
     threads = [net.spawn(every, *job) for job in [(0.5, clients.follow), (0.5, read_progress), (0.5, clients.ask_archive), (10, sample), (40, faults.reorg)]]
     for server, callers in zip(net.of("gateway", "go", "js"), (10, 5, 2, 6, 3)):
         server.await_up()
-        threads += [net.spawn(at_rate, 4, lambda own, server=server: clients.ask(server, clients.draw(own, server.role)), random.Random(r.random())) for _ in range(callers)]
+        threads += [net.spawn(at_rate, 4, lambda own, server=server: clients.ask(server, clients.draw(own)), random.Random(r.random())) for _ in range(callers)]
     return threads + [net.spawn(at_rate, 2, lambda own, i=i: clients.ask_command(f"cli{i}", f"127.3.{i + 1}.1", own, fresh=i > 0), random.Random(r.random())) for i in range(3)]
 
 
@@ -101,13 +88,11 @@ def partitions(span):
 
 
 def walk():
-    """A new client traces every block that was ever counted as stored, reads state at every indexed one, and searches them."""
+    """A new client traces every block that was ever counted as stored, and reads state at every indexed one."""
     gateway = net.add_gateway(3)
     gateway.await_up()
     requests = [Request(n, "debug_traceBlockByHash", [clients.blocks[n]["hash"], {"tracer": "4byteTracer"}]) for n in confirmed["stored"]]
     requests += [clients.draw_trace(r, n) for n in confirmed["stored"]] + [clients.draw_read(r, n) for n in confirmed["indexed"]]
-    whole = next(n for n in itertools.count(1) if not all(n in known for known in confirmed.values()))
-    requests += [search for search in (clients.draw_search(r, "gateway") for _ in range(300)) if search.block < whole]
     with ThreadPoolExecutor(16) as pool:
         list(pool.map(lambda request: clients.ask(gateway, request), sorted(requests, key=lambda request: request.block)))
 
@@ -129,7 +114,7 @@ phase("no bridge")  # From here on, only repair keeps the data.
 for bridge in net.of("bridge"):
     bridge.stop()
     net.spawn(net.save_receipts, bridge)
-ask_status("before the waves")
+count_copies("before the waves")
 for _ in range(WAVES):
     for p in r.sample([p for p in net.honest_peers() if p.name != "notary0"], 3):  # One bootstrap peer stays.
         net.spawn(faults.replace, p, 0)
@@ -138,16 +123,14 @@ phase("walk")
 over.set()
 for thread in threads:
     thread.join()
-counting = net.spawn(ask_status, "after the waves")
+counting = net.spawn(count_copies, "after the waves")
 walk()
-clients.follow()
 clients.ask_archive()
 counting.join()
 sample()
+phase("end")
 for p in net.processes:
     p.stop()
-count_copies()
-phase("end")
 if os.environ.get("KEEP") != "1":
     for p in net.processes:
         shutil.rmtree(p.dir, ignore_errors=True)

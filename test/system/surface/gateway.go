@@ -84,7 +84,7 @@ func (t *trial) rpcErrors(ctx context.Context) {
 		drive.NewCall("debug_traceTransaction", t.SampleTx, drive.Tracer("{}")):             `"reason":"unsupported"`,
 		drive.NewCall("eth_getBalance", unknown[:42], "latest"):                             `"result":"0x0"`,
 		drive.NewCall("eth_sendRawTransaction", "0x"):                                       `"reason":"unsupported"`,
-		drive.NewCall("eth_getTransactionReceipt", unknown):                                 fmt.Sprintf(`"reason":"not_found","through":%d}`, blocks),
+		drive.NewCall("eth_getTransactionReceipt", unknown):                                 `"reason":"unavailable"`,
 		drive.NewCall("eth_getBlockByNumber", "0xffff", false):                              `"reason":"too_recent"`,
 		drive.NewCall("eth_getTransactionByBlockNumberAndIndex", "0x5", "0xfff"):            `"result":null`,
 		drive.NewCall("eth_getLogs", map[string]any{"fromBlock": "0x1", "toBlock": "0x81"}): `"error"`,

@@ -21,11 +21,11 @@ type Answer struct {
 	Unsure bool
 	// Fallback, with wire.StatusBehind, says that the next call will ask the peer for a proof that it may be able to give.
 	Fallback bool
-	// Quote comes with wire.StatusOffer and wire.StatusParts.
-	Quote wire.Quote
+	// Offer comes with wire.StatusOffer and wire.StatusParts.
+	Offer wire.Offer
 	// Named are caches of the item; or, with wire.StatusNotHere, the holders that the peer has pointers to.
 	Named []Peer
-	// Shortlist and Region answer [Call.Directions].
+	// Shortlist and Region answer [Call.Way].
 	Shortlist Shortlist
 	Region    Region
 }
@@ -58,14 +58,14 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 	q.Doubtful = q.Doubtful || q.RTT > 0 && !q.entry && a.RTT > q.RTT*3/2+2*margin // it is not where its hint said
 	q.Contact, q.RTT, q.Proved = a.From, cmp.Or(a.RTT, q.RTT), true
 	q.answered, q.denied, q.unsure = true, a.Status == wire.StatusNotHere && !a.Unsure, a.Unsure
-	p.search.timeAnswer(now.Sub(c.sent))
+	p.search.slowest = max(p.search.slowest, now.Sub(c.sent))
 	if q.fallbackAt = (time.Time{}); a.Fallback {
 		q.fallbackAt = now.Add(fallbackPause)
 	}
 	// A short answer passes the peer's queue, so it shows a sound network only if there is none.
-	prompt = prompt && a.Quote.Wait < strainedWait
+	prompt = prompt && a.Offer.Wait < strainedWait
 	// A guide that has the item may be loaded by that alone.
-	if strained := a.Quote.Wait >= strainedWait && a.Status == wire.StatusNotHere; strained || prompt && a.Status != wire.StatusBusy {
+	if strained := a.Offer.Wait >= strainedWait && a.Status == wire.StatusNotHere; strained || prompt && a.Status != wire.StatusBusy {
 		p.noteStrain(c, strained)
 	}
 	if a.Status != wire.StatusParts {
@@ -85,10 +85,10 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 		}
 	case a.Status == wire.StatusParts, a.Status == wire.StatusOffer && c.Mode != Firm:
 		q.standing, q.claimed, q.trouble = holds, true, trouble{}
-		if len(a.Quote.Sizes) > 0 {
-			q.quote = a.Quote
+		if len(a.Offer.Sizes) > 0 {
+			q.offer = a.Offer
 		}
-		if a.Status == wire.StatusOffer && c.Mode == Eager && a.Quote.Wait < margin { // only a queue excuses that
+		if a.Status == wire.StatusOffer && c.Mode == Eager && a.Offer.Wait < margin { // only a queue excuses that
 			q.Doubtful = true
 			p.letDowns++
 		}
@@ -107,8 +107,8 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 		p.silence.heard(c.sent)
 	}
 	// A peer's second list counts only if it may be better, or a liar could outvote the others alone.
-	if c.Directions && len(a.Region.Members) > 0 && (!q.gaveUnsureDirections || !a.Unsure || p.thin()) {
-		q.gaveUnsureDirections = a.Unsure
+	if c.Way && len(a.Region.Members) > 0 && (!q.gaveUnsureWay || !a.Unsure || p.thin()) {
+		q.gaveUnsureWay = a.Unsure
 		known := len(p.peers)
 		if q.standing == holds { // no table lists its own peer
 			a.Shortlist.Peers = append(a.Shortlist.Peers, q.Peer)
@@ -118,7 +118,7 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 			q.Doubtful = q.Doubtful || !p.goal.Shortlist.Hearsay
 		}
 		p.addRegion(a.Region, !a.Unsure)
-		p.search.directions++
+		p.search.ways++
 	}
 }
 
@@ -163,7 +163,7 @@ func (p *Planner) Failed(id CallID, err error, now time.Time) {
 	case errors.Is(err, transport.ErrBusy):
 		p.rest(q, busy, now)
 		p.noteStrain(c, true)
-		p.hedgeShed = p.hedgeShed || c.Hedge && !q.entry // every new client loads those few
+		p.hedgeShed = p.hedgeShed || c.Hedge
 		q.denied = false
 		q.trouble.begin(c.sent)
 	default:

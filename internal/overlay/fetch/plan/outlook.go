@@ -37,8 +37,8 @@ func (l Line) share() Line {
 // sizes returns the bytes in each part, by a peer's own account if it has given one.
 // A liar's sizes thus misjudge nobody else.
 func (p *Planner) sizes(q *peer) []int {
-	if q.quote.Sizes != nil {
-		return q.quote.Sizes
+	if q.offer.Sizes != nil {
+		return q.offer.Sizes
 	}
 	return p.goal.Sizes
 }
@@ -61,12 +61,12 @@ func (p *Planner) intake(q *peer) int {
 	return min(p.line.Down, amplification*p.line.Up)
 }
 
-// speed believes a hint that a peer is slow, but only its own quote that it is fast.
+// speed believes a hint that a peer is slow, but only its own offer that it is fast.
 // Sharing the parts with a second peer costs little, and a stale hint would cost much.
 func (p *Planner) speed(q *peer) int {
-	speed := cmp.Or(q.quote.Speed, min(cmp.Or(q.Speed, hint.UsualSpeed), hint.UsualSpeed))
+	speed := cmp.Or(q.offer.Speed, min(cmp.Or(q.Speed, hint.UsualSpeed), hint.UsualSpeed))
 	if p.letDowns > 0 && !q.delivered && !p.begun(q) {
-		speed = min(speed, hint.UsualSpeed/2) // those who do not deliver make the best quotes
+		speed = min(speed, hint.UsualSpeed/2) // those who do not deliver make the best offers
 	}
 	return min(cmp.Or(q.shown, speed), p.intake(q))
 }
@@ -79,7 +79,7 @@ type flight struct {
 
 // flight returns that of a peer's next reply. Sizes that are only a guess may be half as large again, with code that the asker lacks.
 func (p *Planner) flight(q *peer) flight {
-	if q.quote.Sizes == nil {
+	if q.offer.Sizes == nil {
 		return flight{transport.FirstFlight * 2 / 3, p.rtt(q)}
 	}
 	return flight{transport.FirstFlight, p.rtt(q)}
@@ -204,7 +204,7 @@ type bid struct {
 }
 
 func (p *Planner) bid(q *peer) bid {
-	b := bid{q, max(p.rtt(q)+q.quote.Wait, p.freeIn(q)), p.speed(q), p.flight(q)}
+	b := bid{q, max(p.rtt(q)+q.offer.Wait, p.freeIn(q)), p.speed(q), p.flight(q)}
 	switch {
 	case q.Doubtful && !q.delivered:
 		b.start += p.rtt(q) // it will probably cost another round trip

@@ -46,10 +46,8 @@ type Strain struct {
 	shunned     bool
 }
 
-// Shunned reports whether the root file's peers have turned away a client that
-// has no table, and so no canaries, since it last got an item or directions.
-// Each of its searches would ask those same few peers, so one search at a time
-// is as good as many.
+// Shunned reports whether the root file's peers have turned away a client that has no table, and so no canaries, since it was last served.
+// Each of its searches would ask those same few, so one at a time is as good as many.
 func (s *Strain) Shunned() bool { return s.shunned }
 
 // Add takes what a fetch has heard since it last did.
@@ -57,7 +55,7 @@ func (s *Strain) Add(p *Planner, now time.Time) {
 	if len(p.goal.Sizes) > 1 && slices.ContainsFunc(p.calls, func(c *call) bool { return c.begun }) {
 		s.fed = now
 	}
-	s.shunned = p.search.directions == 0 && (s.shunned || p.search.hasEntries && len(p.search.canaries) == 0 && p.turnedAway())
+	s.shunned = s.shunned || p.search.hasEntries && len(p.search.canaries) == 0 && p.turnedAway()
 	s.debt = min(s.debt+p.debt, mostDebt)
 	if p.strain != 0 {
 		s.count(p.strain, now)
@@ -134,7 +132,7 @@ func (s *Strain) spent(sharers int, now time.Time) bool {
 
 // hedges reports whether a probe only tests the line, or goes beside a call that may yet do its job.
 func (p *Planner) hedges(c *call) bool {
-	return c.guiding && !c.Directions || slices.ContainsFunc(p.calls, func(other *call) bool {
+	return c.guiding && !c.Way || slices.ContainsFunc(p.calls, func(other *call) bool {
 		return other != c && !other.Hedge && (!other.unsent || other.Mode != Probe) && other.peer.trouble.since.IsZero() && (c.guiding || !other.guiding)
 	})
 }

@@ -22,7 +22,7 @@ func TestAHealthyFetchAsksThreePeersAndTakesOneRoundTrip(t *testing.T) {
 	}
 }
 
-func TestAFarHolderIsReadWithoutWaitingForItsQuote(t *testing.T) {
+func TestAFarHolderIsReadWithoutWaitingForItsOffer(t *testing.T) {
 	const near, far = 40 * time.Millisecond, 150 * time.Millisecond
 	for _, does := range []behaviour{denies, dead, stalls, drips} {
 		w := newWorld(1)
@@ -333,26 +333,6 @@ func TestPeersThatKnowHardlyAnyoneEndNoSearch(t *testing.T) {
 		w.restarting = 2 * time.Second
 		if got, took := w.fetch(); !got {
 			t.Errorf("seed %d: verdict %d after %v", seed, w.planner.Verdict(), took)
-		}
-	}
-}
-
-// No answer is in time, so nothing shows that the peers who were busy or silent are at fault.
-func TestASearchGoesOnThoughNoAnswerIsInTime(t *testing.T) {
-	for seed := range uint64(200) {
-		w := newWorld(seed)
-		w.region(w.add(1, dead), w.add(10, serves), w.add(5, denies))
-		w.entries = slices.Concat(w.add(3, dead), w.add(29, denies))
-		for _, n := range w.entries {
-			n.shedsFor = time.Duration(w.random.IntN(2000)) * time.Millisecond
-		}
-		w.exists, w.load = seed&1 == 0, plan.Load(seed>>1&1)
-		if w.wait = 200 * time.Millisecond; seed&4 == 0 {
-			w.wait, w.delay = 0, 400*time.Millisecond
-		}
-		if got, took := w.fetch(); !got {
-			asked, answered := w.planner.Tally()
-			t.Errorf("seed %d: in %v, %d of the %d peers asked have answered", seed, took, answered, asked)
 		}
 	}
 }

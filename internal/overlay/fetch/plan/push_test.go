@@ -45,7 +45,7 @@ func TestNoFarHolderIsCountedOnForMoreThanAFlight(t *testing.T) {
 	owners := w.owners(8, serves, farRTT)
 	const size = transport.FirstFlight * 9 / 10 / partCount // with code that the guess leaves out, they will not fit
 	p := plan.New(plan.Goal{Sizes: slices.Repeat([]int{size}, partCount), Exists: true, Shortlist: plan.Shortlist{Peers: known(owners), Width: 3}}, 1)
-	p.Pushed(plan.Push{By: owners[0].ID}, plan.Push{})
+	p.Pushed(owners[0].ID, 0)
 	calls := p.Step(epoch, w, plan.Line{}).Start
 	if !slices.ContainsFunc(calls, func(c plan.Call) bool {
 		return c.Mode == plan.Eager && !c.Pushed && c.Parts.From > 0 && c.Parts.From <= partCount*3/4

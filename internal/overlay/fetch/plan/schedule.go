@@ -195,7 +195,7 @@ func (p *Planner) fill(gap Span) bool {
 		copies = max(copies, 2)
 	}
 	for _, b := range bids[1:min(max(copies, 1), len(bids))] {
-		if !best.peer.delivered && !p.sending(b.peer) && b.peer.quote.Wait < margin && (b.peer.standing == holds || p.silence.trials == 0) {
+		if !best.peer.delivered && !p.sending(b.peer) && b.peer.offer.Wait < margin && (b.peer.standing == holds || p.silence.trials == 0) {
 			p.read(b, gap).spare = true
 		}
 	}
@@ -203,7 +203,7 @@ func (p *Planner) fill(gap Span) bool {
 }
 
 // race keeps a read open to one peer of each list. Whole lists fail together: a liar names only its accomplices, and
-// anyone can choose to be a near mirror. Their quotes would otherwise crowd out an honest list, or the owners.
+// anyone can choose to be a near mirror. Their offers would otherwise crowd out an honest list, or the owners.
 func (p *Planner) race(lists ...[]*peer) {
 	missing := Span{p.parts.Next(), p.parts.End()}
 	// The caches of a hot item are on no other list, and must have their turn first.
@@ -282,8 +282,7 @@ func (p *Planner) relieve(c *call, finish time.Duration, left int) bool {
 	var thief bid
 	at, best := 0, finish-p.slack()-finish/16
 	for _, b := range p.bids() {
-		standsBy := b.peer.Cache || slices.Contains(p.search.deferred, b.peer)
-		ready := b.peer.standing == holds || p.unsent(b.peer) != nil || standsBy && b.peer.standing == unasked && !c.unsent
+		ready := b.peer.standing == holds || p.unsent(b.peer) != nil || b.peer.Cache && b.peer.standing == unasked && !c.unsent
 		if b.peer == c.peer || c.unsent && p.sending(b.peer) || !ready {
 			continue
 		}
@@ -341,7 +340,7 @@ func (p *Planner) send(c *call) Call {
 	}
 	q := c.peer
 	if c.Queues = worthWaitingFor(q) && p.mayQueue(); c.Queues {
-		c.Mode = Firm // a quote would cost another wait
+		c.Mode = Firm // an offer would cost another wait
 	}
 	if c.Expect = p.size(q, c.Parts); c.Mode == Eager {
 		// Too little costs a round trip, and too much only some padding.

@@ -26,24 +26,24 @@ func planFor(holders []*node, sizes []int) *plan.Planner {
 
 func TestADripIsTakenOverWholeAndASlowLineInPart(t *testing.T) {
 	const parts, partSize, ms = 100, 2000, time.Millisecond
-	quote := wire.Quote{Speed: 1_250_000, Sizes: slices.Repeat([]int{partSize}, parts)}
-	// The first holder has all the parts in hand. The other quotes them 20 ms after the first piece has come.
+	offer := wire.Offer{Speed: 1_250_000, Sizes: slices.Repeat([]int{partSize}, parts)}
+	// The first holder has all the parts in hand. The other offers them 20 ms after the first piece has come.
 	takeOver := func(received int, pause time.Duration) int {
 		holders := newWorld(1).add(2, serves)
-		holders[0].RTT, holders[1].RTT = 0, 0 // so that each is asked for a quote first
-		p := planFor(holders, quote.Sizes)
+		holders[0].RTT, holders[1].RTT = 0, 0 // so that each is asked for an offer first
+		p := planFor(holders, offer.Sizes)
 		step := func(at time.Duration) []plan.Call {
 			return p.Step(epoch.Add(at), nothingYet(parts), plan.Line{Down: lineSpeed}).Start
 		}
 		probes := step(0)
-		p.Answered(probes[0].ID, plan.Answer{From: holders[0].Contact, RTT: 60 * ms, Status: wire.StatusOffer, Quote: quote}, epoch.Add(60*ms))
+		p.Answered(probes[0].ID, plan.Answer{From: holders[0].Contact, RTT: 60 * ms, Status: wire.StatusOffer, Offer: offer}, epoch.Add(60*ms))
 		read, began, now := step(60 * ms)[0], epoch.Add(120*ms), epoch.Add(140*ms)
 		if read.Parts != (plan.Span{To: parts}) {
 			t.Fatalf("the first read is %+v", read)
 		}
 		p.Answered(read.ID, plan.Answer{From: holders[0].Contact, Status: wire.StatusParts}, began)
 		p.Flowed(read.ID, plan.Flow{Received: received, Total: parts * partSize, Flight: parts * partSize, First: began, Last: now.Add(-pause)})
-		p.Answered(probes[1].ID, plan.Answer{From: holders[1].Contact, RTT: 100 * ms, Status: wire.StatusOffer, Quote: quote}, now)
+		p.Answered(probes[1].ID, plan.Answer{From: holders[1].Contact, RTT: 100 * ms, Status: wire.StatusOffer, Offer: offer}, now)
 		for _, c := range step(140 * ms) {
 			if c.To == holders[1].Contact && c.Mode == plan.Firm && c.Parts.To == parts {
 				return c.Parts.From

@@ -5,19 +5,16 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larchain/tracewell/internal/overlay/directions"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 const (
-	// A peer has had its chance after [transport.RetryTime], or after patientHops times the second slowest answer.
-	// The slowest may have met a lost packet, so it is only doubled.
+	// A peer has had its chance after [transport.RetryTime], or after patientHops times the slowest answer.
 	patientHops = 4
 	// A fetch blames the proofs while a holder is silent only if it has seen more than this many lie for each such holder.
 	liesPerSilent = 2
-	// An item seems missing once missingDenials of its likely holders have denied it, or have been silent for [transport.RetryTime].
-	missingDenials = 6
 )
 
 // A Verdict says why a fetch has not got its item.
@@ -41,14 +38,14 @@ func (p *Planner) Verdict() Verdict {
 		p.addRegion(p.goal.Region(), true)
 	}
 	switch {
-	case p.goal.Exists && p.onlyLiesLeft(): // whatever a staller may have quoted
+	case p.goal.Exists && p.onlyLiesLeft(): // whatever a staller may have offered
 		return Invalid
 	case p.count(claims) > 0, p.count(isBusy) > 1: // one that is always busy must not hide every unknown hash
 		return Unavailable
 	case p.pastPin:
 		return PastPin
 	case p.denied() && (p.count(hasLied) == 0 || !p.goal.Exists):
-		return NotFound // a liar's quote is no sign that there is anything to quote
+		return NotFound // a liar's offer is no sign that there is anything to offer
 	case p.count(isCaught) > 0 && p.onlyLiesLeft():
 		return Invalid
 	}
@@ -107,35 +104,15 @@ func (p *Planner) absent() bool {
 		}
 	}
 	for _, c := range p.calls {
-		if c.Directions && c.sent.After(last) {
+		if c.Way && c.sent.After(last) {
 			last = c.sent
 		}
 	}
-	if over := last.Add(max(transport.RetryTime, patientHops*s.secondSlowest, 2*s.slowest)); over.After(p.now) {
+	if over := last.Add(max(transport.RetryTime, patientHops*s.slowest)); over.After(p.now) {
 		p.wake(over)
 		return false
 	}
 	return p.denied()
-}
-
-// seemsMissing reports whether to look for an item that may not exist in some other way too. A guide's denial
-// is no sign of that, nor is lateness alone: acting on either would add work for every client of an overloaded network.
-func (p *Planner) seemsMissing() bool {
-	if p.goal.Exists {
-		return false
-	}
-	failed, calm := 0, p.calm()
-	for _, q := range p.peers {
-		switch due := q.firstAsked.Add(transport.RetryTime); {
-		case onlyGuides(q):
-		case q.denied, q.lied:
-			failed++
-		case calm && p.provedFailing(q):
-			p.wake(due)
-			failed += rank(!due.After(p.now))
-		}
-	}
-	return failed >= missingDenials
 }
 
 // believed reports whether a peer is known to exist. It is if it has answered, in this fetch or with a token that is
@@ -156,7 +133,7 @@ func (p *Planner) nearest(n int, match func(*peer) bool) []*peer {
 func (p *Planner) thin() bool {
 	named := p.count(func(q *peer) bool { return q.asMember > 0 })
 	_, answered := p.Tally()
-	return named == 0 || named < directions.LikelyHosts && 4*answered > 5*named
+	return named == 0 || named < way.LikelyHosts && 4*answered > 5*named
 }
 
 // denied reports whether the region and its pointers have been searched, and whether most
@@ -169,5 +146,5 @@ func (p *Planner) denied() bool {
 	members := p.nearest(len(p.peers), func(q *peer) bool { return q.standing != banned && p.believed(q, q.asMember) })
 	keepers := p.nearest(len(p.peers), func(q *peer) bool { return q.standing != banned && p.believed(q, q.asKeeper) })
 	mostDeny := func(peers []*peer) bool { return 2*count(peers, func(q *peer) bool { return q.denied }) > len(peers) }
-	return mostDeny(members[:min(directions.LikelyHosts, len(members))]) && mostDeny(members) && (len(keepers) == 0 || mostDeny(keepers))
+	return mostDeny(members[:min(way.LikelyHosts, len(members))]) && mostDeny(members) && (len(keepers) == 0 || mostDeny(keepers))
 }

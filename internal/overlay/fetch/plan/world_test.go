@@ -20,10 +20,10 @@ const (
 	serves behaviour = iota
 	denies
 	dead
-	stalls // quotes, and sends nothing
+	stalls // offers, and sends nothing
 	drips  // sends the start of its reply, and no more
 	refuses
-	reneges // quotes, and then says that it is busy
+	reneges // offers, and then says that it is busy
 	lies
 	behind // serves once it is asked a third time
 	queues // is busy, unless a read will wait
@@ -48,8 +48,7 @@ type node struct {
 	rtt       time.Duration
 	speed     int
 	pointers  []*node
-	caches    []*node       // named when it is busy
-	shedsFor  time.Duration // how long its transport turns every call away
+	caches    []*node // named when it is busy
 	asked     int
 	waitedFor bool
 }
@@ -75,11 +74,6 @@ type world struct {
 	// pusher, if not nil, is said to be sending. failedWithin is the shortlist's.
 	pusher       *node
 	failedWithin time.Duration
-	// entries, if there are any, are the root file's peers, and the asker knows nobody else.
-	entries []*node
-	// load is what the asker believes of the network, and wait the queue that every denial reports.
-	load plan.Load
-	wait time.Duration
 
 	planner *plan.Planner
 	now     time.Time
@@ -140,12 +134,7 @@ func (w *world) fetch() (got bool, took time.Duration) {
 	region := func() plan.Region { return plan.Region{Members: known(w.members), Keepers: known(w.keepers)} }
 	goal := plan.Goal{Point: w.point, Sizes: sizes(), Exists: w.exists, Guides: func() []plan.Peer { return known(w.guides) }, Region: func() plan.Region { return plan.Region{} }}
 	goal.Latest = func() []plan.Peer { return known(w.keepers[:1]) }
-	entries := w.guides[4:]
-	if w.entries != nil {
-		entries, goal.Shortlist.Hearsay = w.entries, true
-		goal.Guides = func() []plan.Peer { return nil }
-		goal.Latest = goal.Guides
-	} else if w.restarting == 0 {
+	if w.restarting == 0 {
 		goal.Shortlist, goal.Region = plan.Shortlist{Peers: known(w.shortlist), Width: 3, FailedWithin: w.failedWithin}, func() plan.Region {
 			own := region()
 			for i := range own.Members {
@@ -156,14 +145,14 @@ func (w *world) fetch() (got bool, took time.Duration) {
 	}
 	w.now, w.planner = epoch, plan.New(goal, w.random.Uint64())
 	if w.pusher != nil {
-		w.planner.Pushed(plan.Push{By: w.pusher.ID, Lead: w.pusher.rtt / 8}, plan.Push{})
+		w.planner.Pushed(w.pusher.ID, w.pusher.rtt/8)
 	}
 	entered := false
 	for w.Next() < partCount && w.now.Sub(epoch) < deadline {
 		for id, flow := range w.open {
 			w.planner.Flowed(id, *flow)
 		}
-		next := w.planner.Step(w.now, w, plan.Line{Down: lineSpeed, Load: w.load})
+		next := w.planner.Step(w.now, w, plan.Line{Down: lineSpeed})
 		if next.Absent {
 			break
 		}
@@ -174,7 +163,7 @@ func (w *world) fetch() (got bool, took time.Duration) {
 		}
 		if next.Lost && !entered {
 			entered = true
-			w.after(0, func() { w.planner.AddEntries(known(entries)) })
+			w.after(0, func() { w.planner.AddEntries(known(w.guides[4:])) })
 		}
 		if w.now = next.Wake; len(w.agenda) > 0 && w.agenda[0].at.Before(w.now) {
 			w.now = w.agenda[0].at
@@ -204,18 +193,8 @@ func (w *world) call(c plan.Call, region func() plan.Region) {
 			}
 		})
 	}
-	if w.now.Before(epoch.Add(n.shedsFor)) {
-		at(0, func() {
-			delete(w.open, c.ID)
-			w.planner.Failed(c.ID, transport.ErrBusy, w.now)
-		})
-		return
-	}
-	a := plan.Answer{From: n.Contact, Status: wire.StatusParts, Quote: wire.Quote{Speed: n.speed, Sizes: sizes()}}
-	if c.Directions {
-		if w.entries != nil {
-			a.Shortlist = plan.Shortlist{Peers: known(w.shortlist), Width: len(w.shortlist)}
-		}
+	a := plan.Answer{From: n.Contact, Status: wire.StatusParts, Offer: wire.Offer{Speed: n.speed, Sizes: sizes()}}
+	if c.Way {
 		if a.Region = region(); w.forgotten {
 			a.Region.Members = slices.DeleteFunc(a.Region.Members, func(p plan.Peer) bool { return w.nodes[p.Addr].does == dead })
 		}
@@ -236,7 +215,6 @@ func (w *world) call(c plan.Call, region func() plan.Region) {
 		return
 	case n.does == denies:
 		a.Status, a.Named, a.Unsure = wire.StatusNotHere, known(n.pointers), w.now.Before(epoch.Add(w.unsure))
-		a.Quote.Wait = w.wait
 	case n.does == refuses, n.does == queues, n.does == reneges && c.Mode != plan.Probe:
 		a.Status, a.Named = wire.StatusBusy, known(n.caches)
 	case c.Mode == plan.Probe:

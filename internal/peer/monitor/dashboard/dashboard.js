@@ -69,10 +69,7 @@ function drawTraffic(s) {
 
 function drawCopies(s) {
   const most = Math.max(1, ...s.copies);
-  // A count that is still rising would read as a loss. Only a peer with something to warn of shows it.
-  const unknown = isChecking(s) && !s.advice;
-  const drawn = unknown && s.unchecked_shards >= s.shards ? s.copies.map(() => 0) : s.copies;
-  const columns = drawn.map((shards, copies) => {
+  const columns = s.copies.map((shards, copies) => {
     const column = element("li");
     const bar = element("i");
     bar.style.height = shards ? `max(2px, ${(3.6 * shards) / most}rem)` : "0";
@@ -82,7 +79,7 @@ function drawCopies(s) {
   document.querySelector(".histogram").replaceChildren(...columns.slice(1));
   const fewest = s.copies.findIndex((shards) => shards > 0);
   const goal = s.copies.length - 1;
-  if (isChecking(s)) return { fewest: fewest > 0 && !unknown ? `Counting: at least ${fewest} of ${goal} copies` : "Counting copies" };
+  if (isChecking(s)) return { fewest: fewest > 0 ? `Counting: at least ${fewest} of ${goal} copies` : "Counting copies" };
   if (fewest < 0) return { fewest: "No shards yet" };
   return { fewest: fewest === goal ? `Every shard has ${goal} copies` : `At least ${fewest} of ${goal} copies` };
 }

@@ -1,13 +1,6 @@
-// Package custody has the two rules that keep a peer from deleting a copy that
-// is needed. Both are pure functions.
-//
-// A shard's custody is its [State] on this peer: owned, surplus, a mirror, and
-// so on. [Next] is the only way in which that changes.
-//
-// [MayGo] decides every drop and retirement. The planner describes the copy and
-// the other holders in a [Case], and gets back the holders whose proofs allow
-// the copy to go, or an [Obstacle]. A slot is one of the positions, usually
-// eight, on which a shard belongs.
+// Package custody has the two rules on which the safety of a peer's copies rests.
+// [Next] is the only way in which a shard's custody changes, and [MayGo] decides
+// every drop and retirement. Both are pure functions.
 package custody
 
 // A State is what a peer has undertaken to do about a shard. It says nothing of which job runs.
@@ -20,25 +13,26 @@ const (
 	Mirror State = iota - 1
 	// Surplus means that the shard belongs on others. The copy is served, and not kept current.
 	Surplus
-	// Counted is surplus that a bridge or another holder may have counted as a
-	// copy, so it cannot become a mirror yet.
+	// Counted is surplus that a bridge or another holder may have counted, so it cannot become a mirror yet.
 	Counted
-	// Yielded means that the shard belongs here, but there is no room or the
-	// disk is faulty. Another host takes the slot.
+	// Yielded means that the shard belongs here, but there is no room or the disk is faulty. Another host takes the place.
 	Yielded
-	// Owned means that the peer is responsible for the shard, and pulls what it
-	// lacks.
+	// StandIn means that the peer owns a partial copy only so that full peers can drop theirs. It takes no place.
+	StandIn
+	// Owned means that the peer answers for the shard, and pulls what it lacks.
 	Owned
 )
 
 // Owns reports whether others may count the copy.
-func (s State) Owns() bool { return s == Owned }
+func (s State) Owns() bool { return s >= StandIn }
 
-// Claim returns the state as it is told to other peers, in which [Counted]
-// appears as [Surplus].
+// Claim returns the state as it is published, which is never [Counted] or [StandIn].
 func (s State) Claim() State {
-	if s == Counted {
+	switch s {
+	case Counted:
 		return Surplus
+	case StandIn:
+		return Owned
 	}
 	return s
 }
@@ -53,6 +47,8 @@ const (
 	NoRoom
 	// Displaced means that it does not belong here.
 	Displaced
+	// StandInNeeded means that a full partner needs one more owner of its items to drop them.
+	StandInNeeded
 	// Receipted means that a bridge may have got a receipt for the copy.
 	Receipted
 	// Covered means that the copy is empty, or that eight owners have all of it.
@@ -70,6 +66,8 @@ func Next(s State, e Event) State {
 		return Owned
 	case e == NoRoom:
 		return Yielded
+	case e == StandInNeeded && s != Mirror:
+		return StandIn
 	case e == Displaced:
 		return min(s, Counted)
 	case e == Receipted:

@@ -20,42 +20,37 @@ type Copy struct {
 	Abandon bool
 }
 
-// Required sums up what other holders must prove before the copy can go.
-func (c Copy) Required() holdings.Contents {
+// Owed sums up what others must show before the copy can go.
+func (c Copy) Owed() holdings.Contents {
 	if c.Abandon {
 		return c.Listed
 	}
 	return c.Listed.Plus(c.Missing)
 }
 
-// Provable reports whether [Copy.Required] covers everything that matters, so
-// that a proof could let the copy go.
+// Provable reports whether [Copy.Owed] is all that counts, so that a proof could let the copy go.
 func (c Copy) Provable() bool { return !c.Unknown || c.Abandon }
 
 // A Holder is another peer that has the shard, or should have it.
 type Holder struct {
 	transport.Contact
 	Host netip.Prefix
-	// Slot says that the shard belongs on the holder. Core says that it is near
-	// enough to have a slot however many peers are nearer.
-	Slot, Core bool
+	// Place says that the shard belongs on it, and Core that this is so however many are nearer.
+	Place, Core bool
 	// Owner says that it answers pings, passes audits, and claims the shard as its own.
 	Owner bool
-	// Asked says that the holder has been challenged. Proved is what it then
-	// proved, Age ago, or is empty.
-	Asked  bool
-	Proved holdings.Contents
-	Age    time.Duration
-	// Failing says that it failed its last proof, and Slow that it lost its
-	// slot only for copying slowly. They explain a wait, and decide nothing.
+	// Asked says that a proof has asked it. Shown is what it then showed, Age ago, or is empty.
+	Asked bool
+	Shown holdings.Contents
+	Age   time.Duration
+	// Failing says that it failed its last proof, and Slow that it lost its place only for copying slowly.
+	// They explain a wait, and decide nothing.
 	Failing, Slow bool
 }
 
-// Terms are the weaker conditions on which a retiring peer may leave a shard
-// that has under eight slots.
+// Terms are what a retiring peer makes do with, where a shard has under eight places.
 type Terms struct {
-	// Least is how many hosts must have proved the copy, besides Host, which is
-	// the retiring peer's own.
+	// Least is how many hosts besides Host, which is its own, must have shown the copy.
 	Least int
 	Host  netip.Prefix
 	// Silence says that hosts which might take the shard do not answer.
@@ -74,32 +69,30 @@ type Case struct {
 	Retiring *Terms
 }
 
-// MayGo returns the holders whose proofs let a copy go, or else what stands in
-// the way.
+// MayGo returns the holders whose proofs let a copy go, or else what stands in the way.
 //
-// Eight hosts must have proved all that the copy could contain, and still own
-// it. One operator may run any eight, so every challenged holder with a slot in
-// the core must have proved it too. Only a retiring peer makes do with fewer,
-// and only it can abandon data.
+// Eight hosts must have shown all that the copy could contain, and still own it. One operator may
+// have any eight, so they do not stand in for a place in the core that a proof has asked. Only a
+// retiring peer makes do with fewer, and only it can abandon data.
 func MayGo(c Case) (provers []transport.Contact, o Obstacle) {
 	switch {
 	case !c.Provable(), c.Abandon && c.Retiring == nil:
-		return nil, MissingData
+		return nil, Unread
 	case c.State.Owns(), c.State == Mirror:
 		return nil, Copying
-	case c.Required().Count() == 0:
+	case c.Owed().Count() == 0:
 		return nil, 0
 	}
 	var hosts []netip.Prefix
-	var slots []transport.Contact
-	unprovedCore, unprovedSlot := false, false
+	var places []transport.Contact
+	unshownCore, unshownPlace := false, false
 	for _, h := range c.Holders {
-		if !h.Owner || !h.Proved.Same(c.Required()) || h.Age > c.MaxAge {
-			unprovedCore, unprovedSlot = unprovedCore || h.Slot && h.Core && h.Asked, unprovedSlot || h.Slot
+		if !h.Owner || !h.Shown.Same(c.Owed()) || h.Age > c.MaxAge {
+			unshownCore, unshownPlace = unshownCore || h.Place && h.Core && h.Asked, unshownPlace || h.Place
 			continue
 		}
-		if h.Slot {
-			slots = append(slots, h.Contact)
+		if h.Place {
+			places = append(places, h.Contact)
 		}
 		if len(hosts) < item.Copies && !slices.Contains(hosts, h.Host) {
 			hosts, provers = append(hosts, h.Host), append(provers, h.Contact)
@@ -108,20 +101,19 @@ func MayGo(c Case) (provers []transport.Contact, o Obstacle) {
 		}
 	}
 	switch {
-	case len(hosts) == item.Copies && !unprovedCore:
+	case len(hosts) == item.Copies && !unshownCore:
 		return provers, 0
-	case c.Retiring != nil && c.enoughSlots() && !unprovedSlot:
-		return slots, 0
+	case c.Retiring != nil && c.enoughPlaces() && !unshownPlace:
+		return places, 0
 	}
 	return nil, c.obstacle()
 }
 
-// enoughSlots reports whether the copy could go, if every holder with a slot
-// proved it.
-func (c Case) enoughSlots() bool {
+// enoughPlaces reports whether the copy could go, if all who have places showed it.
+func (c Case) enoughPlaces() bool {
 	var hosts []netip.Prefix
 	for _, h := range c.Holders {
-		if h.Slot && !slices.Contains(hosts, h.Host) {
+		if h.Place && !slices.Contains(hosts, h.Host) {
 			hosts = append(hosts, h.Host)
 		}
 	}
@@ -134,15 +126,15 @@ func (c Case) enoughSlots() bool {
 
 // obstacle explains why a copy cannot go.
 func (c Case) obstacle() Obstacle {
-	switch few := !c.enoughSlots(); {
+	switch few := !c.enoughPlaces(); {
 	case c.Missing.Count() > 0 && !c.Abandon:
-		return MissingData
+		return Unread
 	case few && c.Retiring != nil && c.Retiring.Silence:
 		return Silence
 	case few && !slices.ContainsFunc(c.Holders, func(h Holder) bool { return h.Slow }):
 		return TooFewHosts
-	case slices.ContainsFunc(c.Holders, func(h Holder) bool { return h.Slot && h.Failing }):
-		return FailedProofs
+	case slices.ContainsFunc(c.Holders, func(h Holder) bool { return h.Place && h.Failing }):
+		return Unshown
 	}
 	return Copying
 }
@@ -153,21 +145,21 @@ type Obstacle uint8
 // The obstacles. The zero one is none.
 const (
 	Copying Obstacle = iota + 1
-	FailedProofs
+	Unshown
 	TooFewHosts
 	Silence
-	MissingData
+	Unread
 )
 
 // String says what is the matter, for the peer's operator.
 func (o Obstacle) String() string {
 	return [...]string{
-		Copying:      "other peers are still copying this one's shards, or showing their copies",
-		FailedProofs: "some holders cannot show all that this peer has, and are being asked again",
-		TooFewHosts:  "too few other hosts can take this peer's data. More peers with room must join, on other hosts",
+		Copying:     "other peers are still copying this one's shards, or showing their copies",
+		Unshown:     "some holders cannot show all that this peer has, and are being asked again",
+		TooFewHosts: "too few other hosts can take this peer's data. More peers with room must join, on other hosts",
 		Silence: "too few of the network's hosts answer, so a line may be down. Check the network, or have more peers join. " +
 			"Hosts that have gone for good are forgotten after a day",
-		MissingData: "data is missing from the folder or cannot be read, and may be the last copy; the log names the files. " +
+		Unread: "data is missing from the folder or cannot be read, and may be the last copy; the log names the files. " +
 			"Put them back, or check the disk and the files' owner and mode. If that data is gone for good, tracewell retire --abandon gives it up",
 	}[o]
 }

@@ -9,7 +9,7 @@ import (
 
 // lose has some hosts fall silent in a load.
 func (c scene) lose(hosts int, ago time.Duration) {
-	c.inBackfill = true
+	c.loading = true
 	for _, t := range c.s.candidates[len(c.s.candidates)-hosts:] {
 		t.liveness, t.since = silent, c.ago(ago)
 	}
@@ -20,17 +20,17 @@ func TestWhatIsLeftToABridge(t *testing.T) {
 		"none is writing":          {asItIs, false},
 		"one is":                   {func(c scene) { c.lose(0, 0) }, true},
 		"a host has fallen silent": {func(c scene) { c.lose(1, time.Second) }, true},
-		"for a patience":           {func(c scene) { c.lose(1, normalTimeout) }, false},
+		"for a patience":           {func(c scene) { c.lose(1, usualPatience) }, false},
 		"two have":                 {func(c scene) { c.lose(2, time.Second) }, false},
-		"long ago":                 {func(c scene) { c.lose(2, repairWindow) }, true},
+		"long ago":                 {func(c scene) { c.lose(2, mendingTime) }, true},
 		"an owner has less":        {func(c scene) { c.lose(0, 0); c.t.shrankAt = c.now }, false},
 		"a new one fails audits":   {func(c scene) { c.lose(0, 0); fail(c.t) }, true},
 		"one that had passed does": {func(c scene) { c.lose(0, 0); fail(c.t); c.t.failedAt = c.now }, false},
 		"a peer has joined":        {func(c scene) { c.lose(0, 0); c.s.near.joinedAt = c.now }, false},
-		"this peer is just back":   {func(c scene) { c.lose(0, 0); c.resumedAt = c.ago(time.Minute) }, false},
-		"it needs the room, and a proof has failed": {func(c scene) { c.lose(0, 0); c.s.state, c.s.failures, c.local.Free = custody.Counted, 1, 0 }, false},
-		"all fail their first audits":               {func(c scene) { c.lose(0, 0); c.assess(c.s); c.others(fail) }, false},
-		"all stop giving summaries":                 {func(c scene) { c.lose(0, 0); c.assess(c.s); c.others(func(t *candidate) { t.claim = nil }) }, false},
+		"this peer is just back":   {func(c scene) { c.lose(0, 0); c.absentUntil = c.ago(time.Minute) }, false},
+		"it needs the room, and a proof has failed": {func(c scene) { c.lose(0, 0); c.s.state, c.s.unproved, c.local.Free = custody.Counted, 1, 0 }, false},
+		"all fail their first audits":               {func(c scene) { c.lose(0, 0); c.weigh(c.s); c.others(fail) }, false},
+		"all stop giving summaries":                 {func(c scene) { c.lose(0, 0); c.weigh(c.s); c.others(func(t *candidate) { t.claim = nil }) }, false},
 		"it is retiring":                            {func(c scene) { c.lose(0, 0); c.local.Retiring = true }, false},
 	}.check(t, func(c scene) bool { return c.s.leftToBridge })
 }
@@ -48,26 +48,26 @@ func TestWhatRepairDoesInALoad(t *testing.T) {
 		"it has nudged this peer": {func(c scene) { behind(c, 0); c.t.nudgedUsAt = c.now }, deeds{true, false}},
 		"two hosts are lost":      {func(c scene) { behind(c, 2) }, deeds{true, true}},
 		"each is done only once":  {func(c scene) { behind(c, 2); c.t.syncedAt, c.t.toldAt = c.now, c.now }, deeds{}},
-		"only it has begun":       {func(c scene) { c.t.claims(0, 900); c.t.backfilling = true }, deeds{}},
-	}.check(t, func(c scene) deeds { return deeds{c.mayHaveMissingItems(c.s, c.t), c.needsNudge(c.s, c.t)} })
+		"only it has begun":       {func(c scene) { c.t.claims(0, 900); c.t.filling = true }, deeds{}},
+	}.check(t, func(c scene) deeds { return deeds{c.offers(c.s, c.t), c.needsNudge(c.s, c.t)} })
 }
 
 func TestWhenALoadIsOver(t *testing.T) {
 	ended := func(c scene, lasted, ago time.Duration) {
-		c.inBackfill, c.backfillBegan, c.backfillSeenAt = true, c.ago(lasted+ago), c.ago(ago)
+		c.loading, c.loadBegan, c.loadedAt = true, c.ago(lasted+ago), c.ago(ago)
 	}
 	table[bool]{
 		"nobody is filling":              {func(c scene) { ended(c, time.Minute, time.Second) }, false},
-		"machines are still busy":        {func(c scene) { ended(c, time.Minute, time.Second); c.recentlyCongested = true }, true},
-		"one partner is filling":         {func(c scene) { ended(c, time.Minute, time.Minute); c.t.backfilling = true }, true},
-		"it has said so for too long":    {func(c scene) { ended(c, time.Minute, recordLife); c.t.backfilling = true }, false},
-		"but the load was long too":      {func(c scene) { ended(c, time.Hour, recordLife); c.t.backfilling = true }, true},
-		"one partner's word begins none": {func(c scene) { c.t.backfilling = true }, false},
-		"that of most does":              {func(c scene) { c.others(func(t *candidate) { t.backfilling = true }) }, true},
+		"machines are still busy":        {func(c scene) { ended(c, time.Minute, time.Second); c.busy = true }, true},
+		"one partner is filling":         {func(c scene) { ended(c, time.Minute, time.Minute); c.t.filling = true }, true},
+		"it has said so for too long":    {func(c scene) { ended(c, time.Minute, recordLife); c.t.filling = true }, false},
+		"but the load was long too":      {func(c scene) { ended(c, time.Hour, recordLife); c.t.filling = true }, true},
+		"one partner's word begins none": {func(c scene) { c.t.filling = true }, false},
+		"that of most does":              {func(c scene) { c.others(func(t *candidate) { t.filling = true }) }, true},
 	}.check(t, func(c scene) bool {
 		wake := c.ready.Wake
-		c.observeBackfill()
+		c.observeLoad()
 		c.ready.Wake = wake
-		return c.inBackfill
+		return c.loading
 	})
 }

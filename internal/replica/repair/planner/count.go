@@ -9,209 +9,281 @@ import (
 	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
-// A shard's copies are counted by [holdings.ItemSet]. This file decides which
-// items are taken to exist, and whose copies count.
+// Copies are counted for each item, and a shard has as many as its rarest item. That needs the positions
+// that each holder has. Locators have no list, and nobody gives positions while a bridge fills it.
+// A copy has those items only if it has as many as any other is known to.
 
-// assess works out, before a shard's slots are assigned, how large the shard
-// is, which holders are silent, whose copies are complete, and how many copies
-// it has.
-func (p *Planner) assess(s *shard) {
-	s.silentSlots, s.lastSilenceAt = 0, 0
+// A target is all that a shard is taken to contain.
+type target struct {
+	positions holdings.Positions
+	// counts stand for the items whose positions are not known.
+	counts [len(holdings.Kinds)]int
+}
+
+func (g *target) addPositions(at holdings.Positions) {
+	for k, set := range at {
+		if !g.positions[k].Covers(set) {
+			g.positions[k] = g.positions[k].Union(set)
+		}
+	}
+}
+
+// addCounts takes in how many items a copy has, of the kinds in which it may have any that the positions lack.
+func (g *target) addCounts(has holdings.Contents, at holdings.Positions) {
+	for k, set := range at {
+		if set == nil || !g.positions[k].Covers(set) {
+			g.counts[k] = max(g.counts[k], has[k].Count)
+		}
+	}
+}
+
+// A share is how much of a target a copy has.
+type share uint8
+
+const (
+	// none means that it counts for no item.
+	none share = iota
+	// some means that it counts for its positions.
+	some
+	entire
+)
+
+// shareOf compares a copy with the target. Where it has only counts to go by, enough decides.
+func (g *target) shareOf(has *holdings.Contents, at *holdings.Positions, enough func(count, of int) bool) share {
+	found := entire
+	for k, set := range at {
+		switch count := has[k].Count; {
+		case !enough(count, g.counts[k]), set == nil && !enough(count, int(g.positions[k].Len())):
+			return none
+		case set != nil && !set.Covers(g.positions[k]):
+			found = some
+		}
+	}
+	return found
+}
+
+func isAll(count, of int) bool { return count >= of }
+
+// isMost only ranks work. Holders that each lack a few different locators must not make a shard an emergency.
+func isMost(count, of int) bool { return 4*count >= 3*of }
+
+// A coverage counts the hosts that have a target's rarest item.
+type coverage struct {
+	whole hostSet
+	parts []partialCopy
+}
+
+type partialCopy struct {
+	host netip.Prefix
+	at   holdings.Positions
+}
+
+func (c *coverage) add(host netip.Prefix, has share, at holdings.Positions) {
+	switch has {
+	case entire:
+		c.whole.add(host)
+	case some:
+		c.parts = append(c.parts, partialCopy{host, at})
+	case none:
+	}
+}
+
+func (c *coverage) hosts(of *target) int {
+	fewest := len(c.parts)
+	for k := 0; k < len(of.positions) && fewest > 0; k++ {
+		var parts []holdings.Part
+		for _, part := range c.parts {
+			if part.at[k] == nil { // its count was enough
+				part.at[k] = of.positions[k]
+			}
+			if !c.whole.has(part.host) {
+				parts = append(parts, holdings.Part{Host: part.host, Has: part.at[k]})
+			}
+		}
+		_, hosts := holdings.Rarest(of.positions[k], parts)
+		fewest = min(fewest, hosts)
+	}
+	return c.whole.len + fewest
+}
+
+// credits reports whether the items that a partner claims, and this peer lacks, are taken to exist. They are until they have
+// been asked for and have not come. A peer that is not about to ask goes by its own copy, which nobody can inflate.
+func (p *Planner) credits(s *shard, t *candidate) bool {
+	asks := (p.pulls(s) && p.now >= p.settledAt || s.invitedUntil > p.now) && !p.leavesToLoad(s, t) && !t.summary.Doubts
+	return asks && t.promising() && !p.hasAbsorbed(t)
+}
+
+// median returns the middle size and counts of the sound claims to a shard, which a minority cannot move. It stands
+// for what no list says. Surplus falls behind, so it counts only if no sound peer owns the shard.
+func (s *shard) median() (size int64, counts [len(holdings.Kinds)]int) {
+	var buffer [2 * hostSetSize]*holdings.Contents
+	claims, owned := buffer[:0], slices.ContainsFunc(s.candidates, func(t *candidate) bool { return t.isSound() && t.owns() })
+	for _, t := range s.candidates {
+		if t.isSound() && (t.owns() || !owned) {
+			claims = append(claims, &t.has)
+		}
+	}
+	var room [len(buffer)]int64
+	median := func(of func(*holdings.Contents) int64) int64 {
+		values := room[:0]
+		for _, c := range claims {
+			values = append(values, of(c))
+		}
+		return placement.Median(values)
+	}
+	for k := range counts {
+		counts[k] = int(median(func(c *holdings.Contents) int64 { return int64(c[k].Count) }))
+	}
+	return median((*holdings.Contents).Bytes), counts
+}
+
+func (t *candidate) isSound() bool {
+	return t.claim != nil && t.has.Count() > 0 && t.record.Sound() && !t.claim.Mirror
+}
+
+// measures are what copies are compared with. None is less than this peer's own copy.
+type measures struct {
+	// place is what a holder needs to keep its place, and no liar can raise it: this peer's positions, and the medians.
+	place target
+	// known has the credited positions too. claimed has those, and the count of any other claim. A false one only hurries repair.
+	known, claimed target
+	// largest has only the largest counts.
+	largest target
+}
+
+// measure sets a shard's size, and returns its measures.
+func (p *Planner) measure(s *shard) (m measures) {
+	m.place.positions, m.known.positions = s.held.Positions, s.held.Positions
+	var unproved int64
+	for _, t := range s.candidates {
+		if t.claim != nil {
+			unproved = max(unproved, t.has.Bytes())
+		}
+		if t.isSound() && !t.has.Same(s.held.Settled) && p.credits(s, t) {
+			m.known.addPositions(t.claim.Positions)
+			m.known.addCounts(t.has, t.claim.Positions)
+		}
+	}
+	size, counts := s.median()
+	// An unproved word gets a shard room for one pull, since it may be the last copy's.
+	s.size = max(s.held.All.Bytes(), size, min(unproved, holdings.PullSize))
+	for k, ours := range s.held.Settled {
+		m.place.counts[k] = max(ours.Count, counts[k])
+		if m.known.positions[k].Len() < uint64(m.place.counts[k]) {
+			m.known.counts[k] = max(m.known.counts[k], m.place.counts[k])
+		}
+	}
+	s.bundles, m.claimed.positions = m.place.counts[0], m.known.positions
+	m.claimed.addCounts(s.held.Settled, s.held.Positions)
+	m.largest.addCounts(s.held.Settled, holdings.Positions{})
+	for _, t := range s.candidates {
+		if t.claim != nil && !t.has.Same(s.held.Settled) && !t.discredited() {
+			m.claimed.addCounts(t.has, t.claim.Positions)
+			m.largest.addCounts(t.has, holdings.Positions{})
+		}
+	}
+	return m
+}
+
+// A grade is how a copy compares with each of the measures.
+type grade struct {
+	known, claimed share
+	place, most    bool
+}
+
+func (m *measures) grade(has *holdings.Contents, at *holdings.Positions) grade {
+	return grade{
+		known: m.known.shareOf(has, at, isAll), claimed: m.claimed.shareOf(has, at, isMost),
+		place: m.place.shareOf(has, at, isAll) == entire, most: m.largest.shareOf(has, &holdings.Positions{}, isMost) == entire,
+	}
+}
+
+// weigh works out how large a shard is, and who has it.
+func (p *Planner) weigh(s *shard) {
+	s.awaited, s.lostAt = 0, 0
 	for _, t := range s.candidates {
 		p.noteSynced(s, t)
-		if t.liveness == silent && t.hasSlot {
-			p.holdSlot(s, t)
+		if t.liveness == silent && t.placed {
+			p.await(s, t)
 		}
 	}
-	p.assessBackfill(s)
-	s.size, s.bundles = s.estimateSize()
-	known, claimed := p.itemSets(s)
-	p.markCompleteCopies(s, &known, &claimed)
-	p.countCopies(s, &known, &claimed)
-	p.markNeeded(s)
-}
-
-// ownCopy returns this peer's items of a shard below the horizon, for counting
-// copies.
-func (p *Planner) ownCopy(s *shard) holdings.Copy {
-	return holdings.Copy{Host: p.host, Contents: &s.held.BelowHorizon, Positions: &s.held.Positions}
-}
-
-// copy returns the items that the partner claims of the shard, for counting
-// copies. It must have a claim.
-func (t *candidate) copy() holdings.Copy {
-	return holdings.Copy{Host: t.host, Contents: &t.has, Positions: &t.claim.Positions}
-}
-
-// believesExtraItems reports whether the items that a partner claims, and this
-// peer lacks, are taken to exist. They are only if the partner passes audits
-// and this peer is about to test the claim by pulling them, and only until a
-// sync fails. Otherwise this peer goes by its own copy, which no liar can
-// inflate.
-func (p *Planner) believesExtraItems(s *shard, t *candidate) bool {
-	asks := (p.pulls(s) && p.now >= p.warmupEnds || s.nudgeExpires > p.now) && !p.leavesToBackfill(s, t) && !t.summary.DistrustsAsker
-	return asks && t.hasAuditedCopy() && t.failedSyncs == 0 && !p.hasCopiedAll(t)
-}
-
-// hasAuditedCopy reports whether the partner passes audits, and claims items of
-// the shard other than as a mirror.
-func (t *candidate) hasAuditedCopy() bool {
-	return t.claim != nil && t.has.Count() > 0 && t.record.Passing() && !t.claim.Mirror
-}
-
-// itemSets returns two views of what a shard contains. known has this peer's
-// items, and the extra ones that it believes in and expects to get. It decides
-// whose copies are complete. claimed has as many items as any partner claims
-// that is not failing audits. It decides urgency, so a false claim can only
-// hurry repair.
-func (p *Planner) itemSets(s *shard) (known, claimed holdings.ItemSet) {
-	known.Add(p.ownCopy(s))
-	claimed = known
-	for _, t := range s.candidates {
-		switch {
-		case t.claim == nil, t.has.Same(s.held.BelowHorizon), t.discredited():
-		case !p.believesExtraItems(s, t):
-			claimed.AddCounts(&t.has)
-		case t.promising():
-			known.Add(t.copy())
-			fallthrough
-		default:
-			claimed.Add(t.copy())
-		}
-	}
-	return known, claimed
-}
-
-// mayCount reports whether a partner's copy may count at all: clients can reach
-// the partner, it is not barred for failed proofs, and it is outside any Sybil
-// cluster, whose copies could all vanish together.
-func (p *Planner) mayCount(s *shard, t *candidate) bool {
-	return t.liveness == live && !t.unreachable && !p.isBarred(t) && !s.near.crowds.Has(s.distance(t.partner))
-}
-
-// markCompleteCopies works out whether this peer's copy of a shard is complete,
-// and whether each partner's is complete and caught up. The item sets come from
-// [Planner.itemSets].
-func (p *Planner) markCompleteCopies(s *shard, known, claimed *holdings.ItemSet) {
-	own, holds := p.ownCopy(s), s.held.All.Count() > 0
-	s.complete, s.mostlyComplete = holds && known.In(own), holds && hasMost(&s.held.BelowHorizon, claimed)
-	// To be caught up, a partner needs only this peer's items, so that no third
-	// peer's claim can cost it its slot. A nudged peer adds its nudger's items,
-	// in order to see the shard as the nudger does.
-	var due holdings.ItemSet
-	if due.Add(own); s.nudgeExpires > p.now {
-		if t := s.candidate(s.nudgedBy); t.claim != nil && p.believesExtraItems(s, t) && t.promising() {
-			due.Add(t.copy())
+	p.weighBackfill(s)
+	m := p.measure(s)
+	var copies, likely, reported coverage
+	var kept hostSet
+	at, holds := s.held.Positions, s.held.All.Count() > 0
+	ours := m.grade(&s.held.Settled, &at)
+	s.mostHere, s.whole = holds && ours.most, holds && ours.known == entire
+	if lately := s.keepUp(p.now, p.round, s.whole, s.held.All.Count()); holds && !p.local.Hidden {
+		copies.add(p.host, ours.known, at)
+		reported.add(p.host, max(ours.known, lately), at)
+		likely.add(p.host, ours.claimed, at)
+		if s.whole && s.state.Owns() {
+			kept.add(p.host)
 		}
 	}
 	for _, t := range s.candidates {
 		if t.claim == nil {
-			t.caughtUp, t.complete = false, false
+			t.whole, t.complete = false, false
 			continue
 		}
-		// A verdict from before the horizon moved stands until the partner has
-		// been polled again.
-		t.complete = (t.complete && !t.comparable || known.In(t.copy())) && (s.mostlyComplete || hasMost(&t.has, claimed))
-		t.caughtUp = t.caughtUp && !t.comparable || p.keepsUpWithBackfill(s, t) ||
-			due.In(t.copy()) && t.has.MayInclude(s.held.BelowHorizon) && (t.has.Count() > 0 || t.complete)
-	}
-}
-
-// hasMost reports whether a copy has three quarters of the items of each kind,
-// and so is worth a client's first try.
-func hasMost(has *holdings.Contents, of *holdings.ItemSet) bool {
-	for k, count := range of.Counts {
-		if 4*has[k].Count < 3*count {
-			return false
+		theirs := ours // as it is for nearly all
+		if !t.has.Same(s.held.Settled) {
+			theirs = m.grade(&t.has, &t.claim.Positions)
 		}
-	}
-	return true
-}
-
-// countCopies counts a shard's copies by host, in the ways that [assessment]
-// describes: a lower bound from audited claims, an upper bound that includes
-// unaudited ones, and the figure for reports. Mirrors do not count.
-func (p *Planner) countCopies(s *shard, known, claimed *holdings.ItemSet) {
-	var kept, recent hostSet
-	audited, likely := make([]holdings.Copy, 0, hostSetSize), make([]holdings.Copy, 0, hostSetSize)
-	if lagging := s.trackLag(p.now, p.round, s.complete, s.held.All.Count()); s.held.All.Count() > 0 && !p.local.Unreachable {
-		audited, likely = append(audited, p.ownCopy(s)), append(likely, p.ownCopy(s))
-		kept.addIf(s.complete && s.state.Owns(), p.host)
-		recent.addIf(lagging, p.host)
-	}
-	for _, t := range s.candidates {
-		if t.claim == nil || !p.mayCount(s, t) {
+		// A claim from before the horizon moved stands until it has been asked for again.
+		if t.complete && !t.current {
+			theirs.known, theirs.claimed = entire, entire
+		}
+		t.complete, t.whole = theirs.known == entire && (s.mostHere || theirs.most), theirs.place || t.whole && !t.current
+		if p.keepsUpWithLoad(s, t) {
+			t.whole, theirs.known, theirs.claimed = true, entire, entire
+		}
+		if t.liveness != live || t.hidden || p.bars(t) || s.near.crowds.Has(s.distance(t.partner)) {
 			continue
 		}
-		theirs, durable := t.copy(), !t.claim.Mirror
-		if t.complete && !t.comparable || p.keepsUpWithBackfill(s, t) {
-			theirs = holdings.Everything(t.host)
+		if t.claim.Mirror {
+			theirs = grade{}
 		}
-		// A holder may give way, and become a mirror, a little before this peer
-		// sees that the new owners are complete. So it counts in reports for a
-		// while longer.
-		recent.addIf(t.trackLag(p.now, p.round, durable && known.In(theirs), t.has.Count()) && t.record.Passing(), t.host)
-		kept.addIf(t.counts(), t.host)
-		if durable && t.record.Passing() {
-			audited = append(audited, theirs)
+		// A holder gives way, and may become a mirror, on its own view of the new owners. This peer's follows a little later.
+		if lately := t.keepUp(p.now, p.round, theirs.known == entire, t.has.Count()); t.record.Sound() {
+			copies.add(t.host, theirs.known, t.claim.Positions)
+			reported.add(t.host, max(theirs.known, lately), t.claim.Positions)
 		}
-		if durable && !t.record.Faulted() && t.misses == 0 {
-			likely = append(likely, theirs)
+		if t.counts() {
+			kept.add(t.host)
+		}
+		if !t.record.Faulted() && t.misses == 0 {
+			likely.add(t.host, theirs.claimed, t.claim.Positions)
 		}
 	}
-	s.auditedCopies, _ = known.Hosts(audited)
-	_, s.likelyCopies = claimed.Hosts(likely)
-	s.copiesElsewhere = max(s.likelyCopies-int(bit(s.held.All.Count() > 0 && claimed.In(p.ownCopy(s)))), 0)
-	if s.owners, s.reportedCopies = kept.len, s.auditedCopies; recent.len > 0 {
-		for _, host := range recent.hosts[:recent.len] {
-			audited = append(audited, holdings.Everything(host))
-		}
-		s.reportedCopies, _ = known.Hosts(audited)
-	}
+	s.copies, s.kept, s.likely, s.reported = copies.hosts(&m.known), kept.len, likely.hosts(&m.claimed), reported.hosts(&m.known)
+	p.markNeeded(s)
 }
 
-// estimateSize returns the bytes and the bundles of a complete copy, which a
-// peer must know in order to reserve room before it has any. It takes the
-// median of the audited claims, which a minority of liars cannot move. Surplus
-// falls behind, so it counts only if no audited peer owns the shard.
-func (s *shard) estimateSize() (bytes int64, bundles int) {
-	sizes, counts := make([]int64, 0, hostSetSize), make([]int, 0, hostSetSize)
-	owned := slices.ContainsFunc(s.candidates, func(t *candidate) bool { return t.hasAuditedCopy() && t.owns() })
-	for _, t := range s.candidates {
-		if t.hasAuditedCopy() && (t.owns() || !owned) {
-			sizes, counts = append(sizes, t.has.Bytes()), append(counts, t.has[0].Count)
-		}
-		if t.claim != nil { // Even an unaudited claim gets room for one pull, since it may be of the last copy.
-			bytes = max(bytes, min(t.has.Bytes(), holdings.PullSize))
-		}
-	}
-	return max(bytes, s.held.All.Bytes(), placement.Median(sizes)), max(s.held.BelowHorizon[0].Count, placement.Median(counts))
-}
-
-// A lastComplete is the last round in which a copy was complete, and how many
-// items it had then.
+// A lastWhole is the last plan in which a copy was whole, and how many items it had then.
 //
-// While a shard grows, each holder that the bridge has skipped lacks the newest
-// locators until its next sync. If different holders lack different ones, few
-// copies are complete although every locator has its eight. So reports count a
-// copy as complete for a short time after it has fallen behind.
-type lastComplete struct {
-	completeIn uint64
-	had        int
-	// catchUpBy is when the copy stops counting, unless it is complete again.
+// A growing shard leaves each holder that the bridge has passed over without its newest locators, until
+// the next sync. Where different holders lack different ones, few copies are whole although every locator
+// has its eight. So the count that is reported is of the items that holders have had time to get.
+type lastWhole struct {
+	wholeIn uint64
+	had     int
+	// catchUpBy is when it stops counting, if it is not whole again.
 	catchUpBy Time
 }
 
-// trackLag records whether a copy with has items is complete in this round. It
-// reports whether the copy is only lagging: it fell behind within the last
-// [normalTimeout], and has lost no items.
-func (l *lastComplete) trackLag(now Time, round uint64, complete bool, has int) bool {
-	if complete {
-		l.completeIn, l.had, l.catchUpBy = round, has, 0
-	} else if l.completeIn != 0 && l.completeIn == round-1 {
-		l.catchUpBy = now.Add(normalTimeout)
+// keepUp returns [entire] if a copy lately was whole, and has lost nothing since.
+func (l *lastWhole) keepUp(now Time, round uint64, whole bool, has int) share {
+	if whole {
+		l.wholeIn, l.had, l.catchUpBy = round, has, 0
+	} else if l.wholeIn != 0 && l.wholeIn == round-1 {
+		l.catchUpBy = now.Add(usualPatience)
 	}
-	return has >= l.had && now < l.catchUpBy
+	if has < l.had || now >= l.catchUpBy {
+		return none
+	}
+	return entire
 }
 
 const hostSetSize = 2 * item.Copies
@@ -228,11 +300,5 @@ func (h *hostSet) add(host netip.Prefix) {
 	if h.len < len(h.hosts) && !h.has(host) {
 		h.hosts[h.len] = host
 		h.len++
-	}
-}
-
-func (h *hostSet) addIf(counts bool, host netip.Prefix) {
-	if counts {
-		h.add(host)
 	}
 }

@@ -23,7 +23,7 @@ type scene struct {
 
 func newScene() scene {
 	p := &Planner{now: Start.Add(time.Hour), round: 9, host: netip.MustParsePrefix("10.0.0.0/32"), byID: map[transport.ID]*partner{}}
-	p.ready.Wake, p.local = p.now.Add(longestPause), Local{Horizon: 1000, Capacity: 100 << 20, Free: 50 << 20}
+	p.ready.Wake, p.local = p.now.Add(longestPause), Local{Below: 1000, Capacity: 100 << 20, Free: 50 << 20}
 	s := &shard{state: custody.Owned, since: Start}
 	p.shards = []*shard{s}
 	c := scene{Planner: p, s: s}
@@ -43,17 +43,17 @@ func run(from, to uint64) (holdings.Contents, holdings.Positions) {
 
 func (c scene) hold(to uint64) {
 	c.s.held.All, c.s.held.Positions = run(0, to)
-	c.s.held.BelowHorizon = c.s.held.All
+	c.s.held.Settled = c.s.held.All
 }
 
 // add returns one more partner, which owns the first so many bundles.
 func (c scene) add(to uint64) *candidate {
 	n := len(c.partners) + 1
 	q := &partner{Contact: transport.Contact{ID: transport.ID(n)}, host: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(n)}), 32), liveness: live, watchedAt: c.now}
-	q.summary, q.record, q.watchedIn = &holdings.Summary{Spare: 1 << 30}, audit.Record{}.Pass(), c.round
+	q.summary, q.record, q.watched = &holdings.Summary{Spare: 1 << 30}, audit.Record{}.Pass(), c.round
 	c.partners, c.byID[q.ID] = append(c.partners, q), q
 	t := c.s.candidate(q)
-	t.comparable, t.hasSlot, t.visitedIn, c.s.slots = true, true, c.round, append(c.s.slots, t)
+	t.current, t.placed, t.met, c.s.places = true, true, c.round, append(c.s.places, t)
 	t.claims(0, to)
 	return t
 }
@@ -83,7 +83,7 @@ func (rows table[A]) check(t *testing.T, rule func(scene) A) {
 	for name, row := range rows {
 		c := newScene()
 		row.change(c)
-		c.assess(c.s)
+		c.weigh(c.s)
 		wake := c.ready.Wake
 		if got := rule(c); got != row.want {
 			t.Errorf("%s: %+v, want %+v", name, got, row.want)
@@ -95,5 +95,3 @@ func (rows table[A]) check(t *testing.T, rule func(scene) A) {
 }
 
 func asItIs(scene) {}
-
-func (c scene) nudgedBy(t *candidate) { c.s.nudgedBy, c.s.nudgeExpires = t.partner, c.now.Add(lease) }

@@ -5,9 +5,9 @@ import (
 	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
-// A Job is work that waits on the network or the disk: a *[Ping], *[Poll],
-// *[Nudge], *[Audit], *[Sync], *[Proof], *[Release] or *[RetireNotice]. Its
-// exported fields never change, so another goroutine may read them.
+// A Job is work that waits on the network or the disk: a *[Ping], *[Poll], *[Nudge],
+// *[Audit], *[Sync], *[Proof], *[Release] or *[Farewell]. Its exported fields never change, so
+// another goroutine may read them.
 type Job interface {
 	// finish takes in the result, and reports whether that calls for a plan.
 	finish(*Planner, Result) bool
@@ -23,8 +23,7 @@ const (
 	Paused
 	// Busy means that the peer said "not now", or could not prove its items yet.
 	Busy
-	// Shed means that the peer refused a read that looked like a client's, and
-	// then served it when it was marked as upkeep.
+	// Shed means that the peer turned away a client's read, and then served it as upkeep.
 	Shed
 	// Unanswered means that nothing came from the peer.
 	Unanswered
@@ -49,7 +48,7 @@ type Result struct {
 	Items int
 	// Verdicts are of the holders that a [Proof] or a [Release] has asked. Its own outcome is Done only if all of theirs are.
 	Verdicts []Verdict
-	// Retired is the answer to a [RetireNotice].
+	// Retired is the answer to a [Farewell].
 	Retired []transport.Contact
 }
 

@@ -10,13 +10,11 @@ import (
 	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
-// mirrorRank is the rank of a mirror's syncs, which come after those of any
-// owned shard.
+// mirrorRank is the rank of a mirror's syncs, which is below that of any durable copy.
 const mirrorRank = item.Copies + 1
 
-// probation is how long an empty peer waits to offer mirrors, if it joins a
-// network that has them. Peers that leave mostly leave early, and their mirrors
-// must then be copied a second time.
+// probation is how long an empty peer waits to offer mirrors, if it joins a network
+// that has them. Those who leave mostly leave early, and each costs its mirrors twice.
 const probation = 2 * time.Hour
 
 // Hints tells where the other peers are, and how they stand. No method may block.
@@ -29,51 +27,43 @@ type Hints interface {
 	Own() hint.Hint
 }
 
-// mirrors is the peer's overall state for mirrors: the extra copies that it
-// keeps in idle room, to be near clients.
+// mirrors is how a peer stands towards mirrors as a whole.
 type mirrors struct {
-	// enabled says that the peer keeps the mirrors that it has room for, which
-	// it does from offerAt at the earliest.
-	enabled bool
+	// willing says that it keeps those that it has room for, which it does from offerAt at the earliest.
+	willing bool
 	offerAt Time
-	// A level says how many mirrors a peer keeps. This one has room for the
-	// level kept, and advertises the level offered, which is no higher.
+	// It has room for the level kept, and tells others of the level offered, which is no higher.
 	kept, offered hint.Level
-	// size is what a mirror is expected to take: the mean size of the owned
-	// shards.
+	// size is what a shard is expected to take: the mean of those that it owns.
 	size int64
-	// missing counts the mirrors that the peer should have and has not begun.
+	// missing counts the mirrors that it should have and has not begun.
 	missing int
-	// paused says that the peer is congested, or is being backfilled. It then
-	// has no capacity for new mirrors, and queues distort its measured round
-	// trips.
-	paused bool
-	mirrorSelection
+	// pressed says that the peer has a queue, or a backfill is writing to it. That needs all it has, and queues pass for distances.
+	pressed bool
+	choosing
 	// auditAt is when a partner's mirrors are next audited.
 	auditAt Time
 }
 
-// A mirror is one shard's state as a mirror, or as a possible one.
+// A mirror is what a shard has for being in the state [custody.Mirror].
 type mirror struct {
 	// choice is nil unless the hints expect this peer to mirror the shard, and it has the room.
-	choice *mirrorChoice
-	// releasedAt is when the mirror last became surplus to make room.
+	choice *choice
+	// releasedAt is when it last became surplus to make room.
 	releasedAt Time
-	// items is how many items the copy had in the last plan.
+	// items is how many the copy had in the last plan.
 	items int
 	following
 }
 
-// observeMirrors decides which shards this peer should mirror: those that the
-// hints assign to it, as far as they fit in the room that owned shards leave.
-// It then releases the mirrors whose room is needed.
+// observeMirrors decides which shards this peer should mirror, and which mirrors must make room.
 func (p *Planner) observeMirrors() {
 	if p.Hints == nil {
 		return
 	}
 	m := &p.mirrors
 	var owned, count int64
-	m.paused = p.local.Congested || p.local.Backfilling
+	m.pressed = p.local.Strained || p.local.Filling
 	for _, s := range p.shards {
 		if s.choice = nil; s.state.Owns() {
 			owned, count = owned+s.size, count+1
@@ -81,24 +71,24 @@ func (p *Planner) observeMirrors() {
 		p.observeReceipts(s)
 	}
 	m.size, m.missing = owned/max(count, 1), 0
-	p.decideMirrorsEnabled()
-	if !m.paused || m.lookedAt == 0 {
+	p.decideWilling()
+	if !m.pressed || m.lookedAt == 0 {
 		p.watchHints()
 	}
-	wanted := slices.DeleteFunc(slices.Clone(m.chosen), func(c *mirrorChoice) bool {
+	wanted := slices.DeleteFunc(slices.Clone(m.chosen), func(c *choice) bool {
 		s, _ := p.find(c.shard)
 		// A shard that has no items yet is left for a bridge to give to its owners.
-		return s != nil && s.state.Owns() || c.asOwner && (s == nil || !s.hasItems()) && !p.isOwnedNearby(c.shard)
+		return s != nil && s.state.Owns() || c.standIn && (s == nil || !s.hasItems()) && !p.isOwnedNearby(c.shard)
 	})
 	p.fitMirrors(wanted, owned)
 	for _, c := range wanted {
 		if c.level > m.kept {
 			break
 		}
-		p.wakeAt(c.since.Add(normalTimeout))
+		p.wakeAt(c.since.Add(usualPatience))
 		s, _ := p.find(c.shard)
 		// What is here already costs nothing to keep.
-		if s != nil && s.held.All.Count() > 0 || count > 0 && !m.paused && p.isStable(c) && p.mayBeginMirror() {
+		if s != nil && s.held.All.Count() > 0 || count > 0 && !m.pressed && p.isLasting(c) && p.mayBeginMirror() {
 			p.shard(c.shard).choice = c
 		} else if count > 0 {
 			m.missing++
@@ -107,12 +97,10 @@ func (p *Planner) observeMirrors() {
 	p.releaseMirrors()
 }
 
-// observeReceipts keeps a copy from being a mirror if a bridge may have counted
-// it, since mirrors do not count as copies. Surplus grows only by a bridge's
-// writes, so growth is taken as a receipt.
+// observeReceipts notes that a bridge may have counted a copy. Surplus grows only by a bridge's writes.
 func (p *Planner) observeReceipts(s *shard) {
 	items := s.held.All.Count()
-	if s.held.Receipted || items > s.items && p.round > 1 && s.state != custody.Mirror {
+	if s.held.Counted || items > s.items && p.round > 1 && s.state != custody.Mirror {
 		p.apply(s, custody.Receipted)
 	}
 	if s.items = items; items == 0 {
@@ -120,52 +108,42 @@ func (p *Planner) observeReceipts(s *shard) {
 	}
 }
 
-// wantMirror turns surplus into a mirror. A copy that others may have counted
-// stays surplus until eight owners have all of it.
+// wantMirror makes a mirror of surplus. A copy that may have been counted waits until eight owners have all of it.
 func (p *Planner) wantMirror(s *shard) {
 	lacks := func(t *candidate) bool { return t.has.Fewer(s.held.All) }
-	if s.held.All.Count() == 0 || s.redundant && !p.local.Backfilling && !slices.ContainsFunc(s.slots, lacks) {
+	if s.held.All.Count() == 0 || s.redundant && !p.local.Filling && !slices.ContainsFunc(s.places, lacks) {
 		p.apply(s, custody.Covered)
 	}
 	p.apply(s, custody.MirrorWanted)
 }
 
-// isOwnedNearby reports whether an audited partner owns items of a shard and is
-// not being backfilled, so that there is something to mirror.
 func (p *Planner) isOwnedNearby(id item.Shard) bool {
 	return slices.ContainsFunc(p.partners, func(q *partner) bool {
-		if !p.hasValidSummary(q) || !q.record.Passing() {
+		if !p.believed(q) || !q.record.Sound() {
 			return false
 		}
 		claim, _ := q.summary.Claim(id)
-		return claim.Contents.Count() > 0 && !claim.Surplus && !q.backfilling
+		return claim.Contents.Count() > 0 && !claim.Surplus && !q.filling
 	})
 }
 
-// isStable reports whether the hints have assigned a mirror for a
-// [normalTimeout], so that a brief change in them starts no copying.
-func (p *Planner) isStable(c *mirrorChoice) bool { return !p.before(c.since.Add(normalTimeout)) }
+// isLasting reports whether a choice has outlasted any brief change of the hints.
+func (p *Planner) isLasting(c *choice) bool { return !p.before(c.since.Add(usualPatience)) }
 
-// decideMirrorsEnabled decides whether this peer keeps mirrors at all. It does
-// not while it is leaving, faulty or told not to, or while it is new: see
-// [probation].
-func (p *Planner) decideMirrorsEnabled() {
+func (p *Planner) decideWilling() {
 	m := &p.mirrors
 	// Peers that start together make no offer until each has seen that the others have none.
 	if p.round == 1 && len(p.local.Held) == 0 {
-		m.offerAt = p.now.Add(normalTimeout)
+		m.offerAt = p.now.Add(usualPatience)
 	}
 	if p.now < m.offerAt && m.established {
 		m.offerAt = p.startedAt.Add(probation)
 	}
-	m.enabled = !p.before(m.offerAt) && !p.local.leaving() && !p.local.Faulty && !p.local.NoMirrors
+	m.willing = !p.before(m.offerAt) && !p.local.leaving() && !p.local.Faulty && !p.local.NoMirrors
 }
 
-// releaseMirrors turns unwanted mirrors into surplus, which can be dropped: the
-// farthest first, and only as far as their room is needed. A mirror that is too
-// far behind to be kept current is released at once, since it may have items
-// that the owners lack, and they compare their copies with surplus. It then
-// turns the wanted shards into mirrors.
+// releaseMirrors makes surplus of the mirrors that are not wanted, farthest first, as far as their room is needed.
+// One that is too far behind to be kept current goes at once: owners compare their copies with surplus, and it may have what they lack.
 func (p *Planner) releaseMirrors() {
 	var growth int64
 	var unwanted []*shard
@@ -175,65 +153,58 @@ func (p *Planner) releaseMirrors() {
 			growth += max(s.size-held, 0)
 		case s.state == custody.Mirror:
 			unwanted = append(unwanted, s)
-		case s.redundant, p.now < s.releasedAt.Add(normalTimeout):
+		case s.redundant, p.now < s.releasedAt.Add(usualPatience):
 			growth -= held
 		}
 	}
 	shortBy := p.local.shortBy(growth)
 	for _, s := range p.farthestFirst(unwanted) {
-		if held := s.held.All; shortBy > 0 || !s.mostlyComplete || p.local.leaving() {
+		if held := s.held.All; shortBy > 0 || !s.mostHere || p.local.leaving() {
 			shortBy -= held.Bytes()
 			s.releasedAt = p.now
 			p.apply(s, custody.MirrorEvicted)
 		}
 	}
-	// If there is room, complete surplus that eight others cover becomes a
-	// mirror too, since a mirror needs fewer pings and audits.
-	roomy := p.mirrors.enabled && !p.local.Full && p.local.Free > p.local.Capacity/100*furtherFreePercent && shortBy <= 0
+	// Whole surplus that eight others cover is as good as a mirror, and costs less as one.
+	roomy := p.mirrors.willing && !p.local.Full && p.local.Free > p.local.Capacity/100*furtherFreePercent && shortBy <= 0
 	for _, s := range p.shards {
-		if s.choice != nil || roomy && s.redundant && s.complete && s.mostlyComplete {
+		if s.choice != nil || roomy && s.redundant && s.whole && s.mostHere {
 			p.wantMirror(s)
 		}
 	}
 }
 
-// pulls reports whether this peer fetches the items that it lacks of a shard.
-// An owner always does, and surplus never. A mirror does once the backfill of
-// its sources is over, if it is mostly complete or has been wanted for a while.
+// pulls reports whether this peer fetches what it lacks of a shard. A mirror waits for a
+// bridge to finish. One that is no longer wanted is kept current, if it is whole.
 func (p *Planner) pulls(s *shard) bool {
 	if s.state != custody.Mirror {
 		return s.state.Owns()
 	}
-	backfilling := func(t *candidate) bool { return t.claim != nil && t.backfilling && t.record.Passing() }
-	loaded := !slices.ContainsFunc(s.candidates, backfilling) || slices.ContainsFunc(s.sources, func(t *candidate) bool { return t.counts() && !t.backfilling })
-	return loaded && (s.mostlyComplete || s.choice != nil && p.isStable(s.choice))
+	filling := func(t *candidate) bool { return t.claim != nil && t.filling && t.record.Sound() }
+	loaded := !slices.ContainsFunc(s.candidates, filling) || slices.ContainsFunc(s.sources, func(t *candidate) bool { return t.counts() && !t.filling })
+	return loaded && (s.mostHere || s.choice != nil && p.isLasting(s.choice))
 }
 
-// idle reports whether this peer has capacity to spare for mirrors: it is
-// neither congested nor being backfilled, and runs no normal sync of an owned
-// shard.
+// idle reports whether this peer has capacity that no durable copy needs.
 func (p *Planner) idle() bool {
-	return !p.mirrors.paused && !slices.ContainsFunc(p.syncs, func(j *Sync) bool { return !j.Mirror && !j.slow })
+	return !p.mirrors.pressed && !slices.ContainsFunc(p.syncs, func(j *Sync) bool { return !j.Mirror && !j.salvage })
 }
 
-// countMirror adds a mirrored shard to the counts of held and unfinished
-// mirrors.
+// countMirror enters a shard in the state [custody.Mirror] in the counts.
 func (c *Counts) countMirror(s *shard) {
 	if s.held.All.Count() > 0 {
 		c.Mirrors, c.MirrorBytes = c.Mirrors+1, c.MirrorBytes+s.held.All.Bytes()
 	}
-	if s.choice != nil && !s.complete && s.hasItems() {
+	if s.choice != nil && !s.whole && s.hasItems() {
 		c.MirrorsDue++
 	}
 }
 
-// Unmirror marks a mirror as surplus in the snapshot, because a bridge is about
-// to get a receipt for it. Partners must count that copy at once, and cannot
-// wait for the next plan.
-func (n *Snapshot) Unmirror(id item.Shard) {
-	i, found := slices.BinarySearchFunc(n.Shards, n.Grain.Group(id), func(s ShardStatus, id item.Shard) int { return cmp.Compare(s.Shard, id) })
+// Unmirror makes surplus of a mirror for which a bridge is to get a receipt, as the next plan will.
+func (n *Notice) Unmirror(id item.Shard) {
+	i, found := slices.BinarySearchFunc(n.Shards, n.Grain.Group(id), func(s Standing, id item.Shard) int { return cmp.Compare(s.Shard, id) })
 	if found && n.Shards[i].State == custody.Mirror {
-		n.Shards = slices.Clone(n.Shards) // Earlier copies of the snapshot are being read.
+		n.Shards = slices.Clone(n.Shards) // earlier copies of the notice are being read
 		n.Shards[i].State, n.Shards[i].Followed = custody.Next(custody.Mirror, custody.Receipted).Claim(), false
 	}
 }

@@ -9,59 +9,48 @@ import (
 )
 
 const (
-	// A partner is expected to mirror a shard only if it is among the
-	// watchedDepth peers nearest to it. Of equally needed mirrors a peer takes
-	// the nearest first, so it should have room for those.
+	// watchedDepth is how far out on a walk a partner is held to its offer. Of the mirrors
+	// that are equally needed it takes the nearest first, so it has room for many of those.
 	watchedDepth = 4 * item.Copies
-	// A partner falls short if it claims under one in minMirrorShare of the
-	// mirrors expected of it, and lacks at least that many. The margin allows
-	// for routing tables that differ.
-	minMirrorShare = 4
+	// A partner shirks if it claims under one in shirkRatio of the mirrors that are expected
+	// of it, and so many are. That allows for two tables that differ.
+	shirkRatio = 4
 )
 
 // A mirrorHistory is how a partner has done at keeping mirrors. It decides only
-// whether clients are sent to the partner, so mirrors can neither win nor lose
-// it a slot.
+// whether clients are sent to it, so mirrors can neither win nor lose it a place.
 type mirrorHistory struct {
-	// expected lists the shards around this peer that the hints say the partner
-	// mirrors.
+	// expected lists the shards around this peer that the hints say it mirrors.
 	expected []item.Shard
-	// mirrored is how many of those the partner claims. shortSince is since
-	// when that has been too few and has not grown, or zero.
-	mirrored   int
-	shortSince Time
+	// It has claimed too few of them, and no more than mirrored, since shirkingSince, or that is zero.
+	mirrored      int
+	shirkingSince Time
 
 	mirrorRecord    audit.Record
 	mirrorAuditedAt Time
 }
 
-// failsMirrors reports whether a partner does not keep the mirrors that it
-// offers: it fails their audits, or has claimed too few for a [recordLife].
-// Clients should then not be sent to it.
+// failsMirrors reports whether a partner does not keep the mirrors that it offers.
 func (p *Planner) failsMirrors(q *partner) bool {
-	return q.mirrorRecord.Failing() || q.shortSince != 0 && p.now.Sub(q.shortSince) > recordLife
+	return q.mirrorRecord.Failing() || q.shirkingSince != 0 && p.now.Sub(q.shirkingSince) > recordLife
 }
 
-// discredited reports whether a partner fails the audits that cover its claim
-// to the shard: the usual ones or, if the claim is of a mirror, those of its
-// mirrors.
+// discredited reports whether a partner fails the audits that cover its claim.
 func (t *candidate) discredited() bool {
 	return t.record.Failing() || t.claim != nil && t.claim.Mirror && t.mirrorRecord.Failing()
 }
 
-// planMirrorAudits checks that partners keep the mirrors that they offer. It
-// audits again those that have failed or are suspected and, while this peer is
-// idle, one random partner in each [longestPause].
+// planMirrorAudits audits one partner's mirrors in turn, and those in doubt again.
 func (p *Planner) planMirrorAudits() {
 	m := &p.mirrors
 	var next *partner
 	seen := 0
 	for _, q := range p.partners {
-		if q.liveness != live || q.watchedIn != p.round || q.summary == nil {
+		if q.liveness != live || q.watched != p.round || q.summary == nil {
 			continue
 		}
-		q.checkMirrorOffer(p.now)
-		if q.auditing || !q.record.Passing() || !slices.ContainsFunc(q.summary.Claims, holdings.Claim.IsMirror) {
+		q.weighOffer(p.now)
+		if q.auditing || !q.record.Sound() || !slices.ContainsFunc(q.summary.Claims, holdings.Claim.IsMirror) {
 			continue
 		}
 		wait, _ := q.mirrorRecord.Retry()
@@ -80,48 +69,41 @@ func (p *Planner) planMirrorAudits() {
 	}
 }
 
-// checkMirrorOffer compares the mirrors that a partner claims with those that
-// the hints expect of it. It starts a clock if they are too few, and restarts
-// the clock whenever the partner gains one.
-func (q *partner) checkMirrorOffer(now Time) {
+// weighOffer compares a partner's claims with what the hints expect of it.
+func (q *partner) weighOffer(now Time) {
 	mirrored, lacking := 0, 0
-	for _, id := range q.expected { // A shard that the partner owns counts neither way.
+	for _, id := range q.expected { // one that it owns shows nothing
 		claim, claimed := q.summary.Claim(id)
 		mirrored, lacking = mirrored+int(bit(claim.Surplus)), lacking+int(bit(!claimed))
 	}
-	if lacking < minMirrorShare || minMirrorShare*mirrored >= mirrored+lacking {
-		q.shortSince = 0
-	} else if q.shortSince == 0 || mirrored > q.mirrored {
-		q.shortSince = now
+	if lacking < shirkRatio || shirkRatio*mirrored >= mirrored+lacking {
+		q.shirkingSince = 0
+	} else if q.shirkingSince == 0 || mirrored > q.mirrored {
+		q.shirkingSince = now
 	}
 	q.mirrored = mirrored
 }
 
-// auditMirrors starts an audit of a partner's mirrors, unless too many audits
-// are running.
 func (p *Planner) auditMirrors(q *partner) {
 	if p.auditsFull() {
 		return
 	}
 	q.auditing = true
 	p.audits++
-	p.start(&Audit{Peer: q.Contact, Claims: q.summary.Mirrors(), Horizon: q.horizon, Mirrors: true, of: q})
+	p.start(&Audit{Peer: q.Contact, Claims: q.summary.Mirrors(), Below: q.below, Mirrors: true, of: q})
 }
 
-// recordMirrorAudit enters an outcome in a partner's record for mirrors, which
-// is apart from its usual record. Only an invalid proof counts against both. A
-// failure is ignored if either peer was busy, or the partner is no longer live.
-func (p *Planner) recordMirrorAudit(q *partner, outcome Outcome) {
+func (p *Planner) judgeMirrors(q *partner, outcome Outcome) {
 	q.mirrorAuditedAt = p.now
 	switch {
 	case outcome == Done, outcome == Shed:
 		q.mirrorRecord = q.mirrorRecord.Pass()
 	case outcome == Lied:
-		p.recordAudit(q, Lied)
-	case q.liveness == live && outcome != Paused && outcome != Busy && !p.local.Congested:
+		p.judge(q, Lied)
+	case q.liveness == live && outcome != Paused && outcome != Busy && !p.local.Strained:
 		if !q.mirrorRecord.Failing() {
 			q.failedAt = p.now
 		}
-		q.mirrorRecord, q.repoll = q.mirrorRecord.Fail(), true
+		q.mirrorRecord, q.stale = q.mirrorRecord.Fail(), true
 	}
 }

@@ -12,52 +12,46 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// After choosing mirrors, the planner pauses for [urgentTimeout], or for
-// pausePerShard for each shard that it went through, up to a [longestPause]. In
-// a large network some hint has always changed, and choosing then takes a
-// ten-thousandth of the time.
-const pausePerShard = 40 * time.Millisecond
+// A look at the hints is followed by a rest of [urgentPatience], or of restPerShard for each shard
+// that it went through. Looking then takes a hundredth of the time at most.
+const restPerShard = time.Millisecond
 
-// A mirrorChoice is a shard that the hints expect this peer to mirror.
-type mirrorChoice struct {
+// A choice is a shard that the hints expect this peer to mirror.
+type choice struct {
 	shard item.Shard
-	// since is when the hints began to expect that.
+	// since is when they began to.
 	since Time
-	// asOwner says that the hints take this peer for an owner. It may not be
-	// one, if they wrongly rule out a nearer peer.
-	asOwner bool
-	// level is the lowest level at which the peer keeps this mirror.
+	// standIn says that they take it for an owner. It may be none, if a nearer one is not sound in the hints.
+	standIn bool
+	// level is the lowest at which the peer keeps it.
 	level hint.Level
 }
 
-// A mirrorSelection is the result of the last [Planner.chooseMirrors].
-type mirrorSelection struct {
+// choosing is the outcome of the last look at the hints.
+type choosing struct {
 	// chosen is what the peer would keep at the highest level: by level, and then the nearest first.
-	chosen []*mirrorChoice
+	chosen []*choice
 	// established says that most of the peers around offer mirrors.
 	established bool
 
-	// The selection was made at lookedAt, from the entries seen and this peer's
-	// own hint, at this version of the hints. The next waits for backoffUntil.
-	seen                   []hint.Entry
-	version                uint64
-	own                    hint.Hint
-	lookedAt, backoffUntil Time
+	// The look was at lookedAt, and saw this region at this version of the hints. The next waits for restUntil.
+	seen                []hint.Entry
+	version             uint64
+	own                 hint.Hint
+	lookedAt, restUntil Time
 }
 
-// watchHints chooses this peer's mirrors again, and works out which its
-// partners should have, if the hints around it have changed. The result depends
-// on this peer's items too, so it is also renewed after a [recordLife].
+// watchHints chooses again if the hints around this peer have changed. What is
+// expected of partners depends on this peer's items too, so no look stands for ever.
 func (p *Planner) watchHints() {
 	m := &p.mirrors
 	self := hint.Entry{Contact: p.Self, Hint: p.Hints.Own()}
-	if self.Ready, self.Level = true, 0; m.enabled {
+	if self.Settled, self.Level = true, 0; m.willing {
 		self.Level = hint.AllMirrors
 	}
 	version, stands := p.Hints.HintsVersion(), self.Hint == m.own && p.now.Sub(m.lookedAt) < recordLife
-	// Pause between selections, since one change of the hints is soon followed
-	// by another.
-	if stands && (p.before(m.backoffUntil) || version == m.version) {
+	// Nothing signals a change, and one is likely soon after another.
+	if stands && (p.before(m.restUntil) || version == m.version) {
 		return
 	}
 	region, depth := p.region(self)
@@ -66,25 +60,22 @@ func (p *Planner) watchHints() {
 	}
 	count := item.Shard(1) << max(int(p.Sharding)-depth, 0)
 	former := m.seen
-	m.seen, m.own, m.lookedAt, m.backoffUntil = region, self.Hint, p.now, p.now.Add(min(max(urgentTimeout, time.Duration(count)*pausePerShard), longestPause))
+	m.seen, m.own, m.lookedAt, m.restUntil = region, self.Hint, p.now, p.now.Add(max(urgentPatience, time.Duration(count)*restPerShard))
 
 	expected, offering := p.chooseMirrors(self, region, count), 0
 	for _, e := range region {
 		offering += int(bit(e.Level > 0))
-		// The hints expect no mirrors of a failing partner. Keep the old
-		// expectation, or failing would clear it.
-		if q := p.byID[e.ID]; q != nil && (q.shortSince == 0 || !e.Failing || e.Level == 0) {
+		// The hints expect nothing of one that is failing, which must not clear it.
+		if q := p.byID[e.ID]; q != nil && (q.shirkingSince == 0 || !e.Failing || e.Level == 0) {
 			q.expected = expected[e.ID]
 		}
 	}
-	p.expediteReplacements(former, region)
+	p.succeedTheGone(former, region)
 	m.established = 2*offering > len(region)
 }
 
-// chooseMirrors applies [hint.Duties], the rule by which clients find mirrors,
-// to the count shards nearest to this peer, and records those that fall to it.
-// It returns the mirrors that other peers should have among the near shards, so
-// that they can be checked.
+// chooseMirrors applies [hint.Duties] to so many shards around this peer. It
+// returns the mirrors that others should have, of the shards that are near.
 func (p *Planner) chooseMirrors(self hint.Entry, region []hint.Entry, count item.Shard) map[transport.ID][]item.Shard {
 	m := &p.mirrors
 	before := make(map[item.Shard]Time, len(m.chosen))
@@ -98,17 +89,16 @@ func (p *Planner) chooseMirrors(self hint.Entry, region []hint.Entry, count item
 		id := item.Shard(p.Self.ID>>(64-p.Sharding)) ^ i
 		point := p.Sharding.Point(id)
 		rank := rankIn(region, point, p.Self.ID)
-		// The nearest few peers are usually enough to rule this one out, which
-		// saves ordering the rest.
+		// The start of a walk rules most peers out, which spares the rest of it.
 		ruledOut := func(n int) bool {
 			return rank >= n && hint.RulesOut(appendNearest(walk, region, point, n), p.Overlay.Host, self.Hint, rank)
 		}
-		if rank >= hint.Depth || rank >= watchedDepth && (!m.enabled || ruledOut(2*item.Copies) || ruledOut(hint.Depth/4)) {
+		if rank >= hint.Depth || rank >= watchedDepth && (!m.willing || ruledOut(2*item.Copies) || ruledOut(hint.Depth/4)) {
 			continue
 		}
 		for _, d := range hint.Duties(appendNearest(walk, region, point, hint.Depth), p.Overlay.Host) {
 			if d.Entry == self {
-				m.chosen = append(m.chosen, &mirrorChoice{id, cmp.Or(before[id], p.now), d.Owner, d.Least})
+				m.chosen = append(m.chosen, &choice{id, cmp.Or(before[id], p.now), d.Owner, d.Least})
 			}
 			if !d.Owner && rank < watchedDepth && rankIn(region, point, d.ID) < watchedDepth {
 				expected[d.ID] = append(expected[d.ID], id)
@@ -118,7 +108,7 @@ func (p *Planner) chooseMirrors(self hint.Entry, region []hint.Entry, count item
 			nearest, filled = nearest+1, filled+int(bit(p.holdsAny(id)))
 		}
 	}
-	slices.SortStableFunc(m.chosen, func(a, b *mirrorChoice) int { return cmp.Compare(a.level, b.level) })
+	slices.SortStableFunc(m.chosen, func(a, b *choice) int { return cmp.Compare(a.level, b.level) })
 	// Where many shards have no items, a mirror that is not claimed proves nothing.
 	if 8*filled <= 7*nearest {
 		return nil
@@ -126,36 +116,29 @@ func (p *Planner) chooseMirrors(self hint.Entry, region []hint.Entry, count item
 	return expected
 }
 
-// expediteReplacements lets a newly chosen mirror start without the wait of
-// [Planner.isStable], if one of the shard's holders has left the table. That
-// holder has already been silent for longer than the wait.
-func (p *Planner) expediteReplacements(former, region []hint.Entry) {
+// succeedTheGone spares the wait to each new choice that a holder's leaving has caused. That one has been silent for longer already.
+func (p *Planner) succeedTheGone(former, region []hint.Entry) {
 	gone := func(d hint.Duty) bool {
 		_, stays := slices.BinarySearchFunc(region, d.ID, func(e hint.Entry, id transport.ID) int { return cmp.Compare(e.ID, id) })
 		return !stays
 	}
-	walk := make([]hint.Entry, 0, hint.Depth)
 	for _, c := range p.mirrors.chosen {
 		if c.since == p.now && len(former) > 0 &&
-			slices.ContainsFunc(hint.Duties(appendNearest(walk, former, p.Sharding.Point(c.shard), hint.Depth), p.Overlay.Host), gone) {
-			c.since = p.now.Add(-normalTimeout)
+			slices.ContainsFunc(hint.Duties(appendNearest(nil, former, p.Sharding.Point(c.shard), hint.Depth), p.Overlay.Host), gone) {
+			c.since = p.now.Add(-usualPatience)
 		}
 	}
 }
 
-// holdsAny reports whether this peer has any item of a shard below the horizon.
 func (p *Planner) holdsAny(id item.Shard) bool {
 	s, _ := p.find(id)
-	return s != nil && s.held.BelowHorizon.Count() > 0
+	return s != nil && s.held.Settled.Count() > 0
 }
 
-// region returns the peers from which mirrors are worked out, sorted by ID:
-// this peer and those that share the longest prefix with it that at least
-// [hint.Depth] others have. depth is that prefix's length in bits. Any shard
-// outside the prefix has about as many nearer peers, so this peer would not
-// mirror it.
+// region returns, in order of identity, the narrowest slice around this peer that has over
+// [hint.Depth] peers, and the bits that they share. A point outside it has about as many nearer.
 func (p *Planner) region(self hint.Entry) (region []hint.Entry, depth int) {
-	// A Sybil cluster can hide the peers behind it, which affects only mirrors.
+	// A crowd in the slice hides what lies behind it, which costs only mirrors.
 	region = p.Hints.Walk(uint64(self.ID), 2*hint.Depth+hint.Depth/2)
 	if len(region) >= hint.Depth {
 		shared := func(e hint.Entry) int { return bits.LeadingZeros64(uint64(e.ID ^ self.ID)) }
@@ -167,9 +150,7 @@ func (p *Planner) region(self hint.Entry) (region []hint.Entry, depth int) {
 	return region, depth
 }
 
-// halve splits entries at the highest bit in which their IDs differ. By XOR
-// distance, every entry of near is then closer to point than any of far.
-// entries must be sorted by ID, and have at least two different IDs.
+// halve splits entries, which are in order and not all of one identity, into those nearer to a point and those farther.
 func halve(entries []hint.Entry, point uint64) (near, far []hint.Entry) {
 	mask := uint64(1) << (bits.Len64(uint64(entries[0].ID^entries[len(entries)-1].ID)) - 1)
 	i := sort.Search(len(entries), func(i int) bool { return uint64(entries[i].ID)&mask != 0 })
@@ -179,8 +160,7 @@ func halve(entries []hint.Entry, point uint64) (near, far []hint.Entry) {
 	return entries[i:], entries[:i]
 }
 
-// appendNearest appends entries to walk, nearest to point first, until walk has
-// n. entries is sorted by ID, so halving it gives that order with no sort.
+// appendNearest appends entries, nearest to a point first, until walk has n.
 func appendNearest(walk, entries []hint.Entry, point uint64, n int) []hint.Entry {
 	switch {
 	case len(walk) >= n:
@@ -192,8 +172,7 @@ func appendNearest(walk, entries []hint.Entry, point uint64, n int) []hint.Entry
 	return appendNearest(appendNearest(walk, near, point, n), far, point, n)
 }
 
-// rankIn counts the entries that are nearer to point than the entry with id is.
-// entries is sorted by ID.
+// rankIn counts the entries that are nearer to a point than one of them.
 func rankIn(entries []hint.Entry, point uint64, id transport.ID) (rank int) {
 	for entries[0].ID != entries[len(entries)-1].ID {
 		near, far := halve(entries, point)

@@ -6,14 +6,14 @@ import (
 	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
-// Anyone may nudge, so these bound the peers and shards that nudges can make a
-// peer track. Past them a nudge is ignored, and its sender repeats it later.
+// Anyone may nudge, so these bound what strangers can make a peer look at.
+// Past them a nudge is ignored, and comes again.
 const (
-	maxNudgers    = 96
-	maxConsidered = 8192
-	// A shard is far if its point is over farRadii radii away, where 128 peers
-	// are expected to be nearer. Each far shard brings new partners to watch,
-	// so one nudger may have only maxFar of them tracked and still empty.
+	maxNudgers = 96
+	maxInvited = 8192
+	// A shard is far if its point is over farRadii away, where 128 peers are
+	// expected to be nearer. Each far shard has other partners to watch, so one
+	// nudger may have only maxFar looked at. Those that are taken make room for more.
 	farRadii = 16
 	maxFar   = 64
 )
@@ -28,44 +28,17 @@ type Nudge struct {
 
 // nudging is what a partner has been told of a shard.
 type nudging struct {
-	// nudges counts the nudges since the partner last needed none. The next
-	// waits for nextNudge.
+	// nudges counts those since it last needed none, and the next waits for nextNudge.
 	nudges    int
 	nextNudge Time
-	// told is what this peer held at the last nudge that was answered, at
-	// toldAt.
+	// told is what this peer held at the last one that was answered, at toldAt.
 	told   holdings.Tally
 	toldAt Time
-	// declined is set once the partner has twice been nudged about a slot in
-	// the core, and has not taken it.
-	declined *refusal
-	// nudgedUsAt is when the partner last nudged this peer about the shard.
+	// nudgedUsAt is when it last nudged this peer.
 	nudgedUsAt Time
 }
 
-// A refusal records the partner's status and this peer's radius when the
-// partner declined a slot in the core. It lacked ample room, or lay outside the
-// core by its own estimate of the network's size. It is not nudged again until
-// one of those changes, since every owner asks, and each nudge has it watch and
-// audit them all.
-type refusal struct{ status, radius uint64 }
-
-// stillDeclines reports whether a partner that declined a slot in the core
-// would decline again, and so needs no nudge. It would, unless its status shows
-// new room or a restart, or the core has grown.
-func (p *Planner) stillDeclines(s *shard, t *candidate) bool {
-	return s.isOptionalFor(t) && t.declined != nil && !isUrgentChange(t.declined.status, t.polledStatus) && p.radius <= t.declined.radius
-}
-
-// isOptionalFor reports whether a partner lacks a shard that has its eight owners without it.
-func (s *shard) isOptionalFor(t *candidate) bool {
-	return !t.hasSlot && !t.owns() && s.owners >= item.Copies
-}
-
-// Nudged tells the planner of a nudge that has come from a proved address. For
-// a [lease], the planner watches the sender and tracks the shards, within
-// limits against abuse. Its next plans decide for themselves whether to take
-// them.
+// Nudged tells the planner of a nudge that has come from a proved address.
 func (p *Planner) Nudged(now Time, from transport.Contact, shards []item.Shard) {
 	p.now = now
 	nudgers := 0
@@ -81,21 +54,21 @@ func (p *Planner) Nudged(now Time, from transport.Contact, shards []item.Shard) 
 	if q.Contact != from {
 		return
 	}
-	q.nudgerUntil, q.watchedAt, q.repoll = now.Add(lease), now, true
-	considered, far := 0, 0
+	q.nudgerUntil, q.watchedAt, q.stale = now.Add(lease), now, true
+	invited, far := 0, 0
 	for _, s := range p.shards {
 		if s.held.All.Count() == 0 {
-			if considered++; s.nudgedBy == q && p.isFar(s.id) {
+			if invited++; s.inviter == q && p.isFar(s.id) {
 				far++
 			}
 		}
 	}
 	for _, id := range shards {
 		if s, _ := p.find(id); s == nil {
-			if uint32(id) >= p.Sharding.Count() || considered >= maxConsidered || far >= maxFar && p.isFar(id) {
+			if uint32(id) >= p.Sharding.Count() || invited >= maxInvited || far >= maxFar && p.isFar(id) {
 				continue
 			}
-			if considered++; p.isFar(id) {
+			if invited++; p.isFar(id) {
 				far++
 			}
 		}
@@ -104,13 +77,11 @@ func (p *Planner) Nudged(now Time, from transport.Contact, shards []item.Shard) 
 		if !s.state.Owns() {
 			s.recruitedAt = now
 		}
-		s.nudgedBy, s.nudgeExpires, s.consideredUntil = q, q.nudgerUntil, q.nudgerUntil
+		s.inviter, s.invitedUntil, s.consideredUntil = q, q.nudgerUntil, q.nudgerUntil
 	}
 }
 
-// Consider has the planner track some shards for the next minute, so that
-// [Planner.Best] can say what their holders have. It does nothing if the grain
-// has changed.
+// Consider has the planner find out, over the next minute, who holds some groups, if it still has their grain.
 func (p *Planner) Consider(now Time, grain item.Grain, shards []item.Shard) {
 	if p.now = now; grain != p.grain {
 		return
@@ -120,37 +91,24 @@ func (p *Planner) Consider(now Time, grain item.Grain, shards []item.Shard) {
 	}
 }
 
-// isFar reports whether a shard lies over [farRadii] radii from this peer, and
-// so is unlikely to belong here.
 func (p *Planner) isFar(id item.Shard) bool {
 	return (p.Sharding.Point(id)^uint64(p.Self.ID))/farRadii > p.radius
 }
 
-// planNudges nudges each live partner that should have a shard and
-// [Planner.needsNudge], with backoff. One partner's shards are gathered in one
-// nudge.
+// planNudges tells partners of the shards that they should look at.
 func (p *Planner) planNudges() {
 	for _, s := range p.shards {
-		if p.before(p.warmupEndsFor(s)) {
-			p.wakeAt(p.warmupEndsFor(s))
+		if p.before(p.settledFor(s)) {
+			p.wakeAt(p.settledFor(s))
 			continue
 		}
 		for _, t := range s.candidates {
-			// Owners do not watch a holder of surplus, so it sends them an
-			// empty nudge. They can then pull from it after a death.
-			if s.leftToBridge && !s.state.Owns() && t.wantedIn == p.round && t.owns() && t.liveness == live && p.now.Sub(t.nudgedAt) >= lease {
+			// Owners do not watch a holder of surplus. Once they know of it, they can pull from it after a death.
+			if s.leftToBridge && !s.state.Owns() && t.asked == p.round && t.owns() && t.liveness == live && p.now.Sub(t.nudgedAt) >= lease {
 				p.beginNudge(t.partner)
 			}
-			// A peer that has declined a slot in the core would take another
-			// nudge as a call to replace a silent owner.
-			if !t.hasSlot && !t.owns() && !s.lacksHosts && (s.silentSlots > 0 || t.liveness == silent) {
-				continue
-			}
-			if t.wantedIn != p.round || !p.hasValidSummary(t.partner) || !p.needsNudge(s, t) {
-				t.nudges, t.nextNudge, t.declined = 0, 0, nil
-				continue
-			}
-			if p.stillDeclines(s, t) {
+			if t.asked != p.round || !p.believed(t.partner) || !p.needsNudge(s, t) {
+				t.nudges, t.nextNudge = 0, 0
 				continue
 			}
 			if t.nextNudge == 0 {
@@ -172,43 +130,36 @@ func (p *Planner) planNudges() {
 	}
 }
 
-// warmupEndsFor returns when this peer, after its start, begins to repair a
-// shard without being nudged. The warm-up lets its table fill and its partners
-// restart. It is shorter for a copy that must be handed over, and for a last
-// copy.
-func (p *Planner) warmupEndsFor(s *shard) Time {
-	if p.mustGo(s) {
-		return min(p.warmupEnds, p.startedAt.Add(pingCycle))
-	} else if s.likelyCopies <= 1 {
-		return min(p.warmupEnds, p.startedAt.Add(partitionWait))
+// settledFor returns when this peer, after its start, begins to repair a shard unasked. A last copy waits no longer than for a partition.
+func (p *Planner) settledFor(s *shard) Time {
+	if s.likely <= 1 {
+		return min(p.settledAt, p.startedAt.Add(partitionWait))
 	}
-	return p.warmupEnds
+	return p.settledAt
 }
 
-// needsNudge reports whether a partner should take a shard, or may be unaware
-// of items that this peer has. Owners watch only the peers with slots. So a
-// peer that a partition or a flood of joins has left with surplus must tell
-// them of it.
+// needsNudge reports whether a partner should take a shard, or may be unaware of
+// items that this peer has. Holders watch those that have places, but not a peer
+// that a partition or a flood of joins has left with a copy, so that one speaks up.
 func (p *Planner) needsNudge(s *shard, t *candidate) bool {
 	switch {
 	case s.held.All.Count() == 0, t.failing(), s.leftToBridge:
 		return false
-	case p.inBackfill && !t.hasSlot && t.nudges == 0: // A peer that has timed out is nudged on, since resetting its nudges would give it its slot again.
+	case p.loading && !t.placed && t.nudges == 0: // to forget the nudges of one that has run out of time would give it its place again
 		return false
 	case !t.owns():
-		return s.fitsOn(t) || s.lacksHosts && p.isRoomLeft(s) // a full peer may be able to hand another shard over
-	case p.inBackfill:
+		return s.fits(t) || s.homeless && p.isRoomLeft(s) // a full peer may be able to hand another shard over
+	case p.loading:
 		return t.toldAt < s.lossAt
-	case t.has.Same(s.held.BelowHorizon), t.backfilling && s.state.Owns() && !s.urgent():
+	case t.has.Same(s.held.Settled), t.filling && s.state.Owns() && !s.urgent():
 		return false
-	case !t.comparable:
+	case !t.current:
 		return t.nudges > 0
 	}
-	return t.has.Fewer(s.held.BelowHorizon) || !s.state.Owns() && !t.told.Same(s.held.BelowHorizon.Total())
+	return t.has.Fewer(s.held.Settled) || !s.state.Owns() && !t.told.Same(s.held.Settled.Total())
 }
 
-// beginNudge starts this plan's nudge of a partner, if there is none yet. A
-// nudge with no shards only has the partner watch and poll this peer.
+// beginNudge starts this plan's nudge of a partner. With no shards, it only has the partner watch this peer.
 func (p *Planner) beginNudge(q *partner) {
 	if q.nudge == nil {
 		q.nudge, q.nudgedAt = &Nudge{Peer: q.Contact}, p.now
@@ -216,8 +167,6 @@ func (p *Planner) beginNudge(q *partner) {
 	}
 }
 
-// nudge adds a shard to this plan's nudge of a partner, and schedules a repeat
-// with backoff. The first nudge starts the partner's time to take up its slot.
 func (p *Planner) nudge(s *shard, t *candidate) {
 	if p.beginNudge(t.partner); len(t.nudge.Shards) == holdings.MaxNudged {
 		p.wakeAt(p.now.Add(step))
@@ -227,30 +176,21 @@ func (p *Planner) nudge(s *shard, t *candidate) {
 	if t.ignoredSince == 0 && len(t.summary.Claims) == 0 {
 		t.ignoredSince = p.now
 	}
-	if t.nudges++; t.nudges == 1 && t.hasSlot && !t.owns() {
+	if t.nudges++; t.nudges == 1 && !t.owns() {
 		t.waitingSince = p.now
 	}
-	first := urgentTimeout
+	first := urgentPatience
 	if s.urgent() {
-		first /= 2 // so that one lost nudge does not cost the peer its slot
-	}
-	if s.isOptionalFor(t) && t.nudges > 1 {
-		first = recordLife
+		first /= 2 // so that one lost nudge does not cost the peer its place
 	}
 	t.nextNudge = p.now.Add(backoff(first, t.nudges))
 	p.wakeAt(t.nextNudge)
 }
 
-// finish records, if the nudge was answered, what the partner has now been told
-// of each shard, so that it is not told the same again. It never calls for a
-// plan.
 func (j *Nudge) finish(p *Planner, r Result) bool {
 	for i, t := range j.candidates {
 		if s, _ := p.find(j.Shards[i]); s != nil && r.Outcome == Done {
-			t.told, t.toldAt = s.held.BelowHorizon.Total(), p.now
-			if s.isOptionalFor(t) && t.nudges > 1 {
-				t.declined = &refusal{t.polledStatus, p.radius}
-			}
+			t.told, t.toldAt = s.held.Settled.Total(), p.now
 		}
 	}
 	return false

@@ -14,14 +14,14 @@ func TestAGrowingMirrorIsPolledOnlyByThoseWhoWaitForIt(t *testing.T) {
 		grower := &Planner{shards: []*shard{s}}
 		statusWith := func(items int) uint64 {
 			contents := holdings.Contents{{Count: items, Digest: uint64(items)}}
-			s.held = Holding{All: contents, BelowHorizon: contents}
-			return grower.status.advance(grower.digests(&Snapshot{}))
+			s.held = Holding{All: contents, Settled: contents}
+			return grower.status.follow(grower.digests(&Notice{}))
 		}
 		was, is := statusWith(1), statusWith(2)
 		for reason, q := range map[string]*partner{
-			"lags":      {laggedIn: 1},
-			"is needed": {neededIn: 1},
-			"shirks":    {mirrorHistory: mirrorHistory{expected: []item.Shard{0}, shortSince: Start}},
+			"lags":      {lagged: 1},
+			"is needed": {needed: 1},
+			"shirks":    {mirrorHistory: mirrorHistory{expected: []item.Shard{0}, shirkingSince: Start}},
 		} {
 			q.summary, q.polledStatus, q.status = &holdings.Summary{}, was, is
 			_, polled := (&Planner{round: 1, now: Start}).pollGap(q)

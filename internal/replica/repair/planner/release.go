@@ -31,33 +31,29 @@ type Proved struct {
 	Provers []transport.Contact
 }
 
-// caseOf gathers what [custody.MayGo] needs to decide whether this peer's copy
-// of a shard may go: the copy's contents, and each holder's slot and last
-// proof. Proofs older than maxAge will not count.
+// caseOf gathers all that bears on whether a copy may go.
 func (p *Planner) caseOf(s *shard, maxAge time.Duration) custody.Case {
-	c := custody.Case{State: s.state, Copy: p.copyOf(s), MaxAge: maxAge, Retiring: p.retirementTerms(s), Holders: make([]custody.Holder, 0, len(s.slots))}
+	c := custody.Case{State: s.state, Copy: p.copyOf(s), MaxAge: maxAge, Retiring: p.terms(s)}
 	for _, t := range s.candidates {
 		h := custody.Holder{
-			Contact: t.Contact, Host: t.host, Slot: slices.Contains(s.slots, t), Core: s.inCore(t),
-			Owner: s.mayProve(t), Failing: t.failsProofs(), Slow: s.mayYetCopy(t),
+			Contact: t.Contact, Host: t.host, Place: slices.Contains(s.places, t), Core: s.inCore(t),
+			Owner: s.vouches(t), Failing: t.failsProofs(), Slow: s.mayYetCopy(t),
 		}
-		if t.proofHistory != nil {
-			h.Asked, h.Proved, h.Age = true, t.proved, p.now.Sub(t.provedAt)
+		if t.testimony != nil {
+			h.Asked, h.Shown, h.Age = true, t.shown, p.now.Sub(t.shownAt)
 		}
-		if h.Slot || h.Asked || h.Slow {
+		if h.Place || h.Asked || h.Slow {
 			c.Holders = append(c.Holders, h)
 		}
 	}
 	return c
 }
 
-// release starts the [Release] that drops one shard, or that ends a retirement
-// with all of them. If a proof that it needs is too old, it revokes that proof
-// instead, so that the next plan repeats it.
+// release lets shards go, unless a proof that they need is too old. That is then made again.
 func (p *Planner) release(shards []*shard) {
 	maxAge := proofLife
 	for _, s := range shards {
-		maxAge += 2 * s.provingTime
+		maxAge += 2 * s.provingTime.Sub(0) / maxProofs
 	}
 	j := &Release{Request: p.summaryRequest(), Retire: p.local.Retiring, shards: shards}
 	for _, s := range shards {
@@ -66,9 +62,9 @@ func (p *Planner) release(shards []*shard) {
 			j.Shards = append(j.Shards, Proved{s.id, c, provers})
 		}
 		for _, t := range s.candidates {
-			if t.hasProved() && p.now.Sub(t.provedAt) > maxAge {
+			if t.hasPass() && p.now.Sub(t.shownAt) > maxAge {
 				t.revoke()
-			} else if t.hasProved() {
+			} else if t.hasPass() {
 				j.Request.Limit = max(j.Request.Limit, t.limit)
 			}
 		}
@@ -89,9 +85,6 @@ func (p *Planner) release(shards []*shard) {
 	p.start(j)
 }
 
-// finish ends a release. It has each holder that failed the last check polled
-// again, revokes the proofs of those that now lack the shard, and delays the
-// next try.
 func (j *Release) finish(p *Planner, r Result) bool {
 	p.proofs--
 	for _, s := range j.shards {
@@ -100,16 +93,15 @@ func (j *Release) finish(p *Planner, r Result) bool {
 			if i < 0 || r.Verdicts[i].Outcome == Done {
 				continue
 			}
-			// A holder that has not answered keeps its proofs, in case this
-			// peer's own link is at fault.
-			if t.repoll = true; r.Verdicts[i].Outcome == Lacking && t.hasProved() {
+			// A holder that has not answered keeps its proofs, in case the fault is this peer's line's.
+			if t.stale = true; r.Verdicts[i].Outcome == Lacking && t.hasPass() {
 				t.revoke()
 			}
 		}
 	}
 	if j.Retire {
 		if p.retirement.release == j {
-			p.retirement.release, p.retirement.backoffUntil = nil, p.now.Add(2*step)
+			p.retirement.release, p.retirement.restUntil = nil, p.now.Add(2*step)
 		}
 		return true
 	}
@@ -117,6 +109,6 @@ func (j *Release) finish(p *Planner, r Result) bool {
 	if s.release = nil; r.Outcome == Done {
 		p.counts.ShardsDropped++
 	}
-	p.backOffHandover(s, r.Outcome)
+	p.pace(s, r.Outcome)
 	return true
 }

@@ -14,32 +14,31 @@ func TestCopiesAreThoseOfTheRarestBundle(t *testing.T) {
 	type counts struct{ copies, likely int }
 	// withAllLocators leaves only the bundles to differ.
 	withAllLocators := func(c scene) {
-		c.others(func(t *candidate) { t.has[1] = c.s.held.BelowHorizon[1] })
+		c.others(func(t *candidate) { t.has[1] = c.s.held.Settled[1] })
 	}
 	table[counts]{
 		"all are alike":               {asItIs, counts{8, 8}},
 		"this peer has 275":           {func(c scene) { c.hold(275) }, counts{1, 1}},
 		"this peer has one more":      {func(c scene) { c.hold(201) }, counts{1, 1}},
 		"a partner has 275":           {func(c scene) { c.t.claims(0, 275) }, counts{1, 1}},
-		"it has not sent them":        {func(c scene) { c.t.claims(0, 210); c.t.failedSyncs = 1 }, counts{8, 7}},
+		"it has not sent them":        {func(c scene) { c.t.claims(0, 210); c.t.letdowns = 1 }, counts{8, 8}},
 		"it keeps refusing to":        {func(c scene) { c.t.claims(0, 275); c.t.refusals = 2 }, counts{8, 1}},
 		"it fails audits":             {func(c scene) { c.t.claims(0, 275); fail(c.t) }, counts{7, 7}},
-		"this peer does not pull":     {func(c scene) { c.t.claims(0, 210); c.s.state = custody.Surplus }, counts{8, 7}},
-		"nor after a restart":         {func(c scene) { c.t.claims(0, 210); c.warmupEnds = c.now.Add(time.Second) }, counts{8, 7}},
+		"this peer does not pull":     {func(c scene) { c.t.claims(0, 210); c.s.state = custody.Surplus }, counts{8, 8}},
+		"nor after a restart":         {func(c scene) { c.t.claims(0, 210); c.settledAt = c.now.Add(time.Second) }, counts{8, 8}},
 		"two lack different bundles":  {func(c scene) { c.t.claims(0, 100); c.s.candidates[1].claims(100, 200); withAllLocators(c) }, counts{7, 7}},
 		"two lack the same":           {func(c scene) { c.t.claims(0, 199); c.s.candidates[1].claims(0, 150); withAllLocators(c) }, counts{6, 6}},
-		"one lacks a locator":         {func(c scene) { c.t.has[1].Count-- }, counts{7, 7}},
-		"one has a locator more":      {func(c scene) { c.t.has[1].Count++ }, counts{1, 7}},
-		"it has not sent that":        {func(c scene) { c.t.has[1].Count++; c.t.failedSyncs = 1 }, counts{8, 7}},
-		"one lacks a tenth of them":   {func(c scene) { c.t.has[1].Count -= 20 }, counts{7, 7}},
-		"all others lack half":        {func(c scene) { c.others(func(t *candidate) { t.has[1].Count -= 100 }) }, counts{1, 4}},
+		"one lacks a locator":         {func(c scene) { c.t.has[1].Count-- }, counts{7, 8}},
+		"one has a locator more":      {func(c scene) { c.t.has[1].Count++ }, counts{1, 8}},
+		"it has not sent that":        {func(c scene) { c.t.has[1].Count++; c.t.letdowns = 1 }, counts{8, 8}},
+		"one lacks a tenth of them":   {func(c scene) { c.t.has[1].Count -= 20 }, counts{7, 8}},
 		"one lacks half":              {func(c scene) { c.t.has[1].Count -= 100 }, counts{7, 7}},
-		"one gives only a count":      {func(c scene) { c.t.claims(0, 199); c.t.claim.Positions = holdings.Positions{} }, counts{7, 7}},
+		"one gives only a count":      {func(c scene) { c.t.claims(0, 199); c.t.claim.Positions = holdings.Positions{} }, counts{7, 8}},
 		"two share a host":            {func(c scene) { c.t.host = c.host }, counts{7, 7}},
 		"one is a mirror":             {func(c scene) { c.t.claim.Surplus, c.t.claim.Mirror = true, true }, counts{7, 7}},
 		"one is silent":               {func(c scene) { c.t.liveness = silent }, counts{7, 7}},
-		"strangers cannot reach this": {func(c scene) { c.local.Unreachable = true }, counts{7, 7}},
-	}.check(t, func(c scene) counts { return counts{c.s.auditedCopies, c.s.likelyCopies} })
+		"strangers cannot reach this": {func(c scene) { c.local.Hidden = true }, counts{7, 7}},
+	}.check(t, func(c scene) counts { return counts{c.s.copies, c.s.likely} })
 }
 
 func TestAWholeCopy(t *testing.T) {
@@ -48,30 +47,28 @@ func TestAWholeCopy(t *testing.T) {
 		"one bundle less":                {func(c scene) { c.t.claims(0, 199) }, false},
 		"as many, but others":            {func(c scene) { c.t.claims(1, 201) }, false},
 		"another claims more":            {func(c scene) { c.s.candidates[1].claims(0, 999) }, true},
-		"it has only this peer's part":   {func(c scene) { c.hold(10); c.t.claims(0, 10) }, true},
-		"but a nudger has more":          {func(c scene) { c.hold(10); c.t.claims(0, 10); c.nudgedBy(c.s.candidates[1]) }, false},
-		"as many locators, but others":   {func(c scene) { c.t.has[1].Digest++ }, false},
-		"it was, before the horizon":     {func(c scene) { c.t.claims(0, 199); c.t.caughtUp, c.t.comparable = true, false }, true},
-		"it was not, before the horizon": {func(c scene) { c.t.claims(0, 199); c.t.comparable = false }, false},
-	}.check(t, func(c scene) bool { return c.t.caughtUp })
+		"it has only this peer's part":   {func(c scene) { c.hold(10); c.t.claims(0, 10) }, false},
+		"it was, before the horizon":     {func(c scene) { c.t.claims(0, 199); c.t.whole, c.t.current = true, false }, true},
+		"it was not, before the horizon": {func(c scene) { c.t.claims(0, 199); c.t.current = false }, false},
+	}.check(t, func(c scene) bool { return c.t.whole })
 }
 
-func TestHowLongASlotIsKept(t *testing.T) {
+func TestHowLongAPlaceIsKept(t *testing.T) {
 	scarce := func(c scene) { c.others(func(t *candidate) { t.claims(0, 10) }) }
 	table[time.Duration]{
-		"for one that claims nothing": {func(c scene) { c.t.claim = nil }, normalTimeout},
-		"of a scarce shard":           {func(c scene) { scarce(c); c.t.claim = nil }, urgentTimeout},
-		"from when a part last grew":  {func(c scene) { c.t.claims(0, 10); c.t.grewAt = c.now.Add(time.Minute) }, time.Minute + normalTimeout},
-		"but not for ever":            {func(c scene) { c.t.claims(0, 10); c.t.grewAt = c.now.Add(time.Hour) }, maxTimeouts * normalTimeout},
+		"for one that claims nothing": {func(c scene) { c.t.claim = nil }, usualPatience},
+		"of a scarce shard":           {func(c scene) { scarce(c); c.t.claim = nil }, urgentPatience},
+		"from when a part last grew":  {func(c scene) { c.t.claims(0, 10); c.t.grewAt = c.now.Add(time.Minute) }, time.Minute + usualPatience},
+		"but not for ever":            {func(c scene) { c.t.claims(0, 10); c.t.grewAt = c.now.Add(time.Hour) }, mostPatiences * usualPatience},
 		"a last holder goes by its line": {
 			func(c scene) {
 				scarce(c)
 				c.t.grewAt, c.local.rescueEnds[1] = c.now.Add(time.Hour), c.now.Add(time.Minute)
-			}, time.Minute + urgentTimeout,
+			}, time.Minute + urgentPatience,
 		},
 	}.check(t, func(c scene) time.Duration {
 		c.t.waitingSince = c.now
-		return c.slotDeadline(c.s, c.t, 0).Sub(c.now)
+		return c.placeUntil(c.s, c.t, 0).Sub(c.now)
 	})
 }
 
@@ -86,7 +83,7 @@ func TestWhoIsDisplaced(t *testing.T) {
 		"one lacks a bundle":           {func(c scene) { eighth(c).claims(0, 199) }, false},
 		"all lack what a far one has":  {func(c scene) { eighth(c); c.add(201).ID = 1 << 63 }, false},
 		"a nearer one is on this host": {func(c scene) { c.t.host = c.host }, true},
-		"one is ahead of this recruit": {func(c scene) { c.hold(0); eighth(c).claims(0, 50); c.nudgedBy(c.t) }, true},
+		"one is ahead of this recruit": {func(c scene) { c.hold(0); eighth(c).claims(0, 50) }, true},
 	}.check(t, func(c scene) bool {
 		c.Self.ID = 1 << 62
 		return c.displaced(c.s, 1<<62)
@@ -94,28 +91,24 @@ func TestWhoIsDisplaced(t *testing.T) {
 }
 
 func TestWhoOffersItems(t *testing.T) {
-	compared := func(c scene) { c.t.claims(0, 100); c.t.copied = new(c.t.has) }
 	table[bool]{
 		"the same":                    {asItIs, false},
 		"more":                        {func(c scene) { c.t.claims(0, 201) }, true},
 		"as many, but others":         {func(c scene) { c.t.claims(1, 201) }, true},
 		"fewer, and it is growing":    {func(c scene) { c.t.claims(0, 100); c.t.grewAt = c.now }, false},
 		"fewer, and it has stopped":   {func(c scene) { c.t.claims(0, 100) }, true},
-		"all of that has been copied": {func(c scene) { c.t.claims(0, 201); c.t.copied = new(c.t.has) }, false},
-		"but damage has come since":   {func(c scene) { c.t.claims(0, 201); c.t.copied, c.local.Damaged = new(c.t.has), 1 }, true},
-		"another kind has caught up":  {func(c scene) { compared(c); c.t.has[1] = c.s.held.BelowHorizon[1] }, false},
-		"another kind is gone":        {func(c scene) { compared(c); c.t.has[1] = holdings.Tally{} }, false},
-		"another kind has changed":    {func(c scene) { compared(c); c.t.has[1].Digest++ }, true},
+		"all of that has been copied": {func(c scene) { c.t.claims(0, 201); c.t.absorbed = c.t.has.Total() }, false},
+		"but damage has come since":   {func(c scene) { c.t.claims(0, 201); c.t.absorbed, c.local.Damaged = c.t.has.Total(), 1 }, true},
 		"this peer has surplus":       {func(c scene) { c.t.claims(0, 201); c.s.state = custody.Counted }, false},
-		"it doubts this recruit":      {func(c scene) { c.hold(0); c.t.summary.DistrustsAsker = true }, false},
-	}.check(t, func(c scene) bool { return c.mayHaveMissingItems(c.s, c.t) })
+		"it doubts this recruit":      {func(c scene) { c.hold(0); c.t.summary.Doubts = true }, false},
+	}.check(t, func(c scene) bool { return c.offers(c.s, c.t) })
 }
 
 func TestWhoNeedsANudge(t *testing.T) {
 	table[bool]{
 		"an owner of the same":      {asItIs, false},
 		"an owner of less":          {func(c scene) { c.t.claims(0, 199) }, true},
-		"a bridge is filling that":  {func(c scene) { c.t.claims(0, 199); c.t.backfilling = true }, false},
+		"a bridge is filling that":  {func(c scene) { c.t.claims(0, 199); c.t.filling = true }, false},
 		"an owner of more":          {func(c scene) { c.t.claims(0, 201) }, false},
 		"that, if this is surplus":  {func(c scene) { c.t.claims(0, 201); c.s.state = custody.Surplus }, true},
 		"one with room and nothing": {func(c scene) { c.t.claim = nil }, true},
@@ -136,20 +129,16 @@ func TestWhatAFaultyDiskKeeps(t *testing.T) {
 
 func TestWhoIsAskedForAProof(t *testing.T) {
 	table[int]{
-		"seven places":         {asItIs, 0},
-		"eight":                {func(c scene) { c.add(200) }, 8},
-		"nine":                 {func(c scene) { c.add(200); c.add(200) }, 9},
-		"one is still copying": {func(c scene) { c.add(100) }, 0},
-		"a ninth is":           {func(c scene) { c.add(200); c.add(100) }, 8},
-		"one with no place has passed": {func(c scene) {
-			c.add(200).proofHistory, c.s.slots = &proofHistory{proved: c.s.held.All}, c.s.slots[:7]
-		}, 7},
+		"seven places":                 {asItIs, 0},
+		"eight":                        {func(c scene) { c.add(200) }, 8},
+		"nine":                         {func(c scene) { c.add(200); c.add(200) }, 9},
+		"one is still copying":         {func(c scene) { c.add(100) }, 0},
 		"it has more than this peer":   {func(c scene) { c.hold(50); c.add(100) }, 8},
 		"one fails audits":             {func(c scene) { fail(c.add(200)) }, 0},
 		"a retiring peer asks the few": {func(c scene) { c.local.Retiring = true }, 7},
 	}.check(t, func(c scene) int {
 		c.s.state, c.s.redundant = custody.Counted, c.redundant(c.s)
-		return len(c.nextProvers(c.s))
+		return len(c.findWitnesses(c.s))
 	})
 }
 
@@ -168,13 +157,13 @@ func TestWhichAuditsAreExcused(t *testing.T) {
 		Busy:       {"the first": {asItIs, true}, "the fifth": {func(c scene) { c.t.excuses = excusesToFail }, false}},
 		Unanswered: {"the first": {asItIs, true}, "the second": {func(c scene) { c.t.excuses = 1 }, false}},
 		Late: {
-			"on a free line": {asItIs, false}, "on a strained one": {func(c scene) { c.local.Congested = true }, true},
-			"it is filling":                     {func(c scene) { c.t.backfilling = true }, true},
-			"so it says, unproved, in a rescue": {func(c scene) { c.t.backfilling, c.t.neededIn = true, c.round; fail(c.t) }, false},
+			"on a free line": {asItIs, false}, "on a strained one": {func(c scene) { c.local.Strained = true }, true},
+			"it is filling":                     {func(c scene) { c.t.filling = true }, true},
+			"so it says, unproved, in a rescue": {func(c scene) { c.t.filling, c.t.needed = true, c.round; fail(c.t) }, false},
 		},
-		Failed: {"on a strained line": {func(c scene) { c.local.Congested = true }, false}},
+		Failed: {"on a strained line": {func(c scene) { c.local.Strained = true }, false}},
 	} {
-		rows.check(t, func(c scene) bool { return c.isExcused(c.t.partner, outcome) })
+		rows.check(t, func(c scene) bool { return c.excuses(c.t.partner, outcome) })
 	}
 }
 
@@ -182,7 +171,7 @@ func TestOnlyTimeoutsAtAnOverloadsStartAreTakenBack(t *testing.T) {
 	audits := func(gap time.Duration, outcomes ...Outcome) func(scene) {
 		return func(c scene) {
 			for _, outcome := range outcomes {
-				c.recordAudit(c.t.partner, outcome)
+				c.judge(c.t.partner, outcome)
 				c.now = c.now.Add(gap)
 			}
 		}
@@ -223,9 +212,9 @@ func TestWhoIsPolled(t *testing.T) {
 		"it has gained something":     {func(c scene) { c.t.status++ }, false},
 		"and it lacked items":         {func(c scene) { c.t.status++; c.t.claims(0, 199) }, true},
 		"it lacks them, and is idle":  {func(c scene) { c.t.claims(0, 199) }, false},
-		"it has lost something":       {func(c scene) { c.t.status += 1 << urgentBit }, true},
+		"it has lost something":       {func(c scene) { c.t.status += 1 << alarmBit }, true},
 		"this peer mirrors the shard": {func(c scene) { c.t.status++; c.s.state = custody.Mirror }, true},
-		"it has nudged this peer":     {func(c scene) { c.t.repoll = true }, true},
+		"it has nudged this peer":     {func(c scene) { c.t.stale = true }, true},
 	}.check(t, func(c scene) bool {
 		c.markLagging(c.s)
 		_, wanted := c.pollGap(c.t.partner)
@@ -237,9 +226,9 @@ func TestWhenWorkThatCanWaitStarts(t *testing.T) {
 	table[bool]{
 		"nothing else runs":   {asItIs, true},
 		"a sync does":         {func(c scene) { c.syncs = []*Sync{{}} }, false},
-		"a load is under way": {func(c scene) { c.inBackfill = true }, false},
-		"the machine is busy": {func(c scene) { c.local.Congested = true }, false},
-		"one has just ended":  {func(c scene) { c.pauseLowPriority(c.ago(time.Second)) }, false},
-		"and it has rested":   {func(c scene) { c.pauseLowPriority(c.ago(time.Second)); c.now = c.now.Add(pauseFactor * time.Second) }, true},
-	}.check(t, scene.mayStartLowPriority)
+		"a load is under way": {func(c scene) { c.loading = true }, false},
+		"the machine is busy": {func(c scene) { c.local.Strained = true }, false},
+		"one has just ended":  {func(c scene) { c.restAfter(c.ago(time.Second)) }, false},
+		"and it has rested":   {func(c scene) { c.restAfter(c.ago(time.Second)); c.now = c.now.Add(restFactor * time.Second) }, true},
+	}.check(t, scene.atLeisure)
 }

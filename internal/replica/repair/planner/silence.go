@@ -7,26 +7,25 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// sampleSize is enough to tell a network that has lost a fifth of its peers
-// from one that is halved. Three quarters of the sample answer four times in
-// five in the first, and once in 300 in the second.
+// sampleSize tells four fifths from a half: of a network that has lost a fifth,
+// three quarters answer four times in five, and of one that is halved, once in 300.
 const sampleSize = 32
 
-// A partitionTest tells the death of a shard's holders from a partition. When
-// silent holders make a shard scarce, random peers from the whole table are
-// pinged. They answer if only the holders have died, but many do not in a
-// partition.
+// A partitionTest tells the death of a shard's holders from a partition. When a shard
+// is scarce for its silent holders, peers are drawn from the whole table and
+// pinged. Neighbours' deaths leave those alive, and a partition does not.
 //
-// The results of membership's pings will not do. They may be from before a
-// partition, and when one heals they come back one at a time, while the holders
-// still seem dead.
+// What membership knows of them will not do. Its answers may be from before a partition, and
+// when one heals they come back one at a time, while the holders still seem dead.
 type partitionTest struct {
 	sample  []transport.Contact
 	drawnAt Time // zero while there is no sample
 	last    *pingRound
+	// silentSince is when the first fell silent, of the partners that did so together.
+	silentSince Time
 	// missing is how many of the sample do not answer now, and worst the most that a whole round of pings has missed.
 	missing, worst int
-	// needed says that a shard has used the test since the last plan began.
+	// needed says that a shard has gone by it since the last plan began.
 	needed bool
 }
 
@@ -40,67 +39,47 @@ type pingRound struct {
 type Ping struct {
 	Peer transport.Contact
 
-	// Exactly one of pingRound and recheck is set.
+	// It is of a round of the sample, or else a recall.
 	pingRound *pingRound
-	recheck   *recheck
+	recall    *recall
 }
 
-// A recheck is one extra ping of a silent holder, made when a partition seems
-// to be healing.
-type recheck struct {
+// A recall is one ping of a silent holder, made when the sample has come back.
+type recall struct {
 	at     Time
 	missed bool
 }
 
-// ruledOut reports whether there is surely no partition: nine tenths of the
-// sample have answered every round.
-func (r *partitionTest) ruledOut() bool { return max(r.missing, r.worst) <= len(r.sample)/10 }
+// certain says that nine tenths have answered every round, and clear three quarters. cutOff says that
+// under a third answer now. A small network has few to draw from, and a few dead ones prove nothing.
+func (r *partitionTest) certain() bool { return max(r.missing, r.worst) <= len(r.sample)/10 }
+func (r *partitionTest) clear() bool   { return max(r.missing, r.worst) <= max(len(r.sample)/4, 2) }
+func (r *partitionTest) cutOff() bool  { return r.missing > max(2*len(r.sample)/3, sampleSize/4) }
 
-// unlikely reports whether a partition is unlikely: three quarters of the
-// sample have answered every round. In a small network, two dead peers prove
-// nothing.
-func (r *partitionTest) unlikely() bool { return max(r.missing, r.worst) <= max(len(r.sample)/4, 2) }
-
-// cutOff reports whether this peer seems to be on the small side of a
-// partition: over two thirds of the sample, and more than eight peers, do not
-// answer now.
-func (r *partitionTest) cutOff() bool { return r.missing > max(2*len(r.sample)/3, sampleSize/4) }
-
-// inMajority reports whether over half of the sample has always answered, so
-// that this peer is not on the smaller side of a partition, where many shards
-// have one copy.
+// inMajority says that this peer is not on the smaller side of a partition, where many shards have one copy.
 func (r *partitionTest) inMajority() bool { return 2*max(r.missing, r.worst) < len(r.sample) }
 
-// healing reports whether most of the sampled peers that were missing have
-// answered again, as when a partition ends.
+// healing says that most of those that were missing have answered again.
 func (r *partitionTest) healing() bool { return 2*r.missing < r.worst }
 
 // longestCutOff is when a peer that is cut off has come to want all eight copies.
 const longestCutOff = (item.Copies - item.Quorum) * lease
 
-// testForPartition keeps a running [partitionTest] up to date, by pinging its
-// sample every [urgentTimeout]. It ends the test once no shard needs it, unless
-// this peer is cut off and [longestCutOff] has not passed.
 func (p *Planner) testForPartition() {
 	r := &p.partition
 	if !r.needed && (!r.cutOff() || !p.before(r.drawnAt.Add(longestCutOff))) {
 		*r = partitionTest{}
-	} else if r.needed = false; r.last.pending == 0 && !p.before(r.last.at.Add(urgentTimeout)) {
+	} else if r.needed = false; r.last.pending == 0 && !p.before(r.last.at.Add(urgentPatience)) {
 		p.pingSample()
 	}
 }
 
-// drawSample starts a [partitionTest], or keeps the running one alive. It draws
-// random peers other than the shard's own holders, and pings them. Other peers
-// that are known to be silent stay in, or most of the far side of a small
-// network would be hidden.
+// drawSample takes any peers but a shard's own holders. To leave out all that are
+// already known to be silent would hide most of the far side of a small network.
 func (p *Planner) drawSample(s *shard) {
 	r := &p.partition
-	if r.needed = true; r.drawnAt != 0 {
-		return
-	}
 	holds := func(c transport.Contact) bool {
-		return slices.ContainsFunc(s.candidates, func(t *candidate) bool { return t.ID == c.ID && (t.owned || t.hasSlot) })
+		return slices.ContainsFunc(s.candidates, func(t *candidate) bool { return t.ID == c.ID && (t.owned || t.placed) })
 	}
 	for tries := 0; tries < 16*sampleSize && len(r.sample) < sampleSize; tries++ {
 		for _, c := range p.Overlay.Nearest(p.random.Uint64(), 1) {
@@ -109,25 +88,15 @@ func (p *Planner) drawSample(s *shard) {
 			}
 		}
 	}
-	r.drawnAt, r.missing = p.now, len(r.sample)
+	r.drawnAt, r.missing, r.silentSince = p.now, len(r.sample), s.lostAt
+	for _, q := range p.partners {
+		if q.liveness == silent && s.lostAt.Sub(q.since) <= noticeTime {
+			r.silentSince = min(r.silentSince, q.since)
+		}
+	}
 	p.pingSample()
 }
 
-// outageStart returns when the outage began that silenced a partner at the time
-// at. That is the earliest silence of an audited partner within a [pingCycle]
-// before it, since peers that fail together are noticed that far apart.
-func (p *Planner) outageStart(at Time) Time {
-	first := at
-	for _, q := range p.partners {
-		if q.liveness == silent && q.record.Passing() && at.Sub(q.since) <= pingCycle {
-			first = min(first, q.since)
-		}
-	}
-	return first
-}
-
-// pingSample starts a new round of the [partitionTest], with one ping of each
-// sampled peer.
 func (p *Planner) pingSample() {
 	r := &p.partition
 	r.last = &pingRound{p.now, len(r.sample), len(r.sample)}
@@ -136,13 +105,10 @@ func (p *Planner) pingSample() {
 	}
 }
 
-// finish records a ping's result, in its recheck or in the [partitionTest].
-// Answers lower the count of missing peers at once, but it rises only when a
-// round is over.
 func (j *Ping) finish(p *Planner, result Result) bool {
 	r, pingRound, answered := &p.partition, j.pingRound, result.Outcome == Done || result.Outcome == Busy
-	if j.recheck != nil {
-		j.recheck.missed = !answered
+	if j.recall != nil {
+		j.recall.missed = !answered
 		return !answered
 	}
 	if pingRound != r.last {
@@ -158,13 +124,11 @@ func (j *Ping) finish(p *Planner, result Result) bool {
 	return true
 }
 
-// waitOutPartition reports whether a shard's holders have been silent for
-// longer than a short partition would last, so that copying should begin. It
-// waits on while they seem to be coming back. It pings the sample just before
-// deciding, since the holders' next pings may be ten seconds off.
+// waitOutPartition returns true once the silence around a shard has lasted longer than a short partition.
+// The sample is pinged just before that is decided, since the holders' next pings may be ten seconds off.
 func (p *Planner) waitOutPartition(s *shard) bool {
 	r := &p.partition
-	ends := s.scarceSince.Add(partitionWait)
+	ends := min(s.lostAt, r.silentSince).Add(partitionWait)
 	lastLook := ends.Add(-step / 2)
 	p.wakeAt(lastLook, ends)
 	if !p.before(lastLook) && r.last.at < lastLook {
@@ -174,71 +138,52 @@ func (p *Planner) waitOutPartition(s *shard) bool {
 	return !p.before(ends) && !comingBack
 }
 
-// mayBeBack pings each silent holder of a shard once, when a partition seems to
-// be healing. It reports true until half of them have missed that ping, so that
-// no copies are made just as they return.
+// mayBeBack pings a shard's silent holders, and reports true until most have missed that.
 func (p *Planner) mayBeBack(s *shard) bool {
 	votes := 0
 	for _, t := range s.candidates {
-		if t.liveness != silent || !t.hasSlot {
+		if t.liveness != silent || !t.placed {
 			continue
 		}
-		if t.recheck == nil || t.recheck.at < p.partition.drawnAt {
-			t.recheck = &recheck{at: p.now}
-			p.start(&Ping{Peer: t.Contact, recheck: t.recheck})
+		if t.recall == nil || t.recall.at < p.partition.drawnAt {
+			t.recall = &recall{at: p.now}
+			p.start(&Ping{Peer: t.Contact, recall: t.recall})
 		}
-		votes += 1 - 2*int(bit(t.recheck.missed))
+		votes += 1 - 2*int(bit(t.recall.missed))
 	}
 	return votes > 0
 }
 
-// holdSlot keeps a silent peer's slot open for a [normalTimeout], so that a
-// restart sets off no copying. For a peer that was never seen to own the shard,
-// the time runs from when this peer began to track it, so invented peers can
-// delay repair only once.
-func (p *Planner) holdSlot(s *shard, t *candidate) {
+// await keeps a silent peer's place, for a time. One that was never seen with
+// the shard has that from when this peer came to it, so inventions delay nothing twice.
+func (p *Planner) await(s *shard, t *candidate) {
 	since := t.since
 	if !t.owned {
 		since = s.since
 	}
-	if !p.before(since.Add(normalTimeout)) {
+	if !p.before(since.Add(usualPatience)) {
 		return
 	}
-	p.wakeAt(since.Add(normalTimeout))
-	s.silentSlots, s.lastSilenceAt = s.silentSlots+1, max(s.lastSilenceAt, t.since)
+	p.wakeAt(since.Add(usualPatience))
+	if s.awaited++; s.lostAt == 0 || t.since < s.lostAt {
+		s.lostAt = t.since
+	}
 }
 
-// displacesWhileSilent reports whether a silent owner still counts among the
-// nearer hosts that make this peer unneeded. It does while its slot is held
-// open, unless this peer has been nudged since, or owns the shard and finds it
-// scarce. An older nudge was about the core, and must not make a partition set
-// off copying.
-func (p *Planner) displacesWhileSilent(s *shard, t *candidate) bool {
-	return t.liveness == silent && t.hasSlot && t.owned && t.since > s.recruitedAt && p.before(t.since.Add(normalTimeout)) && (!s.state.Owns() || !s.scarce())
-}
-
-// wantedCopies returns how many live hosts should have a shard now: eight, less
-// the slots held open for silent peers. If that leaves under five, a
-// [partitionTest] decides how soon they are replaced.
-//
-// A peer that is cut off cannot tell that from the death of all others, so it
-// restores five copies after [partitionWait]. It adds more only slowly, since
-// the small side of a partition would otherwise multiply all that it holds.
-func (p *Planner) wantedCopies(s *shard) int {
+// want returns how many live hosts should have a shard now. A peer that is cut off cannot tell that from the death of the rest, so it is as quick
+// with five copies. It is slow with more, since the small side of a partition would multiply all that it holds.
+func (p *Planner) want(s *shard) int {
 	const lastResort = 2
-	r, want := &p.partition, item.Copies-s.silentSlots
-	if want >= item.Quorum || s.auditedCopies >= item.Quorum {
-		s.scarceSince = 0
-	} else {
-		if p.drawSample(s); s.scarceSince == 0 {
-			s.scarceSince = p.outageStart(s.lastSilenceAt)
+	r, want := &p.partition, item.Copies-s.awaited
+	if want < item.Quorum && s.copies < item.Quorum {
+		if r.needed = true; r.drawnAt == 0 {
+			p.drawSample(s)
 		}
-		// With no partition, want all eight: of just five, some might be liars
-		// that have yet to fail an audit.
+		// Of just five, some would be liars that pass audits, or have yet to fail them.
 		switch {
-		case r.ruledOut():
+		case r.certain():
 			want = item.Copies
-		case r.unlikely() && s.likelyCopies <= lastResort, p.waitOutPartition(s):
+		case r.clear() && s.likely <= lastResort, p.waitOutPartition(s):
 			want = item.Quorum
 		case r.inMajority():
 			want = max(want, lastResort)

@@ -6,41 +6,32 @@ import (
 	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
-// A status is the value in this peer's pongs, which tells partners when to poll
-// again. It packs three counters. The high one counts changes that may call for
-// repair, the middle one changes to mirrors, and the low one all others. The
-// lower two matter only to a partner that is waiting for such a change.
+// A status tells partners when to ask for a summary again. It is three counters. The high one moves with news that may call for repair,
+// the middle one with what mirrors gain or lose, and the low one with the rest. Those two matter only to a partner that is waiting for them.
 //
-// It is not a hash of the holdings. A poll may fall between two pongs, and if
-// the value could return to an earlier one, the summary of a passing state
-// would be believed for good.
+// Partners see it only in pongs, and a summary may be made between two of those. So it never comes back
+// with the holdings: a summary of a passing state would then stand for good.
 type status struct {
 	value uint64
-	// mirrors, claims and verdicts are the [Planner.digests] of the last plan.
+	// mirrors, claims and verdicts are digests of what the last summary was made from.
 	mirrors, claims, verdicts uint64
 	// shrunk says that the peer has since lost items, given up a shard, or gained room.
 	shrunk bool
 	spare  int64
 }
 
-const mirrorBit, urgentBit = 16, 32
+const mirrorBit, alarmBit = 16, 32
 
-// isUrgentChange reports whether a partner's status has changed in a way that
-// may call for repair, such as lost items or new room, and not only by growth.
-func isUrgentChange(was, is uint64) bool { return was>>urgentBit != is>>urgentBit }
+// isAlarming reports whether the change between two statuses is more than growth.
+func isAlarming(was, is uint64) bool { return was>>alarmBit != is>>alarmBit }
 
-// isDurableChange reports whether a partner's status has changed for any reason
-// other than its mirrors.
-func isDurableChange(was, is uint64) bool {
-	return isUrgentChange(was, is) || (was^is)%(1<<mirrorBit) != 0
-}
+// isDurable reports whether it goes beyond mirrors.
+func isDurable(was, is uint64) bool { return isAlarming(was, is) || (was^is)%(1<<mirrorBit) != 0 }
 
-// advance compares the digests with the last plan's, increments the counter for
-// the most serious change, and returns the new status value.
-func (s *status) advance(mirrors, claims, verdicts uint64) uint64 {
+func (s *status) follow(mirrors, claims, verdicts uint64) uint64 {
 	switch {
 	case s.shrunk || verdicts != s.verdicts:
-		s.value += 1 << urgentBit
+		s.value += 1 << alarmBit
 	case claims != s.claims:
 		s.value++
 	case mirrors != s.mirrors:
@@ -50,23 +41,17 @@ func (s *status) advance(mirrors, claims, verdicts uint64) uint64 {
 	return s.value
 }
 
-// noteSpare records the advertised spare room. A gain is an urgent change,
-// since partners may have shards that wait for room.
 func (s *status) noteSpare(spare int64) { s.shrunk, s.spare = s.shrunk || spare > s.spare, spare }
 
-// mixHash folds words into a running hash, which is quick and not
-// cryptographic.
-func mixHash(sum uint64, words ...uint64) uint64 {
+func stir(sum uint64, words ...uint64) uint64 {
 	for _, word := range words {
 		sum = bits.RotateLeft64((sum^word)*0x9e3779b97f4a7c15, 29)
 	}
 	return sum
 }
 
-// digests hashes all that this peer's summary is made from, in three parts, so
-// that [status.advance] can tell what kind of change there has been. It leaves
-// out the tallies while the peer is being backfilled.
-func (p *Planner) digests(n *Snapshot) (mirrors, claims, verdicts uint64) {
+// digests sum up all that a summary is made from, but for the tallies while the peer is filling.
+func (p *Planner) digests(n *Notice) (mirrors, claims, verdicts uint64) {
 	newer := false
 	for _, s := range p.shards {
 		if h := &s.held; s.state.Owns() || h.All.Count() > 0 {
@@ -74,22 +59,22 @@ func (p *Planner) digests(n *Snapshot) (mirrors, claims, verdicts uint64) {
 			if s.state == custody.Mirror {
 				sum = &mirrors
 			}
-			*sum = mixHash(*sum, uint64(s.id)+1, bit(s.state.Owns()))
-			for _, tally := range h.BelowHorizon {
-				if !p.local.Backfilling { // In a backfill, every pong would cause a plan and a poll.
-					*sum = mixHash(*sum, tally.Digest)
+			*sum = stir(*sum, uint64(s.id)+1, bit(s.state.Owns()))
+			for _, tally := range h.Settled {
+				if !p.local.Filling { // or every pong would have its hearer plan and poll
+					*sum = stir(*sum, tally.Digest)
 				}
 			}
-			newer = newer || !h.All.Same(h.BelowHorizon)
+			newer = newer || !h.All.Same(h.Settled)
 		}
 	}
 	for _, id := range n.Suspects {
-		verdicts = mixHash(verdicts, uint64(id))
+		verdicts = stir(verdicts, uint64(id))
 	}
 	for _, q := range p.partners {
-		if q.watchedIn == p.round && p.distrusts(q) {
-			claims = mixHash(claims, ^uint64(q.ID))
+		if q.watched == p.round && p.doubts(q) {
+			claims = stir(claims, ^uint64(q.ID))
 		}
 	}
-	return mirrors, mixHash(claims, uint64(n.Spare), bit(newer)), mixHash(verdicts, bit(p.local.Backfilling))
+	return mirrors, stir(claims, uint64(n.Spare), bit(newer)), stir(verdicts, bit(p.local.Filling))
 }

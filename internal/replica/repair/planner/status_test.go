@@ -31,8 +31,8 @@ func TestAStatusShowsAChangeThatWasUndone(t *testing.T) {
 		plan := func() uint64 {
 			now = now.Add(time.Second)
 			return p.Plan(now, planner.Local{
-				Horizon: 10, Capacity: 1 << 30, Free: 1 << 29, Unreachable: hidden, Held: []planner.Holding{{All: contents, BelowHorizon: contents}},
-			}).Snapshot.Status
+				Below: 10, Capacity: 1 << 30, Free: 1 << 29, Hidden: hidden, Held: []planner.Holding{{All: contents, Settled: contents}},
+			}).Notice.Status
 		}
 		status := plan()
 		if slices.Contains(seen, status) {

@@ -24,25 +24,21 @@ func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
 const (
 	// step is the least gap between two polls or nudges of one peer, and the first step of a backoff.
 	step = routing.ShortWait
-	// pingCycle is the time of one round of pings, and so how far apart the
-	// silences of peers that fail together can be noticed.
-	pingCycle = 10 * time.Second
+	// noticeTime is how far apart the silences of peers that fail together can be noticed: a round of pings.
+	noticeTime = 10 * time.Second
 	// checkTime lets a nudged peer ping, poll and audit those nearer than itself.
 	checkTime = 3 * time.Second
-	// urgentTimeout is how long a peer has to show progress with a scarce shard. One
+	// urgentPatience is how long a peer has to show progress with a scarce shard. One
 	// round of liars can then be replaced inside the 45 s.
-	urgentTimeout = 10 * time.Second
-	// normalTimeout is how long a peer may be silent, or make no progress,
-	// unless the shard is scarce. It outlasts a restart or a short partition,
-	// and four rounds fit five minutes.
-	normalTimeout = 45 * time.Second
-	// partitionWait replaces normalTimeout for the third to fifth copy, when
-	// the silence may be a partition. With the pings that have failed before it
-	// begins, it outlasts a partition of 30 s.
+	urgentPatience = 10 * time.Second
+	// usualPatience is how long a peer may be silent, or idle, unless the shard is scarce.
+	// It outlasts a restart or a short partition, and four rounds fit five minutes.
+	usualPatience = 45 * time.Second
+	// partitionWait replaces it for the third to fifth copy when the silence may be a
+	// partition. With the pings that have failed before it begins, it outlasts one of 30 s.
 	partitionWait = 27 * time.Second
-	// lease is how long a nudge counts, and how long a slow sync runs before an
-	// equal may replace it. A peer that is cut off also makes one more copy in
-	// each lease.
+	// lease is how long a nudge holds a peer's attention, and a salvage its slot.
+	// While a peer is cut off it also makes one more copy in each.
 	lease = time.Minute
 	// longestPause bounds how late a change is seen that nothing signals, such
 	// as a far newcomer in the table. Routine audits are no rarer.
@@ -51,16 +47,13 @@ const (
 	recordLife = 10 * time.Minute
 	// proofLife is how old a proof may be when a copy goes, beyond the time that it would take to make them all again.
 	proofLife = 5 * time.Minute
-	// hostCountWait is how long a peer that restarts with no saved list of
-	// hosts waits for the other hosts to come back.
-	hostCountWait = 5 * time.Minute
-	// hostMemory is how long a retiring peer assumes that silent hosts are only
-	// behind a broken link.
+	// censusTime is how long a peer that starts with items and no count of hosts gives those to come back.
+	censusTime = 5 * time.Minute
+	// hostMemory is how long a retiring peer takes hosts that have fallen silent to be behind a line that is down.
 	hostMemory = 24 * time.Hour
 )
 
-// backoff returns the wait after so many failed tries. It doubles from first,
-// up to [recordLife].
+// backoff returns the wait after so many tries in vain, which doubles from first.
 func backoff(first time.Duration, tries int) time.Duration {
 	const mostDoublings = 12 // enough to pass recordLife from a quarter of a step
 	return min(first<<min(max(tries-1, 0), mostDoublings), recordLife)

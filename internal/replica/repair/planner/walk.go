@@ -8,280 +8,236 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/placement"
-	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
 const (
-	// maxReserves is how many newcomers outside the core are left without a
-	// shard until it loses a holder. With more, clients would not find the
-	// holders at once.
+	// maxReserves is how many newcomers beyond the core are left without a shard
+	// until it loses a holder. With more, clients would not find the holders at once.
 	maxReserves = 2
-	// A walk watches the first maxSkipped peers that it skips. It judges
-	// further ones by their last summaries, so that any number of full peers
-	// costs no pings.
-	maxSkipped = 4 * item.Copies
-	// A peer with part of a shard keeps its slot for at most maxTimeouts
-	// timeouts, however much else it copies.
-	maxTimeouts = 20
+	// A walk watches maxPassed of the peers that it passes over. It goes by its
+	// memory of further ones, so that any number of full peers costs no pings.
+	maxPassed = 4 * item.Copies
+	// However much else a peer copies, it keeps a place with a part of the shard for only so many patiences.
+	mostPatiences = 20
 )
 
-// A walker is the state of one walk outward from a shard's point: see
-// [Planner.assignSlots].
+// A walker goes outward from a shard's point, and gives out its places.
 type walker struct {
 	hosts hostSet
-	// want is how many hosts should have the shard now. It is under eight while
-	// slots are held open for silent holders.
+	// want is how many should have the shard now. Fewer than eight do while silent holders are waited for.
 	want int
-	// skipped counts the peers that got no slot, timedOut those of them that
-	// ran out of time, and declined those that timed out without beginning.
-	// reserves counts the peers that were not needed.
-	skipped, timedOut, declined, reserves int
-	// unsure says that a slot has gone to a peer that has given no summary yet.
+	// passed counts the peers that got no place, laggards those of them that ran
+	// out of time, and reserves those that were not needed.
+	passed, laggards, reserves int
+	// unsure says that a place has gone to a peer of which nothing is known yet.
 	unsure bool
 }
 
-// wants reports whether the peer in the next slot should get the shard now, and
-// not only if a silent holder stays away.
-func (w *walker) wants() bool { return w.hosts.len < w.want || w.want >= item.Copies }
+// wants reports whether the next place is to be filled now.
+func (w *walker) wants() bool { return w.hosts.len < w.want || w.want == item.Copies }
 
-// assignSlots decides on which peers a shard belongs. It walks through the
-// peers from the nearest outward, and gives slots to the first eight hosts that
-// hold the shard or can be expected to, and to the peers in its core. It marks
-// the peers to nudge, and ends by deciding this peer's own duty.
-func (p *Planner) assignSlots(s *shard) {
-	w, hasSlot, pastBound := walker{want: p.wantedCopies(s)}, false, p.pastBound()
-	if p.mustGo(s) && !p.partition.cutOff() {
-		w.want = item.Copies + p.retirement.spares
-	}
-	s.slots = s.slots[:0]
+// walk finds the peers on which a shard belongs, which are eight hosts and all in its core, and this peer's own duty.
+func (p *Planner) walk(s *shard) {
+	w, placed, pastBound := walker{want: p.want(s)}, false, p.pastBound()
+	s.places = s.places[:0]
 	i := 0
 	for ; ; i++ {
-		c, ok := p.nthNearest(s, i)
-		// Slots that are held open for silent peers send the walk no further,
-		// or a partition would have every peer meet and audit new ones.
+		c, ok := p.candidate(s, i)
+		// Places that are kept for the silent send the walk no further, or a partition would have every peer meet and audit new ones.
 		if !ok || w.hosts.len >= max(w.want, item.Quorum) && s.point^uint64(c.ID) > s.near.core && (w.hosts.len >= item.Copies || i >= s.walked) {
 			break
 		}
-		if w.hosts.len >= max(w.want, item.Copies) && !p.hasCoreSlot(s, c) || c == p.Self && pastBound {
+		if w.hosts.len >= item.Copies && !p.hasCorePlace(s, c) || c == p.Self && pastBound {
 			continue
 		}
 		if c == p.Self {
-			if hasSlot = !w.hosts.has(p.host) && w.wants(); s.state != custody.Yielded && !p.local.leaving() {
+			if placed = !w.hosts.has(p.host) && w.wants(); !s.givesUpPlace() && !p.local.leaving() {
 				w.hosts.add(p.host)
 			}
-		} else if q := p.partner(c); !w.hosts.has(q.host) && !p.skipsFromMemory(s, q, &w) {
+		} else if q := p.partner(c); !w.hosts.has(q.host) && !p.passesFromMemory(s, q, &w) {
 			p.visit(s, s.candidate(q), &w)
 		}
 	}
 	s.walked = i
 	inCore := s.near.inCore
-	if s.bridgeReplicates { // A backfill writes no further than the radius. The rest of the core waits until it is over.
+	if s.bridgePlaces { // a backfill goes no further than the radius, and the rest waits until it is over
 		inCore = inCore[:sort.Search(len(inCore), func(i int) bool { return s.point^uint64(inCore[i].ID) > p.radius })]
 	}
-	if w.unsure && (s.urgent() || w.skipped >= item.Copies) {
-		p.lookAhead(s, i, min(w.skipped, maxSkipped))
-	} else if s.bridgeReplicates { // A bridge gives the next peers what the owners are slow to take, so their deaths matter.
+	if w.unsure && (s.urgent() || w.passed >= item.Copies) {
+		p.lookAhead(s, i, min(w.passed, maxPassed))
+	} else if s.bridgePlaces { // a bridge gives these what the owners are slow to take, so their deaths matter
 		p.lookAhead(s, max(i, min(len(inCore)+1, placement.MaxInRadius)), item.Quorum-1)
 	}
-	w.want = min(w.want, item.Copies) // A retirement's spare hosts are optional.
 	ranOut := w.hosts.len < w.want
-	s.lacksHosts = ranOut && p.hostsWithRoom(s, w.hosts) < w.want
-	if p.wantWithoutSlot(s, inCore, placement.MaxInCore, 0); ranOut {
-		p.wantWithoutSlot(s, s.near.crowded, placement.MaxInRadius, maxSkipped)
+	s.homeless = ranOut && p.hostsWithRoom(s, w.hosts) < w.want
+	if p.ask(s, inCore, placement.MaxInCore, 0); ranOut {
+		p.ask(s, s.near.crowded, placement.MaxInRadius, maxPassed)
 	}
 	for _, t := range s.candidates {
-		if t.visitedIn != p.round && t.hasSlot { // The walk no longer reaches it. A peer that timed out is not reset, so it gets no more time later.
-			t.hasSlot, t.waitingSince = false, 0
+		if t.met != p.round && t.placed { // one that has run out of time gets no more if the walk returns to it
+			t.placed, t.waitingSince = false, 0
 		}
 	}
-	if s.nudgeExpires > p.now {
-		p.widenWindow(s, s.nudgedBy)
+	if s.invitedUntil > p.now {
+		p.widen(s, s.inviter)
 	}
 	p.watchDisplaced(s)
-	if p.decideDuty(s, hasSlot); pastBound {
+	if p.judgeDuty(s, placed); pastBound {
 		s.duty = placement.None
 	}
-	p.concedeCrowds(s, w.declined)
 }
 
-// hasCoreSlot reports whether a peer gets a slot for lying in a shard's core,
-// however many peers are nearer. Outside the inner core a peer may decline the
-// shard for lack of ample room, so nobody waits for it: it gets its slot only
-// once it owns the shard.
-func (p *Planner) hasCoreSlot(s *shard, c transport.Contact) bool {
+// hasCorePlace reports whether a peer has a place however many are nearer. Past the inner core a peer may decline
+// a shard for want of ample room, so nobody waits for it: it has its place once it owns the shard.
+func (p *Planner) hasCorePlace(s *shard, c transport.Contact) bool {
 	switch distance := s.point ^ uint64(c.ID); {
-	case c == p.Self && distance <= (placement.Crowds{}).InnerCore(p.radius): // Otherwise a Sybil cluster could drive this peer out.
+	case c == p.Self && distance <= (placement.Crowds{}).InnerCore(p.radius): // or a crowd could drive it out
 		return true
 	case distance > s.near.core || s.near.crowds.Has(distance):
 		return false
 	case distance <= s.near.steadyInner:
 		return true
 	case c == p.Self:
-		return distance <= s.near.inner && s.state.Owns()
-	case s.bridgeReplicates && distance > max(p.radius, s.near.inner): // A backfill does not write this far out.
+		return distance <= s.near.inner && s.taken()
+	case s.bridgePlaces && distance > max(p.radius, s.near.inner): // a backfill passes it over
 		return false
 	}
 	return slices.ContainsFunc(s.candidates, func(t *candidate) bool { return t.Contact == c && t.owns() })
 }
 
-// watchDisplaced keeps watching the holders that have lost their slots, while
-// the new owners catch up and for a [normalTimeout] more. Unwatched copies do
-// not count, so the shard would otherwise seem to lose copies. The extra time
-// is for the newest blocks, whose absence shows only once the horizon moves.
+// watchDisplaced watches the holders that have lost their places, or their copies would not count. They
+// keep those until the new owners are whole, and what these have missed of the newest blocks shows only later.
 func (p *Planner) watchDisplaced(s *shard) {
-	if !s.state.Owns() || !s.mostlyComplete || s.scarce() {
-		return // This peer has no count to report, or a rescue comes first.
+	if !s.state.Owns() || !s.mostHere || s.scarce() {
+		return // it has no count to report, or a rescue comes first
 	}
-	if slices.ContainsFunc(s.slots, func(t *candidate) bool { return !t.counts() }) {
+	if slices.ContainsFunc(s.places, func(t *candidate) bool { return !t.counts() }) {
 		s.uncountedAt = p.now
 	}
 	for _, t := range s.candidates {
-		if t.visitedIn != p.round && t.claim != nil && !t.claim.Mirror && t.record.Passing() && p.before(s.uncountedAt.Add(normalTimeout)) {
-			p.wakeAt(s.uncountedAt.Add(normalTimeout))
+		if t.met != p.round && t.claim != nil && !t.claim.Mirror && t.record.Sound() && p.before(s.uncountedAt.Add(usualPatience)) {
+			p.wakeAt(s.uncountedAt.Add(usualPatience))
 			p.watch(t.partner)
 		}
 	}
 }
 
-// wantWithoutSlot watches some peers, and marks them to be nudged about a shard
-// although they get no slot. peers is sorted by distance, and it takes the
-// farthest most, since Sybil identities crowd the near end. For each of those
-// that is known to fail it takes one more, up to further.
-func (p *Planner) wantWithoutSlot(s *shard, peers []transport.Contact, most, further int) {
+// ask has the farthest so many of some peers nudged to hold a shard, without a place.
+// It goes one nearer for each that is known not to deliver, up to so many further.
+func (p *Planner) ask(s *shard, peers []transport.Contact, most, further int) {
 	count := most
 	for i := 1; i <= min(count, len(peers)) && count < most+further; i++ {
-		if q := p.byID[peers[len(peers)-i].ID]; q != nil && (q.failing() || p.claimsNothing(q)) {
+		if q := p.byID[peers[len(peers)-i].ID]; q != nil && (q.failing() || p.denies(q)) {
 			count++
 		}
 	}
 	for _, c := range peers[max(len(peers)-count, 0):] {
 		t := s.candidate(p.partner(c))
-		if p.watch(t.partner); t.visitedIn != p.round {
-			t.visitedIn, t.wantedIn, t.hasSlot = p.round, p.round, false
+		if p.watch(t.partner); t.met != p.round {
+			t.met, t.asked, t.placed = p.round, p.round, false
 		}
 	}
 }
 
-// skipsFromMemory reports whether a walk that has already skipped many peers
-// can skip this one without watching it, because it was full or failing when
-// last seen. That bounds the pings in a network of mostly full peers.
-func (p *Planner) skipsFromMemory(s *shard, q *partner, w *walker) bool {
-	if w.skipped < maxSkipped || q.summary == nil || p.now.Sub(q.watchedAt) > recordLife/2 {
+// passesFromMemory passes over a far peer, without watching it, if it was full or failing when last seen.
+func (p *Planner) passesFromMemory(s *shard, q *partner, w *walker) bool {
+	if w.passed < maxPassed || q.summary == nil || p.now.Sub(q.watchedAt) > recordLife/2 {
 		return false
 	}
 	claim, claims := q.summary.Claim(s.id)
 	return q.failing() || (!claims || claim.Surplus) && q.summary.Spare <= s.size
 }
 
-// visit is one step of a walk. It watches the candidate, and gives it a slot
-// unless it is silent, is kept in reserve, or fails [Planner.qualifyForSlot]. A
-// peer that is silent at its first visit is assumed to have had a slot.
+// visit gives a peer a place, or passes over it.
 func (p *Planner) visit(s *shard, t *candidate, w *walker) {
 	p.watch(t.partner)
-	p.widenWindow(s, t.partner)
-	first := t.visitedIn == 0
-	if t.visitedIn = p.round; t.liveness == silent {
-		t.hasSlot, t.waitingSince = t.hasSlot || first, 0
-		if first && s.state == custody.Mirror { // A mirror has not walked before. Its next plan will hold the slot open.
-			w.want = max(w.want-1, 1)
-			p.planAgain()
-		}
-		w.skipped++
+	p.widen(s, t.partner)
+	first := t.met == 0
+	if t.met = p.round; t.liveness == silent {
+		t.placed, t.waitingSince = t.placed || first, 0
+		w.passed++
 		return
 	}
 	if w.reserves < maxReserves && p.inReserve(s, t, w.want) {
-		t.hasSlot, t.waitingSince = false, 0
+		t.placed, t.waitingSince = false, 0
 		w.reserves++
 		return
 	}
 	if w.wants() {
-		t.wantedIn = p.round
+		t.asked = p.round
 	}
-	if !t.hasSlot {
-		t.slotSince = p.now
+	if !t.placed {
+		t.placedAt = p.now
 	}
-	if t.hasSlot, t.owned = p.qualifyForSlot(s, t, w), t.owns(); !t.hasSlot {
-		w.skipped++
+	if t.placed, t.owned = p.judgePlace(s, t, w), t.owns(); !t.placed {
+		w.passed++
 		return
 	}
 	w.hosts.add(t.host)
-	s.slots = append(s.slots, t)
-	w.unsure = w.unsure || !p.hasValidSummary(t.partner)
-	// Poll now. The next pong may be ten seconds off, which a scarce shard
-	// cannot spare.
-	t.repoll = t.repoll || s.urgent() && !t.caughtUp && (t.owns() || t.nudges > 0)
+	s.places = append(s.places, t)
+	w.unsure = w.unsure || !p.believed(t.partner)
+	// The next ping may be ten seconds off, which a scarce shard cannot spare.
+	t.stale = t.stale || s.urgent() && !t.whole && (t.owns() || t.nudges > 0)
 }
 
-// inReserve reports whether a near peer can be left without a shard for now: it
-// has no copy, lies outside the core, and the shard has all its owners. This
-// saves moving a shard each time that a peer joins.
+// inReserve reports whether a peer would have to copy a shard that has all its holders without it.
 func (p *Planner) inReserve(s *shard, t *candidate, want int) bool {
-	return s.owners >= want && t.claim == nil && s.distance(t.partner) > s.near.core && !t.failing() && (t.summary == nil || s.fitsOn(t))
+	return s.kept >= want && t.claim == nil && s.distance(t.partner) > s.near.core && !t.failing() && (t.summary == nil || s.fits(t))
 }
 
-// fitsOn reports whether the partner says that it has room for the shard.
-func (s *shard) fitsOn(t *candidate) bool { return t.summary.Spare > s.size }
+func (s *shard) fits(t *candidate) bool { return t.summary.Spare > s.size }
 
-// qualifyForSlot reports whether a peer gets a slot: it owns the shard and is
-// caught up, or it has room and its time to copy the shard has not run out. A
-// peer that fails audits or proofs gets none. It also starts or stops the
-// peer's clock.
-func (p *Planner) qualifyForSlot(s *shard, t *candidate, w *walker) bool {
-	known := p.hasValidSummary(t.partner)
+// judgePlace reports whether a peer holds a shard or can be expected to soon, and starts or stops the clock on it.
+func (p *Planner) judgePlace(s *shard, t *candidate, w *walker) bool {
+	known := p.believed(t.partner)
 	switch {
-	case t.failing(), p.isBarred(t), s.urgent() && t.record.Faulted(), known && !t.owns() && !s.fitsOn(t), p.claimsNothing(t.partner):
+	case t.failing(), p.bars(t), s.urgent() && t.record.Faulted(), known && !t.owns() && !s.fits(t), p.denies(t.partner):
 		t.waitingSince = 0
 		return false
-	case t.owns() && t.caughtUp:
+	case t.owns() && t.whole:
 		t.waitingSince = 0
 		return true
-	case t.waitingSince == 0 && !t.owns(): // Any earlier nudges were about the core, which the peer was free to decline.
-		t.waitingSince, t.nudges, t.nextNudge = p.now, 0, 0
-	case t.waitingSince == 0, known && !t.owns() && t.nudges == 0: // The peer's time runs from the first nudge.
+	case t.waitingSince == 0, known && !t.owns() && t.nudges == 0: // its time runs from the first nudge
 		t.waitingSince = p.now
 	}
-	// If one peer after another times out, the fault is probably not theirs, so
-	// every eight double the timeout.
-	if t.dueAt = p.slotDeadline(s, t, w.timedOut/item.Copies); p.before(t.dueAt) {
+	// If one after another gets nowhere, the fault is probably not theirs.
+	if until := p.placeUntil(s, t, w.laggards/item.Copies); p.before(until) {
+		p.wakeAt(until)
 		return true
 	}
-	w.timedOut++
-	w.declined += int(bit(!t.owns()))
+	w.laggards++
 	return false
 }
 
-// slotDeadline returns when a peer that is still to copy a shard loses its
-// slot. It has one timeout, doubled doublings times, to claim the shard. After
-// that, each growth of its claims renews the timeout.
+// placeUntil returns when a peer that should get a whole copy runs out of
+// time. It has a patience, doubled so many times, from when it last grew.
 //
-// A peer can lie about growth. So a full holder of a scarce shard goes by its
-// own uplink instead: once that has sent nothing as scarce for long enough to
-// send the whole shard, the peer cannot be waiting for it.
-func (p *Planner) slotDeadline(s *shard, t *candidate, doublings int) Time {
-	timeout := normalTimeout
+// Growth is the peer's own word. So a holder of a scarce shard goes by its own line instead:
+// once that has carried nothing as scarce for long enough to send the shard, nobody is waiting for it.
+func (p *Planner) placeUntil(s *shard, t *candidate, doublings int) Time {
+	patience := usualPatience
 	if s.urgent() {
-		timeout = urgentTimeout
+		patience = urgentPatience
 	}
-	timeout = backoff(timeout, 1+doublings+int(bit(p.recentlyCongested && s.urgent()))) // more recruits would only add to the congestion
+	patience = backoff(patience, 1+doublings+int(bit(p.busy && s.urgent()))) // more recruits would only add to the load
 	switch {
 	case !t.owns():
-		return t.waitingSince.Add(timeout)
-	case s.urgent() && s.hasFullCopy():
+		return t.waitingSince.Add(patience)
+	case s.urgent() && s.whole:
 		since := t.waitingSince
-		if t.hasSlot { // Otherwise the rescue of another shard would give slots back to peers that have timed out.
-			since = max(since, p.local.rescueEnds[s.likelyCopies])
+		if t.placed { // or the rescue of another shard would give places back to those that have run out of time
+			since = max(since, p.local.rescueEnds[s.likely])
 		}
-		return since.Add(timeout + time.Duration(s.size/assumedSpeed)*time.Second)
+		return since.Add(patience + time.Duration(s.size/usualSpeed)*time.Second)
 	}
-	return min(max(t.waitingSince, t.grewAt).Add(timeout), t.waitingSince.Add(maxTimeouts*timeout))
+	return min(max(t.waitingSince, t.grewAt).Add(patience), t.waitingSince.Add(mostPatiences*patience))
 }
 
-// lookAhead watches the count peers that a walk would reach next, from index
-// from on. Their pings and polls then run together, where the walk would
-// otherwise discover dead and full peers one batch after another.
+// lookAhead watches the peers to which a walk may come next. It would otherwise
+// find the dead and the full among them one wave after another.
 func (p *Planner) lookAhead(s *shard, from, count int) {
 	for i := range count {
-		c, ok := p.nthNearest(s, from+i)
+		c, ok := p.candidate(s, from+i)
 		if !ok {
 			return
 		}
@@ -291,19 +247,17 @@ func (p *Planner) lookAhead(s *shard, from, count int) {
 	}
 }
 
-// decideDuty decides whether the shard belongs on this peer, and whether this
-// peer's copy is redundant. hasSlot says that the walk gave this peer a slot.
+// judgeDuty says whether the shard belongs on this peer, which the walk may have placed.
 //
-// A peer that was nudged, or already owns the shard, does not wait for nearer
-// peers that might take it, since the nudger has done that. It gives way only
-// to nearer peers that have taken it.
-func (p *Planner) decideDuty(s *shard, hasSlot bool) {
+// A peer that was nudged, or has begun, does not wait for nearer peers that might
+// take the shard: whoever nudged it has done that. It counts only those that have.
+func (p *Planner) judgeDuty(s *shard, placed bool) {
 	distance := s.point ^ uint64(p.Self.ID)
-	committed := s.state.Owns() || s.nudgeExpires > p.now && !p.before(s.since.Add(checkTime))
+	committed := s.state.Owns() || s.invitedUntil > p.now && !p.before(s.since.Add(checkTime))
 	switch {
-	case hasSlot, p.before(s.joinedUntil), committed && !p.displaced(s, distance):
+	case placed, p.before(s.joinedUntil), committed && !p.displaced(s, distance):
 		s.duty = placement.Chosen
-	case distance <= placement.Core(p.radius), p.takesOver(s, distance):
+	case distance <= placement.Core(p.radius), p.succeeds(s, distance):
 		s.duty = placement.InCore
 	default:
 		s.duty = placement.None
@@ -311,44 +265,37 @@ func (p *Planner) decideDuty(s *shard, hasSlot bool) {
 	s.redundant = p.redundant(s)
 }
 
-// displaced reports whether this peer, at distance, is not needed for a shard:
-// eight nearer hosts, or a nearer peer on its own host, own it and pass audits.
-// Their copies must satisfy [shard.replacesOurs]. Other hosts displace nobody
-// from the inner core.
+// displaced reports whether eight nearer hosts, or a nearer peer on this one,
+// have proved that they hold the shard. If this peer's copy is not whole, it
+// is enough that they pass audits and are getting theirs, unless the shard is scarce.
+// Other hosts displace nobody from the inner core.
 func (p *Planner) displaced(s *shard, distance uint64) bool {
 	var nearer hostSet
 	inCrowd := s.near.crowds.Has(distance)
 	for _, t := range s.candidates {
 		d := s.distance(t.partner)
-		if d < distance && p.displacesWhileSilent(s, t) {
-			nearer.add(t.host)
-		}
 		if !t.owns() {
 			continue
 		}
-		// Before it takes the shard, this peer gives its first audits of the
-		// others a moment to finish.
-		proved := t.record.Passing() || !s.state.Owns() && !t.record.Faulted() && p.before(s.since.Add(urgentTimeout))
-		if (d < distance || inCrowd) && !s.near.crowds.Has(d) && proved && s.replacesOurs(t) && !s.isRescuingMoreThan(t) {
+		// Before it begins, a peer gives its first audits a moment more.
+		proved := t.record.Sound() || !s.state.Owns() && !t.record.Faulted() && p.before(s.since.Add(urgentPatience))
+		if (d < distance || inCrowd) && !s.near.crowds.Has(d) && proved && s.suffices(t) && !s.rescuing(t) {
 			nearer.add(t.host)
 		}
 	}
-	return nearer.len >= item.Copies && !p.hasCoreSlot(s, p.Self) || nearer.has(p.host)
+	return nearer.len >= item.Copies && !p.hasCorePlace(s, p.Self) || nearer.has(p.host)
 }
 
-// replacesOurs reports whether a nearer owner's copy makes this peer's
-// needless. It does if it is complete, or if both peers are still copying and
-// the shard is in no danger.
-func (s *shard) replacesOurs(t *candidate) bool {
-	return t.complete || !t.caughtUp && !s.complete && t.hasSlot && !s.urgent()
+// suffices reports whether a nearer owner's copy makes this peer's needless: it is complete, or may soon be.
+func (s *shard) suffices(t *candidate) bool {
+	return t.complete || !t.whole && !s.whole && t.placed && !s.urgent()
 }
 
-// isRescuingMoreThan reports whether this peer is receiving more of a shard
-// than a partner has, from what may be the last holder. The partner depends on
-// the same uplink, so giving way to it would waste what has been sent.
-func (s *shard) isRescuingMoreThan(t *candidate) bool {
+// rescuing reports whether this peer is being sent more of a shard than a partner has, by what may
+// be its last holder. The partner then waits for the same line, and to give way would waste it.
+func (s *shard) rescuing(t *candidate) bool {
 	return slices.ContainsFunc(s.candidates, func(from *candidate) bool {
 		j := from.sync
-		return j != nil && (j.slow || j.Copies <= 1) && j.received > 0 && t.claim.Contents.Fewer(j.Claim.Contents)
+		return j != nil && (j.salvage || j.Copies <= 1) && j.received > 0 && t.claim.Contents.Fewer(j.Claim.Contents)
 	})
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
-// Eight nearer recruits wait for the same slow link, and seem whole with the little that they have.
+// Eight nearer recruits wait for the same slow line, and seem whole with the little that they have.
 func TestAPeerThatALastCopyIsComingToIsNotDisplaced(t *testing.T) {
 	receives := func(j Sync) func(scene) {
 		return func(c scene) {
@@ -20,11 +20,11 @@ func TestAPeerThatALastCopyIsComingToIsNotDisplaced(t *testing.T) {
 		"nothing is coming":   {asItIs, true},
 		"a plentiful copy is": {receives(Sync{Copies: 7}), true},
 		"a last copy is":      {receives(Sync{Copies: 1}), false},
-		"a salvage is":        {receives(Sync{Copies: 7, slow: true}), false},
+		"a salvage is":        {receives(Sync{Copies: 7, salvage: true}), false},
 	}.check(t, func(c scene) bool {
 		wake := c.ready.Wake
 		c.add(200)
-		c.assess(c.s)
+		c.weigh(c.s)
 		c.Self.ID, c.ready.Wake = math.MaxUint64, wake
 		return c.displaced(c.s, math.MaxUint64)
 	})

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
@@ -27,8 +26,6 @@ const laterBlocks, oldItem items = 0x7ffffe00, 1 << 8
 
 // The items in flight outnumber the one that is scarce, and its holder may have the fewest.
 func TestAnItemThatFewHoldIsRescuedDuringABackfill(t *testing.T) {
-	longtest.SkipIfShort(t)
-	t.Parallel()
 	for _, holder := range []string{"an owner", "surplus", "surplus that the bridge fills too"} {
 		t.Run(holder, func(t *testing.T) {
 			each(t, 8, options{peers: 60, shardBits: 7, bundleSize: 170_000}, func(t *testing.T, w *world) {
@@ -45,7 +42,7 @@ func TestAnItemThatFewHoldIsRescuedDuringABackfill(t *testing.T) {
 				}
 				w.backfill(shard, filled, laterBlocks, 5*time.Second, holdings.ShortestPause/2)
 				w.run(40 * time.Second)
-				// Its four other holders are the next that a bridge would try, so no slot falls vacant.
+				// Its four other holders are the next that a bridge would try, so no place falls vacant.
 				near := closest(nil, w.table, w.shardBits.Point(shard), 0, w.peers)
 				others := slices.DeleteFunc(near, func(c transport.Contact) bool { return slices.Contains(filled, w.byID[c.ID]) || c.ID == lone.ID })
 				lone.store(shard, oldItem, true)
@@ -98,11 +95,11 @@ func TestRepairDoesNotRaceABackfill(t *testing.T) {
 				}
 				var filled [][]*node
 				for shard := range item.Shard(len(w.shards)) {
-					const early = 0xffff // so that a pause no longer seems to be its end
+					const brisk = 0xffff // so that a pause no longer seems to be its end
 					owners := w.owners(shard)
 					filled = append(filled, owners)
-					w.backfill(shard, owners, laterBlocks&early, 5*time.Second, time.Second)
-					w.after(30*time.Second, func() { w.backfill(shard, owners, laterBlocks&^early, 20*time.Second, skew) })
+					w.backfill(shard, owners, laterBlocks&brisk, 5*time.Second, time.Second)
+					w.after(30*time.Second, func() { w.backfill(shard, owners, laterBlocks&^brisk, 20*time.Second, skew) })
 				}
 				for end := w.now + 6*time.Minute; w.now < end; w.run(100 * time.Millisecond) {
 					for _, n := range w.nodes {

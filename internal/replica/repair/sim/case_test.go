@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/audit"
 	"github.com/larchain/tracewell/internal/replica/holdings"
@@ -14,7 +13,7 @@ import (
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
 )
 
-// rescueTime is the longest that a last copy may wait for four more, beyond the time that its holder's link needs.
+// rescueTime is the longest that a last copy may wait for four more, beyond the time that its holder's line needs.
 const rescueTime = 45 * time.Second
 
 // each runs a case on several seeds, and on those that have once failed.
@@ -70,7 +69,7 @@ func (w *world) lineTimeFor(copies ...int) (longest time.Duration) {
 	return longest
 }
 
-// secondCopyTime returns how long last copies may wait for a second, on the slowest link.
+// secondCopyTime returns how long last copies may wait for a second, on the slowest line.
 func secondCopyTime(lineTime time.Duration) time.Duration {
 	const underWay = holdings.PullSize / slowSpeed * time.Second // a batch that the holder took on before the deaths showed
 	return underWay + lineTime + rescueTime/2
@@ -116,8 +115,6 @@ func (w *world) target() item.Shard {
 // The lines get time only for last copies. On the late seeds they get it for all scarce shards,
 // and last copies must go first, until they are no scarcer than the rest.
 func TestEveryScarceShardIsRescuedInTime(t *testing.T) {
-	longtest.SkipIfShort(t)
-	t.Parallel()
 	for name, c := range map[string]struct {
 		options
 		onceFailed []uint64
@@ -128,9 +125,6 @@ func TestEveryScarceShardIsRescuedInTime(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			each(t, 4, c.options, func(t *testing.T, w *world) {
 				survivor, _ := w.strand(w.target())
-				for survivor == nil { // those deaths would lose a shard
-					survivor, _ = w.strand(w.anyShard())
-				}
 				survivor.speed = 10e6 / 8
 				began, limit, shared := w.now, rescueTime+w.lineTime(), w.sharedLineTime()
 				w.excuseAll(w.lineTime())
@@ -152,8 +146,6 @@ func TestEveryScarceShardIsRescuedInTime(t *testing.T) {
 }
 
 func TestACrowdNeverCountsAsAllEight(t *testing.T) {
-	longtest.SkipIfShort(t)
-	t.Parallel()
 	for _, count := range []int{20, 300} {
 		for name, share := range map[string]float64{"packed": 1e-4, "spread": 1} {
 			t.Run(fmt.Sprint(count, " ", name), func(t *testing.T) {
@@ -196,8 +188,6 @@ func TestACrowdDoesNotHideBehindAnOldSize(t *testing.T) {
 
 // In a small network, a crowd at the far end from a shard leaves too few hosts outside crowded shells.
 func TestAFarCrowdThatServesNothingKeepsNobodyFromBeingAsked(t *testing.T) {
-	longtest.SkipIfShort(t)
-	t.Parallel()
 	each(t, 4, options{peers: 16, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		const shard, opposite = 2, 5
 		w.surround(opposite, 30, 1e-3, forget)
@@ -209,7 +199,7 @@ func TestAFarCrowdThatServesNothingKeepsNobodyFromBeingAsked(t *testing.T) {
 	})
 }
 
-func TestFullPeersUseUpNoSlot(t *testing.T) {
+func TestFullPeersUseUpNoPlace(t *testing.T) {
 	each(t, 2, options{peers: item.Copies, shardBits: 4, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		first := slices.Clone(w.nodes)
 		for i := range 250 + item.Copies - 1 {
@@ -230,8 +220,6 @@ func TestFullPeersUseUpNoSlot(t *testing.T) {
 
 // The first holders have more shards than a summary gives, and all who have room are far from half of them.
 func TestFarPeersWithRoomLearnOfAnEarlyHoldersShards(t *testing.T) {
-	longtest.SkipIfShort(t)
-	t.Parallel()
 	each(t, 1, options{peers: item.Copies, shardBits: 10, bundleSize: 1000}, func(t *testing.T, w *world) {
 		first := slices.Clone(w.nodes)
 		for i := range 104 {
@@ -251,8 +239,6 @@ func TestFarPeersWithRoomLearnOfAnEarlyHoldersShards(t *testing.T) {
 
 // Every holder but one trickles, so they could fill all the slots of each new holder.
 func TestTricklersDoNotHoldUpASlowLastHolder(t *testing.T) {
-	longtest.SkipIfShort(t)
-	t.Parallel()
 	rescueAmongTricklers(t, audit.Allowance(0))
 }
 
@@ -274,8 +260,6 @@ func rescueAmongTricklers(t *testing.T, perTrickler time.Duration) {
 
 // The last holder fails audits for its speed, so the recruits that wait for it seem to have all that there is.
 func TestAPullOfASlowLastCopyIsNotGivenUp(t *testing.T) {
-	longtest.SkipIfShort(t)
-	t.Parallel()
 	each(t, 8, options{peers: 24, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		survivor, killed := w.strand(w.anyShard())
 		for range killed {
@@ -291,7 +275,7 @@ func TestAPullOfASlowLastCopyIsNotGivenUp(t *testing.T) {
 			w.run(100 * time.Millisecond)
 			for _, j := range pulls {
 				shard := j.Job.(*planner.Sync).Claim.Shard
-				if j.ended && j.flow != 0 && w.shards[shard].copies == 1 && j.n.notice.Shard(shard).State != custody.Owned {
+				if j.ended && j.flow != 0 && w.shards[shard].copies == 1 && j.n.notice.Standing(shard).State != custody.Owned {
 					t.Fatalf("at %v, %v gave shard %d up while its last copy was coming", w.now, j.n, shard)
 				}
 			}
@@ -300,7 +284,7 @@ func TestAPullOfASlowLastCopyIsNotGivenUp(t *testing.T) {
 	})
 }
 
-func TestAPeerWhoseDiskRefusesStopsPullingAndLosesItsSlot(t *testing.T) {
+func TestAPeerWhoseDiskRefusesStopsPullingAndLosesItsPlace(t *testing.T) {
 	each(t, 2, options{peers: 20, shardBits: 4, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		faulty := w.nodes[0]
 		faulty.faulty = true
@@ -387,8 +371,6 @@ func TestASettledNetworkOnlyAudits(t *testing.T) {
 }
 
 func TestThousandsOfPeersLoseAFifth(t *testing.T) {
-	longtest.SkipIfShort(t)
-	t.Parallel()
 	each(t, 1, options{peers: *peersFlag, shardBits: 10, bundleSize: 170_000, liars: 0.2, tight: 0.1, loss: 0.002}, func(t *testing.T, w *world) {
 		w.churn(time.Hour)
 		for range w.peers / 5 {
@@ -400,7 +382,7 @@ func TestThousandsOfPeersLoseAFifth(t *testing.T) {
 }
 
 func (w *world) owners(shard item.Shard) []*node {
-	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.notice.Shard(shard).State != custody.Owned })
+	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.notice.Standing(shard).State != custody.Owned })
 }
 
 // The surplus lacks the newest block. So does one owner, whose disk takes no more.
@@ -424,10 +406,8 @@ func TestStaleSurplusDoesNotMakeAPartPassForWhole(t *testing.T) {
 	})
 }
 
-// A fifth of the peers lie, and one honest holder of a shard is left, on the slowest link.
+// A fifth of the peers lie, and one honest holder of a shard is left, on the slowest line.
 func TestASlowLastHolderSendsEachItemOnce(t *testing.T) {
-	longtest.SkipIfShort(t)
-	t.Parallel()
 	each(t, 8, options{peers: 24, shardBits: 3, bundleSize: 170_000, liars: 0.2}, func(t *testing.T, w *world) {
 		survivor, killed := w.strand(w.anyShard())
 		for survivor == nil {
@@ -444,8 +424,6 @@ func TestASlowLastHolderSendsEachItemOnce(t *testing.T) {
 
 // Squatters hold other shards soundly, and always seem to be copying something.
 func TestRecruitsThatCopyNothingDoNotHoldUpARescue(t *testing.T) {
-	longtest.SkipIfShort(t)
-	t.Parallel()
 	for _, squatters := range []int{4, 7} {
 		t.Run(fmt.Sprint(squatters), func(t *testing.T) {
 			each(t, 16, options{peers: 100, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {

@@ -28,7 +28,7 @@ type checker struct {
 
 	dropped, retired int
 	// lost counts the items whose last copy a fault took before repair was due.
-	// overdue describes those losses that came after the last holder's link could have passed everything on.
+	// overdue describes those losses that came after the last holder's line could have passed everything on.
 	lost            int
 	losses, overdue []string
 	// repairs and rescues hold how long shards were under eight and five copies, from the last fault.
@@ -176,7 +176,6 @@ func (w *world) awaitRepair(shard item.Shard) {
 }
 
 // everyHostHas reports whether each host in reach that would copy a shard has a durable copy of all of it that is in reach.
-// One that has only just joined, or come back, has a minute.
 func (w *world) everyHostHas(shard item.Shard) bool {
 	r, held := &w.shards[shard], map[netip.Addr]items{}
 	for _, n := range r.holders {
@@ -194,11 +193,11 @@ func (w *world) everyHostHas(shard item.Shard) bool {
 		lacking := r.published &^ r.unreachable &^ held[n.host]
 		// It keeps 4% free, or 6% to take a shard, and needs eight others that copy to drop anything but a mirror.
 		usable := n.capacity * 94 / 100
-		if n.notice.Shard(shard).State.Owns() {
+		if n.notice.Standing(shard).State.Owns() {
 			usable = n.capacity * 96 / 100
 		}
 		stuck := w.bytes(lacking) > usable-n.used+n.notice.Counts.MirrorBytes && len(serving) <= item.Copies
-		return n.counts(shard) && n.behaviour != squat && lacking != 0 && !stuck && w.now-n.failedAt > time.Minute
+		return n.counts(shard) && n.behaviour != squat && lacking != 0 && !stuck
 	})
 }
 
@@ -224,7 +223,7 @@ func (w *world) checkCopies(n *node, s planner.Proved, began time.Duration, need
 			copies = append(copies, damage{host: other.host, items: other.has(shard)})
 		}
 	}
-	if least, none := fewest(itemsOf(s.Case.Required()), copies); none != 0 || least < needed {
+	if least, none := fewest(itemsOf(s.Case.Owed()), copies); none != 0 || least < needed {
 		w.violate("%v let shard %d go without %d other copies%s", n, shard, needed, w.describe(shard))
 	}
 }
@@ -244,8 +243,8 @@ func (w *world) checkPlan(n *node) {
 func (w *world) describe(shard item.Shard) (text string) {
 	for _, c := range closest(nil, w.table, w.shardBits.Point(shard), 0, 40) {
 		n := w.byID[c.ID]
-		text += fmt.Sprintf("\n%v up %v apart %v behaviour %d crowd %d speed %d spare %d faulty %v has %x: %+v",
-			n, n.up, n.apart, n.behaviour, n.crowdAt, n.speed, n.notice.Spare, n.faulty, uint64(n.has(shard)), n.notice.Shard(shard))
+		text += fmt.Sprintf("\n%v up %v behaviour %d crowd %d speed %d spare %d faulty %v has %x: %+v",
+			n, n.up, n.behaviour, n.crowdAt, n.speed, n.notice.Spare, n.faulty, uint64(n.has(shard)), n.notice.Standing(shard))
 	}
 	return text
 }

@@ -117,30 +117,8 @@ func TestANewcomerAnywhereInTheCoreGetsTheShard(t *testing.T) {
 	}
 }
 
-func TestAPeerThatDeclinedTheCoreIsAskedAgainOnlyOnceItHasRoom(t *testing.T) {
-	each(t, 2, options{peers: 200, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
-		const shard = 3
-		for i := range item.Copies {
-			w.joinAt(shard, float64(1+i))
-		}
-		w.run(repairTime)
-		newcomer := w.joinAt(shard, 9.5)
-		newcomer.capacity = w.bytes(firstItems) * 8 / 5 // enough for a place, but not ample
-		// On some seeds the newcomers make a borderline crowd, which takes its owners ten minutes to agree on.
-		w.run(30 * time.Minute)
-		before := w.nudges
-		if w.run(time.Hour); w.nudges > before || newcomer.has(shard) != 0 {
-			t.Errorf("%d nudges in an hour%s", w.nudges-before, w.describe(shard))
-		}
-		newcomer.capacity *= 2
-		if w.run(repairTime); newcomer.has(shard) != firstItems {
-			t.Errorf("%v lacks it%s", newcomer, w.describe(shard))
-		}
-	})
-}
-
 // Any liar can list names on an honest peer's host that rank before it.
-func TestOnlyRivalsThatAnswerTakeAPeersSlots(t *testing.T) {
+func TestOnlyRivalsThatAnswerTakeAPeersPlaces(t *testing.T) {
 	each(t, 2, options{peers: 40, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		const shard = 5
 		holder := w.joinAt(shard, 0.01)
@@ -153,12 +131,12 @@ func TestOnlyRivalsThatAnswerTakeAPeersSlots(t *testing.T) {
 			holder.rivals = append(holder.rivals, rivals[len(rivals)-1].Contact)
 		}
 		holder.planSoon(0)
-		if w.run(time.Minute); holder.notice.Shard(shard).State == custody.Owned {
-			t.Errorf("past its host's bound, it stands so: %+v", holder.notice.Shard(shard))
+		if w.run(time.Minute); holder.notice.Standing(shard).State == custody.Owned {
+			t.Errorf("past its host's bound, it stands so: %+v", holder.notice.Standing(shard))
 		}
 		rivals[0].stop()
-		if w.run(time.Minute); holder.notice.Shard(shard).State != custody.Owned {
-			t.Errorf("with a rival that does not answer, it stands so: %+v", holder.notice.Shard(shard))
+		if w.run(time.Minute); holder.notice.Standing(shard).State != custody.Owned {
+			t.Errorf("with a rival that does not answer, it stands so: %+v", holder.notice.Standing(shard))
 		}
 	})
 }

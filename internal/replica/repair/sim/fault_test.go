@@ -31,7 +31,7 @@ func (w *world) publish(shard item.Shard, fresh items, copies int) {
 	var hosts []*node
 	for _, c := range closest(nil, w.table, w.shardBits.Point(shard), 0, len(w.table)) {
 		n := w.byID[c.ID]
-		state := n.notice.Shard(shard).State
+		state := n.notice.Standing(shard).State
 		if !n.counts(shard) || state == custody.Yielded || state == custody.Mirror || n.releases(shard) ||
 			slices.ContainsFunc(hosts, func(other *node) bool { return other.host == n.host }) || !n.store(shard, fresh, true) {
 			continue
@@ -150,7 +150,7 @@ func (n *node) damage(shard item.Shard, lost items) {
 	n.w.disturb(shard, 0)
 }
 
-// slowLineTime is what the slowest link needs to send all that a node has, to an honest peer and to a liar.
+// slowLineTime is what the slowest line needs to send all that a node has, to an honest peer and to a liar.
 func (n *node) slowLineTime() time.Duration { return 2 * time.Duration(n.used/slowSpeed) * time.Second }
 
 // faults lists what can go wrong besides churn.
@@ -208,7 +208,7 @@ var faults = []func(*world){
 			w.excuseAll(survivor.slowLineTime())
 		}
 	},
-	func(w *world) { // a last copy on the slowest link
+	func(w *world) { // a last copy on the slowest line
 		survivor, killed := w.strand(w.anyShard())
 		for range killed {
 			w.recruit()

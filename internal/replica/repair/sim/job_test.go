@@ -52,15 +52,12 @@ func (n *node) begin(started planner.Job) {
 		peer = job.Peer
 		j.call(peer, func(other *node) { j.end(planner.Result{Summary: other.summary(job.Request, n)}) })
 	case *planner.Nudge:
-		w.nudges++
 		peer = job.Peer
 		j.call(peer, func(other *node) {
 			for _, shard := range job.Shards {
 				w.trace(shard, "%v nudges %v", n, other)
 			}
-			if !other.deaf {
-				other.planner.Nudged(w.clock(), n.Contact, job.Shards)
-			}
+			other.planner.Nudged(w.clock(), n.Contact, job.Shards)
 			other.planSoon(newsPause)
 			j.end(planner.Result{})
 		})
@@ -70,7 +67,7 @@ func (n *node) begin(started planner.Job) {
 		j.call(peer, func(other *node) { j.audit(job, other) })
 	case *planner.Sync:
 		peer = job.Peer
-		w.trace(job.Claim.Shard, "%v syncs from %v, for %d copies; salvage %v", n, w.byID[peer.ID], job.Copies, job.Slow)
+		w.trace(job.Claim.Shard, "%v syncs from %v, for %d copies; salvage %v", n, w.byID[peer.ID], job.Copies, job.Salvage)
 		if n.behaviour == squat {
 			j.after(time.Hour, func() { j.end(planner.Result{Outcome: planner.Unwritten}) })
 		} else {
@@ -80,7 +77,7 @@ func (n *node) begin(started planner.Job) {
 		j.prove(job)
 	case *planner.Release:
 		j.release(job)
-	case *planner.RetireNotice:
+	case *planner.Farewell:
 		peer = job.Peer
 		j.call(peer, func(other *node) {
 			other.planner.Leaving(w.clock(), n.Contact)
@@ -210,7 +207,7 @@ func (j *job) pull(sync *planner.Sync, refused int) {
 		case other.uplink.Admit(w.time(), other.speed, int(max(other.lineFree-w.now, 0).Seconds()*float64(other.speed)), demand) &&
 			other.uplink.Affords(w.time(), other.speed, demand, int(w.bytes(batch))):
 			other.uplink.Book(w.time(), other.speed, demand, int(w.bytes(batch)))
-			w.trace(shard, "%v sends %x to %v, for %d copies; sound %v", other, uint64(batch), n, demand.Copies, demand.Passing)
+			w.trace(shard, "%v sends %x to %v, for %d copies; sound %v", other, uint64(batch), n, demand.Copies, demand.Sound)
 			j.receive(sync, other, batch)
 		case j.items > 0 && refused < 10:
 			j.after(300*time.Millisecond, func() { j.pull(sync, refused+1) })
@@ -286,7 +283,7 @@ func (n *node) owned(other *node, shard item.Shard) holdings.Contents {
 
 func (j *job) prove(proof *planner.Proof) {
 	n, w, shard, ours := j.n, j.n.w, proof.Held.Shard, itemsOf(proof.Held.Contents)
-	if n.notice.Shard(shard).State == custody.Owned {
+	if n.notice.Standing(shard).State == custody.Owned {
 		w.violate("%v began a proof of shard %d, which it still claims", n, shard)
 	}
 	var holders []transport.Contact
@@ -314,20 +311,20 @@ func (j *job) release(release *planner.Release) {
 	n, w := j.n, j.n.w
 	var holders []transport.Contact
 	for _, s := range release.Shards {
-		if n.notice.Shard(s.Shard).State == custody.Owned {
+		if n.notice.Standing(s.Shard).State == custody.Owned {
 			w.violate("%v began to release shard %d, which it still claims", n, s.Shard)
 		}
 		holders = append(holders, slices.DeleteFunc(slices.Clone(s.Provers), func(c transport.Contact) bool { return slices.Contains(holders, c) })...)
 	}
 	j.ask(holders, func(other *node) (planner.Outcome, time.Duration) {
 		for _, s := range release.Shards {
-			if slices.Contains(s.Provers, other.Contact) && n.owned(other, s.Shard).Fewer(s.Case.Required()) {
+			if slices.Contains(s.Provers, other.Contact) && n.owned(other, s.Shard).Fewer(s.Case.Owed()) {
 				return planner.Lacking, 0
 			}
 		}
 		return planner.Done, 0
 	}, func(result planner.Result) {
-		changed := func(s planner.Proved) bool { return n.has(s.Shard) != itemsOf(s.Case.Required()) }
+		changed := func(s planner.Proved) bool { return n.has(s.Shard) != itemsOf(s.Case.Owed()) }
 		if result.Outcome == planner.Done && (slices.ContainsFunc(release.Shards, changed) || release.Retire && len(release.Shards) != len(n.shards)) {
 			result.Outcome = planner.Failed
 		}

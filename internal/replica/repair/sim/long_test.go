@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -47,8 +46,8 @@ func TestCopiesAreCountedForEachBundle(t *testing.T) {
 				for _, n := range w.nodes {
 					n.faulty = true
 				}
-				if w.run(30 * time.Second); owners[0].notice.Shard(0).LikelyCopies != c.want {
-					t.Errorf("its work is ranked as for %d copies, want %d", owners[0].notice.Shard(0).LikelyCopies, c.want)
+				if w.run(30 * time.Second); owners[0].notice.Standing(0).Likely != c.want {
+					t.Errorf("its work is ranked as for %d copies, want %d", owners[0].notice.Standing(0).Likely, c.want)
 				}
 				if w.run(time.Minute); owners[0].notice.Counts.FewestCopies != c.want {
 					t.Errorf("it reports %d copies, want %d", owners[0].notice.Counts.FewestCopies, c.want)
@@ -58,7 +57,7 @@ func TestCopiesAreCountedForEachBundle(t *testing.T) {
 	}
 }
 
-// The other owners have all but one bundle in 200, and no room for that. Their slots must go to peers that have.
+// The other owners have all but one bundle in 200, and no room for that. Their places must go to peers that have.
 func TestOneBundleOfHundredsIsRescuedPastOwnersThatNeverCopyIt(t *testing.T) {
 	each(t, 8, longChain, func(t *testing.T, w *world) {
 		owners := w.owners(0)
@@ -89,8 +88,6 @@ func TestABundleThatIsClaimedAndNeverSentMovesNothing(t *testing.T) {
 }
 
 func TestHoursOfFaultsWithLongShardsAndDifferingTables(t *testing.T) {
-	longtest.SkipIfShort(t)
-	t.Parallel()
 	o := longChain
 	o.peers, o.shardBits, o.liars, o.tight, o.loss, o.blind = 24, 3, 0.2, 0.25, 0.002, 0.05
 	each(t, 4, o, func(_ *testing.T, w *world) {

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/runner"
 	"github.com/larchain/tracewell/internal/lab/workload"
@@ -44,13 +43,13 @@ var cities = sync.OnceValue(func() []hint.Entry {
 	return runner.SettledHints(p, p.Reachable(), contacts)
 })
 
-func (n *node) place() (place hint.Coordinates) {
+func (n *node) place() (place hint.Place) {
 	if n.w.spread && *citiesFlag {
-		return cities()[uint64(n.ID)%uint64(len(cities()))].Coordinates
+		return cities()[uint64(n.ID)%uint64(len(cities()))].Place
 	}
 	for _, s := range sites {
 		if n.w.spread && (uint64(n.ID)+n.moved)%100 < s.percent {
-			return hint.From([hint.Size]byte{s.axes[0], s.axes[1], s.axes[2], 20}).Coordinates
+			return hint.From([hint.Size]byte{s.axes[0], s.axes[1], s.axes[2], 20}).Place
 		}
 	}
 	return place
@@ -79,7 +78,7 @@ func (n *node) heed(ready planner.Ready) {
 // advertise brings every table's hint of a node up to date. Two accusers are believed.
 func (n *node) advertise() {
 	h := n.Own()
-	h.Ready, h.Level, h.Failing = n.notice.Settled, n.notice.Level, len(n.accusers) >= 2
+	h.Settled, h.Level, h.Failing = n.notice.Settled, n.notice.Level, len(n.accusers) >= 2
 	if h != n.hint {
 		n.hint = h
 		n.w.hints++
@@ -88,7 +87,7 @@ func (n *node) advertise() {
 
 // Own, Walk and HintsVersion implement [planner.Hints].
 func (n *node) Own() hint.Hint {
-	return hint.Hint{Coordinates: n.place(), Uplink: hint.SpeedOf([...]int{10e6, 20e6, 50e6, 50e6}[n.ID>>8%4] / 8)}
+	return hint.Hint{Place: n.place(), Uplink: hint.SpeedOf([...]int{10e6, 20e6, 50e6, 50e6}[n.ID>>8%4] / 8)}
 }
 
 func (n *node) Walk(point uint64, count int) (walk []hint.Entry) {
@@ -101,7 +100,7 @@ func (n *node) Walk(point uint64, count int) (walk []hint.Entry) {
 func (n *node) HintsVersion() uint64 { return n.w.version + n.w.hints }
 
 func (n *node) mirrors(shard item.Shard) bool {
-	return n.notice.Shard(shard).State == custody.Mirror
+	return n.notice.Standing(shard).State == custody.Mirror
 }
 
 // expected returns the mirrors that a client would ask for a shard.
@@ -109,7 +108,7 @@ func (w *world) expected(shard item.Shard) (nodes []*node) {
 	client := &node{w: w}
 	durable, mirrors := hint.Holders(client.Walk(w.shardBits.Point(shard), hint.Depth), client.Host)
 	for _, e := range append(durable, mirrors...) {
-		if n := w.byID[e.ID]; e.Level > 0 && n.notice.Shard(shard).State != custody.Owned {
+		if n := w.byID[e.ID]; e.Level > 0 && n.notice.Standing(shard).State != custody.Owned {
 			nodes = append(nodes, n)
 		}
 	}
@@ -189,7 +188,7 @@ func TestMirrorsNeverCountAsCopies(t *testing.T) {
 				if slices.ContainsFunc(n.watch, func(c transport.Contact) bool { return w.byID[c.ID].mirrors(s.Shard) }) {
 					watched++
 				}
-				if s.LikelyCopies > len(owners(s.Shard)) {
+				if s.Likely > len(owners(s.Shard)) {
 					t.Fatalf("%v counts %+v, of %d copies", n, s, len(owners(s.Shard)))
 				}
 			}
@@ -205,8 +204,6 @@ func TestMirrorsNeverCountAsCopies(t *testing.T) {
 }
 
 func TestAMirrorThatIsTheLastCopyIsRescued(t *testing.T) {
-	longtest.SkipIfShort(t)
-	t.Parallel()
 	o := mirrored
 	o.liars = 0.2
 	each(t, 2, o, func(t *testing.T, w *world) {
@@ -218,7 +215,7 @@ func TestAMirrorThatIsTheLastCopyIsRescued(t *testing.T) {
 				n.die()
 			}
 		}
-		if w.run(20 * time.Second); last.notice.Shard(shard).Followed && w.shards[shard].copies == 0 {
+		if w.run(20 * time.Second); last.notice.Standing(shard).Followed && w.shards[shard].copies == 0 {
 			t.Error("the last copy leaves no pointers")
 		}
 		w.await(t, item.Quorum, rescueTime-20*time.Second)
@@ -330,8 +327,6 @@ func TestOwnersDoNotTakeThemselvesForMirrorsAfterARestart(t *testing.T) {
 }
 
 func TestMirrorsGiveWayToDurableData(t *testing.T) {
-	longtest.SkipIfShort(t)
-	t.Parallel()
 	each(t, 1, options{peers: 60, shardBits: 7, bundleSize: 170_000, spread: true}, func(t *testing.T, w *world) {
 		for _, n := range w.nodes {
 			n.capacity = max(n.used, 5*(n.used-n.notice.Counts.MirrorBytes)) * 9 / 8
@@ -361,8 +356,6 @@ func TestMirrorsGiveWayToDurableData(t *testing.T) {
 }
 
 func TestAPeerThatIsShortOfRoomKeepsItsSitesOnlyCopies(t *testing.T) {
-	longtest.SkipIfShort(t)
-	t.Parallel()
 	o := mirrored
 	o.bundleSize = 170_000
 	each(t, 2, o, func(t *testing.T, w *world) {
@@ -412,7 +405,7 @@ func TestTightDisksListNoMirrorThatTheyLack(t *testing.T) {
 // unserved counts the shards of which no peer at a site has a whole copy, and those that no peer there owns.
 func (w *world) unserved(site int) (unserved, unowned int) {
 	axes := sites[site].axes
-	place := hint.From([hint.Size]byte{axes[0], axes[1], axes[2], 20}).Coordinates
+	place := hint.From([hint.Size]byte{axes[0], axes[1], axes[2], 20}).Place
 	for id, r := range w.shards {
 		shard := item.Shard(id)
 		near := slices.DeleteFunc(slices.Clone(r.holders), func(n *node) bool { return n.place() != place || n.has(shard) != r.published })
@@ -427,8 +420,6 @@ func (w *world) unserved(site int) (unserved, unowned int) {
 }
 
 func TestFullDisksKeepALargeSitesFirstCopiesAndStillRepair(t *testing.T) {
-	longtest.SkipIfShort(t)
-	t.Parallel()
 	each(t, 1, options{peers: 100, shardBits: 8, bundleSize: 170_000, spread: true}, func(t *testing.T, w *world) {
 		for _, n := range w.nodes {
 			n.capacity = (n.used - n.notice.Counts.MirrorBytes) * 10 / 7
@@ -482,8 +473,6 @@ func TestANewcomerWaitsTwoHoursToMirrorAndFillsBeforeItOffers(t *testing.T) {
 }
 
 func TestPeersThatDoNotKeepTheirMirrorsAreFoundOut(t *testing.T) {
-	longtest.SkipIfShort(t)
-	t.Parallel()
 	for name, b := range map[string]behaviour{"claims none": shirk, "serves none": feign} {
 		t.Run(name, func(t *testing.T) {
 			each(t, 1, options{peers: 60, shardBits: 8, bundleSize: 20_000, spread: true}, func(t *testing.T, w *world) {

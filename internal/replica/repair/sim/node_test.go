@@ -71,10 +71,6 @@ type node struct {
 	hosts []transport.Contact // that it knows the network to have
 	// rivals are what its table says of its own host.
 	rivals []transport.Contact
-	// sizeError is how far its estimate of the network's size is off.
-	sizeError int
-	// deaf says that it answers nudges, and ignores them.
-	deaf bool
 	// up is false while it is stopped, and gone true once it will not be back.
 	up, gone, apart, paused          bool
 	faulty, full, retiring, strained bool
@@ -94,7 +90,7 @@ type node struct {
 // A life is what a peer loses when it stops.
 type life struct {
 	planner  *planner.Planner
-	notice   planner.Snapshot
+	notice   planner.Notice
 	uplink   holdings.Uplink
 	backfill holdings.Backfill
 	// counted has the shards that a bridge has written to since the last plan.
@@ -285,7 +281,7 @@ func (n *node) rewatch(watch []transport.Contact) {
 }
 
 func (n *node) planSoon(wait time.Duration) {
-	at := n.w.now + max(wait, n.w.planPause)
+	at := n.w.now + wait
 	if !n.up || n.planAt >= 0 && n.planAt <= at {
 		return
 	}
@@ -299,7 +295,7 @@ func (n *node) planSoon(wait time.Duration) {
 
 func (n *node) holding(shard item.Shard) planner.Holding {
 	h := planner.Holding{Shard: shard, All: n.w.contents(n.has(shard))}
-	h.BelowHorizon, h.Receipted = h.All, slices.Contains(n.counted, shard)
+	h.Settled, h.Counted = h.All, slices.Contains(n.counted, shard)
 	if !n.filling() {
 		h.Positions = n.w.positions(n.has(shard))
 	}
@@ -319,15 +315,15 @@ func (n *node) plan() {
 	for _, j := range n.jobs {
 		j.report()
 	}
-	local := planner.Local{Addr: n.Addr, Horizon: horizon, Downlink: downlink, Held: n.held, Backfilling: n.filling(), Capacity: n.capacity, Damaged: n.damaged, Full: n.full, Faulty: n.faulty, Retiring: n.retiring, Congested: n.strained}
+	local := planner.Local{Addr: n.Addr, Below: horizon, Downlink: downlink, Held: n.held, Filling: n.filling(), Capacity: n.capacity, Damaged: n.damaged, Full: n.full, Faulty: n.faulty, Retiring: n.retiring, Strained: n.strained}
 	local.SetRescues(n.uplink.Rescues(), func(t time.Time) planner.Time { return planner.Start.Add(t.Sub(w.epoch)) })
 	if !n.faulty || n.used > n.capacity {
 		local.Free = n.capacity - n.used
 	}
 	ready := n.planner.Plan(w.clock(), local)
 	w.plans++
-	changed := ready.Snapshot.Status != n.notice.Status
-	if n.notice, n.full, n.counted = ready.Snapshot, false, nil; changed {
+	changed := ready.Notice.Status != n.notice.Status
+	if n.notice, n.full, n.counted = ready.Notice, false, nil; changed {
 		n.announce()
 		for _, shard := range n.shards {
 			w.touch(shard) // a mirror may have become a copy
@@ -390,8 +386,8 @@ func (n *node) store(shard item.Shard, more items, byBridge bool) bool {
 }
 
 func (n *node) summary(q holdings.SummaryRequest, asker *node) *holdings.Summary {
-	s := n.notice.Summary(nil, q, asker.Addr, slices.Clone(n.shards), n.holding)
-	s.Backfilling = n.filling()
+	s := n.notice.Summary(q, asker.Addr, slices.Clone(n.shards), n.holding)
+	s.Filling = n.filling()
 	switch n.behaviour {
 	case deny:
 		s.Claims = nil

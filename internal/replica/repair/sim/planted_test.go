@@ -8,8 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/larchain/tracewell/internal/lab/longtest"
 )
 
 // A plant is a fault that is compiled into a copy of the planner. Its new text
@@ -21,25 +19,24 @@ type plant struct {
 }
 
 var plants = []plant{
-	{"a failed proof passes", "proof.go", "return outcome == Done ||", "return PLANTED || outcome == Done ||",
+	{"a failed proof passes", "proof.go", "s.candidate(q); v.Outcome == Done ||", "s.candidate(q); PLANTED || v.Outcome == Done ||",
 		"NothingIsHandedToTurncoats", "without a proof"},
-	{"too few holders are asked", "../custody/release.go", "case len(hosts) == item.Copies && !unprovedCore:", "case len(hosts) == item.Copies && !unprovedCore, PLANTED && len(hosts) > 0:",
+	{"too few holders are asked", "../custody/release.go", "case len(hosts) == item.Copies && !unshownCore:", "case len(hosts) == item.Copies && !unshownCore, PLANTED && len(hosts) > 0:",
 		"NothingIsHandedToTurncoats", "other copies"},
-	{"a crowd has places", "neighbourhood.go", "n.inner, n.steadyInner =", "if PLANTED {\nn.crowds[0] = placement.FindCrowds(nil, shell)\n}\nn.inner, n.steadyInner =",
+	{"a crowd has places", "neighbourhood.go", "n.crowds = placement.FindCrowds(distances, shell)", "if n.crowds = placement.FindCrowds(distances, shell); PLANTED {\nn.crowds = placement.FindCrowds(nil, shell)\n}",
 		"ACrowdNeverCounts/20_packed", "other copies"},
-	{"a full peer has a place", "walk.go", "known && !t.owns() && !s.fitsOn(t),", "!PLANTED && known && !t.owns() && !s.fitsOn(t),",
+	{"a full peer has a place", "walk.go", "known && !t.owns() && !s.fits(t),", "!PLANTED && known && !t.owns() && !s.fits(t),",
 		"FullPeers", "copies, want 5"},
-	{"a peer that does nothing keeps its place", "walk.go", "w.timedOut/item.Copies); p.before(t.dueAt) {", "w.timedOut/item.Copies); PLANTED || p.before(t.dueAt) {",
+	{"a peer that does nothing keeps its place", "walk.go", "w.laggards/item.Copies); p.before(until) {", "w.laggards/item.Copies); PLANTED || p.before(until) {",
 		"Days", "for too long"},
 	{"failed audits are forgiven", "audit.go", "case q.liveness != live, outcome == Paused:", "case PLANTED, q.liveness != live, outcome == Paused:",
 		"Days", "for too long"},
-	{"a slow sync keeps its slot", "sync.go", "case !j.slow && !p.before(j.deadline()):", "case !PLANTED && !j.slow && !p.before(j.deadline()):",
+	{"a slow sync keeps its slot", "sync.go", "case !j.salvage && !p.before(j.deadline()):", "case !PLANTED && !j.salvage && !p.before(j.deadline()):",
 		"Tricklers", "copies, want 5"},
 }
 
 // TestPlantedFaultsAreCaught shows that the checks can fail.
 func TestPlantedFaultsAreCaught(t *testing.T) {
-	longtest.SkipIfShort(t)
 	t.Parallel()
 	binary := buildPlanted(t)
 	for _, p := range plants {

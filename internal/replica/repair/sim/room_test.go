@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
@@ -33,8 +32,6 @@ func (w *world) awaitRest(t *testing.T) {
 
 // The chain doubles in a minute, amid restarts and a partition, so the disks fill with parts. They have a fifth more than eight copies need.
 func TestSurplusGivesItsRoomToShardsThatAreShort(t *testing.T) {
-	longtest.SkipIfShort(t)
-	t.Parallel()
 	const peers, shardBits, blocks, bundleSize = 14, 5, 16, 170_000
 	const share = item.Copies * blocks * bundleSize << shardBits / peers
 	each(t, 4, options{peers: peers, shardBits: shardBits, bundleSize: bundleSize, capacity: share * 6 / 5}, func(t *testing.T, w *world) {
@@ -75,7 +72,7 @@ func TestAPeerOffersOnlyRoomThatItWillGive(t *testing.T) {
 		}
 		w.run(time.Minute)
 		for _, n := range w.nodes {
-			if n.used == 0 && n.notice.Spare > w.bytes(firstItems) && n.notice.Shard(item.Shard(n.ID>>63)).State == custody.Yielded {
+			if n.used == 0 && n.notice.Spare > w.bytes(firstItems) && n.notice.Standing(item.Shard(n.ID>>63)).State == custody.Yielded {
 				t.Errorf("%v offers %d bytes, and has no room for %d", n, n.notice.Spare, w.bytes(firstItems))
 			}
 		}
@@ -84,8 +81,6 @@ func TestAPeerOffersOnlyRoomThatItWillGive(t *testing.T) {
 
 // The chain outgrows the small disks, which fill with parts, while eight hosts have room for all of it.
 func TestSmallPeersComeToRestSoonAfterTheLastWrite(t *testing.T) {
-	longtest.SkipIfShort(t)
-	t.Parallel()
 	each(t, 4, options{peers: item.Copies, shardBits: 5, bundleSize: 80_000}, func(t *testing.T, w *world) {
 		joinSmall := func(peers int) {
 			for range peers {

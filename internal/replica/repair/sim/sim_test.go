@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/larchain/tracewell/internal/lab/longtest"
 )
 
 var (
@@ -46,8 +44,6 @@ func spread(times []time.Duration) string {
 }
 
 func TestDays(t *testing.T) {
-	longtest.SkipIfShort(t)
-	t.Parallel()
 	defer debug.SetGCPercent(debug.SetGCPercent(800)) // a day holds a few MB
 	var total world
 	var mu sync.Mutex
@@ -79,8 +75,6 @@ func TestDays(t *testing.T) {
 
 // Each of these once left a shard short beside a crowd.
 func TestDaysThatOnceFailed(t *testing.T) {
-	longtest.SkipIfShort(t)
-	t.Parallel()
 	for seed, span := range map[uint64]time.Duration{1646: 24 * time.Hour, 1851: 4 * time.Hour} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -92,10 +86,8 @@ func TestDaysThatOnceFailed(t *testing.T) {
 }
 
 // On each of these a slow last holder once died with items that it had not passed on. Any change to the planner draws the days
-// afresh, and in some a holder dies sooner than its link could send them. No other loss is excused.
+// afresh, and in some a holder dies sooner than its line could send them. No other loss is excused.
 func TestDaysThatOnceLostItems(t *testing.T) {
-	longtest.SkipIfShort(t)
-	t.Parallel()
 	for _, seed := range []uint64{1791, 1905, 1941, 1948, 1984} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { losesNothing(t, seed) })
 	}

@@ -33,7 +33,7 @@ func TestAClaimIsNotBelievedAfterAGapInTheWatch(t *testing.T) {
 			owner.planSoon(0)
 			for range 3000 {
 				w.run(50 * time.Millisecond)
-				most = max(most, owner.notice.Shard(shard).LikelyCopies)
+				most = max(most, owner.notice.Standing(shard).Likely)
 			}
 			return most
 		}

@@ -12,13 +12,13 @@ import (
 
 var calmBackfill = options{peers: 24, shardBits: 3, bundleSize: 170_000}
 
-// earlyBlocks are written first, and quickly, so that a pause no longer seems to be the backfill's end.
-const earlyBlocks = 0x1fff
+// briskBlocks are written first, and quickly, so that a pause no longer seems to be the backfill's end.
+const briskBlocks = 0x1fff
 
 // unevenBackfill writes to whoever owns shard 0, for seven minutes. Their differences never stand still.
 func (w *world) unevenBackfill() {
-	w.backfill(0, w.owners(0), laterBlocks&earlyBlocks, 10*time.Second, time.Second)
-	for at, blocks := 40*time.Second, laterBlocks&^earlyBlocks; blocks != 0; at, blocks = at+22*time.Second, blocks&(blocks-1) {
+	w.backfill(0, w.owners(0), laterBlocks&briskBlocks, 10*time.Second, time.Second)
+	for at, blocks := 40*time.Second, laterBlocks&^briskBlocks; blocks != 0; at, blocks = at+22*time.Second, blocks&(blocks-1) {
 		w.after(at, func() { w.backfill(0, w.owners(0), blocks&-blocks, 0, 40*time.Second) })
 	}
 	w.run(time.Minute)
@@ -44,7 +44,7 @@ func TestWhatRolledBackDisksHaveLostIsRescuedDuringABackfill(t *testing.T) {
 	})
 }
 
-// A peer that has restarted first gives its partners a timeout to do the same.
+// A peer that has restarted first gives its partners a patience to do the same.
 func TestALastHolderThatReturnsDuringABackfillIsCopiedFrom(t *testing.T) {
 	each(t, 4, calmBackfill, func(t *testing.T, w *world) {
 		const away, patience = 200 * time.Second, 45 * time.Second
@@ -61,8 +61,8 @@ func TestALastHolderThatReturnsDuringABackfillIsCopiedFrom(t *testing.T) {
 func TestANewcomerThatABridgeFillsGetsTheOldBlocksToo(t *testing.T) {
 	each(t, 4, calmBackfill, func(t *testing.T, w *world) {
 		fill := func(nodes ...*node) {
-			w.backfill(0, nodes, laterBlocks&earlyBlocks, 10*time.Second, time.Second)
-			w.after(40*time.Second, func() { w.backfill(0, nodes, laterBlocks&^earlyBlocks, 22*time.Second, time.Second) })
+			w.backfill(0, nodes, laterBlocks&briskBlocks, 10*time.Second, time.Second)
+			w.after(40*time.Second, func() { w.backfill(0, nodes, laterBlocks&^briskBlocks, 22*time.Second, time.Second) })
 		}
 		fill(w.owners(0)...)
 		w.run(time.Minute)

@@ -48,8 +48,6 @@ type options struct {
 	loss float64
 	// spread puts the peers at sites that are far apart, so that they keep mirrors.
 	spread bool
-	// planPause is the least that a plan waits, as on a real peer whose plans take long.
-	planPause time.Duration
 }
 
 // A world is a network of planners, and the clock that they share.
@@ -80,7 +78,6 @@ type world struct {
 	digest         uint64
 	plans, watches int
 	polls, audits  int
-	nudges         int
 	pulled         int64
 	traced         int // a shard, or -1
 }
@@ -286,7 +283,7 @@ func (w *world) reshuffle() {
 }
 
 func (n *node) Version() uint64 { return n.w.version }
-func (n *node) Size() int       { return n.w.size + n.sizeError }
+func (n *node) Size() int       { return n.w.size }
 
 func (n *node) Rivals() []transport.Contact { return n.rivals }
 

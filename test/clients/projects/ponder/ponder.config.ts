@@ -5,5 +5,5 @@ const abi = parseAbi(["event Transfer(address indexed from, address indexed to, 
 
 export default createConfig({
   chains: { larchain: { id: 0x4c4152, rpc: process.env.RPC } },
-  contracts: { Token: { chain: "larchain", abi, address: process.env.TOKEN, startBlock: 1 } },
+  contracts: { Token: { chain: "larchain", abi, address: process.env.TOKEN, startBlock: Number(process.env.FIRST_BLOCK) } },
 });

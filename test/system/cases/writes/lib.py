@@ -5,7 +5,6 @@ sys.dont_write_bytecode = True
 OLD = os.environ.get("TRACEWELL_OLD", "")
 TW = os.environ.get("TRACEWELL", "")
 CONTROL = os.environ.get("CONTROL") == "1"
-os.environ["TRACEWELL_PORT_MAPPING"] = "false"  # The first release has no such flag.
 T0 = time.time()
 procs, mounts = {}, []
 
@@ -123,7 +122,7 @@ def node(blocks, peers, *flags, bits=6, interval="0"):
 
 def peer(i, *flags, data=None, nofile=None):
     return start("peer%d" % i, "peer", "--root", "root.json", "--data", data or "peer%d" % i, "--listen", ip(i) + ":7847",
-                 "--http", ip(i) + ":7848", *flags, nofile=nofile)
+                 "--http", ip(i) + ":7848", "--no-port-mapping", *flags, nofile=nofile)
 
 
 def names(peers):

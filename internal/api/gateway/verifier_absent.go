@@ -1,5 +1,0 @@
-//go:build !verifier
-
-package gateway
-
-const verifierScript = ""

@@ -1,0 +1,59 @@
+package fetch
+
+import (
+	"net/netip"
+	"slices"
+	"sync"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+)
+
+// A stump is the start of a part's frame, in its named form, from a reply that broke off. It cannot be
+// checked, so only its own sender is asked for the rest. A wrong part then still has one author.
+type stump struct {
+	from  sender
+	index int
+	bytes []byte
+}
+
+// stumps are those of one run. Its methods are safe for concurrent use.
+type stumps struct {
+	mu   sync.Mutex
+	kept []stump // the one that grew last is last
+	// head is the start of a long head that has passed its check, so any holder may go on from it.
+	head []byte
+	// decliners have reset a read that skips, as peers of an earlier release do.
+	decliners []netip.AddrPort
+}
+
+func (ss *stumps) add(s stump) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	same := func(old stump) bool { return old.from == s.from && old.index == s.index }
+	if i := slices.IndexFunc(ss.kept, same); len(s.bytes) > transport.MaxDatagram && (i < 0 || len(s.bytes) > len(ss.kept[i].bytes)) {
+		ss.kept = latestThatFit(append(slices.DeleteFunc(ss.kept, same), s), func(s stump) int { return len(s.bytes) })
+	}
+}
+
+// startFor returns what a peer need not send of a part, which may be the zero stump.
+func (ss *stumps) startFor(peer transport.Contact, index int) stump {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if slices.Contains(ss.decliners, peer.Addr) {
+		return stump{}
+	} else if index == 0 && ss.head != nil {
+		return stump{bytes: ss.head}
+	}
+	for _, s := range ss.kept {
+		if s.from.Contact == peer && s.index == index {
+			return s
+		}
+	}
+	return stump{}
+}
+
+func (ss *stumps) declined(peer netip.AddrPort) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	ss.decliners = append(ss.decliners, peer)
+}

@@ -1,0 +1,215 @@
+package planner
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
+)
+
+// maxFarSurplus bounds the far shards that strangers can leave on a peer by writing to it.
+const maxFarSurplus = 4 * maxFar
+
+// A Notice is what a plan has decided, as far as others need to know. It is never changed afterwards.
+type Notice struct {
+	// Shards are those that the peer holds or owns, or has no room for, in order.
+	Shards []Standing
+	// Grain is that by which they are grouped.
+	Grain item.Grain
+	// Spare is the size of the largest further shard that the peer would take.
+	Spare int64
+	// Accepts is the distance within which it takes a bridge's items of such a shard.
+	Accepts uint64
+	// Suspects have lately begun to fail audits, and Doubts are the addresses of those whose copies do not count.
+	Suspects []transport.ID
+	Doubts   []netip.AddrPort
+	// Hosts has a peer of each other host that the network is known to have, up to [MaxHosts].
+	// Retired has one of each host that has lately said farewell. Both are to be kept across restarts.
+	Hosts, Retired []transport.Contact
+	// Sound holds the addresses of the partners that pass audits, and have no strike.
+	Sound  []netip.AddrPort
+	Counts Counts
+	// Settled says that it has most of three quarters of the shards that it owns, so clients may count on it.
+	// One that owns none is settled if it has room, as all are before a network is loaded.
+	Settled bool
+	// Loading says that bridges are loading the network, so what is missing may be on its way.
+	Loading bool
+	// Level says which mirrors it offers.
+	Level hint.Level
+	// Status changes whenever the peer's summary does, and never to an earlier value.
+	Status uint64
+}
+
+// Standing returns how a shard stands. One that the peer knows nothing of is surplus, and plentiful.
+func (n *Notice) Standing(id item.Shard) Standing { return n.StandingAt(n.Grain, id) }
+
+// Demand adds to a pull what is known of its shard and its sender.
+func (n *Notice) Demand(pull holdings.Pull, from netip.AddrPort) holdings.Demand {
+	return holdings.Demand{Pull: pull, From: from, Copies: n.StandingAt(pull.Grain, pull.Shard).Likely, Sound: slices.Contains(n.Sound, from)}
+}
+
+// Summary answers a request, for a peer that now has items of the shards in held, which are in order and of the request's grain.
+func (n *Notice) Summary(q holdings.SummaryRequest, asker netip.AddrPort, held []item.Shard, of func(item.Shard) Holding) *holdings.Summary {
+	claimed := n.owned(slices.Clone(held), q.Grain)
+	slices.Sort(claimed)
+	claimed = q.Select(slices.Compact(claimed))
+	s := &holdings.Summary{Spare: n.Spare, Suspects: n.Suspects, Doubts: slices.Contains(n.Doubts, asker), Claims: make([]holdings.Claim, len(claimed))}
+	for i, id := range claimed {
+		h, state := Holding{}, n.StandingAt(q.Grain, id).State
+		if _, has := slices.BinarySearch(held, id); has {
+			h = of(id)
+		}
+		s.Claims[i] = holdings.Claim{Shard: id, Surplus: state != custody.Owned, Mirror: state == custody.Mirror, Contents: h.Settled}
+		s.Newer = s.Newer || !h.All.Same(h.Settled)
+	}
+	return s
+}
+
+func bit(set bool) uint64 {
+	if set {
+		return 1
+	}
+	return 0
+}
+
+// A Standing is how one shard stands.
+type Standing struct {
+	Shard item.Shard
+	// State is a [custody.State.Claim].
+	State custody.State
+	// Likely counts the hosts that seem to have it.
+	Likely int
+	// Followed says that it is a mirror which hints lead clients to, and that an owner is known to have all of it.
+	Followed bool
+	// Behind says that a partner may have items of it that the peer is going to pull.
+	Behind bool
+}
+
+// Counts describes repair at one moment. Totals run from the peer's start.
+type Counts struct {
+	// Shards counts those that belong on this peer, or that a retiring one has yet to
+	// hand over. Surplus counts those that it still has although they belong on others.
+	Shards, Surplus int
+	// ScarceSurplus counts the surplus that is known to have under five audited copies, this peer's included.
+	ScarceSurplus int
+	// Mirrors counts the shards that it keeps for speed, in MirrorBytes, and MirrorsDue those that it has yet to fill.
+	Mirrors, MirrorsDue int
+	MirrorBytes         int64
+	// Behind counts the shards of which this peer lacks items that others have.
+	Behind int
+	// FewestCopies is the least number of audited copies, this peer's included,
+	// of any shard in Shards. It is 0 if there is no such shard. New ones count only if all are.
+	FewestCopies int
+	// Copies[n] counts those shards that have n such copies. The last takes all with more.
+	Copies [item.Copies + 1]int
+	// Unchecked counts those shards that may have more, since a holder has yet to be heard or audited.
+	Unchecked int
+	// Partners counts the peers that are watched, and Failing those of them that fail audits.
+	Partners, Failing int
+	// Retiring says that the peer is handing its shards over, and CutOff that most of the network is silent.
+	Retiring, CutOff bool
+	// Obstacle is what a retirement waits for.
+	Obstacle custody.Obstacle
+
+	// AuditsPassed and AuditsFailed count audits of other peers.
+	AuditsPassed, AuditsFailed uint64
+	// ShardsDropped counts the shards given up to make room.
+	ShardsDropped uint64
+}
+
+func (p *Planner) unchecked(t *candidate) bool {
+	return !p.believed(t.partner) || t.whole && !t.record.Sound() && !t.record.Faulted()
+}
+
+// mayHaveMore reports whether a holder of a shard has yet to be heard or audited.
+func (p *Planner) mayHaveMore(s *shard) bool {
+	return p.isNew(s) || slices.ContainsFunc(s.places, p.unchecked)
+}
+
+// isNew reports whether a bridge is still placing a shard's first items, which its other holders have yet to claim.
+// They are above the horizon, unless that has jumped or the bridge is behind. Then they have just come, with no nudge.
+func (p *Planner) isNew(s *shard) bool {
+	return s.whole && (s.held.Settled.Count() == 0 || p.before(p.newUntil(s)))
+}
+
+func (p *Planner) newUntil(s *shard) Time {
+	if s.since <= p.startedAt || s.inviter != nil || !slices.ContainsFunc(s.places, func(t *candidate) bool { return t.claim == nil }) {
+		return 0
+	}
+	return s.since.Add(usualPatience)
+}
+
+// announce fills in the notice, but for its spare room.
+func (p *Planner) announce() {
+	n := Notice{Grain: p.grain, Loading: p.loading, Shards: make([]Standing, 0, len(p.shards)), Spare: p.ready.Notice.Spare, Accepts: ^uint64(0), Counts: p.counts}
+	c, far, whole := &n.Counts, 0, 0
+	var fewest *shard
+	count := func(s *shard) {
+		if c.Shards++; fewest == nil || cmp.Or(trueFirst(!p.isNew(s), !p.isNew(fewest)), cmp.Compare(s.reported, fewest.reported)) < 0 {
+			fewest, c.FewestCopies = s, s.reported
+		}
+	}
+	n.Level, c.MirrorsDue = p.mirrors.offered, p.mirrors.missing
+	c.Obstacle, n.Hosts, n.Retired = p.obstacle(), p.extent.known.contacts(), p.extent.retired.contacts()
+	c.Retiring, c.CutOff, c.Partners = p.local.Retiring, p.partition.cutOff() && !p.before(p.partition.drawnAt.Add(urgentPatience)), len(p.ready.Watch)
+	for _, s := range p.shards {
+		if s.state.Claim() != custody.Surplus || s.held.any() {
+			n.Shards = append(n.Shards, Standing{s.id, s.state.Claim(), s.likely, s.followed && s.state == custody.Mirror && s.choice != nil, s.behind})
+		}
+		switch {
+		case s.state.Owns():
+			c.Copies[min(s.reported, item.Copies)]++
+			c.Unchecked += int(bit(s.reported < item.Copies && p.mayHaveMore(s)))
+			whole += int(bit(s.mostHere))
+			count(s)
+		case s.state == custody.Mirror:
+			c.countMirror(s)
+		case p.local.Retiring && s.left():
+			count(s)
+		case s.held.All.Count() == 0:
+		default:
+			c.ScarceSurplus += int(bit(s.reported < item.Quorum && !p.mayHaveMore(s)))
+			if c.Surplus++; p.isFar(s.id) {
+				far++
+			}
+		}
+		if s.behind && s.state != custody.Mirror {
+			c.Behind++
+		}
+	}
+	if far >= maxFarSurplus {
+		n.Accepts = farRadii * p.radius
+	}
+	for _, q := range p.partners {
+		if len(n.Suspects) < holdings.MaxSuspects && p.before(q.suspectUntil()) {
+			n.Suspects = append(n.Suspects, q.ID)
+		}
+		if q.watched != p.round {
+			continue
+		}
+		told := q.doubted
+		if q.doubted = p.doubts(q); q.doubted && !told {
+			p.start(&Nudge{Peer: q.Contact}) // or it would go on pulling until its next ping
+		}
+		if q.doubted {
+			n.Doubts = append(n.Doubts, q.Addr)
+		} else if _, inDoubt := q.record.Retry(); !inDoubt {
+			n.Sound = append(n.Sound, q.Addr)
+		}
+		if q.record.Failing() {
+			c.Failing++
+		}
+		if bad := q.record.Failing() || p.denies(q) || p.failsMirrors(q); bad && !q.failed {
+			q.failed, q.passed, p.ready.Failed = true, false, append(p.ready.Failed, q.Contact)
+		} else if !bad && q.record.Sound() && !q.passed {
+			q.failed, q.passed, p.ready.Passed = false, true, append(p.ready.Passed, q.Contact)
+		}
+	}
+	n.Settled, n.Status = (c.Shards > 0 || n.Spare > 0) && 4*whole >= 3*c.Shards, p.status.follow(p.digests(&n))
+	p.ready.Notice = n
+}

@@ -1,0 +1,51 @@
+// Adds a choice of root file, evidence file and gateway to the trace page.
+
+import { el } from "../../internal/api/gateway/web/dom.js";
+import { reload } from "../../internal/api/gateway/web/main.js";
+import { useProvider } from "./rpc.js";
+
+// The page's policy admits only workers from blobs, and no string as markup or script.
+globalThis.trustedTypes?.createPolicy("default", { createScriptURL: (url) => (url.startsWith("blob:") ? url : null) });
+
+const root = el("input", { type: "file" });
+const evidence = el("input", { type: "file" });
+const gateway = el("input", { type: "text", placeholder: "https://…", spellcheck: false });
+const problem = el("p.problem", { role: "alert", hidden: true });
+
+const form = el("form.sources", el("label", "Root file", root), el("label", "Evidence file", evidence), el("label", "Gateway (optional)", gateway), problem);
+document.querySelector("header").append(form);
+
+/** Over the limits on a root file and on evidence. It keeps a file that was chosen by mistake out of memory. */
+const largestFile = 64 << 20;
+
+async function bytesOf({ files: [file] }) {
+  if (file?.size > largestFile) throw new Error(`${file.name} is larger than any root file or evidence.`);
+  return file && new Uint8Array(await file.arrayBuffer());
+}
+
+async function options() {
+  const chosen = { root: await bytesOf(root), evidence: await bytesOf(evidence), gateways: [gateway.value.trim()].filter(Boolean) };
+  if (!chosen.root) throw new Error("Choose a root file too. It is all that this page trusts.");
+  if (!chosen.evidence && chosen.gateways.length === 0) throw new Error("Choose an evidence file, or enter a gateway.");
+  return chosen;
+}
+
+let newest;
+
+async function restart({ target }) {
+  if (target === evidence) history.replaceState(null, "", "#"); // the address names what another file was of
+  problem.hidden = true;
+  const mine = (newest = useProvider(options()));
+  reload();
+  try {
+    const { subject } = await mine;
+    if (mine === newest && subject && !location.hash) location.hash = subject;
+  } catch (error) {
+    if (mine !== newest || location.hash) return; // then the page shows the error in the trace's place
+    problem.textContent = error.reason ? `Refused: ${error.reason}: ${error.message}` : error.message;
+    problem.hidden = false;
+  }
+}
+
+form.addEventListener("change", restart);
+form.addEventListener("submit", (event) => event.preventDefault());
