@@ -57,6 +57,7 @@ func (c *attesterInitCmd) Run() error {
 type attesterRunCmd struct {
 	Data       string  `required:"" type:"path" placeholder:"DIR" help:"The folder from \"attester init\"."`
 	Source     string  `required:"" placeholder:"URL" help:"The archive node's --feed, or its --listen."`
+	Root       string  `type:"path" placeholder:"FILE" help:"The network's root file, which need not exist yet. With it, the attester leaves a history that a quorum has overtaken."`
 	Seed       uint64  `default:"1" help:"The node's seed, which fixes block 0."`
 	StateScale float64 `default:"1" help:"The node's state scale, which does too."`
 	HTTP       string  `name:"http" placeholder:"HOST:PORT" help:"Serve /health, /metrics and /status here."`
@@ -80,7 +81,7 @@ func (c *attesterRunCmd) Run(ctx context.Context) error {
 	defer node.Close()
 	a, err := attester.Open(attester.Config{
 		FS: dir, Source: node, Ledger: ledger.Config{Seed: c.Seed, StateScale: c.StateScale}, Version: version(), Logger: slog.Default(),
-		Mark: filepath.Join(c.Data, attester.MarkFile), Vouch: c.vouch,
+		Mark: filepath.Join(c.Data, attester.MarkFile), Vouch: c.vouch, RootFile: c.Root,
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Data, err)

@@ -49,7 +49,7 @@ func (n *Net) startAttesters(ctx context.Context, seed uint64, node *child, feed
 		if err != nil {
 			return err
 		}
-		c, err := n.spawn(filepath.Base(dir), nil, "attester", "run", "--data", dir, "--source", "http://"+feed.String(), "--seed", fmt.Sprint(seed), "--restored", word)
+		c, err := n.spawn(filepath.Base(dir), nil, "attester", "run", "--data", dir, "--source", "http://"+feed.String(), "--seed", fmt.Sprint(seed), "--root", n.Root, "--restored", word)
 		if err != nil {
 			return err
 		}

@@ -11,7 +11,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -76,6 +75,8 @@ type Archive struct {
 	// attester has then claimed a size that is none of its proposals. Its real folder may be on a disk that is not mounted.
 	unsigned, stray atomic.Bool
 	proposals       []uint64 // the sizes that the chain has proposed while unsigned
+	// roll is nil unless the chain is from a folder, and may have been signed.
+	roll *rollCall
 
 	mining sync.Mutex // is held for each change to the chain, and guards miner
 	miner
@@ -137,6 +138,8 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 		if c.Pin == nil && (!a.journal.saved || len(a.journal.proposed) > 0) {
 			a.proposals = slices.Compact(append(a.journal.proposed, a.Tip()-Depth+1))
 			a.unsigned.Store(true)
+		} else {
+			a.roll = &rollCall{attesters: len(c.Attesters), published: c.Pin != nil, heard: map[int]history.Standing{}}
 		}
 		// The proposals come first, so a journal without them has been signed.
 		if err = a.journal.saveProposals(a.proposals); err == nil {
@@ -208,52 +211,7 @@ func (a *Archive) Close() error {
 	return j.dir.Close()
 }
 
-// AwaitQuorum returns nil once the attesters have signed a checkpoint, and the folder says so.
-func (a *Archive) AwaitQuorum(ctx context.Context) error {
-	tally, ok := a.attested.(*history.Tally)
-	if !ok {
-		return nil
-	}
-	if err := tally.AwaitQuorum(ctx); err != nil || !a.unsigned.Swap(false) {
-		return err
-	}
-	a.mining.Lock()
-	defer a.mining.Unlock()
-	if a.closed {
-		return errClosed
-	}
-	return a.journal.saveProposals(nil)
-}
-
-// Cast passes on an attester's vote, as [history.Tally.Cast] says. A new chain
-// turns away an attester that has signed what it never proposed, since it would take the place of that one's.
-func (a *Archive) Cast(ctx context.Context, v history.Vote) (proposed uint64, err error) {
-	tally, ok := a.attested.(*history.Tally)
-	if !ok {
-		return 0, errors.New("this node signs with keys of its own; start it with --attesters")
-	}
-	if a.unsigned.Load() && !a.isSigned() && v.Size > 0 && !slices.Contains(a.proposals, v.Size) {
-		if _, err = tally.Cast(ctx, history.Vote{Attester: v.Attester}); err != nil {
-			return 0, err
-		}
-		if !a.stray.Swap(true) {
-			slog.Error(errStray.Error())
-		}
-		return 0, errStray
-	}
-	return tally.Cast(ctx, v)
-}
-
 var errClosed = errors.New("the archive is closed")
-
-var errStray = errors.New("this chain is new, and an attester has already signed another. Is --data right, and its disk mounted? " +
-	"If that chain is lost, put its root file at --root-out, and start again. If it never had one, make new attesters")
-
-// isSigned reports whether a quorum has signed since the start.
-func (a *Archive) isSigned() bool {
-	_, err := a.Checkpoint(context.Background())
-	return err == nil
-}
 
 // attest has the attesters sign for the blocks that have become final.
 func (a *Archive) attest() {
@@ -310,8 +268,11 @@ func (a *Archive) EpochRoots(ctx context.Context, first uint64, count int) ([][3
 	return a.attested.EpochRoots(ctx, first, count)
 }
 
-// HeaderHashes implements [history.Feed].
+// HeaderHashes implements [history.Feed]. An attester may still be at work on what was proposed before the start, so an unconfirmed chain gives none.
 func (a *Archive) HeaderHashes(ctx context.Context, first uint64, count int) ([][32]byte, error) {
+	if !a.roll.isConfirmed() {
+		return nil, errUnconfirmed
+	}
 	return a.attested.HeaderHashes(ctx, first, count)
 }
 

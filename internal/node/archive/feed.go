@@ -116,11 +116,14 @@ func serveVotes[Vote any](cast func(context.Context, Vote) (uint64, error)) http
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), holdVote)
 		defer cancel()
-		if size, err := cast(ctx, v); errors.Is(err, history.ErrConflict) {
+		switch size, err := cast(ctx, v); {
+		case errors.Is(err, history.ErrConflict):
 			http.Error(w, err.Error(), http.StatusConflict)
-		} else if err != nil {
+		case errors.Is(err, history.ErrBehind):
+			http.Error(w, err.Error(), statusBehind)
+		case err != nil:
 			http.Error(w, err.Error(), http.StatusForbidden)
-		} else {
+		default:
 			fmt.Fprint(w, size)
 		}
 	}

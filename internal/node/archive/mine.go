@@ -44,7 +44,7 @@ func (a *Archive) Send(txs ...*larchain.Transaction) error {
 }
 
 func (a *Archive) send(txs []*larchain.Transaction) (e event, err error) {
-	if err := a.mayDiverge(); err != nil {
+	if err := a.mayDiverge(0); err != nil {
 		return e, err
 	}
 	for _, tx := range txs {
@@ -61,7 +61,7 @@ func (a *Archive) send(txs []*larchain.Transaction) (e event, err error) {
 // lacked goes before them, which changes every hash, state root and position.
 func (a *Archive) Reorg(depth int) error {
 	return a.change(func() (event, error) {
-		if err := a.mayDiverge(); err != nil {
+		if err := a.mayDiverge(Depth - 1); err != nil {
 			return event{}, err
 		}
 		return event{Reorg: depth, Keep: true}, a.reorg(depth, true)
@@ -69,9 +69,13 @@ func (a *Archive) Reorg(depth int) error {
 }
 
 // mayDiverge refuses a block that is not the ledger's own, while the attesters may have signed another at its height.
-func (a *Archive) mayDiverge() error {
-	if a.journal != nil && !a.isSigned() {
+// It would replace up to so many of the newest blocks.
+func (a *Archive) mayDiverge(replaced uint64) error {
+	if a.journal != nil && !a.isSigned() || !a.roll.isConfirmed() {
 		return errors.New("the node takes no transaction or reorg until a quorum of attesters has signed since its start; if they are ahead of it, let the chain grow")
+	}
+	if checked := a.roll.furthest(); checked > a.Tip()+1-replaced {
+		return fmt.Errorf("the node takes no transaction or reorg yet, since an attester has already checked block %d; let the chain grow until that is final", checked-1)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -104,7 +105,10 @@ func (r *Remote) Items(ctx context.Context, block uint64) ([]item.Item, error) {
 // Cast sends an attester's vote, as [history.Tally.Cast] says.
 func (r *Remote) Cast(ctx context.Context, v history.Vote) (proposed uint64, err error) {
 	vote, _ := json.Marshal(v) // every field has a JSON form
-	return r.number(ctx, http.MethodPost, "votes", vote)
+	if proposed, err = r.number(ctx, http.MethodPost, "votes", vote); errors.Is(err, history.ErrBehind) {
+		err = errUnconfirmed
+	}
+	return proposed, err
 }
 
 // number makes a call whose answer is one.

@@ -61,7 +61,11 @@ func config(dir disk.FS, s Source) Config {
 }
 
 func start(t testing.TB, dir disk.FS, s Source) (a *Attester, stop func()) {
-	a = must(Open(config(dir, s)))
+	return run(t, config(dir, s))
+}
+
+func run(t testing.TB, c Config) (a *Attester, stop func()) {
+	a = must(Open(c))
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { a.Run(ctx) })

@@ -41,6 +41,8 @@ type folder struct {
 	key ed25519.PrivateKey
 	saved
 	mark string // the path of its [Mark], or empty
+	// rejoined counts the times since the start that the history was replaced, and not extended.
+	rejoined int
 }
 
 func (f folder) seal() []byte {
@@ -74,10 +76,12 @@ func (f folder) inDoubt() (bool, error) {
 		return from == Copied || f.Marked, err
 	}
 	size := f.History.Size()
-	return !f.public().Equal(m.Key) || size < m.Size || size == m.Size && size > 0 && f.Newest != m.Newest, err
+	return !f.hasKey(m.Key) || size < m.Size || size == m.Size && size > 0 && f.Newest != m.Newest, err
 }
 
 func (f folder) public() ed25519.PublicKey { return f.key.Public().(ed25519.PublicKey) }
+
+func (f folder) hasKey(key ed25519.PublicKey) bool { return f.public().Equal(key) }
 
 // Init gives a folder a key unless it has one, and returns the public half. With a nil key it makes one.
 // mark is as in [Config].

@@ -21,6 +21,8 @@ type indexing struct {
 	builder *indexer.Builder // nil until a node has asked for the index
 	// next is the block from which the node wants signatures.
 	next uint64
+	// builtFor is the folder's count of rejoins when the builder was opened.
+	builtFor int
 }
 
 // runIndex goes to work whenever the node has answered, or more history is saved, until ctx ends.
@@ -48,6 +50,9 @@ func (a *Attester) runIndex(ctx context.Context) {
 
 func (x *indexing) catchUp(ctx context.Context) (err error) {
 	saved := x.durable.Load()
+	if x.builtFor != saved.rejoined {
+		x.builder, x.builtFor = nil, saved.rejoined
+	}
 	if x.builder == nil {
 		if x.next, err = x.Source.CastIndex(ctx, indexer.Vote{Attester: saved.public()}); err != nil {
 			return err

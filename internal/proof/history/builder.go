@@ -79,6 +79,27 @@ func (b *Builder) sign() *checkpoint {
 	return b.signed
 }
 
+// prefix returns the unsigned checkpoint of the first size headers, if there are so many, and any.
+func (b *Builder) prefix(size uint64) (*checkpoint, bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if size == 0 || size > b.view.size() {
+		return nil, false
+	}
+	c, last := &checkpoint{size: size}, b.view.open
+	if size/EpochSize < b.view.roots.leaves {
+		last = epoch{}.grow(b.headers[size&^(EpochSize-1) : size])
+	}
+	for _, n := range peaks(size) {
+		if n.height >= epochHeight {
+			c.peaks = append(c.peaks, b.view.at(n))
+		} else {
+			c.peaks = append(c.peaks, last.at(n))
+		}
+	}
+	return c, true
+}
+
 // Root returns a root file that pins the history so far, which must not be
 // empty. The caller fills in Hosts and Bootstrap.
 func (b *Builder) Root(shardBits uint8) *Root {

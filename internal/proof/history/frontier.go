@@ -1,7 +1,6 @@
 package history
 
 import (
-	"crypto/ed25519"
 	"encoding/base64"
 	"fmt"
 	"math/bits"
@@ -39,10 +38,8 @@ func (a Anchor) Commits(headers [][32]byte) bool {
 	return f.cp.size == a.cp.size && slices.Equal(f.cp.peaks, a.cp.peaks)
 }
 
-// Sign returns one attester's part of the checkpoint, for a [Tally]. The frontier must not be empty.
-func (f Frontier) Sign(chainID uint64, key ed25519.PrivateKey) Vote {
-	return Vote{key.Public().(ed25519.PublicKey), f.cp.size, ed25519.Sign(key, f.cp.text(chainID))}
-}
+// Frontier returns the history that the anchor commits to.
+func (a Anchor) Frontier() Frontier { return Frontier{checkpoint{size: a.cp.size, peaks: a.cp.peaks}} }
 
 // MarshalText writes a checkpoint with no signatures, in base64, or nothing for an empty frontier.
 func (f Frontier) MarshalText() ([]byte, error) {

@@ -4,16 +4,8 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
-	"slices"
 	"sync"
 )
-
-// A Vote is one attester's signature on the history of some size.
-type Vote struct {
-	Attester  ed25519.PublicKey `json:"attester"`
-	Size      uint64            `json:"size"`
-	Signature []byte            `json:"signature"`
-}
 
 // A Tally is a [Builder] whose attesters keep their own keys. Their signatures
 // count only together if they are on one size, so it proposes a size, and keeps
@@ -58,30 +50,34 @@ func (t *Tally) propose() {
 }
 
 // Cast counts a vote, if it is on the proposal, and returns the size that is proposed.
-// While that is the size which the attester has just signed, it waits for another, or for ctx to end.
+// While that is the size which the attester has just signed, it waits for another, or for ctx to end, unless the vote is prompt.
 // It gives [ErrInvalid] for a stranger, and [ErrConflict] for a signature on something else.
 func (t *Tally) Cast(ctx context.Context, v Vote) (proposed uint64, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	before := t.proposal
-	if err := t.count(v); err != nil {
+	s, err := t.Judge(v)
+	if err != nil {
 		return 0, err
 	}
-	t.await(ctx, func() bool { return t.proposal != before || t.proposal.size != v.Size })
+	before := t.proposal
+	if err := t.count(v, s); err != nil {
+		return 0, err
+	}
+	t.await(ctx, func() bool { return v.Prompt || t.proposal != before || t.proposal.size != v.Size })
 	return t.proposal.size, nil
 }
 
-func (t *Tally) count(v Vote) error {
-	i := slices.IndexFunc(t.attesters, func(key ed25519.PublicKey) bool { return key.Equal(v.Attester) })
+func (t *Tally) count(v Vote, s Standing) error {
+	i := s.Attester
 	switch {
-	case i < 0:
-		return fmt.Errorf("%w: %#.32x is not one of this chain's attesters", ErrInvalid, []byte(v.Attester))
 	case t.proposal == nil:
 		return fmt.Errorf("%w: no block is final yet", ErrBehind)
-	case v.Size < t.proposal.size, v.Size > t.proposal.size && (v.Size > t.builder.Size() || t.passed&(1<<i) != 0):
+	case v.Size == 0, v.Size > t.builder.Size():
 		return nil
-	case !ed25519.Verify(v.Attester, t.extended(v.Size).text(t.chainID), v.Signature):
+	case !s.Within:
 		return fmt.Errorf("%w: the signature is not on this history's first %d blocks", ErrConflict, v.Size)
+	case v.Size < t.proposal.size, v.Size > t.proposal.size && t.passed&(1<<i) != 0:
+		return nil
 	case v.Size > t.proposal.size:
 		// The attester can never sign the proposal, as after a node's restore. Once is
 		// enough for an honest one, and another must not keep the rest from agreeing.
@@ -101,13 +97,6 @@ func (t *Tally) count(v Vote) error {
 		t.propose()
 	}
 	return nil
-}
-
-// extended returns the unsigned checkpoint of a size from the proposal's up to the builder's.
-func (t *Tally) extended(size uint64) *checkpoint {
-	headers, _ := t.builder.HeaderHashes(context.Background(), t.proposal.size, int(size-t.proposal.size))
-	f := Frontier{*t.proposal}.extendAll(headers)
-	return &f.cp
 }
 
 // await lets go of the lock until done reports true, or ctx ends.

@@ -1,0 +1,98 @@
+package archive
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/larchain/tracewell/internal/proof/history"
+)
+
+const (
+	// hearing is the time in which every attester that runs is heard from, since each calls once a second.
+	hearing = 2 * time.Second
+	// longestLead bounds how long one attester, which may be faulty, holds back users' changes by being ahead.
+	longestLead = 10 * time.Minute
+)
+
+var errUnconfirmed = fmt.Errorf("%w: since the node's start, too few attesters have shown histories that its chain has. "+
+	"Start those that are down. If any is ahead, let the chain grow; if any refuses, restore a newer backup", history.ErrBehind)
+
+// A rollCall finds out whether a chain from a folder, which may be an old copy, has all that was signed. Two quorums
+// overlap, so it has once a quorum's histories lie within it. Until then no attester may be led further along it.
+// It is safe for concurrent use.
+type rollCall struct {
+	attesters int
+	// published is set if these attesters are known to have signed, so that one with no history may have lost it.
+	published bool
+
+	mu                    sync.Mutex
+	heard                 map[int]history.Standing
+	firstHeard, confirmed time.Time
+}
+
+// hear notes an attester's standing.
+func (r *rollCall) hear(s history.Standing) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !s.Sealed && (!s.Within || r.heard[s.Attester].Sealed) {
+		return
+	}
+	if r.heard[s.Attester] = s; r.firstHeard.IsZero() {
+		r.firstHeard = time.Now()
+	}
+	if r.confirmed.IsZero() && r.suffices() {
+		r.confirmed = time.Now()
+	}
+}
+
+func (r *rollCall) suffices() bool {
+	within, empty := 0, 0
+	for _, s := range r.heard {
+		if s.Within {
+			within++
+		} else if s.Size == 0 {
+			empty++
+		}
+	}
+	quorum := history.LeastQuorum(r.attesters)
+	// Those that remember must overlap every quorum, unless there is nobody else to ask.
+	return within+empty == r.attesters || within+empty >= quorum && (within > r.attesters-quorum || !r.published)
+}
+
+// isConfirmed is true of a nil roll call too, which is that of a new chain.
+func (r *rollCall) isConfirmed() bool {
+	if r == nil {
+		return true
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return !r.confirmed.IsZero()
+}
+
+// hearingLeft returns how long an attester that runs may yet be unheard. The caller holds the lock.
+func (r *rollCall) hearingLeft() time.Duration {
+	if len(r.heard) == r.attesters {
+		return 0
+	}
+	return hearing - time.Since(r.firstHeard)
+}
+
+// furthest returns the most blocks that an attester has checked, once the chain is confirmed. It may wait out the hearing.
+func (r *rollCall) furthest() (size uint64) {
+	if r == nil {
+		return 0
+	}
+	r.mu.Lock()
+	left := r.hearingLeft()
+	r.mu.Unlock()
+	time.Sleep(left)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if time.Since(r.confirmed) < longestLead {
+		for _, s := range r.heard {
+			size = max(size, s.Size)
+		}
+	}
+	return size
+}
