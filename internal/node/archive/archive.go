@@ -129,7 +129,7 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 		if a.journal, err = openJournal(c.Dir, l.Config()); err != nil {
 			return nil, err
 		}
-		c.IndexFS = a.journal.dir
+		c.IndexFS = a.journal.indexFiles
 	}
 	if err := a.build(ctx, c.Blocks, c.Pin, c.Index); err != nil {
 		return nil, err
@@ -154,9 +154,7 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 		return nil, err
 	}
 	if c.Index {
-		if err := a.startIndexing(c.IndexFS, c.Attesters, c.Keys); err != nil {
-			return nil, err
-		}
+		a.startIndexing(c.IndexFS, c.Attesters, c.Keys)
 	}
 	a.SetInterval(c.Interval)
 	return a, nil
@@ -208,6 +206,7 @@ func (a *Archive) Close() error {
 	if a.journal = nil; j == nil {
 		return nil
 	}
+	j.indexFiles.Close()
 	return j.dir.Close()
 }
 

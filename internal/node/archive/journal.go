@@ -9,6 +9,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/occupant"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
+	"github.com/larchain/tracewell/internal/node/indexer"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
@@ -31,8 +32,10 @@ const headSize = 256
 // A journal is all that is saved of a chain: its seed, and what was done to it.
 // Its first line is a [journalHead], and each other an [event].
 type journal struct {
-	dir  *disk.Dir
-	head journalHead
+	dir *disk.Dir
+	// indexFiles give up their room to the journal, even if the archive keeps no index.
+	indexFiles *disk.Spare
+	head       journalHead
 	// events leaves out those that a later one implies.
 	events []event
 
@@ -91,7 +94,7 @@ func openJournal(path string, c ledger.Config) (*journal, error) {
 	if err != nil {
 		return nil, err
 	}
-	j := &journal{dir: dir}
+	j := &journal{dir: dir, indexFiles: indexer.Files(dir)}
 	j.head = journalHead{Version: versionNoKeys, chainName: chainName{c.Seed, c.BlockScale, c.StateScale}}
 	if err := j.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), dir.Close())
@@ -119,7 +122,7 @@ func (j *journal) load() error {
 // saveProposals durably replaces proposedFile. With no sizes, it removes the file.
 func (j *journal) saveProposals(sizes []uint64) error {
 	if len(sizes) > 0 {
-		return disk.Replace(j.dir, proposedFile, appendLine(nil, sizes))
+		return j.replace(proposedFile, appendLine(nil, sizes))
 	}
 	return errors.Join(disk.IgnoreMissing(j.dir.Remove(proposedFile)), j.dir.SyncDir())
 }
@@ -186,12 +189,24 @@ func (j *journal) rewrite() error {
 		events = appendLine(events, e)
 	}
 	j.head.Synced, j.head.Growth = int64(headSize+len(events)), 0
-	return disk.Replace(j.dir, journalFile, append(sectorLine(j.head), events...))
+	return j.replace(journalFile, append(sectorLine(j.head), events...))
+}
+
+func (j *journal) replace(name string, text []byte) error {
+	return j.indexFiles.YieldTo(func() error { return disk.Replace(j.dir, name, text) })
 }
 
 // append returns once the event is durable, and the head says so. After an error, only [journal.rewrite] saves it.
 func (j *journal) append(e event) error {
 	j.note(e)
+	err := j.writeLast(e)
+	if errors.Is(err, disk.ErrFull) {
+		return j.rewrite()
+	}
+	return err
+}
+
+func (j *journal) writeLast(e event) error {
 	line := appendLine(nil, e)
 	if err := j.write(line, j.head.Synced); err != nil {
 		return err

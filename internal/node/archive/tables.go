@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
@@ -68,32 +69,39 @@ const indexRetry = 10 * time.Second
 
 // indexing keeps an archive's tables level with its final blocks, on a goroutine that nothing else waits for.
 type indexing struct {
-	Tables
-	wake chan struct{}
-	stop func()
+	tables atomic.Pointer[Tables] // nil until the files have been opened
+	wake   chan struct{}
+	stop   func()
 
 	mu    sync.Mutex
 	grown chan struct{} // is closed and replaced whenever more is built
 }
 
+var errIndexUnopened = fmt.Errorf("%w: the node has not opened its index yet", history.ErrBehind)
+
 // startIndexing builds the index in a folder. With keys, the archive signs it too.
-func (a *Archive) startIndexing(fsys disk.FS, attesters []ed25519.PublicKey, keys []ed25519.PrivateKey) error {
-	signed, err := indexer.OpenSigned(fsys, append(publicKeys(keys), attesters...))
-	if err != nil {
-		return err
-	}
+func (a *Archive) startIndexing(fsys disk.FS, attesters []ed25519.PublicKey, keys []ed25519.PrivateKey) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	x := &indexing{Tables: Tables{signed, a.genesis, a.state.base}, wake: make(chan struct{}, 1), grown: make(chan struct{})}
+	x := &indexing{wake: make(chan struct{}, 1), grown: make(chan struct{})}
 	x.stop = func() {
 		cancel()
 		running.Wait()
 	}
 	a.indexing = x
+	catchUp := func() error {
+		if x.tables.Load() == nil {
+			signed, err := indexer.OpenSigned(fsys, append(publicKeys(keys), attesters...))
+			if err != nil {
+				return err
+			}
+			x.tables.Store(&Tables{signed, a.genesis, a.state.base})
+		}
+		return a.indexThrough(ctx, x.tables.Load().signed.Builder, a.Final()+1, func() error { return x.built(keys) })
+	}
 	running.Go(func() {
 		for ctx.Err() == nil {
-			err := a.indexThrough(ctx, signed.Builder, a.Final()+1, func() error { return x.built(keys) })
-			if err != nil && ctx.Err() == nil {
+			if err := catchUp(); err != nil && ctx.Err() == nil {
 				slog.Warn("cannot build the index", "err", err)
 				_ = beat.Sleep(ctx, indexRetry)
 				continue
@@ -104,7 +112,6 @@ func (a *Archive) startIndexing(fsys disk.FS, attesters []ed25519.PublicKey, key
 			}
 		}
 	})
-	return nil
 }
 
 func publicKeys(keys []ed25519.PrivateKey) (public []ed25519.PublicKey) {
@@ -116,7 +123,7 @@ func publicKeys(keys []ed25519.PrivateKey) (public []ed25519.PublicKey) {
 
 func (x *indexing) built(keys []ed25519.PrivateKey) (err error) {
 	if len(keys) > 0 {
-		err = x.signed.SignWith(keys)
+		err = x.tables.Load().signed.SignWith(keys)
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
@@ -131,7 +138,7 @@ func (x *indexing) await(ctx context.Context, size uint64) {
 		x.mu.Lock()
 		grown := x.grown
 		x.mu.Unlock()
-		if x.signed.Size() >= size {
+		if t := x.tables.Load(); t != nil && t.signed.Size() >= size {
 			return
 		}
 		select {
@@ -154,7 +161,10 @@ func (a *Archive) IndexSize(ctx context.Context) (uint64, error) {
 	if a.indexing == nil {
 		return 0, index.ErrNone
 	}
-	return a.indexing.IndexSize(ctx)
+	if t := a.indexing.tables.Load(); t != nil {
+		return t.IndexSize(ctx)
+	}
+	return 0, nil
 }
 
 // IndexItem is [Tables.IndexItem].
@@ -162,7 +172,11 @@ func (a *Archive) IndexItem(ctx context.Context, key item.Key) (item.Item, error
 	if a.indexing == nil {
 		return item.Item{}, index.ErrNone
 	}
-	it, err := a.indexing.IndexItem(ctx, key)
+	t := a.indexing.tables.Load()
+	if t == nil {
+		return item.Item{}, errIndexUnopened
+	}
+	it, err := t.IndexItem(ctx, key)
 	return it, a.indexing.mend(err)
 }
 
@@ -172,6 +186,10 @@ func (a *Archive) CastIndex(ctx context.Context, v indexer.Vote) (next uint64, e
 		return 0, index.ErrNone
 	}
 	a.indexing.await(ctx, v.To)
-	next, err = a.indexing.signed.Count(v)
+	t := a.indexing.tables.Load()
+	if t == nil {
+		return 0, errIndexUnopened
+	}
+	next, err = t.signed.Count(v)
 	return next, a.indexing.mend(err)
 }

@@ -57,7 +57,7 @@ func (x *indexing) catchUp(ctx context.Context) (err error) {
 		if x.next, err = x.Source.CastIndex(ctx, indexer.Vote{Attester: saved.public()}); err != nil {
 			return err
 		}
-		if x.builder, err = indexer.Open(x.FS); err != nil {
+		if x.builder, err = indexer.Open(x.indexFiles); err != nil {
 			return err
 		}
 	}

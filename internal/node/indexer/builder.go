@@ -32,13 +32,17 @@ type Builder struct {
 	damaged atomic.Pointer[index.Table]
 }
 
+// Files returns the view through which an index shares a folder with files that matter more.
+func Files(folder disk.FS) *disk.Spare { return disk.NewSpare(folder, indexdisk.FilePrefix) }
+
 // Open carries on with the index in a folder, or starts one. None of it counts until [Builder.Extend] has reached it.
+// One that cannot be written still opens, and that call reports it.
 func Open(fsys disk.FS) (*Builder, error) {
 	files, err := indexdisk.Open(fsys)
 	if errors.Is(err, indexdisk.ErrDamaged) {
 		files, err = indexdisk.Restart(fsys)
 	}
-	if err != nil {
+	if files == nil {
 		return nil, err
 	}
 	return &Builder{files: files}, nil
@@ -60,6 +64,10 @@ func (b *Builder) Extend(ctx context.Context, size uint64, last larchain.Hash, r
 		b.proved.Store(max(b.Size(), size))
 		return nil
 	case errors.Is(err, indexdisk.ErrDamaged):
+		// Files that have only lost their ends keep the rest.
+		if failed := b.cut(built); b.files.Size() < built {
+			return errors.Join(err, failed)
+		}
 		return errors.Join(err, b.cut(0))
 	case errors.Is(err, history.ErrConflict):
 		// Nothing says where the two histories part, so each attempt goes back an epoch.
@@ -72,7 +80,9 @@ func (b *Builder) Extend(ctx context.Context, size uint64, last larchain.Hash, r
 
 func (b *Builder) cut(size uint64) error {
 	b.proved.Store(min(b.Size(), size))
-	return b.files.Truncate(size)
+	err := b.files.Truncate(size)
+	b.proved.Store(min(b.Size(), b.files.Size()))
+	return err
 }
 
 func (b *Builder) extend(ctx context.Context, size uint64, last larchain.Hash, replay Replay) error {

@@ -2,6 +2,7 @@ package indexer
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -35,7 +36,7 @@ func OpenSigned(fsys disk.FS, attesters []ed25519.PublicKey) (*Signed, error) {
 	if err != nil {
 		return nil, err
 	}
-	return withSignatures(b, fsys, attesters)
+	return withSignatures(b, fsys, attesters), nil
 }
 
 // Inspect opens a finished index only to read its pages, which the caller must verify.
@@ -46,24 +47,21 @@ func Inspect(fsys disk.FS, attesters []ed25519.PublicKey) (*Signed, error) {
 	}
 	b := &Builder{files: files}
 	b.proved.Store(files.Size())
-	return withSignatures(b, fsys, attesters)
+	return withSignatures(b, fsys, attesters), nil
 }
 
-func withSignatures(b *Builder, fsys disk.FS, attesters []ed25519.PublicKey) (*Signed, error) {
+func withSignatures(b *Builder, fsys disk.FS, attesters []ed25519.PublicKey) *Signed {
 	s := &Signed{Builder: b, fs: fsys, attesters: attesters}
 	for i := range attesters {
-		size, err := fsys.Size(s.file(i))
-		if disk.IgnoreMissing(err) != nil {
-			return nil, err
-		}
+		size, _ := fsys.Size(s.file(i)) // after an error, the attester sends all again
 		blocks := sort.Search(int(size/ed25519.SignatureSize), func(n int) bool { return offsetOf(uint64(n)+1) > size })
 		s.counted = append(s.counted, uint64(blocks))
 	}
-	return s, nil
+	return s
 }
 
 func (s *Signed) file(attester int) string {
-	return fmt.Sprintf("index-%x.signatures", []byte(s.attesters[attester][:8]))
+	return fmt.Sprintf("%s%x.signatures", indexdisk.FilePrefix, []byte(s.attesters[attester][:8]))
 }
 
 // offsetOf returns where the signatures on the tables that a block ends begin.
@@ -116,7 +114,7 @@ func (s *Signed) Count(v Vote) (next uint64, err error) {
 	defer s.mu.Unlock()
 	if s.counted[i] == from {
 		if err := s.fs.WriteAt(s.file(i), signatures, offsetOf(from)); err != nil {
-			if disk.IgnoreMissing(err) == nil {
+			if !errors.Is(err, disk.ErrFull) && disk.IgnoreMissing(s.fs.Remove(s.file(i))) == nil {
 				s.counted[i] = 0
 			}
 			return 0, err

@@ -32,6 +32,8 @@ type Dir struct {
 	// setsAside says that the file system takes room past the end of a growing file.
 	setsAside bool
 	unit      int64
+	// forgiving says that a file which another program removes or replaces is just let go.
+	forgiving bool
 
 	// naming is held while files are renamed or removed. No read waits for it.
 	naming sync.Mutex
@@ -56,10 +58,7 @@ func Inspect(path string) (*Dir, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Dir{
-		path: path, root: root, mode: os.O_RDONLY, calls: make(chan struct{}, maxCalls),
-		open: map[string]*handle{}, closable: map[string]bool{}, failed: map[string]error{},
-	}
+	d := newDir(path, root, os.O_RDONLY)
 	if d.dir, err = root.Open("."); err == nil {
 		d.setsAside, d.unit = setsAside(d.dir), measureUnit(root)
 		d.self, err = d.dir.Stat()
@@ -71,8 +70,27 @@ func Inspect(path string) (*Dir, error) {
 	return d, nil
 }
 
+func newDir(path string, root *os.Root, mode int) *Dir {
+	return &Dir{
+		path: path, root: root, mode: mode, calls: make(chan struct{}, maxCalls),
+		open: map[string]*handle{}, closable: map[string]bool{}, failed: map[string]error{},
+	}
+}
+
+// apart returns a forgiving view of the folder, with open files and turns of its own. It lasts as long as d.
+func (d *Dir) apart() *Dir {
+	view := newDir(d.path, d.root, d.mode)
+	view.dir, view.self, view.setsAside, view.unit, view.forgiving = d.dir, d.self, d.setsAside, d.unit, true
+	return view
+}
+
 // Close releases the folder. It syncs nothing.
 func (d *Dir) Close() error {
+	d.closeFiles()
+	return errors.Join(d.dir.Close(), d.root.Close())
+}
+
+func (d *Dir) closeFiles() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, h := range d.open {
@@ -80,7 +98,10 @@ func (d *Dir) Close() error {
 	}
 	clear(d.open)
 	clear(d.closable)
-	return errors.Join(d.dir.Close(), d.root.Close())
+}
+
+func isFull(err error) bool {
+	return errors.Is(err, ErrFull) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 // call runs do, which may wait for the disk, when its turn comes.
@@ -88,7 +109,7 @@ func (d *Dir) call(do func() error) error {
 	d.calls <- struct{}{}
 	defer func() { <-d.calls }()
 	err := do()
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if isFull(err) {
 		return fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	return err
@@ -285,7 +306,9 @@ func (d *Dir) findOpenFiles() error {
 		if IgnoreMissing(err) != nil {
 			return d.withPath(err)
 		}
-		if err != nil || !os.SameFile(now, h.self) {
+		if gone := err != nil || !os.SameFile(now, h.self); gone && d.forgiving {
+			d.forget(name)
+		} else if gone {
 			d.lost = fmt.Errorf("%w: %s was removed or replaced by another program. Restart to use what is left", ErrDetached, h.Name())
 		}
 	}

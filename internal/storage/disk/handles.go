@@ -197,21 +197,26 @@ func (d *Dir) rename(do func() error, names ...string) error {
 		if IgnoreMissing(err) != nil {
 			return err
 		}
-		d.mu.Lock()
-		var old []*handle
-		for _, name := range names {
-			if h := d.open[name]; h != nil {
-				old = append(old, h)
-			}
-			delete(d.open, name)
-			delete(d.closable, name)
-			delete(d.failed, name)
-		}
-		d.renamings++
-		d.mu.Unlock()
-		for _, h := range old {
-			h.release() // which frees a removed file's blocks, and may take long
-		}
+		d.forget(names...)
 		return err
 	})
+}
+
+// forget lets go of the files that had these names.
+func (d *Dir) forget(names ...string) {
+	d.mu.Lock()
+	var old []*handle
+	for _, name := range names {
+		if h := d.open[name]; h != nil {
+			old = append(old, h)
+		}
+		delete(d.open, name)
+		delete(d.closable, name)
+		delete(d.failed, name)
+	}
+	d.renamings++
+	d.mu.Unlock()
+	for _, h := range old {
+		h.release() // which frees a removed file's blocks, and may take long
+	}
 }

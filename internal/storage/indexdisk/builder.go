@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sort"
 	"sync/atomic"
 
 	"github.com/larchain/tracewell/internal/base/codec"
@@ -21,8 +22,11 @@ import (
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
+// FilePrefix begins the name of each of an index's files.
+const FilePrefix = "index-"
+
 const (
-	sizeFile = "index-size"
+	sizeFile = FilePrefix + "size"
 	version  = 1
 )
 
@@ -45,7 +49,7 @@ type Builder struct {
 	failed    error
 }
 
-// Open carries on with the index in a folder, or starts one. Its files' names begin with "index-".
+// Open carries on with the index in a folder, or starts one.
 func Open(fsys disk.FS) (*Builder, error) {
 	b, err := Inspect(fsys)
 	if err != nil {
@@ -73,20 +77,46 @@ func Inspect(fsys disk.FS) (*Builder, error) {
 
 var errReadOnly = errors.New("the index is open only for reading")
 
-// Truncate drops all but some first blocks, and any that are not committed. It clears an earlier failure.
+// Truncate drops all but some first blocks, any that are not committed, and any whose files have lost their ends. It clears an earlier failure.
 func (b *Builder) Truncate(size uint64) error {
-	if size = min(size, b.Size()); size == b.added && b.failed == nil {
-		return nil
+	size, err := covered(b.fs, min(size, b.Size()))
+	if err == nil && (size != b.added || b.failed != nil) {
+		err = b.cutFiles(size)
 	}
+	b.failed = err
+	return err
+}
+
+// cutFiles saves the size last, since that needs room.
+func (b *Builder) cutFiles(size uint64) error {
 	b.added, b.levels = size, [index.Levels]levelWriter{}
 	b.committed.Store(size)
-	// The size comes first, since it must never count on more than the files have. And
-	// what a killed process left may be readable, and still not survive a power loss.
-	b.failed = b.saveSize()
-	for l := index.Level(0); l < index.Levels && b.failed == nil; l++ {
-		b.failed = b.levels[l].open(b.fs, l, l.Tables(size))
+	for l := range index.Level(index.Levels) {
+		if err := b.levels[l].open(b.fs, l, l.Tables(size)); err != nil {
+			return err
+		}
 	}
-	return b.failed
+	// Even if it is the same: what a killed process left may be readable, and still not survive a power loss.
+	return b.saveSize()
+}
+
+// covered returns how many of some first blocks the files reach.
+func covered(fsys disk.FS, size uint64) (_ uint64, failed error) {
+	lacks := func(size uint64) bool {
+		for l := range index.Level(index.Levels) {
+			if _, err := entriesEnd(fsys, l, l.Tables(size)); err != nil {
+				if !errors.Is(err, ErrDamaged) {
+					failed = err
+				}
+				return true
+			}
+		}
+		return false
+	}
+	if lacks(size) {
+		size = uint64(sort.Search(int(size), func(n int) bool { return lacks(uint64(n) + 1) }))
+	}
+	return size, failed
 }
 
 func (b *Builder) saveSize() error {
@@ -98,7 +128,7 @@ func readSize(fsys disk.FS) (uint64, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
 	} else if err != nil {
-		return 0, err
+		return 0, damageIn(sizeFile, err)
 	}
 	r := codec.Unseal(data)
 	if v := r.Uvarint(); r.Err() == nil && v != version {

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"syscall"
 
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/proof/index"
@@ -22,8 +23,8 @@ const headSize = 32 + 32 + 8 + 8 + 4 + codec.SealSize
 
 var be = binary.BigEndian
 
-func entriesFile(l index.Level) string { return fmt.Sprintf("index-%d.entries", l) }
-func tablesFile(l index.Level) string  { return fmt.Sprintf("index-%d.tables", l) }
+func entriesFile(l index.Level) string { return fmt.Sprintf("%s%d.entries", FilePrefix, l) }
+func tablesFile(l index.Level) string  { return fmt.Sprintf("%s%d.tables", FilePrefix, l) }
 
 func treeOffset(l index.Level) int64 { return headSize + 8*int64(l.Pages()) }
 
@@ -57,11 +58,33 @@ func readHead(fsys disk.FS, t index.Table) (head, error) {
 
 // readAt reads bytes that were written, so their absence is damage.
 func readAt(fsys disk.FS, name string, p []byte, offset int64) error {
-	err := fsys.ReadAt(name, p, offset)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) {
+	return damageIn(name, fsys.ReadAt(name, p, offset))
+}
+
+// damageIn marks the error of a read as [ErrDamaged], if the file is to blame.
+func damageIn(name string, err error) error {
+	switch {
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, io.ErrUnexpectedEOF):
 		return fmt.Errorf("%w: %s is missing or cut short", ErrDamaged, name)
+	case errors.Is(err, fs.ErrPermission), errors.Is(err, syscall.EIO), errors.Is(err, syscall.EBADMSG):
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return err
+}
+
+// entriesEnd returns where the entries of a level's first tables end, if both its files reach that far.
+func entriesEnd(fsys disk.FS, l index.Level, tables uint64) (int64, error) {
+	if tables == 0 {
+		return 0, nil
+	}
+	last, err := readHead(fsys, index.Table{Level: l, Number: tables - 1})
+	if err == nil {
+		err = readAt(fsys, tablesFile(l), make([]byte, 1), recordOffset(index.Table{Level: l, Number: tables})-1)
+	}
+	if err == nil && last.end > 0 {
+		err = readAt(fsys, entriesFile(l), make([]byte, 1), last.end-1)
+	}
+	return last.end, err
 }
 
 // An appender buffers writes to the end of a file. It keeps its first error.
@@ -76,9 +99,12 @@ type appender struct {
 
 const writeBuffer = 256 << 10
 
-// open cuts the file to the length that is committed.
+// open cuts the file to the length that is committed. With none it removes the file, whose fault may outlast its bytes.
 func (a *appender) open(fsys disk.FS, name string, length int64) error {
 	*a = appender{fs: fsys, name: name, written: length}
+	if length == 0 {
+		return disk.IgnoreMissing(fsys.Remove(name))
+	}
 	size, err := fsys.Size(name)
 	switch err = disk.IgnoreMissing(err); {
 	case err != nil || size == length:
@@ -125,13 +151,11 @@ type levelWriter struct {
 }
 
 func (w *levelWriter) open(fsys disk.FS, l index.Level, tables uint64) error {
-	if w.level = l; tables > 0 {
-		last, err := readHead(fsys, index.Table{Level: l, Number: tables - 1})
-		if err != nil {
-			return err
-		}
-		w.head.start = last.end
+	start, err := entriesEnd(fsys, l, tables)
+	if err != nil {
+		return err
 	}
+	w.level, w.head.start = l, start
 	w.cutter.Reset(l)
 	return errors.Join(w.entries.open(fsys, entriesFile(l), w.head.start),
 		w.tables.open(fsys, tablesFile(l), recordOffset(index.Table{Level: l, Number: tables})))
