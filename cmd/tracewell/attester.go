@@ -86,6 +86,7 @@ func (c *attesterRunCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Data, err)
 	}
+	node.ShowPass(a.Pass())
 	tasks, ctx := errgroup.WithContext(ctx)
 	if c.HTTP != "" {
 		web, err := host.ListenTCP(ctx, "--http", c.HTTP, a.Logger)

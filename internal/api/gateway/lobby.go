@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/budget"
@@ -24,8 +25,10 @@ const (
 // headers and short bodies. When it is full, a newcomer takes the place of the
 // connection that has kept the server waiting for longest, to send or to read. So
 // idle and slow callers keep nobody out, and one that waits for the server is never closed.
+// Nor do busy callers: while a newcomer waits, each request is its connection's last.
 type lobby struct {
-	stop <-chan struct{}
+	stop    <-chan struct{}
+	crowded atomic.Bool // a newcomer waits
 
 	mu     sync.Mutex
 	guests map[net.Conn]*guest
@@ -44,7 +47,9 @@ type guestKey struct{}
 // admit returns once there is a place for c, or the server is stopping. The
 // server accepts no other connection meanwhile.
 func (l *lobby) admit(ctx context.Context, c net.Conn) context.Context {
+	defer l.crowded.Store(false)
 	for !l.makeRoom() {
+		l.crowded.Store(true)
 		select {
 		case <-time.After(leastStay / 100):
 		case <-l.stop:
@@ -116,6 +121,9 @@ func (l *lobby) watch(h http.Handler) http.Handler {
 		arrived := func() { owes(time.Time{}) }
 		if r.ContentLength == 0 {
 			arrived()
+		}
+		if l.crowded.Load() {
+			w.Header().Set("Connection", "close")
 		}
 		unseen := min(unreadFor(g.conn.Conn), time.Since(g.answered))
 		watched := r.WithContext(jsonrpc.WithArrival(r.Context(), time.Now().Add(-unseen)))

@@ -250,6 +250,24 @@ func TestCallersWhoDoNotReadGiveUpTheirConnections(t *testing.T) {
 	})
 }
 
+func TestBusyCallersGiveUpTheirConnections(t *testing.T) {
+	withSite(t, func(t *testing.T, s *site) {
+		for range maxConnections {
+			near, far := net.Pipe()
+			s.dialed <- far
+			s.callers.Go(func() { _, _ = io.Copy(io.Discard, near) })
+			s.callers.Go(func() {
+				for range 6 {
+					_, _ = io.WriteString(near, posting("now", 100, false))
+					time.Sleep(leastStay / 2)
+				}
+			})
+		}
+		synctest.Wait()
+		s.expect(t, posting("now", 100, false), http.StatusOK, leastStay)
+	})
+}
+
 func TestABurstPastTheConnectionLimitIsAnswered(t *testing.T) {
 	withSite(t, func(t *testing.T, s *site) {
 		var answers []<-chan int

@@ -66,6 +66,7 @@ func (c Config) ledger() ledger.Config {
 type Archive struct {
 	*chain
 	attested attested
+	door     door
 	funded   []larchain.Address
 	// These are zero if the archive keeps no index.
 	indexing *indexing
@@ -108,7 +109,7 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Archive{funded: l.Funded(), miner: miner{ledger: l}, stopGrowth: func() {}}
+	a := &Archive{door: newDoor(c.Attesters), funded: l.Funded(), miner: miner{ledger: l}, stopGrowth: func() {}}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, a.Close())

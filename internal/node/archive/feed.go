@@ -33,9 +33,9 @@ const (
 // FeedHandler serves what bridges and attesters need. Nothing there can change the chain.
 func (a *Archive) FeedHandler() *http.ServeMux {
 	mux, encoded := http.NewServeMux(), &itemCache{blocks: recent.New[uint64, func() ([]byte, error)](cachedBlocks)}
-	mux.HandleFunc("POST "+feedPath+"votes", serveVotes(a.Cast))
+	mux.HandleFunc("POST "+feedPath+"votes", serveVotes(a.door, a.Cast))
 	a.routeIndex(mux)
-	route := func(pattern string, answer func(ctx context.Context, first, n uint64) ([]byte, error)) {
+	route := func(pattern string, answer func(r *http.Request, first, n uint64) ([]byte, error)) {
 		mux.HandleFunc("GET "+feedPath+pattern, func(w http.ResponseWriter, r *http.Request) {
 			first, err1 := strconv.ParseUint("0"+r.PathValue("first"), 10, 64)
 			n, err2 := strconv.ParseUint("0"+r.PathValue("count"), 10, 31)
@@ -43,24 +43,25 @@ func (a *Archive) FeedHandler() *http.ServeMux {
 				http.Error(w, "the path has something other than a number", http.StatusBadRequest)
 				return
 			}
-			body, err := answer(r.Context(), first, n)
+			body, err := answer(r, first, n)
 			writeAnswer(w, body, err)
 		})
 	}
-	route("checkpoint", func(ctx context.Context, _, _ uint64) ([]byte, error) { return a.Checkpoint(ctx) })
-	route("epochs/{first}/{count}", func(ctx context.Context, first, n uint64) ([]byte, error) {
-		hashes, err := a.EpochRoots(ctx, first, int(n))
+	route("checkpoint", func(r *http.Request, _, _ uint64) ([]byte, error) { return a.Checkpoint(r.Context()) })
+	route("epochs/{first}/{count}", func(r *http.Request, first, n uint64) ([]byte, error) {
+		hashes, err := a.EpochRoots(r.Context(), first, int(n))
 		return history.AppendHashes(nil, hashes), err
 	})
-	route("headers/{first}/{count}", func(ctx context.Context, first, n uint64) ([]byte, error) {
-		hashes, err := a.HeaderHashes(ctx, first, int(min(n, history.EpochSize)))
+	route("headers/{first}/{count}", func(r *http.Request, first, n uint64) ([]byte, error) {
+		hashes, err := a.HeaderHashes(r.Context(), first, int(min(n, history.EpochSize)))
 		return history.AppendHashes(nil, hashes), err
 	})
-	route("items/{first}", func(ctx context.Context, block, _ uint64) ([]byte, error) {
-		return encoded.get(block, func() ([]byte, error) {
-			items, err := a.Items(ctx, block)
+	route("items/{first}", func(r *http.Request, block, _ uint64) ([]byte, error) {
+		build := func() ([]byte, error) {
+			items, err := a.Items(r.Context(), block)
 			return encodeItems(items), err
-		})
+		}
+		return a.door.laneOf(r).build(r.Context(), func() ([]byte, error) { return encoded.get(block, build) })
 	})
 	return mux
 }
@@ -69,6 +70,8 @@ func writeAnswer(w http.ResponseWriter, body []byte, err error) {
 	switch {
 	case errors.Is(err, history.ErrBehind):
 		http.Error(w, err.Error(), statusBehind)
+	case errors.Is(err, errBusy):
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	case err != nil:
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 	default:
@@ -107,15 +110,15 @@ func (c *itemCache) get(block uint64, build func() ([]byte, error)) ([]byte, err
 	return body, err
 }
 
-func serveVotes[Vote any](cast func(context.Context, Vote) (uint64, error)) http.HandlerFunc {
+func serveVotes[Vote any](d door, cast func(context.Context, Vote) (uint64, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		var v Vote
 		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxVote)).Decode(&v); err != nil {
 			http.Error(w, "that is not a vote: "+err.Error(), http.StatusBadRequest)
 			return
 		}
-		ctx, cancel := context.WithTimeout(r.Context(), holdVote)
-		defer cancel()
+		ctx, release := d.laneOf(r).hold(r.Context())
+		defer release()
 		switch size, err := cast(ctx, v); {
 		case errors.Is(err, history.ErrConflict):
 			http.Error(w, err.Error(), http.StatusConflict)

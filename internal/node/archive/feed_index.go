@@ -20,7 +20,7 @@ func (a *Archive) routeIndex(mux *http.ServeMux) {
 		mux.Handle(feedPath+"index/", http.NotFoundHandler())
 		return
 	}
-	mux.HandleFunc("POST "+feedPath+"index/votes", serveVotes(a.CastIndex))
+	mux.HandleFunc("POST "+feedPath+"index/votes", serveVotes(a.door, a.CastIndex))
 	mux.HandleFunc("GET "+feedPath+"index/size", func(w http.ResponseWriter, r *http.Request) {
 		size, err := a.IndexSize(r.Context())
 		writeAnswer(w, strconv.AppendUint(nil, size, 10), err)
@@ -31,8 +31,11 @@ func (a *Archive) routeIndex(mux *http.ServeMux) {
 			http.Error(w, "the path has something other than a key", http.StatusBadRequest)
 			return
 		}
-		it, err := a.IndexItem(r.Context(), item.Key{Kind: item.Kind(key[0]), Name: [32]byte(key[1:])})
-		writeAnswer(w, encodeItems([]item.Item{it}), err)
+		body, err := a.door.laneOf(r).build(r.Context(), func() ([]byte, error) {
+			it, err := a.IndexItem(r.Context(), item.Key{Kind: item.Kind(key[0]), Name: [32]byte(key[1:])})
+			return encodeItems([]item.Item{it}), err
+		})
+		writeAnswer(w, body, err)
 	})
 }
 

@@ -33,6 +33,7 @@ var errSilent = fmt.Errorf("nothing has come for %v", longestSilence)
 type Remote struct {
 	url    string
 	client *http.Client
+	pass   string
 }
 
 // NewRemote returns the archive at a URL, whose "http://" may be left out. It sends nothing yet.
@@ -41,8 +42,11 @@ func NewRemote(url string) *Remote {
 		url = "http://" + url
 	}
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute}
-	return &Remote{url, &http.Client{Transport: transport, CheckRedirect: keepMethod}}
+	return &Remote{url: url, client: &http.Client{Transport: transport, CheckRedirect: keepMethod}}
 }
+
+// ShowPass has each request show an attester's [Pass], so that it waits behind nobody else's. Call it before any request.
+func (r *Remote) ShowPass(pass string) { r.pass = pass }
 
 // keepMethod sends a vote on to where it is redirected. After status 301 or 302, net/http would send a GET.
 func keepMethod(next *http.Request, via []*http.Request) (err error) {
@@ -150,6 +154,9 @@ func (r *Remote) call(ctx context.Context, method, path string, content []byte, 
 	request, err := http.NewRequestWithContext(ctx, method, r.url+feedPath+path, bytes.NewReader(content))
 	if err != nil {
 		return nil, err
+	}
+	if r.pass != "" {
+		request.Header.Set(passHeader, r.pass)
 	}
 	response, err := r.client.Do(request)
 	if err != nil {

@@ -22,6 +22,9 @@ import (
 // A Replay returns a block's header, and the hashes and executions that follow from that header. The header need not be proved.
 type Replay func(ctx context.Context, block uint64) (larchain.Header, []larchain.Hash, []*vm.Execution, error)
 
+// MaxReplays is the most calls of a [Replay] that are under way at once.
+const MaxReplays = 12
+
 // A Builder keeps the index of one history in a folder. What is damaged, or of another history, it builds again.
 // One goroutine may call [Builder.Extend], while any others read.
 type Builder struct {
@@ -127,7 +130,7 @@ func (b *Builder) add(ctx context.Context, blocks blockset.Range, replay Replay)
 	}
 	next := blocks.From
 	// Half the cores stay free for checkpoints and bundles.
-	for n := range pipeline.Map(ctx, blockset.Of(blocks).Values(), max(runtime.GOMAXPROCS(0)/2, 2), note) {
+	for n := range pipeline.Map(ctx, blockset.Of(blocks).Values(), min(max(runtime.GOMAXPROCS(0)/2, 2), MaxReplays), note) {
 		if n.err != nil {
 			return errors.Join(n.err, b.files.Commit())
 		}
