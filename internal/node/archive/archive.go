@@ -67,6 +67,7 @@ type Archive struct {
 	*chain
 	attested attested
 	door     door
+	network  string // the attesters' keys
 	funded   []larchain.Address
 	// These are zero if the archive keeps no index.
 	indexing *indexing
@@ -126,6 +127,7 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 		}
 		a.attested = history.NewBuilder(larchain.ChainID, c.Keys)
 	}
+	a.network = fmt.Sprint(c.Attesters, publicKeys(c.Keys))
 	if c.Dir != "" {
 		if a.journal, err = openJournal(c.Dir, l.Config()); err != nil {
 			return nil, err
