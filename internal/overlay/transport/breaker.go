@@ -16,14 +16,18 @@ const (
 	lateHosts = 3
 	// leastAllowed, in bytes a second, is the least window once a second. A thousand peers then ask for 40 Mbit/s.
 	leastAllowed = minWindow * MaxDatagram
+	// lateWait in queues makes a call late. The lines at both ends may have queues too, which their paces deal with.
+	lateWait = 2 * lineQueue
+	// maxDebt bounds the wait for pieces that were pulled again. At the least rate, one lost first window would take 48 s to pay for.
+	maxDebt = 2 * time.Second
 )
 
 // A breaker slows an endpoint's upkeep at a bottleneck that it shares with many others (RFC 8084).
 //
 // Windows and paces do not: most replies end within their first window, and arrive at the line's full
 // speed however small the endpoint's share of it is. So the breaker goes by all calls together. Heavy losses
-// from two hosts arm it. It then halves the rate at which upkeep is asked for whenever short calls to several hosts in a row are
-// late, and lets it grow otherwise. Clients' reads are not held, so no crowd around a key can slow them.
+// from two hosts arm it. It then cuts the rate at which upkeep is asked for whenever short calls to several hosts in a row are
+// late, and lets it grow the faster, the shorter the queue is. Clients' reads are not held, so no crowd around a key can slow them.
 //
 // It does no I/O, and is told the time.
 type breaker struct {
@@ -37,6 +41,7 @@ type breaker struct {
 	armedAt time.Time    // when another last did
 
 	nearest time.Duration  // the quickest answer ever
+	queue   time.Duration  // the last short call's wait, beyond its round trip
 	late    []netip.Prefix // the hosts whose short calls have been, since one was not; lateHosts at most
 	since   time.Time      // when the first of those was answered, or the rate was last cut
 }
@@ -57,14 +62,15 @@ func (b *breaker) congested(now time.Time) bool { return len(b.late) == lateHost
 func (b *breaker) advance(now time.Time) {
 	passed := now.Sub(b.at)
 	b.at, b.asked = now, b.asked*math.Exp(-passed.Seconds())
-	if b.allowed == 0 || b.congested(now) {
+	if b.allowed == 0 {
 		return
 	}
-	grown := b.allowed * math.Exp(float64(passed)/float64(recoveryTime))
+	growth, most := float64(passed)/float64(recoveryTime), math.Inf(1)
 	if b.armed(now) {
-		grown = min(grown, max(b.allowed, 2*b.asked, leastCeiling))
+		growth *= max(1-float64(b.queue)/float64(lateWait), 0)
+		most = max(b.allowed, 2*b.asked, leastCeiling)
 	}
-	if b.allowed = grown; grown > assumedSpeed {
+	if b.allowed = min(b.allowed*math.Exp(growth), most); b.allowed > assumedSpeed {
 		b.allowed = 0
 	}
 }
@@ -82,9 +88,13 @@ func (b *breaker) answered(c shortCall, now time.Time) {
 	b.advance(now)
 	took := now.Sub(c.sent)
 	b.nearest = min(cmp.Or(b.nearest, took), took)
-	// A round trip that was measured behind the queue includes it. The lines at both ends may have queues too, which their paces deal with.
-	switch late := !c.starved && took > min(c.rtt, b.nearest+AssumedRTT)+2*lineQueue; {
-	case !late:
+	// A round trip that was measured behind the queue includes it.
+	rtt := min(c.rtt, b.nearest+AssumedRTT)
+	if b.queue = max(took-rtt, 0); c.starved {
+		b.queue = 0
+	}
+	switch {
+	case b.queue <= lateWait:
 		b.late = b.late[:0]
 		return
 	case len(b.late) == 0:
@@ -96,7 +106,8 @@ func (b *breaker) answered(c shortCall, now time.Time) {
 		b.late = append(b.late, c.host)
 	}
 	if b.congested(now) {
-		b.allowed, b.since = max(min(cmp.Or(b.allowed, assumedSpeed), b.asked)/2, leastAllowed), now
+		kept := max(float64(rtt+lateWait)/float64(took), 0.5)
+		b.allowed, b.since = max(min(cmp.Or(b.allowed, assumedSpeed), b.asked)*kept, leastAllowed), now
 	}
 }
 
@@ -117,7 +128,8 @@ func (b *breaker) charge(class Class, pieces int, now time.Time) {
 		return
 	}
 	if b.advance(now); b.allowed > 0 {
-		b.free = later(b.free, now).Add(timeFor(pieces*MaxDatagram, int(b.allowed)))
+		debt := max(b.free.Sub(now), 0) + timeFor(pieces*MaxDatagram, int(b.allowed))
+		b.free = now.Add(min(debt, maxDebt))
 	}
 	b.asked += float64(pieces * MaxDatagram)
 }
