@@ -253,12 +253,23 @@ func (v *verdict) reopen(results []result, arrived int, hosts func() int) step {
 // recheck decides for a peer that is reachable. Only proof changes that.
 func (v *verdict) recheck(arrived, of int, hosts func() int) step {
 	switch {
-	case v.strangers.prove(hosts) || v.called.prove(hosts):
+	case v.strangers.prove(hosts) || v.called.prove(hosts) || v.provedTogether(hosts):
 		v.reach, v.passed = wire.Unreachable, 0
 	case 2*arrived <= of:
 		return goOn
 	}
 	return settle
+}
+
+// provedTogether reports whether the misses from both kinds of dialer add up to a proof. When called hosts
+// become strangers in the middle of a check, neither kind may be enough. It takes many called hosts to have been
+// kept out in a row, or else one lost dial would complete what liars have begun.
+func (v *verdict) provedTogether(hosts func() int) bool {
+	both := misses{count: v.called.count, apart: slices.Clone(v.called.apart)}
+	for _, r := range v.strangers.apart {
+		both.add(r)
+	}
+	return len(v.called.apart) > missesToFail/3 && both.prove(hosts)
 }
 
 // check decides for a peer that is not known to be reachable, after a round in which a called host got through or none did.

@@ -95,3 +95,24 @@ func TestMissesThatTakeThreeLiarsNeedNoRest(t *testing.T) {
 		}
 	}
 }
+
+// Among 39 hosts, a proof takes ten misses that have no host in common.
+func TestMissesFromCalledHostsAndStrangersAddUp(t *testing.T) {
+	for _, c := range []struct {
+		called, strangers byte
+		want              wire.Reach
+	}{{7, 3, wire.Unreachable}, {7, 2, wire.Reachable}, {1, 9, wire.Reachable}} {
+		var missed []result
+		for i := range byte(missesToFail) {
+			relay := host(16 + i%c.called)
+			missed = append(missed, result{relay: relay, dialer: relay})
+		}
+		for i := range c.strangers {
+			missed = append(missed, result{relay: host(32 + i), dialer: host(c.called + i), stranger: true})
+		}
+		v := verdict{reach: wire.Reachable}
+		if v.round(missed, func() int { return 39 }); v.reach != c.want {
+			t.Errorf("%+v: the verdict is %v", c, v.reach)
+		}
+	}
+}
