@@ -89,7 +89,7 @@ func (p *placer) run(ctx context.Context) error {
 			waiting := p.endpoint.Waiting()
 			line.observe(len(waiting) > 0, p.endpoint.Stats().Sent, time.Now())
 			line.adjust(len(waiting) > 0, len(pl.awaitingUplink[backfill]) > 0, p.endpoint.Stats().Sent)
-			pl.excuse(waiting)
+			pl.excuse(waiting, p.endpoint.Congested())
 			for pr := range priorities {
 				pl.press(pr, p.cramped[pr].Load() > 0)
 			}

@@ -1,6 +1,9 @@
 package transport
 
-import "net/netip"
+import (
+	"net/netip"
+	"time"
+)
 
 // A Queue is about how many bytes of long replies are still to be sent, by class.
 type Queue [classCount]int
@@ -36,6 +39,24 @@ func (e *Endpoint) Waiting() map[netip.AddrPort]bool {
 	callers := map[netip.AddrPort]bool{}
 	for _, c := range s.sender.calls {
 		if s.ready(c) > minWindow {
+			callers[c.id.from] = true
+		}
+	}
+	return callers
+}
+
+// Congested returns the callers that are losing pieces because the pace has yet to fall to the link's speed.
+// They wait for the link too, but their queue is in a router, where [Endpoint.Waiting] does not see it.
+func (e *Endpoint) Congested() map[netip.AddrPort]bool {
+	s, now := e.server, time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.sender.link.falling(now) {
+		return nil
+	}
+	callers := map[netip.AddrPort]bool{}
+	for _, c := range s.sender.calls {
+		if c.transfer.repeated > 0 {
 			callers[c.id.from] = true
 		}
 	}

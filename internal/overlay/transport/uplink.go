@@ -100,6 +100,12 @@ func (u *uplink) expected() int { return min(u.speed, max(u.pace(), u.arriving))
 // floored reports whether losses have taken the pace as low as it goes.
 func (u *uplink) floored() bool { return u.ceiling > 0 && u.ceiling <= leastCeiling }
 
+// falling reports whether several callers' losses have just cut the pace, and may cut it further.
+func (u *uplink) falling(now time.Time) bool {
+	longestTally := timeFor(tallyPieces*MaxDatagram, leastCeiling)
+	return u.losers[1].IsValid() && !u.floored() && now.Sub(u.cutAt) < 2*longestTally
+}
+
 // pace runs above the estimate, or a faster link would never show.
 func (u *uplink) pace() int {
 	pace := max(u.speed+min(u.speed/4, u.limit-u.speed), u.probe)

@@ -138,3 +138,30 @@ func TestSlowPeersOfABackfillLeaveThePaceForFastOnes(t *testing.T) {
 		}
 	})
 }
+
+func TestCallersAreCongestedOnlyWhileThePaceFalls(t *testing.T) {
+	for name, c := range map[string]struct {
+		lines map[netip.AddrPort]netsim.Access
+		want  int
+	}{
+		"slow uplink":     {uplinkOf(1500, 100*time.Millisecond), 2},
+		"fast uplink":     {nil, 0},
+		"one slow caller": {map[netip.AddrPort]netsim.Access{callerAddr(0): {Down: netsim.Mbit, Queue: 100 * time.Millisecond}}, 0},
+	} {
+		run(t, name, func(t *testing.T) {
+			server, callers := withCallers(t, 2, c.lines)
+			var reading sync.WaitGroup
+			reading.Go(func() { keepReading(t, callers, 500_000, 2*time.Second) })
+			most := 0
+			for range 100 {
+				time.Sleep(100 * time.Millisecond)
+				most = max(most, len(server.Congested()))
+			}
+			reading.Wait()
+			time.Sleep(5 * time.Second)
+			if after := len(server.Congested()); most != c.want || after > 0 {
+				t.Errorf("up to %d callers were congested, and %d afterwards; want %d, and none", most, after, c.want)
+			}
+		})
+	}
+}
