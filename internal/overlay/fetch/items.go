@@ -112,7 +112,7 @@ func (p *Puller) Items(ctx context.Context, source Source, b Batch) (err error) 
 	if err = p.read(ctx, pull, stream); err == nil || IsLie(err) {
 		return err
 	}
-	if !errors.Is(err, ErrSwollen) && !errors.Is(err, history.ErrBehind) {
+	if !errors.Is(err, wire.ErrSwollen) && !errors.Is(err, history.ErrBehind) {
 		pull.Large.leftovers.keep(pull.blobs)
 	}
 	if errors.Is(err, context.Canceled) && errors.Is(context.Cause(ctx), ErrGaveWay) {

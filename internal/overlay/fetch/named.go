@@ -16,9 +16,6 @@ import (
 // no lie, since its disk may have lost the blob meanwhile.
 var ErrWithheld = errors.New("peer did not send a blob that it named")
 
-// ErrSwollen means that a batch's later items were left, since its blobs would take too much memory.
-var ErrSwollen = errors.New("the batch names more blobs than one item may have")
-
 const (
 	// busyPause is the wait before a busy peer is asked for blobs again.
 	busyPause = 200 * time.Millisecond
@@ -50,7 +47,7 @@ func (p *pull) named(ctx context.Context, names []item.BlobHash) error {
 			}
 			i++
 		case len(lacking) == 0, p.sent > item.MaxSize:
-			return ErrSwollen
+			return wire.ErrSwollen
 		default:
 			if blob, ok := p.Large.overlap.find(names[lacking[0]]); ok {
 				lacking, err = lacking[1:], p.take(ctx, lacking[0], blob)

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -122,6 +123,9 @@ func readStub(r *codec.Reader, room *[history.StubSize]byte, last history.Stub) 
 	return stub
 }
 
+// ErrSwollen means that a batch's later items were left, since its blobs would take too much memory.
+var ErrSwollen = errors.New("the batch has more blobs than one item may have")
+
 // An ItemReader reads what an [ItemWriter] wrote, after [ReadNames].
 type ItemReader struct {
 	// Memory, if not nil, is where the data of bundles goes.
@@ -181,7 +185,7 @@ func (ir *ItemReader) Next() (item.Item, history.Stub, error) {
 			return item.Item{}, nil, fmt.Errorf("%w: too many blobs, or one that is not named", codec.ErrMalformed)
 		}
 		if ir.unpacked > item.MaxSize {
-			return item.Item{}, nil, fmt.Errorf("a batch unpacks to over %d bytes", item.MaxSize)
+			return item.Item{}, nil, ErrSwollen
 		}
 		it.Parts = append(it.Parts, part)
 	}

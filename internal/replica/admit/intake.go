@@ -250,7 +250,7 @@ func (in *intake) fetch(ctx context.Context, entries []entry) error {
 		switch {
 		case refusal != nil:
 			return refusal
-		case len(entries) < before && (err == nil || errors.Is(err, fetch.ErrSwollen)):
+		case len(entries) < before && (err == nil || errors.Is(err, wire.ErrSwollen)):
 		case source == 0:
 			if errors.Is(err, fetch.ErrGaveWay) {
 				in.rivals.lagged(in.sources[0].Addr)

@@ -14,6 +14,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/history/historytest"
+	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
@@ -189,6 +190,47 @@ func TestSlackSavesListings(t *testing.T) {
 		}
 		if comparison.Listings > 1+fanout || listed != blocks*perBlock {
 			t.Errorf("%d listings found gaps with %d items", comparison.Listings, listed)
+		}
+	})
+}
+
+func TestThePagesOfALargeTableAreListedPulledAndShown(t *testing.T) {
+	const block, pages = 1<<21 - 1, 9000
+	synctest.Test(t, func(t *testing.T) {
+		builder := historytest.NewBuilder(make([][32]byte, 2)...)
+		header := historytest.Header(builder, 1) // which stands for that block's
+		var items []item.Verified
+		for key := range index.KeysOf(block) {
+			if item.Sharding(1).Of(key) == 0 && len(items) < pages {
+				items = append(items, must(item.Verify(anything{}, key, header, []item.Part{{Data: make([]byte, 300)}})))
+			}
+		}
+		empty := func() *store.Store { return filled(t, func(int) bool { return true }) }
+		theirs := empty()
+		server := idleServer(t, theirs)
+		server.log = history.NewLog(builder.Root(1))
+		if err := errors.Join(theirs.Put(items), server.log.Pull(t.Context(), builder)); err != nil {
+			t.Fatal(err)
+		}
+		remote := connect(t, transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+			if c, err := parseChallenge(req.Body); err == nil && req.Proved {
+				return server.show(c)
+			}
+			return server.Serve(ctx, req)
+		}))
+		comparison, asked := Comparison{Store: empty(), Remote: remote}, 0
+		for _, b := range Batches(must(comparison.Gaps(t.Context(), Section{Kind: item.Page, Blocks: whole.Blocks}, must(ContentsOf(theirs, 0, blocks))[2]))) {
+			if pull := must(ParsePull(Pull{Kind: item.Page, Blocks: b.Blocks, Skip: b.Skip}.Append(nil))); pull.Skip == asked {
+				asked += b.Count
+			}
+		}
+		if asked != pages {
+			t.Errorf("the pulls ask for %d pages of %d", asked, pages)
+		}
+		for page, err := range Pages(theirs, 0, nil, []transport.ID{remote.Peer.ID}) {
+			if err := remote.Show(t.Context(), must(page, err)); err != nil {
+				t.Error(err)
+			}
 		}
 	})
 }

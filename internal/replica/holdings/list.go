@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/store"
 )
@@ -12,11 +13,19 @@ import (
 const (
 	// fanout is the number of parts into which a large section is split.
 	fanout = 16
-	// maxEntries bounds a listing: the locators of the largest block, and its hash's.
-	maxEntries = item.MaxParts + 1
-	// maxListing bounds an encoded listing.
-	maxListing = maxEntries * 48
+	// maxEntrySize bounds an encoded entry.
+	maxEntrySize = 48
 )
+
+// maxEntries bounds a listing of a kind, which never splits a block. That is the locators of
+// the largest block and its hash's, or a shard's pages of a block that ends a table of every level.
+func maxEntries(kind item.Kind, sharding item.Sharding) int {
+	pages := 0
+	for l := index.Level(0); kind == item.Page && l < index.Levels; l++ {
+		pages += max(l.Pages()>>sharding, 1)
+	}
+	return max(item.MaxParts+1, pages)
+}
 
 // listedWhole returns the most items for which a section is listed and not
 // split: about 2 KB of entries.
@@ -72,7 +81,7 @@ func list(st Stock, s Section) (listing, error) {
 		return listing{}, err
 	}
 	if whole.Count <= listedWhole(s.Kind) || s.Blocks.To-s.Blocks.From == 1 {
-		entries, err := st.List(s.Shard, s.Kind, s.Blocks, maxEntries)
+		entries, err := st.List(s.Shard, s.Kind, s.Blocks, item.MaxParts)
 		return listing{entries: entries}, err
 	}
 	var l listing
@@ -121,7 +130,7 @@ func parseListing(body []byte, s Section, sharding item.Sharding) (listing, erro
 		return l, r.Finish()
 	}
 	block := s.Blocks.From
-	for range r.Int(min(maxEntries, r.Len()/2)) {
+	for range r.Int(min(maxEntries(s.Kind, sharding), r.Len()/2)) {
 		block = readAfter(r, block)
 		e := store.Entry{Key: item.BundleKey(block), Block: block, Size: r.Int(2 * item.MaxSize)}
 		if s.Kind != item.Bundle {

@@ -69,7 +69,7 @@ func ParsePull(body []byte) (Pull, error) {
 	var skips bool
 	readFlags(r, &p.Mirror, &skips)
 	if p.Blocks = readBlocks(r, maxRanges); skips {
-		if p.Skip = r.Int(maxEntries); p.Skip == 0 || p.Kind == item.Bundle || len(p.Blocks) != 1 {
+		if p.Skip = r.Int(maxEntries(p.Kind, 0)); p.Skip == 0 || p.Kind == item.Bundle || len(p.Blocks) != 1 {
 			r.Fail("a pull skips nothing, or bundles, or in several ranges")
 		}
 	}

@@ -97,11 +97,12 @@ func (r Remote) Farewell(ctx context.Context) ([]transport.Contact, error) {
 }
 
 func (r Remote) list(ctx context.Context, s Section) (listing, error) {
-	body, err := r.call(ctx, transport.Ask{Body: appendList(nil, s, r.Grain), Limit: maxListing})
+	sharding := r.Sharding.At(r.Grain)
+	body, err := r.call(ctx, transport.Ask{Body: appendList(nil, s, r.Grain), Limit: maxEntrySize * maxEntries(s.Kind, sharding)})
 	if err != nil {
 		return listing{}, err
 	}
-	return parseListing(body, s, r.Sharding.At(r.Grain))
+	return parseListing(body, s, sharding)
 }
 
 // Sample returns the item at a position among those that the peer claimed in a

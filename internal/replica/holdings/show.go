@@ -26,7 +26,6 @@ const (
 	// A page ends with the block that brings it to so many items, or bytes. A reply ends at four times either.
 	pageItems, pageBytes = 1024, replySize
 	replyPages           = 4
-	maxMarks             = replyPages*pageItems + maxEntries
 	// pageTime bounds the calls for one page, which a peer could otherwise answer a block at a time.
 	pageTime = 6 * callTimeout
 )
@@ -262,6 +261,7 @@ func (r Remote) Show(ctx context.Context, p *Page) error {
 	ctx, cancel := context.WithTimeout(ctx, pageTime)
 	defer cancel()
 	c := challenge{p.Section, p.nonce.to(r.Peer.ID), r.Grain}
+	maxMarks := replyPages*pageItems + maxEntries(p.Kind, r.Sharding.At(r.Grain))
 	for next := 0; next < len(p.items); {
 		c.Blocks.From = p.items[next].block
 		body, err := r.call(ctx, transport.Ask{Body: c.append(nil), Limit: binary.MaxVarintLen64 + 8*maxMarks})
