@@ -158,3 +158,20 @@ func (p *pull) askRound(ctx context.Context, names []item.BlobHash, lacking []in
 	}
 	return lacking, nil
 }
+
+// Blobs returns the first of some blobs from a peer that is not banned, which may be none. A lie bans the peer.
+func (f *Fetcher) Blobs(ctx context.Context, from transport.Contact, q wire.Blobs) ([]item.Blob, error) {
+	stream, err := f.open(ctx, from, transport.Ask{Body: q.Encode(), Class: transport.Urgent, Limit: wire.MaxBlobReply})
+	if err != nil {
+		return nil, err
+	}
+	reply, err := stream.Finish()
+	if err != nil {
+		return nil, err
+	}
+	blobs, err := q.DecodeReply(reply.Body)
+	if IsLie(err) {
+		f.Ban(ctx, reply.From, reply.Key, err)
+	}
+	return blobs, err
+}

@@ -78,3 +78,22 @@ func TestTheCapacityHoldsOnLargeClusters(t *testing.T) {
 		must(t, disk.Replace(s.quota, name, []byte("small")))
 	}
 }
+
+func TestNoBundleIsClaimedForLongOnceItsCodeIsKnownToBeLost(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		m := newMaker(83)
+		items := m.blocks(0, 64, 5000, 0)
+		mem := filled(t, items, true)
+		s := open(t, mem, roomy)
+		damageBlob(t, s, m.popular.Hash())
+		if _, err := s.Blob(m.popular.Hash()); !errors.Is(err, ErrNotFound) {
+			t.Fatal(err)
+		}
+		if restart {
+			s = open(t, mem.PowerLoss(nil), roomy)
+		}
+		if must(t, s.Tidy()); s.Stats().SetAside != len(items) {
+			t.Errorf("restart: %v: %d bundles of %d are set aside", restart, s.Stats().SetAside, len(items))
+		}
+	}
+}

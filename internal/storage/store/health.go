@@ -101,11 +101,7 @@ func (s *Store) checkFolder() error {
 		lostCode = lostCode || id.isCode() && s.lookIn(id).total.Count < had
 	}
 	if lostCode {
-		for g := range s.gists(0, lastTable) {
-			if g.id.needsCode() {
-				err = cmp.Or(err, s.strand(g.id))
-			}
-		}
+		s.loseCode()
 	}
 	if err == nil && (!s.manifest.lost.Load() || len(s.manifest.others(found.manifests)) == 0) {
 		s.checked = &check{s.Version(), found.digest}
@@ -161,21 +157,6 @@ func (s *Store) refresh(id tableID, files []segment) error {
 	had := s.lookIn(id).total.Count
 	if err = errors.Join(err, s.relist(id, files)); s.lookIn(id).total.Count < had {
 		s.damaged.Add(1)
-	}
-	return err
-}
-
-// strand sets aside every bundle of a table that lacks a blob.
-func (s *Store) strand(id tableID) error {
-	entries, err := mending(s, func() ([]entry, error) { return s.table(id).entries(All) })
-	for i := 0; i < len(entries) && err == nil; i++ {
-		_, err = mending(s, func() (listed bool, err error) {
-			t := s.table(id)
-			if listed, err = t.lists(entries[i]); listed {
-				err = s.checkBlobs(t, entries[i])
-			}
-			return listed, err
-		})
 	}
 	return err
 }

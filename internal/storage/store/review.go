@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -84,6 +85,9 @@ func (s *Store) publishReviewed(t *table) error {
 
 	before := s.table(t.id)
 	s.publish(next)
+	if slices.ContainsFunc(next.omitted, func(o omission) bool { return o.cause == setAside }) {
+		beat.Signal(s.codeLacks)
+	}
 	s.newBlobs = s.newBlobs || t.id.isCode() && len(found) > 0
 	if next.total != before.total || !slices.Equal(next.missing, before.missing) || !slices.EqualFunc(next.omitted, before.omitted, sameOmission) {
 		s.version.Add(1)
@@ -117,12 +121,15 @@ func (s *Store) account(t *table, listed []entry) {
 	}
 	held.bundles = held.bundles.Union(t.positions(known))
 	s.manifest.set(t.id, held)
-	files := t.files()
 	t.missing = held.bundles.Minus(t.positions(listed))
-	t.gone = slices.DeleteFunc(held.files, func(f segment) bool {
-		i := indexOf(files, f.gen)
-		return len(t.missing) == 0 || i >= 0 && files[i].size >= f.size
-	})
+	t.gone = slices.DeleteFunc(held.files, func(f segment) bool { return len(t.missing) == 0 || !t.lacksPartOf(f) })
+}
+
+// lacksPartOf reports whether a file of the manifest is gone, or shorter.
+func (t *table) lacksPartOf(f segment) bool {
+	files := t.files()
+	i := indexOf(files, f.gen)
+	return i < 0 || files[i].size < f.size
 }
 
 func sameOmission(a, b omission) bool {
