@@ -16,7 +16,7 @@ func init() {
 }
 
 type pinCmd struct {
-	Root   string `required:"" type:"path" placeholder:"FILE" help:"The root file whose pin is to be renewed. It is replaced in one step."`
+	Root   string `required:"" env:"TRACEWELL_ROOT" type:"path" placeholder:"FILE" help:"The root file whose pin is to be renewed. It is replaced in one step."`
 	Source string `required:"" placeholder:"URL" help:"The archive node whose newest checkpoint becomes the pin."`
 }
 

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,9 +28,8 @@ const (
 	keptTogether = 64
 	// maxKeeps bounds the requests to keep epochs that wait for their turn.
 	maxKeeps = 4
-	// Of the keepersAsked peers nearest to a [KeeperPoint], enoughKeepers must show the hashes; or else most of those that answer.
-	keepersAsked  = 2 * item.Copies
-	enoughKeepers = 5
+	// keepersAsked is how many of the peers nearest to a [KeeperPoint] are given the hashes.
+	keepersAsked = 2 * item.Copies
 	// A keeper that shows no further epoch for keeperPatience is given up.
 	keeperPatience = 15 * time.Second
 )
@@ -65,7 +65,7 @@ func (s *Syncer) keepEpochs(ctx context.Context, c routing.Caller) {
 }
 
 // PublishPin gives the network all that links an old root file's pin to a newer one: the source's checkpoint, and each
-// header hash in between. It returns nil once enough keepers of every epoch have shown it. It closes conn.
+// header hash in between. It returns nil once keepers on [item.Quorum] hosts have shown each epoch. It closes conn.
 func PublishPin(ctx context.Context, conn transport.Conn, old, next *history.Root, source history.Feed) error {
 	log, table := history.NewLog(next), routing.NewTable(0, next.Hosts)
 	endpoint := transport.New(conn, transport.Config{Handler: New(Config{Log: log, Table: table, Source: source})})
@@ -78,10 +78,7 @@ func PublishPin(ctx context.Context, conn transport.Conn, old, next *history.Roo
 		epoch := first / history.EpochSize
 		until := min(end, (epoch/keptTogether+1)*keptTogether*history.EpochSize)
 		keepers := routing.Lookup(ctx, Native(endpoint, next), table, bootstrap, KeeperPoint(epoch), keepersAsked)
-		if len(keepers) == 0 { // a lone peer names nobody
-			keepers = routing.Resolve(ctx, bootstrap)
-		}
-		if err := giveAll(ctx, endpoint, keepers[:min(len(keepers), keepersAsked)], source, first, until); err != nil {
+		if err := giveAll(ctx, endpoint, table, keepers[:min(len(keepers), keepersAsked)], source, first, until); err != nil {
 			return fmt.Errorf("publishing the hashes of blocks %d to %d, which link older blocks to the new pin: %w", first, until-1, err)
 		}
 		first = until
@@ -89,10 +86,12 @@ func PublishPin(ctx context.Context, conn transport.Conn, old, next *history.Roo
 	return nil
 }
 
-func giveAll(ctx context.Context, c routing.Caller, keepers []transport.Contact, source history.Feed, first, end uint64) error {
+func giveAll(ctx context.Context, c routing.Caller, table *routing.Table, keepers []transport.Contact, source history.Feed, first, end uint64) error {
 	var (
-		calls           sync.WaitGroup
-		answered, shown atomic.Int64
+		calls    sync.WaitGroup
+		answered atomic.Int64
+		mu       sync.Mutex
+		hosts    = map[netip.Prefix]bool{}
 	)
 	for _, keeper := range keepers {
 		calls.Go(func() {
@@ -100,12 +99,14 @@ func giveAll(ctx context.Context, c routing.Caller, keepers []transport.Contact,
 				return
 			}
 			if answered.Add(1); give(ctx, c, keeper, source, first, end) == nil {
-				shown.Add(1)
+				mu.Lock()
+				defer mu.Unlock()
+				hosts[table.Host(keeper)] = true
 			}
 		})
 	}
-	if calls.Wait(); shown.Load() < min(enoughKeepers, answered.Load()/2+1) {
-		return cmp.Or(ctx.Err(), fmt.Errorf("%d peers have answered, and %d have taken them", answered.Load(), shown.Load()))
+	if calls.Wait(); len(hosts) < item.Quorum {
+		return cmp.Or(ctx.Err(), fmt.Errorf("%d peers have answered, and %d hosts have taken them, where %d must", answered.Load(), len(hosts), item.Quorum))
 	}
 	return nil
 }
