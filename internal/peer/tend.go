@@ -15,6 +15,8 @@ const (
 	scrubStep  = 2 << 20
 	quickSteps = 64
 	slowStep   = 8 * time.Second
+	// savedSteps is the most that a crash makes a scrub repeat.
+	savedSteps = 8
 	// Between scrubs a peer rests half as long as its disk has been sound,
 	// within these bounds: a new or ailing disk is checked often.
 	shortestRest = time.Minute
@@ -27,6 +29,9 @@ const (
 func (p *Peer) tend(ctx context.Context) {
 	soundSince, damaged, steps := time.Now(), uint64(0), 0
 	faulty := false
+	p.store.ResumeScrub(loadScrubPlace(p.folder))
+	savePlace := func() { saveScrubPlace(p.folder, p.store.ScrubPlace()) }
+	defer savePlace()
 	timer := time.NewTimer(shortestRest/4 + rand.N(shortestRest/2))
 	defer timer.Stop()
 	tidy := time.NewTimer(tidyEvery)
@@ -58,7 +63,9 @@ func (p *Peer) tend(ctx context.Context) {
 			soundSince, damaged, steps = time.Now(), found, 0
 			p.service.Changed()
 		}
-		steps++
+		if steps++; passed || steps%savedSteps == 0 {
+			savePlace()
+		}
 		if !passed {
 			pause := time.Second
 			if steps >= quickSteps || p.service.Backfilling() {

@@ -11,6 +11,26 @@ type scrubCursor struct {
 	off   int64
 }
 
+// A ScrubPlace is how far a pass has come. The zero place is its start.
+type ScrubPlace struct {
+	Table  uint32
+	Offset int64
+}
+
+// ScrubPlace returns where the next [Store.Scrub] goes on.
+func (s *Store) ScrubPlace() ScrubPlace {
+	s.scrubbing.Lock()
+	defer s.scrubbing.Unlock()
+	return ScrubPlace{uint32(s.scrubbed.table), s.scrubbed.off}
+}
+
+// ResumeScrub makes the next [Store.Scrub] go on from where an earlier run had come. Any place is safe.
+func (s *Store) ResumeScrub(from ScrubPlace) {
+	s.scrubbing.Lock()
+	defer s.scrubbing.Unlock()
+	s.scrubbed = scrubCursor{table: min(tableID(from.Table), lastTable), begun: from.Offset > 0, off: from.Offset}
+}
+
 // Scrub checks about budget bytes of the store, going on from where the last
 // call stopped, and forgets what is damaged. It stops early at the end of a
 // pass over everything, and then reports true.
