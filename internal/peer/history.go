@@ -3,6 +3,7 @@ package peer
 import (
 	"math"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -69,4 +70,19 @@ func (h heldItems) glean(epoch uint64) *logsync.Gleanings {
 		return nil
 	}
 	return &hashes
+}
+
+// A stubCheck has the log prove the items that a scrub meets, so that it finds out which epochs it has lost, and fetches them.
+type stubCheck struct {
+	log *history.Log
+	// sound has the epochs that the log has shown in this pass.
+	sound blockset.Set
+}
+
+func (c *stubCheck) check(block uint64, stub history.Stub) {
+	if epoch := block / history.EpochSize; len(stub) < history.StubSize && !c.sound.Has(epoch) {
+		if whole, _ := c.log.Complete(block, stub); len(whole) == history.StubSize {
+			c.sound.Add(blockset.One(epoch))
+		}
+	}
 }

@@ -28,6 +28,8 @@ type Stats struct {
 	LogSize uint64
 	// LogFault is why its history cannot be saved, or nil.
 	LogFault error
+	// Unprovable counts the blocks of items that it has failed to prove, since its history has lost their hashes.
+	Unprovable uint64
 	// Loaded says that clients are waiting for its link.
 	Loaded bool
 
@@ -49,6 +51,7 @@ func (p *Peer) Stats() Stats {
 		Neighbours: len(p.member.Neighbours()),
 		LogSize:    p.log.Size(),
 		LogFault:   p.log.Fault(),
+		Unprovable: p.log.Unprovable().Len(),
 		Loaded:     p.reads.Loaded(),
 		Store:      p.store.Stats(),
 		Repair:     p.service.Stats(),

@@ -74,7 +74,7 @@ func (p *Peer) tend(ctx context.Context) {
 			timer.Reset(beat.Align(pause))
 			continue
 		}
-		steps = 0
+		steps, p.stubs.sound = 0, nil
 		timer.Reset(min(max(time.Since(soundSince)/2, shortestRest), longestRest))
 	}
 }

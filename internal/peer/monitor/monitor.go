@@ -114,6 +114,8 @@ func (m *Monitor) judge(s peer.Stats) (State, string) {
 		return Joining, alone
 	case s.LogSize == 0:
 		return Joining, "the peer has found others, and is waiting for one that has the chain's history."
+	case s.Unprovable > 0:
+		return Serving, "the peer cannot prove some of its blocks, since a history file is missing or damaged. If no other peer has those hashes, the network's operator should run a bridge."
 	case s.Repair.LostBlocks > 0:
 		return Serving, "the network has no copy of some blocks. Its operator should run a bridge over them."
 	case scarce(s.Repair.Counts) > s.Repair.Unchecked, s.Repair.ScarceSurplus > 0:
@@ -185,11 +187,11 @@ func (m *Monitor) Run(ctx context.Context) {
 	}
 }
 
-func (s Status) folderTroubles() [4]bool {
-	return [...]bool{s.Over > 0, s.Unread > 0, s.SetAside > 0, s.awaited != ""}
+func (s Status) folderTroubles() [5]bool {
+	return [...]bool{s.Over > 0, s.Unread > 0, s.SetAside > 0, s.awaited != "", s.Unprovable > 0}
 }
 
-func (s Status) folderTroubled() bool { return s.folderTroubles() != [4]bool{} }
+func (s Status) folderTroubled() bool { return s.folderTroubles() != [5]bool{} }
 
 func (m *Monitor) sample(speed Sample) {
 	m.mu.Lock()

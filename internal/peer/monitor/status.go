@@ -44,6 +44,7 @@ type Status struct {
 	Damaged      uint64 `json:"damaged" counter:"Items, contracts and indexes found damaged on disk."`
 	Unread       int    `json:"unread" gauge:"Items, contracts and parts of files that the disk would not give, and that are not back."`
 	SetAside     int    `json:"set_aside" gauge:"Blocks on disk that wait for a damaged or unread contract."`
+	Unprovable   uint64 `json:"unprovable_blocks" gauge:"Blocks on disk whose proofs need hashes that the peer has lost."`
 	// awaited names a file that is away, or that leaves the store's holdings unknown.
 	awaited string
 	Over    int64 `json:"over_capacity_bytes" gauge:"Size of the folder beyond the capacity."`
@@ -86,7 +87,7 @@ func describe(s peer.Stats) Status {
 		Reachable: map[wire.Reach]int{wire.Reachable: 1}[s.Reach],
 		Peers:     s.Peers, Neighbours: s.Neighbours, NewestBlock: max(s.LogSize, 1) - 1,
 
-		Capacity: s.Store.Capacity, Used: s.Store.Used, Free: s.Store.Free, Damaged: s.Store.Damaged,
+		Capacity: s.Store.Capacity, Used: s.Store.Used, Free: s.Store.Free, Damaged: s.Store.Damaged, Unprovable: s.Unprovable,
 		Unread: s.Store.Unread, SetAside: s.Store.SetAside, Over: s.Store.Over, awaited: cmp.Or(s.Store.Awaited, s.Store.Unaccounted),
 		Bundles: s.Store.Bundles.Count, BundleBytes: s.Store.Bundles.Bytes,
 		Locators: s.Store.Locators.Count, LocatorBytes: s.Store.Locators.Bytes,

@@ -41,7 +41,9 @@ func (l *Log) check(s *state, block uint64, stub Stub, own bool) (placed, error)
 	}
 	kept, err := l.find(s, block)
 	if own && block < s.size() && kept.cp != s.anchor.cp {
-		l.shelf.miss(index)
+		if l.shelf.miss(index); err != nil {
+			l.shelf.failToProve(block)
+		}
 	}
 	if err == nil && kept.hash != p.hash {
 		return placed{}, fmt.Errorf("%w: block %d has another header", ErrInvalid, block)

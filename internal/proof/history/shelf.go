@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"github.com/larchain/tracewell/internal/base/blockset"
 )
 
 const (
@@ -22,6 +24,7 @@ type shelf struct {
 	remnants []*remnant    // smallest first
 	cached   []cachedEpoch // most recently used last
 	wanted   []uint64      // oldest first
+	unproved blockset.Set  // see [Log.Unprovable]
 }
 
 // A cachedEpoch is an epoch's hashes below some block.
@@ -32,13 +35,13 @@ type cachedEpoch struct {
 
 // add keeps an epoch until it has been saved.
 func (s *shelf) add(index uint64, e epoch) {
+	defer s.forget(index)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.unsaved == nil {
 		s.unsaved = map[uint64][][32]byte{}
 	}
 	s.unsaved[index] = e.headers
-	s.wanted = slices.DeleteFunc(s.wanted, func(w uint64) bool { return w == index })
 }
 
 func (s *shelf) pending() map[uint64][][32]byte {
@@ -110,6 +113,24 @@ func (s *shelf) forget(index uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.wanted = slices.DeleteFunc(s.wanted, func(w uint64) bool { return w == index })
+	s.unproved = s.unproved.Minus(blockset.Set{{From: index * EpochSize, To: (index + 1) * EpochSize}})
+}
+
+func (s *shelf) failToProve(block uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unproved.Add(blockset.One(block))
+}
+
+// Unprovable returns the blocks of held items that the log has failed to prove, for want of header hashes that it still lacks.
+func (l *Log) Unprovable() blockset.Set {
+	l.shelf.mu.Lock()
+	defer l.shelf.mu.Unlock()
+	blocks := slices.Clone(l.shelf.unproved)
+	for _, r := range l.shelf.remnants {
+		blocks = blocks.Minus(blockset.Set{{From: r.index() * EpochSize, To: r.cp.size}})
+	}
+	return blocks
 }
 
 func (s *shelf) missing() []uint64 {

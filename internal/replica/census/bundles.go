@@ -18,7 +18,11 @@ func (t inquiry) blocksFound(ctx context.Context, shards map[item.Shard][]copyOf
 	ids := slices.Collect(maps.Keys(shards))
 	checked := make([][]copyOf, len(ids))
 	each(len(ids), func(i int) {
-		checked[i] = t.withoutFalse(ctx, ids[i], t.withPositions(ctx, ids[i], shards[ids[i]], size))
+		copies := t.withPositions(ctx, ids[i], shards[ids[i]], size)
+		for j, c := range copies {
+			copies[j].bundles = c.bundles.Minus(c.unprovable)
+		}
+		checked[i] = t.withoutFalse(ctx, ids[i], copies)
 	})
 	found := make([]bool, size)
 	for i, shard := range ids {
@@ -107,8 +111,8 @@ func stored(copies []copyOf) (all blockset.Set) {
 	return all
 }
 
-// freshIn returns the positions in a shard of some fresh blocks.
-func (t *Taker) freshIn(shard item.Shard, blocks blockset.Set) (positions blockset.Set) {
+// positionsIn returns those of some blocks in a shard.
+func (t *Taker) positionsIn(shard item.Shard, blocks blockset.Set) (positions blockset.Set) {
 	for _, r := range blocks {
 		before, _ := holdings.Expected(item.Bundle, t.sharding, shard, r.From)
 		through, _ := holdings.Expected(item.Bundle, t.sharding, shard, r.To)

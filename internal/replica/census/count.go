@@ -1,6 +1,7 @@
 package census
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"slices"
@@ -18,6 +19,8 @@ type copyOf struct {
 	contents holdings.Contents
 	// bundles has the positions of its bundles, and fresh those that a bridge has just written to.
 	bundles, fresh blockset.Set
+	// unprovable has the positions that the peer says it cannot prove. Its word against itself needs no check.
+	unprovable blockset.Set
 	// mirror says that it shows that the blocks exist, and counts as no copy.
 	mirror bool
 	// surplus says that it is not kept current.
@@ -50,10 +53,12 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 			c.Unconfirmed++
 		}
 		c.Loading = c.Loading || m.filling
+		unprovable := cmp.Or(m.vitals, &Vitals{}).Unprovable
 		for _, claim := range m.claims {
 			if claim.Contents.Count() > 0 {
 				shards[claim.Shard] = append(shards[claim.Shard], copyOf{
-					m.remote, claim.Contents, claim.Positions[0], t.freshIn(claim.Shard, m.fresh), claim.Mirror, claim.Surplus, m.sheds || m.hidden, m.unconfirmed,
+					m.remote, claim.Contents, claim.Positions[0], t.positionsIn(claim.Shard, m.fresh), t.positionsIn(claim.Shard, unprovable),
+					claim.Mirror, claim.Surplus, m.sheds || m.hidden, m.unconfirmed,
 				})
 			}
 		}

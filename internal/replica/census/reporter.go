@@ -78,6 +78,6 @@ func (r *Reporter) Run(ctx context.Context) {
 
 // Serve implements [transport.Handler].
 func (r *Reporter) Serve(context.Context, transport.Request) transport.Response {
-	v := Vitals{Quiet: max(time.Since(r.last.Load().at), 0), Free: r.free(), Visited: r.visited()}
+	v := Vitals{Quiet: max(time.Since(r.last.Load().at), 0), Free: r.free(), Visited: r.visited(), Unprovable: r.log.Unprovable()}
 	return transport.Response{Body: v.Encode(), Class: transport.Urgent}
 }

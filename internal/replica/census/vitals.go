@@ -6,13 +6,17 @@ import (
 	"math"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
 // TypeVitals is the whole of a request for a peer's [Vitals].
 const TypeVitals wire.Type = 0x42
+
+const visitedFlag, unprovableFlag = 1, 2
 
 // Vitals is what only a peer can know of itself. None of it can be checked.
 type Vitals struct {
@@ -22,13 +26,24 @@ type Vitals struct {
 	Free int64
 	// Visited says that a host which it had not called has lately got through to it, and that it has not found itself unreachable since.
 	Visited bool
+	// Unprovable has blocks that it claims, and has found that it cannot prove. Only the first maxUnprovable ranges travel.
+	Unprovable blockset.Set
 }
+
+// maxUnprovable keeps the reply within one packet.
+const maxUnprovable = 128
 
 // Encode returns the reply.
 func (v Vitals) Encode() []byte {
 	b := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(v.Quiet/time.Second)), uint64(v.Free))
+	var flags byte
 	if v.Visited {
-		b = append(b, 1)
+		flags = visitedFlag
+	}
+	if len(v.Unprovable) > 0 {
+		return holdings.AppendBlocks(append(b, flags|unprovableFlag), v.Unprovable[:min(len(v.Unprovable), maxUnprovable)])
+	} else if flags != 0 {
+		b = append(b, flags)
 	}
 	return b
 }
@@ -40,8 +55,16 @@ func DecodeVitals(body []byte) (Vitals, error) {
 	if v.Free < 0 {
 		r.Fail("more room than any disk has")
 	}
-	if v.Visited = r.Len() > 0; v.Visited && r.Byte() != 1 {
+	if r.Len() == 0 {
+		return v, r.Finish()
+	}
+	flags := r.Byte()
+	if v.Visited = flags&visitedFlag != 0; flags == 0 || flags > visitedFlag|unprovableFlag {
 		r.Fail("an unknown flag")
+	} else if flags&unprovableFlag != 0 {
+		if v.Unprovable = holdings.ReadBlocks(r, maxUnprovable); len(v.Unprovable) == 0 || !v.Unprovable.Valid() {
+			r.Fail("no set of blocks")
+		}
 	}
 	return v, r.Finish()
 }

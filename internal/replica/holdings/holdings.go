@@ -193,7 +193,8 @@ func readRange(r *codec.Reader, base uint64) store.Range {
 	return store.Range{From: from, To: readAfter(r, from)}
 }
 
-func appendBlocks(to []byte, b blockset.Set) []byte {
+// AppendBlocks appends a set of blocks.
+func AppendBlocks(to []byte, b blockset.Set) []byte {
 	to = binary.AppendUvarint(to, uint64(len(b)))
 	var base uint64
 	for _, blocks := range b {
@@ -202,7 +203,8 @@ func appendBlocks(to []byte, b blockset.Set) []byte {
 	return to
 }
 
-func readBlocks(r *codec.Reader, limit int) (b blockset.Set) {
+// ReadBlocks reads what [AppendBlocks] wrote, if that has at most so many ranges.
+func ReadBlocks(r *codec.Reader, limit int) (b blockset.Set) {
 	var base uint64
 	for range r.Int(limit) {
 		blocks := readRange(r, base)

@@ -56,7 +56,7 @@ func (p Pull) repeats(q Pull) bool {
 // Append appends the request, with its type.
 func (p Pull) Append(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, byte(TypePull)), uint64(p.Shard))
-	if b = appendBlocks(append(b, byte(p.Kind), flags(p.Mirror, p.Skip > 0)), p.Blocks); p.Skip > 0 {
+	if b = AppendBlocks(append(b, byte(p.Kind), flags(p.Mirror, p.Skip > 0)), p.Blocks); p.Skip > 0 {
 		b = binary.AppendUvarint(b, uint64(p.Skip))
 	}
 	return appendGrain(b, p.Grain)
@@ -68,7 +68,7 @@ func ParsePull(body []byte) (Pull, error) {
 	p := Pull{Shard: readShard(r), Kind: readKind(r)}
 	var skips bool
 	readFlags(r, &p.Mirror, &skips)
-	if p.Blocks = readBlocks(r, maxRanges); skips {
+	if p.Blocks = ReadBlocks(r, maxRanges); skips {
 		if p.Skip = r.Int(maxEntries(p.Kind, 0)); p.Skip == 0 || p.Kind == item.Bundle || len(p.Blocks) != 1 {
 			r.Fail("a pull skips nothing, or bundles, or in several ranges")
 		}

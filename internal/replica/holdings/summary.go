@@ -68,7 +68,7 @@ func (q SummaryRequest) Select(shards []item.Shard) []item.Shard {
 // Append appends the request, with its type.
 func (q SummaryRequest) Append(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, byte(TypeSummary)), q.Below)
-	b = appendBlocks(binary.AppendUvarint(binary.AppendUvarint(b, uint64(q.Limit)), uint64(q.Near)), nil)
+	b = AppendBlocks(binary.AppendUvarint(binary.AppendUvarint(b, uint64(q.Limit)), uint64(q.Near)), nil)
 	if q.Positions {
 		return append(b, positionsFlag|byte(q.Grain))
 	}
@@ -79,7 +79,7 @@ func (q SummaryRequest) Append(b []byte) []byte {
 func ParseSummaryRequest(body []byte) (SummaryRequest, error) {
 	r := wire.OpenRequest(body, TypeSummary)
 	q := SummaryRequest{Below: r.Uvarint(), Limit: r.Int(MaxClaims), Near: readShard(r)}
-	readBlocks(r, maxFresh) // unused
+	ReadBlocks(r, maxFresh) // unused
 	if r.Len() == 1 && body[len(body)-1] >= positionsFlag {
 		q.Positions, q.Grain = true, checkGrain(r, item.Grain(r.Byte()-positionsFlag), q.Near)
 	} else {
@@ -199,7 +199,7 @@ func (s *Summary) Append(b []byte) []byte {
 	for _, id := range s.Suspects {
 		b = binary.BigEndian.AppendUint64(b, uint64(id))
 	}
-	b = binary.AppendUvarint(appendBlocks(b, s.Fresh), uint64(len(s.Claims)))
+	b = binary.AppendUvarint(AppendBlocks(b, s.Fresh), uint64(len(s.Claims)))
 	var next item.Shard
 	for _, c := range s.Claims {
 		b = append(binary.AppendUvarint(b, uint64(c.Shard-next)), c.flags(s.Filling))
@@ -221,7 +221,7 @@ func ParseSummary(body []byte, sharding item.Sharding) (*Summary, error) {
 	for range r.Int(MaxSuspects) {
 		s.Suspects = append(s.Suspects, transport.ID(r.Uint64()))
 	}
-	s.Fresh = readBlocks(r, maxFresh)
+	s.Fresh = ReadBlocks(r, maxFresh)
 	s.Claims = make([]Claim, r.Count(leastClaim))
 	var next item.Shard
 	for i := range s.Claims {

@@ -97,10 +97,13 @@ func (s *Store) scrubSpan(t *table, entries []entry, budget *int64) ([]entry, er
 	defer span.release()
 	name, at := t.place(start)
 	readErr := s.fs.ReadAt(name, span.b, at)
+	var rec parsed
 	for _, e := range entries[:n] {
-		h, _, err := s.salt.parseFrame(span.b[e.off-start:][:e.size])
+		h, body, err := s.salt.parseFrame(span.b[e.off-start:][:e.size])
 		if readErr != nil || err != nil || idOf(h.name) != e.id {
 			_, err = t.checkBody(e) // finds out which entry is at fault, and how
+		} else if s.config.Scrubbed != nil && !t.id.isCode() && rec.parse(s.salt, body) == nil {
+			s.config.Scrubbed(e.block, rec.Stub)
 		}
 		if err == nil && t.id.needsCode() {
 			err = s.checkBlobs(t, e)
