@@ -11,12 +11,13 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/storage/disk"
+	"github.com/larchain/tracewell/internal/storage/store"
 )
 
 const (
 	// identityFile holds identityMagic, the key's seed and a checksum of both,
 	// twice over, so that one damaged byte does not change who the peer is.
-	// Once the folder has had a store, its tag and a checksum follow.
+	// The store's tag and a checksum follow. The tag is empty until the folder has had a store.
 	// spareFile has the same, in another sector.
 	identityFile, spareFile = "identity", "identity.spare"
 	identityMagic           = "twid\x01"
@@ -63,29 +64,31 @@ func savedTag(folder disk.FS) string {
 		return ""
 	}
 	spare, _ := disk.ReadFile(folder, spareFile)
-	return cmp.Or(decodeTag(saved), decodeTag(spare))
+	tag, sound := decodeTag(saved)
+	spareTag, spareSound := decodeTag(spare)
+	if !sound && !spareSound { // as with every identity of a folder before version 5
+		return store.UnknownTag
+	}
+	return cmp.Or(tag, spareTag)
 }
 
 // saveTag adds a store's tag to those files of the identity that are sound. If a disk takes no writes, the next start tries again.
 func saveTag(folder disk.FS, tag string) {
 	for _, name := range []string{identityFile, spareFile} {
 		saved, _ := disk.ReadFile(folder, name)
-		if seed, ok := decodeIdentity(saved); ok && decodeTag(saved) != tag {
+		if seed, ok := decodeIdentity(saved); ok && !bytes.Equal(saved, encodeIdentityFile(seed, tag)) {
 			_ = disk.Replace(folder, name, encodeIdentityFile(seed, tag))
 		}
 	}
 }
 
 func encodeIdentityFile(seed []byte, tag string) []byte {
-	b := bytes.Repeat(encodeIdentity(seed), 2)
-	if tag == "" {
-		return b
-	}
-	return append(b, codec.Seal([]byte(tag))...)
+	return append(bytes.Repeat(encodeIdentity(seed), 2), codec.Seal([]byte(tag))...)
 }
 
-func decodeTag(saved []byte) string {
-	return string(codec.Unseal(saved[min(len(saved), 2*identitySize):]).Rest())
+func decodeTag(saved []byte) (tag string, sound bool) {
+	r := codec.Unseal(saved[min(len(saved), 2*identitySize):])
+	return string(r.Rest()), r.Err() == nil
 }
 
 func encodeIdentity(seed []byte) []byte { return codec.Seal(append([]byte(identityMagic), seed...)) }

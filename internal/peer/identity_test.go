@@ -109,7 +109,7 @@ func TestTheStoresTagLastsAsLongAsTheIdentity(t *testing.T) {
 func FuzzIdentity(f *testing.F) {
 	f.Add(encodeIdentity(make([]byte, 32)))
 	f.Fuzz(func(t *testing.T, in []byte) {
-		if tag := decodeTag(in); !bytes.Contains(in, []byte(tag)) {
+		if tag, _ := decodeTag(in); !bytes.Contains(in, []byte(tag)) {
 			t.Errorf("%x gives the tag %q", in, tag)
 		}
 		if seed, ok := decodeIdentity(in); ok && !bytes.Contains(in, encodeIdentity(seed)) {

@@ -1,7 +1,6 @@
 package peer_test
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"testing"
@@ -17,6 +16,16 @@ import (
 )
 
 func TestAWipedPeerRefillsAndRetiresOnlyWithAbandon(t *testing.T) {
+	wipeAndRetire(t, func(identity []byte) []byte { return identity })
+}
+
+func TestAnEmptiedFolderOfAnEarlierReleaseDoesNotPassForNew(t *testing.T) {
+	const withoutTag = 2 * 41
+	wipeAndRetire(t, func(identity []byte) []byte { return identity[:withoutTag] })
+}
+
+// wipeAndRetire leaves a holder nothing but what keep makes of its identity file.
+func wipeAndRetire(t *testing.T, keep func(identity []byte) []byte) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		write := func(folder disk.FS, identity []byte) {
@@ -26,7 +35,8 @@ func TestAWipedPeerRefillsAndRetiresOnlyWithAbandon(t *testing.T) {
 		}
 		n := peertest.New(t, peertest.Options{Seed: 3, Peers: 10, Blocks: 8, ShardBits: 2, Configure: func(node *peertest.Node, cfg *peer.Config) {
 			if _, err := node.Disk.Size("identity"); err != nil {
-				write(node.Disk, bytes.Repeat(codec.Seal(append([]byte("twid\x01"), cfg.Key.Seed()...)), 2))
+				key := codec.Seal(append([]byte("twid\x01"), cfg.Key.Seed()...))
+				write(node.Disk, slices.Concat(key, key, codec.Seal(nil)))
 			}
 			cfg.Key = nil
 		}})
@@ -34,7 +44,7 @@ func TestAWipedPeerRefillsAndRetiresOnlyWithAbandon(t *testing.T) {
 		n.Kill(node)
 		identity, _ := disk.ReadFile(node.Disk, "identity")
 		node.Disk = disktest.NewMem()
-		write(node.Disk, identity)
+		write(node.Disk, keep(identity))
 		n.Start(node)
 		if time.Sleep(5 * time.Minute); !slices.Contains(n.Sweep()[item.BundleKey(1)], node) {
 			t.Error("the peer has not refilled")

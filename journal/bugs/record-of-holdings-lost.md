@@ -16,4 +16,8 @@ The advice for a lost manifest said that the wait ends once others have the data
 **Why in `identity`.** A file of its own could be moved out with the rest. A folder with no identity is another peer, which has promised nothing. The bare presence of an identity would not do: a first start can crash after writing it,
 and under a new tag the old files could not be put back. Such a store still drops shards, since a drop removes only files that its new manifest names.
 
-**Left.** An earlier release's folder that is emptied before this version first opens it has no tag, and passes for new.
+**An earlier release's folder** that was emptied before this version first opened it had no tag, and still passed for new. A new identity now ends in the checksum of an empty tag, so one that ends in nothing is known to have had a store.
+Such a peer gets a new tag, so its old files must be retired from a folder of their own. The cost: a peer of the first two releases that never stored anything, or one whose identity was written by hand in the old form, retires only with `--abandon`.
+The test is `TestAnEmptiedFolderOfAnEarlierReleaseDoesNotPassForNew`.
+
+**What cannot be told.** An earlier folder that keeps its journal, and has no `roll.*`, records nothing of the data files that were taken from it. It is the same in every byte as one that had dropped those shards.
