@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -77,6 +78,18 @@ func (c *peerCmd) serve(ctx context.Context, adjust func(*peer.Config) error) er
 		logger.Info("this peer has retired. To join again, remove " + filepath.Join(c.Data, retirement.File))
 		return nil
 	}
+	if err = c.run(ctx, root, dir, logger, adjust); !errors.Is(err, peer.ErrDuplicate) {
+		return err
+	}
+	logger.Info("another peer has the same identity, so this one retires under a temporary key")
+	return c.run(ctx, root, dir, logger, func(config *peer.Config) (err error) {
+		_, config.Key, err = ed25519.GenerateKey(nil)
+		return errors.Join(err, adjust(config))
+	})
+}
+
+// run starts the peer in a folder that is locked, and returns when it has stopped.
+func (c *peerCmd) run(ctx context.Context, root *history.Root, dir disk.FS, logger *slog.Logger, adjust func(*peer.Config) error) (err error) {
 	var web net.Listener
 	if c.HTTP != "" {
 		if web, err = host.ListenTCP(ctx, "--http", c.HTTP, logger); err != nil {

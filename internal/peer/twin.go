@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"time"
 
@@ -13,6 +14,21 @@ import (
 
 // twinEvery is the time between two questions to a neighbour, for where it has this peer's identity.
 const twinEvery = 30 * time.Second
+
+// ErrDuplicate ends the retirement of a peer whose identity another peer has too. Others ignore
+// its requests to take its shards, so it must be started again with another [Config.Key].
+var ErrDuplicate = errors.New("another peer has the same identity")
+
+// awaitTwin returns [ErrDuplicate] once the peer has a twin, or else ctx's error.
+func (p *Peer) awaitTwin(ctx context.Context) error {
+	for {
+		if twin := p.twin.Load(); twin != nil && twin.IsValid() {
+			return ErrDuplicate
+		} else if err := beat.Sleep(ctx, twinEvery); err != nil {
+			return err
+		}
+	}
+}
 
 // watchForTwins finds another peer that runs with this one's key, as a copy of its folder does, until ctx ends.
 // Tables hold one address for an identity, so only one of the two counts.

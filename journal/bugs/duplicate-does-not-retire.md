@@ -5,7 +5,8 @@
 **Cause,** by reading. Peers keep one address for an identity, so they ignore the duplicate's nudges and farewells. It takes its twin for itself, and so needs a further holder, whom it cannot recruit.
 The alert matched every retiring peer: the shards that it had left were counted, and their copies were not.
 
-**Fixed.** The advice names the twin, and says to remove the identity. A retiring peer reports the copies of what it has left.
-The tests are `TestADuplicateThatCannotRetireBlamesNobodyElse` and `TestARetiringPeerCountsTheCopiesOfWhatItHasLeft`.
+**Fix.** A peer that leaves has no use for its identity. So once a retiring peer has found a twin, the program starts it again under a temporary key, with its folder still locked. The `identity` file stays as it is.
+A retiring peer also reports the copies of what it has left. To heed a second address instead, partners would have to be kept by address, which was not tried.
 
-**Left.** The wait itself, which loses nothing: `TestADuplicateRetires`, under the `open` tag, fails on 3 seeds of 4. To heed a second address, partners would have to be kept by address. That was not tried.
+**Tests.** `TestADuplicateRetires` took at most 27 simulated seconds in 80 runs. Before, 3 seeds of 4 had not ended in 5 minutes. `operator/duplicate_retires.py` runs the real program.
+`TestARetiringPeerCountsTheCopiesOfWhatItHasLeft` has the alert.

@@ -18,7 +18,6 @@ import (
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
-	"github.com/larchain/tracewell/internal/replica/repair/custody"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
 	"github.com/larchain/tracewell/internal/storage/store"
 )
@@ -90,9 +89,6 @@ func (m *Monitor) judge(s peer.Stats) (State, string) {
 		return DiskFailing, fmt.Sprintf("%v. The peer serves and takes nothing. Start it with that chain's root file, or with another --data.", history.ErrForeign)
 	case s.LogFault != nil:
 		return DiskFailing, fmt.Sprintf("the chain's history cannot be saved (%v), so the peer takes nothing new. Make room on the disk, or raise --capacity.", s.LogFault)
-	case s.Repair.Obstacle != 0 && s.Repair.Obstacle <= custody.TooFewHosts && s.Twin.IsValid():
-		return Retiring, fmt.Sprintf("the peer is waiting to retire, and keeps its data: the peer at %v has the same identity, so others do not heed this one. "+
-			"Stop it, remove the file identity from its folder, start it, and retire it again.", s.Twin)
 	case s.Repair.Obstacle != 0:
 		return Retiring, fmt.Sprintf("the peer is waiting to retire, and keeps its data: %v.", s.Repair.Obstacle)
 	case s.Repair.Retiring && s.Neighbours > 0:

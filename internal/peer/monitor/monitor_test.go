@@ -99,15 +99,6 @@ func TestAVolunteerIsToldWhatHappens(t *testing.T) {
 	})
 }
 
-func TestADuplicateThatCannotRetireBlamesNobodyElse(t *testing.T) {
-	stats := peer.Stats{Reach: wire.Reachable, Neighbours: 3, LogSize: 10, Twin: netip.MustParseAddrPort("192.0.2.1:1")}
-	stats.Repair.Retiring, stats.Repair.Obstacle = true, custody.Copying
-	w := get(monitor.New(func() peer.Stats { return stats }, netip.AddrPort{}, slog.Default()), "/health")
-	if !strings.Contains(w.Body.String(), "same identity") {
-		t.Errorf("/health gives %q", w.Body)
-	}
-}
-
 func TestAllIsNotWellWhileCopiesAreFew(t *testing.T) {
 	for want, change := range map[string]func(*repair.Stats){
 		"all is well":        func(r *repair.Stats) { r.Copies[1], r.Unchecked = 3, 3 },
