@@ -9,12 +9,14 @@ so every try ended inside the second block. The error then ended the sync before
 
 **Fix.**
 
-- Bundles are listed whenever the peer has any of the range. So each pull begins with one that it lacks, and one item's code always fits.
+- Once a pull has run out of room for code, the peer always lists a range of which it has any bundle. So each pull begins with one that it lacks, and one item's code always fits.
 - A pull that has stored items and then runs out of room for code only ends the sync's turn. It used to count against the source. So did a batch of over 4,096 contracts, in a bridge's write too.
 - A pull that fails stops neither the later ones nor the other kinds, unless the source is busy, late or lying, or the disk refuses.
 
 **Rejected.** To ask again at once for the rest of the range. A last holder ranks a repeated pull last, and may refuse it. The next sync would then begin with the same first block.
 
+My first fix listed such ranges from the start. Two tests refused that: a growing chain caused 105 listings that found nothing to repair.
+
 **Tests.** `TestBlocksWithMuchCodeAreCopiedFromOneHolder` and `TestCodeThatNobodySendsHoldsUpNoLocator`.
 
-**Cost.** One more listing in a sync of a shard that has under 512 KB of bundles.
+**Cost.** After such a pull and until a restart, one more listing in a sync of a shard that has under 512 KB of bundles.

@@ -35,8 +35,7 @@ type Piece struct {
 type Comparison struct {
 	Store  Stock
 	Remote Remote
-	// Slack is how many bytes that the store has may lie in a gap, if that saves a listing. No bundle may: its
-	// size leaves out its code, which could take all the memory of a pull before the first bundle that is lacking.
+	// Slack is how many bytes that the store has may lie in a gap, if that saves a listing. That leaves out their code.
 	Slack int64
 	// Listings counts the questions asked so far. Listed, if not nil, is called at each answer.
 	Listings int
@@ -48,11 +47,10 @@ type Comparison struct {
 // it returns those found so far.
 func (c *Comparison) Gaps(ctx context.Context, s Section, theirs Tally) (gaps []Gap, err error) {
 	ours, err := c.Store.Summary(s.Shard, s.Kind, s.Blocks)
-	slight := ours.Count == 0 || s.Kind != item.Bundle && ours.Bytes <= c.Slack
 	switch {
 	case err != nil, theirs.Count == 0, theirs.Same(Tally(ours)):
 		return nil, err
-	case theirs.Count > ours.Count && slight && theirs.Bytes <= PullSize:
+	case theirs.Count > ours.Count && ours.Bytes <= c.Slack && theirs.Bytes <= PullSize:
 		return []Gap{{Blocks: s.Blocks, Count: theirs.Count, Bytes: theirs.Bytes}}, nil
 	case c.Listings == maxListings:
 		return nil, errEndless
