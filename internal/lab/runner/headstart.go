@@ -214,6 +214,9 @@ func (r *run) rooms(code map[item.BlobHash]int64) []int64 {
 
 func (r *run) verifiedItems(ctx context.Context, log *history.Log, block uint64) ([]item.Verified, error) {
 	items, err := catalogued{r.archive, r.truth}.Items(ctx, block)
+	if block == 0 { // of which a bridge stores only the index
+		items = nil
+	}
 	pages, unindexed := r.indexItems(ctx, block)
 	items = append(items, pages...)
 	if err = errors.Join(err, unindexed, log.Fill(ctx, r.archive, block/history.EpochSize)); err != nil {

@@ -97,6 +97,7 @@ func (sv *Service) retire(grain item.Grain, proved []planner.Proved) error {
 	_ = sv.store.Tidy() // lists any file that has just been put back. A faulty disk is a reason to retire.
 	version := sv.store.Version()
 	held, _ := takeStock(sv.store.At(grain), nil, everything)
+	held = slices.DeleteFunc(held, func(h planner.Holding) bool { return h.Copy(false) == custody.Copy{} }) // as with block 0's bundle alone
 	var abandoned []string
 	if abandon {
 		abandoned = sv.unreadable()

@@ -75,6 +75,7 @@ func (g Groups) Doubts() (doubts []Doubt) {
 
 // Summary is [Store.Summary] of a group.
 func (g Groups) Summary(group item.Shard, kind item.Kind, blocks Range) (Summary, error) {
+	blocks = g.store.listedBlocks(kind, blocks)
 	return vouch(g.store, func() (sum Summary, err error) {
 		first, last := g.grain.Bounds(group, 0)
 		if sum, ok := g.store.sumOfPages(tableOf(kind, first), tableOf(kind, last), blocks); ok {
@@ -124,6 +125,7 @@ func (l located) name() (Entry, error) {
 
 // eachIn calls visit for a group's entries in a range of blocks, in no particular order.
 func (g Groups) eachIn(group item.Shard, kind item.Kind, blocks Range, visit func(located)) error {
+	blocks = g.store.listedBlocks(kind, blocks)
 	for found := range g.gists(group, kind, blocks) {
 		t := g.store.lookIn(found.id)
 		if err := t.eachIn(blocks, func(e entry) { visit(located{e, t}) }); err != nil {

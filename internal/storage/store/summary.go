@@ -49,6 +49,14 @@ func (s *Store) Summary(shard item.Shard, kind item.Kind, blocks Range) (Summary
 	return s.At(0).Summary(shard, kind, blocks)
 }
 
+// listedBlocks returns the part of a range in which the store lists items of a kind.
+func (s *Store) listedBlocks(kind item.Kind, blocks Range) Range {
+	if kind == item.Bundle {
+		blocks.From = max(blocks.From, min(s.config.FirstBundle, blocks.To))
+	}
+	return blocks
+}
+
 func (t *table) summary(blocks Range) (sum Summary, err error) {
 	if len(t.forgotten) > 0 {
 		err = t.eachIn(blocks, sum.add)
