@@ -18,4 +18,12 @@
 
 **Cost.** Three more reads at a start for each file that has an index.
 
-**What is left.** A wrong index that passes the start's test is believed until a read or the scrub meets a wrong entry. A drop in that time proves only what it lists.
+## An index that passes the start's test
+
+It is believed until a read or the scrub meets a wrong entry. This entry used to say that a drop in that time proves only what is listed. A test showed otherwise:
+a proof reads every entry, which forgets the wrong ones, and the drop then searches all bytes that are not listed.
+
+A retirement had no such search, and could end over a sound item that the index hid. It now makes the same one. A start also checks the frame of a bundle that an index calls set aside, which it used to believe.
+The test is `TestNothingGoesThatAWrongIndexHides`. The cost is one more read of each damaged stretch before a retirement ends.
+
+**What is left.** Padding, which only folders before version 5 have, is taken on the index's word.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -105,4 +106,27 @@ func TestOnlyAbandonRetiresOverDamage(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The error begins just before the last holder would have retired, and passes within a minute.
+func TestAbandonDoesNotGiveUpWhatAPassingErrorHides(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 55, Peers: 6, Blocks: 40, ShardBits: 2})
+		n.AwaitCopies(6, 2*time.Minute)
+		time.Sleep(3 * time.Minute)
+		leaver, folder := n.Nodes[0].Peer, n.Nodes[0].Disk
+		name, _ := firstBundles(folder)
+		passes := time.Now().Add(50 * time.Second)
+		folder.SetFault(func(op disktest.Op, file string) error {
+			if op == disktest.Read && file == name && time.Now().Before(passes) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		leaver.SetAbandon(true)
+		if mustRetire(t, n, n.Nodes[0], 5*time.Minute, n.Keys(), item.Quorum); len(leaver.Abandoned()) > 0 {
+			t.Errorf("it has given up %q", leaver.Abandoned())
+		}
+	})
 }

@@ -94,7 +94,9 @@ func (sv *Service) retire(grain item.Grain, proved []planner.Proved) error {
 	sv.mu.Lock()
 	writers, abandon := len(sv.writers), sv.abandon // no more can begin
 	sv.mu.Unlock()
-	_ = sv.store.Tidy() // lists any file that has just been put back. A faulty disk is a reason to retire.
+	if err := sv.store.Recount(); err != nil && abandon { // Otherwise others must have shown what is unread.
+		return err
+	}
 	version := sv.store.Version()
 	held, _ := takeStock(sv.store.At(grain), nil, everything)
 	held = slices.DeleteFunc(held, func(h planner.Holding) bool { return h.Copy(false) == custody.Copy{} }) // as with block 0's bundle alone
@@ -120,7 +122,8 @@ func (sv *Service) retire(grain item.Grain, proved []planner.Proved) error {
 // unreadable describes all that the folder should have and cannot serve, with a line for each kind.
 func (sv *Service) unreadable() (lines []string) {
 	held, _ := takeStock(sv.store.At(0), nil, everything)
-	var shards, bundles, locators blockset.Set
+	var shards blockset.Set
+	var blocks [len(holdings.Kinds)]blockset.Set
 	for _, h := range held {
 		if h.Unknown {
 			shards.Add(blockset.One(uint64(h.Shard)))
@@ -130,11 +133,7 @@ func (sv *Service) unreadable() (lines []string) {
 	for _, d := range sv.store.Doubts() {
 		files = append(files, d.Files...)
 		for _, m := range d.Items {
-			if m.Kind == item.Bundle {
-				bundles.Add(blockset.One(m.Block))
-			} else {
-				locators.Add(blockset.One(m.Block))
-			}
+			blocks[slices.Index(holdings.Kinds[:], m.Kind)].Add(blockset.One(m.Block))
 		}
 	}
 	list := func(what string, set blockset.Set) {
@@ -142,8 +141,9 @@ func (sv *Service) unreadable() (lines []string) {
 			lines = append(lines, what+" "+set.String())
 		}
 	}
-	list("the bundles of blocks", bundles)
-	list("some locators of blocks", locators)
+	for k, what := range [len(blocks)]string{"the bundles", "some locators", "some pages", "some tiles"} {
+		list(what+" of blocks", blocks[k])
+	}
 	list("whatever the peer could neither read nor name, in shards", shards)
 	if slices.Sort(files); len(files) > 0 {
 		lines = append(lines, "what is missing or unreadable of the files "+strings.Join(slices.Compact(files), ", "))

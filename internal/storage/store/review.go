@@ -141,7 +141,7 @@ func (r *review) run() error {
 		if o.cause == padding {
 			r.left = append(r.left, o)
 		} else if o.cause != gap {
-			if err := r.judge(o, o.cause == setAside); ignoreCorrupt(err) != nil {
+			if err := r.judge(o, o.missing != nil); ignoreCorrupt(err) != nil {
 				return err
 			}
 		}
