@@ -8,6 +8,13 @@
 
 **Cost.** Among under 9 hosts, a retirement waits that long after an upgrade, or after the file `hosts` is removed.
 
-**Left.** A peer whose line stays down for longer after its upgrade may still take its own site for the network.
-
 **Test.** `TestARetirementWaitsForTheRestOfAnUpgrade` failed on both its seeds before, and passes on 32.
+
+## With the line down for longer
+
+A peer that was upgraded while cut off with two others still retired on those two, once the 5 minutes were over. That was shown with real peers on a simulated network.
+
+So the rejected fix is now made, for a folder whose identity shows that it is an earlier release's. It starts with five silent hosts, through restarts too, until five real ones have answered or a day has passed.
+Removing the file `hosts` still tells the peer that the others are gone, and so ends that wait in a network of five hosts or fewer.
+
+The test is `TestAPeerThatIsUpgradedWhileCutOffDoesNotRetireOnItsOwnSite`.

@@ -49,6 +49,14 @@ func loadHosts(folder disk.FS) (hosts, retired []transport.Contact) {
 	return hosts, retired
 }
 
+// ExpectHosts is for a folder of a release that may have kept no list of hosts. Unless it has one, it gets one that
+// cannot be read. Its peer then retires only on a quorum, even if its line has been down ever since the upgrade.
+func ExpectHosts(folder disk.FS) {
+	if _, err := folder.Size(hostsFile); errors.Is(err, fs.ErrNotExist) {
+		_ = disk.Replace(folder, hostsFile, []byte{0}) // A folder that takes no writes is not upgraded yet.
+	}
+}
+
 // keepHosts saves each new list, until ctx ends. A folder that takes no writes is reported by the store.
 func (r *Repairer) keepHosts(ctx context.Context, hosts, retired []transport.Contact) {
 	var retry <-chan time.Time
