@@ -13,6 +13,8 @@
 - The history keeps the blocks that it has failed to prove, until their hashes are back. The peer's health, log and metrics show them.
 - The peer names them to a census, which takes them out of its copies. They are then scarce or lost, and any bridge brings the hashes back.
 
+My first fix still passed the tester's check. The blocks were the network's first, so the range only seemed shorter. A block that five hosts have and cannot prove now counts there too.
+
 **Rejected.** To call a sampled block lost when its read fails: a sample misses most, and an overload would look like a loss.
 To unlist the items: repair would then take sound data for damage, though only 16 KB of hashes are wanting.
 

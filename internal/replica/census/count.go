@@ -71,7 +71,7 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 	c.Hosts = len(hosts)
 	found := t.blocksFound(ctx, shards, size)
 	if c.Stored = found.Span(); len(found) > 0 {
-		c.Lost = blockset.Set{{From: t.firstLocated(ctx, members, c.Stored.From), To: c.Stored.To}}.Minus(found)
+		c.Lost = blockset.Set{{From: t.firstLocated(ctx, members, t.firstUnprovable(members, c.Stored.From)), To: c.Stored.To}}.Minus(found)
 	}
 
 	holed := map[item.Shard]bool{}

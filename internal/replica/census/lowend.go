@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/audit"
@@ -32,6 +33,23 @@ func (t inquiry) firstLocated(ctx context.Context, members []member, limit uint6
 			below = lower(block)
 		}
 	})
+	return limit
+}
+
+// firstUnprovable returns the lowest block under a limit that sound peers on [item.Quorum] hosts have and cannot prove, or the limit.
+// Nothing can vouch for such a block, so fewer could make one up.
+func (t *Taker) firstUnprovable(members []member, limit uint64) uint64 {
+	var parts []holdings.Part
+	for _, m := range members {
+		if m.vitals != nil && len(m.vitals.Unprovable) > 0 {
+			parts = append(parts, holdings.Part{Host: t.table.Host(m.remote.Peer), Has: m.vitals.Unprovable})
+		}
+	}
+	for _, part := range parts {
+		if block, hosts := holdings.Rarest(blockset.Set{blockset.One(part.Has[0].From)}, parts); hosts >= item.Quorum && block > 0 {
+			limit = min(limit, block)
+		}
+	}
 	return limit
 }
 
