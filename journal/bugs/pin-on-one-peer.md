@@ -13,4 +13,4 @@ A lookup that finds nobody no longer falls back on the root file's entries, whic
 
 **Cost.** `pin` fails while fewer than five hosts are in reach.
 
-**What is left.** By reading, a keeper whose store is full shows an epoch from memory, and does not save it.
+**What is left.** By reading, a keeper whose store is full shows the two newest epochs, and does not keep them once the chain has moved on.

@@ -147,23 +147,40 @@ func (a Audit) read(ctx context.Context, g *guise, f *fetch.Fetcher, remote hold
 	if err != nil {
 		return nil, err
 	}
+	if own {
+		entry = WithCode(p.Own, entry)
+	}
 	return g.read(ctx, f, remote.Peer, entry, own || a.Patient, a.Parts)
 }
 
-// Read returns nil if a peer delivers the whole of an item that this one has, in time, as [Audit.Run] asks.
+// Read returns nil if a peer delivers the whole of an item that this one has, in time, as [Audit.Run] asks. Its size should be [WithCode].
 func Read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, ours store.Entry) error {
 	var g guise
 	_, err := g.read(ctx, f, peer, ours, true, 0)
 	return g.verdict(err)
 }
 
+// WithCode returns an entry of a store with the size of all that a read of it brings.
+func WithCode(own holdings.Stock, e store.Entry) store.Entry {
+	// What cannot be read keeps its listed size.
+	_ = own.View(e.Key, store.Want{Sized: item.MaxParts}, func(_ *item.Record, sizes []int) {
+		total := 0
+		for _, size := range sizes {
+			total += size
+		}
+		e.Size = max(e.Size, total)
+	})
+	return e
+}
+
 func (g *guise) read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, entry store.Entry, patient bool, parts int) ([]item.Part, error) {
 	// A listed size is the peer's own word, and so are bytes that have yet to pass their check.
 	allowance := func(received, checked int64) time.Duration {
+		size := max(int64(entry.Size), min(received, checked+Credit)) // since a listed size leaves out code
 		if patient {
 			checked = received
 		}
-		return Allowance(min(int64(entry.Size), checked+Credit))
+		return Allowance(min(size, checked+Credit))
 	}
 	waiting, cancel := context.WithTimeout(ctx, turnPatience)
 	defer cancel()
@@ -192,6 +209,9 @@ func showsSpeed(parts []item.Part) bool {
 	size := 0
 	for _, part := range parts {
 		size += len(part.Data)
+		for i := 0; i < len(part.Blobs) && size < spotBytes; i++ {
+			size += len(part.Blobs[i].Pack().Packed)
+		}
 	}
 	return size >= spotBytes
 }

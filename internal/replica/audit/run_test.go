@@ -3,6 +3,7 @@ package audit_test
 import (
 	"context"
 	"encoding/binary"
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -70,6 +71,37 @@ func TestAListedSizeBuysNoTime(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnAuditHasTimeForABundlesCode(t *testing.T) {
+	const block = 2
+	synctest.Test(t, func(t *testing.T) {
+		var uplink int64
+		n := peertest.New(t, peertest.Options{Seed: 3, Peers: item.Quorum, ShardBits: 1, Blocks: 1, Configure: func(_ *peertest.Node, cfg *peer.Config) { cfg.UploadLimit = uplink }})
+		n.Chain.Code = map[uint64][]item.Blob{}
+		for i := range byte(100) {
+			code := make([]byte, 12_000)
+			_, _ = rand.NewChaCha8([32]byte{i}).Read(code)
+			n.Chain.Code[block] = append(n.Chain.Code[block], item.NewBlob(code))
+		}
+		n.Chain.Grow(1)
+		if err := n.Publish(t.Context(), block, block); err != nil {
+			t.Fatal(err)
+		}
+		n.Kill(n.Nodes...)
+		uplink = 64_000
+		n.Start(n.Nodes[0])
+
+		e := transport.New(n.Socket(), transport.Config{})
+		defer e.Close()
+		f := fetch.New(fetch.Config{Root: n.Root, Endpoint: e, Verifier: n.Chain})
+		defer f.Close()
+		a := audit.Draw([]holdings.Claim{{Shard: n.Sharding.Of(item.BundleKey(block)), Contents: holdings.Contents{{Count: 1}}}}, block+1)
+		a.Probes[0].Own = openStore(t, n, n.Nodes[1])
+		if err := a.Run(t.Context(), f, holdings.Remote{Endpoint: e, Sharding: n.Sharding, Peer: n.Nodes[0].Contact}); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 // listingOne answers every request for a listing with one bundle.

@@ -143,5 +143,5 @@ func (r worker) sample(ctx context.Context, peer transport.Contact, ours store.E
 			return spot.Check(ctx, r.cfg.Endpoint, peer)
 		}
 	}
-	return audit.Read(ctx, r.cfg.Fetcher, peer, ours)
+	return audit.Read(ctx, r.cfg.Fetcher, peer, audit.WithCode(r.stock(), ours))
 }
