@@ -279,3 +279,25 @@ func TestSalvageThatHasNoRoomGoesWithItsShards(t *testing.T) {
 		t.Errorf("the doubts are %v, and %q is awaited", s.Doubts(), s.Stats().Awaited)
 	}
 }
+
+// A copy cuts each file to nothing, and then writes it again. Reads come in between.
+func TestFilesThatAreCopiedOverARunningStoreAreListedAgain(t *testing.T) {
+	items := newMaker(84).blocks(0, 32, 5000, 4)
+	for _, kind := range []item.Kind{blobKind, item.Bundle, item.Locator} {
+		mem := filled(t, items, true)
+		s := open(t, mem, roomy)
+		must(t, s.Tidy())
+		for _, table := range s.allTables() {
+			if table.id.kind() != kind {
+				continue
+			}
+			data, err := disk.ReadFile(mem, table.dataFile)
+			must(t, errors.Join(err, mem.Truncate(table.dataFile, 0)))
+			served(t, s, items)
+			must(t, mem.WriteAt(table.dataFile, data, 0))
+		}
+		if must(t, s.Tidy()); len(served(t, s, items)) != len(items) {
+			t.Errorf("after a copy of the %s, %d items of %d are served", kindNames[kind], len(served(t, s, items)), len(items))
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"time"
 )
@@ -12,8 +13,15 @@ import (
 // What is unread is tried again after an eighth of the time that it has been so, up to longestWait.
 const longestWait = 5 * time.Minute
 
-// reviewDue reviews the tables whose unread bytes are due another try.
+// reviewDue reviews the tables whose unread bytes are due another try, and once those that have just seemed damaged:
+// a file that is being copied over does, and may have its old size again by the time that the folder is checked.
 func (s *Store) reviewDue() (err error) {
+	for _, id := range slices.Sorted(maps.Keys(s.suspect)) {
+		if t := s.lookIn(id); !t.whole() && !t.hasUnread() {
+			err = cmp.Or(err, s.review(id))
+		}
+		delete(s.suspect, id)
+	}
 	for _, t := range s.troubledTables() {
 		if !t.hasUnread() || time.Now().Before(t.reviewAt) {
 			continue
