@@ -38,8 +38,8 @@ func TestSilenceIsNotAnsweredWithAFlood(t *testing.T) {
 		w.net.Block(func(_, _ netip.AddrPort) bool { return sent.Add(1) > 0 })
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
-		// Repeating each probe in each wait takes about 170.
-		if _, err := c.Get(ctx, fetch.Want{Key: item.BundleKey(0)}); err == nil || sent.Load() > 80 {
+		// Repeating each probe in each wait takes about 170. Three laps of the likely holders take 48.
+		if _, err := c.Get(ctx, fetch.Want{Key: item.BundleKey(0)}); err == nil || sent.Load() > 90 {
 			t.Errorf("%d datagrams were sent, and the error is %v", sent.Load(), err)
 		}
 	})

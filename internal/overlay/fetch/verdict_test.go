@@ -286,3 +286,15 @@ func TestOneLivePeerInASavedTableIsEnough(t *testing.T) {
 		}
 	})
 }
+
+func TestAHashWaitsForItsOnlyHolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		locator := listItem(0, 0)
+		locator.Key = item.LocatorKey(sha256.Sum256(nil))
+		w := newWorld(t, delayed(10*time.Millisecond), 30, locator)
+		w.place(0, w.rankedFor(locator.Key)[9:10])[0].behave(late(3 * time.Second))
+		if err := refusalAfter(t, w.client(), locator.Key, 10*time.Second); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -53,14 +53,18 @@ func newPassingWorldOf(t *testing.T, blocks uint64) *world {
 		}
 	}
 	for block := range blocks {
-		holder := w.place(block, w.ranked(block)[:8])[0]
-		locator := *holder.held[item.BundleKey(block)]
-		locator.Key, locator.Parts = w.locator(block), locator.Parts[:1]
-		for _, p := range w.rankedFor(locator.Key)[:8] {
-			p.held[locator.Key] = &locator
-		}
+		w.placeWithLocator(block)
 	}
 	return w
+}
+
+func (w *world) placeWithLocator(block uint64) {
+	holder := w.place(block, w.ranked(block)[:8])[0]
+	locator := *holder.held[item.BundleKey(block)]
+	locator.Key, locator.Parts = w.locator(block), locator.Parts[:1]
+	for _, p := range w.rankedFor(locator.Key)[:8] {
+		p.held[locator.Key] = &locator
+	}
 }
 
 func (w *world) locator(block uint64) item.Key {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/lab/packet"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/membership"
@@ -128,14 +130,29 @@ type testPeer struct {
 	invents atomic.Bool
 	// late is how long each packet seems to have waited in its socket.
 	late atomic.Int64
+	// sheds, if it is set, picks the reads that the transport turns away.
+	sheds atomic.Pointer[func(q wire.Read, hedge bool) bool]
 }
 
-type lateConn struct {
+// A loadedConn makes a peer's endpoint act as if its processor were busy.
+type loadedConn struct {
 	*netsim.Conn
-	by *atomic.Int64
+	of *testPeer
 }
 
-func (c lateConn) Waited() time.Duration { return c.Conn.Waited() + time.Duration(c.by.Load()) }
+func (c loadedConn) Waited() time.Duration { return c.Conn.Waited() + time.Duration(c.of.late.Load()) }
+
+func (c loadedConn) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
+	const busy, flagsOffset, hedge = 0x27, 49, 6
+	for {
+		n, from, err := c.Conn.ReadFromUDPAddrPort(b)
+		q, undecoded := wire.DecodeRead(packet.Body(b[:n]))
+		if sheds := c.of.sheds.Load(); undecoded != nil || sheds == nil || !(*sheds)(q, b[flagsOffset]&7 == hedge) {
+			return n, from, err
+		}
+		_, _ = c.WriteToUDPAddrPort(binary.BigEndian.AppendUint64([]byte{busy}, packet.Call(b)), from)
+	}
+}
 
 func (p *testPeer) get(key item.Key) (*item.Record, error) {
 	p.mu.Lock()
@@ -190,7 +207,7 @@ func (w *world) startPeer(c transport.Contact, key ed25519.PrivateKey, all []tra
 	p := &testPeer{Contact: c, table: table, held: map[item.Key]*item.Record{}}
 	table.Merge(wire.Slice{}, all)
 	mux := &wire.Mux{}
-	p.ep = transport.New(lateConn{w.listen(c.Addr, netsim.Peer).(*netsim.Conn), &p.late}, transport.Config{Key: key, Handler: mux, Notaries: notaryKeys()})
+	p.ep = transport.New(loadedConn{w.listen(c.Addr, netsim.Peer).(*netsim.Conn), p}, transport.Config{Key: key, Handler: mux, Notaries: notaryKeys()})
 	f := fetch.New(fetch.Config{Root: w.root, Endpoint: p.ep, Verifier: listVerifier{}, Table: table, Log: w.log})
 	p.keeper = pointer.NewKeeper(item.Sharding(w.root.ShardBits), w.root.Hosts)
 	mux.Handle(p.keeper, pointer.Types...)

@@ -29,12 +29,12 @@ type filling struct {
 }
 
 // keep has the peer be a cache, if it can. It fetches only for a host that it knows to have a peer.
-func (s *Server) keep(ctx context.Context, want wire.Keep, asker netip.Addr) wire.Status {
+func (s *Server) keep(ctx context.Context, want wire.Keep, asker netip.AddrPort) wire.Status {
 	for tried := false; !s.has(want); {
-		if tried || ctx.Err() != nil || !s.cfg.Table.HasHost(asker) {
+		if tried || ctx.Err() != nil || !s.cfg.Table.HasHost(asker.Addr()) {
 			return wire.StatusNotHere
 		}
-		f := s.startFilling(want)
+		f := s.startFilling(want, asker)
 		if f.Key != want.Key {
 			return wire.StatusBusy
 		}
@@ -56,14 +56,14 @@ func (s *Server) has(want wire.Keep) bool {
 }
 
 // startFilling returns the filling that is under way or resting, or else a new one.
-func (s *Server) startFilling(want wire.Keep) *filling {
+func (s *Server) startFilling(want wire.Keep, asker netip.AddrPort) *filling {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.filling == nil {
 		f := &filling{want, make(chan struct{}), make(chan struct{})}
 		s.filling = f
 		s.tasks.Go(func() {
-			s.fill(want)
+			s.fill(want, asker)
 			close(f.done)
 			_ = beat.Sleep(s.ctx, fillPause) // it ends early only as the server closes
 			s.mu.Lock()
@@ -75,11 +75,12 @@ func (s *Server) startFilling(want wire.Keep) *filling {
 	return s.filling
 }
 
-func (s *Server) fill(want wire.Keep) {
+// fill fetches a copy. The peer that has asked for it may have the last one, where no search would look.
+func (s *Server) fill(want wire.Keep, asker netip.AddrPort) {
 	ctx, cancel := context.WithTimeout(s.ctx, fillTimeout)
 	defer cancel()
 	var size atomic.Int64
-	result, err := s.cfg.Fetcher.Get(ctx, fetch.Want{Key: want.Key, Parts: want.Parts, ForCache: true, Room: func(bytes int) error {
+	result, err := s.cfg.Fetcher.Get(ctx, fetch.Want{Key: want.Key, Parts: want.Parts, ForCache: true, Source: asker, Room: func(bytes int) error {
 		if size.Add(int64(bytes)) > cacheBytes {
 			return errTooLargeToKeep
 		}

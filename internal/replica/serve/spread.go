@@ -19,6 +19,8 @@ const (
 	// named caches go in each answer, out of leastCaches to mostCaches.
 	named                   = 2
 	leastCaches, mostCaches = 3, 128
+	// A cache is filled in about usualFill. One that takes longer may be dead, and holds up no other.
+	usualFill = 500 * time.Millisecond
 	// mostSpread items have caches at once.
 	mostSpread = 8
 	// No line counts for more than fastLine, in bytes a second, so a boast draws few clients.
@@ -54,9 +56,10 @@ func (s *Server) spread(want wire.Keep, wanted int) []transport.Contact {
 		s.rings.Put(want.Key, ring)
 	}
 	var ready []*recruit
-	count, speed, asked := 0, 0, false
+	count, filling, speed, asked := 0, 0, 0, false
 	for _, r := range ring {
-		if count >= leastCaches && speed >= wanted*linkShare {
+		// Caches fill from each other, so their number doubles. All at once would share a last copy's line, and none would finish.
+		if count >= leastCaches && speed >= wanted*linkShare || filling >= leastCaches+len(ready) {
 			break
 		}
 		// Asking again shows that a cache is still there, and keeps its copy alive.
@@ -78,6 +81,8 @@ func (s *Server) spread(want wire.Keep, wanted int) []transport.Contact {
 		}
 		if r.state == keeps {
 			ready = append(ready, r)
+		} else if r.state == pending && time.Since(r.asked) < usualFill {
+			filling++
 		}
 	}
 	return draw(ready)

@@ -52,7 +52,7 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 		return
 	}
 	q, prompt := c.peer, !now.After(p.due(c))
-	c.begun, p.hedgeAnswered = true, p.hedgeAnswered || c.Hedge
+	c.begun, p.hedgeAnswered, q.latestAnswered = true, p.hedgeAnswered || c.Hedge, max(q.latestAnswered, id)
 	q.squeezed = q.squeezed || !p.bottleneck.began.IsZero() && now.Sub(p.due(c)) > strainedWait
 	p.timed(now.Sub(c.sent), !prompt && !q.rttGuessed)
 	q.Doubtful = q.Doubtful || q.RTT > 0 && !q.entry && a.RTT > q.RTT*3/2+2*margin // it is not where its hint said
@@ -166,6 +166,7 @@ func (p *Planner) Failed(id CallID, err error, now time.Time) {
 		p.hedgeShed = p.hedgeShed || c.Hedge
 		q.denied = false
 		q.trouble.begin(c.sent)
+	case errors.Is(err, transport.ErrTimeout) && c.Mode == Probe && c.ID != q.latest: // the later call will tell
 	default:
 		p.rest(q, silent, now)
 		q.trouble.begin(c.sent)

@@ -46,7 +46,7 @@ type Strain struct {
 	shunned     bool
 }
 
-// Shunned reports whether the root file's peers have turned away a client that has no table, and so no canaries, since it was last served.
+// Shunned reports whether the root file's peers have turned away a client that has no table, and so no canaries, since it was last served or shown the way.
 // Each of its searches would ask those same few, so one at a time is as good as many.
 func (s *Strain) Shunned() bool { return s.shunned }
 
@@ -55,7 +55,7 @@ func (s *Strain) Add(p *Planner, now time.Time) {
 	if len(p.goal.Sizes) > 1 && slices.ContainsFunc(p.calls, func(c *call) bool { return c.begun }) {
 		s.fed = now
 	}
-	s.shunned = s.shunned || p.search.hasEntries && len(p.search.canaries) == 0 && p.turnedAway()
+	s.shunned = p.search.ways == 0 && (s.shunned || p.search.hasEntries && len(p.search.canaries) == 0 && p.turnedAway())
 	s.debt = min(s.debt+p.debt, mostDebt)
 	if p.strain != 0 {
 		s.count(p.strain, now)
@@ -167,7 +167,7 @@ func (p *Planner) noteStrain(c *call, strained bool) {
 	switch {
 	case !c.guiding || !c.peer.asCanary:
 	case strained:
-		p.strain++
+		p.strain, p.rota.overloaded = p.strain+1, c.sent
 	default:
 		p.strain--
 	}

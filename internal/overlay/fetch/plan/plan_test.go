@@ -277,8 +277,14 @@ func TestADeadLineOrABusyNetworkMeetsFewCalls(t *testing.T) {
 		for _, n := range w.nodes {
 			n.does = does
 		}
-		if w.fetch(); len(w.log) > 25 || w.planner.Verdict() != plan.Unavailable {
+		// The window makes 25 at most. The rota adds two laps of 16, less those that the window has asked.
+		if w.fetch(); len(w.log) > 48 || w.planner.Verdict() != plan.Unavailable {
 			t.Errorf("where every peer %v: verdict %d after %d calls", does, w.planner.Verdict(), len(w.log))
+		}
+		for _, n := range w.nodes {
+			if n.asked > 3 {
+				t.Errorf("where every peer %v, one was asked %d times", does, n.asked)
+			}
 		}
 	}
 }

@@ -17,10 +17,11 @@ const (
 )
 
 // trim moves each call past the parts that have come, and stops those with none left.
+// It also stops one that is not counted on, and is overdue though its peer has answered a later call. That was lost, and says nothing of the peer.
 func (p *Planner) trim() {
 	p.out.Stop = p.drop(func(c *call) bool {
-		if c.wanted.empty() {
-			return false
+		if lost := !c.counts() && c.ID < c.peer.latestAnswered && p.overdue(c) && !p.begun(c.peer); lost || c.wanted.empty() {
+			return lost
 		}
 		c.wanted.To = min(c.wanted.To, p.parts.End())
 		for !c.wanted.empty() && p.parts.Has(c.wanted.From) {
@@ -282,7 +283,7 @@ func (p *Planner) relieve(c *call, finish time.Duration, left int) bool {
 	var thief bid
 	at, best := 0, finish-p.slack()-finish/16
 	for _, b := range p.bids() {
-		ready := b.peer.standing == holds || p.unsent(b.peer) != nil || b.peer.Cache && b.peer.standing == unasked && !c.unsent
+		ready := b.peer.standing == holds || p.unsent(b.peer) != nil && !b.peer.wasBusy || b.peer.Cache && b.peer.standing == unasked && !c.unsent
 		if b.peer == c.peer || c.unsent && p.sending(b.peer) || !ready {
 			continue
 		}

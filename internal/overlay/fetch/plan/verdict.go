@@ -33,10 +33,7 @@ const (
 
 // Verdict returns why the fetch has failed, if it ends now.
 func (p *Planner) Verdict() Verdict {
-	if !p.search.wentWide {
-		p.search.wentWide = true
-		p.addRegion(p.goal.Region(), true)
-	}
+	p.loadRegion()
 	switch {
 	case p.goal.Exists && p.onlyLiesLeft(): // whatever a staller may have offered
 		return Invalid
@@ -97,6 +94,9 @@ func (p *Planner) absent() bool {
 	if p.goal.Exists || !s.wentFar || !s.hasEntries || p.count(claims)+p.count(isBusy) > 0 {
 		return false
 	}
+	if slices.ContainsFunc(p.peers, p.owesAnswer) && !p.reached(p.rota.began.Add(p.goal.Patience)) {
+		return false
+	}
 	var last time.Time
 	for _, q := range p.peers {
 		if q.tries > 0 && !q.answered && q.standing != banned && q.firstAsked.After(last) {
@@ -115,6 +115,11 @@ func (p *Planner) absent() bool {
 	return p.denied()
 }
 
+// owesAnswer reports whether a peer is a likely holder, and has yet to say that it lacks the item.
+func (p *Planner) owesAnswer(q *peer) bool {
+	return mayDeliver(q) && !q.unsure && (q.pointedTo || q.named > 0 && p.believed(q, q.asMember))
+}
+
 // believed reports whether a peer is known to exist. It is if it has answered, in this fetch or with a token that is
 // still held, or if it is vouched for. Any other may be invented, so it must be named as often as by most of the
 // sure regions. Where there are only two, either will do.
@@ -123,7 +128,11 @@ func (p *Planner) believed(q *peer, named int) bool {
 }
 
 func (p *Planner) nearest(n int, match func(*peer) bool) []*peer {
-	peers := slices.DeleteFunc(slices.Clone(p.peers), func(q *peer) bool { return !match(q) })
+	return p.nearestOf(slices.DeleteFunc(slices.Clone(p.peers), func(q *peer) bool { return !match(q) }), n)
+}
+
+func (p *Planner) nearestOf(peers []*peer, n int) []*peer {
+	peers = slices.Clone(peers)
 	slices.SortStableFunc(peers, func(a, b *peer) int { return cmp.Compare(uint64(a.ID)^p.goal.Point, uint64(b.ID)^p.goal.Point) })
 	return peers[:min(n, len(peers))]
 }

@@ -27,10 +27,11 @@ const (
 	lies
 	behind // serves once it is asked a third time
 	queues // is busy, unless a read will wait
+	sheds  // turns a call away unread
 )
 
 func (b behaviour) String() string {
-	return [...]string{"serves", "denies", "dead", "stalls", "drips", "refuses", "reneges", "lies", "behind", "queues"}[b]
+	return [...]string{"serves", "denies", "dead", "stalls", "drips", "refuses", "reneges", "lies", "behind", "queues", "sheds"}[b]
 }
 
 const (
@@ -51,6 +52,9 @@ type node struct {
 	caches    []*node // named when it is busy
 	asked     int
 	waitedFor bool
+	// Until its spell is over, it does atFirst.
+	atFirst behaviour
+	spell   time.Duration
 }
 
 // A world drives a planner against modelled peers, on a clock of its own.
@@ -74,6 +78,13 @@ type world struct {
 	// pusher, if not nil, is said to be sending. failedWithin is the shortlist's.
 	pusher       *node
 	failedWithin time.Duration
+	// entries, unless nil, are the root file's peers, and all that the asker knows.
+	entries []*node
+	// wait is the queue that every answer reports.
+	wait     time.Duration
+	patience time.Duration
+	line     plan.Line
+	deadline time.Duration
 
 	planner *plan.Planner
 	now     time.Time
@@ -89,6 +100,7 @@ type world struct {
 func newWorld(seed uint64) *world {
 	w := &world{random: rand.New(rand.NewPCG(seed, 1)), nodes: map[netip.AddrPort]*node{}, open: map[plan.CallID]*plan.Flow{}}
 	w.guides, w.keepers = w.add(6, denies), w.add(12, denies)
+	w.line.Down, w.deadline = lineSpeed, deadline
 	return w
 }
 
@@ -134,7 +146,10 @@ func (w *world) fetch() (got bool, took time.Duration) {
 	region := func() plan.Region { return plan.Region{Members: known(w.members), Keepers: known(w.keepers)} }
 	goal := plan.Goal{Point: w.point, Sizes: sizes(), Exists: w.exists, Guides: func() []plan.Peer { return known(w.guides) }, Region: func() plan.Region { return plan.Region{} }}
 	goal.Latest = func() []plan.Peer { return known(w.keepers[:1]) }
-	if w.restarting == 0 {
+	if goal.Patience = w.patience; w.entries != nil {
+		nobody := func() []plan.Peer { return nil }
+		goal.Guides, goal.Latest, goal.Shortlist.Hearsay = nobody, nobody, true
+	} else if w.restarting == 0 {
 		goal.Shortlist, goal.Region = plan.Shortlist{Peers: known(w.shortlist), Width: 3, FailedWithin: w.failedWithin}, func() plan.Region {
 			own := region()
 			for i := range own.Members {
@@ -148,11 +163,11 @@ func (w *world) fetch() (got bool, took time.Duration) {
 		w.planner.Pushed(w.pusher.ID, w.pusher.rtt/8)
 	}
 	entered := false
-	for w.Next() < partCount && w.now.Sub(epoch) < deadline {
+	for w.Next() < partCount && w.now.Sub(epoch) < w.deadline {
 		for id, flow := range w.open {
 			w.planner.Flowed(id, *flow)
 		}
-		next := w.planner.Step(w.now, w, plan.Line{Down: lineSpeed})
+		next := w.planner.Step(w.now, w, w.line)
 		if next.Absent {
 			break
 		}
@@ -163,7 +178,11 @@ func (w *world) fetch() (got bool, took time.Duration) {
 		}
 		if next.Lost && !entered {
 			entered = true
-			w.after(0, func() { w.planner.AddEntries(known(w.guides[4:])) })
+			entries := w.entries
+			if entries == nil {
+				entries = w.guides[4:]
+			}
+			w.after(0, func() { w.planner.AddEntries(known(entries)) })
 		}
 		if w.now = next.Wake; len(w.agenda) > 0 && w.agenda[0].at.Before(w.now) {
 			w.now = w.agenda[0].at
@@ -172,7 +191,7 @@ func (w *world) fetch() (got bool, took time.Duration) {
 			heap.Pop(&w.agenda).(event).do()
 		}
 	}
-	return w.Next() == partCount, min(w.now.Sub(epoch), deadline)
+	return w.Next() == partCount, min(w.now.Sub(epoch), w.deadline)
 }
 
 func (w *world) stop(ids []plan.CallID) {
@@ -193,10 +212,13 @@ func (w *world) call(c plan.Call, region func() plan.Region) {
 			}
 		})
 	}
-	a := plan.Answer{From: n.Contact, Status: wire.StatusParts, Offer: wire.Offer{Speed: n.speed, Sizes: sizes()}}
+	a := plan.Answer{From: n.Contact, Status: wire.StatusParts, Offer: wire.Offer{Speed: n.speed, Sizes: sizes(), Wait: w.wait}}
 	if c.Way {
 		if a.Region = region(); w.forgotten {
 			a.Region.Members = slices.DeleteFunc(a.Region.Members, func(p plan.Peer) bool { return w.nodes[p.Addr].does == dead })
+		}
+		if w.entries != nil {
+			a.Shortlist = plan.Shortlist{Peers: known(w.shortlist), Width: len(w.shortlist)}
 		}
 		if w.now.Before(epoch.Add(w.restarting)) {
 			a.Region = plan.Region{Members: known(w.guides[:2])}
@@ -208,14 +230,24 @@ func (w *world) call(c plan.Call, region func() plan.Region) {
 	if n.waitedFor = n.waitedFor || c.Queues; n.does == queues && c.Queues {
 		n.does = serves
 	}
+	does := n.does
+	if w.now.Before(epoch.Add(n.spell)) {
+		does = n.atFirst
+	}
 	switch {
-	case n.does == behind:
-		a.Status, a.Fallback = wire.StatusBehind, true
-	case n.does == dead, n.does == stalls && c.Mode != plan.Probe:
+	case does == sheds:
+		at(0, func() {
+			delete(w.open, c.ID)
+			w.planner.Failed(c.ID, transport.ErrBusy, w.now)
+		})
 		return
-	case n.does == denies:
+	case does == behind:
+		a.Status, a.Fallback = wire.StatusBehind, true
+	case does == dead, does == stalls && c.Mode != plan.Probe:
+		return
+	case does == denies:
 		a.Status, a.Named, a.Unsure = wire.StatusNotHere, known(n.pointers), w.now.Before(epoch.Add(w.unsure))
-	case n.does == refuses, n.does == queues, n.does == reneges && c.Mode != plan.Probe:
+	case does == refuses, does == queues, does == reneges && c.Mode != plan.Probe:
 		a.Status, a.Named = wire.StatusBusy, known(n.caches)
 	case c.Mode == plan.Probe:
 		a.Status = wire.StatusOffer
@@ -225,11 +257,11 @@ func (w *world) call(c plan.Call, region func() plan.Region) {
 		*flow = plan.Flow{Received: transport.MaxDatagram, Total: parts * partSize, Flight: parts * partSize, First: w.now, Last: w.now}
 		if w.planner.Answered(c.ID, a, w.now); a.Status != wire.StatusParts {
 			delete(w.open, c.ID)
-		} else if n.does == lies {
+		} else if does == lies {
 			w.stop(w.planner.Lied(n.Addr))
 		}
 	})
-	if a.Status != wire.StatusParts || n.does != serves {
+	if a.Status != wire.StatusParts || does != serves {
 		return
 	}
 	w.partsSent += parts

@@ -1,0 +1,122 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+)
+
+// The window says how widely a search asks, and closes when nobody answers in time. The rota sees to it that
+// the search goes on all the same, at a pace that no peer will feel.
+
+const (
+	// Each likely holder is asked once in a lap. That leaves 1.5 s of five for the round trips and the parts.
+	lap = 3500 * time.Millisecond
+	// The first likelyPerList of a region, or of a keeper's pointers, are likely holders, as are all on a shortlist.
+	likelyPerList = 16
+	// mostLikely bounds the calls of a lap, however many peers liars name.
+	mostLikely = 32
+	// A peer that says "busy" is alive, and may have room at any moment. So one of those is asked in each busyTurn.
+	busyTurn = 500 * time.Millisecond
+)
+
+// A rota asks peers whatever the window.
+type rota struct {
+	began      time.Time // the search
+	likely     int       // how many likely holders it goes round
+	askedBusy  time.Time // when a busy peer was last asked again, by any rule
+	overloaded time.Time // when the latest call was sent that a canary met with a queue
+}
+
+// name notes that one more list has some peers as likely holders.
+func name(peers []*peer) {
+	for _, q := range distinct(peers) {
+		q.named++
+	}
+}
+
+// likelyHolders returns those that may yet deliver, the most often named first.
+func (p *Planner) likelyHolders() []*peer {
+	likely := slices.DeleteFunc(slices.Clone(p.peers), func(q *peer) bool {
+		return q.named == 0 && !q.claimed || q.standing == banned || q.denied && !p.goal.Exists
+	})
+	slices.SortStableFunc(likely, func(a, b *peer) int { return b.named - a.named })
+	return likely[:min(len(likely), mostLikely)]
+}
+
+// goRound makes the calls that are due while no parts flow, and reports whether there were any.
+// The window has the first [transport.RetryTime] to itself, and all the time in which canaries go on showing an overload.
+func (p *Planner) goRound() bool {
+	start, before := p.rota.began.Add(transport.RetryTime), p.lastID
+	if !p.reached(start) || p.bottleneck.full || p.line.Gathering || slices.ContainsFunc(p.peers, p.flowing) ||
+		p.line.Load != Normal && !p.reached(p.rota.overloaded.Add(2*swampedFor)) {
+		return false
+	}
+	p.loadRegion()
+	p.askLikely(start)
+	p.askBusy()
+	return p.lastID != before
+}
+
+// askLikely asks those that have been left for a lap. It spreads those that were never asked over the first one.
+func (p *Planner) askLikely(start time.Time) {
+	round := p.likelyHolders()
+	p.rota.likely = len(round)
+	if !slices.ContainsFunc(round, mayDeliver) || p.search.regions == 0 { // then anyone may know better
+		for _, q := range p.peers {
+			if mayDeliver(q) && len(round) < mostLikely && !slices.Contains(round, q) {
+				round = append(round, q)
+			}
+		}
+	}
+	for i, q := range round {
+		due := p.lastTried(q).Add(lap)
+		if q.tries == 0 {
+			due = start.Add((lap - transport.RetryTime) * time.Duration(i) / time.Duration(len(round)))
+		}
+		if p.reached(due) {
+			p.takeTurn(q)
+		}
+	}
+}
+
+// askBusy asks the busy peer that has been left longest, if it is time.
+func (p *Planner) askBusy() {
+	var longest *peer
+	for _, q := range p.peers {
+		if q.standing == busy && (longest == nil || q.lastAsked.Before(longest.lastAsked)) {
+			longest = q
+		}
+	}
+	if longest != nil && p.line.Load == Normal && p.reached(longest.retry) && p.reached(p.rota.askedBusy.Add(busyTurn)) {
+		p.takeTurn(longest)
+	}
+}
+
+// reached reports whether a time has come, and otherwise asks for a step then.
+func (p *Planner) reached(at time.Time) bool {
+	p.wake(at)
+	return !at.After(p.now)
+}
+
+// lastTried returns when a peer was last sent a call, or last sent a piece of a reply.
+func (p *Planner) lastTried(q *peer) time.Time {
+	last := q.lastAsked
+	for _, c := range p.calls {
+		if c.peer == q && c.lastSign().After(last) {
+			last = c.lastSign()
+		}
+	}
+	return last
+}
+
+// takeTurn probes a peer. A read that it has left unanswered may have been lost, and gives up its parts.
+func (p *Planner) takeTurn(q *peer) {
+	p.out.Stop = append(p.out.Stop, p.drop(func(c *call) bool {
+		return c.peer == q && c.Mode != Probe && p.overdue(c)
+	})...)
+	keepsPlace := p.inPlay(q) && p.count(p.inPlay) <= p.search.window
+	p.probe(q).Way = p.search.regions == 0
+	q.onRota = !keepsPlace
+}

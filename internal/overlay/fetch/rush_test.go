@@ -1,0 +1,84 @@
+package fetch_test
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/hint"
+)
+
+// wanHint returns about the hint that a peer would settle on.
+func wanHint(model netsim.WAN, addr netip.AddrPort) hint.Hint {
+	site := model.SiteOf(addr)
+	place := [...][hint.Size]byte{netsim.EU: {0, 0, 0, 12}, netsim.NA: {22, 0, 0, 20}, netsim.Asia: {44, 38, 0, 30}, netsim.South: {44, 256 - 36, 0, 20}}[site.Region]
+	place[3] += byte(site.Extra.Milliseconds())
+	h := hint.From(place)
+	h.Settled, h.Uplink = true, hint.SpeedOf(int(model.AccessOf(addr, netsim.Peer).Up/8))
+	return h
+}
+
+// New clients want 180 Mbit/s of a block whose only holder has 10, and nobody repairs it. Tables still list the other owners.
+func TestARushForALastCopyOnASlowLine(t *testing.T) {
+	synctest.Test(t, rushForALastCopy)
+}
+
+func rushForALastCopy(t *testing.T) {
+	const crowd = 300
+	model, rank := netsim.WAN{Seed: 3}, 40 // the holder is a mirror beyond the region
+	w := newWorld(t, model, 160, listItem(0, 14_000, someBlobs(30)...))
+	w.hintAll(model)
+	w.placeWithLocator(0)
+	ranked := w.ranked(0)
+	rank += slices.IndexFunc(ranked[rank:], func(p *testPeer) bool { return model.AccessOf(p.Addr, netsim.Peer).Up == 10*netsim.Mbit })
+	last := w.place(0, ranked[rank:rank+1])[0]
+	for _, p := range ranked[:8] {
+		if p != last {
+			p.ep.Close()
+		}
+	}
+	w.root.Bootstrap = nil
+	for _, p := range ranked[144:] {
+		w.root.Bootstrap = append(w.root.Bootstrap, p.Addr.String())
+	}
+
+	var clients sync.WaitGroup
+	took, errs, asked := make([]time.Duration, crowd), make([]error, crowd), make([]int, crowd)
+	for i := range took {
+		c := w.client()
+		clients.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			began := time.Now()
+			if _, errs[i] = c.Get(ctx, fetch.Want{Key: w.locator(0), Parts: 1, Onward: true}); errs[i] == nil {
+				_, errs[i] = c.Get(ctx, fetch.Want{Key: w.items[0].Key, Parts: passedParts, Guess: func(int) int { return 10_000 }})
+			}
+			took[i], asked[i] = time.Since(began), c.last.Asked
+			c.Close()
+		})
+		time.Sleep(12 * time.Millisecond)
+	}
+	clients.Wait()
+	slices.Sort(took)
+	slices.Sort(asked)
+	errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil })
+	t.Logf("holder %d in %v: median %v, p90 %v, most %v; p90 of the calls %d", rank, model.SiteOf(last.Addr).Region, took[len(took)/2], took[len(took)*9/10], took[len(took)-1], asked[len(took)*9/10])
+	if len(errs) > 0 {
+		t.Errorf("%d clients were refused: %v", len(errs), errs[0])
+	}
+}
+
+func (w *world) hintAll(model netsim.WAN) {
+	for _, p := range w.peers {
+		p.hint = wanHint(model, p.Addr)
+		for _, other := range w.peers {
+			other.table.SetHint(p.Contact, p.hint)
+		}
+	}
+}

@@ -1,0 +1,19 @@
+# After a moment of "busy", a new client stopped asking
+
+**Found by** a tester, which was a model. The workload `aimed/hot-last-copy` had shown it in 2 runs of 38, and very likely half of the full test.
+
+**How it showed.** 60 new clients asked for a block while the peers stalled for 2 s. Up to 42% were refused at 10 s, and had sent nothing from the third second to the eighth.
+
+**Cause.** A dozen busy peers filled a window of three. Only a timely answer from a guide freed them, and a guide that had been busy was never asked again.
+
+**Fix.** [The rota](../a-rota-beside-the-window.md). Five smaller faults made a crowd's wait longer, and were found by developers, which were models:
+
+- A cache searched only the key's region, so none filled from a last copy beyond it. It now also asks the peer that recruited it.
+- A holder said "busy" to its own caches, since the crowd kept its queue full. They may now join 2 s of queue.
+- Some 40 caches were recruited at once, and shared the last copy's 3 Mbit/s. A log of calls showed 110 fills that each ran out of time, part done. Now three fill at first, and their number doubles.
+  A first version waited for those three however long they took. Six dead recruits then left a block with no cache for 12 s.
+- A peer that had denied the item was not asked again when a holder named it as a cache.
+- A new client that had been turned away ran one search at a time until one was served, so an unknown hash held up all the others. Being shown the way now ends that too.
+
+**Tests.** `TestAReadEndsWithinFiveSecondsOfASpellThatHoldsUpAll`, in `internal/overlay/fetch/plan`, failed 508 of 1,000 seeds.
+In `internal/overlay/fetch`: `TestARushForALastCopyOnASlowLine`, `TestANewClientOutlastsARushAtTheRootFilesPeers` and `TestANewClientsFetchDoesNotWaitForAHopelessOne`.
