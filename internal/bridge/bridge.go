@@ -16,6 +16,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/blockset"
+	"github.com/larchain/tracewell/internal/base/recent"
 	"github.com/larchain/tracewell/internal/overlay/addressbook"
 	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/overlay/reach"
@@ -99,6 +100,7 @@ type Bridge struct {
 	endpoint  *transport.Endpoint
 	stranger  *transport.Endpoint
 	dialers   *reach.Dialers
+	indexers  indexers
 	backlog   *backlog
 	unsettled *backlog // stored blocks that were let go before a slow peer had them
 	lostIndex chan []item.Shard
@@ -131,7 +133,7 @@ func Open(cfg Config) (*Bridge, error) {
 	folder := disk.NewTimed(cfg.FS)
 	cfg.FS = folder
 	b := &Bridge{cfg: cfg, sharding: item.Sharding(cfg.Root.ShardBits), backlog: newBacklog(), unsettled: newBacklog(), packer: newPacker(), warner: warner{logger: cfg.Logger}}
-	b.lostIndex = make(chan []item.Shard)
+	b.lostIndex, b.indexers.known = make(chan []item.Shard), recent.New[transport.Contact, struct{}](maxIndexers)
 	now := time.Now()
 	b.vitals = &vitals{folder: folder, finalAt: now, storedAt: now, waitingSince: now, failing: map[*sourceFailure]struct{}{}}
 	b.log = historydisk.Open(cfg.Root, cfg.FS)

@@ -38,6 +38,8 @@ func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 		out.answer = tooBusy
 	case errors.Is(err, admit.ErrFull):
 		out.answer = noRoom
+	case errors.Is(err, errUnknownKind):
+		out.answer = unknownKind
 	case errors.Is(err, errStalled):
 		out.answer = stalled
 	case errors.Is(err, transport.ErrTimeout), errors.Is(err, admit.ErrUnreachable):
@@ -62,20 +64,25 @@ func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 			out.answer = withdrawn
 		}
 	}
+	out.cutOff = out.unheard() && p.cutOff(ctx)
 	return out
 }
 
 var errStalled = errors.New("the peer makes no headway")
 
 // offerTo waits for a peer's answer for as long as the peer is heard from within a timeout, and could be on the slowest of lines.
-func (b *Bridge) offerTo(ctx context.Context, peer transport.Contact, batch admit.Batch, timeout time.Duration) (admit.Result, error) {
+func (b *Bridge) offerTo(ctx context.Context, peer transport.Contact, batch admit.Batch, timeout time.Duration) (result admit.Result, err error) {
 	ctx, cancel := context.WithTimeout(ctx, longestRest+time.Duration(batch.Size())*time.Second/slowestLine)
 	defer cancel()
 	quiet := time.AfterFunc(timeout, cancel)
 	defer quiet.Stop()
 	batch.Form, batch.Heard = b.cfg.form(), func() { quiet.Reset(timeout) }
-	result, err := b.sender.Offer(ctx, b.endpoint, peer, batch)
-	if err != nil && ctx.Err() != nil {
+	if err = b.indexers.confirm(ctx, b.endpoint, peer, batch); err == nil {
+		result, err = b.sender.Offer(ctx, b.endpoint, peer, batch)
+	}
+	if errors.Is(err, admit.ErrRejected) {
+		b.indexers.doubt(peer)
+	} else if err != nil && ctx.Err() != nil {
 		err = errStalled
 	}
 	return result, err

@@ -52,8 +52,10 @@ type lot struct {
 	// short is when it ran out of peers to try, and parked says that it waits to be planned again.
 	short           time.Time
 	parked, starved bool
-	region          region
-	resort          resort
+	// relieved is when it was stored, if it had run out of peers before that.
+	relieved time.Time
+	region   region
+	resort   resort
 }
 
 func (l *lot) held(i int) held { return held{l.records[i], l.spooled} }

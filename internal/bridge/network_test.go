@@ -56,6 +56,8 @@ type layout struct {
 	capacity   func(peer int) int64
 	// configure, if not nil, may change a peer's configuration.
 	configure func(peer int, cfg *peer.Config)
+	// amend does the same once the peer has been given its behaviour.
+	amend func(peer int, cfg *peer.Config)
 	// onOffer, if not nil, may answer an offer in a peer's place.
 	onOffer func(ctx context.Context, peer int) (transport.Response, bool)
 	// unreadable, if not nil, says whether all peers break off reads just now.
@@ -179,6 +181,9 @@ func (n *network) startPeer(i int) {
 				return rest.Serve(ctx, req)
 			})
 		}
+	}
+	if n.amend != nil {
+		n.amend(i, &cfg)
 	}
 	n.peers[i] = must(peer.Start(cfg))
 }

@@ -82,6 +82,11 @@ type peer struct {
 	lapses      int
 	restUntil   time.Time
 	penaltyEnds time.Time
+	// tried is when its last offer began, and retrials how many more it must fail before an outage no longer explains that it is down.
+	tried    time.Time
+	retrials int
+	// noIndexUntil is when it may be offered pages and tiles again.
+	noIndexUntil time.Time
 
 	// promised is the bytes that open offers have others pull from it, and pullers wait for that to fall.
 	promised int

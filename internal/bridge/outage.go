@@ -1,0 +1,62 @@
+package bridge
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/overlay/routing"
+)
+
+// While a bridge is cut off, every peer seems dead. Were that believed, all that has waited would be
+// settled on the first few to be tried again. So a peer keeps its places until it has failed on a line that works.
+
+const (
+	// witnesses are pinged when a peer has not answered.
+	witnesses = 16
+	// retrials are owed to a peer after an outage. The first may have begun before that ended.
+	retrials = 2
+)
+
+// unheard reports whether an offer may have failed because of the bridge's own line.
+func (o outcome) unheard() bool {
+	return o.answer == silent || o.answer == stalled || o.answer == signed && (o.verdict == unreachable || o.verdict == withheld)
+}
+
+// cutOff reports whether none of some random peers answers a ping. Each is given a moment before the next is asked.
+func (b *Bridge) cutOff(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, routing.PingTimeout)
+	defer cancel()
+	var (
+		pings sync.WaitGroup
+		heard atomic.Bool
+	)
+	for _, c := range b.table.Sample(witnesses) {
+		pings.Go(func() {
+			if routing.Ping(ctx, b.endpoint, c) == nil {
+				heard.Store(true)
+				cancel()
+			}
+		})
+		if beat.Sleep(ctx, firstRest/4) != nil {
+			break
+		}
+	}
+	pings.Wait()
+	return !heard.Load()
+}
+
+// inOutage reports whether an offer has failed for want of an answer, and the bridge has been cut off since it began.
+func (pl *planner) inOutage(o outcome) bool {
+	if o.cutOff {
+		pl.cutAt = pl.now
+	}
+	return o.unheard() && !pl.cutAt.Before(o.began)
+}
+
+// keepsPlace reports whether a peer is down only by what was seen in an outage, or while a lot had too few peers to be stored.
+func (l *lot) keepsPlace(p *peer, now time.Time) bool {
+	return p.standing == down && (p.retrials > 0 || p.tried.Before(l.relieved)) && p.restUntil.Sub(now) <= longestPause
+}

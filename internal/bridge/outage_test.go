@@ -1,0 +1,69 @@
+package bridge_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/blockset"
+	"github.com/larchain/tracewell/internal/bridge"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// The line goes down before new blocks come, or while they are being placed.
+func TestAnOutageOfTheBridgesLineLeavesEachItemOnItsOwnHosts(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			simulate(t, layout{peers: 12 + 12*int(seed%2), blocks: 4, blockScale: 0.03, model: slow}, func(t *testing.T, n *network) {
+				const last = 44
+				r := n.bridge(bridge.Config{To: last})
+				time.Sleep(10 * time.Second)
+				if err := n.archive.Mine(last - 4); err != nil {
+					t.Fatal(err)
+				}
+				for seed >= 4 && r.signers(item.BundleKey(last)) < int(seed)-2 {
+					time.Sleep(time.Millisecond)
+				}
+				n.sim.Partition(func(addr netip.AddrPort) bool { return addr.Addr().As4()[1] == 9 })
+				time.Sleep(time.Duration(15_000+random.IntN(45_000)) * time.Millisecond)
+				n.sim.Heal()
+				n.await([]*run{r}, time.Minute)
+				n.wantHosts("receipts", r.receipts, blockset.Of(blockset.Through(1, last)), item.Copies)
+				if seed < 4 { // otherwise a new block may have had eight hosts already
+					n.wantRadius(r.receipts)
+				}
+			})
+		})
+	}
+}
+
+// Each peer refuses its offers for about half a minute, and answers pings.
+func TestPeersThatAllFailForAWhileAllGetTheirItems(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			var mended atomic.Bool
+			refuse := func(ctx context.Context, peer int) (transport.Response, bool) {
+				return transport.Response{}, !mended.Load() && beat.Sleep(ctx, time.Duration(peer)*100*time.Millisecond) == nil
+			}
+			simulate(t, layout{peers: 12, blocks: 20, blockScale: 0.03, onOffer: refuse}, func(_ *testing.T, n *network) {
+				time.AfterFunc(time.Duration(30+3*seed)*time.Second, func() { mended.Store(true) })
+				receipts := n.load(2 * time.Minute).receipts
+				n.wantHosts("receipts", receipts, n.all(), item.Copies)
+				n.wantRadius(receipts)
+			})
+		})
+	}
+}
+
+func (r *run) signers(key item.Key) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.receipts[key])
+}
