@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/url"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -104,8 +105,18 @@ func (c *bridgeCmd) listen(ctx context.Context, cfg *bridge.Config) (err error) 
 // isURL reports whether a source has a scheme or a port. A mistyped file's
 // name has neither, and must not be looked up as a host's.
 func isURL(source string) bool {
-	authority, _, _ := strings.Cut(source, "/")
-	return strings.Contains(source, "://") || host.CheckAddress("--source", authority) == nil
+	u, err := url.Parse("//" + strings.TrimSpace(source))
+	return strings.Contains(source, "://") || err == nil && u.Port() != ""
+}
+
+// loadIndex reads the file that a source names. One that cannot be opened
+// may be a URL without its scheme, which can hold a key, so the error leaves it out.
+func loadIndex(source string) (*archive.Index, error) {
+	index, err := archive.LoadIndex(source)
+	if failed, ok := errors.AsType[*os.PathError](err); ok {
+		return nil, fmt.Errorf("--source is taken for an index file: %w; for an archive node, write a URL such as http://127.0.0.1:8546", failed.Err)
+	}
+	return index, err
 }
 
 func (c *bridgeCmd) Run(ctx context.Context) error {
@@ -130,10 +141,8 @@ func (c *bridgeCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if !isURL(c.Source) {
-		index, err := archive.LoadIndex(c.Source)
-		if errors.Is(err, os.ErrNotExist) {
-			return fmt.Errorf("%w; for an archive node, write a URL such as http://127.0.0.1:8546", err)
-		} else if err != nil {
+		index, err := loadIndex(c.Source)
+		if err != nil {
 			return err
 		}
 		cfg.To = cmp.Or(cfg.To, index.Blocks())
