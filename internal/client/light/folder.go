@@ -156,10 +156,26 @@ func (f *folder) load(into *fetch.Fetcher) {
 	loadBans(f.pin, fetch.ThisRoot, into)
 	loadBans(f.chain, fetch.ThisChain, into)
 	f.loadTwinsBans(into)
-	_ = into.LoadRoutes(f.own.read(routesFile))
+	_ = into.LoadRoutes(f.routesDir().read(routesFile))
 	f.noteRoutes(into.Table())
 	f.codeSound = into.LoadBlobs(f.own.read(codeFile)) == nil
 	f.unmoved = len(unmoved) > 0
+}
+
+// routesDir returns where the routes and the key are. They are the network's, but earlier releases saved them for one root file.
+func (f *folder) routesDir() dir {
+	if _, err := os.Stat(f.network().path(routesFile)); err != nil {
+		return f.own
+	}
+	return f.network()
+}
+
+// network returns the folder that no other network shares. Without attesters, only the pin tells two of one chain ID apart.
+func (f *folder) network() dir {
+	if len(f.root.Attesters()) == 0 {
+		return f.pin
+	}
+	return f.chain
 }
 
 const keyVersion = 1
@@ -167,8 +183,9 @@ const keyVersion = 1
 // loadKey takes the key that the client's certificates name and under which peers keep its tokens, or else makes one.
 // Once those have expired, the old key would only let peers recognise the client.
 func (f *folder) loadKey() ed25519.PrivateKey {
-	saved := f.own.read(keyFile)
-	if info, err := os.Stat(f.own.path(keyFile)); err == nil && time.Since(info.ModTime()) < transport.TokenLife && len(saved) == 1+ed25519.SeedSize && saved[0] == keyVersion {
+	d := f.routesDir()
+	saved := d.read(keyFile)
+	if info, err := os.Stat(d.path(keyFile)); err == nil && time.Since(info.ModTime()) < transport.TokenLife && len(saved) == 1+ed25519.SeedSize && saved[0] == keyVersion {
 		return ed25519.NewKeyFromSeed(saved[1:])
 	}
 	return newKey()
@@ -180,7 +197,7 @@ func newKey() ed25519.PrivateKey {
 }
 
 func (f *folder) saveRoutes(from *fetch.Fetcher) error {
-	return cmp.Or(f.own.write(routesFile, from.SaveRoutes()), f.own.write(keyFile, append([]byte{keyVersion}, f.key.Seed()...)))
+	return cmp.Or(f.network().write(routesFile, from.SaveRoutes()), f.network().write(keyFile, append([]byte{keyVersion}, f.key.Seed()...)))
 }
 
 func (f *folder) noteRoutes(t *routing.Table) {

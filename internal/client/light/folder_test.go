@@ -148,6 +148,34 @@ func TestAKilledClientRejoinsWithoutTheBootstrapPeers(t *testing.T) {
 	must(t, useOnce(t, n, dir))
 }
 
+func TestSavedPeersOutlastAChangeOfTheRootFile(t *testing.T) {
+	n, dir := onLoopback(t), t.TempDir()
+	n.Root.Bootstrap = n.Root.Bootstrap[:2]
+	c := open(t, n, dir)
+	c.Join(t.Context())
+	must(t, c.Close())
+	n.Root.Bootstrap = n.Root.Bootstrap[:1]
+	n.Peers[0].Stop()
+	must(t, useOnce(t, n, dir))
+}
+
+func TestPeersThatWereSavedForOneRootFileAreRead(t *testing.T) {
+	n, dir := onLoopback(t), t.TempDir()
+	n.Root.Bootstrap = n.Root.Bootstrap[:1]
+	c := open(t, n, dir)
+	c.Join(t.Context())
+	must(t, c.Close())
+	only := func(name string) string {
+		paths, _ := filepath.Glob(filepath.Join(dir, "*", name))
+		return paths[0]
+	}
+	for _, name := range []string{"routes", "key"} {
+		must(t, os.Rename(only(name), filepath.Join(filepath.Dir(only("checkpoint")), name)))
+	}
+	n.Peers[0].Stop()
+	must(t, useOnce(t, n, dir))
+}
+
 func TestRootFileOfAnotherHistoryBansNobodyForTheRightOne(t *testing.T) {
 	t.Run("pins that contradict each other", func(t *testing.T) { misleadOnce(t, lighttest.SmallChain.Blocks) })
 	t.Run("pins that share no peak", func(t *testing.T) { misleadOnce(t, lighttest.SmallChain.Blocks/2) })
