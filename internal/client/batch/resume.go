@@ -1,17 +1,12 @@
 package batch
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"regexp"
-
-	"github.com/larchain/tracewell/internal/api/query"
-	"github.com/larchain/tracewell/internal/larchain"
 )
 
 var errInUse = errors.New("another run is writing to it")
@@ -96,66 +91,4 @@ func (j *Job) checkChain(ctx context.Context, found contents) error {
 		return fmt.Errorf("its block %d is of another chain than the root file's", found.newest)
 	}
 	return err
-}
-
-// contents says what the whole lines of a file hold.
-type contents struct {
-	done map[query.Target]bool
-	size int64
-	// newest is the highest block whose hash a line gives, or 0.
-	newest uint64
-	hash   larchain.Hash
-}
-
-// blockMembers matches what follows the start of a line.
-var blockMembers = regexp.MustCompile(`^"block":(\d+),"blockHash":"(\w+)"`)
-
-// pieceSize is how much of a file is in memory at once. One line can be gigabytes.
-const pieceSize = 64 << 10
-
-// scan reads the start of each line, and checks that the rest has no zeros.
-func scan(r io.Reader, label string) (contents, error) {
-	in := bufio.NewReaderSize(r, pieceSize)
-	found := contents{done: map[query.Target]bool{}}
-	for number := 1; ; number++ {
-		piece, err := in.ReadSlice('\n')
-		if bytes.IndexByte(piece, 0) >= 0 {
-			return contents{}, errDamaged(number)
-		}
-		if errors.Is(err, io.EOF) && bytes.HasPrefix([]byte(linePrefix), piece[:min(len(piece), len(linePrefix))]) {
-			return found, nil
-		}
-		name, _, _ := bytes.Cut(bytes.TrimPrefix(piece, []byte(linePrefix)), []byte(`"`))
-		target, bad := query.ParseTarget(string(name))
-		rest, ours := bytes.CutPrefix(piece, []byte(lineStart(target, label)))
-		var block uint64
-		var hash larchain.Hash
-		if m := blockMembers.FindSubmatch(rest); m != nil && bad == nil {
-			block, bad = query.ParseNumber(string(m[1]))
-			bad = errors.Join(bad, hash.UnmarshalText(m[2]))
-		}
-		if bad != nil || !ours {
-			return contents{}, fmt.Errorf("line %d is not a trace by %s", number, label)
-		}
-		length := len(piece)
-		for errors.Is(err, bufio.ErrBufferFull) {
-			if piece, err = in.ReadSlice('\n'); bytes.IndexByte(piece, 0) >= 0 {
-				return contents{}, errDamaged(number)
-			}
-			length += len(piece)
-		}
-		if errors.Is(err, io.EOF) {
-			return found, nil
-		} else if err != nil {
-			return contents{}, err
-		}
-		found.done[target] = true
-		if found.size += int64(length); block > found.newest {
-			found.newest, found.hash = block, hash
-		}
-	}
-}
-
-func errDamaged(line int) error {
-	return fmt.Errorf("line %d has zero bytes, as after a power loss; delete that line, and resume again", line)
 }

@@ -3,6 +3,7 @@ package batch
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"os"
@@ -88,6 +89,40 @@ func TestZerosAtTheEndAreMendedAndOthersAreRefused(t *testing.T) {
 		if now, _ := os.ReadFile(path); err == nil || !strings.Contains(err.Error(), "delete that line") || !bytes.Equal(now, content) {
 			t.Fatalf("case %d: got %v, and %d of %d bytes are left", i, err, len(now), len(content))
 		}
+	}
+}
+
+func TestACutLineThatAnEditorEndedIsNotTakenForWhole(t *testing.T) {
+	job, list := newJob(t, "structLogger")
+	path := filepath.Join(t.TempDir(), "out.jsonl")
+	whole := resume(t, job, list, path)
+	last := bytes.LastIndexByte(whole[:len(whole)-1], '\n') + 1
+	for _, cut := range []int{last + 5, last + 30, last + 70, (last + len(whole)) / 2, len(whole) - 3, len(whole) - 2} {
+		for _, ending := range []string{"\n", "\r\n", ""} {
+			ended := slices.Concat(whole[:cut], []byte(ending))
+			must(t, os.WriteFile(path, ended, 0o600))
+			if !bytes.Equal(resume(t, job, list, path), whole) {
+				t.Errorf("after a cut at %d and %q the file differs", cut, ending)
+			}
+			above := slices.Concat(ended[last:], whole[:last])
+			must(t, os.WriteFile(path, above, 0o600))
+			_, err := job.Resume(t.Context(), path)
+			if now, _ := os.ReadFile(path); err == nil || !strings.Contains(err.Error(), "line 1 is ") || !bytes.Equal(now, above) {
+				t.Fatalf("with lines below a cut at %d and %q: got %v, and %d of %d bytes are left", cut, ending, err, len(now), len(above))
+			}
+		}
+	}
+}
+
+func TestBracesInTextEndNoLine(t *testing.T) {
+	const line = `{"target":"1","tracer":"callTracer","block":1,"result":[{"revertReason":"}]}\"}]}\\","error":"{"}]}`
+	for cut := range len(line) + 1 {
+		if found, err := scan(strings.NewReader(line[:cut]+"\n"), "callTracer"); err != nil || (len(found.done) == 1) != (cut == len(line)) {
+			t.Errorf("%s: got %v, %v", line[:cut], found.done, err)
+		}
+	}
+	if _, err := scan(strings.NewReader(line), "4byteTracer"); err == nil {
+		t.Error("another tracer's whole line would be dropped for want of a newline")
 	}
 }
 
@@ -286,7 +321,12 @@ func TestOnlyAFullLineEarnsASecondTry(t *testing.T) {
 func FuzzScan(f *testing.F) {
 	f.Add([]byte(`{"target":"1:2","tracer":"callTracer","block":1,"result":{}}` + "\n" + `{"tar`))
 	f.Fuzz(func(t *testing.T, file []byte) {
-		if found, err := scan(bytes.NewReader(file), "callTracer"); err == nil && int(found.size) != bytes.LastIndexByte(file, '\n')+1 {
+		found, err := scan(bytes.NewReader(file), "callTracer")
+		if err != nil {
+			return
+		}
+		dropped, below, ended := bytes.Cut(file[found.size:], []byte("\n"))
+		if found.size > 0 && file[found.size-1] != '\n' || len(below) > 0 || ended && json.Valid(dropped) {
 			t.Errorf("would keep %d bytes of %q", found.size, file)
 		}
 	})
