@@ -21,27 +21,30 @@ const (
 	nearlyAHash = 48
 	// leastInput is the length of a selector and one argument.
 	leastInput = 8 + hashDigits
+	separators = ",;\t|"
 )
 
 var (
 	// hashHeading matches the heading of a column of transaction hashes.
 	hashHeading = regexp.MustCompile(`(?i)^\PL*(tx|txn|transaction)?[ _-]?hash\PL*$`)
 	// remains matches what may be left of a hash: some of its digits, its two ends, or what a spreadsheet has made of it.
-	remains = regexp.MustCompile(`(?i)\b0x[0-9a-f]|[0-9a-f]{16}|[0-9a-f]{4}(…|\.\.\.)[0-9a-f]{4}|\de\+\d|` + cellError)
+	remains = regexp.MustCompile(`(?i)\b0x[0-9a-f]|[0-9a-f]{16}|[0-9a-f]{4}(…|\.\.\.)[0-9a-f]{4}|\de\+\d|#(N/A|(REF|VALUE|NUM|NULL|DIV/0)!|NAME\?)`)
 	// fragment matches what is more likely part of a hash than anything else in a row: hex that is
 	// shortened, or that is too long for a 64-bit number and is no address.
 	fragment = regexp.MustCompile(`(?i)\b0x([0-9a-f]+(…|\.\.\.)|([0-9a-f]{17,39}|[0-9a-f]{41,47})\b)`)
-	// markedCell matches the start of a row whose first cell begins with #, as a ticket's number does.
-	markedCell = regexp.MustCompile(`^\s*(` + cellError + `|#([^\s,;|][^,;|\t]*)?[,;|\t])`)
+	// markedCell matches the start of a row whose first cell begins with #.
+	markedCell = regexp.MustCompile(`^\s*#([^\s,;|][^,;|\t]*)?[,;|\t]`)
+	// markedValue matches a first cell that is a ticket's number, or a spreadsheet's error in any language.
+	markedValue = regexp.MustCompile(`^\s*#[¡¿]?[\p{Lu}\d][\p{Lu}\d/_.]*[!?]? *([,;|\t]|$)`)
+	// bareSeparator matches a separator as a spreadsheet writes it. In a sentence, a space follows.
+	bareSeparator = regexp.MustCompile(`[,;|\t]([^ ]|$)`)
 )
 
-const cellError = `#(N/A|(REF|VALUE|NUM|NULL|DIV/0)!|NAME\?)`
-
 // parseHashes finds the hashes in a text, and drops repeats. No line is skipped
-// silently, but for comments, lines without words, and titles before the first hash that have nothing like one.
+// silently, but for comments, lines without words, and titles before the first hash or heading that have nothing like one.
 func parseHashes(text string) ([]query.Target, error) {
 	l := hashList{seen: map[query.Target]bool{}}
-	lines := textfile.Lines(text)
+	lines, headed := textfile.Lines(text), false
 	for i, line := range lines {
 		if line = withoutEnding(line); isComment(line) || !strings.ContainsFunc(line, inWord) {
 			continue
@@ -53,9 +56,10 @@ func parseHashes(text string) ([]query.Target, error) {
 				return l.withColumn(sheet{separator, columns[0]}, lines[i+1:], i+1)
 			}
 		}
-		if err := l.add(line, i+1, len(l.targets) > 0 || remains.MatchString(line)); err != nil {
+		if err := l.add(line, i+1, headed || len(l.targets) > 0 || remains.MatchString(line) || markedValue.MatchString(line)); err != nil {
 			return nil, err
 		}
+		headed = hashHeading.MatchString(line)
 	}
 	return l.result()
 }
@@ -71,7 +75,7 @@ func (l *hashList) add(text string, line int, required bool) error {
 	if err != nil {
 		return fmt.Errorf("line %d: %w", line, err)
 	} else if len(found) == 0 && required {
-		return fmt.Errorf("line %d has no hash, but %.80q; start a comment with #", line, text)
+		return fmt.Errorf("line %d has no hash, but %.80q; start a comment with # and a space", line, text)
 	}
 	for _, t := range found {
 		if !l.seen[t] {
@@ -113,15 +117,24 @@ func (l *hashList) result() ([]query.Target, error) {
 
 // isComment reports whether a line starts with # or //, and is not a spreadsheet's row or its headings.
 func isComment(line string) bool {
-	if line = strings.TrimSpace(line); !strings.HasPrefix(line, "#") {
-		return strings.HasPrefix(line, "//")
+	if text := strings.TrimSpace(line); !strings.HasPrefix(text, "#") {
+		return strings.HasPrefix(text, "//")
 	}
-	first := markedCell.FindString(line)
-	if found, _ := hashesIn(first); first == "" || len(found) > 0 {
+	if commentsOutHash(strings.TrimSpace(line)) {
 		return true
 	}
 	_, columns := headings(line)
-	return len(columns) == 0 && !remains.MatchString(line)
+	hasCells := len(columns) > 0 || remains.MatchString(line) || bareSeparator.MatchString(line)
+	return !markedValue.MatchString(line) && (!hasCells || !markedCell.MatchString(line))
+}
+
+// commentsOutHash reports whether a line that starts as a comment has a hash before any separator.
+func commentsOutHash(line string) bool {
+	if end := strings.IndexAny(line, separators); end > 0 {
+		line = line[:end]
+	}
+	found, _ := hashesIn(line)
+	return len(found) > 0
 }
 
 // A sheet is the layout of a spreadsheet that has a column of hashes.
@@ -144,6 +157,12 @@ func (s sheet) isRow(line string) bool {
 	return len(found) > 0 && !isComment(s.cell(row))
 }
 
+// hasCells reports whether a line that starts as a comment is divided as a row is, and not as a sentence.
+func (s sheet) hasCells(line string) bool {
+	first, rest, divided := strings.Cut(line, string(s.separator))
+	return divided && !commentsOutHash(first) && (markedCell.MatchString(line) || !strings.HasPrefix(rest, " "))
+}
+
 // swallowsRow reports whether a cell of several lines has a row among its later ones.
 func (s sheet) swallowsRow(cell string) bool {
 	return slices.ContainsFunc(strings.Split(cell, "\n")[1:], func(line string) bool {
@@ -156,7 +175,7 @@ func (s sheet) withoutComments(lines []string) string {
 	var text strings.Builder
 	quotes := 0 // odd within a cell of several lines
 	for _, line := range lines {
-		if quotes%2 == 1 || !isComment(line) || s.isRow(line) {
+		if quotes%2 == 1 || !isComment(line) || s.isRow(line) || s.hasCells(line) {
 			text.WriteString(line)
 			quotes += strings.Count(line, `"`)
 		}
@@ -220,7 +239,7 @@ func headings(line string) (separator rune, columns []int) {
 	if slices.ContainsFunc(words(line), func(word string) bool { return len(word) >= nearlyAHash && remains.MatchString(word) }) {
 		return 0, nil
 	}
-	for _, separator := range ",;\t|" {
+	for _, separator := range separators {
 		row, _ := table(line, separator).Read()
 		for i, cell := range row {
 			if len(row) > 1 && hashHeading.MatchString(cell) {

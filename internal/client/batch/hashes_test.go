@@ -79,6 +79,27 @@ func TestBadListsNameTheLine(t *testing.T) {
 	}
 }
 
+func TestARowWithoutItsHashIsNoComment(t *testing.T) {
+	var sheets []string
+	for _, cell := range []string{"#ERROR!", "#SPILL!", "#NV", "#BEZUG!", "#¡VALOR!", "#Н/Д", "#GETTING_DATA", "#1002"} {
+		sheets = append(sheets, "hash,payee\n"+cell+",Bob\n<A>,Ann", "hash,payee\n"+cell+"\n<A>,Ann", "Export\n"+cell+"\n<A>", "<A>\n"+cell)
+	}
+	for _, row := range []string{"#1002,,Bob", "#1002,pending,Bob", "#1002, pending, Bob", "#A-7,,Bob", "#order 7,"} {
+		sheets = append(sheets, "ticket,hash,payee\n"+row+"\n#1,<A>,Ann", "#1,<A>,Ann\n"+row)
+	}
+	for _, row := range []string{"# 2,,Bob", "# 2,pending", "//server/a.pdf,,Bob", "#A-7, pending, Bob"} {
+		sheets = append(sheets, "ticket,hash,payee\n"+row+"\n#1,<A>,Ann")
+	}
+	for _, text := range append(sheets, "Tx Hash\npending\n<A>") {
+		for _, separator := range []string{",", ";", "\t"} {
+			text := strings.ReplaceAll(text, ",", separator)
+			if _, err := parseHashes(spell(text)); err == nil || !strings.Contains(err.Error(), "line 2 has no hash") {
+				t.Errorf("%q: got %v", text, err)
+			}
+		}
+	}
+}
+
 func FuzzParseHashes(f *testing.F) {
 	for _, text := range lists {
 		f.Add(spell(text))
