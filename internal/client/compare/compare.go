@@ -64,9 +64,6 @@ func Parse(text []byte) (Claim, error) {
 		for _, name := range []string{"jsonrpc", "id", "result"} {
 			delete(o, name)
 		}
-		if _, isLine := o["target"].(string); isLine {
-			delete(o, "index") // of a line from "tracewell trace --out", whose target says the same
-		}
 	}
 	switch c.trace.(type) {
 	case object, list, json.Number:
@@ -102,7 +99,7 @@ func (c Claim) Compare(ctx context.Context, r *query.Result, t *tracer.Tracer) (
 	if r.Index == query.WholeBlock {
 		compare = blockRule(compare)
 	}
-	return c.compare(r, &text, compare, t.Omits(r.Executions()))
+	return c.compare(ctx, r, &text, compare, t.Omits(r.Executions()))
 }
 
 // CompareByShape is [Claim.Compare] under the tracer and options that give a trace of the claim's shape, which it names.
@@ -112,7 +109,7 @@ func (c Claim) CompareByShape(ctx context.Context, r *query.Result) (label strin
 		if err := tracer.WriteParity(ctx, &text, r.Block.Header.Hash(), r.Executions()); err != nil {
 			return "", Report{}, err
 		}
-		report, err := c.compare(r, &text, flatFrames, nil)
+		report, err := c.compare(ctx, r, &text, flatFrames, nil)
 		if r.Index == query.WholeBlock {
 			return "trace_block", report, err
 		}
@@ -132,7 +129,7 @@ func (c Claim) CompareByShape(ctx context.Context, r *query.Result) (label strin
 }
 
 // compare compares the claim with a result's trace, from which the tracer has left out what omitted names.
-func (c Claim) compare(r *query.Result, text *boundedBuffer, compare rule, omitted []string) (Report, error) {
+func (c Claim) compare(ctx context.Context, r *query.Result, text *boundedBuffer, compare rule, omitted []string) (Report, error) {
 	var d *Difference
 	w := &walk{map[string]bool{}, map[string]bool{}}
 	if !c.is(text.Buffer.Bytes()) {
@@ -143,11 +140,10 @@ func (c Claim) compare(r *query.Result, text *boundedBuffer, compare rule, omitt
 		d = compare(w, "", verified, c.trace)
 	}
 	if d == nil && c.envelope != nil {
-		verified := object{}
-		if c.envelope["blockHash"] != nil { // as in a line from "tracewell trace --out"
-			verified["blockHash"] = r.Block.Header.Hash().String()
+		var err error
+		if d, err = c.compareEnvelope(ctx, w, r); err != nil {
+			return Report{}, err
 		}
-		d = w.members("the response", verified, c.envelope, []member{optional("blockHash", exact(data))})
 	}
 	if d != nil {
 		return Report{Difference: d}, nil

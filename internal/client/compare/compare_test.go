@@ -29,7 +29,7 @@ func sample(t testing.TB, index, calls int) *query.Result {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &query.Result{Block: &query.Block{TxHashes: []larchain.Hash{tx.Hash()}, Executions: []*vm.Execution{x}}, Index: index}
+	return &query.Result{Block: &query.Block{Header: larchain.Header{Number: 1}, TxHashes: []larchain.Hash{tx.Hash()}, Executions: []*vm.Execution{x}}, Index: index}
 }
 
 func newTracer(t testing.TB, name, config string) *tracer.Tracer {
@@ -105,6 +105,47 @@ func TestALineOfABatchIsComparedWithItsBlock(t *testing.T) {
 	}
 	if first(t, r, line(vmtest.Word(1))) == nil {
 		t.Error("a line of another block passes")
+	}
+}
+
+func TestALineMustNameWhatItHolds(t *testing.T) {
+	for index, names := range map[int]string{0: `"target":"1:0","index":0`, query.WholeBlock: `"target":"1"`} {
+		r := sample(t, index, 1)
+		line := fmt.Sprintf(`{%s,"tracer":"callTracer{\"onlyTopCall\":true}","block":1,"result":%s}`, names, trace(t, r, "callTracer", `{"onlyTopCall":true}`))
+		own, other := r.Block.TxHashes[0], r.Block.Header.Hash()
+		if index == query.WholeBlock {
+			own, other = other, own
+		}
+		for _, text := range []string{line, strings.Replace(line, names, fmt.Sprintf(`"target":"%v"`, own), 1)} {
+			if got := report(t, r, text); got.Difference != nil || strings.Contains(fmt.Sprint(got.NotCompared), "fields") {
+				t.Errorf("%.100s: got %+v and %q", text, got.Difference, got.NotCompared)
+			}
+		}
+		for _, c := range [][2]string{
+			{`"target":"1`, `"target":"7`}, {`"target":"1`, `"Target":"7`}, {names, fmt.Sprintf(`"target":"%v"`, other)},
+			{names, `"target":"1:9"`}, {names, `"target":7`}, {names, `"target":"1:0","index":9`}, {names, `"target":"1","index":0`},
+			{`"block":1`, `"block":7`}, {`callTracer`, `prestateTracer`}, {`callTracer`, `mine`}, {`{\"onlyTopCall\":true}`, ``},
+		} {
+			rejects(t, r, fmt.Sprint(c), strings.Replace(line, c[0], c[1], 1))
+		}
+	}
+}
+
+func TestNoTraceHidesBesideATrueOne(t *testing.T) {
+	r := sample(t, 0, 1)
+	truth := trace(t, r, "callTracer", "")
+	for _, name := range tracer.Names {
+		config := map[string]string{"muxTracer": `{"callTracer":{},"4byteTracer":{}}`}[name]
+		claim, err := Parse([]byte(trace(t, r, name, config)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		members, _ := claim.trace.(object)
+		for key, value := range members {
+			beside := fmt.Sprintf(`{%q:%s,"result":%s`, key, encode(value), truth)
+			rejects(t, r, name+"'s "+key, beside+`}`)
+			rejects(t, r, name+"'s "+key+" in a response", beside+`,"jsonrpc":"2.0","id":1}`)
+		}
 	}
 }
 

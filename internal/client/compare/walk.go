@@ -3,12 +3,14 @@ package compare
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"unicode"
 
 	"github.com/larchain/tracewell/internal/base/textfile"
+	"github.com/larchain/tracewell/internal/larchain/tracer"
 )
 
 // A rule compares the verified value at a place with the claimed one. Nil stands for null, and for no value.
@@ -80,22 +82,28 @@ func (w *walk) passOver(where, name string, value any) *Difference {
 	return nil
 }
 
-// traceNames are the names of all tracers' members, folded. JavaScript's Object.assign makes __proto__ a source of any.
-var traceNames = strings.Fields(`action address balance blockhash blocknumber calls calltype code codehash creationmethod data depth
-	error failed from gas gascost gasused index init input logs memory nonce op output pc position post pre proto result returndata
-	returnvalue revertreason stack storage structlogs subtraces to topics traceaddress transactionhash transactionposition
-	truncated txhash type value`)
+// traceNames are the names of all tracers, of their members and of a line's, folded. JavaScript's Object.assign makes __proto__ a source of any.
+var traceNames = strings.Fields(textfile.Fold(strings.Join(tracer.Names, " ")) + `
+	accessedslots action address balance block blockhash blocknumber calls calltype code codehash contractsize creationmethod data
+	depth error extcodeaccessinfo failed from gas gascost gasused index init input keccak logs memory nonce op outofgas output pc
+	position post pre proto result returndata returnvalue revertreason stack storage structlogs subtraces target to topics
+	traceaddress tracer transactionhash transactionposition truncated txhash type usedopcodes value`)
+
+// opcodes matches the names under which tracers count opcodes, alone or in sequence.
+var opcodes = regexp.MustCompile(`^[A-Z-][A-Z0-9-]*$`)
 
 // mistakable reports whether some reader would take a name for that of a trace's member, or for an
-// address or a selector. Readers ignore case, or dashes and underscores, or all that follows a NUL.
+// opcode, an address or a selector. Readers ignore case, or dashes and underscores, or all that follows a NUL.
 func mistakable(name string) bool {
-	name, _, _ = strings.Cut(textfile.Fold(name), "\x00")
+	if name, _, _ = strings.Cut(name, "\x00"); opcodes.MatchString(name) {
+		return true
+	}
 	name = strings.Map(func(r rune) rune {
 		if r < unicode.MaxASCII && (unicode.IsLetter(r) || unicode.IsDigit(r)) {
 			return r
 		}
 		return -1
-	}, name)
+	}, textfile.Fold(name))
 	return strings.HasPrefix(name, "0x") || slices.Contains(traceNames, name)
 }
 
