@@ -99,12 +99,15 @@ func (c *attesterRunCmd) Run(ctx context.Context) error {
 	return tasks.Wait()
 }
 
-// vouch refuses a folder that is in doubt, unless --restored is its owner's word for that very copy.
 func (c *attesterRunCmd) vouch() error {
-	word, err := attester.Voucher(c.Data)
-	if err != nil || c.Restored == word {
+	return vouchFor(c.Data, c.Restored, "See that the old attester has stopped, and that --source is the node whose checkpoints the other attesters sign and the peers take")
+}
+
+// vouchFor refuses a folder that is in doubt, unless restored is its owner's word for that very copy.
+func vouchFor(dir, restored, advice string) error {
+	word, err := attester.Voucher(dir)
+	if err != nil || restored == word {
 		return err
 	}
-	return fmt.Errorf("the folder is a copy or has lost its end, so this program cannot tell how far its key has signed. See that the old attester "+
-		"has stopped, and that --source is the node whose checkpoints the other attesters sign and the peers take. Then add --restored=%s", word)
+	return fmt.Errorf("the folder is a copy or has lost its end, so this program cannot tell how far its key has signed. %s. Then add --restored=%s", advice, word)
 }

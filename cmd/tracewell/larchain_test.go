@@ -293,7 +293,7 @@ func TestAReleasesKeysMoveToAttestersUnderTheSameRootFile(t *testing.T) {
 				}
 			}
 			for range 2 { // the first list may have been lost
-				keys, err := attester.MoveKeys(node.Data, attestersOf(node))
+				keys, err := attester.MoveKeys(t.Context(), node.Data, attestersOf(node), nil)
 				if version == 3 && errors.Is(err, archive.ErrNoKeys) {
 					break
 				}
@@ -331,7 +331,7 @@ func TestAMoveThatCannotFinishRemovesNoKey(t *testing.T) {
 		noError(t, os.CopyFS(dir, os.DirFS("testdata/nodes/version-2")))
 		noError(t, spoil(node))
 		before, _ := os.ReadDir(node.Data)
-		_, err := attester.MoveKeys(node.Data, attestersOf(node))
+		_, err := attester.MoveKeys(t.Context(), node.Data, attestersOf(node), nil)
 		if after, _ := os.ReadDir(node.Data); err == nil || !strings.Contains(err.Error(), want) || len(after) != len(before) {
 			t.Errorf("%d files of %d are left, and the error is %v; want one with %q", len(after), len(before), err, want)
 		}

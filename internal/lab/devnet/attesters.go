@@ -17,8 +17,9 @@ import (
 const attestersFile = "attesters.txt"
 
 // initAttesters makes the attesters' folders, and the node's list of them. They get the keys of a node that signed for itself, or else new ones.
-func (n *Net) initAttesters(seed uint64) error {
-	keys, err := attester.MoveKeys(n.path("archive"), n.path("attesters"))
+func (n *Net) initAttesters(ctx context.Context, seed uint64) error {
+	// A copy of a devnet has its peers in it too, so none knows of more than its node.
+	keys, err := attester.MoveKeys(ctx, n.path("archive"), n.path("attesters"), func() error { return nil })
 	if errors.Is(err, archive.ErrNoKeys) {
 		keys, err = make([]ed25519.PublicKey, archive.UsualAttesters), nil
 		for i := 0; i < len(keys) && err == nil; i++ {

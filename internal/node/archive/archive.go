@@ -142,7 +142,7 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 			a.proposals = slices.Compact(append(a.journal.proposed, a.Tip()-Depth+1))
 			a.unsigned.Store(true)
 		} else {
-			a.roll = &rollCall{attesters: len(c.Attesters), published: c.Pin != nil, heard: map[int]history.Standing{}}
+			a.roll = &rollCall{tally: a.attested.(*history.Tally), attesters: len(c.Attesters), published: c.Pin != nil, heard: map[int]history.Standing{}}
 		}
 		// The proposals come first, so a journal without them has been signed.
 		if err = a.journal.saveProposals(a.proposals); err == nil {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/x509"
@@ -9,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/larchain/ledger"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
@@ -95,6 +97,30 @@ func HandOverKeys(dir disk.FS, give func(attester int, key ed25519.PrivateKey) e
 		}
 	}
 	return dir.SyncDir()
+}
+
+// FinalHashes rebuilds a folder's chain, if it has one, and returns the hashes of its final blocks. The ledger's own make up at least so many.
+func FinalHashes(ctx context.Context, dir disk.FS, least uint64) ([][32]byte, error) {
+	text, err := disk.ReadFile(dir, journalFile)
+	if err != nil {
+		return nil, disk.IgnoreMissing(err)
+	}
+	j := new(journal)
+	if j.head, err = parseHead(text); err == nil {
+		err = errors.Join(j.parse(text), checkBlocks(least))
+	}
+	if err != nil {
+		return nil, err
+	}
+	l, err := ledger.New(ledger.Config{Seed: j.head.Seed, BlockScale: j.head.BlockScale, StateScale: j.head.StateScale})
+	if err != nil {
+		return nil, err
+	}
+	a := &Archive{miner: miner{ledger: l, journal: j}}
+	if err := a.build(ctx, max(least, 1)-1, nil, false); err != nil {
+		return nil, err
+	}
+	return a.headerHashes(0, a.Tip()-Depth+1), nil
 }
 
 // pemType is that of PKCS #8, which "openssl genpkey -algorithm ed25519" writes.

@@ -71,6 +71,7 @@ func (a *Archive) Reorg(depth int) error {
 // mayDiverge refuses a block that is not the ledger's own, while the attesters may have signed another at its height.
 // It would replace up to so many of the newest blocks.
 func (a *Archive) mayDiverge(replaced uint64) error {
+	a.roll.awaitHearing()
 	if a.journal != nil && !a.isSigned() || !a.roll.isConfirmed() {
 		return errors.New("the node takes no transaction or reorg until a quorum of attesters has signed since its start; if they are ahead of it, let the chain grow")
 	}

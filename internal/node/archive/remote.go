@@ -67,7 +67,7 @@ func (r *Remote) Close() { r.client.CloseIdleConnections() }
 // Checkpoint implements [history.Feed].
 func (r *Remote) Checkpoint(ctx context.Context) ([]byte, error) {
 	body, err := r.get(ctx, "checkpoint")
-	if err == nil && !history.IsCheckpoint(body) {
+	if err == nil && history.CheckpointSize(body) == 0 {
 		return nil, notTheFeed("checkpoint", body)
 	}
 	return body, err

@@ -15,34 +15,37 @@ const (
 	longestLead = 10 * time.Minute
 )
 
-var errUnconfirmed = fmt.Errorf("%w: since the node's start, too few attesters have shown histories that its chain has. "+
+var errUnconfirmed = fmt.Errorf("%w: since the node's start, too few attesters have shown histories that its chain has, or one has shown a checkpoint that it lacks. "+
 	"Start those that are down. If any is ahead, let the chain grow; if any refuses, restore a newer backup", history.ErrBehind)
 
 // A rollCall finds out whether a chain from a folder, which may be an old copy, has all that was signed. Two quorums
 // overlap, so it has once a quorum's histories lie within it. Until then no attester may be led further along it.
 // It is safe for concurrent use.
 type rollCall struct {
+	tally     *history.Tally
 	attesters int
 	// published is set if these attesters are known to have signed, so that one with no history may have lost it.
 	published bool
 
-	mu                    sync.Mutex
-	heard                 map[int]history.Standing
+	mu    sync.Mutex
+	heard map[int]history.Standing
+	// lacked is the longest checkpoint that was shown while the chain lacked it. One is proof, even if all others have been rolled back.
+	lacked                []byte
 	firstHeard, confirmed time.Time
 }
 
-// hear notes an attester's standing.
-func (r *rollCall) hear(s history.Standing) {
+// hear notes an attester's standing, and the checkpoint that came with it.
+func (r *rollCall) hear(s history.Standing, checkpoint []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.confirmed.IsZero() && history.CheckpointSize(checkpoint) > history.CheckpointSize(r.lacked) && r.tally.Lacks(checkpoint) {
+		r.lacked = checkpoint
+	}
 	if !s.Sealed && (!s.Within || r.heard[s.Attester].Sealed) {
 		return
 	}
 	if r.heard[s.Attester] = s; r.firstHeard.IsZero() {
 		r.firstHeard = time.Now()
-	}
-	if r.confirmed.IsZero() && r.suffices() {
-		r.confirmed = time.Now()
 	}
 }
 
@@ -67,26 +70,37 @@ func (r *rollCall) isConfirmed() bool {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.confirmed.IsZero() && r.hearingLeft() <= 0 && r.suffices() && !r.tally.Lacks(r.lacked) {
+		r.confirmed = time.Now()
+	}
 	return !r.confirmed.IsZero()
 }
 
 // hearingLeft returns how long an attester that runs may yet be unheard. The caller holds the lock.
 func (r *rollCall) hearingLeft() time.Duration {
-	if len(r.heard) == r.attesters {
-		return 0
+	for i := range r.attesters {
+		if !r.heard[i].Sealed {
+			return hearing - time.Since(r.firstHeard)
+		}
 	}
-	return hearing - time.Since(r.firstHeard)
+	return 0
 }
 
-// furthest returns the most blocks that an attester has checked, once the chain is confirmed. It may wait out the hearing.
+// awaitHearing returns once every attester that runs has been heard, if any has.
+func (r *rollCall) awaitHearing() {
+	if r != nil {
+		r.mu.Lock()
+		left := r.hearingLeft()
+		r.mu.Unlock()
+		time.Sleep(left)
+	}
+}
+
+// furthest returns the most blocks that an attester has checked, for [longestLead] after the chain is confirmed.
 func (r *rollCall) furthest() (size uint64) {
 	if r == nil {
 		return 0
 	}
-	r.mu.Lock()
-	left := r.hearingLeft()
-	r.mu.Unlock()
-	time.Sleep(left)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if time.Since(r.confirmed) < longestLead {

@@ -6,16 +6,21 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/proof/history"
 )
 
-// AwaitQuorum returns nil once the attesters have signed a checkpoint, and the folder says so.
+// AwaitQuorum returns nil once the attesters have signed a checkpoint, the chain is confirmed, and the folder says so.
 func (a *Archive) AwaitQuorum(ctx context.Context) error {
 	tally, ok := a.attested.(*history.Tally)
 	if !ok {
 		return nil
 	}
-	if err := tally.AwaitQuorum(ctx); err != nil || !a.unsigned.Swap(false) {
+	err := tally.AwaitQuorum(ctx)
+	for err == nil && !a.roll.isConfirmed() {
+		err = beat.Sleep(ctx, hearing/20)
+	}
+	if err != nil || !a.unsigned.Swap(false) {
 		return err
 	}
 	a.mining.Lock()
@@ -45,9 +50,9 @@ func (a *Archive) Cast(ctx context.Context, v history.Vote) (proposed uint64, er
 		return 0, errStray
 	}
 	if a.roll != nil {
-		a.roll.hear(standing)
+		a.roll.hear(standing, v.Checkpoint)
 	}
-	if proposed, err = tally.Cast(ctx, v); proposed > v.Size && !a.roll.isConfirmed() {
+	if proposed, err = tally.Cast(ctx, v); !a.roll.isConfirmed() && proposed > v.Size {
 		return 0, errUnconfirmed
 	}
 	return proposed, err

@@ -35,6 +35,8 @@ type saved struct {
 	Marked bool `json:"marked,omitempty"`
 	// LastVote is set if the history ends short of the size that was proposed, and so has not been signed.
 	LastVote *history.Vote `json:"last_vote,omitempty"`
+	// Published is the longest checkpoint that a node has given. It shows a restored node what it must have.
+	Published []byte `json:"published,omitempty"`
 }
 
 type folder struct {
@@ -86,12 +88,17 @@ func (f folder) hasKey(key ed25519.PublicKey) bool { return f.public().Equal(key
 // Init gives a folder a key unless it has one, and returns the public half. With a nil key it makes one.
 // mark is as in [Config].
 func Init(dir disk.FS, mark string, key ed25519.PrivateKey) (ed25519.PublicKey, error) {
+	return initWith(dir, mark, key, saved{})
+}
+
+// initWith is [Init] for a key that has already signed some history elsewhere.
+func initWith(dir disk.FS, mark string, key ed25519.PrivateKey, signed saved) (ed25519.PublicKey, error) {
 	if _, err := dir.Size(keyFile); errors.Is(err, fs.ErrNotExist) {
 		if key == nil {
 			_, key, _ = ed25519.GenerateKey(nil) // the system's randomness cannot fail
 		}
 		// The history comes first, so a key without one always means that it was lost.
-		if err := (folder{key: key, mark: mark}).begin(dir); err != nil {
+		if err := (folder{key: key, saved: signed, mark: mark}).begin(dir); err != nil {
 			return nil, err
 		}
 		if err := disk.Replace(dir, keyFile, archive.MarshalKey(key)); err != nil {
@@ -108,7 +115,7 @@ func Init(dir disk.FS, mark string, key ed25519.PrivateKey) (ed25519.PublicKey, 
 	return f.public(), nil
 }
 
-// begin gives a folder that has no key an empty history, unless anything there says that blocks were checked.
+// begin gives a folder that has no key its first history, unless anything there says that blocks were checked.
 func (f folder) begin(dir disk.FS) error {
 	m, _, err := ReadMark(f.mark)
 	if err != nil {

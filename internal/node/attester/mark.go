@@ -48,7 +48,9 @@ const untold = "?"
 
 type markFile struct {
 	Mark
-	Birth string `json:"birth"`
+	// Root is only in the mark of a node that signed for itself.
+	Root  json.RawMessage `json:"root,omitempty"`
+	Birth string          `json:"birth"`
 	// Path is where it was written.
 	Path string `json:"path,omitempty"`
 	// Sum shows damage.

@@ -2,6 +2,8 @@ package attester
 
 import (
 	"errors"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,4 +44,32 @@ func TestASecondHistoryTakesTwoRolledBackAttesters(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The node and two or three attesters go back to snapshots from before a user's transaction. One attester remembers its checkpoint.
+func TestOneAttesterThatRemembersKeepsAllOthersFromASecondHistory(t *testing.T) {
+	forSeeds(t, 12, func(t *testing.T, rng *rand.Rand) {
+		n, order := newNetwork(t), rng.Perm(4)
+		old, snapshots := n.backup(), slices.Clone(n.disks)
+		for _, i := range order[:3] {
+			snapshots[i] = n.disks[i].Clone()
+		}
+		n.down(order[:rng.IntN(2)]...)
+		check(n.send())
+		n.grow(archive.Depth)
+		n.grow(1)
+		right := n.backup()
+		n.restore(old)
+		n.disks = snapshots
+		n.up(rng.Perm(4)...)
+		n.grow(archive.Depth + 10)
+		for _, i := range order[:3] {
+			if n.checked(i) != 3 {
+				t.Fatalf("attester %d has signed %d blocks of a second history", i, n.checked(i))
+			}
+		}
+		n.restore(right)
+		n.up(everyone...)
+		n.wantSigning(everyone...)
+	})
 }

@@ -162,10 +162,12 @@ func (c *checkpoint) marshal() []byte {
 	})
 }
 
-// IsCheckpoint reports whether some bytes have the form that [Feed] gives a checkpoint. It checks no signature.
-func IsCheckpoint(b []byte) bool {
-	_, err := decode(b, formCheckpoint, 0)
-	return err == nil
+// CheckpointSize returns 0 unless some bytes have the form that [Feed] gives a checkpoint. It checks no signature.
+func CheckpointSize(b []byte) uint64 {
+	if o, err := decode(b, formCheckpoint, 0); err == nil {
+		return o.size
+	}
+	return 0
 }
 
 // opened is a decoded checkpoint whose signatures are not yet checked.

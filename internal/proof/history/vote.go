@@ -14,6 +14,8 @@ type Vote struct {
 	// Seal is the attester's word that its history ends here. Unlike the signature,
 	// it is never published, and can be checked without that history.
 	Seal []byte `json:"seal,omitempty"`
+	// Checkpoint is the newest that the attester has seen a node publish, as a [Feed] gives it.
+	Checkpoint []byte `json:"checkpoint,omitempty"`
 	// Prompt asks for an answer at once, even if there is nothing new to sign.
 	Prompt bool `json:"prompt,omitempty"`
 }
@@ -54,4 +56,14 @@ func (t *Tally) Judge(v Vote) (Standing, error) {
 		s.Within = ed25519.Verify(v.Attester, c.text(t.chainID), v.Signature)
 	}
 	return s, nil
+}
+
+// Lacks reports whether a quorum has signed a checkpoint, and this history is too short for it, or has other blocks.
+func (t *Tally) Lacks(checkpoint []byte) bool {
+	o, err := decode(checkpoint, formCheckpoint, 0)
+	if err != nil {
+		return false
+	}
+	own, ok := t.builder.prefix(o.size)
+	return (!ok || own.root() != o.root()) && t.check(o.checkpoint) == nil
 }
