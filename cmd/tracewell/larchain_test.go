@@ -226,11 +226,10 @@ func TestARestoredNodeCatchesUpWithWhatWasSigned(t *testing.T) {
 			})
 			noError(t, err)
 			node.Data = backup
-			behind, err := startNode(t, node)
-			if !errors.Is(err, errNoQuorum) {
-				t.Fatalf("with %d final blocks, of %d that are signed, the start gives %v", behind.Final(), live.Final(), err)
+			back, err := startNode(t, node)
+			if err != nil || back.Final() != live.Final() {
+				t.Fatalf("with %d final blocks, of %d that are signed, the start gives %v", back.Final(), live.Final(), err)
 			}
-			node.Ledger.Blocks = live.Final()
 			a, err := runNode(t, node, func(a *archive.Archive) { noError(t, errors.Join(a.Reorg(archive.Depth-1), a.Mine(300))) })
 			noError(t, err)
 			log := history.NewLog(live.Root(8, history.ByAddress, nil))

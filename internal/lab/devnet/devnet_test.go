@@ -155,6 +155,20 @@ func TestARestartWithFewerPeersIsReadyOnlyWithItsBlocks(t *testing.T) {
 	}
 }
 
+func TestADevnetThatHasOutgrownItsPeersStartsAgain(t *testing.T) {
+	dir, flags := t.TempDir(), []string{"--peers", "5", "--blocks", "3", "--capacity", "60MB"}
+	d, m := startDevnet(t, dir, flags...)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, m.ArchiveRPC, strings.NewReader(`{"jsonrpc":"2.0","id":1,"method":"larchain_mine","params":[600]}`))
+	must(t, err)
+	response, err := http.DefaultClient.Do(request)
+	must(t, err)
+	must(t, response.Body.Close())
+	proc.Stop(time.Minute, d.Process)
+	if _, m = startDevnet(t, dir, flags...); !alive(m.BridgePID) {
+		t.Error("no bridge follows the chain")
+	}
+}
+
 func TestARestartWithHonestPeersForgetsTheirBans(t *testing.T) {
 	dir := t.TempDir()
 	traces := func(flags ...string) bool {

@@ -78,7 +78,8 @@ type Archive struct {
 	unsigned, stray atomic.Bool
 	proposals       []uint64 // the sizes that the chain has proposed while unsigned
 	// roll is nil unless the chain is from a folder, and may have been signed.
-	roll *rollCall
+	roll      *rollCall
+	regrowing sync.Mutex
 
 	mining sync.Mutex // is held for each change to the chain, and guards miner
 	miner
@@ -209,8 +210,7 @@ func (a *Archive) Close() error {
 	if a.journal = nil; j == nil {
 		return nil
 	}
-	j.indexFiles.Close()
-	return j.dir.Close()
+	return j.close()
 }
 
 var errClosed = errors.New("the archive is closed")

@@ -5,6 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
+	"math"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/base/occupant"
 	"github.com/larchain/tracewell/internal/larchain"
@@ -38,10 +41,18 @@ type journal struct {
 	head       journalHead
 	// events leaves out those that a later one implies.
 	events []event
+	// unfinal has the users' changes among the head's Growth, oldest first.
+	unfinal []change
 
 	// These say what was found at the start.
 	saved    bool // there was a journalFile
 	proposed []uint64
+}
+
+// A change is a line of the file that ends at some byte, and is final once the chain has some tip.
+type change struct {
+	end      int64
+	finalTip uint64
 }
 
 // chainName is what fixes a ledger.
@@ -57,7 +68,8 @@ type journalHead struct {
 	// Synced is the file's length up to the last line that anybody was told of.
 	// It is written after that line is durable. An older journal has none.
 	Synced int64 `json:"synced,omitempty"`
-	// Growth counts the last of those bytes that record only growth, which follows from the seed.
+	// Growth counts the last of those bytes that a copy may lack. They record growth, which follows
+	// from the seed, and while the node runs also changes that are not final yet.
 	Growth int64 `json:"growth,omitempty"`
 }
 
@@ -103,10 +115,13 @@ func openJournal(path string, c ledger.Config) (*journal, error) {
 }
 
 func (j *journal) load() error {
-	if err := holdsNoKey(j.dir); err != nil {
-		return err
-	}
 	text, err := disk.ReadFile(j.dir, journalFile)
+	if keyed := holdsNoKey(j.dir); keyed != nil {
+		if head, _ := parseHead(text); head.Version != versionNoKeys {
+			return keyed
+		}
+		slog.Warn("the node's folder holds key files with which it no longer signs; delete attester-*.key there")
+	}
 	if j.saved = err == nil; !j.saved {
 		return disk.IgnoreMissing(err)
 	}
@@ -164,7 +179,7 @@ func (j *journal) parse(text []byte) error {
 		tip, read, number = e.Tip, read+int64(len(line)), number+1
 	}
 	// Damage looks the same as such a write, and only the head tells them apart.
-	// A copy of a growing file may have a later head than end, and so lack whole lines of growth.
+	// A copy of a growing file may have a later head than end, and so lack whole lines.
 	if read < head.Synced && (read < head.Synced-head.Growth || read < int64(len(text))) {
 		return damaged(number)
 	}
@@ -188,7 +203,7 @@ func (j *journal) rewrite() error {
 	for _, e := range j.events {
 		events = appendLine(events, e)
 	}
-	j.head.Synced, j.head.Growth = int64(headSize+len(events)), 0
+	j.head.Synced, j.head.Growth, j.unfinal = int64(headSize+len(events)), 0, nil
 	return j.replace(journalFile, append(sectorLine(j.head), events...))
 }
 
@@ -213,13 +228,33 @@ func (j *journal) writeLast(e event) error {
 	}
 	j.head.Synced += int64(len(line))
 	if j.head.Growth += int64(len(line)); !e.isGrowth() {
-		j.head.Growth = 0
+		j.unfinal = append(j.unfinal, change{j.head.Synced, e.Tip + Depth - uint64(max(e.Reorg-1, 0))})
 	}
-	if err := j.write(sectorLine(j.head), 0); err != nil {
+	if err := j.writeHead(e.Tip); err != nil {
 		return err
 	}
 	_, err := j.dir.Probe()
 	return err
+}
+
+// writeHead has the head insist on each change that is final at a tip.
+func (j *journal) writeHead(tip uint64) error {
+	for i, c := range slices.Backward(j.unfinal) {
+		if c.finalTip <= tip {
+			j.head.Growth, j.unfinal = j.head.Synced-c.end, j.unfinal[i+1:]
+			break
+		}
+	}
+	return j.write(sectorLine(j.head), 0)
+}
+
+// close releases the folder. The file no longer grows, so no copy need lack a change.
+func (j *journal) close() error {
+	if len(j.unfinal) > 0 {
+		_ = j.writeHead(math.MaxUint64) // the old head is true too
+	}
+	j.indexFiles.Close()
+	return j.dir.Close()
 }
 
 func (j *journal) write(text []byte, at int64) error {

@@ -10,6 +10,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -143,6 +145,23 @@ func TestACopyWhoseHeadIsLaterThanItsEndOpens(t *testing.T) {
 	}
 }
 
+func TestACopyOfARunningNodeMayLackAChangeUntilThatIsFinal(t *testing.T) {
+	for untilFinal, change := range map[int]func(*Archive){
+		Depth:     func(a *Archive) { pay(t, a, 0, larchain.Address{1}) },
+		Depth - 9: func(a *Archive) { check(t, a.Reorg(10)) },
+	} {
+		c := inFolder(t, 1)
+		a, path := open(t, c), filepath.Join(c.Dir, journalFile)
+		noted := len(must(os.ReadFile(path)))
+		parseCopy := func() error { return (&journal{head: a.journal.head}).parse(must(os.ReadFile(path))[:noted]) }
+		change(a)
+		check(t, errors.Join(a.Mine(untilFinal-1), parseCopy(), a.Mine(1)))
+		if parseCopy() == nil {
+			t.Error("a copy opens without a final change that its head counts")
+		}
+	}
+}
+
 // released takes out of a journal what the releases did not write.
 func released(text []byte) []byte {
 	return regexp.MustCompile(`,"(synced|growth)":\d+|,"keep":true| +`).ReplaceAll(text, nil)
@@ -212,6 +231,31 @@ func TestAChainCarriesOnOnceItCanBeSaved(t *testing.T) {
 	pay(t, a, 2, larchain.Address{3})
 	if check(t, a.Close()); tipHash(open(t, c)) != tipHash(a) || a.Final() != final+2 {
 		t.Errorf("a restart has another tip, or the final block is %d, and was %d", a.Final(), final)
+	}
+}
+
+func TestAnIdleChainSettlesOnceItCanBeSaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := inFolder(t, 1)
+		a, away := open(t, c), filepath.Join(t.TempDir(), "away")
+		check(t, os.Rename(c.Dir, away))
+		_ = a.Mine(1)
+		time.Sleep(time.Minute)
+		during := a.Final()
+		check(t, os.Rename(away, c.Dir))
+		if time.Sleep(5 * time.Second); during != 1 || a.Final() != 2 {
+			t.Errorf("the final block is %d while the folder is away, and then %d", during, a.Final())
+		}
+	})
+}
+
+func TestRetiredKeyFilesNeitherStopANodeNorAreMoved(t *testing.T) {
+	first, c := saved(t)
+	check(t, os.WriteFile(filepath.Join(c.Dir, keyFile(0)), MarshalKey(randomKeys()[0]), 0o600))
+	a := open(t, c)
+	err := HandOverKeys(a.journal.dir, func(int, ed25519.PrivateKey) error { return nil })
+	if tipHash(a) != tipHash(first) || !errors.Is(err, ErrNoKeys) {
+		t.Errorf("the tip is %d, and a move gives %v", a.Tip(), err)
 	}
 }
 

@@ -71,7 +71,7 @@ func HandOverKeys(dir disk.FS, give func(attester int, key ed25519.PrivateKey) e
 	if disk.IgnoreMissing(err) != nil {
 		return err
 	}
-	if head.Version == versionNoKeys && holdsNoKey(dir) == nil {
+	if head.Version == versionNoKeys && (err == nil || holdsNoKey(dir) == nil) {
 		return ErrNoKeys
 	}
 	for i := range UsualAttesters {

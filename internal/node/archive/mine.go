@@ -23,6 +23,7 @@ type miner struct {
 	journal *journal
 	// unsaved is set while the newest change is not durable. The chain takes no other until it is.
 	unsaved, closed bool
+	retry           *time.Timer
 }
 
 // Mine adds n blocks of the ledger.
@@ -94,6 +95,7 @@ func (a *Archive) change(f func() (event, error)) error {
 	if a.unsaved {
 		// After a failed write, nothing is known of what the old file has on the disk.
 		if err := a.journal.rewrite(); err != nil {
+			a.retrySave()
 			return fmt.Errorf("the chain takes no change until it can be saved: %w", err)
 		}
 		if err := a.settle(event{}); err != nil {
@@ -114,11 +116,20 @@ func (a *Archive) settle(e event) error {
 		e.Tip, e.Hash = a.head.Header.Number, a.head.Header.Hash()
 		err := a.journal.append(e)
 		if a.unsaved = err != nil; a.unsaved {
+			a.retrySave()
 			return fmt.Errorf("block %d is not saved yet, and a restart may undo it: %w", e.Tip, err)
 		}
 	}
 	a.attest()
 	return nil
+}
+
+// retrySave sees to it that an unsaved change is settled, even if no other follows it.
+func (a *Archive) retrySave() {
+	if a.retry != nil {
+		a.retry.Stop()
+	}
+	a.retry = time.AfterFunc(time.Second, func() { _ = a.Mine(0) }) // a failure calls this again
 }
 
 // mine adds the ledger's next block, with the sent transactions at its end.

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -109,4 +110,16 @@ func (r *rollCall) furthest() (size uint64) {
 		}
 	}
 	return size
+}
+
+// vouched returns the most blocks that so many attesters have checked that one of them is sound.
+func (r *rollCall) vouched() uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	sizes := make([]uint64, r.attesters)
+	for i, s := range r.heard {
+		sizes[i] = s.Size
+	}
+	slices.Sort(sizes)
+	return sizes[history.LeastQuorum(r.attesters)-1]
 }

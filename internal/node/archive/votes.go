@@ -51,11 +51,23 @@ func (a *Archive) Cast(ctx context.Context, v history.Vote) (proposed uint64, er
 	}
 	if a.roll != nil {
 		a.roll.hear(standing, v.Checkpoint)
+		a.growBack(a.roll.vouched())
 	}
 	if proposed, err = tally.Cast(ctx, v); !a.roll.isConfirmed() && proposed > v.Size {
 		return 0, errUnconfirmed
 	}
 	return proposed, err
+}
+
+// growBack mines some of the ledger's blocks toward a number of final ones, unless another call is doing so.
+func (a *Archive) growBack(size uint64) {
+	if !a.regrowing.TryLock() {
+		return
+	}
+	defer a.regrowing.Unlock()
+	if final := a.attested.Size(); final < size {
+		_ = a.Mine(int(min(size-final, maxMined))) // the next vote tries again
+	}
 }
 
 var errStray = errors.New("this chain is new, and an attester has already signed another. Is --data right, and its disk mounted? " +

@@ -190,6 +190,18 @@ func TestARestoredNodeChangesNoBlockThatOneAttesterHasChecked(t *testing.T) {
 	})
 }
 
+func TestARestoredNodeGrowsBackToWhatWasSigned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		backup := n.backup()
+		n.grow(20)
+		n.restore(backup)
+		if n.up(0, 1, 2); n.Final() != 22 || signed(t, n.root, n.Archive) != 23 {
+			t.Errorf("the newest final block is %d", n.Final())
+		}
+	})
+}
+
 func TestAClaimToBeAheadHoldsUsersBackOnlyWithAKeyAndForAWhile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newNetwork(t)
@@ -217,12 +229,15 @@ func TestOldSignaturesDoNotPassAnOldBackup(t *testing.T) {
 			v := f.History.Sign(larchain.ChainID, f.key)
 			published = append(published, history.Vote{Attester: v.Attester, Size: v.Size, Signature: v.Signature})
 		}
-		n.grow(5)
+		check(n.send())
+		n.grow(archive.Depth)
 		n.restore(backup)
 		n.up(everyone...)
 		for _, v := range published {
 			v.Prompt = true
-			must(n.Cast(t.Context(), v))
+			if proposed, _ := n.Cast(t.Context(), v); proposed > v.Size {
+				t.Errorf("an old signature has %d blocks proposed", proposed)
+			}
 		}
 		if _, err := n.HeaderHashes(t.Context(), 0, 1); !errors.Is(err, history.ErrBehind) || n.send() == nil {
 			t.Errorf("the node takes a transaction, or gives hashes (%v)", err)
