@@ -36,3 +36,13 @@ With 10 peers, 3 of 683 failed before, and 1 of 971 with all but the last row.
 | and lookups leave an unreachable peer alone too | 1 of 4,671 | 5 |
 
 The middle row removed its kind of call, but the other kind hid that. The last failure was not traced.
+
+## The failures that are left
+
+With each round logged, 2 of 4,651 runs with 5 peers failed. In both, two peers rested at once, and the liar alone explained every miss after the rest.
+
+- The liar was the only host that had been called lately, so it was the first round's only relay. The honest relay of the later rounds had been resting too, and named no stranger.
+- An honest relay named only the liar as a stranger. The next rounds used the other strangers up as relays.
+
+A peer rests again only if no stranger has missed, so it called itself unreachable. To rest again whenever one liar explains the misses would make the verdict right, but five minutes late, which the test also refuses.
+The cure is for a peer to name the strangers that it has waited for as dialers itself. That is not built.
