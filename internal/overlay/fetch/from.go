@@ -54,10 +54,19 @@ func (a *assembly) readFrom(ctx context.Context, holder transport.Contact, eager
 	}
 	defer r.stream.Close()
 	var checked int64
+	advance := a.advance
 	if allowance, start := a.want.Allowance, time.Now(); allowance != nil {
 		limit := time.AfterFunc(allowance(0, 0), func() { cancel(context.DeadlineExceeded) })
 		defer limit.Stop()
 		r.waiting = func() { limit.Reset(allowance(int64(r.consumed), checked) - time.Since(start)) }
+		advance = func(ctx context.Context) (delivery, error) { // the time of this node's checks is not the peer's
+			limit.Stop()
+			defer func(began time.Time) {
+				start = start.Add(time.Since(began))
+				r.waiting()
+			}(time.Now())
+			return a.advance(ctx)
+		}
 	}
 	answer, err := r.answer(a.f)
 	switch {
@@ -78,7 +87,7 @@ func (a *assembly) readFrom(ctx context.Context, holder transport.Contact, eager
 				return
 			}
 			a.add(d)
-			switch bad, err := a.advance(ctx); {
+			switch bad, err := advance(ctx); {
 			case IsLie(err):
 				cancel(a.blame(ctx, bad.from, err))
 			case err != nil:
