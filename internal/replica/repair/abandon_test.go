@@ -108,8 +108,14 @@ func TestOnlyAbandonRetiresOverDamage(t *testing.T) {
 	}
 }
 
-// The error begins just before the last holder would have retired, and passes within a minute.
+// The error begins just before the last holder would have retired, and passes within minutes.
 func TestAbandonDoesNotGiveUpWhatAPassingErrorHides(t *testing.T) {
+	t.Parallel()
+	t.Run("one file", func(t *testing.T) { abandonInAPassingError(t, false) })
+	t.Run("the whole folder", func(t *testing.T) { abandonInAPassingError(t, true) })
+}
+
+func abandonInAPassingError(t *testing.T, everywhere bool) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n := peertest.New(t, peertest.Options{Seed: 55, Peers: 6, Blocks: 40, ShardBits: 2})
@@ -117,15 +123,15 @@ func TestAbandonDoesNotGiveUpWhatAPassingErrorHides(t *testing.T) {
 		time.Sleep(3 * time.Minute)
 		leaver, folder := n.Nodes[0].Peer, n.Nodes[0].Disk
 		name, _ := firstBundles(folder)
-		passes := time.Now().Add(50 * time.Second)
+		passes := time.Now().Add(3 * time.Minute)
 		folder.SetFault(func(op disktest.Op, file string) error {
-			if op == disktest.Read && file == name && time.Now().Before(passes) {
+			if (everywhere || op == disktest.Read && file == name) && time.Now().Before(passes) {
 				return syscall.EIO
 			}
 			return nil
 		})
 		leaver.SetAbandon(true)
-		if mustRetire(t, n, n.Nodes[0], 5*time.Minute, n.Keys(), item.Quorum); len(leaver.Abandoned()) > 0 {
+		if mustRetire(t, n, n.Nodes[0], 20*time.Minute, n.Keys(), item.Quorum); len(leaver.Abandoned()) > 0 {
 			t.Errorf("it has given up %q", leaver.Abandoned())
 		}
 	})

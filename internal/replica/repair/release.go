@@ -98,7 +98,7 @@ func (sv *Service) retire(grain item.Grain, proved []planner.Proved) error {
 		return err
 	}
 	version := sv.store.Version()
-	held, _ := takeStock(sv.store.At(grain), nil, everything)
+	held, complete := takeStock(sv.store.At(grain), nil, everything)
 	held = slices.DeleteFunc(held, func(h planner.Holding) bool { return h.Copy(false) == custody.Copy{} }) // as with block 0's bundle alone
 	var abandoned []string
 	if abandon {
@@ -107,7 +107,8 @@ func (sv *Service) retire(grain item.Grain, proved []planner.Proved) error {
 	same := func(h planner.Holding, p planner.Proved) bool {
 		return h.Shard == p.Shard && mayGo(p.Case, h.Copy(abandon))
 	}
-	if writers > 0 || !slices.EqualFunc(held, proved, same) || version != sv.store.Version() {
+	// A folder that cannot be read at all is not abandoned, since nothing could say what that would lose.
+	if writers > 0 || !complete || !slices.EqualFunc(held, proved, same) || version != sv.store.Version() {
 		return store.ErrChanged
 	}
 	sv.mu.Lock()
