@@ -8,5 +8,6 @@ The alert matched every retiring peer: the shards that it had left were counted,
 **Fix.** A peer that leaves has no use for its identity. So once a retiring peer has found a twin, the program starts it again under a temporary key, with its folder still locked. The `identity` file stays as it is.
 A retiring peer also reports the copies of what it has left. To heed a second address instead, partners would have to be kept by address, which was not tried.
 
-**Tests.** `TestADuplicateRetires` took at most 27 simulated seconds in 80 runs. Before, 3 seeds of 4 had not ended in 5 minutes. `operator/duplicate_retires.py` runs the real program.
+**Tests.** `TestADuplicateRetires` took at most 27 simulated seconds in 80 runs. Before, 3 seeds of 4 had not ended in 5 minutes.
+In about one run of twelve the tables list the copy, so the test retires whichever peer has noticed.
 `TestARetiringPeerCountsTheCopiesOfWhatItHasLeft` has the alert.
