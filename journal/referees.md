@@ -27,8 +27,8 @@ That number does grow with the network, as the handovers do, by 3.4 for each par
 
 ## What it does not do
 
-- It guards settling. A team can still have a few lots counted as stored on five accomplices until then, and a builder that is stopped for good in between leaves them so.
-- A referee gives a silent peer two tries of 10 s. An honest peer that is silent through both can be left out by a lying team.
+- At first it guarded only settling. [It now guards storing too](bugs/stored-on-a-teams-accomplices.md).
+- A referee gives a silent peer two tries of 10 s. An honest peer that is silent through both can be left out by a lying team, [as it can by an honest bridge](bugs/outage-bears-out-a-team.md).
 - A team is not dropped for a wrong excuse, since honest ones make them: a peer may have recovered. The builder supplies the peer and logs it.
 - A peer that fails its team and serves its referee gets an offer from every builder. Many such peers have not been run.
 

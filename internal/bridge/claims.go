@@ -17,8 +17,8 @@ import (
 //
 //   - The lot is stored once each item has receipts from [item.Quorum] hosts near it, each of which has passed another
 //     bridge's spot checks, and from every host in its core that the deputy waits for. The owner's samples must have passed.
-//   - It is settled once it has receipts from every host with a place that the deputy has not passed over. Any that
-//     its referee finds working is first offered the lot by this bridge.
+//   - It is settled once it has receipts from every host with a place that the deputy has not passed over.
+//   - In both cases, an excused peer that its referee finds working is waited for, or offered the lot by this bridge.
 //
 // So not even a whole team can leave out one honest holder of one lot.
 type claim struct {
@@ -99,6 +99,18 @@ type hearing struct {
 
 func (c hearing) inCore(peer transport.Contact) bool { return uint64(peer.ID)^c.point <= c.region.core }
 
+// needs reports whether the lot cannot be stored without a place, unless that is excused.
+// A lone bridge waits for the inner core, and for the others too until a quorum of them has signed.
+func (c hearing) needs(peer transport.Contact) bool {
+	return c.inCore(peer) || c.places-len(c.absent) < item.Quorum
+}
+
+// forStoring returns the hearing with only those absent that it needs.
+func (c hearing) forStoring() hearing {
+	c.absent = slices.DeleteFunc(slices.Clone(c.absent), func(peer transport.Contact) bool { return !c.needs(peer) })
+	return c
+}
+
 // near reports whether this bridge might have chosen a signer itself.
 func (c hearing) near(s *signer) bool {
 	distance := uint64(s.ID) ^ c.point
@@ -175,21 +187,27 @@ func (h *handover) judge(ctx context.Context) (left outlook, err error) {
 	}
 	doubted := h.examine(ctx, hearings, opinions)
 	// Samples are of just the lots that are about to count, or a decoy could pass for all that follow it.
-	due := slices.DeleteFunc(slices.Clone(hearings), func(c hearing) bool {
+	notDue := func(c hearing) bool {
 		stored, _ := h.weigh(c, opinions, doubted)
 		return c.counted || stored != yes
-	})
+	}
+	due := slices.DeleteFunc(slices.Clone(hearings), notDue)
+	h.referLaggards(ctx, due, opinions)
+	due = slices.DeleteFunc(due, notDue)
 	borneOut, err := h.sample(ctx, due, opinions)
 	if err != nil {
 		return left, err
 	}
 	h.claims, due = h.claims[:0], due[:0]
+	var excused []hearing
 	for _, c := range hearings {
 		stored, settled := h.weigh(c, opinions, doubted)
 		if !c.counted && !borneOut {
 			stored, settled = min(stored, later), min(settled, later)
 		}
-		if stored == yes && !c.counted || settled == yes {
+		if lacks := c.forStoring(); stored == yes && !c.counted && len(lacks.absent) > 0 {
+			excused = append(excused, lacks)
+		} else if stored == yes && !c.counted || settled == yes {
 			c.countStored()
 			h.advance()
 		}
@@ -202,16 +220,28 @@ func (h *handover) judge(ctx context.Context) (left outlook, err error) {
 		left.early = left.early || c.early()
 		left.short, left.open = left.short || settled == no, left.open || stored == later || settled == later
 	}
+	h.storeExcused(ctx, excused)
 	h.settle(ctx, due, left)
 	clear(h.claims[len(h.claims):cap(h.claims)])
 	return left, ctx.Err()
+}
+
+// storeExcused counts lots that lack a peer which they need, once those excuses have been checked.
+func (h *handover) storeExcused(ctx context.Context, due []hearing) {
+	if h.checkExcuses(ctx, due, grace); ctx.Err() != nil {
+		return
+	}
+	for _, c := range due {
+		c.countStored()
+		h.advance()
+	}
 }
 
 // settle counts some lots once their excuses have been checked. That may take a while, so it waits while more may be stored.
 func (h *handover) settle(ctx context.Context, due []hearing, left outlook) {
 	wait := left.unstored && !h.final
 	if !wait {
-		h.checkExcuses(ctx, due)
+		h.checkExcuses(ctx, due, longestRest)
 	}
 	for _, c := range due {
 		if ctx.Err() != nil || wait && len(c.absent) > 0 {
@@ -251,7 +281,7 @@ func (h *handover) weigh(c hearing, opinions map[transport.ID]opinion, doubted m
 		} else if o.is(pending) {
 			signs = later
 		}
-		if settled = min(settled, signs); c.inCore(peer) && !o.is(lagging) {
+		if settled = min(settled, signs); c.needs(peer) && !o.is(lagging) {
 			stored = min(stored, signs)
 		}
 	}

@@ -31,22 +31,7 @@ func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 		return outcome{offer: o, answer: withdrawn, wrong: wrong}
 	}
 	result, err := p.offerTo(ctx, o.peer.Contact, o.batch, o.timeout)
-	out := outcome{offer: o, held: result.Held, poor: result.Poor}
-	switch {
-	case err == nil:
-	case errors.Is(err, admit.ErrBusy), errors.Is(err, transport.ErrBusy):
-		out.answer = tooBusy
-	case errors.Is(err, admit.ErrFull):
-		out.answer = noRoom
-	case errors.Is(err, errUnknownKind):
-		out.answer = unknownKind
-	case errors.Is(err, errStalled):
-		out.answer = stalled
-	case errors.Is(err, transport.ErrTimeout), errors.Is(err, admit.ErrUnreachable):
-		out.answer = silent
-	default:
-		out.answer = failed
-	}
+	out := outcome{offer: o, answer: answerFor(err), held: result.Held, poor: result.Poor}
 	if len(result.Receipt.Keys) > 0 {
 		out.receipt = result.Cutter
 		p.keep(ctx, o, result)
@@ -66,6 +51,25 @@ func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 	}
 	out.cutOff = out.unheard() && p.cutOff(ctx)
 	return out
+}
+
+// answerFor takes the error of [Bridge.offerTo].
+func answerFor(err error) answer {
+	switch {
+	case err == nil:
+		return signed
+	case errors.Is(err, admit.ErrBusy), errors.Is(err, transport.ErrBusy):
+		return tooBusy
+	case errors.Is(err, admit.ErrFull):
+		return noRoom
+	case errors.Is(err, errUnknownKind):
+		return unknownKind
+	case errors.Is(err, errStalled):
+		return stalled
+	case errors.Is(err, transport.ErrTimeout), errors.Is(err, admit.ErrUnreachable):
+		return silent
+	}
+	return failed
 }
 
 var errStalled = errors.New("the peer makes no headway")

@@ -46,7 +46,7 @@ type depot struct {
 	// busy has the other partners that have yet to say farewell, and open counts each one's parcels.
 	busy  map[netip.AddrPort]bool
 	open  map[netip.AddrPort]int
-	heard time.Time
+	heard map[netip.AddrPort]time.Time
 }
 
 // An arrival is a partner's items, or else lots of this bridge's own.
@@ -75,11 +75,12 @@ type share struct {
 func newDepot(b *Bridge) *depot {
 	d := &depot{
 		Bridge: b, arrivals: make(chan arrival), room: newRoom(weight{maxWave, partnersShare}), fetching: make(chan struct{}, parallelFetches),
-		origins: map[netip.AddrPort]*origin{}, change: make(chan struct{}, 1), busy: map[netip.AddrPort]bool{}, open: map[netip.AddrPort]int{}, heard: time.Now(),
+		origins: map[netip.AddrPort]*origin{}, change: make(chan struct{}, 1), busy: map[netip.AddrPort]bool{}, open: map[netip.AddrPort]int{}, heard: map[netip.AddrPort]time.Time{},
 	}
 	d.receiver = admit.NewReceiver(b.log, headsOnly{b.cfg.Verifier}, b.packer.blob, d.place)
 	for i, partner := range b.cfg.Partners {
 		if i != b.cfg.Self {
+			d.heard[partner] = time.Now()
 			d.busy[partner], d.origins[partner] = true, &origin{index: i, turns: make(chan struct{}, max(parallelFetches/len(b.cfg.Partners), 1))}
 		}
 	}
@@ -323,7 +324,7 @@ func (d *depot) hear(from netip.AddrPort, parcels int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.open[from] += parcels
-	d.heard = time.Now()
+	d.heard[from] = time.Now()
 	beat.Signal(d.change)
 }
 
@@ -332,7 +333,7 @@ func (d *depot) needed() (wait time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for partner := range d.busy {
-		if wait = partnerPatience - time.Since(d.heard); d.open[partner] > 0 {
+		if wait = max(wait, partnerPatience-time.Since(d.heard[partner])); d.open[partner] > 0 {
 			return partnerPatience
 		}
 	}

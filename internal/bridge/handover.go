@@ -51,6 +51,8 @@ type handover struct {
 
 	signersTrial, excusesTrial trial
 	turnout                    turnout
+	// refuters are the peers that the deputy has passed over, and that have taken a sample.
+	refuters []transport.Contact
 }
 
 // handOver has an owner place a parcel's lots, and returns once it can do no more for those that are left.

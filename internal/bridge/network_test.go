@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net/netip"
 	"sync"
@@ -80,6 +81,7 @@ type network struct {
 	peers   []*peer.Peer
 	disks   []*disktest.Mem
 	bridges int
+	logger  *slog.Logger // if not nil, is that of the builder in besideTeam
 
 	indexDisk *disktest.Mem
 }

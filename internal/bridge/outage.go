@@ -48,6 +48,15 @@ func (b *Bridge) cutOff(ctx context.Context) bool {
 	return !heard.Load()
 }
 
+// outlast repeats a call to a peer until that is heard, or has not been on a line that works.
+func (b *Bridge) outlast(ctx context.Context, call func() (heard bool)) {
+	for owed := 1; owed > 0 && !call() && ctx.Err() == nil; {
+		if owed--; b.cutOff(ctx) {
+			owed = retrials
+		}
+	}
+}
+
 // inOutage reports whether an offer has failed for want of an answer, and the bridge has been cut off since it began.
 func (pl *planner) inOutage(o outcome) bool {
 	if o.cutOff {

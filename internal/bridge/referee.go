@@ -142,37 +142,62 @@ func (s *shuffler) rule(ctx context.Context, id transport.ID) ruling {
 	})
 }
 
-// tryPeer offers a peer one record, and checks it if it signs.
-func (b *Bridge) tryPeer(ctx context.Context, peer transport.Contact, rec *item.Record) verdict {
-	if result, err := b.offerTo(ctx, peer, admit.Batch{Lots: []admit.Lot{{Records: []*item.Record{rec}}}}, grace); err != nil || !result.Held[0] {
-		return unreachable
-	}
-	return b.check(ctx, peer, rec, func(time.Duration) {})
+// tryPeer offers a peer one record, and checks it if it signs. The bridge's own outage fails nobody.
+func (b *Bridge) tryPeer(ctx context.Context, peer transport.Contact, rec *item.Record) (v verdict) {
+	b.outlast(ctx, func() bool {
+		result, err := b.offerTo(ctx, peer, admit.Batch{Lots: []admit.Lot{{Records: []*item.Record{rec}}}}, grace)
+		if v = unreachable; err == nil && !result.Held[0] {
+			return true
+		} else if err == nil {
+			v = b.check(ctx, peer, rec, func(time.Duration) {})
+		}
+		return !outcome{answer: answerFor(err), verdict: v}.unheard()
+	})
+	return v
 }
 
 // referStrangers passes over the absent peers that the deputy has no dealings with, and that fail their referees.
 func (h *handover) referStrangers(ctx context.Context, hearings []hearing, opinions map[transport.ID]opinion) {
-	var referrals sync.WaitGroup
-	found := map[transport.ID]*ruling{}
-	for _, c := range hearings {
-		for _, peer := range c.absent {
-			if o, asked := opinions[peer.ID]; asked && o == 0 && found[peer.ID] == nil {
-				r := new(ruling)
-				found[peer.ID] = r
-				referrals.Go(func() { *r = h.refer(ctx, peer.ID, h.to) })
-			}
-		}
-	}
-	referrals.Wait()
-	for id, r := range found {
+	for id, r := range h.referAbsent(ctx, hearings, func(id transport.ID) bool { o, asked := opinions[id]; return asked && o == 0 }) {
 		if *r == fails {
 			opinions[id] = passedOver
 		}
 	}
 }
 
+// referLaggards has lots that would now count wait for the peers that the deputy calls slow, and whose referees find them working.
+func (h *handover) referLaggards(ctx context.Context, due []hearing, opinions map[transport.ID]opinion) {
+	needy := make([]hearing, len(due))
+	for i, c := range due {
+		needy[i] = c.forStoring()
+	}
+	for id, r := range h.referAbsent(ctx, needy, func(id transport.ID) bool { return !opinions[id].is(passedOver) }) {
+		if *r != fails {
+			opinions[id] = opinions[id]&^lagging | pending
+		}
+	}
+}
+
+// referAbsent returns the rulings on some of the peers that lots lack.
+func (h *handover) referAbsent(ctx context.Context, hearings []hearing, match func(transport.ID) bool) map[transport.ID]*ruling {
+	var referrals sync.WaitGroup
+	defer referrals.Wait()
+	found := map[transport.ID]*ruling{}
+	for _, c := range hearings {
+		for _, peer := range c.absent {
+			if match(peer.ID) && found[peer.ID] == nil {
+				r := new(ruling)
+				found[peer.ID] = r
+				referrals.Go(func() { *r = h.refer(ctx, peer.ID, h.to) })
+			}
+		}
+	}
+	return found
+}
+
 // checkExcuses returns once every peer that some lots lack has failed its referee too, or has been offered them by this bridge.
-func (h *handover) checkExcuses(ctx context.Context, due []hearing) {
+// It waits for one that is slow or busy over that for up to patience.
+func (h *handover) checkExcuses(ctx context.Context, due []hearing, patience time.Duration) {
 	lacking := map[transport.Contact][]admit.Lot{}
 	for _, c := range due {
 		for _, peer := range c.absent {
@@ -184,23 +209,26 @@ func (h *handover) checkExcuses(ctx context.Context, due []hearing) {
 	for peer, lots := range lacking {
 		checks.Go(func() {
 			if h.refer(ctx, peer.ID, h.to) != fails {
-				h.supply(ctx, peer, lots)
+				h.outlast(ctx, func() bool { return !outcome{answer: h.supply(ctx, peer, lots, patience)}.unheard() })
 			}
 		})
 	}
 }
 
 // supply offers a peer the lots that a team has kept from it, and keeps its receipt. Other builders may keep it busy with theirs.
-func (s *shuffler) supply(ctx context.Context, peer transport.Contact, lots []admit.Lot) {
-	for giveUp := time.Now().Add(partnerPatience); beat.Send(ctx, s.supplies, struct{}{}); {
-		result, err := s.offerTo(ctx, peer, admit.Batch{Lots: lots}, maxPatience)
+func (s *shuffler) supply(ctx context.Context, peer transport.Contact, lots []admit.Lot, patience time.Duration) answer {
+	for giveUp := time.Now().Add(patience); beat.Send(ctx, s.supplies, struct{}{}); {
+		call, cancel := context.WithTimeout(ctx, patience)
+		result, err := s.offerTo(call, peer, admit.Batch{Lots: lots}, maxPatience)
+		cancel()
 		if <-s.supplies; len(result.Receipt.Keys) > 0 {
 			s.journal.record(ctx, entry{receipt: &result.Receipt})
 			s.vitals.update(func(v *vitals) { v.returned += uint64(len(result.Receipt.Keys)) })
 			s.warner.warn("placing items on a peer that partners have passed over", "peer", peer.Addr)
 		}
-		if !errors.Is(err, admit.ErrBusy) && !errors.Is(err, transport.ErrBusy) || time.Now().After(giveUp) || beat.Sleep(ctx, rand.N(2*longestPause)) != nil {
-			return
+		if pause := rand.N(2 * longestPause); answerFor(err) != tooBusy || time.Until(giveUp) < pause || beat.Sleep(ctx, pause) != nil {
+			return answerFor(err)
 		}
 	}
+	return failed
 }

@@ -83,7 +83,10 @@ func (h *handover) sampleSigners(ctx context.Context, hearings []hearing) error 
 // the inner core, it offers items to random ones that the deputy has passed over. That finds out a team which leaves everything
 // to accomplices who pass every check. No offer can refute that a peer is slow, so at most half of the core may lag.
 func (h *handover) sampleExcuses(ctx context.Context, hearings []hearing, opinions map[transport.ID]opinion, t *turnout) (excused bool, err error) {
-	var offers []func() verdict
+	var (
+		peers []transport.Contact // each may refute once, or one honest mistake would fail a team
+		items = map[transport.Contact]held{}
+	)
 	for _, c := range hearings {
 		t.places, t.core = t.places+c.places, t.core+c.corePlaces
 		for _, peer := range c.absent {
@@ -91,10 +94,9 @@ func (h *handover) sampleExcuses(ctx context.Context, hearings []hearing, opinio
 				t.absentCore++
 			}
 			if opinions[peer.ID].is(passedOver) {
-				t.passedOver++
-				offers = append(offers, func() verdict {
-					return h.callPeer(ctx, c.held(0), func(rec *item.Record) verdict { return h.refuteExcuse(ctx, peer, rec) })
-				})
+				if t.passedOver++; items[peer].record == nil && !slices.Contains(h.refuters, peer) {
+					peers, items[peer] = append(peers, peer), c.held(0)
+				}
 			} else if c.inCore(peer) {
 				t.laggingCore++
 			}
@@ -103,10 +105,21 @@ func (h *handover) sampleExcuses(ctx context.Context, hearings []hearing, opinio
 	switch {
 	case 2*t.laggingCore > t.core:
 		return false, nil
-	case len(offers) == 0, 2*t.passedOver <= t.places && 2*t.absentCore <= t.core:
+	case len(peers)+len(h.refuters) == 0, 2*t.passedOver <= t.places && 2*t.absentCore <= t.core:
 		return true, nil
 	}
-	if err = h.excusesTrial.run(func() verdict { return offers[rand.IntN(len(offers))]() }); err != nil {
+	if err = h.excusesTrial.run(func() verdict {
+		if len(peers) == 0 {
+			return unchecked
+		}
+		i := rand.IntN(len(peers))
+		v := h.callPeer(ctx, items[peers[i]], func(rec *item.Record) verdict { return h.refuteExcuse(ctx, peers[i], rec) })
+		if v == refuted {
+			h.refuters = append(h.refuters, peers[i])
+			peers = slices.Delete(peers, i, i+1)
+		}
+		return v
+	}); err != nil {
 		h.partners[h.to.deputy].dropped.Store(true)
 	}
 	return h.excusesTrial.passed(), err

@@ -81,7 +81,7 @@ func TestPartnersMakeFewOffersAndKeepTheirOwnReceipts(t *testing.T) {
 
 func TestAnAbsentPartnerOnlyDelays(t *testing.T) {
 	simulate(t, layout{peers: 12, blocks: 10}, func(_ *testing.T, n *network) {
-		n.await(n.share(2, 3), 7*time.Minute)
+		n.await(n.share(2, 3), 4*time.Minute)
 		n.wantHosts("copies", n.copies(), n.all(), item.Copies)
 	})
 }

@@ -2,8 +2,11 @@ package bridge_test
 
 import (
 	"context"
+	"log/slog"
 	"net/netip"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -85,7 +88,7 @@ func (n *network) besideTeam(blocks uint64, opinion func(transport.ID) byte, pla
 			},
 		})
 	}
-	r := n.bridge(bridge.Config{To: blocks, Partners: partners})
+	r := n.bridge(bridge.Config{To: blocks, Partners: partners, Logger: n.logger})
 	n.bridge(bridge.Config{From: blocks + 1, To: blocks + 1, Partners: partners, Self: 2})
 	return r
 }
@@ -146,5 +149,71 @@ func TestATeamThatCheatsOnOneItemInAHundredLeavesNoneWithoutItsHolders(t *testin
 		if items.Load() < 400 {
 			t.Errorf("the cheats were handed only %d items", items.Load())
 		}
+	})
+}
+
+// A team has wrongly passed over two peers, and five more are slow. A sample may well draw one of the two again.
+func TestTwoMistakesDoNotFailATeam(t *testing.T) {
+	const blocks = 29
+	simulate(t, layout{peers: 12, blocks: blocks + 1}, func(t *testing.T, n *network) {
+		var log lockedBuffer
+		n.logger = slog.New(slog.NewTextHandler(&log, nil))
+		r := n.besideTeam(blocks, func(id transport.ID) byte {
+			if id == n.contacts()[0].ID || id == n.contacts()[1].ID {
+				return bridge.PassedOver
+			}
+			return bridge.Lagging
+		}, func(ctx context.Context, parcel *admit.Consignment, sign signing) []admit.Receipt {
+			records := fetchAll(ctx, parcel)
+			parcel.Report(sign(n.contacts()[7:], records))
+			_ = beat.Sleep(ctx, 20*time.Second)
+			return sign(n.contacts()[2:7], records)
+		})
+		for block := range uint64(blocks) {
+			r.until(t, block+1, time.Minute)
+		}
+		if strings.Contains(log.String(), "its samples have failed") {
+			t.Error(log.String())
+		}
+	})
+}
+
+// Both of a team leave one item in a hundred to accomplices, and say that the other peers are slow, or have failed.
+func TestNoItemOfACheatingTeamIsStoredOnAccomplicesAlone(t *testing.T) {
+	const honest, blocks = 15, 99
+	for name, excuse := range map[string]byte{"slow": bridge.Lagging, "failed": bridge.Sound | bridge.PassedOver} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, layout{peers: honest + item.Quorum, blocks: blocks + 1}, func(_ *testing.T, n *network) {
+				opinion := func(id transport.ID) byte {
+					if slices.ContainsFunc(n.contacts()[honest:], func(c transport.Contact) bool { return c.ID == id }) {
+						return bridge.Sound
+					}
+					return excuse
+				}
+				r := n.besideTeam(blocks, opinion, func(ctx context.Context, parcel *admit.Consignment, sign signing) []admit.Receipt {
+					records := fetchAll(ctx, parcel)
+					return append(sign(n.contacts()[honest:], records), sign(n.contacts()[:honest], records[len(records)/100:])...)
+				})
+				n.awaitHonestHolders(r, honest, blocks)
+			})
+		})
+	}
+}
+
+// The honest bridges' offers reach no peer for a minute, just as the team reports. Their samples, from other sockets, still pass.
+func TestAnOutageDoesNotBearOutACheatingTeam(t *testing.T) {
+	const honest, blocks = 15, 29
+	simulate(t, layout{peers: honest + item.Quorum, blocks: blocks + 1}, func(_ *testing.T, n *network) {
+		cutOff := sync.OnceFunc(func() {
+			n.sim.Block(func(from, to netip.AddrPort) bool {
+				return (from == bridgeAddr(1) || from == bridgeAddr(2)) && to.Addr().As4()[1] == 0
+			})
+			time.AfterFunc(time.Minute, n.sim.Heal)
+		})
+		r := n.besideTeam(blocks, func(transport.ID) byte { return bridge.Sound | bridge.PassedOver }, func(ctx context.Context, parcel *admit.Consignment, sign signing) []admit.Receipt {
+			defer cutOff()
+			return sign(n.contacts()[honest:], fetchAll(ctx, parcel))
+		})
+		n.awaitHonestHolders(r, honest, blocks)
 	})
 }
