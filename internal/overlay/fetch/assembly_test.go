@@ -138,3 +138,28 @@ func TestBlobsAreCountedAsTheyAreUnpacked(t *testing.T) {
 		}
 	})
 }
+
+func TestLiarsDoNotUseUpARequestsRoom(t *testing.T) {
+	it, swollen := listItem(0, 10, someBlobs(1)...), zerosItem(100).Pack(nil, item.Blob.Pack).Parts[1]
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, delayed(10*time.Millisecond), 8, it)
+		w.place(0, w.peers)[0].behave(late(900 * time.Millisecond))
+		for _, p := range w.peers[1:] {
+			lie := *p.held[it.Key]
+			lie.Parts = []item.PackedPart{lie.Parts[0], swollen}
+			p.held[it.Key] = &lie
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		var kept atomic.Int64
+		c := w.client()
+		if _, err := c.Get(ctx, fetch.Want{Key: it.Key, Room: func(bytes int) error {
+			if kept.Add(int64(bytes)) > 10<<20 {
+				return errors.New("no more room")
+			}
+			return nil
+		}}); err != nil || len(c.banned) < 7 {
+			t.Errorf("got %v after %d bytes, and banned %d", err, kept.Load(), len(c.banned))
+		}
+	})
+}
