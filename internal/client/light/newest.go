@@ -108,8 +108,13 @@ func send[T any](ctx context.Context, to chan<- T, value T) {
 
 // learnFrom takes in one peer's checkpoint. It returns nil if the peer gave an
 // honest answer, be it only that it knows nothing newer. One that has no checkpoint at all cannot tell.
-func (c *Client) learnFrom(ctx context.Context, peer transport.Contact) error {
+func (c *Client) learnFrom(ctx context.Context, peer transport.Contact) (err error) {
 	caller := &namingCaller{Fetcher: c.fetcher}
+	defer func() {
+		if err == nil && caller.reply.From.ID != 0 {
+			c.fetcher.Met(caller.reply.From)
+		}
+	}()
 	ours := c.fetcher.Anchor()
 	anchor, err := logsync.Newest(ctx, caller, peer, ours)
 	switch {

@@ -3,11 +3,16 @@ package light_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/client/light"
+	"github.com/larchain/tracewell/internal/lab/netsim"
 )
 
 func (w world) newestWithin(t *testing.T, limit time.Duration) (uint64, error) {
@@ -62,5 +67,31 @@ func TestNoCallerIsToldANewestBlockFromBeforeItAsked(t *testing.T) {
 			}
 		}
 		asking.Wait()
+	})
+}
+
+func TestOneLiveEntryGivesTheNewestBlock(t *testing.T) {
+	onWAN(t, func(t *testing.T, w world) {
+		var gone []string
+		for i := range 32 {
+			gone = append(gone, fmt.Sprintf("127.8.0.%d:1", 1+i))
+		}
+		for place := range len(gone) + 1 {
+			conn, err := w.sim.Listen(netip.MustParseAddrPort(fmt.Sprintf("127.9.1.%d:1", 1+place)), netsim.Client)
+			must(t, err)
+			root := *w.Root
+			root.Bootstrap = slices.Insert(slices.Clone(gone), place, w.Root.Bootstrap[0])
+			w.client = light.New(light.Config{Root: &root, Conn: conn})
+			first := 8 * time.Second
+			if place == 0 {
+				first = 2 * time.Second
+			}
+			for _, limit := range []time.Duration{first, 3 * time.Second} {
+				if _, err := w.newestWithin(t, limit); err != nil {
+					t.Errorf("as entry %d, within %v: %v", place, limit, err)
+				}
+			}
+			w.client.Close()
+		}
 	})
 }

@@ -146,9 +146,7 @@ func (d *directory) beforeFetch(ctx context.Context) {
 func (d *directory) afterFetch(key item.Key, point uint64, met acquaintances, succeeded bool) {
 	entries := slices.DeleteFunc(met.entries, func(c transport.Contact) bool { return c.ID == 0 })
 	for _, c := range slices.Concat(met.answered, entries) {
-		if !d.f.table.Has(c) && !d.f.Banned(c) {
-			d.f.table.Add(c)
-		}
+		d.f.Met(c)
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -66,7 +66,7 @@ func (f *Fetcher) Peers(ctx context.Context, n int, again bool) []transport.Cont
 		if len(entries)+len(peers) == 0 {
 			entries = routing.Resolve(ctx, f.cfg.Root.Bootstrap)
 		}
-		peers = append(peers, shuffled(entries)[:min(len(entries), maxEntries)]...)
+		peers = append(peers, f.nextEntries(entries)...)
 	}
 	f.bans.mu.Lock()
 	defer f.bans.mu.Unlock()
@@ -77,6 +77,27 @@ func (f *Fetcher) Peers(ctx context.Context, n int, again bool) []transport.Cont
 		}
 		return barred
 	})
+}
+
+// nextEntries returns those that have been asked least, so that all have their turn. Among equals
+// the first goes first, since that is where one named by the user stands. The others go in random order.
+func (f *Fetcher) nextEntries(entries []transport.Contact) []transport.Contact {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	shuffled(entries[min(len(entries), 1):])
+	slices.SortStableFunc(entries, func(a, b transport.Contact) int { return f.entryTurns[a.Addr] - f.entryTurns[b.Addr] })
+	entries = entries[:min(len(entries), maxEntries)]
+	for _, c := range entries {
+		f.entryTurns[c.Addr]++
+	}
+	return entries
+}
+
+// Met has a light client remember a peer that has answered a question, for [Fetcher.Peers] and for searches.
+func (f *Fetcher) Met(c transport.Contact) {
+	if !f.table.Has(c) && !f.Banned(c) {
+		f.table.Add(c)
+	}
 }
 
 // maxSpares is as many peers as a search with a whole table tries on a silent line.

@@ -64,11 +64,12 @@ func LookupDepth(ctx context.Context, c Caller, t *Table, bootstrap []string, po
 		start(known[i : i+1])
 	}
 	for entries := range Resolving(unguided, bootstrap) {
-		rand.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
 		if len(known) == tablePaths {
-			start(entries[:1])
+			start([]transport.Contact{entries[rand.IntN(len(entries))]})
 			continue
 		}
+		others := entries[1:] // one that the user has named stands first
+		rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 		entries = entries[:min(len(entries), maxEntries)]
 		start(entries[:len(entries)/2])
 		start(entries[len(entries)/2:])
