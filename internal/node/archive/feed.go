@@ -21,6 +21,8 @@ import (
 // feedPath begins the paths at which an archive feeds bridges. It carries the feed's version.
 const feedPath = "/feed/1/"
 
+const checkpointPath = "checkpoint"
+
 // statusBehind answers a request for what is not final yet.
 const statusBehind = http.StatusTooEarly
 
@@ -47,7 +49,13 @@ func (a *Archive) FeedHandler() *http.ServeMux {
 			writeAnswer(w, body, err)
 		})
 	}
-	route("checkpoint", func(r *http.Request, _, _ uint64) ([]byte, error) { return a.Checkpoint(r.Context()) })
+	mux.HandleFunc("GET "+feedPath+checkpointPath, func(w http.ResponseWriter, r *http.Request) {
+		if a.indexing != nil {
+			w.Header().Set(indexHeader, "kept")
+		}
+		body, err := a.Checkpoint(r.Context())
+		writeAnswer(w, body, err)
+	})
 	route("epochs/{first}/{count}", func(r *http.Request, first, n uint64) ([]byte, error) {
 		hashes, err := a.EpochRoots(r.Context(), first, int(n))
 		return history.AppendHashes(nil, hashes), err

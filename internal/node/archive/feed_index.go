@@ -10,9 +10,13 @@ import (
 	"strconv"
 
 	"github.com/larchain/tracewell/internal/node/indexer"
+	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
+
+// indexHeader comes with each answer about the checkpoint, from an archive that keeps an index.
+const indexHeader = "Tracewell-Index"
 
 // routeIndex adds the index to the feed. An archive that keeps none answers 404.
 func (a *Archive) routeIndex(mux *http.ServeMux) {
@@ -41,15 +45,29 @@ func (a *Archive) routeIndex(mux *http.ServeMux) {
 
 // IndexSize is [Archive.IndexSize].
 func (r *Remote) IndexSize(ctx context.Context) (uint64, error) {
-	size, err := r.number(ctx, http.MethodGet, "index/size", nil)
-	return size, noIndex(err)
+	return r.indexNumber(ctx, http.MethodGet, "index/size", nil)
 }
 
 // CastIndex is [Archive.CastIndex].
 func (r *Remote) CastIndex(ctx context.Context, v indexer.Vote) (uint64, error) {
 	vote, _ := json.Marshal(v) // every field has a JSON form
-	next, err := r.number(ctx, http.MethodPost, "index/votes", vote)
-	return next, noIndex(err)
+	return r.indexNumber(ctx, http.MethodPost, "index/votes", vote)
+}
+
+// indexNumber is [Remote.number] for a path of the index. A proxy with no node behind it answers 404 too, so
+// that counts only if it comes again after a checkpoint, which did not come with [indexHeader].
+func (r *Remote) indexNumber(ctx context.Context, method, path string, content []byte) (uint64, error) {
+	n, err := r.number(ctx, method, path, content)
+	if !errors.As(err, &noSuchPath{}) {
+		return n, err
+	}
+	if _, err := r.Checkpoint(ctx); err != nil && !errors.Is(err, history.ErrBehind) {
+		return 0, err
+	}
+	if n, err = r.number(ctx, method, path, content); errors.As(err, &noSuchPath{}) && !r.keepsIndex.Load() {
+		return 0, index.ErrNone
+	}
+	return n, err
 }
 
 // IndexItem is [Archive.IndexItem]. The item's Block is left zero.
@@ -57,20 +75,13 @@ func (r *Remote) IndexItem(ctx context.Context, key item.Key) (item.Item, error)
 	path := fmt.Sprintf("index/items/%02x%x", key.Kind, key.Name)
 	body, err := r.get(ctx, path)
 	if err != nil {
-		return item.Item{}, noIndex(err)
+		return item.Item{}, err
 	}
 	items, err := decodeItems(0, body)
 	if err != nil || len(items) != 1 {
 		return item.Item{}, notTheFeed(path, body)
 	}
 	return items[0], nil
-}
-
-func noIndex(err error) error {
-	if errors.As(err, &noSuchPath{}) {
-		return index.ErrNone
-	}
-	return err
 }
 
 // noSuchPath is the error for status 404.

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode"
 	"unicode/utf8"
@@ -34,6 +35,8 @@ type Remote struct {
 	url    string
 	client *http.Client
 	pass   string
+	// keepsIndex is what the last answer about the checkpoint said.
+	keepsIndex atomic.Bool
 }
 
 // NewRemote returns the archive at a URL, whose "http://" may be left out. It sends nothing yet.
@@ -66,9 +69,9 @@ func (r *Remote) Close() { r.client.CloseIdleConnections() }
 
 // Checkpoint implements [history.Feed].
 func (r *Remote) Checkpoint(ctx context.Context) ([]byte, error) {
-	body, err := r.get(ctx, "checkpoint")
+	body, err := r.get(ctx, checkpointPath)
 	if err == nil && history.CheckpointSize(body) == 0 {
-		return nil, notTheFeed("checkpoint", body)
+		return nil, notTheFeed(checkpointPath, body)
 	}
 	return body, err
 }
@@ -163,6 +166,9 @@ func (r *Remote) call(ctx context.Context, method, path string, content []byte, 
 		return nil, err
 	}
 	defer response.Body.Close()
+	if path == checkpointPath && (response.StatusCode == http.StatusOK || response.StatusCode == statusBehind) {
+		r.keepsIndex.Store(response.Header.Get(indexHeader) != "")
+	}
 	body.Grow(int(min(max(response.ContentLength, 0), maxAnswer)) + bytes.MinRead)
 	_, err = body.ReadFrom(io.LimitReader(watched{response.Body, silence}, maxAnswer+1))
 	switch {
