@@ -41,6 +41,18 @@ func TestWhatAFolderOfVersion4LacksStaysInDoubt(t *testing.T) {
 	}
 }
 
+func TestABundleThatWasDamagedBeforeAnUpgradeIsInDoubt(t *testing.T) {
+	mem := releasedFolder(t, "v2")
+	const stem = "bundles-000004.v2-3e3302c8-0c609e71"
+	must(t, mem.Remove(stem+".index"))
+	flip(t, mem, stem+".data", bodyStart+20)
+	for range 2 {
+		if d := open(t, mem, roomy).Doubts(); len(d) != 1 || len(d[0].Items) != 1 || d[0].Items[0].Block != 1 {
+			t.Errorf("the doubts are %+v", d)
+		}
+	}
+}
+
 // A folder in testdata was written by a release. It must never be changed. Its
 // last items were only in the journal when the power failed.
 func TestAReleasedFolderOpensWhole(t *testing.T) {

@@ -64,6 +64,8 @@ type review struct {
 	left  []omission
 	// listed holds the entries that the table had.
 	listed []entry
+	// corrupt holds the frames with a sound head and a bad body, in files that no manifest has seen written.
+	corrupt []entry
 }
 
 // publishReviewed publishes the state that a review of t arrives at.
@@ -81,7 +83,7 @@ func (s *Store) publishReviewed(t *table) error {
 	next.omitted = r.left
 	next.stale = t.stale || len(found) > 0 || !slices.EqualFunc(next.recorded(), t.recorded(), sameOmission)
 	s.ageUnread(next)
-	s.account(next, slices.Concat(r.listed, found))
+	s.account(next, slices.Concat(r.listed, found), r.corrupt)
 
 	before := s.table(t.id)
 	s.publish(next)
@@ -95,10 +97,10 @@ func (s *Store) publishReviewed(t *table) error {
 	return nil
 }
 
-// account works out what an unpublished table lacks, given all its entries, and adds its bundles to the manifest.
-func (s *Store) account(t *table, listed []entry) {
+// account works out what an unpublished table lacks, given all its entries, and adds its bundles to the manifest, with some corrupt ones.
+func (s *Store) account(t *table, listed, corrupt []entry) {
 	held := s.manifest.holding(t.id)
-	known, sound := slices.Clip(listed), int64(0) // in the last segment
+	known, sound := slices.Concat(listed, corrupt), int64(0) // in the last segment
 	for _, e := range listed {
 		if e.off >= t.base {
 			sound += int64(e.size)
@@ -259,6 +261,8 @@ func (r *review) search(hole entry) error {
 		err := r.judge(omission{entry: e}, body != nil)
 		if err == nil || errors.Is(err, errUnreadable) {
 			frames = append(frames, e)
+		} else if gen, _ := r.locate(e.off); gen == 0 {
+			r.corrupt = append(r.corrupt, e)
 		}
 		return ignoreCorrupt(err)
 	})
