@@ -11,23 +11,25 @@ import (
 func (c scene) lose(hosts int, ago time.Duration) {
 	c.loading = true
 	for _, t := range c.s.candidates[len(c.s.candidates)-hosts:] {
-		t.liveness, t.since = silent, c.ago(ago)
+		t.liveness, t.since, t.summaryAt = silent, c.ago(ago), Start
 	}
 }
 
 func TestWhatIsLeftToABridge(t *testing.T) {
 	table[bool]{
-		"none is writing":          {asItIs, false},
-		"one is":                   {func(c scene) { c.lose(0, 0) }, true},
-		"a host has fallen silent": {func(c scene) { c.lose(1, time.Second) }, true},
-		"for a patience":           {func(c scene) { c.lose(1, usualPatience) }, false},
-		"two have":                 {func(c scene) { c.lose(2, time.Second) }, false},
-		"long ago":                 {func(c scene) { c.lose(2, mendingTime) }, true},
-		"an owner has less":        {func(c scene) { c.lose(0, 0); c.t.shrankAt = c.now }, false},
-		"a new one fails audits":   {func(c scene) { c.lose(0, 0); fail(c.t) }, true},
-		"one that had passed does": {func(c scene) { c.lose(0, 0); fail(c.t); c.t.failedAt = c.now }, false},
-		"a peer has joined":        {func(c scene) { c.lose(0, 0); c.s.near.joinedAt = c.now }, false},
-		"this peer is just back":   {func(c scene) { c.lose(0, 0); c.absentUntil = c.ago(time.Minute) }, false},
+		"none is writing":                           {asItIs, false},
+		"one is":                                    {func(c scene) { c.lose(0, 0) }, true},
+		"a host has fallen silent":                  {func(c scene) { c.lose(1, time.Second) }, true},
+		"for a patience":                            {func(c scene) { c.lose(1, usualPatience) }, false},
+		"two have":                                  {func(c scene) { c.lose(2, time.Second) }, false},
+		"long ago, and it is still short":           {func(c scene) { c.lose(2, 0); c.weigh(c.s); c.noteMended(c.s); c.now = c.now.Add(time.Hour) }, false},
+		"it has long had seven owners":              {func(c scene) { c.lose(0, 0); c.t.claim, c.s.shortSince = nil, c.ago(calmLag) }, false},
+		"long ago":                                  {func(c scene) { c.lose(2, mendingTime) }, true},
+		"an owner has less":                         {func(c scene) { c.lose(0, 0); c.t.shrankAt = c.now }, false},
+		"a new one fails audits":                    {func(c scene) { c.lose(0, 0); fail(c.t) }, true},
+		"one that had passed does":                  {func(c scene) { c.lose(0, 0); fail(c.t); c.t.failedAt = c.now }, false},
+		"a peer has joined":                         {func(c scene) { c.lose(0, 0); c.s.near.joinedAt = c.now }, false},
+		"this peer is just back":                    {func(c scene) { c.lose(0, 0); c.absentUntil = c.ago(time.Minute) }, false},
 		"it needs the room, and a proof has failed": {func(c scene) { c.lose(0, 0); c.s.state, c.s.unproved, c.local.Free = custody.Counted, 1, 0 }, false},
 		"all fail their first audits":               {func(c scene) { c.lose(0, 0); c.weigh(c.s); c.others(fail) }, false},
 		"all stop giving summaries":                 {func(c scene) { c.lose(0, 0); c.weigh(c.s); c.others(func(t *candidate) { t.claim = nil }) }, false},

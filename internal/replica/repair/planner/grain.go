@@ -43,7 +43,7 @@ func (p *Planner) estimateBlocks() {
 	p.storedBlocks = max(p.storedBlocks, bundles*uint64(p.Sharding.Count())/max(owned, item.Copies))
 }
 
-// regroup changes the grain. What is held keeps its state, and partners their records. The rest is learnt again.
+// regroup changes the grain. What is held keeps its state, and partners their records. The rest is learnt again, as after a loss.
 func (p *Planner) regroup(grain item.Grain) {
 	before, old := p.grain, p.shards
 	p.grain, p.Sharding, p.shards = grain, p.Config.Sharding.At(grain), nil
@@ -61,7 +61,8 @@ func (p *Planner) regroup(grain item.Grain) {
 				continue
 			}
 			if s, _ := p.find(id); s == nil || s.state < was.state {
-				p.shard(id).state = was.state // the same custody, under another name
+				s = p.shard(id)
+				s.state, s.regroupedAt = was.state, p.now // the same custody, under another name
 			}
 		}
 	}

@@ -97,10 +97,10 @@ func (p *Planner) observeMirrors() {
 	p.releaseMirrors()
 }
 
-// observeReceipts notes that a bridge may have counted a copy. Surplus grows only by a bridge's writes.
+// observeReceipts notes that a bridge may have counted a copy. Surplus grows only by a bridge's writes, and any that a start finds may have.
 func (p *Planner) observeReceipts(s *shard) {
 	items := s.held.All.Count()
-	if s.held.Counted || items > s.items && p.round > 1 && s.state != custody.Mirror {
+	if s.held.Counted || items > s.items && s.state != custody.Mirror {
 		p.apply(s, custody.Receipted)
 	}
 	if s.items = items; items == 0 {
@@ -110,7 +110,7 @@ func (p *Planner) observeReceipts(s *shard) {
 
 // wantMirror makes a mirror of surplus. A copy that may have been counted waits until eight owners have all of it.
 func (p *Planner) wantMirror(s *shard) {
-	lacks := func(t *candidate) bool { return t.has.Fewer(s.held.All) }
+	lacks := func(t *candidate) bool { return t.lacks(s.held.All, s.held.Positions) }
 	if s.held.All.Count() == 0 || s.redundant && !p.local.Filling && !slices.ContainsFunc(s.places, lacks) {
 		p.apply(s, custody.Covered)
 	}

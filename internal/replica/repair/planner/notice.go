@@ -128,7 +128,11 @@ func (p *Planner) unchecked(t *candidate) bool {
 
 // mayHaveMore reports whether a holder of a shard has yet to be heard or audited.
 func (p *Planner) mayHaveMore(s *shard) bool {
-	return p.isNew(s) || slices.ContainsFunc(s.places, p.unchecked)
+	heard := func(t *candidate) bool { return t.summary != nil }
+	// Peers that start together have no places until they have found that they can be reached.
+	hidden := func(t *candidate) bool { return t.hidden }
+	starting := p.before(p.startedAt.Add(usualPatience)) && (!slices.ContainsFunc(s.candidates, heard) || slices.ContainsFunc(s.candidates, hidden))
+	return starting || p.isNew(s) || slices.ContainsFunc(s.places, p.unchecked)
 }
 
 // isNew reports whether a bridge is still placing a shard's first items, which its other holders have yet to claim.

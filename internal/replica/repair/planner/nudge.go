@@ -156,7 +156,8 @@ func (p *Planner) needsNudge(s *shard, t *candidate) bool {
 	case !t.current:
 		return t.nudges > 0
 	}
-	return t.has.Fewer(s.held.Settled) || !s.state.Owns() && !t.told.Same(s.held.Settled.Total())
+	unaware := t.toldAt < s.lossAt && s.heldAtLoss.Count() > 0
+	return unaware || t.lacks(s.held.Settled, s.held.Positions) || !s.state.Owns() && !t.told.Same(s.held.Settled.Total())
 }
 
 // beginNudge starts this plan's nudge of a partner. With no shards, it only has the partner watch this peer.

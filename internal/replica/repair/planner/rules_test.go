@@ -58,8 +58,8 @@ func TestHowLongAPlaceIsKept(t *testing.T) {
 	table[time.Duration]{
 		"for one that claims nothing": {func(c scene) { c.t.claim = nil }, usualPatience},
 		"of a scarce shard":           {func(c scene) { scarce(c); c.t.claim = nil }, urgentPatience},
-		"from when a part last grew":  {func(c scene) { c.t.claims(0, 10); c.t.grewAt = c.now.Add(time.Minute) }, time.Minute + usualPatience},
-		"but not for ever":            {func(c scene) { c.t.claims(0, 10); c.t.grewAt = c.now.Add(time.Hour) }, mostPatiences * usualPatience},
+		"from when a part last grew":  {func(c scene) { c.t.claims(0, 150); c.t.grewAt = c.now.Add(time.Minute) }, time.Minute + usualPatience},
+		"if it keeps the pace":        {func(c scene) { c.t.claims(0, 100); c.t.grewAt = c.now.Add(time.Hour) }, 2 * usualPatience},
 		"a last holder goes by its line": {
 			func(c scene) {
 				scarce(c)
@@ -95,7 +95,9 @@ func TestWhoOffersItems(t *testing.T) {
 		"the same":                    {asItIs, false},
 		"more":                        {func(c scene) { c.t.claims(0, 201) }, true},
 		"as many, but others":         {func(c scene) { c.t.claims(1, 201) }, true},
-		"fewer, and it is growing":    {func(c scene) { c.t.claims(0, 100); c.t.grewAt = c.now }, false},
+		"fewer, listed just now":      {func(c scene) { c.t.claims(0, 100); c.t.syncedAt = c.now }, false},
+		"but another bundle":          {func(c scene) { c.t.claims(150, 201); c.t.syncedAt = c.now }, true},
+		"fewer, and it is growing":    {func(c scene) { c.t.claims(0, 100); c.t.grewAt = c.now }, true},
 		"fewer, and it has stopped":   {func(c scene) { c.t.claims(0, 100) }, true},
 		"all of that has been copied": {func(c scene) { c.t.claims(0, 201); c.t.absorbed = c.t.has.Total() }, false},
 		"but damage has come since":   {func(c scene) { c.t.claims(0, 201); c.t.absorbed, c.local.Damaged = c.t.has.Total(), 1 }, true},

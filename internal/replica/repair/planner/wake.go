@@ -50,8 +50,8 @@ func (p *Planner) bookShard(s *shard) {
 		if t.testimony != nil {
 			p.wakeAt(t.barredUntil)
 		}
-		if t.claim != nil && p.pulls(s) && !t.has.Same(s.held.Settled) {
-			p.wakeAt(t.grewAt.Add(longestPause))
+		if t.claim != nil && !p.loading && p.pulls(s) && !t.has.Same(s.held.Settled) {
+			p.wakeAt(t.syncedAt.Add(usualPatience))
 		}
 		if p.loading && t.liveness == silent {
 			p.wakeAt(t.since.Add(usualPatience))

@@ -17,8 +17,11 @@ const (
 	// A walk watches maxPassed of the peers that it passes over. It goes by its
 	// memory of further ones, so that any number of full peers costs no pings.
 	maxPassed = 4 * item.Copies
-	// However much else a peer copies, it keeps a place with a part of the shard for only so many patiences.
+	// However a part of a scarce shard grows, it keeps its place for only so many patiences.
 	mostPatiences = 20
+	// Any other must grow at a pace that makes it whole in so many, after the first. A peer that is
+	// any slower is replaced while there is time left, and goes on copying without a place.
+	copyPatiences = 2
 )
 
 // A walker goes outward from a shard's point, and gives out its places.
@@ -210,7 +213,7 @@ func (p *Planner) judgePlace(s *shard, t *candidate, w *walker) bool {
 }
 
 // placeUntil returns when a peer that should get a whole copy runs out of
-// time. It has a patience, doubled so many times, from when it last grew.
+// time. It has a patience, doubled so many times, from when its part last grew.
 //
 // Growth is the peer's own word. So a holder of a scarce shard goes by its own line instead:
 // once that has carried nothing as scarce for long enough to send the shard, nobody is waiting for it.
@@ -230,7 +233,12 @@ func (p *Planner) placeUntil(s *shard, t *candidate, doublings int) Time {
 		}
 		return since.Add(patience + time.Duration(s.size/usualSpeed)*time.Second)
 	}
-	return min(max(t.waitingSince, t.grewAt).Add(patience), t.waitingSince.Add(mostPatiences*patience))
+	earned := mostPatiences * patience
+	if !s.scarce() {
+		share := min(float64(t.has.Bytes())/float64(max(s.size, 1)), 1)
+		earned = patience + time.Duration(share*copyPatiences*float64(patience))
+	}
+	return min(max(t.waitingSince, t.grewAt).Add(patience), t.waitingSince.Add(earned))
 }
 
 // lookAhead watches the peers to which a walk may come next. It would otherwise

@@ -382,7 +382,7 @@ func TestThousandsOfPeersLoseAFifth(t *testing.T) {
 }
 
 func (w *world) owners(shard item.Shard) []*node {
-	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.notice.Standing(shard).State != custody.Owned })
+	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.standing(shard).State != custody.Owned })
 }
 
 // The surplus lacks the newest block. So does one owner, whose disk takes no more.

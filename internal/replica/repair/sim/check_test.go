@@ -193,7 +193,7 @@ func (w *world) everyHostHas(shard item.Shard) bool {
 		lacking := r.published &^ r.unreachable &^ held[n.host]
 		// It keeps 4% free, or 6% to take a shard, and needs eight others that copy to drop anything but a mirror.
 		usable := n.capacity * 94 / 100
-		if n.notice.Standing(shard).State.Owns() {
+		if n.standing(shard).State.Owns() {
 			usable = n.capacity * 96 / 100
 		}
 		stuck := w.bytes(lacking) > usable-n.used+n.notice.Counts.MirrorBytes && len(serving) <= item.Copies
@@ -244,7 +244,7 @@ func (w *world) describe(shard item.Shard) (text string) {
 	for _, c := range closest(nil, w.table, w.shardBits.Point(shard), 0, 40) {
 		n := w.byID[c.ID]
 		text += fmt.Sprintf("\n%v up %v behaviour %d crowd %d speed %d spare %d faulty %v has %x: %+v",
-			n, n.up, n.behaviour, n.crowdAt, n.speed, n.notice.Spare, n.faulty, uint64(n.has(shard)), n.notice.Standing(shard))
+			n, n.up, n.behaviour, n.crowdAt, n.speed, n.notice.Spare, n.faulty, uint64(n.has(shard)), n.standing(shard))
 	}
 	return text
 }

@@ -22,7 +22,7 @@ const (
 func (n *node) releases(shard item.Shard) bool {
 	return slices.ContainsFunc(n.jobs, func(j *job) bool {
 		r, ok := j.Job.(*planner.Release)
-		return ok && !r.Retire && r.Shards[0].Shard == shard
+		return ok && !r.Retire && j.shard(r.Shards[0].Shard) == shard
 	})
 }
 
@@ -31,7 +31,7 @@ func (w *world) publish(shard item.Shard, fresh items, copies int) {
 	var hosts []*node
 	for _, c := range closest(nil, w.table, w.shardBits.Point(shard), 0, len(w.table)) {
 		n := w.byID[c.ID]
-		state := n.notice.Standing(shard).State
+		state := n.standing(shard).State
 		if !n.counts(shard) || state == custody.Yielded || state == custody.Mirror || n.releases(shard) ||
 			slices.ContainsFunc(hosts, func(other *node) bool { return other.host == n.host }) || !n.store(shard, fresh, true) {
 			continue

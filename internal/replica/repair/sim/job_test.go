@@ -27,6 +27,7 @@ type job struct {
 	reset func()
 	planner.Job
 	n     *node
+	grain item.Grain
 	began time.Duration
 	ended bool
 	// A sync has stored so many items and bytes. More has been coming since flowAt, at flow bytes a second.
@@ -37,7 +38,7 @@ type job struct {
 }
 
 func (n *node) begin(started planner.Job) {
-	w, j := n.w, &job{Job: started, n: n, began: n.w.now}
+	w, j := n.w, &job{Job: started, n: n, grain: n.notice.Grain, began: n.w.now}
 	n.jobs = append(n.jobs, j)
 	var peer transport.Contact
 	switch job := started.(type) {
@@ -55,9 +56,9 @@ func (n *node) begin(started planner.Job) {
 		peer = job.Peer
 		j.call(peer, func(other *node) {
 			for _, shard := range job.Shards {
-				w.trace(shard, "%v nudges %v", n, other)
+				w.trace(j.shard(shard), "%v nudges %v", n, other)
 			}
-			other.planner.Nudged(w.clock(), n.Contact, job.Shards)
+			other.planner.Nudged(w.clock(), n.Contact, other.planner.Regroup(w.clock(), holdings.Nudge{Shards: job.Shards, Grain: j.grain}))
 			other.planSoon(newsPause)
 			j.end(planner.Result{})
 		})
@@ -67,7 +68,7 @@ func (n *node) begin(started planner.Job) {
 		j.call(peer, func(other *node) { j.audit(job, other) })
 	case *planner.Sync:
 		peer = job.Peer
-		w.trace(job.Claim.Shard, "%v syncs from %v, for %d copies; salvage %v", n, w.byID[peer.ID], job.Copies, job.Salvage)
+		w.trace(j.shard(job.Claim.Shard), "%v syncs from %v, for %d copies; salvage %v", n, w.byID[peer.ID], job.Copies, job.Salvage)
 		if n.behaviour == squat {
 			j.after(time.Hour, func() { j.end(planner.Result{Outcome: planner.Unwritten}) })
 		} else {
@@ -133,7 +134,7 @@ func (j *job) end(result planner.Result) {
 	j.ended, result.Items = true, j.items
 	n.jobs = slices.DeleteFunc(n.jobs, func(other *job) bool { return other == j })
 	if sync, ok := j.Job.(*planner.Sync); ok {
-		n.w.trace(sync.Claim.Shard, "%v has %d items from %v: outcome %d", n, j.items, n.w.byID[sync.Peer.ID], result.Outcome)
+		n.w.trace(j.shard(sync.Claim.Shard), "%v has %d items from %v: outcome %d", n, j.items, n.w.byID[sync.Peer.ID], result.Outcome)
 	}
 	if n.planner.Finish(n.w.clock(), j.Job, result) {
 		n.planSoon(newsPause)
@@ -157,7 +158,7 @@ func (n *node) read(shard item.Shard, wanted items) (planner.Outcome, time.Durat
 
 // oneOf draws an item of each kind from a set.
 func (w *world) oneOf(set items) (drawn items) {
-	for _, kind := range [...]items{set & bundles, set &^ bundles} {
+	for _, kind := range w.kinds(set) {
 		if kind != 0 {
 			for skip := w.random.IntN(w.sizeOf(kind)); skip >= w.sizeOf(kind&-kind); kind &= kind - 1 {
 				skip -= w.sizeOf(kind & -kind)
@@ -176,20 +177,20 @@ func (j *job) audit(a *planner.Audit, other *node) {
 		return
 	}
 	claim := claims[w.random.IntN(len(claims))]
-	outcome, took := other.read(claim.Shard, w.oneOf(itemsOf(claim.Contents)))
+	outcome, took := other.read(j.shard(claim.Shard), w.oneOf(itemsOf(claim.Contents)))
 	j.fail(took+2*j.n.roundTrip(), outcome)
 }
 
 // pull gets the next batch of a sync, which has been refused so many times.
 func (j *job) pull(sync *planner.Sync, refused int) {
-	n, w, shard := j.n, j.n.w, sync.Claim.Shard
+	n, w, shard := j.n, j.n.w, j.shard(sync.Claim.Shard)
 	j.call(sync.Peer, func(other *node) {
 		lacking := itemsOf(sync.Claim.Contents) &^ n.has(shard)
 		var batch items
 		for rest := lacking & other.has(shard); rest != 0 && (batch == 0 || w.bytes(batch|rest&-rest) <= holdings.PullSize); rest &= rest - 1 {
 			batch |= rest & -rest
 		}
-		demand := other.notice.Demand(pullOf(sync, batch), n.Addr)
+		demand := other.notice.Demand(j.pullOf(sync, batch), n.Addr)
 		switch {
 		case lacking == 0:
 			j.end(planner.Result{})
@@ -205,8 +206,8 @@ func (j *job) pull(sync *planner.Sync, refused int) {
 		case batch == 0 || !other.behaviour.serves():
 			j.end(planner.Result{Outcome: planner.Failed})
 		case other.uplink.Admit(w.time(), other.speed, int(max(other.lineFree-w.now, 0).Seconds()*float64(other.speed)), demand) &&
-			other.uplink.Affords(w.time(), other.speed, demand, int(w.bytes(batch))):
-			other.uplink.Book(w.time(), other.speed, demand, int(w.bytes(batch)))
+			other.uplink.Affords(w.time(), other.speed, demand, int(w.onLine(batch))):
+			other.uplink.Book(w.time(), other.speed, demand, int(w.onLine(batch)))
 			w.trace(shard, "%v sends %x to %v, for %d copies; sound %v", other, uint64(batch), n, demand.Copies, demand.Sound)
 			j.receive(sync, other, batch)
 		case j.items > 0 && refused < 10:
@@ -218,8 +219,8 @@ func (j *job) pull(sync *planner.Sync, refused int) {
 }
 
 // pullOf asks for a batch. Every item has a block of its own here.
-func pullOf(sync *planner.Sync, batch items) holdings.Pull {
-	pull := holdings.Pull{Shard: sync.Claim.Shard, Mirror: sync.Mirror}
+func (j *job) pullOf(sync *planner.Sync, batch items) holdings.Pull {
+	pull := holdings.Pull{Shard: sync.Claim.Shard, Grain: j.grain, Mirror: sync.Mirror}
 	for ; batch != 0; batch &= batch - 1 {
 		block := uint64(bits.TrailingZeros64(uint64(batch)))
 		pull.Blocks = append(pull.Blocks, store.Range{From: block, To: block + 1})
@@ -227,21 +228,35 @@ func pullOf(sync *planner.Sync, batch items) holdings.Pull {
 	return pull
 }
 
+// onLine returns the bytes of a batch with its code.
+func (w *world) onLine(batch items) int64 {
+	return w.bytes(batch) + int64(w.sizeOf(batch&bundles))*w.codeSize
+}
+
 func (j *job) receive(sync *planner.Sync, from *node, batch items) {
-	n, w, size := j.n, j.n.w, j.n.w.bytes(batch)
+	n, w, size := j.n, j.n.w, j.n.w.onLine(batch)
 	j.flowAt, j.flow = max(from.lineFree, w.now), int64(from.speed)
 	from.lineFree = j.flowAt + time.Duration(size)*time.Second/time.Duration(from.speed)
 	began, ends := j.flowAt, from.lineFree
+	arrives := ends
+	if n.fetchSpeed != 0 {
+		j.flowAt, j.flow = max(j.flowAt, n.downlinkFree), int64(n.fetchSpeed)
+		arrives = max(ends, j.flowAt+time.Duration(size)*time.Second/time.Duration(n.fetchSpeed))
+		n.downlinkFree = arrives
+	}
 	j.reset = func() {
+		if n.downlinkFree == arrives {
+			n.downlinkFree = max(j.flowAt, w.now)
+		}
 		if from.lineFree == ends { // or later replies keep their times
 			from.lineFree = min(ends, max(began, w.now+n.roundTrip()))
 		}
 	}
-	j.after(from.lineFree-w.now, func() {
+	j.after(arrives-w.now, func() {
 		switch j.flow, j.reset = 0, nil; {
 		case !n.reaches(from):
 			j.fail(callTimeout, planner.Unanswered)
-		case !n.store(sync.Claim.Shard, batch, false):
+		case !n.store(j.shard(sync.Claim.Shard), batch, false):
 			j.end(planner.Result{Outcome: planner.Unwritten})
 		default:
 			j.items, j.checked, w.pulled = j.items+batch.count(), j.checked+size, w.pulled+size
@@ -273,17 +288,17 @@ func (j *job) ask(holders []transport.Contact, answer func(*node) (planner.Outco
 	}
 }
 
-// owned returns what another node says that it answers for, of a shard.
-func (n *node) owned(other *node, shard item.Shard) holdings.Contents {
-	if claim, ok := other.summary(holdings.SummaryRequest{Limit: 1, Near: shard}, n).Claim(shard); ok && !claim.Surplus {
+// owned returns what another node says that it answers for, of a group.
+func (j *job) owned(other *node, group item.Shard) holdings.Contents {
+	if claim, ok := other.summary(holdings.SummaryRequest{Limit: 1, Near: group, Grain: j.grain}, j.n).Claim(group); ok && !claim.Surplus {
 		return claim.Contents
 	}
 	return holdings.Contents{}
 }
 
 func (j *job) prove(proof *planner.Proof) {
-	n, w, shard, ours := j.n, j.n.w, proof.Held.Shard, itemsOf(proof.Held.Contents)
-	if n.notice.Standing(shard).State == custody.Owned {
+	n, w, shard, ours := j.n, j.n.w, j.shard(proof.Held.Shard), itemsOf(proof.Held.Contents)
+	if n.standing(shard).State == custody.Owned {
 		w.violate("%v began a proof of shard %d, which it still claims", n, shard)
 	}
 	var holders []transport.Contact
@@ -293,7 +308,7 @@ func (j *job) prove(proof *planner.Proof) {
 	j.ask(holders, func(other *node) (planner.Outcome, time.Duration) {
 		outcome, took := other.read(shard, w.oneOf(ours))
 		switch {
-		case ours&^itemsOf(n.owned(other, shard)) != 0:
+		case ours&^itemsOf(j.owned(other, proof.Held.Shard)) != 0:
 			outcome, took = planner.Lacking, 0
 		case outcome == planner.Done:
 			n.shown[showing{shard, other.ID}] = damage{items: ours, at: w.now}
@@ -318,13 +333,13 @@ func (j *job) release(release *planner.Release) {
 	}
 	j.ask(holders, func(other *node) (planner.Outcome, time.Duration) {
 		for _, s := range release.Shards {
-			if slices.Contains(s.Provers, other.Contact) && n.owned(other, s.Shard).Fewer(s.Case.Owed()) {
+			if slices.Contains(s.Provers, other.Contact) && j.owned(other, s.Shard).Fewer(s.Case.Owed()) {
 				return planner.Lacking, 0
 			}
 		}
 		return planner.Done, 0
 	}, func(result planner.Result) {
-		changed := func(s planner.Proved) bool { return n.has(s.Shard) != itemsOf(s.Case.Owed()) }
+		changed := func(s planner.Proved) bool { return n.has(j.shard(s.Shard)) != itemsOf(s.Case.Owed()) }
 		if result.Outcome == planner.Done && (slices.ContainsFunc(release.Shards, changed) || release.Retire && len(release.Shards) != len(n.shards)) {
 			result.Outcome = planner.Failed
 		}
@@ -338,6 +353,7 @@ func (j *job) letGo(release *planner.Release) {
 	n, w := j.n, j.n.w
 	if release.Retire {
 		for _, s := range release.Shards {
+			s.Shard = j.shard(s.Shard)
 			w.checkRelease(n, s, j.began, item.Quorum)
 		}
 		w.retired++
@@ -345,6 +361,7 @@ func (j *job) letGo(release *planner.Release) {
 		return
 	}
 	s := release.Shards[0]
+	s.Shard = j.shard(s.Shard)
 	w.trace(s.Shard, "%v drops it", n)
 	w.checkRelease(n, s, j.began, item.Copies)
 	w.dropped++

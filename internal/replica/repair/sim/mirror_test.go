@@ -100,7 +100,7 @@ func (n *node) Walk(point uint64, count int) (walk []hint.Entry) {
 func (n *node) HintsVersion() uint64 { return n.w.version + n.w.hints }
 
 func (n *node) mirrors(shard item.Shard) bool {
-	return n.notice.Standing(shard).State == custody.Mirror
+	return n.standing(shard).State == custody.Mirror
 }
 
 // expected returns the mirrors that a client would ask for a shard.

@@ -55,6 +55,8 @@ type spec struct {
 	capacity  int64
 	tight     bool
 	speed     int // of its uplink, in bytes a second
+	// fetchSpeed is that of its downlink, if that is slower than any uplink.
+	fetchSpeed int
 	// crowdAt is the shard round which its identity was ground, or -1.
 	crowdAt int
 	// host, if valid, is shared with another peer.
@@ -76,7 +78,7 @@ type node struct {
 	faulty, full, retiring, strained bool
 	damaged                          uint64
 	failedAt                         time.Duration // when it last stopped, paused or began to lie
-	lineFree                         time.Duration
+	lineFree, downlinkFree           time.Duration
 	watchers                         []*node
 	// hint is what tables say of it, and moved is added to what decides its site.
 	hint  hint.Hint
@@ -146,7 +148,7 @@ func (n *node) String() string { return n.Addr.String()[len(n.host.String()):] }
 func (n *node) start() {
 	w := n.w
 	n.life = &life{pings: map[transport.ID]*ping{}, shown: map[showing]damage{}, planAt: -1}
-	n.planner = planner.New(planner.Config{Self: n.Contact, Sharding: w.shardBits, Overlay: n, Hints: n.hints(), Seed: w.random.Uint64(), Hosts: n.hosts})
+	n.planner = planner.New(planner.Config{Self: n.Contact, Sharding: w.sharding(), Overlay: n, Hints: n.hints(), Seed: w.random.Uint64(), Hosts: n.hosts})
 	for shard := range item.Shard(w.shardBits.Count()) {
 		if n.has(shard) != 0 {
 			n.shards = append(n.shards, shard)
@@ -293,8 +295,8 @@ func (n *node) planSoon(wait time.Duration) {
 	})
 }
 
-func (n *node) holding(shard item.Shard) planner.Holding {
-	h := planner.Holding{Shard: shard, All: n.w.contents(n.has(shard))}
+func (n *node) holding(shard item.Shard, grain item.Grain) planner.Holding {
+	h := planner.Holding{Shard: n.w.group(shard, grain), All: n.w.contents(n.has(shard))}
 	h.Settled, h.Counted = h.All, slices.Contains(n.counted, shard)
 	if !n.filling() {
 		h.Positions = n.w.positions(n.has(shard))
@@ -307,15 +309,15 @@ func (n *node) filling() bool { return n.w.time().Before(n.backfill.Ends()) }
 func (n *node) has(shard item.Shard) items { return n.disk[shard] }
 
 func (n *node) plan() {
-	w := n.w
+	w, grain := n.w, n.grain()
 	n.planAt, n.held = -1, n.held[:0]
 	for _, shard := range n.shards {
-		n.held = append(n.held, n.holding(shard))
+		n.held = append(n.held, n.holding(shard, grain))
 	}
 	for _, j := range n.jobs {
 		j.report()
 	}
-	local := planner.Local{Addr: n.Addr, Below: horizon, Downlink: downlink, Held: n.held, Filling: n.filling(), Capacity: n.capacity, Damaged: n.damaged, Full: n.full, Faulty: n.faulty, Retiring: n.retiring, Strained: n.strained}
+	local := planner.Local{Addr: n.Addr, Below: horizon, Grain: grain, Downlink: cmp.Or(n.fetchSpeed, downlink), Held: n.held, Filling: n.filling(), Capacity: n.capacity, Damaged: n.damaged, Full: n.full, Faulty: n.faulty, Retiring: n.retiring, Strained: n.strained}
 	local.SetRescues(n.uplink.Rescues(), func(t time.Time) planner.Time { return planner.Start.Add(t.Sub(w.epoch)) })
 	if !n.faulty || n.used > n.capacity {
 		local.Free = n.capacity - n.used
@@ -386,7 +388,11 @@ func (n *node) store(shard item.Shard, more items, byBridge bool) bool {
 }
 
 func (n *node) summary(q holdings.SummaryRequest, asker *node) *holdings.Summary {
-	s := n.notice.Summary(q, asker.Addr, slices.Clone(n.shards), n.holding)
+	groups := make([]item.Shard, len(n.shards))
+	for i, shard := range n.shards {
+		groups[i] = n.w.group(shard, q.Grain)
+	}
+	s := n.notice.Summary(q, asker.Addr, groups, func(group item.Shard) planner.Holding { return n.holding(n.w.shardIn(group, q.Grain), q.Grain) })
 	s.Filling = n.filling()
 	switch n.behaviour {
 	case deny:

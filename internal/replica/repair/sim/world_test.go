@@ -17,7 +17,7 @@ import (
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
 )
 
-// items is a set of one shard's items. The low half are bundles, and the high half locators.
+// items is a set of one shard's items. The low half are bundles, and the high half locators, or pages and tiles too.
 // Each bit is one item, or a run of them: see [options].
 type items uint64
 
@@ -48,6 +48,12 @@ type options struct {
 	loss float64
 	// spread puts the peers at sites that are far apart, so that they keep mirrors.
 	spread bool
+	// index makes pages and tiles of half of the locators.
+	index bool
+	// codeSize is what a line carries with each bundle, and no tally shows.
+	codeSize int64
+	// grained gives the network [fineSharding], so that each peer chooses a grain. It needs shardBits of 6 at most.
+	grained bool
 }
 
 // A world is a network of planners, and the clock that they share.
@@ -176,8 +182,17 @@ func (w *world) bytes(s items) int64 {
 	return int64(w.sizeOf(s&bundles))*w.bundleSize + int64(w.sizeOf(s&^bundles))*locatorSize
 }
 
+// kinds splits a set by [holdings.Kinds].
+func (o *options) kinds(s items) [len(holdings.Kinds)]items {
+	var pages, tiles items
+	if o.index {
+		pages, tiles = s&(0x44444444<<32), s&(0x88888888<<32)
+	}
+	return [...]items{s & bundles, s &^ (bundles | pages | tiles), pages, tiles}
+}
+
 func (w *world) contents(s items) (c holdings.Contents) {
-	for k, part := range [...]items{s & bundles, s &^ bundles} {
+	for k, part := range w.kinds(s) {
 		c[k] = holdings.Tally{Count: w.sizeOf(part), Bytes: w.bytes(part), Digest: uint64(part)}
 	}
 	return c
@@ -200,7 +215,7 @@ func (w *world) positions(s items) holdings.Positions {
 }
 
 // itemsOf undoes contents. A real peer learns as much from listings.
-func itemsOf(c holdings.Contents) items { return items(c[0].Digest | c[1].Digest) }
+func itemsOf(c holdings.Contents) items { return items(c.Total().Digest) }
 
 // list puts a node in every table, or takes it out.
 func (w *world) list(n *node, listed bool) {

@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// Neither a further peer, however slow, nor further items on other peers may make a rescue, a repair or a retirement late.
+
+func (w *world) joinSlow(bitsPerSecond int) {
+	s := w.draw()
+	s.fetchSpeed = bitsPerSecond / 8
+	w.join(s)
+}
+
+func TestALastHolderIsCopiedFromBeforeItHasCaughtUp(t *testing.T) {
+	for name, one := range oneOfEach {
+		t.Run(name, func(t *testing.T) {
+			each(t, 4, everyKind, func(t *testing.T, w *world) {
+				last := w.owners(0)[0]
+				w.leaveOn(one, []*node{last}, func() {
+					last.stop()
+					w.run(repairTime)
+					for shard := range item.Shard(len(w.shards)) {
+						w.publish(shard, laterBlocks*(1<<32+1), item.Copies)
+					}
+					w.run(repairTime)
+					last.fetchSpeed = 500_000 / 8
+					last.start()
+				})
+				w.mustRescue(t, one, rescueTime)
+			})
+		})
+	}
+}
+
+func TestSlowNewcomersHoldUpNoRepair(t *testing.T) {
+	each(t, 8, options{peers: 24, shardBits: 5, bundleSize: 300_000, index: true, grained: true}, func(t *testing.T, w *world) {
+		for range 7 {
+			w.any().die()
+		}
+		for range 8 {
+			w.joinSlow(300_000 + w.random.IntN(700_000))
+		}
+		w.await(t, item.Copies, repairTime)
+	})
+}
+
+func TestASlowNewcomerHoldsUpNoRetirement(t *testing.T) {
+	each(t, 8, options{peers: 12, shardBits: 5, bundleSize: 300_000, index: true, grained: true}, func(t *testing.T, w *world) {
+		leaver := w.any()
+		w.joinSlow(1e6)
+		w.run(10 * time.Second)
+		leaver.retiring = true
+		leaver.planSoon(0)
+		if w.run(repairTime / 2); w.retired == 0 {
+			t.Errorf("it has %d shards left", leaver.notice.Counts.Shards)
+		}
+	})
+}
