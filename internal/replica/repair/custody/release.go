@@ -53,8 +53,8 @@ type Terms struct {
 	// Least is how many hosts besides Host, which is its own, must have shown the copy.
 	Least int
 	Host  netip.Prefix
-	// Silence says that hosts which might take the shard do not answer.
-	Silence bool
+	// Silence says that too few of the network's hosts answer, and Awaited that a silent holder's place has yet to go to another.
+	Silence, Awaited bool
 }
 
 // A Case is everything that bears on whether one copy may go.
@@ -121,7 +121,7 @@ func (c Case) enoughPlaces() bool {
 		return len(hosts) >= item.Copies
 	}
 	others := slices.DeleteFunc(hosts, func(host netip.Prefix) bool { return host == c.Retiring.Host })
-	return !c.Retiring.Silence && len(others) >= max(c.Retiring.Least, 1)
+	return !c.Retiring.Silence && !c.Retiring.Awaited && len(others) >= max(c.Retiring.Least, 1)
 }
 
 // obstacle explains why a copy cannot go.
@@ -131,6 +131,8 @@ func (c Case) obstacle() Obstacle {
 		return Unread
 	case few && c.Retiring != nil && c.Retiring.Silence:
 		return Silence
+	case few && c.Retiring != nil && c.Retiring.Awaited:
+		return Copying
 	case few && !slices.ContainsFunc(c.Holders, func(h Holder) bool { return h.Slow }):
 		return TooFewHosts
 	case slices.ContainsFunc(c.Holders, func(h Holder) bool { return h.Place && h.Failing }):

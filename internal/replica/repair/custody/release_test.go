@@ -78,6 +78,7 @@ func TestMayGo(t *testing.T) {
 		"its own host is not of those":  {5, func(c *Case) { retiring(c, 5); c.Retiring.Host = host(0) }, TooFewHosts, 0},
 		"every place must show it":      {7, func(c *Case) { retiring(c, 5); c.Holders[6].Shown = holdings.Contents{} }, Copying, 0},
 		"not while hosts are silent":    {7, func(c *Case) { retiring(c, 5); c.Retiring.Silence = true }, Silence, 0},
+		"nor while a place is kept":     {7, func(c *Case) { retiring(c, 5); c.Retiring.Awaited = true }, Copying, 0},
 		"eight do, whoever is silent":   {8, func(c *Case) { retiring(c, 5); c.Retiring.Silence = true }, 0, 8},
 		"a holder with no place is not": {5, func(c *Case) { retiring(c, 5); c.Holders[0].Place = false }, TooFewHosts, 0},
 	} {

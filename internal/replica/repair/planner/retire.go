@@ -90,7 +90,7 @@ func (p *Planner) terms(s *shard) *custody.Terms {
 		return nil
 	}
 	e := &p.extent
-	return &custody.Terms{Least: e.least(), Host: p.host, Silence: s.awaited > 0 || p.cutOff() || len(e.present) < min(len(e.known), e.least())}
+	return &custody.Terms{Least: e.least(), Host: p.host, Awaited: s.awaited > 0, Silence: p.cutOff() || len(e.present) < min(len(e.known), e.least())}
 }
 
 // obstacle returns what a retirement waits for, once it has had the time that it usually needs.

@@ -234,3 +234,12 @@ func TestWhenWorkThatCanWaitStarts(t *testing.T) {
 		"and it has rested":   {func(c scene) { c.restAfter(c.ago(time.Second)); c.now = c.now.Add(restFactor * time.Second) }, true},
 	}.check(t, scene.atLeisure)
 }
+
+func TestACopyThatAStartFindsMayHaveBeenCounted(t *testing.T) {
+	c := newScene()
+	c.round, c.s.state = 1, custody.Surplus
+	c.observeReceipts(c.s)
+	if c.wantMirror(c.s); c.s.state != custody.Counted {
+		t.Errorf("its state is %d, though no eight owners have it", c.s.state)
+	}
+}

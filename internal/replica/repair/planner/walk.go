@@ -301,8 +301,12 @@ func (s *shard) suffices(t *candidate) bool {
 
 // rescuing reports whether this peer is being sent more of a shard than a partner has, by what may
 // be its last holder. The partner then waits for the same line, and to give way would waste it.
+// So it is if a sound holder that has nudged this peer is too busy to send yet, which says nothing against its claim.
 func (s *shard) rescuing(t *candidate) bool {
 	return slices.ContainsFunc(s.candidates, func(from *candidate) bool {
+		if from.refusals > 0 && from.letdowns == 0 && from.isSound() && from.nudgedUsAt > from.syncedAt && t.has.Fewer(from.has) {
+			return true
+		}
 		j := from.sync
 		return j != nil && (j.salvage || j.Copies <= 1) && j.received > 0 && t.claim.Contents.Fewer(j.Claim.Contents)
 	})

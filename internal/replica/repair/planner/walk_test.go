@@ -17,10 +17,11 @@ func TestAPeerThatALastCopyIsComingToIsNotDisplaced(t *testing.T) {
 		}
 	}
 	table[bool]{
-		"nothing is coming":   {asItIs, true},
-		"a plentiful copy is": {receives(Sync{Copies: 7}), true},
-		"a last copy is":      {receives(Sync{Copies: 1}), false},
-		"a salvage is":        {receives(Sync{Copies: 7, salvage: true}), false},
+		"nothing is coming":                  {asItIs, true},
+		"a plentiful copy is":                {receives(Sync{Copies: 7}), true},
+		"a last copy is":                     {receives(Sync{Copies: 1}), false},
+		"its busy holder has asked for that": {func(c scene) { c.t.claims(0, 201); c.t.refusals, c.t.nudgedUsAt = 2, c.now }, false},
+		"a salvage is":                       {receives(Sync{Copies: 7, salvage: true}), false},
 	}.check(t, func(c scene) bool {
 		wake := c.ready.Wake
 		c.add(200)

@@ -125,6 +125,9 @@ func TestEveryScarceShardIsRescuedInTime(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			each(t, 4, c.options, func(t *testing.T, w *world) {
 				survivor, _ := w.strand(w.target())
+				for survivor == nil { // those deaths would have destroyed another shard, so there were none
+					survivor, _ = w.strand(w.anyShard())
+				}
 				survivor.speed = 10e6 / 8
 				began, limit, shared := w.now, rescueTime+w.lineTime(), w.sharedLineTime()
 				w.excuseAll(w.lineTime())

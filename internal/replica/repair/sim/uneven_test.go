@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
 // Neither a further peer, however slow, nor further items on other peers may make a rescue, a repair or a retirement late.
@@ -57,6 +58,27 @@ func TestASlowNewcomerHoldsUpNoRetirement(t *testing.T) {
 		leaver.planSoon(0)
 		if w.run(repairTime / 2); w.retired == 0 {
 			t.Errorf("it has %d shards left", leaver.notice.Counts.Shards)
+		}
+	})
+}
+
+func TestOneSilentHolderIsNotTakenForALineThatIsDown(t *testing.T) {
+	each(t, 4, options{peers: 24, shardBits: 6, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		owners := w.owners(0)
+		for shard := range item.Shard(len(w.shards)) {
+			if few := w.owners(shard); len(few) < len(owners) {
+				owners = few
+			}
+		}
+		leaver := owners[0]
+		owners[1].die()
+		w.run(15 * time.Second)
+		leaver.retiring = true
+		leaver.planSoon(0)
+		for end := w.now + repairTime; w.retired == 0; w.run(time.Second) {
+			if obstacle := leaver.notice.Counts.Obstacle; obstacle == custody.Silence || w.now > end {
+				t.Fatalf("it waits, with obstacle %d", obstacle)
+			}
 		}
 	})
 }
