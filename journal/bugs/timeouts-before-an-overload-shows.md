@@ -17,4 +17,4 @@ A liar gains only if most of its auditor's peers answer late within 2 minutes of
 **Tests.** That one, unchanged, and `TestOnlyTimeoutsAtAnOverloadsStartAreTakenBack`.
 
 **The test's own fault.** In one run of these 448, the test's last step found a locator with no copy after 45 s. Killing all but one holder of a bundle can kill every holder of another shard: in two runs that was so for one choice of survivor in 11.
-The test now spares a holder for which it is not. The failing run itself was not repeated, and 24 more passed.
+The test now spares a holder for which it is not. With the unsafe survivor chosen on purpose, 4 runs of 4 ended with that same message, for one locator whose holders had all been killed. So the test did it, and repair lost nothing.
