@@ -6,6 +6,6 @@
 
 **Fix.** It is noted for each shard. A trickle into that very shard would still keep its place, so a part earns time by its size: 45 s with nothing, and 135 s when it is nearly whole. Scarce shards keep their rule, since there the source's line is the slow one.
 
-**Tests.** `TestSlowNewcomersHoldUpNoRepair` and `TestASlowNewcomerHoldsUpNoRetirement`, for which the simulation gained downlinks.
+**Tests.** `TestSlowNewcomersHoldUpNoRepair` and `TestASlowNewcomerHoldsUpNoRetirement`, for which the simulation gained downlinks. The tester's cases then took 212 and 131 s.
 
 **Cost.** A recruit with a long queue loses places, and some shards get more copies than they need.
