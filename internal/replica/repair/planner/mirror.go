@@ -111,7 +111,7 @@ func (p *Planner) observeReceipts(s *shard) {
 // wantMirror makes a mirror of surplus. A copy that may have been counted waits until eight owners have all of it.
 func (p *Planner) wantMirror(s *shard) {
 	lacks := func(t *candidate) bool { return t.lacks(s.held.All, s.held.Positions) }
-	if s.held.All.Count() == 0 || s.redundant && !p.local.Filling && !slices.ContainsFunc(s.places, lacks) {
+	if s.held.All.Count() == 0 || s.redundant && !p.local.Filling && !p.before(s.countedUntil) && !slices.ContainsFunc(s.places, lacks) {
 		p.apply(s, custody.Covered)
 	}
 	p.apply(s, custody.MirrorWanted)

@@ -243,3 +243,14 @@ func TestACopyThatAStartFindsMayHaveBeenCounted(t *testing.T) {
 		t.Errorf("its state is %d, though no eight owners have it", c.s.state)
 	}
 }
+
+func TestAnOwnerBecomesAMirrorOnlyAfterARoundOfPings(t *testing.T) {
+	for wait, want := range map[time.Duration]custody.State{noticeTime: custody.Counted, 2 * noticeTime: custody.Mirror} {
+		c := newScene()
+		c.apply(c.s, custody.Displaced)
+		c.now, c.s.redundant = c.now.Add(wait), true
+		if c.wantMirror(c.s); c.s.state != want {
+			t.Errorf("after %v its state is %d, want %d", wait, c.s.state, want)
+		}
+	}
+}

@@ -42,6 +42,9 @@ func (p *Planner) bookShard(s *shard) {
 	if !s.state.Owns() {
 		p.wakeAt(s.consideredUntil)
 	}
+	if s.choice != nil {
+		p.wakeAt(s.countedUntil)
+	}
 	if !s.state.Owns() && p.before(s.invitedUntil) {
 		p.wakeAt(s.since.Add(checkTime), s.since.Add(urgentPatience))
 	}
