@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/larchain/tracewell/internal/base/codec"
@@ -28,4 +29,24 @@ func saveScrubPlace(folder disk.FS, place store.ScrubPlace) {
 	default:
 		_ = disk.Replace(folder, scrubbedFile, codec.Seal(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, place.Table), uint64(place.Offset))))
 	}
+}
+
+// A firstLook checks the start of the folder beside a scrub that has gone on from further in. The code
+// that all bundles share lies there, and a disk is likeliest to have been harmed while its peer was stopped.
+type firstLook struct {
+	at, until store.ScrubPlace
+	steps     int
+}
+
+// step checks the next bytes, for [quickSteps] calls at most.
+func (l *firstLook) step(s *store.Store) {
+	if l.steps++; l.steps > quickSteps || cmp.Or(cmp.Compare(l.at.Table, l.until.Table), cmp.Compare(l.at.Offset, l.until.Offset)) >= 0 {
+		return
+	}
+	defer s.ResumeScrub(s.ScrubPlace())
+	s.ResumeScrub(l.at)
+	if passed, _ := s.Scrub(scrubStep); passed { // The pass reports what cannot be checked.
+		l.steps = quickSteps
+	}
+	l.at = s.ScrubPlace()
 }

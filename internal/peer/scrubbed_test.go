@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -33,6 +34,24 @@ func TestAScrubGoesOnAfterACrash(t *testing.T) {
 			flipLastLocator(t, node.Disk)
 		}
 		t.Error("the damage is never found")
+	})
+}
+
+func TestAStartLooksAtTheFilesThatItsScrubHasPassed(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 7, Peers: item.Quorum, ShardBits: 1, Blocks: 8})
+		node := n.Nodes[0]
+		n.Kill(n.Nodes...)
+		pastTheLocators := [12]byte{byte(item.Locator) + 1}
+		if err := disk.Replace(node.Disk, "scrubbed", codec.Seal(pastTheLocators[:])); err != nil {
+			t.Fatal(err)
+		}
+		n.Start(node)
+		flipLastLocator(t, node.Disk)
+		if time.Sleep(time.Minute); node.Peer.Stats().Store.Damaged == 0 {
+			t.Error("the damage waits for the next pass")
+		}
 	})
 }
 

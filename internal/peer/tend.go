@@ -29,7 +29,8 @@ const (
 func (p *Peer) tend(ctx context.Context) {
 	soundSince, damaged, steps := time.Now(), uint64(0), 0
 	faulty := false
-	p.store.ResumeScrub(loadScrubPlace(p.folder))
+	look := firstLook{until: loadScrubPlace(p.folder)}
+	p.store.ResumeScrub(look.until)
 	savePlace := func() { saveScrubPlace(p.folder, p.store.ScrubPlace()) }
 	defer savePlace()
 	timer := time.NewTimer(shortestRest/4 + rand.N(shortestRest/2))
@@ -51,6 +52,7 @@ func (p *Peer) tend(ctx context.Context) {
 		case <-timer.C:
 		}
 		version := p.store.Version()
+		look.step(p.store)
 		passed, err := p.store.Scrub(scrubStep)
 		if p.store.Version() != version {
 			p.service.Changed()

@@ -10,6 +10,9 @@
 
 **Rejected.** To begin at a random place. That needs no file, but bounds no wait, and a random table would never get to the end of a very long one.
 
-**Test.** `TestAScrubGoesOnAfterACrash`.
+**A fault that the fix brought.** Damage that came to an early file while the peer was stopped now waited for the next pass. Another tester's case showed it: 321 s on 7 copies, where it had been 60.
+A start therefore also checks the first 128 MiB, as it always did, beside the pass that it goes on with.
 
-**Cost.** One small write a minute during a pass. Damage that comes to an early file while the peer is stopped now waits for the next pass.
+**Tests.** `TestAScrubGoesOnAfterACrash` and `TestAStartLooksAtTheFilesThatItsScrubHasPassed`.
+
+**Cost.** One small write a minute during a pass. A start in the middle of one reads twice as much for a minute.
