@@ -7,3 +7,5 @@
 **Fix.** The clock stops for the checks. A peer gains no time by junk, since the first part that fails ends the read.
 
 **Test.** `TestAReadersOwnChecksTakeNoneOfAPeersTime`. **Cost.** A slow peer may send during those checks, and so pass an audit of such a block.
+
+**What is left.** `status --block` has a fixed 6 s for each holder, replay included, and still misses holders of such a block.
