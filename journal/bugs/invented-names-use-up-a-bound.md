@@ -14,6 +14,8 @@ A first fix had bridges remove silent names. That left peers' tables without a g
 
 **Tests.** `TestInventedNamesKeepNoTruePeerFromCounting`, `TestInventedNamesKeepNoHostFromGettingBlocks`, `TestInventedNamesKeepNoPeerFromCountingInPeersTables`, `TestANameThatHasNeverAnsweredDisplacesNobody`.
 
+**On real processes.** 20 peers on loopback were built to add such names on every host. Three unchanged bridges each settled 10 blocks on 8 hosts or more, in about 10 s. A bridge that was built without its pings settled none in 40 s.
+
 **Cost.** About four pings, once, from each peer to each host that is past its bound. While invented names are in a table, up to 16 a host every 30 s. None in a network that keeps the bound.
 
 **Left.** A peer that is new to a table, on a host whose bound invented names have filled, counts only once it has answered. A client pings nobody for this: it reads from peers past the bound too.

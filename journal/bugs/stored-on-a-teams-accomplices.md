@@ -20,3 +20,6 @@ One that works is waited for if it was called slow, and offered the lot by the b
 | 1,000 | 62 → 115 | 297 → 284 | 20,101 → 28,913 |
 
 So a shared load counts as stored up to twice as late, or more, and ends at about the same time. A bridge with no partners pays nothing.
+
+The first of those tests then failed 1 run of 26. It had one bound for all calls, and a run that waits long for stallers makes more for its table, before the fix too.
+Those calls now have a bound by the second, and the others keep the room that they had in a usual run.

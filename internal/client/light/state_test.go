@@ -63,20 +63,22 @@ func (b *banList) Banned(_ context.Context, peer transport.Contact, _ error) { b
 
 func TestPeersThatFalsifyPiecesAreBannedAndNoOthers(t *testing.T) {
 	onWAN(t, func(t *testing.T, w world) {
-		conn, err := w.sim.Listen(netip.MustParseAddrPort("127.9.1.1:1"), netsim.Client)
-		must(t, err)
 		bans := new(banList)
-		client := light.New(light.Config{Root: w.Root, Conn: conn, Observer: bans})
-		defer client.Close()
 		for i, peer := range w.Peers {
 			peer.Misleads.Store(i%3 == 0)
 		}
-		for block := range w.Archive.Final() {
-			for _, q := range w.calls(t, 4, block) {
-				w.wantArchives(t, prove(t, client, q))
+		for _, addr := range []string{"127.9.1.1:1", "127.9.1.2:1", "127.9.1.3:1"} { // each meets only the liars that are near it
+			conn, err := w.sim.Listen(netip.MustParseAddrPort(addr), netsim.Client)
+			must(t, err)
+			client := light.New(light.Config{Root: w.Root, Conn: conn, Observer: bans})
+			for block := range w.Archive.Final() {
+				for _, q := range w.calls(t, 4, block) {
+					w.wantArchives(t, prove(t, client, q))
+				}
 			}
+			time.Sleep(timeout)
+			client.Close()
 		}
-		time.Sleep(timeout)
 		caught := 0
 		for i, peer := range w.Peers {
 			if _, banned := bans.Load(peer.ID); banned && !peer.Misleads.Load() {
