@@ -1,0 +1,57 @@
+package repair_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/peer/peertest"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// A pretence gives a liar's reply to a read, or nil for the honest one.
+type pretence func(context.Context, wire.Read, transport.Request) []byte
+
+// mustReplace has some of 24 peers begin a pretence. It fails unless every item comes to have 8 honest copies.
+func mustReplace(t *testing.T, liars int, prepare func(*testing.T, *peertest.Network) pretence) {
+	t.Helper()
+	var begun atomic.Pointer[pretence]
+	lying := intercepting(func(ctx context.Context, node *peertest.Node, req transport.Request) []byte {
+		if q, err := wire.DecodeRead(req.Body); err == nil && node.Index < liars && begun.Load() != nil {
+			return (*begun.Load())(ctx, q, req)
+		}
+		return nil
+	})
+	simulate(t, peertest.Options{Seed: 75, Peers: 24, ShardBits: 3, Blocks: 8, Configure: lying}, func(t *testing.T, n *peertest.Network) {
+		for _, node := range n.Nodes[:liars] {
+			node.Dishonest = true
+		}
+		if _, copies := n.Fewest(); copies >= item.Copies {
+			t.Fatal("set-up: the liars hold no copy that is needed")
+		}
+		begun.Store(new(prepare(t, n)))
+		t.Logf("8 honest copies after %v", n.AwaitCopies(item.Copies, 30*time.Minute))
+	})
+}
+
+func TestPeersThatDenyEveryReadAreReplaced(t *testing.T) {
+	mustReplace(t, 8, func(*testing.T, *peertest.Network) pretence {
+		return func(context.Context, wire.Read, transport.Request) []byte {
+			return wire.Answer{Status: wire.StatusNotHere}.Encode()
+		}
+	})
+}
+
+func TestAMajorityThatFeignsBusyIsReplaced(t *testing.T) {
+	mustReplace(t, 14, func(*testing.T, *peertest.Network) pretence {
+		return func(_ context.Context, q wire.Read, _ transport.Request) []byte {
+			if q.Upkeep {
+				return nil
+			}
+			return wire.Answer{Status: wire.StatusBusy}.Encode()
+		}
+	})
+}
