@@ -18,5 +18,6 @@
 **Tests.** `TestAReadEndsWithinFiveSecondsOfASpellThatHoldsUpAll`, in `internal/overlay/fetch/plan`, failed 508 of 1,000 seeds.
 In `internal/overlay/fetch`: `TestARushForALastCopyOnASlowLine`, `TestANewClientOutlastsARushAtTheRootFilesPeers` and `TestANewClientsFetchDoesNotWaitForAHopelessOne`.
 
-**Left.** With one holder of 3 Mbit/s, 80 new clients a second and 50 real peers on four saturated cores, clients are still refused: 0 to 41% of a crowd in ten rounds with earlier versions of these fixes, against 1 to 5% in four rounds before them.
-They no longer fall silent, but those that wait make about 150 calls each, which the silent ones spared the peers. `aimed/hot-last-copy` has passed five runs of five, with one request of 6,000 refused.
+**Left.** With one holder of 3 Mbit/s, 80 new clients a second and 50 real peers on four saturated cores, clients are still refused: 13 of 4,800 in one run, against 147 before. Earlier versions of these fixes refused up to 41% of a crowd.
+`TestARushForALastCopyWhereEveryLineIsThin` is expected to fail: in simulation, with every uplink at 3 Mbit/s and hints that say more, 299 of 300 clients are refused. That is not traced, and a like trial failed as badly before the rota.
+Clients no longer fall silent, but those that wait make about 150 calls each, which the silent ones spared the peers. `aimed/hot-last-copy` has passed five runs of five, with one request of 6,000 refused.

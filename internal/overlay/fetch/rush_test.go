@@ -26,13 +26,16 @@ func wanHint(model netsim.WAN, addr netip.AddrPort) hint.Hint {
 
 // New clients want 180 Mbit/s of a block whose only holder has 10, and nobody repairs it. Tables still list the other owners.
 func TestARushForALastCopyOnASlowLine(t *testing.T) {
-	synctest.Test(t, rushForALastCopy)
+	synctest.Test(t, func(t *testing.T) { rushForALastCopy(t, rushWAN) })
 }
 
-func rushForALastCopy(t *testing.T) {
+var rushWAN = netsim.WAN{Seed: 3}
+
+// rushForALastCopy runs on some lines, with the hints of [rushWAN].
+func rushForALastCopy(t *testing.T, lines netsim.Model) {
 	const crowd = 300
-	model, rank := netsim.WAN{Seed: 3}, 40 // the holder is a mirror beyond the region
-	w := newWorld(t, model, 160, listItem(0, 14_000, someBlobs(30)...))
+	model, rank := rushWAN, 40 // the holder is a mirror beyond the region
+	w := newWorld(t, lines, 160, listItem(0, 14_000, someBlobs(30)...))
 	w.hintAll(model)
 	w.placeWithLocator(0)
 	ranked := w.ranked(0)
