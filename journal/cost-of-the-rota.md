@@ -1,0 +1,14 @@
+# What it costs to keep asking
+
+`1290f329` and `60225084` ran in turns, three times each, on 32 cores that ran nothing else. The second has the rota, the bounded breaker and the first fixes to the store.
+
+    cd experiments && go run ./readpath -clients 200 -seed 9301    # and with -dead 0.2
+
+| p50 / p99 in simulated ms, 20,000 modelled peers | before | after |
+| --- | --- | --- |
+| warm | 103 / 236, 103 / 240, 103 / 241 | 103 / 238, three times |
+| a first trace | 221 / 408, 216 / 417, 217 / 417 | 219 / 417, 222 / 408, 221 / 421 |
+| warm, a fifth of the hosts dead | 116 / 403, 116 / 415, 116 / 406 | 116 / 402, 117 / 407, 116 / 431 |
+| a first trace, a fifth dead | 231 / 401, 230 / 422, 229 / 430 | 233 / 413, 231 / 449, 234 / 428 |
+
+A trace asks as many peers as before: 6.3, or 7.9 among the dead.
