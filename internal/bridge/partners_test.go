@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -82,7 +83,7 @@ func TestManyPartnersOnUnevenMachines(t *testing.T) {
 		ended, givenUp := time.Since(began), strings.Count(log.String(), "partner's share")
 		t.Logf("stored in %v, ended in %v; %d offers; %d partners given up", stored.Round(time.Second), ended.Round(time.Second), offers.Load(), givenUp)
 		if givenUp > 0 {
-			t.Error("an honest partner was given up")
+			t.Errorf("an honest partner was given up: %q", regexp.MustCompile(".*partner's share.*").FindAllString(log.String(), -1))
 		}
 		if ended > stored+2*time.Minute {
 			t.Error("the bridges outstayed the load")
