@@ -192,8 +192,10 @@ func (h *handover) judge(ctx context.Context) (left outlook, err error) {
 		return c.counted || stored != yes
 	}
 	due := slices.DeleteFunc(slices.Clone(hearings), notDue)
-	h.referLaggards(ctx, due, opinions)
-	due = slices.DeleteFunc(due, notDue)
+	if !h.final { // after that no receipt comes, so this bridge offers such peers the lots itself
+		h.referLaggards(ctx, due, opinions)
+		due = slices.DeleteFunc(due, notDue)
+	}
 	borneOut, err := h.sample(ctx, due, opinions)
 	if err != nil {
 		return left, err

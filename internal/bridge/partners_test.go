@@ -85,6 +85,9 @@ func TestManyPartnersOnUnevenMachines(t *testing.T) {
 		if givenUp > 0 {
 			t.Errorf("an honest partner was given up: %q", regexp.MustCompile(".*partner's share.*").FindAllString(log.String(), -1))
 		}
+		if stored > 4*time.Minute {
+			t.Error("a builder waited out its patience with an honest partner")
+		}
 		if ended > stored+2*time.Minute {
 			t.Error("the bridges outstayed the load")
 		}
