@@ -99,38 +99,19 @@ func runCall(ctx context.Context, b Backend, q Question) (*Answer, error) {
 	x, err := r.run(tx)
 	var gas uint64
 	if err == nil && x.Err == nil && q.Estimate {
-		gas, err = r.estimate(*tx, x.Receipt.GasUsed)
+		gas, err = r.estimate(x)
 	}
 	if errors.Is(err, vm.ErrBlockFull) {
 		return nil, Refuse(TooLarge, "%v reads more state and code than a block may: %d MiB with proofs", q, larchain.MaxBlockWeight>>20)
 	} else if err != nil && !errors.Is(err, vm.ErrInvalidTransaction) {
 		return nil, err
 	}
-	a := answerFrom(r.state, q, r.provedKeys())
+	a := answerFrom(r.state, q, r.proved)
 	if a.Execution, a.Invalid, a.Gas = x, err, gas; x == nil {
 		return a, nil
 	}
 	x.FirstLog = r.logs
 	return a, budget.From(ctx).Take(x.Size())
-}
-
-// estimate returns enough gas for a transaction that has succeeded. That is more than it has used, since each inner call holds back a 64th.
-func (r *runner) estimate(tx larchain.Transaction, used uint64) (uint64, error) {
-	short, enough := used-1, tx.Gas
-	// Most need little more than they use, so the steps up begin small.
-	for step := uint64(1); enough-short > enough/64+1; step = max(2*step, used/64) {
-		tx.Gas = min((short+enough)/2, short+step)
-		x, err := r.run(&tx)
-		switch {
-		case err != nil:
-			return 0, err
-		case x.Err == nil:
-			enough = tx.Gas
-		default:
-			short = tx.Gas
-		}
-	}
-	return enough, nil
 }
 
 // A Failure is the verified outcome of a call that has reverted, or has failed in another way.

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/holiman/uint256"
 
@@ -44,9 +42,8 @@ type runner struct {
 	codes      map[larchain.Hash]*vm.Code
 	overriding map[larchain.Address]larchain.Hash
 
-	// proved and unproved are the keys that the present run has read from the state, and counted those of all runs that counted.
+	// proved and unproved are the keys that the present run has read from the state.
 	proved, unproved []larchain.Key
-	counted          map[larchain.Key]bool
 	// certain counts the keys in proved that came before any guess. The sender is there twice.
 	certain int
 	// lookingAhead is set for a run that takes no guess, and goes on to the limit. The last was at lookedAt certain keys.
@@ -71,7 +68,7 @@ var errGuessedEnough = errors.New("the dry run has guessed enough")
 // newRunner returns a runner, which the caller must close.
 func newRunner(ctx context.Context, b Backend, q Question) (r *runner, err error) {
 	r = &runner{
-		q: q, codes: map[larchain.Hash]*vm.Code{}, overriding: map[larchain.Address]larchain.Hash{}, counted: map[larchain.Key]bool{},
+		q: q, codes: map[larchain.Hash]*vm.Code{}, overriding: map[larchain.Address]larchain.Hash{},
 		asked: map[larchain.Key]error{}, fetched: make(chan fetchedKey, maxFetching), guessed: make(chan struct{}, 1),
 	}
 	for address, o := range q.Call.StateOverrides {
@@ -127,8 +124,6 @@ func (r *runner) close() {
 	r.fetches.Wait()
 }
 
-func (r *runner) provedKeys() []larchain.Key { return slices.Collect(maps.Keys(r.counted)) }
-
 // run returns the outcome of a transaction on the proved state.
 func (r *runner) run(tx *larchain.Transaction) (*vm.Execution, error) {
 	task := budget.From(r.ctx)
@@ -154,11 +149,8 @@ func (r *runner) run(tx *larchain.Transaction) (*vm.Execution, error) {
 				return nil, err
 			}
 		case errors.Is(err, context.DeadlineExceeded):
-			return nil, Refuse(Unavailable, "%v: time ran out", r.q)
+			return nil, r.late()
 		case sure: // or else the header has come during the run
-			for _, key := range r.proved {
-				r.counted[key] = true
-			}
 			return x, err
 		}
 	}
@@ -178,13 +170,19 @@ func (r *runner) try(env vm.Env, tx *larchain.Transaction) (x *vm.Execution, err
 	defer block.Release()
 	r.proved, r.unproved = r.proved[:0], r.unproved[:0]
 	r.peek(larchain.AccountKey(tx.From)) // even if the run does not, since an answer needs its block's header
-	block.Tick = func(work, bytes int) error { return cmp.Or(task.Tick(work, bytes), r.ctx.Err()) }
+	block.Tick = r.tick
 	err = task.Run(0, func() (err error) {
 		x, err = block.Apply(tx)
 		return err
 	})
 	return x, err
 }
+
+func (r *runner) tick(work, bytes int) error {
+	return cmp.Or(budget.From(r.ctx).Tick(work, bytes), r.ctx.Err())
+}
+
+func (r *runner) late() error { return Refuse(Unavailable, "%v: time ran out", r.q) }
 
 // fetch starts on the keys that the last run lacked, and waits until more is known.
 func (r *runner) fetch() error {

@@ -80,7 +80,7 @@ type Answer struct {
 	// lack of funds, it is nil, and Invalid matches [vm.ErrInvalidTransaction].
 	Execution *vm.Execution
 	Invalid   error
-	// Gas is enough for a call that did not fail, and within a 64th of the least that is.
+	// Gas is enough for a call that did not fail to do the same again, and within a 64th of the least that is.
 	Gas uint64
 
 	// Evidence returns a file that proves the answer. Only [Prove] is sure to set it.

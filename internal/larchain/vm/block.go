@@ -43,8 +43,8 @@ type Env struct {
 
 // A Block applies transactions in order, and keeps their writes to itself.
 type Block struct {
-	// Tick, if it is set, is each transaction's [Hooks.Tick].
-	Tick func(work, bytes int) error
+	// Hooks watch each transaction.
+	Hooks
 
 	env      Env
 	state    *state
@@ -68,7 +68,7 @@ func (b *Block) Release() {
 // Apply runs the block's next transaction. One that reverts or runs out of gas
 // is no error: its receipt says so.
 //
-// An error wraps the Reader's or Tick's, [ErrInvalidTransaction] or [ErrBlockFull]. The
+// An error wraps the Reader's or a hook's, [ErrInvalidTransaction] or [ErrBlockFull]. The
 // block is then as it was before the call, and will ask again for what it read.
 func (b *Block) Apply(tx *larchain.Transaction) (*Execution, error) {
 	x := &Execution{Env: b.env, Index: b.count, Tx: tx, FirstLog: b.logs}
@@ -102,7 +102,7 @@ func (b *Block) run(tx *larchain.Transaction) (Result, error) {
 	if b.count == larchain.MaxTransactions {
 		return Result{}, fmt.Errorf("%w: it has %d transactions", ErrBlockFull, b.count)
 	}
-	m := newMachine(b.env, b.state, Hooks{Tick: b.Tick})
+	m := newMachine(b.env, b.state, b.Hooks)
 	defer m.release()
 	before := b.state.begin()
 	b.state.addWeight(larchain.TransactionWeight + len(tx.Input))

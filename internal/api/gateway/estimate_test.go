@@ -1,0 +1,55 @@
+package gateway_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"sort"
+	"testing"
+
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
+)
+
+func TestWithItsEstimateACallDoesWhatItDoesWithAmpleGas(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		outer, inner, asm := larchain.Address{0xa1}, larchain.Address{0xa2}, vmtest.Asm
+		try := asm(0, 0, 0, 0, 0, inner, vm.GAS, vm.CALL)
+		store, hash := asm(1, 0, vm.SSTORE), asm(60_000, 0, vm.KECCAK256)
+		figures := regexp.MustCompile(`"gas(Used)?":"\w+"`)
+		for name, c := range map[string]struct {
+			outer, inner []byte
+			most         int // if the call's own values differ with any other gas
+		}{
+			"a caught write":             {outer: try, inner: store},
+			"a caught log":               {outer: try, inner: asm(4000, 0, vm.LOG0)},
+			"a caught call that is pure": {outer: try, inner: hash},
+			"a caught revert":            {outer: try, inner: asm(hash, 0, 0, vm.REVERT)},
+			"a call that burns its gas":  {outer: try, inner: asm(vm.INVALID)},
+			"a write after such a call":  {outer: asm(try, store), inner: asm(vm.INVALID)},
+			"a read after a failure":     {outer: asm(try, vm.SLOAD), inner: asm(store, hash, 400_000, vm.MLOAD)},
+			"a test of the gas left":     {outer: asm(100_000, vm.GAS, vm.GT, 1, vm.ADD, 0, vm.SSTORE)},
+			"a record of the gas left":   {outer: asm(vm.GAS, 0, vm.SSTORE), most: 44_000},
+		} {
+			overrides := fmt.Sprintf(`{"%v":{"code":"%v"},"%v":{"code":"%v"}}`, outer, larchain.Bytes(c.outer), inner, larchain.Bytes(c.inner))
+			conduct := func(gas int) string {
+				return figures.ReplaceAllString(ask(t, p.full, fmt.Sprintf(`debug_traceCall {"to":"%v","gas":"%#x"},"0x3",{"stateOverrides":%s,"tracer":"muxTracer",`+
+					`"tracerConfig":{"callTracer":{"withLog":true},"prestateTracer":{"diffMode":true}}}`, outer, gas, overrides)).String(), "")
+			}
+			var estimate larchain.Quantity
+			must(t, json.Unmarshal([]byte(p.same(t, fmt.Sprintf(`eth_estimateGas {"to":"%v"},"0x3",%s`, outer, overrides)).String()), &estimate))
+			if c.most > 0 {
+				if got := ask(t, p.full, fmt.Sprintf(`eth_call {"to":"%v","gas":"%#x"},"0x3",%s`, outer, uint64(estimate), overrides)); got.Error != nil || int(estimate) > c.most {
+					t.Errorf("%s: the estimate is %d, and gives %v", name, estimate, got)
+				}
+				continue
+			}
+			ample := conduct(larchain.MaxTransactionGas)
+			least := sort.Search(larchain.MaxTransactionGas, func(gas int) bool { return conduct(gas) == ample })
+			if got := conduct(int(estimate)); got != ample || int(estimate) > least+least/64 {
+				t.Errorf("%s: the estimate is %d, and the least is %d. It gives\n%s, and ample gas\n%s", name, estimate, least, got, ample)
+			}
+		}
+	})
+}

@@ -1,0 +1,116 @@
+package query
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"maps"
+
+	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+)
+
+// estimate returns gas with which a transaction that has succeeded does the same again, within a 64th of the least.
+// Success alone would not do: a contract may catch the failure of an inner call that has run out of gas.
+// It reads nothing but what the transaction has read.
+func (r *runner) estimate(x *vm.Execution) (uint64, error) {
+	ample, err := r.conductWith(x, x.Tx.Gas)
+	if err != nil {
+		return 0, err
+	}
+	suffices := func(gas uint64) (bool, error) {
+		c, err := r.conductWith(x, gas)
+		if same := c.hasEffectsOf(ample); err != nil || same || c.calls != ample.calls || c.used != ample.used {
+			return same, err
+		}
+		// It has gone the same way to other values. If one gas less changes those too, they are a record of the gas itself.
+		c, err = r.conductWith(x, x.Tx.Gas-1)
+		return c.used == ample.used && !c.hasEffectsOf(ample), err
+	}
+	needed := ample.used - ample.burnt
+	short, enough := needed-1, x.Tx.Gas
+	// Each inner call holds back a 64th. Most need little more than they use, so the steps up begin small.
+	for step := uint64(1); enough-short > short/64+1; step = max(2*step, needed/64) {
+		gas := min((short+enough)/2, short+step)
+		switch ok, err := suffices(gas); {
+		case err != nil:
+			return 0, err
+		case ok:
+			enough = gas
+		default:
+			short = gas
+		}
+	}
+	return enough, nil
+}
+
+// A conduct is what a transaction has done with some gas.
+type conduct struct {
+	// calls is a digest of whom each call was to, and how it ended. It leaves out those below one that has lost all its gas.
+	calls [sha256.Size]byte
+	// burnt is the part of used that such calls have lost. They would have lost any amount.
+	used, burnt  uint64
+	output, logs [sha256.Size]byte
+	changes      map[larchain.Key]string
+}
+
+func (c conduct) hasEffectsOf(other conduct) bool {
+	return c.calls == other.calls && c.output == other.output && c.logs == other.logs && maps.Equal(c.changes, other.changes)
+}
+
+// conductWith runs a transaction again with some gas. One that then reads other state has the zero conduct.
+func (r *runner) conductWith(ample *vm.Execution, gas uint64) (c conduct, err error) {
+	var open []conduct // as it was when each call began
+	note := func(event ...byte) { c.calls = sha256.Sum256(append(c.calls[:], event...)) }
+	const returned, reverted, burnt = 0, 1, 2
+	hooks := vm.Hooks{
+		Tick: r.tick,
+		Enter: func(call *vm.Call) error {
+			note(call.To[:]...)
+			open = append(open, c)
+			return nil
+		},
+		Exit: func(result *vm.Result) error {
+			switch {
+			case result.Err == nil:
+				note(returned)
+			case errors.Is(result.Err, vm.ErrReverted):
+				note(reverted)
+			default:
+				c = open[len(open)-1]
+				c.burnt += result.GasUsed
+				note(burnt)
+			}
+			if open = open[:len(open)-1]; len(open) == 0 {
+				c.output = sha256.Sum256(result.Output)
+			}
+			return nil
+		},
+	}
+	var x *vm.Execution
+	err = budget.From(r.ctx).Run(0, func() (err error) {
+		x, err = ample.WithGas(gas, hooks)
+		return err
+	})
+	switch {
+	case errors.Is(err, vm.ErrStrayed), errors.Is(err, vm.ErrBlockFull):
+		return conduct{}, nil
+	case errors.Is(err, context.DeadlineExceeded):
+		return conduct{}, r.late()
+	case err != nil:
+		return conduct{}, err
+	}
+	c.used, c.logs, c.changes = x.Receipt.GasUsed, (&larchain.Receipt{Logs: x.Receipt.Logs}).Hash(), map[larchain.Key]string{}
+	for _, a := range x.Accounts {
+		if a.After != a.Before {
+			c.changes[larchain.AccountKey(a.Address)] = string(a.After.Value())
+		}
+	}
+	for _, s := range x.Slots {
+		if s.After != s.Before {
+			c.changes[larchain.SlotKey(s.Address, s.Slot)] = string(s.After[:])
+		}
+	}
+	return c, nil
+}
