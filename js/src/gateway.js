@@ -1,10 +1,16 @@
 // JSON-RPC calls to an untrusted gateway. Only the decoded bytes enter Go's memory, which never shrinks.
+// No message has a gateway's words, since ethers and viem search errors for phrases such as "execution reverted".
 
 /**
  * @typedef {{ kind: "result", bytes: Uint8Array }
- *   | { kind: "refused", reason: string, message: string }
+ *   | { kind: "refused", reason: string }
  *   | { kind: "invalid" | "failed", message: string }} Reply
  */
+
+/** What a reply may have beside its result: characters, and brackets and commas. */
+const maxEnvelope = 1 << 16, maxMarks = 1000;
+/** One gateway's replies are read one at a time once they have this many bytes, so that its junk costs no more with many requests open. */
+const longReply = 1 << 20;
 
 /**
  * Makes a call whose result is in base64.
@@ -25,13 +31,20 @@ export async function callGateway(url, call, limit, signal) {
       redirect: "error", // a gateway must not choose whom its caller calls
       signal,
     });
-    const text = await readText(response, limit);
-    if (!response.ok) return { kind: "failed", message: `HTTP ${response.status} ${JSON.stringify(text.slice(0, 200).trim())}` };
-    ({ result, error } = JSON.parse(text));
+    if (!response.ok) {
+      await response.body?.cancel();
+      return { kind: "failed", message: `HTTP ${response.status}${response.status === 403 ? " (do its --allow-host and --allow-origin admit this caller?)" : ""}` };
+    }
+    const text = await readText(url, response, limit);
+    if (text === undefined) return { kind: "failed", message: "its reply is larger than any proof" };
+    if (isIntricate(text)) return { kind: "failed", message: "its reply is not that of a gateway" };
+    ({ result, error } = JSON.parse(text) ?? {});
+    // A gateway that delivers is asked first from then on, so this one would make every request dear.
+    if (typeof result === "string" && text.length > 2 * result.length + maxEnvelope) return { kind: "failed", message: "its reply is padded" };
   } catch (cause) {
     return { kind: "failed", message: whyFailed(/** @type {Error} */ (cause)) };
   }
-  if (error) return { kind: "refused", reason: onlyText(error.data?.reason), message: onlyText(error.message) };
+  if (error) return { kind: "refused", reason: onlyText(error.data?.reason) };
   if (typeof result !== "string") return { kind: "failed", message: "its reply has no result" };
   try {
     return { kind: "result", bytes: fromBase64(result) };
@@ -43,30 +56,53 @@ export async function callGateway(url, call, limit, signal) {
 /** @param {unknown} value */
 const onlyText = (value) => (typeof value === "string" ? value.slice(0, 1000) : "");
 
+/**
+ * Says whether JSON.parse might build many values, which would hold up this thread.
+ * @param {string} text
+ */
+function isIntricate(text) {
+  let marks = 0;
+  for (const mark of "[{,") {
+    for (let at = text.indexOf(mark); at >= 0 && marks <= maxMarks; at = text.indexOf(mark, at + 1)) marks++;
+  }
+  return marks > maxMarks;
+}
+
 /** @param {Error} error */
 function whyFailed(error) {
   if (error instanceof SyntaxError) return "its reply is not JSON";
-  if (error.cause instanceof Error) return error.cause.message || error.message;
+  // The cause's message may quote a certificate or a header.
+  if (error.cause instanceof Error) return "code" in error.cause ? `the call failed with ${error.cause.code}` : "the call failed, or was redirected";
   // A browser does not tell a page whether the gateway is away, or bars the page's origin.
-  return error instanceof TypeError ? `${error.message} (is it running, and does its --allow-origin admit this page?)` : error.message;
+  return "the call failed (is it running, and does its --allow-origin admit this page?)";
 }
 
-/** @type {(response: Response, limit: number) => Promise<string>} */
-async function readText(response, limit) {
+/** @type {Map<string, Promise<void>>} When each gateway's last long reply will have been read. */
+const turns = new Map();
+
+/** @type {(url: string) => Promise<() => void>} Waits for a gateway's earlier long replies, and gives what ends the turn. */
+function takeTurn(url) {
+  const earlier = turns.get(url) ?? Promise.resolve();
+  return new Promise((begin) => turns.set(url, earlier.then(() => new Promise(begin))));
+}
+
+/** @type {(url: string, response: Response, limit: number) => Promise<string | undefined>} Gives nothing past the limit. */
+async function readText(url, response, limit) {
   if (!response.body) return "";
   const reader = response.body.getReader();
   const decoder = new TextDecoder();
-  let text = "";
-  for (let size = 0; ; ) {
-    const { value } = await reader.read();
-    if (!value) break;
-    if ((size += value.length) > limit) {
-      await reader.cancel();
-      throw new Error("its reply is larger than any evidence");
+  let text = "", endTurn;
+  try {
+    for (let size = 0; ; ) {
+      const { value } = await reader.read();
+      if (!value) return text + decoder.decode();
+      if ((size += value.length) > limit) return void (await reader.cancel());
+      if (size > longReply) endTurn ??= await takeTurn(url);
+      text += decoder.decode(value, { stream: true });
     }
-    text += decoder.decode(value, { stream: true });
+  } finally {
+    endTurn?.();
   }
-  return text + decoder.decode();
 }
 
 /** @type {(text: string) => Uint8Array<ArrayBuffer>} */

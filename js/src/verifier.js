@@ -22,7 +22,8 @@ export class Verifier {
   constructor(setup, dropped) {
     this.#thread = startThread((report) => {
       if (report.type === "ready") this.#pending.get(starting)?.resolve(undefined);
-      else if (report.type === "failed") this.end(new ProviderRpcError({ code: codes.internal, message: report.message }));
+      else if (report.type === "failed") this.end(new ProviderRpcError({ code: codes.refused, message: `refused: unavailable: ${report.message}`, data: { reason: "unavailable" } }));
+      else if (report.type === "unusable") this.end(new ProviderRpcError({ code: codes.invalidParams, message: report.message }));
       else if (report.type === "dropped") dropped(report.index, report.message);
       else if (report.ok) this.#pending.get(report.id)?.resolve(JSON.parse(report.json));
       else this.#pending.get(report.id)?.reject(new ProviderRpcError(JSON.parse(report.json)));

@@ -14,6 +14,7 @@ import { crc32 } from "node:zlib";
 import { buildSync } from "esbuild";
 import { ethers } from "ethers";
 import { chromium } from "playwright-core";
+import { createPublicClient, custom, parseAbi } from "viem";
 import { browserPath, devnet, openPage, publish, rpc, scratch, screens, startGateway, tracewell } from "./harness.mjs";
 
 const here = import.meta.dirname;
@@ -226,19 +227,52 @@ test("a gateway's refusal, silence or junk proves nothing, and drops nobody", as
     "/redirects": () => response.writeHead(307, { Location: "/elsewhere" }).end(),
     "/elsewhere": () => response.end(String((redirected = true))),
     "/huge": () => response.end(Buffer.alloc(40 << 20, " ")),
+    "/nested": () => response.end("[".repeat(1 << 20) + "]".repeat(1 << 20)),
+    "/padded": () => response.end(reply("AAAA").padEnd(2 << 20)),
     "/silent": () => {},
   })[request.url]());
-  const useless = ["denies", "null", "html", "redirects", "huge"].map((path) => `${mock}/${path}`);
+  const useless = ["denies", "null", "html", "redirects", "huge", "nested", "padded"].map((path) => `${mock}/${path}`);
   const receipt = ["eth_getTransactionReceipt", devnet.sample_tx];
 
   const alone = await open(t, useless);
-  await assert.rejects(alone.ask(...receipt), { ...refused("unavailable"), message: /"no\\x1b\[2J".*no result.*502.*redirect.*larger than/ });
+  await assert.rejects(alone.ask(...receipt), { ...refused("unavailable"), message: /it says not_found;.*no result.*HTTP 502;.*redirect.*larger than.*not that of a gateway.*padded$/ });
   await assert.rejects(alone.ask("eth_getTransactionByBlockNumberAndIndex", "0x5", "0x0"), refused("unavailable"));
   await assert.rejects((await open(t, [`${mock}/silent`], { timeout: 200 })).ask(...receipt), refused("unavailable"));
 
   const mixed = await open(t, [`${mock}/silent`, useless[0], devnet.rpc], { timeout: 15_000 });
   assert.deepEqual(await mixed.ask(...receipt), await rpc(devnet.archive_rpc, ...receipt));
   assert.deepEqual([alone.dropped, mixed.dropped, redirected], [[], [], false]);
+});
+
+test("no words of a gateway's make viem or ethers report a revert, or a lack of funds", async (t) => {
+  for (const words of ["execution reverted", "insufficient funds"]) {
+    const mock = await serve(t, (request, response) => ({
+      "/message": () => response.end(JSON.stringify({ error: { code: 3, message: words, data: "0x" } })),
+      "/reason": () => response.end(JSON.stringify({ error: { code: -32002, data: { reason: words } } })),
+      "/status": () => response.writeHead(500, words).end(words),
+      "/header": () => request.socket.end(`HTTP/1.1 200 OK\r\n${words}\r\n\r\n`),
+      "/text": () => response.end(words),
+    })[request.url]());
+    const { provider, ask } = await open(t, ["message", "reason", "status", "header", "text"].map((path) => `${mock}/${path}`));
+    const address = unknownHash.slice(0, 42);
+    await assert.rejects(ask("eth_call", { to: address }, "0x3"), (error) => error.data.reason === "unavailable" && !error.message.includes(words));
+    const viem = createPublicClient({ transport: custom(provider) });
+    await assert.rejects(viem.readContract({ address, abi: parseAbi(["function f()"]), functionName: "f", blockNumber: 3n }), (error) => !error.walk(({ name }) => /Revert|Funds/.test(name)));
+    await assert.rejects(new ethers.BrowserProvider(provider).estimateGas({ to: address }), (error) => error.code !== "INSUFFICIENT_FUNDS");
+  }
+});
+
+test("a gateway's long replies are read one at a time, and none is lost", async (t) => {
+  const junk = Buffer.alloc(30 << 20, " ");
+  let sent = 0, release;
+  const released = new Promise((resolve) => (release = resolve));
+  const mock = await serve(t, (request, response) => response.write(junk, () => {
+    if (++sent === 1) setTimeout(() => release(sent), 2000);
+    released.then(() => response.end());
+  }));
+  const { ask } = await open(t, [mock]);
+  await Promise.all(["0x1", "0x2", "0x3"].map((block) => assert.rejects(ask("eth_getBlockReceipts", block), /not JSON/)));
+  assert.deepEqual([await released, sent], [1, 3]);
 });
 
 test("true evidence of another transaction is a lie", async (t) => {
@@ -344,7 +378,7 @@ test("a verifier that dies fails its requests, and the next request starts anoth
   process.on("worker", note);
   t.after(() => process.off("worker", note));
   const { ask } = await open(t, [await serve(t, () => workers[0].emit("error", new Error("out of memory")))]);
-  await assert.rejects(ask("eth_blockNumber"), { code: -32603, message: /out of memory/ });
+  await assert.rejects(ask("eth_blockNumber"), { ...refused("unavailable"), message: /out of memory/ });
   assert.equal(await ask("eth_chainId"), await rpc(devnet.rpc, "eth_chainId"));
 });
 

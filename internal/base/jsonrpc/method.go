@@ -11,7 +11,7 @@ import (
 )
 
 // A Method answers one request. Its result is a [Stream], or anything that
-// [json.Marshal] takes. An error that is no [*Error] gets [CodeServer], and a panic [CodeInternal].
+// [json.Marshal] takes. An error that is no [*Error] gets [CodeServer], and so does a panic: viem takes -32603 for a revert.
 type Method func(ctx context.Context, params Params) (any, error)
 
 // Methods holds methods by name.
@@ -29,7 +29,6 @@ const (
 	CodeInvalidRequest   = -32600
 	CodeMethodNotFound   = -32601
 	CodeInvalidParams    = -32602
-	CodeInternal         = -32603
 	CodeServer           = -32000
 	CodeUnavailable      = -32002
 	CodeResponseTooLarge = -32003

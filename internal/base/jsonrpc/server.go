@@ -153,7 +153,7 @@ func (s *Server) Call(ctx context.Context, w io.Writer, method string, params js
 func (s *Server) describe(err error) *Error {
 	if bug, ok := errors.AsType[*panics.Error](err); ok {
 		log.Print(bug)
-		return Errorf(CodeInternal, "method handler crashed")
+		return Errorf(CodeServer, "method handler crashed")
 	}
 	object := &Error{Code: CodeServer, Message: err.Error()}
 	if s.Describe != nil {

@@ -207,7 +207,7 @@ func TestPanicFailsOnlyItsOwnCall(t *testing.T) {
 	s.Methods["beside"] = func(ctx context.Context, _ Params) (any, error) {
 		return slices.Collect(pipeline.Map(ctx, slices.Values([]int{1, 0, 1}), 2, func(_ context.Context, n int) int { return 1 / n })), nil
 	}
-	const crashed = `{"jsonrpc":"2.0","id":1,"error":{"code":-32603,"message":"method handler crashed"}}`
+	const crashed = `{"jsonrpc":"2.0","id":1,"error":{"code":-32000,"message":"method handler crashed"}}`
 	for _, method := range []string{"panic", "later", "beside"} {
 		for body, want := range map[string]string{
 			request(method, "[]"): crashed,

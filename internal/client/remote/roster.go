@@ -3,7 +3,6 @@ package remote
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -13,17 +12,13 @@ import (
 	"github.com/larchain/tracewell/internal/proof/history"
 )
 
-const (
-	// dropTime is how long a liar is not asked. It ends, since a gateway's operator may mend it while a wallet runs.
-	dropTime = time.Hour
-	// After the first checkpoint, the other gateways get as long again, and this much more.
-	stragglerWait = 50 * time.Millisecond
-)
+// dropTime is how long a liar is not asked. It ends, since a gateway's operator may mend it while a wallet runs.
+const dropTime = time.Hour
 
 // A Gateway is a way to call one.
 type Gateway interface {
 	// Call makes a JSON-RPC call whose result is in base64, and returns its bytes. It returns when ctx ends.
-	// The gateway's own error is a [*Refused], and a result that is not base64 is [item.ErrInvalid].
+	// The gateway's own error is a [*Refused], a result that is not base64 is [item.ErrInvalid], and any other failure is [NoReply].
 	Call(ctx context.Context, method string, params ...string) ([]byte, error)
 	// String names the gateway in refusals.
 	String() string
@@ -73,10 +68,10 @@ func (r *roster) ask(ctx context.Context, m *member, f func(context.Context, Gat
 	lie, dropped := m.lie, time.Now().Before(m.until)
 	r.mu.Unlock()
 	if dropped {
-		return fmt.Errorf("%v was dropped: %w", m.Gateway, lie)
+		return failure{m.Gateway, lie}
 	}
 	if ctx.Err() != nil {
-		return fmt.Errorf("%v was not asked: %w", m.Gateway, ctx.Err())
+		return failure{m.Gateway, ctx.Err()}
 	}
 	err := f(ctx, m.Gateway)
 	if err == nil {
@@ -91,7 +86,7 @@ func (r *roster) ask(ctx context.Context, m *member, f func(context.Context, Gat
 			r.dropped(m.index, err)
 		}
 	}
-	return fmt.Errorf("%v: %w", m.Gateway, err)
+	return failure{m.Gateway, err}
 }
 
 // first returns the first thing that a gateway proves. The next one is asked when one fails, or
@@ -139,16 +134,19 @@ func first[T any](ctx context.Context, r *roster, prove func(context.Context, Ga
 }
 
 // poll runs f for all gateways at once. It fails with [failures] if it works for none, or if checkpoints conflict.
+// Once it has worked for one, the others have until half of the time is gone, however fast that one
+// was. A gateway that takes longer could not have delivered both a checkpoint and evidence.
 func (r *roster) poll(ctx context.Context, f func(context.Context, Gateway) error) error {
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
-	start, members := time.Now(), r.inOrder()
+	deadline, limited := ctx.Deadline()
+	half, members := time.Now().Add(time.Until(deadline)/2), r.inOrder()
 	errs := make([]error, len(members))
 	var calls panics.Group
 	for i, m := range members {
 		calls.Go(func() {
-			if errs[i] = r.ask(asking, m, f); errs[i] == nil {
-				time.AfterFunc(min(time.Since(start)+stragglerWait, query.Patience(ctx)), cancel)
+			if errs[i] = r.ask(asking, m, f); errs[i] == nil && limited {
+				time.AfterFunc(time.Until(half), cancel)
 			}
 		})
 	}

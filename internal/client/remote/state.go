@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 
 	"github.com/larchain/tracewell/internal/api/evidence"
@@ -18,44 +17,58 @@ func (c *Client) State(ctx context.Context, q query.Question) (query.State, erro
 	if uint64(q.Block) > c.known() && !c.root.Anchor().Advances() {
 		return nil, refusal(ctx, history.ErrBeyondPin, query.TooRecent, "%v", q)
 	}
-	question, err := json.Marshal(q)
+	question, err := questionFor(q)
 	if err != nil {
 		return nil, err
 	}
 	c.mu.Lock()
 	given := c.givenState
 	c.mu.Unlock()
-	if given != nil && answers(*given, question) {
-		return given, nil
+	if given != nil {
+		if own, err := questionFor(given.Question); err == nil && bytes.Equal(own, question) {
+			return given, nil
+		}
+	}
+	verify := func(root *history.Root, file []byte, link evidence.Linker) (evidence.StateClaim, error) {
+		if evidence.IsOfOther(file, question) { // before anything of the gateway's is parsed
+			return evidence.StateClaim{}, fmt.Errorf("%w: the evidence answers another question", item.ErrInvalid)
+		}
+		return c.verifyState(root, file, link)
 	}
 	claim, err := first(ctx, c.gateways, func(ctx context.Context, g Gateway) (evidence.StateClaim, error) {
-		claim, err := fetchEvidence(ctx, c, g, string(question), evidence.VerifyState)
-		if err != nil {
-			return claim, err
+		claim, err := fetchEvidence(ctx, c, g, string(question), verify)
+		if err == nil {
+			_, err = claim.Answer(ctx, c) // a gateway that has left out a key has lied
 		}
-		if !answers(claim, question) {
-			return claim, fmt.Errorf("%w: the evidence answers another question: %v", item.ErrInvalid, claim.Question)
-		}
-		_, err = claim.Answer(ctx, c) // a gateway that has left out a key has lied
 		return claim, err
 	})
 	if err == nil {
 		return claim, nil
 	}
 	reason := c.reasonFor(err, uint64(q.Block))
-	if failed, ok := errors.AsType[failures](err); ok && failed.allSay(query.TooLarge) {
+	if q.Call != nil && allSay(err, query.TooLarge) {
 		reason = query.TooLarge
 	}
 	return nil, refusal(ctx, err, reason, "%v", q)
 }
 
-func answers(claim evidence.StateClaim, question []byte) bool {
-	own, err := json.Marshal(claim.Question)
-	return err == nil && bytes.Equal(own, question)
+// questionFor returns what to ask a gateway. An estimate reads only what its call reads.
+func questionFor(q query.Question) ([]byte, error) {
+	q.Estimate = false
+	return json.Marshal(q)
+}
+
+// verifyState is [evidence.VerifyState] for a file that must also agree with all that came before it.
+func (c *Client) verifyState(root *history.Root, file []byte, link evidence.Linker) (evidence.StateClaim, error) {
+	claim, err := evidence.VerifyState(root, file, link)
+	if err != nil {
+		return claim, err
+	}
+	return claim, c.admit(root, claim.Proven)
 }
 
 func (c *Client) useState(ctx context.Context, file []byte, link evidence.Linker) (string, error) {
-	claim, err := evidence.VerifyState(c.root, file, link)
+	claim, err := c.verifyState(c.root, file, link)
 	if err == nil {
 		_, err = claim.Answer(ctx, c)
 	}

@@ -1,0 +1,13 @@
+# One fast gateway kept a provider's `latest` in the past
+
+- **Found by:** a tester (a model).
+- **How it showed:** beside an honest gateway 100 ms away, one that gave an old checkpoint at once had spent coins shown as the latest balance.
+- **Cause:** the first checkpoint ended the poll after as long again, so the fastest gateway set the others' time.
+- **Fix:** every gateway has half of the request's time. A fifth was weighed, but a gateway can be slower than that and still deliver. Checkpoints in evidence count too.
+- **Test:** `TestOneGatewayCannotHoldTheNewestBlockBack`, which had asserted the early end.
+- **Cost:** a gateway that is silent, and does not refuse the connection, adds 3.75 s to each `latest`.
+
+## All gateways together still can
+
+No fix is possible. Gateways that stop at checkpoint N send just the bytes that honest ones send if the chain halts at N. A header's time, or a time that attesters signed, would show
+only that the checkpoint is old. Refusing it would then refuse `latest` on every halted or idle chain, and the gateways could still hold back whatever age was allowed.
