@@ -3,6 +3,7 @@ package view
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 
@@ -51,17 +52,24 @@ func (p printer) outcome(ctx context.Context, a *query.Answer) error {
 	if err != nil && !failed {
 		return err
 	}
+	p.Full = true // two calls may differ only in what would be left out
 	to := "a new contract"
 	if a.Call.To != nil {
 		to = p.fullAddress(*a.Call.To)
 	}
 	p.field("Call", "%s%s", p.paint(cyan, to), p.invocation(c))
+	if c.Creates {
+		p.field("Init code", "%v", c.Input)
+	}
 	p.field("From", "%s", p.fullAddress(a.Call.From))
 	if tx := a.Execution.Tx; !tx.Value.IsZero() || tx.Gas < larchain.MaxTransactionGas {
 		p.field("With", "value %s and %s gas", tx.Value.Dec(), grouped(tx.Gas))
 	}
 	if a.Call.HasOverrides() {
 		p.field("Overridden", "%s", p.paint(yellow, OverriddenNote))
+		state, _ := json.Marshal(a.Call.StateOverrides) // both came from JSON
+		block, _ := json.Marshal(a.Call.BlockOverrides)
+		p.field("", "state %s, block %s", state, block)
 	}
 	if failed {
 		c.Output, c.Error, c.Reason = failure.Output, failure.Err.Error(), p.ABI.Error(failure.Output)
@@ -71,10 +79,13 @@ func (p printer) outcome(ctx context.Context, a *query.Answer) error {
 	if c.Function != nil {
 		c.Returns, c.ReturnsExtra = c.Function.Returns(output)
 	}
-	if p.Full = true; c.Returns != nil {
+	if c.Returns != nil {
 		p.field("Returns", "%s%s", p.args(c.Returns), p.extra(c.ReturnsExtra))
 	} else {
 		p.field("Returns", "%v", larchain.Bytes(output))
+	}
+	if a.Estimate {
+		p.field("Estimate", "%s gas", grouped(a.Gas))
 	}
 	return nil
 }
