@@ -26,10 +26,22 @@ type Request struct {
 	Data, Input larchain.Bytes
 
 	GasPrice, MaxFeePerGas larchain.Amount
+	// These would change what a call does on Ethereum, and Larchain has nothing like them.
+	AuthorizationList, BlobVersionedHashes, Blobs []unread
+}
+
+// unread is a value of which only the presence matters.
+type unread struct{}
+
+func (*unread) UnmarshalJSON([]byte) error {
+	return nil
 }
 
 // Call returns the request without its nonce.
 func (r Request) Call() (*query.Call, error) {
+	if len(r.AuthorizationList)+len(r.BlobVersionedHashes)+len(r.Blobs) > 0 {
+		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, `Larchain has no delegations or blobs: leave out "authorizationList", "blobVersionedHashes" and "blobs"`)
+	}
 	if r.Input == nil {
 		r.Input = r.Data
 	} else if r.Data != nil && !bytes.Equal(r.Data, r.Input) {

@@ -3,9 +3,11 @@ package gateway_test
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/base/jsonrpc"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
@@ -80,6 +82,29 @@ func TestOnlyACallThatReallyReadsWithoutEndIsRefused(t *testing.T) {
 		guarded := vmtest.Asm(p.Archive.Funded()[0], vm.BALANCE, end, vm.JUMPI, endless(loop), vm.JUMPDEST)
 		if got := p.same(t, fmt.Sprintf(`eth_call {"data":"%v"},"0xa"`, larchain.Bytes(guarded))); got.String() != `"0x"` {
 			t.Errorf("got %v", got)
+		}
+	})
+}
+
+func TestAnArgumentThatWouldChangeACallIsNeverDropped(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		for call, refused := range map[string]bool{
+			`eth_call {"authorizationList":[{"address":WHO}]}`:                    true,
+			`eth_estimateGas {"blobVersionedHashes":["0x01"]}`:                    true,
+			`eth_call {},"0x3",{WHO:{"movePrecompileToAddress":WHO}}`:             true,
+			`eth_call {},"0x3",{WHO:{"storage":{}}}`:                              true,
+			`eth_call {},"0x3",{},{"timestamp":"0x1"}`:                            true,
+			`debug_traceCall {},"0x3",{"blockOverrides":{"withdrawals":[{}]}}`:    true,
+			`tracewell_getEvidence {"block":"0x3","address":WHO,"call":{}}`:       true,
+			`tracewell_getEvidence {"block":"0x3","address":WHO,"estimate":true}`: true,
+			`tracewell_getEvidence "{\"block\":\"0x3\"} at 4"`:                    true,
+			`eth_call {"authorizationList":[],"blobs":null},"0x3"`:                false,
+			`eth_call {},"0x3",{WHO:{"storage":null}},{"beaconRoot":null}`:        false,
+		} {
+			got := ask(t, p.light, strings.ReplaceAll(call, "WHO", fmt.Sprintf(`"%v"`, larchain.Address{1})))
+			if (got.Error != nil) != refused || refused && got.Error.Code != jsonrpc.CodeInvalidParams {
+				t.Errorf("%s gives %.200v", call, got)
+			}
 		}
 	})
 }

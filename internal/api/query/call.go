@@ -1,10 +1,13 @@
 package query
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 
 	"github.com/holiman/uint256"
 
@@ -58,6 +61,28 @@ type AccountOverride struct {
 	StateDiff map[larchain.Hash]larchain.Hash `json:"stateDiff,omitzero"`
 }
 
+// UnmarshalJSON refuses an override that would have no effect here.
+func (o *AccountOverride) UnmarshalJSON(text []byte) error {
+	type fields AccountOverride
+	return readOverrides(text, (*fields)(o))
+}
+
+// readOverrides reads an object in which every field that into lacks is null.
+func readOverrides(text []byte, into any) error {
+	var given map[string]*json.RawMessage
+	if json.Unmarshal(text, &given) != nil {
+		return errors.New("overrides are an object")
+	}
+	maps.DeleteFunc(given, func(_ string, value *json.RawMessage) bool { return value == nil })
+	text, _ = json.Marshal(given) // it came from JSON
+	in := json.NewDecoder(bytes.NewReader(text))
+	in.DisallowUnknownFields()
+	if err := in.Decode(into); err != nil {
+		return fmt.Errorf("an override cannot be applied: %.200s", err.Error())
+	}
+	return nil
+}
+
 // BlockOverrides replace what a call learns of its block.
 type BlockOverrides struct {
 	Number       *larchain.Quantity `json:"number,omitempty"`
@@ -67,6 +92,12 @@ type BlockOverrides struct {
 	PrevRandao   *larchain.Amount   `json:"prevRandao,omitempty"`
 	BaseFee      *larchain.Amount   `json:"baseFeePerGas,omitempty"`
 	BlobBaseFee  *larchain.Amount   `json:"blobBaseFee,omitempty"`
+}
+
+// UnmarshalJSON refuses an override that would have no effect here.
+func (o *BlockOverrides) UnmarshalJSON(text []byte) error {
+	type fields BlockOverrides
+	return readOverrides(text, (*fields)(o))
 }
 
 func (o BlockOverrides) env(h larchain.Header) vm.Env {
