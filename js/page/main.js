@@ -47,5 +47,8 @@ async function restart({ target }) {
   }
 }
 
+// A browser reports no change if the same path is chosen again, though the file may be another by then.
+for (const picker of [root, evidence]) picker.addEventListener("click", () => (picker.value = ""));
+form.addEventListener("cancel", restart);
 form.addEventListener("change", restart);
 form.addEventListener("submit", (event) => event.preventDefault());

@@ -351,6 +351,22 @@ test("the page verifies an evidence file with no gateway, and refuses a changed 
   assert.equal(await verdict.count(), 0);
 });
 
+test("the page reads a file afresh when the same path is chosen again", async (t) => {
+  const file = Buffer.from(await rpc(devnet.rpc, "tracewell_getEvidence", devnet.sample_tx), "base64");
+  const { page, choose, verdict } = await openFilePage(t, { offline: true });
+  const save = (label, content) => (writeFileSync(join(scratch, label), content), choose(label, join(scratch, label)));
+  await save("Root file", root);
+  await save("Evidence file", file);
+  await verdict.waitFor();
+  for (const [label, sound, shown] of [["Evidence file", file, "Refused: invalid_proof"], ["Root file", root, "not a usable root file"]]) {
+    await save(label, sound.slice(0, -9));
+    await page.getByText(shown).waitFor();
+    assert.equal(await verdict.count(), 0);
+    await save(label, sound);
+    await verdict.waitFor();
+  }
+});
+
 test("the page verifies what a gateway sends", async (t) => {
   const { page, choose, verdict } = await openFilePage(t);
   await choose("Root file", devnet.root);
