@@ -89,6 +89,9 @@ type blockFlag struct{ tag gateway.BlockTag }
 func (b *blockFlag) UnmarshalText(text []byte) error {
 	tag := []byte(strings.ToLower(strings.TrimSpace(string(text))))
 	if number, err := query.ParseNumber(string(text)); err == nil {
+		if err := query.CutHash(string(text)); err != nil {
+			return err
+		}
 		tag = larchain.AppendQuantity(nil, number)
 	}
 	if b.tag.UnmarshalText(tag) != nil {

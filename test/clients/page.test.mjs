@@ -368,3 +368,25 @@ for (const [screen, viewport] of Object.entries(screens)) {
     assert.equal(JSON.parse(tracewell("verify", "--json", await download.path()).stdout), ethers.toBeHex(1, 32));
   });
 }
+
+test("text with an address is understood whole, or gets a message", async (t) => {
+  const { to, blockHash } = await rpc(devnet.archive_rpc, "eth_getTransactionByHash", partly);
+  const page = await openPage(t, gateway.url), box = page.locator("#target");
+  for (const [typed, shown] of [
+    [`${to} at block #5`, "Account at block 5"], [`${to}@#6`, "Account at block 6"], [`${to}, block 7`, "Account at block 7"],
+    [`${to}: 2@8`, "Storage at block 8"], [`"${gateway.url}/#${to}:2@9",`, "Storage at block 9"],
+  ]) {
+    await box.fill(typed);
+    await box.press("Enter");
+    await page.getByRole("heading", { name: shown, exact: true }).waitFor();
+  }
+  for (const typed of [
+    `${to}@earliest`, `${to}@1.200`, `${to}@1,2`, `${to}@5:2`, `${to}@${blockHash}`, `${to}@0x8d93cf9a`, `block 5 of ${to}`,
+    `${to}:${"10".padStart(64, "0")}`, `https://explorer.example/address/${to}?block=5`, `${blockHash}:1`,
+  ]) {
+    await box.fill(typed);
+    await box.press("Enter");
+    await page.getByRole("alert").getByText(`"${typed}" is not`).waitFor();
+    assert.equal(await box.inputValue(), typed);
+  }
+});

@@ -60,7 +60,23 @@ func countWord(n int) []byte { return big.NewInt(int64(n)).FillBytes(make([]byte
 
 func padRight(b []byte) []byte { return append(b, make([]byte, -len(b)&(wordSize-1))...) }
 
+// unquote takes off the quotes that a value may have. As in cast, nothing escapes one.
+func unquote(text string) (string, error) {
+	if !strings.HasPrefix(text, `"`) && !strings.HasPrefix(text, "'") {
+		return text, nil
+	}
+	inside, rest, closed := strings.Cut(text[1:], text[:1])
+	if !closed || strings.TrimSpace(rest) != "" {
+		return "", fmt.Errorf("%.80q begins with a quote, and does not end at the next: put the other kind of quotes around it", text)
+	}
+	return inside, nil
+}
+
 func encodeValue(t *valueType, text string) ([]byte, error) {
+	text, err := unquote(text)
+	if err != nil {
+		return nil, err
+	}
 	if t.kind >= kindArray {
 		return encodeList(t, text)
 	}
@@ -92,7 +108,7 @@ func encodeList(t *valueType, text string) ([]byte, error) {
 // listToken matches a bracket or a comma, with any quoted string that follows it.
 var listToken = regexp.MustCompile(`[\[(,]\s*(?:"[^"]*"|'[^']*')?|[\])]`)
 
-// split returns the members of a list in brackets, without their quotes.
+// split returns the members of a list in brackets.
 func split(text, brackets string) (members []string, ok bool) {
 	if len(text) < 2 || text[0] != brackets[0] || text[len(text)-1] != brackets[1] {
 		return nil, false
@@ -107,11 +123,7 @@ func split(text, brackets string) (members []string, ok bool) {
 			continue
 		}
 		if depth == 1 {
-			member := strings.TrimSpace(text[start:at])
-			if last := len(member) - 1; last > 0 && member[0] == member[last] && (member[0] == '"' || member[0] == '\'') {
-				member = member[1:last]
-			}
-			members, start = append(members, member), at+1
+			members, start = append(members, strings.TrimSpace(text[start:at])), at+1
 		}
 		if mark != ',' {
 			if depth--; depth == 0 {
@@ -168,6 +180,8 @@ func encodeNumber(t *valueType, text string) ([]byte, error) {
 	m := number.FindStringSubmatch(strings.ReplaceAll(strings.ToLower(strings.TrimSpace(text)), "_", ""))
 	if m == nil {
 		return nil, errors.New("write it like 12, 0x0c, 1e18 or 1.5ether")
+	} else if len(m[3]) == 2*wordSize && strings.HasPrefix(m[3], "00") {
+		return nil, errors.New("it looks like a word in hex: put 0x before it")
 	}
 	value := new(big.Rat)
 	if whole, isHex := new(big.Int).SetString(m[1]+m[2], 16); isHex {

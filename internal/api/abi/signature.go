@@ -44,7 +44,7 @@ func parseSignature(text string) (entrySpec, error) {
 		spec.Outputs, ok = s.params(0)
 	}
 	if !ok {
-		return entrySpec{}, fmt.Errorf("the parentheses in %.60q do not match", text)
+		return entrySpec{}, fmt.Errorf("the parentheses in %.60q do not match, or a comma is missing", text)
 	}
 	return spec, nil
 }
@@ -98,6 +98,8 @@ func (s *signature) param(depth int) (spec paramSpec, ok bool) {
 			return spec, false
 		case slices.Contains(modifiers, word):
 			spec.Indexed = spec.Indexed || word == "indexed"
+		case spec.Name != "":
+			return spec, false
 		default:
 			spec.Name = word
 		}

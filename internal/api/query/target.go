@@ -60,8 +60,8 @@ func ParseTarget(text string) (Target, error) {
 	switch {
 	case spacedNumber.MatchString(text):
 		return Target{}, fmt.Errorf("%.80q could be a block or a position: write it with no space, or as BLOCK:INDEX", text)
-	case !hasIndex && startOfHash.MatchString(text):
-		return Target{}, fmt.Errorf("%.80q looks like a hash that is cut off: give all 64 digits, or a block's number in decimal", text)
+	case CutHash(blockText) != nil && len(blockText) <= longestNumber:
+		return Target{}, CutHash(blockText)
 	case err != nil:
 		return Target{}, fmt.Errorf("%.80q is not a transaction hash, BLOCK:INDEX or BLOCK", text)
 	}
@@ -73,6 +73,14 @@ func ParseTarget(text string) (Target, error) {
 		return Target{}, fmt.Errorf("%.80q is not BLOCK:INDEX: the index is a number, from 0", text)
 	}
 	return ByPosition(block, int(index)), nil
+}
+
+// CutHash returns an error for text that would pass for a block's number, and is more likely the start of a hash.
+func CutHash(text string) error {
+	if startOfHash.MatchString(strings.TrimSpace(text)) {
+		return fmt.Errorf("%.80q looks like a hash that is cut off: give all 64 digits, or a block's number in decimal", text)
+	}
+	return nil
 }
 
 // ParseNumber reads a number in decimal, or in hex after 0x. A leading zero

@@ -1,14 +1,17 @@
 // An account, or one of its storage slots, after a block.
 
 import { byteLength, el, fields, fullAddress, grouped, plural } from "./dom.js";
+import { fragmentFor, hasAddress } from "./place.js";
 import { call } from "./rpc.js";
 
-const number = String.raw`0x[\da-f]{1,64}|\d{1,78}`;
-const form = new RegExp(String.raw`^(0x[\da-f]{40})(?::(${number}))?(?:@(?:(${number})|latest))?$`, "i");
+// 64 digits with no 0x may be hex, and a longer block in hex is more likely a hash.
+const slotForm = String.raw`0x[\da-f]{1,64}|(?!\d{64}\b)\d{1,78}`, blockForm = String.raw`0x0*[\da-f]{1,7}|\d{1,19}`;
+const form = new RegExp(String.raw`^(0x[\da-f]{40})(?::(${slotForm}))?(?:@(?:(${blockForm})|latest))?$`, "i");
 
 /** Returns the question that ADDRESS[:SLOT][@BLOCK] asks, or null for any other target. */
 export async function questionOf(target) {
   const [, address, slot, block] = target.match(form) ?? [];
+  if (!address && hasAddress(target)) throw new Error(`"${target}" is not ADDRESS, ADDRESS@BLOCK or ADDRESS:SLOT@BLOCK, with a number for the slot and for the block.`);
   if (!address) return null;
   const about = slot ? { slot: `0x${BigInt(slot).toString(16).padStart(64, "0")}` } : { withCode: true };
   return { block: block ? `0x${BigInt(block).toString(16)}` : await call("eth_blockNumber"), address: address.toLowerCase(), ...about };
@@ -33,12 +36,12 @@ export function accountSummary({ address, slot }, e, time) {
 const code = (hex) => (hex === "0x" ? "none" : el("details", el("summary", plural(byteLength(hex), "byte")), el("code", hex)));
 
 function elsewhere(address, name, at) {
-  const input = (properties) => el("input", { pattern: String.raw`\s*(0x[\da-fA-F]{1,64}|[\d,]{1,78})?\s*`, spellcheck: false, ...properties });
+  const input = (properties) => el("input", { spellcheck: false, ...properties });
   const block = input({ value: at, placeholder: "latest" }), slot = input({ value: name ?? "", placeholder: "none" });
-  const part = (mark, { value }) => value.replaceAll(/[\s,]/g, "").replace(/^(?=.)/, mark);
+  const part = (mark, { value }) => value.trim().replace(/^\d{1,3}(,\d{3})+$/, (number) => number.replaceAll(",", "")).replace(/^(?=.)/, mark);
   function onsubmit(event) {
     event.preventDefault();
-    location.hash = address + part(":", slot) + part("@", block);
+    location.hash = fragmentFor(address + part(":", slot) + part("@", block));
   }
   return el("form.elsewhere", { onsubmit }, el("label", "At block", block), el("label", "Storage slot", slot), el("button", "Read"));
 }
