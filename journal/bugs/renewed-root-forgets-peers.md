@@ -8,6 +8,8 @@
 
 **Tests.** `TestSavedPeersOutlastAChangeOfTheRootFile`, which failed without the fix, and `TestPeersThatWereSavedForOneRootFileAreRead`.
 
+**What the fix broke.** A new tester (a model) found that one refused run under another root file then saved an empty table, which hid what the earlier release had saved. An empty table is no longer saved.
+
 **Cost.** Two more `stat` calls at a start.
 
 **What is left.** Root files with no attesters share addresses only if they have the same pin, since nothing else shows that they are of one network.

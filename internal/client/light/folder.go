@@ -197,6 +197,9 @@ func newKey() ed25519.PrivateKey {
 }
 
 func (f *folder) saveRoutes(from *fetch.Fetcher) error {
+	if from.Table().Len() == 0 { // it would hide the peers that others have saved
+		return nil
+	}
 	return cmp.Or(f.network().write(routesFile, from.SaveRoutes()), f.network().write(keyFile, append([]byte{keyVersion}, f.key.Seed()...)))
 }
 

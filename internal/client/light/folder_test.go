@@ -172,6 +172,11 @@ func TestPeersThatWereSavedForOneRootFileAreRead(t *testing.T) {
 	for _, name := range []string{"routes", "key"} {
 		must(t, os.Rename(only(name), filepath.Join(filepath.Dir(only("checkpoint")), name)))
 	}
+	other := *n.Root
+	other.Bootstrap = []string{n.Peers[1].Addr.String()}
+	idle, err := light.Open(&other, dir)
+	must(t, err)
+	must(t, idle.Close())
 	n.Peers[0].Stop()
 	must(t, useOnce(t, n, dir))
 }
