@@ -281,10 +281,14 @@ func TestADeadLineOrABusyNetworkMeetsFewCalls(t *testing.T) {
 		if w.fetch(); len(w.log) > 48 || w.planner.Verdict() != plan.Unavailable {
 			t.Errorf("where every peer %v: verdict %d after %d calls", does, w.planner.Verdict(), len(w.log))
 		}
+		met := 0
 		for _, n := range w.nodes {
-			if n.asked > 3 {
+			if met += min(n.asked, 1); n.asked > 3 {
 				t.Errorf("where every peer %v, one was asked %d times", does, n.asked)
 			}
+		}
+		if met > 25 {
+			t.Errorf("where every peer %v, %d were asked", does, met)
 		}
 	}
 }

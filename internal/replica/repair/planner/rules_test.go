@@ -60,6 +60,15 @@ func TestHowLongAPlaceIsKept(t *testing.T) {
 		"of a scarce shard":           {func(c scene) { scarce(c); c.t.claim = nil }, urgentPatience},
 		"from when a part last grew":  {func(c scene) { c.t.claims(0, 150); c.t.grewAt = c.now.Add(time.Minute) }, time.Minute + usualPatience},
 		"if it keeps the pace":        {func(c scene) { c.t.claims(0, 100); c.t.grewAt = c.now.Add(time.Hour) }, 2 * usualPatience},
+		"a twentieth earns little":    {func(c scene) { c.t.claims(0, 10); c.t.grewAt = c.now.Add(time.Hour) }, usualPatience * 11 / 10},
+		"a scarce part grows, but not for ever": {
+			func(c scene) {
+				scarce(c)
+				c.hold(10)
+				c.s.candidates[1].claims(0, 200)
+				c.t.grewAt = c.now.Add(time.Hour)
+			}, mostPatiences * urgentPatience,
+		},
 		"a last holder goes by its line": {
 			func(c scene) {
 				scarce(c)
