@@ -3,7 +3,9 @@
 - **Found by:** two testers (models). The second got 30 million for a call that needs 23,743.
 - **Causes:** the search asked only that the outermost call succeed, so an inner call whose failure is caught was starved. And it began at the gas used, though an inner call that fails hard uses whatever it is given.
 - **Fix:** a run must have the same calls, changes, logs and output as with ample gas. The search begins at the gas used, less what such calls have burnt.
-  A contract that stores the gas left never has the same values, so those may differ if one gas less changes them too and the gas used is the same.
+  A contract that stores the gas left never has the same values, so those may differ if 64 gas less changes them too and the gas used is the same.
   Trial runs read only what the first run read, so an estimate fetches nothing more, and a provider's gateway no longer estimates too.
 - **Test:** `TestWithItsEstimateACallDoesWhatItDoesWithAmpleGas`.
 - **Cost:** a contract that works until its gas is gone gets nearly all of it. Estimates can be above geth's.
+- **What the fix broke:** it first tried one gas less, which a proxy rounds away for one input in 64. A new tester (a model) then got 30 million. `TestARecordOfTheGasLeftBehindAProxyNeedsLittleGas` has that.
+  Such a record behind a call with a fixed gas limit, or after a call that burns its gas, still gets an estimate that is too high.

@@ -53,3 +53,19 @@ func TestWithItsEstimateACallDoesWhatItDoesWithAmpleGas(t *testing.T) {
 		}
 	})
 }
+
+// An inner call gets 63 64ths of the gas, so for one limit in 64 it does not notice one gas less.
+func TestARecordOfTheGasLeftBehindAProxyNeedsLittleGas(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		outer, inner := larchain.Address{0xa1}, larchain.Address{0xa2}
+		overrides := fmt.Sprintf(`{"%v":{"code":"%v"},"%v":{"code":"%v"}}`,
+			outer, larchain.Bytes(vmtest.Asm(0, 0, 0, 0, 0, inner, vm.GAS, vm.CALL)), inner, larchain.Bytes(vmtest.Asm(vm.GAS, 0, vm.SSTORE)))
+		for less := range 64 {
+			var estimate larchain.Quantity
+			answer := ask(t, p.full, fmt.Sprintf(`eth_estimateGas {"to":"%v","gas":"%#x"},"0x3",%s`, outer, 1_000_000-less, overrides))
+			if must(t, json.Unmarshal([]byte(answer.String()), &estimate)); estimate > 50_000 {
+				t.Errorf("with %d gas under a million, the estimate is %d", less, estimate)
+			}
+		}
+	})
+}

@@ -24,8 +24,9 @@ func (r *runner) estimate(x *vm.Execution) (uint64, error) {
 		if same := c.hasEffectsOf(ample); err != nil || same || c.calls != ample.calls || c.used != ample.used {
 			return same, err
 		}
-		// It has gone the same way to other values. If one gas less changes those too, they are a record of the gas itself.
-		c, err = r.conductWith(x, x.Tx.Gas-1)
+		// It has gone the same way to other values. If a little less gas changes those too, they are a record of the gas itself.
+		// Each inner call can round one gas of that away.
+		c, err = r.conductWith(x, x.Tx.Gas-64)
 		return c.used == ample.used && !c.hasEffectsOf(ample), err
 	}
 	needed := ample.used - ample.burnt
