@@ -6,6 +6,7 @@
 - **Fix:** every gateway has half of the request's time. A fifth was weighed, but a gateway can be slower than that and still deliver. Checkpoints in evidence count too.
 - **Test:** `TestOneGatewayCannotHoldTheNewestBlockBack`, which had asserted the early end.
 - **Cost:** a gateway that is silent, and does not refuse the connection, adds 3.75 s to each `latest`.
+  A new tester (a model) found that such reads are then refused if the honest gateway needs 4.2 s. That is open.
 
 ## All gateways together still can
 
