@@ -158,6 +158,17 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [first-release-at-scale](first-release-at-scale.md) | Its runs on many machines | |
 | [first-release](first-release.md) | The figures of the first release | |
 
+## Corrections to the fourth release
+
+| entry | subject |
+| --- | --- |
+| [a-rota-beside-the-window](a-rota-beside-the-window.md) | A rota beside the window |
+| [cost-of-the-rota](cost-of-the-rota.md) | What it costs to keep asking |
+| [load-with-partners](load-with-partners.md) | Two recorded loads with partner bridges |
+| [overdue-copies](overdue-copies.md) | Nothing is left to a bridge for good |
+| [roll-call](roll-call.md) | A node calls the roll before it leads attesters on, and an attester can leave a fork |
+| [steady-ci](steady-ci.md) | Tests that go by a real clock get cores of their own |
+
 ## Bugs
 
 Each file in [bugs](bugs) is one bug: who found it, how it showed, its cause, its fix, its test, and what that cost. The testers were models.

@@ -54,6 +54,6 @@ The scripts are in `test/system/cases`.
 | `TestAFullRegionSpillsIntoTheNext` | once in about 30 runs | [a cause that fits](bugs/receipt-for-a-mirror.md) is fixed. Since then its load has once passed its limit of 120 s. That is not traced: 40 further loads took 60 to 94 s, and 6 were stopped before their end |
 | `TestALastCopyIsRescuedWhileAnEighthIsBeingReplaced` | twice in about 30 runs | not seen since [the patrol is paced](bugs/patrol-of-large-heads.md) |
 | `blackbox faults -mode short` | 1 run of 7, at a load of over 400 | a refusal took 3.4 s, against 3 |
-| `TestAPullGoesOnInsideABlock`, `TestANewcomerBeyondTheRadiusCopiesOnlyWhatLosesAHolder` | once or twice, at a load of over 100 | did not repeat in 72 and 13 runs |
-| `TestLiarsCannotTalkAPeerOutOfBeingReachable` | about once in 5,000 runs | [six causes are fixed](bugs/one-liar-makes-a-peer-unreachable.md) |
-| `TestMachines` | whenever it gets under half a core | [traced](bugs/machines-test-under-load.md) |
+| `TestAPullGoesOnInsideABlock` | once or twice, at a load of over 100 | did not repeat in 72 runs |
+| `TestLiarsCannotTalkAPeerOutOfBeingReachable` | 2 of 4,651 runs | [six causes are fixed, and two more traced](bugs/one-liar-makes-a-peer-unreachable.md) |
+| `TestMachines` | whenever it gets under half a core | [traced](bugs/machines-test-under-load.md). It now has [cores of its own](steady-ci.md) |
