@@ -369,6 +369,7 @@ func TestHotItemSpreadsAndShrinks(t *testing.T) {
 }
 
 func TestAbandonedFetchesLeaveNothing(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // the runtime keeps some 20 KB of heap for each processor that it has used
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, netsim.Uniform{Path: netsim.Path{Delay: time.Millisecond}}, 4, listItem(0, 1000, someBlobs(8)...), listItem(1, 0))
 		w.place(0, w.peers)
