@@ -12,3 +12,8 @@
 | a first trace, a fifth dead | 231 / 401, 230 / 422, 229 / 430 | 233 / 413, 231 / 449, 234 / 428 |
 
 A trace asks as many peers as before: 6.3, or 7.9 among the dead.
+
+A later build ran in turns with `1290f329` in the same way. `aimed/hot-last-copy` passed 12 runs of 12, against 11 of 12. Its median p99 was 1,327 ms against 2,054, and its worst 8,676.
+
+At ten times capacity, `go run ./overload -limits uplinks -step 3s -clients 400` gave 208 and 223 traces a second, against 228 and 189. A third run of each was cut off.
+Steps of 3 s may be too short: even the lightest load had a p99 of over 8 s, in both builds.
