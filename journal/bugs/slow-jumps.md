@@ -9,5 +9,3 @@
 **Fix.** The first invalid jump has the whole code walked, and after that no jump searches.
 
 **Test.** `TestAWrongJumpIsLookedIntoOnce`. **Cost.** One walk of a contract that is jumped into wrongly.
-
-**Left.** A replay from the command line still does not look at its deadline, so the heaviest legal blocks can overrun a short `--timeout` by their own second or two.

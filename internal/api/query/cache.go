@@ -69,7 +69,7 @@ func (c *cache) Locate(ctx context.Context, hash larchain.Hash) (Position, error
 		return Position{}, err
 	}
 	at, err := c.Backend.Locate(ctx, hash)
-	return at, trueCause(err, task.Blame())
+	return at, trueCause(err, blame(ctx, task))
 }
 
 // beginSearch waits until the processor has time for another, and a task may hold its bytes.
@@ -174,7 +174,7 @@ func (c *cache) step(number uint64, w *waiter) (block *Block, changed <-chan str
 		w.board(c.choose(e, w))
 		return nil, e.changed, nil
 	case f != nil && f.err != nil && f == w.started && f.txs == w.txs:
-		err = trueCause(f.err, f.task.Blame(), w.held)
+		err = trueCause(f.err, blame(w.ctx, f.task))
 	default:
 		if f != nil && f.err != nil { // The failure may lie in what this caller does not need, or be older than its question.
 			w.held, w.overdue = cmp.Or(f.task.Blame(), w.held), w.overdue || f.txs > w.txs
@@ -321,6 +321,14 @@ func (c *cache) trim() {
 		}
 	}
 	c.entries = slices.DeleteFunc(c.entries, func(e *entry) bool { return e.block == nil && len(e.flights) == 0 })
+}
+
+// blame is [budget.Task.Blame] for a task that was refused or has run out of time. Any other has failed for a reason of its own.
+func blame(ctx context.Context, task *budget.Task) error {
+	if why := task.Blame(); errors.Is(task.Err(), why) || !time.Now().Before(deadlineOf(ctx)) {
+		return why
+	}
+	return nil
 }
 
 // trueCause keeps the peers from being blamed for time that a budget took, given what [budget.Task.Blame] has said.

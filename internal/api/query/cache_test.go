@@ -167,3 +167,38 @@ func TestLateCallersNeitherDoubleNorProlongAFetch(t *testing.T) {
 		}
 	})
 }
+
+// A denyingBackend is told at once that nobody has a hash or a block.
+type denyingBackend struct{ Backend }
+
+func (denyingBackend) Locate(context.Context, larchain.Hash) (Position, error) {
+	return Position{}, RefuseHash("nobody has it")
+}
+
+func (denyingBackend) Replay(context.Context, uint64, int) (*Block, error) {
+	return nil, Refuse(Unavailable, "nobody has it")
+}
+
+func (denyingBackend) State(context.Context, Question) (State, error) {
+	return nil, Refuse(Unavailable, "nobody has it")
+}
+
+func TestASearchThatEndsInTimeKeepsItsOwnCause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), requestTime)
+		defer cancel()
+		ctx, task := budget.New(2, 64<<20).Start(ctx, "", time.Now().Add(requestTime))
+		defer task.End()
+		_ = task.Run(0, func() error { time.Sleep(perPart); return task.Tick(1, 0) }) // as the earlier entries of a batch do
+		cached := Cached(denyingBackend{})
+		if _, err := cached.Locate(ctx, larchain.Hash{}); !errors.Is(err, ErrUnknownHash) {
+			t.Errorf("a hash: %v", err)
+		}
+		if _, err := cached.Replay(ctx, 1, 0); !errors.Is(err, Unavailable) {
+			t.Errorf("a block: %v", err)
+		}
+		if _, err := Prove(ctx, cached, Question{}); !errors.Is(err, Unavailable) {
+			t.Errorf("an account: %v", err)
+		}
+	})
+}

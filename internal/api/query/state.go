@@ -121,7 +121,7 @@ func Prove(ctx context.Context, b Backend, q Question) (a *Answer, err error) {
 		a, err = prove(ctx, b, q)
 	}
 	if err != nil {
-		return nil, trueCause(err, budget.From(ctx).Blame())
+		return nil, trueCause(err, blame(ctx, budget.From(ctx)))
 	}
 	return a, nil
 }

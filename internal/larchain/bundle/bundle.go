@@ -38,6 +38,8 @@ type Verifier struct {
 	// Task, if not nil, pays for the cores and the memory of the checks, but not for the parts. If it
 	// is refused, a check fails with its error, which blames no sender.
 	Task *budget.Task
+	// Halt, if not nil, is called about once a millisecond of a replay, as a context's Err may be. Its error ends the check, and blames no sender.
+	Halt func() error
 	// Passed, if not nil, is given all that is verified after the head, and after each transaction.
 	Passed func(history.Proven, Block)
 }
@@ -67,6 +69,21 @@ func (v Verifier) Open(key item.Key, header history.Proven, head item.Part) (ite
 		return nil, fmt.Errorf("%v: %w", key, blame(err))
 	}
 	return check, nil
+}
+
+// halted returns the error of the verifier's Task or Halt.
+func (v Verifier) halted() error {
+	if err := v.Task.Err(); err != nil || v.Halt == nil {
+		return err
+	}
+	return v.Halt()
+}
+
+func (v Verifier) tick(work, bytes int) error {
+	if err := v.Task.Tick(work, bytes); err != nil || v.Halt == nil {
+		return err
+	}
+	return v.Halt()
 }
 
 // blame marks err as the sender's fault, unless it is marked already.

@@ -104,8 +104,8 @@ func (c *bundleCheck) Feed(part item.Part) error {
 		return err
 	})
 	if err != nil {
-		if refused := c.Task.Err(); refused != nil {
-			return refused
+		if halted := c.halted(); halted != nil {
+			return halted
 		}
 		return fmt.Errorf("block %d, transaction %d: %w", c.head.header.Number, index, blame(err))
 	}
@@ -127,9 +127,8 @@ func (c *bundleCheck) run(index int, part item.Part) (*vm.Execution, error) {
 	if r == nil {
 		// Wrong parts are rare and get their sender banned, so it is cheaper to
 		// start again after one than to keep a way back after every part.
-		if r = newReplay(c.head); c.Task != nil {
-			r.block.Tick = c.Task.Tick
-		}
+		r = newReplay(c.head)
+		r.block.Tick = c.tick
 		for i, good := range c.verified.parts[1:] {
 			if _, err := r.run(i, good, false); err != nil {
 				return nil, err
