@@ -4,4 +4,8 @@
 
 **Cause,** by reading. `disk.Spare` keeps deleted files open until the index's next write, which needs a saved block.
 
-**It is open.** The script is `attesters/deleted_index_keeps_its_room.py`.
+**Fix.** A save that finds the disk full first has those files closed.
+
+**Test.** `TestDeletedSpareFilesGiveUpTheirRoom`, which failed without the fix.
+
+**Cost.** One more try at a save on a full disk.

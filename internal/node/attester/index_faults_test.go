@@ -1,6 +1,7 @@
 package attester
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"math/rand/v2"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
@@ -122,5 +124,34 @@ func TestIndexFilesMayBeRemovedOrReplacedAtAnyTime(t *testing.T) {
 			})()))
 		}
 		wantMendedIndex(t, a)
+	})
+}
+
+type countingSource struct {
+	Source
+	blocks atomic.Int64
+}
+
+func (s *countingSource) Items(ctx context.Context, block uint64) ([]item.Item, error) {
+	s.blocks.Add(1)
+	return s.Source.Items(ctx, block)
+}
+
+func TestAnIndexWithNoRoomReadsNothingUntilItHasSome(t *testing.T) {
+	forSeeds(t, 4, func(t *testing.T, rng *rand.Rand) {
+		disks, keys := folders(1)
+		disks[0].SetSize(disks[0].Bytes() + 1<<20 + 3000 + rng.Int64N(5000))
+		a := node(t, withIndex(small(60, keys), disktest.NewMem()))
+		source := &countingSource{Source: a}
+		attester, _ := start(t, disks[0], source)
+		settle()
+		before := source.blocks.Load()
+		time.Sleep(20 * time.Second)
+		if more, status := source.blocks.Load()-before, attester.Status(); more > 0 || status.IndexAdvice == "" {
+			t.Fatalf("it read %d blocks more, and says %+v", more, status)
+		}
+		disks[0].SetSize(0)
+		settle()
+		wantIndex(t, a)
 	})
 }

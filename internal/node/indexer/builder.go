@@ -28,11 +28,14 @@ const MaxReplays = 12
 // A Builder keeps the index of one history in a folder. What is damaged, or of another history, it builds again.
 // One goroutine may call [Builder.Extend], while any others read.
 type Builder struct {
-	files *indexdisk.Builder
+	folder disk.FS
+	files  *indexdisk.Builder
 	// proved is how many first blocks are linked by their parents' hashes to a block that a caller has vouched for.
 	proved atomic.Uint64
 	// damaged is a table that could not be read, or nil.
 	damaged atomic.Pointer[index.Table]
+	// tried is the last run of blocks that was begun.
+	tried blockset.Range
 }
 
 // Files returns the view through which an index shares a folder with files that matter more.
@@ -48,7 +51,7 @@ func Open(fsys disk.FS) (*Builder, error) {
 	if files == nil {
 		return nil, err
 	}
-	return &Builder{files: files}, nil
+	return &Builder{folder: fsys, files: files}, nil
 }
 
 // Size returns the number of blocks whose tables are durable, and known to be of the caller's history.
@@ -112,6 +115,13 @@ func (b *Builder) lastHash(size uint64) (larchain.Hash, error) {
 
 // add replays the next blocks side by side, and commits them.
 func (b *Builder) add(ctx context.Context, blocks blockset.Range, replay Replay) error {
+	// A failed write loses the whole run, so it is not replayed again for a disk that would fail it again.
+	if b.tried.To > 0 && b.tried.From == blocks.From {
+		if _, err := b.folder.Probe(); err != nil {
+			return err
+		}
+	}
+	b.tried = blocks
 	parent, err := b.lastHash(blocks.From)
 	if err != nil {
 		return err

@@ -18,6 +18,8 @@ type Spare struct {
 	release func()
 	// sizing is held to write or to cut, so that no write leaves a hole.
 	sizing sync.Mutex
+	// wanted is the size that all the files would have had after the last write that found no room.
+	wanted int64
 }
 
 // NewSpare returns the view through which all the files of fsys with some prefix must be used. Close it before fsys.
@@ -37,7 +39,46 @@ func (s *Spare) Close() { s.release() }
 func (s *Spare) WriteAt(name string, p []byte, off int64) error {
 	s.sizing.Lock()
 	defer s.sizing.Unlock()
-	room, err := s.Probe()
+	err := s.write(name, p, off)
+	if isFull(err) {
+		sizes := s.sizes()
+		sizes[name] = max(sizes[name], off+int64(len(p)))
+		s.wanted = total(sizes)
+	}
+	return err
+}
+
+// Probe implements [FS]. It also gives [ErrFull] while the files cannot grow as far as they last tried to.
+func (s *Spare) Probe() (available int64, err error) {
+	s.sizing.Lock()
+	defer s.sizing.Unlock()
+	available, err = s.FS.Probe()
+	if lacking := s.wanted - total(s.sizes()) + spareMargin - available; err == nil && lacking > 0 {
+		err = fmt.Errorf("%w: %s* needs at least %v more", ErrFull, s.prefix, Bytes(lacking))
+	}
+	return available, err
+}
+
+// sizes has those of the files that can be listed.
+func (s *Spare) sizes() map[string]int64 {
+	sizes := map[string]int64{}
+	_ = s.Walk(func(name string, size int64) {
+		if strings.HasPrefix(name, s.prefix) {
+			sizes[name] = size
+		}
+	})
+	return sizes
+}
+
+func total(sizes map[string]int64) (sum int64) {
+	for _, size := range sizes {
+		sum += size
+	}
+	return sum
+}
+
+func (s *Spare) write(name string, p []byte, off int64) error {
+	room, err := s.FS.Probe()
 	if err != nil {
 		return err
 	}
@@ -54,6 +95,10 @@ func (s *Spare) WriteAt(name string, p []byte, off int64) error {
 
 // YieldTo calls save, which writes other files of the folder. While that finds the disk full, it gives up room and calls it again.
 func (s *Spare) YieldTo(save func() error) error {
+	if err := save(); !isFull(err) {
+		return err
+	}
+	_, _ = s.FS.Probe() // closes the files that have been deleted, which keep their room until then
 	for {
 		if err := save(); !isFull(err) || !s.shrink() {
 			return err
@@ -66,11 +111,11 @@ func (s *Spare) shrink() bool {
 	s.sizing.Lock()
 	defer s.sizing.Unlock()
 	largest, most := "", int64(-1)
-	_ = s.Walk(func(name string, size int64) { // any file that it finds will do
-		if strings.HasPrefix(name, s.prefix) && size > most {
+	for name, size := range s.sizes() {
+		if size > most || size == most && name < largest {
 			largest, most = name, size
 		}
-	})
+	}
 	if keep := most - max(most/64, spareMargin); keep > 0 && s.Truncate(largest, keep) == nil {
 		return true
 	}
