@@ -4,4 +4,8 @@
 
 **Cause,** by reading. It waits for its node with no limit, and never looks at the attesters.
 
-**It is open.** The script is `attesters/devnet_hangs_on_old_backup.py`.
+**Fix.** While it waits, it reads their status. It fails with their own words once too many refuse, or cannot save. A time limit was weighed, but a long chain takes any time to build.
+
+**Test.** `TestADevnetOnTooOldABackupSaysSo`. Without the fix, only the tester's script was run.
+
+**Cost.** Four more ports on 127.0.0.1.

@@ -4,4 +4,8 @@
 
 **Cause,** by reading. [The fix for caches](fork-reads-another-network.md) assumed that Hardhat runs nothing under the ID that it is told.
 
+**No gateway can cure both.** By the source of Hardhat's engine, a cached reply's path has the gateway's host and port, the chain ID, and a hash of the request. The engine asks for that ID once, and also runs the remote blocks with it.
+So two networks at one address either share a cache, or differ in `CHAINID`. The only other lever is `eth_blockNumber`, since the engine caches only deep blocks, but a false one would fail every fork above it.
+The cure is a real chain ID for each network, which needs new rules.
+
 **It is open.** That fix stays, since the old fault gave false state with no setting at all. The script is `attesters/hardhat_runs_a_false_chain_id.py`.

@@ -3,14 +3,17 @@ package devnet
 import (
 	"context"
 	"crypto/ed25519"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"net/netip"
 	"path/filepath"
 
 	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/node/attester"
+	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
@@ -36,25 +39,59 @@ func (n *Net) initAttesters(ctx context.Context, seed uint64) error {
 }
 
 // startAttesters starts them as soon as the node listens, so that they work out block 0 while it builds the chain.
-func (n *Net) startAttesters(ctx context.Context, seed uint64, node *child, feed netip.AddrPort) error {
+// It returns where they serve their status.
+func (n *Net) startAttesters(ctx context.Context, seed uint64, node *child, feed netip.AddrPort) (pages []netip.AddrPort, _ error) {
 	if err := await(ctx, func() (bool, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", feed.String())
 		return err == nil && conn.Close() == nil, nil
 	}, node); err != nil {
-		return err
+		return nil, err
 	}
 	for i := range archive.UsualAttesters {
 		dir := attester.Folder(n.path("attesters"), i)
 		// A devnet's folder may be copied or moved. The node's chain is in it too, so that is as old as the attesters' history.
 		word, err := attester.Voucher(dir)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		c, err := n.spawn(filepath.Base(dir), nil, "attester", "run", "--data", dir, "--source", "http://"+feed.String(), "--seed", fmt.Sprint(seed), "--root", n.Root, "--restored", word)
+		web, err := n.ports.next()
 		if err != nil {
-			return err
+			return nil, err
 		}
-		n.AttesterPIDs = append(n.AttesterPIDs, c.Pid())
+		c, err := n.spawn(filepath.Base(dir), nil, "attester", "run", "--data", dir, "--source", "http://"+feed.String(), "--seed", fmt.Sprint(seed),
+			"--root", n.Root, "--restored", word, "--http", web.String())
+		if err != nil {
+			return nil, err
+		}
+		n.AttesterPIDs, pages = append(n.AttesterPIDs, c.Pid()), append(pages, web)
 	}
-	return nil
+	return pages, nil
+}
+
+// lostQuorum gives an error if too many attesters are in states that no wait ends.
+func lostQuorum(ctx context.Context, pages []netip.AddrPort) error {
+	var stuck []error
+	for i, page := range pages {
+		if s, err := attesterStatus(ctx, page); err == nil && (s.State == attester.Refusing || s.State == attester.DiskFailing) {
+			stuck = append(stuck, fmt.Errorf("attester %d: %s: %s", i+1, s.State, s.Advice))
+		}
+	}
+	if len(pages)-len(stuck) >= history.LeastQuorum(len(pages)) {
+		return nil
+	}
+	return fmt.Errorf("too few attesters can sign the node's chain. If its folder came from a backup, restore a newer one\n%w", errors.Join(stuck...))
+}
+
+func attesterStatus(ctx context.Context, page netip.AddrPort) (s attester.Status, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+page.String()+"/status", nil)
+	if err != nil {
+		return s, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return s, err
+	}
+	defer response.Body.Close()
+	err = json.NewDecoder(response.Body).Decode(&s)
+	return s, err
 }

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchain/tracewell"
+	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/lab/devnet"
 	"github.com/larchain/tracewell/internal/lab/proc"
 	"github.com/larchain/tracewell/internal/lab/workload"
@@ -155,14 +156,41 @@ func TestARestartWithFewerPeersIsReadyOnlyWithItsBlocks(t *testing.T) {
 	}
 }
 
-func TestADevnetThatHasOutgrownItsPeersStartsAgain(t *testing.T) {
-	dir, flags := t.TempDir(), []string{"--peers", "5", "--blocks", "3", "--capacity", "60MB"}
-	d, m := startDevnet(t, dir, flags...)
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, m.ArchiveRPC, strings.NewReader(`{"jsonrpc":"2.0","id":1,"method":"larchain_mine","params":[600]}`))
+func tell(t *testing.T, m devnet.Manifest, method string, blocks int) {
+	t.Helper()
+	body := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":[%d]}`, method, blocks)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, m.ArchiveRPC, strings.NewReader(body))
 	must(t, err)
 	response, err := http.DefaultClient.Do(request)
 	must(t, err)
 	must(t, response.Body.Close())
+}
+
+func TestADevnetOnTooOldABackupSaysSo(t *testing.T) {
+	dir, backup, flags := t.TempDir(), filepath.Join(t.TempDir(), "backup"), []string{"--peers", "5", "--blocks", "3"}
+	node := filepath.Join(dir, "archive")
+	once(t, dir)
+	must(t, os.CopyFS(backup, os.DirFS(node)))
+	d, m := startDevnet(t, dir, flags...)
+	tell(t, m, "larchain_reorg", archive.Depth-1)
+	tell(t, m, "larchain_mine", 5)
+	eventually(t, "the reorg is final", func() bool {
+		p, _ := bridge.ReadProgress(filepath.Join(dir, "bridge"))
+		return p.Final >= 8
+	})
+	proc.Stop(time.Minute, d.Process)
+	must(t, errors.Join(os.RemoveAll(node), os.Rename(backup, node)))
+	d = start(t, append([]string{"devnet", "--dir", dir}, flags...)...)
+	eventually(t, "the devnet ends", func() bool { return !alive(d.Pid()) })
+	if d.Wait() == nil || !strings.Contains(d.log(), "refusing") {
+		t.Errorf("it gives %v: %s", d.Wait(), d.log())
+	}
+}
+
+func TestADevnetThatHasOutgrownItsPeersStartsAgain(t *testing.T) {
+	dir, flags := t.TempDir(), []string{"--peers", "5", "--blocks", "3", "--capacity", "60MB"}
+	d, m := startDevnet(t, dir, flags...)
+	tell(t, m, "larchain_mine", 600)
 	proc.Stop(time.Minute, d.Process)
 	if _, m = startDevnet(t, dir, flags...); !alive(m.BridgePID) {
 		t.Error("no bridge follows the chain")

@@ -129,7 +129,8 @@ func (f folder) begin(dir disk.FS) error {
 	switch sealed := hmac.Equal(old.Seal, folder{key: f.key, saved: old}.seal()); {
 	case disk.IgnoreMissing(err) != nil, err != nil && m.Size > 0:
 		return fmt.Errorf("without %s, this attester could sign a second history; restore the folder from a backup: %w", savedFile, err)
-	case old.History.Size() == 0 && old.Newest == larchain.Hash{} && m.Size == 0:
+	case old.History.Size() == 0 && old.Newest == larchain.Hash{} && m.Size == 0,
+		sealed && f.History.Size() >= max(old.History.Size(), m.Size, 1): // a move of keys that was cut short
 		f.Marked = f.mark != ""
 		return f.save(dir)
 	case !sealed:

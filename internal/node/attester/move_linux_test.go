@@ -49,3 +49,22 @@ func TestMovedKeysSignNoSecondHistory(t *testing.T) {
 		}
 	})
 }
+
+func TestAMoveThatIsCutShortLeavesNoCopy(t *testing.T) {
+	for _, unwritten := range [][]string{{keyFile}, {keyFile, MarkFile}} {
+		synctest.Test(t, func(t *testing.T) {
+			n, to := newNetwork(t), t.TempDir()
+			move := func() {
+				must(MoveKeys(t.Context(), n.withKeys(n.backup(), filepath.Join(to, "none")), to, func() error { return nil }))
+			}
+			move()
+			for _, name := range unwritten {
+				check(os.Remove(filepath.Join(Folder(to, 0), name)))
+			}
+			move()
+			if err := home(Folder(to, 0)).run(t, node(t, small(1, n.keys))); err != nil {
+				t.Errorf("without %v: %v", unwritten, err)
+			}
+		})
+	}
+}
