@@ -116,8 +116,8 @@ func (b *Builder) lastHash(size uint64) (larchain.Hash, error) {
 // add replays the next blocks side by side, and commits them.
 func (b *Builder) add(ctx context.Context, blocks blockset.Range, replay Replay) error {
 	// A failed write loses the whole run, so it is not replayed again for a disk that would fail it again.
-	if b.tried.To > 0 && b.tried.From == blocks.From {
-		if _, err := b.folder.Probe(); err != nil {
+	if spare, ok := b.folder.(*disk.Spare); ok && b.tried.To > 0 && b.tried.From == blocks.From {
+		if err := spare.Shortage(); err != nil {
 			return err
 		}
 	}

@@ -48,15 +48,15 @@ func (s *Spare) WriteAt(name string, p []byte, off int64) error {
 	return err
 }
 
-// Probe implements [FS]. It also gives [ErrFull] while the files cannot grow as far as they last tried to.
-func (s *Spare) Probe() (available int64, err error) {
+// Shortage gives the error of a probe, or [ErrFull] while the files cannot grow as far as they last tried to.
+func (s *Spare) Shortage() error {
 	s.sizing.Lock()
 	defer s.sizing.Unlock()
-	available, err = s.FS.Probe()
-	if lacking := s.wanted - total(s.sizes()) + spareMargin - available; err == nil && lacking > 0 {
-		err = fmt.Errorf("%w: %s* needs at least %v more", ErrFull, s.prefix, Bytes(lacking))
+	room, err := s.Probe()
+	if lacking := s.wanted - total(s.sizes()) + spareMargin - room; err == nil && lacking > 0 {
+		return fmt.Errorf("%w: %s* needs at least %v more", ErrFull, s.prefix, Bytes(lacking))
 	}
-	return available, err
+	return err
 }
 
 // sizes has those of the files that can be listed.
@@ -78,7 +78,7 @@ func total(sizes map[string]int64) (sum int64) {
 }
 
 func (s *Spare) write(name string, p []byte, off int64) error {
-	room, err := s.FS.Probe()
+	room, err := s.Probe()
 	if err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func (s *Spare) YieldTo(save func() error) error {
 	if err := save(); !isFull(err) {
 		return err
 	}
-	_, _ = s.FS.Probe() // closes the files that have been deleted, which keep their room until then
+	_, _ = s.Probe() // closes the files that have been deleted, which keep their room until then
 	for {
 		if err := save(); !isFull(err) || !s.shrink() {
 			return err
