@@ -4,4 +4,8 @@
 
 **Cause,** by reading. The throttle gains a slot for each quick fetch, and drops one for every four slow ones. A second try needs another slow fetch to have been delivered.
 
-**It is open.** The script is `batches/batch_starves_itself.py`.
+**Fix.** A fetch that runs out of time beside three slow ones or more takes its slot away, and waits for another. It is tried again for as long as the slots have halved since its last try.
+
+**Test.** `TestABatchLosesNothingWhenItsLineSlows`. Without the fix it lost over 50 blocks of 190. A first form counted slots and not fetches, and so retried a missing block on an idle line; an older test showed that.
+
+**Cost.** In a wide run, a block that no peer has takes two timeouts, and costs one slot.

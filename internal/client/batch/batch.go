@@ -57,19 +57,11 @@ func (j Job) Run(ctx context.Context, list List, w io.Writer) error {
 		if j.Done[t] {
 			return f
 		}
-		find := func() (err error) {
+		f.err = slots.do(ctx, place, func() (err error) {
 			if f.result, err = query.FindWithin(ctx, j.Timeout, j.Backend, t); f.result != nil {
 				slots.hold(f.result.Block)
 			}
 			return err
-		}
-		// The batch's own traffic may be why a first try ran out of time, if others that came meanwhile were slow.
-		f.err = slots.do(ctx, place, func() error {
-			before := slots.crowding.Load()
-			if err := find(); !errors.Is(err, query.Unavailable) || slots.crowding.Load() == before {
-				return err
-			}
-			return find()
 		})
 		return f
 	}

@@ -59,3 +59,29 @@ func TestAuditorFillsTheLine(t *testing.T) {
 		}
 	})
 }
+
+func TestABatchLosesNothingWhenItsLineSlows(t *testing.T) {
+	lines := func(rate netsim.Rate) netsim.Uniform {
+		return netsim.Uniform{Access: netsim.Access{Up: 50 * netsim.Mbit, Down: rate, Queue: 200 * time.Millisecond}, Path: netsim.Path{Delay: 5 * time.Millisecond}}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		sim := netsim.New(lines(100*netsim.Mbit), 1)
+		n, err := lighttest.Start(archive.Config{Seed: 1, Blocks: 190}, lighttest.Simulated(sim, 8))
+		must(t, err)
+		defer n.Close()
+		client, _ := n.NewClient(sim)
+		defer client.Close()
+		with, err := tracer.New("noopTracer", nil)
+		must(t, err)
+		list, _, err := ParseRange("1..190")
+		must(t, err)
+		job := Job{Backend: client, Tracer: with, Parallel: 64, Timeout: 10 * time.Second, Report: func(target query.Target, r error) {
+			if r != nil {
+				t.Errorf("%v: %v", target, r)
+			} else if target == query.ByBlock(50) {
+				sim.SetModel(lines(3 * netsim.Mbit))
+			}
+		}}
+		must(t, job.Run(t.Context(), list, io.Discard))
+	})
+}

@@ -2,6 +2,7 @@ package batch
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"sync"
 	"sync/atomic"
@@ -27,7 +28,7 @@ const (
 // A throttle finds how many fetches at once fill the line and no more. Too few
 // leave it idle between round trips; too many are dropped, sent twice, and at
 // last time out. It steers so that half of the fetches are slow, but starts
-// faster: until a few are, each quick one adds a slot.
+// faster: until a few are, each quick one adds a slot. Each that runs out of time takes one away.
 type throttle struct {
 	free chan struct{}
 	// crowding counts the fetches that were slow and yet delivered, which shows a full line.
@@ -36,10 +37,11 @@ type throttle struct {
 	waiting atomic.Int64
 	written chan struct{}
 
-	mu    sync.Mutex
-	slots int
-	slow  int // fetches so far
-	lead  int // of quick fetches over slow ones, since the last move
+	mu      sync.Mutex
+	slots   int
+	running int
+	slow    int // fetches so far
+	lead    int // of quick fetches over slow ones, since the last move
 }
 
 func newThrottle(most int) *throttle {
@@ -83,7 +85,7 @@ func (t *throttle) release(b *query.Block) {
 	beat.Signal(t.written)
 }
 
-// do calls fetch once its turn has come, a slot is free and few bytes wait, unless ctx ends first.
+// do calls fetch once its turn has come, a slot is free and few bytes wait, unless ctx ends first. It may try again.
 func (t *throttle) do(ctx context.Context, place turn, fetch func() error) error {
 	for _, ready := range [...]<-chan struct{}{place.previous, t.free} {
 		select {
@@ -100,26 +102,72 @@ func (t *throttle) do(ctx context.Context, place turn, fetch func() error) error
 		}
 	}
 	close(place.taken)
-	start := time.Now()
-	err := fetch()
-	slow := time.Since(start) > patience
-	if slow && err == nil {
-		t.crowding.Add(1)
+	for again := false; ; again = true {
+		crowding, slots := t.crowding.Load(), t.width()
+		sharers, err := t.try(fetch)
+		slow, unavailable := sharers > 0, errors.Is(err, query.Unavailable)
+		// The batch's own traffic may be why time ran out: if many shared the line, or others that came meanwhile were slow.
+		shared := unavailable && sharers > leastSlots
+		if shared && t.shed() {
+			select {
+			case <-t.free:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		if shared && (!again || t.width() <= slots/2) || unavailable && !again && t.crowding.Load() > crowding {
+			continue
+		}
+		if slow && err == nil {
+			t.crowding.Add(1)
+		}
+		for range 1 + t.move(slow) {
+			t.free <- struct{}{}
+		}
+		return err
 	}
-	for range 1 + t.move(slow) {
-		t.free <- struct{}{}
-	}
-	return err
 }
 
-// move counts a fetch, and returns the change in slots: -1, 0 or 1.
+// try calls fetch. If that is slow, it counts the slow ones that have ended since it began, and all that are under way.
+func (t *throttle) try(fetch func() error) (sharers int, err error) {
+	t.mu.Lock()
+	start, before := time.Now(), t.slow
+	t.running++
+	t.mu.Unlock()
+	err = fetch()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.running--; time.Since(start) <= patience {
+		return 0, err
+	}
+	t.slow++
+	return t.slow - before + t.running, err
+}
+
+func (t *throttle) width() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.slots
+}
+
+// shed takes away the caller's slot, and reports whether there was one to spare.
+func (t *throttle) shed() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.slots <= leastSlots {
+		return false
+	}
+	t.slots--
+	return true
+}
+
+// move takes the end of a fetch, and returns the change in slots: -1, 0 or 1.
 func (t *throttle) move(slow bool) int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	step := 1
 	if slow {
 		step = -1
-		t.slow++
 	}
 	if t.lead += step; (slow || t.slow > damping) && t.lead != step*damping {
 		return 0
