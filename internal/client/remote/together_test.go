@@ -1,0 +1,66 @@
+package remote_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/node/archive"
+)
+
+// A distant gateway takes so long for evidence.
+type distant struct {
+	*fake
+	delay time.Duration
+}
+
+func (d distant) Call(ctx context.Context, method string, params ...string) ([]byte, error) {
+	result, err := d.fake.Call(ctx, method, params...)
+	if err == nil && method == "tracewell_getEvidence" {
+		err = beat.Sleep(ctx, d.delay)
+	}
+	return result, err
+}
+
+func (w *world) hashes(block uint64) []larchain.Hash {
+	b, err := w.Archive.Replay(w.t.Context(), block, 0)
+	must(w.t, err)
+	return b.TxHashes
+}
+
+func (w *world) wantReceipts(p *provider, hashes []larchain.Hash) {
+	var all sync.WaitGroup
+	for _, hash := range hashes {
+		call := fmt.Sprintf(`eth_getTransactionReceipt "%v"`, hash)
+		want := w.truth(call)
+		all.Go(func() { p.want(call, want) })
+	}
+	all.Wait()
+}
+
+func TestReceiptsThatAreAskedForTogetherShareTheirBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, archive.Config{Seed: 1, Blocks: 2, BlockScale: 8, StateScale: 0.01})
+		hashes, g := append(w.hashes(1), w.hashes(2)...), w.gateway(w.Root)
+		if w.wantReceipts(newProvider(t, w.Root, distant{g, 100 * time.Millisecond}), hashes); len(g.asked) > len(hashes)/5 {
+			t.Errorf("%d receipts of two blocks took %d calls", len(hashes), len(g.asked))
+		}
+	})
+}
+
+func TestHashesOfManyBlocksAreAllAnsweredByASlowGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, archive.Config{Seed: 1, Blocks: 100, BlockScale: 0.02, StateScale: 0.01})
+		var hashes []larchain.Hash
+		for block := range uint64(100) {
+			all := w.hashes(block + 1)
+			hashes = append(hashes, all[:min(len(all), 1)]...)
+		}
+		w.wantReceipts(newProvider(t, w.Root, distant{w.gateway(w.Root), 4 * time.Second}), hashes)
+	})
+}
