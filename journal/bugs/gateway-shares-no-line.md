@@ -4,4 +4,13 @@
 
 **Cause,** by reading. The budget shares out cores and memory, but nothing gives the line to the oldest or lightest fetch.
 
-**It is open.** The script is `batches/gateway_on_a_line.py`.
+**Fix.** The downlink gave every call a turn of 300 KB, so all large fetches ended together. Now only one fetch of over 460 KB has turns at a time: the one that would end first if each were alone. One that is not asking for pieces holds nobody up.
+Its size is the least that its senders give, so a liar beside an honest sender cannot put it last.
+
+**Weighed.** Holding a reply back in its reader does nothing, since 1.2 MB come ahead of that. Cancelling fetches wastes what is on its way, and would have to guess at sizes.
+
+**Test.** `TestOfLargeBlocksThatShareALineSomeCome`: 0 of 24 without the fix. On real processes, 7 of 24 were answered, where the line has time for 11.
+
+**Cost.** Large fetches have one share of a full line between them, and not one each.
+
+**Left.** Such a refusal still names the peers, and is not counted as `overloaded`. A lasting flood of ordinary blocks is not shed.

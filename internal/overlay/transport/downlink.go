@@ -122,21 +122,44 @@ func (d *downlink) grant(b *booking, want int, now time.Time) int {
 	return n
 }
 
-// first returns the waiting call whose turn it is, or nil.
-func (d *downlink) first(now time.Time) (first *booking) {
-	for _, b := range d.waiting {
-		if !d.breaker.holds(b.stream.ask.Class, now) && (first == nil || d.before(b, first)) {
-			first = b
+// first returns the call whose turn it is, among those that wait and any newcomers, or nil.
+// Of long downloads, only the one that is due first has turns. If they shared the line, all would end late.
+func (d *downlink) first(now time.Time, newcomers ...*booking) *booking {
+	var short, long *booking
+	var soonest time.Time
+	for _, list := range [...][]*booking{d.waiting, newcomers} {
+		for _, b := range list {
+			switch due := b.due(); {
+			case d.breaker.holds(b.stream.ask.Class, now):
+			case due.IsZero():
+				short = d.earlier(short, b)
+			case long == nil || due.Before(soonest):
+				long, soonest = b, due
+			case due.Equal(soonest):
+				long = d.earlier(long, b)
+			}
 		}
 	}
-	return first
+	return d.earlier(short, long)
+}
+
+func (b *booking) due() time.Time {
+	if b.stream.ask.Due == nil {
+		return time.Time{}
+	}
+	return b.stream.ask.Due()
+}
+
+// earlier returns the one whose turn is sooner. Either may be nil.
+func (d *downlink) earlier(a, b *booking) *booking {
+	if a == nil || b != nil && d.before(b, a) {
+		return b
+	}
+	return a
 }
 
 // isNext reports whether a call need wait for no other.
-func (d *downlink) isNext(b *booking, now time.Time) bool {
-	first := d.first(now)
-	return !d.breaker.holds(b.stream.ask.Class, now) && (first == nil || d.before(b, first))
-}
+func (d *downlink) isNext(b *booking, now time.Time) bool { return d.first(now, b) == b }
 
 func (d *downlink) before(a, b *booking) bool {
 	if a.class != b.class {

@@ -45,6 +45,16 @@ func (p *Planner) sizes(q *peer) []int {
 
 func (p *Planner) size(q *peer, s Span) int { return sum(p.sizes(q), s) }
 
+// Size returns the bytes of all the parts that are wanted, by the least account of those who send them, or zero.
+func (p *Planner) Size() (least int) {
+	for _, c := range p.calls {
+		if size := sum(c.peer.offer.Sizes, Span{0, p.parts.End()}); size > 0 && (least == 0 || size < least) {
+			least = size
+		}
+	}
+	return least
+}
+
 func sum(sizes []int, s Span) (bytes int) {
 	for _, n := range sizes[min(s.From, len(sizes)):min(max(s.From, s.To), len(sizes))] {
 		bytes += n

@@ -1,0 +1,66 @@
+package gateway_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/api/gateway"
+	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/client/light/lighttest"
+	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/node/archive"
+	"github.com/larchain/tracewell/internal/node/archive/heavy"
+)
+
+// The line has time for 11 of the 24 blocks.
+func TestOfLargeBlocksThatShareALineSomeCome(t *testing.T) {
+	const callers = 24
+	for seed := range uint64(3) {
+		synctest.Test(t, func(t *testing.T) {
+			sim := netsim.New(netsim.Uniform{
+				Access: netsim.Access{Up: 100 * netsim.Mbit, Down: 10 * netsim.Mbit, Queue: 200 * time.Millisecond}, Path: netsim.Path{Delay: 10 * time.Millisecond},
+			}, seed)
+			n, err := lighttest.Start(archive.Config{Seed: 1, Blocks: 1, BlockScale: 0.01, StateScale: 0.01}, lighttest.Simulated(sim, 8))
+			must(t, err)
+			defer n.Close()
+			miner, random := heavy.Miner{Archive: n.Archive}, rand.NewChaCha8([32]byte{byte(seed)})
+			var calls []string
+			for range callers {
+				codes := make([][]byte, 17)
+				for i := range codes {
+					codes[i] = make([]byte, 48_000) // it stops at once
+					_, _ = random.Read(codes[i][1:])
+				}
+				tx, err := miner.Mine(codes...)
+				must(t, err)
+				calls = append(calls, fmt.Sprintf(`eth_getTransactionReceipt "%v"`, tx.Hash()))
+			}
+			must(t, n.Archive.Mine(archive.Depth))
+			must(t, n.Publish())
+			client, _ := n.NewClient(sim)
+			defer client.Close()
+			h := gateway.New(gateway.Config{Backend: query.Cached(client)})
+			var answered atomic.Int32
+			var all sync.WaitGroup
+			for _, call := range calls {
+				all.Go(func() {
+					if ask(t, h, call).Error == nil {
+						answered.Add(1)
+					}
+				})
+			}
+			time.Sleep(3 * time.Second)
+			start := time.Now()
+			light, took := ask(t, h, `eth_getBlockReceipts "0x5"`), time.Since(start)
+			all.Wait()
+			if t.Logf("%d were answered, and a light request took %v", answered.Load(), took); answered.Load() < 2 || light.Error != nil || took > 1500*time.Millisecond {
+				t.Errorf("want 2, and 1.5 s; its error is %v", light.Error)
+			}
+		})
+	}
+}
