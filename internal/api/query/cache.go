@@ -325,8 +325,8 @@ func (c *cache) trim() {
 
 // blame is [budget.Task.Blame] for a task that was refused or has run out of time. Any other has failed for a reason of its own.
 func blame(ctx context.Context, task *budget.Task) error {
-	if why := task.Blame(); errors.Is(task.Err(), why) || !time.Now().Before(deadlineOf(ctx)) {
-		return why
+	if budget.Refusal(task.Err()) != nil || !time.Now().Before(deadlineOf(ctx)) {
+		return task.Blame()
 	}
 	return nil
 }

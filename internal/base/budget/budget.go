@@ -28,6 +28,16 @@ var (
 	ErrTooLarge = errors.New("the request needs more memory than this server gives to one")
 )
 
+// Refusal returns the one of those reasons that an error matches, or nil.
+func Refusal(err error) error {
+	for _, reason := range []error{ErrBusy, ErrSlow, ErrTooLarge} {
+		if errors.Is(err, reason) {
+			return reason
+		}
+	}
+	return nil
+}
+
 // errDisplaced ends a task whose memory an older one needs.
 var errDisplaced = fmt.Errorf("%w", ErrBusy)
 

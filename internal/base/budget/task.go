@@ -184,9 +184,7 @@ func (t *Task) Blame() error {
 	return nil
 }
 
-func (t *Task) refused() bool {
-	return errors.Is(t.err, ErrBusy) || errors.Is(t.err, ErrSlow) || errors.Is(t.err, ErrTooLarge)
-}
+func (t *Task) refused() bool { return Refusal(t.err) != nil }
 
 // Displaced reports whether the task was refused only to give its memory to an older one. Its
 // work may be begun again by a task that first calls [Task.Queue]. Any goroutine may call it.

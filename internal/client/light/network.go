@@ -2,14 +2,17 @@ package light
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/larchain/chainindex"
 	"github.com/larchain/tracewell/internal/larchain/lookup"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
-	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -17,15 +20,32 @@ import (
 type network struct{ fetcher *fetch.Fetcher }
 
 func (n network) Ask(ctx context.Context, q chainindex.Question, attempt lookup.Attempt) (lookup.Reply, error) {
-	question := fetch.Question{Key: q.Key(), Text: q.Append(nil), Attempt: attempt.Number}
+	question := fetch.Question{Key: q.Key(), Text: q.Append(nil), Attempt: attempt.Number, Answered: senders(attempt.Answered), Lacking: senders(attempt.Lacking)}
 	if piece, ok := q.(chainindex.PieceQuestion); ok {
 		question.Proved, question.Blobs = piece.Whole(), piece.Code
 	}
-	for _, holder := range attempt.Answered {
-		question.Answered = append(question.Answered, holder.(*fetch.Sender))
+	for {
+		answer, err := n.fetcher.Ask(ctx, question)
+		// An overload says nothing of the item. Taken for a lost page, it would be met with many more questions.
+		if !errors.Is(err, fetch.ErrUnavailable) || beat.Sleep(ctx, transport.RetryTime) != nil {
+			return lookup.Reply{Part: answer.Part, From: answer.From, Header: answer.Header}, unheard(err)
+		}
 	}
-	answer, err := n.fetcher.Ask(ctx, question)
-	return lookup.Reply{Part: answer.Part, From: answer.From, Header: answer.Header}, err
+}
+
+func senders(holders []lookup.Holder) (senders []*fetch.Sender) {
+	for _, holder := range holders {
+		senders = append(senders, holder.(*fetch.Sender))
+	}
+	return senders
+}
+
+// unheard marks a fetch's failure if it leaves a holder that may have the item.
+func unheard(err error) error {
+	if errors.Is(err, fetch.ErrUnheard) || errors.Is(err, fetch.ErrUnavailable) {
+		return fmt.Errorf("%w%.0w", err, lookup.ErrUnheard)
+	}
+	return err
 }
 
 func (n network) Blame(liar lookup.Holder, why error) { n.fetcher.Blame(liar.(*fetch.Sender), why) }
@@ -34,16 +54,20 @@ func (n network) Block(ctx context.Context, block uint64, transactions int) (bun
 	ctx, task := budget.Fork(ctx) // reads go side by side
 	defer task.End()
 	result, err := n.fetcher.Get(ctx, fetch.Want{
-		Key: item.BundleKey(block), Parts: 1 + transactions, Guess: UsualPartSize, Verifier: bundle.Verifier{Task: task}, Room: task.Reserve,
+		Key: item.BundleKey(block), Parts: 1 + transactions, Guess: UsualPartSize, Verifier: bundle.Verifier{Task: task, Halt: ctx.Err}, Room: task.Reserve,
 	})
 	replayed, _ := bundle.Replayed(result.Check)
 	return replayed, result.Header, err
 }
 
-func (n network) Tile(ctx context.Context, t index.Tile) (*chainindex.Tile, history.Proven, error) {
-	result, err := n.fetcher.Get(ctx, fetch.Want{Key: t.Key(), Parts: 1, Verifier: chainindex.Verifier{}})
-	tile, _ := chainindex.TileOf(result.Check)
-	return tile, result.Header, err
+func (n network) Source(ctx context.Context, key item.Key) (chainindex.Source, history.Proven, error) {
+	want := fetch.Want{Key: key, Parts: 1, Verifier: chainindex.ForReader(ctx), Room: budget.From(ctx).Reserve}
+	if key.Kind == item.Bundle {
+		want.Parts, want.Guess = 0, UsualPartSize
+	}
+	result, err := n.fetcher.Get(ctx, want)
+	source, _ := chainindex.SourceOf(result.Check)
+	return source, result.Header, unheard(err)
 }
 
 // detached returns a context for work that outlasts a request.

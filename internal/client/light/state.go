@@ -1,12 +1,15 @@
 package light
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/larchain/tracewell/internal/api/evidence"
 	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/base/recent"
 	"github.com/larchain/tracewell/internal/larchain"
@@ -39,7 +42,7 @@ type states struct {
 }
 
 func newStates(root *history.Root, f *fetch.Fetcher) *states {
-	s := &states{index: lookup.Client{Network: network{f}, Trust: index.TrustOf(root), Codes: f}, kept: recent.New[uint64, *lookup.State](keptStates)}
+	s := &states{index: lookup.Client{Network: network{f}, Trust: index.TrustOf(root), Codes: f, Sources: new(lookup.Sources)}, kept: recent.New[uint64, *lookup.State](keptStates)}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s
 }
@@ -53,6 +56,12 @@ func (s *states) at(block uint64) *lookup.State {
 		s.kept.Put(block, state)
 	}
 	return state
+}
+
+func (s *states) forget(block uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.kept.Put(block, s.index.At(block))
 }
 
 // audit finds out in the background who has lied to a state's reads, if anybody may have.
@@ -111,13 +120,18 @@ func (s peerState) Prove(ctx context.Context, key larchain.Key, withCode bool, g
 	defer s.client.serve(ctx)()
 	defer s.client.states.audit(ctx, s.State)
 	if err := s.State.Prove(ctx, key, withCode, guessed); err != nil {
-		return refusal(err, "%v at block %d", key, s.block)
+		return cmp.Or(budget.Refusal(err), refusal(err, "%v at block %d", key, s.block))
 	}
 	return nil
 }
 
 func (s peerState) Evidence(q query.Question, keys []larchain.Key) ([]byte, error) {
-	return evidence.EncodeState(&s.Facts, q, keys)
+	file, err := evidence.EncodeState(&s.Facts, q, keys)
+	if errors.Is(err, lookup.ErrUnproved) {
+		s.client.states.forget(s.block) // so that the next read tries the index again
+		return nil, query.Refuse(query.Unavailable, "%v: the block has cleared a key that this reads, and evidence of that needs the index, which cannot answer now", q)
+	}
+	return file, err
 }
 
 // VerifyState is [Verify] for the evidence of an account, a slot or a call.

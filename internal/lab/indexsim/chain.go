@@ -120,11 +120,16 @@ func (c *Chain) store(b *ledger.Block) ([]index.Note, error) {
 
 func (c *Chain) verifier() chainindex.Verifier { return chainindex.Verifier{Trust: c.Trust} }
 
-func (c *Chain) replay(block uint64, parts []item.Part) (bundle.Block, error) {
-	check, err := c.verifier().Open(item.BundleKey(block), c.headers[block], parts[0])
+func checkAll(v item.Verifier, key item.Key, header history.Proven, parts []item.Part) (item.Check, error) {
+	check, err := v.Open(key, header, parts[0])
 	for i := 1; err == nil && i < len(parts); i++ {
 		err = check.Feed(parts[i])
 	}
+	return check, err
+}
+
+func (c *Chain) replay(block uint64, parts []item.Part) (bundle.Block, error) {
+	check, err := checkAll(c.verifier(), item.BundleKey(block), c.headers[block], parts)
 	if err != nil {
 		return bundle.Block{}, err
 	}

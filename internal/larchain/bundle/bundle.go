@@ -33,6 +33,8 @@ type Verifier struct {
 	NoTraces bool
 	// noStateRoot leaves out the state root after the block.
 	noStateRoot bool
+	// KeepOutcome leaves the state after a whole block for [OutcomeOf].
+	KeepOutcome bool
 	// TraceFrom is the first transaction whose execution is kept.
 	TraceFrom int
 	// Task, if not nil, pays for the cores and the memory of the checks, but not for the parts. If it

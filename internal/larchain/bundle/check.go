@@ -60,6 +60,7 @@ type bundleCheck struct {
 	proven history.Proven
 	Verifier
 	verified Block
+	outcome  *Outcome
 	// replay has run exactly the verified parts. It is nil before the first,
 	// after the last, after [Replayed], and after a wrong part has spoiled it.
 	replay atomic.Pointer[replay]
@@ -71,17 +72,17 @@ func (v Verifier) openBundle(header history.Proven, part item.Part) (item.Check,
 		return nil, err
 	}
 	count := len(h.txHashes)
-	if count == 0 && h.header.Number > 0 {
-		if err := newReplay(h).finish(v); err != nil {
-			return nil, err
-		}
-	}
 	c := &bundleCheck{head: h, proven: header, Verifier: v, verified: Block{
 		header:   h.header,
 		parent:   h.parent,
 		txHashes: h.txHashes,
 		parts:    append(make([]item.Part, 0, 1+count), part),
 	}}
+	if count == 0 && h.header.Number > 0 {
+		if err := c.finish(newReplay(h), nil); err != nil {
+			return nil, err
+		}
+	}
 	if v.Passed != nil {
 		v.Passed(header, c.verified)
 	}
@@ -140,8 +141,20 @@ func (c *bundleCheck) run(index int, part item.Part) (*vm.Execution, error) {
 	case err != nil:
 		return nil, err
 	case index == len(c.head.txHashes)-1:
-		return x, r.finish(c.Verifier)
+		return x, c.finish(r, append(c.verified.parts, part))
 	}
 	c.replay.Store(r)
 	return x, nil
+}
+
+// finish ends a replay that has run all of the parts.
+func (c *bundleCheck) finish(r *replay, parts []item.Part) error {
+	err := r.finish(c.Verifier)
+	if err == nil && c.KeepOutcome {
+		c.outcome = r.outcome(parts)
+		r.block.Release()
+	} else {
+		r.release()
+	}
+	return err
 }

@@ -77,9 +77,8 @@ func (r *replay) apply(tx *larchain.Transaction, keep bool) (x *vm.Execution, re
 	return x, receipt, err
 }
 
-// finish checks the block's outcome, once every part has run, and ends the replay.
+// finish checks the block's outcome, once every part has run.
 func (r *replay) finish(v Verifier) error {
-	defer r.release()
 	if r.block.GasUsed() != r.head.header.GasUsed {
 		return errors.New("replay uses another amount of gas")
 	}

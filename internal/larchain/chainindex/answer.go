@@ -22,6 +22,8 @@ type Source interface {
 	Header() larchain.Header
 	Piece(from smt.Prefix) (smt.Piece, bool)
 	Code(larchain.Hash) (item.Blob, bool)
+	// Size returns about the bytes that it keeps alive.
+	Size() int
 }
 
 // Open returns the source in a stored bundle or tile, or [bundle.ErrHeavy]. Both are worth keeping for the next question.

@@ -66,6 +66,7 @@ type Tile struct {
 	*smt.Subtree
 	header larchain.Header
 	codes  map[larchain.Hash]item.Blob
+	size   int
 }
 
 // OpenTile reads a tile that was verified before, and shares the part's memory.
@@ -76,7 +77,8 @@ func OpenTile(t index.Tile, part item.Part) (*Tile, error) {
 
 // readTile checks the rest of a tile against its header.
 func readTile(r *codec.Reader, t index.Tile, header larchain.Header, blobs []item.Blob) (*Tile, error) {
-	tile := &Tile{smt.ReadSubtree(r, prefixOf(t)), header, map[larchain.Hash]item.Blob{}}
+	size := 3*r.Len() + item.Size([]item.Part{{Blobs: blobs}})
+	tile := &Tile{smt.ReadSubtree(r, prefixOf(t)), header, map[larchain.Hash]item.Blob{}, size}
 	if err := r.Finish(); err != nil {
 		return nil, invalid(err)
 	}
@@ -95,6 +97,9 @@ func readTile(r *codec.Reader, t index.Tile, header larchain.Header, blobs []ite
 	}
 	return tile, nil
 }
+
+// Size implements [Source].
+func (t *Tile) Size() int { return t.size }
 
 // Header returns block 0's header.
 func (t *Tile) Header() larchain.Header { return t.header }

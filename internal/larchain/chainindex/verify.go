@@ -1,9 +1,11 @@
 package chainindex
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
+	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -19,6 +21,11 @@ type Verifier struct {
 
 // ForHolder returns the verifier of a peer or a bridge in a root file's network.
 func ForHolder(root *history.Root) Verifier { return Verifier{bundle.ForHolder(), index.TrustOf(root)} }
+
+// ForReader returns the verifier of a request that needs a [Source].
+func ForReader(ctx context.Context) Verifier {
+	return Verifier{Verifier: bundle.Verifier{NoTraces: true, KeepOutcome: true, Task: budget.From(ctx), Halt: ctx.Err}}
+}
 
 // Open implements [item.Verifier].
 func (v Verifier) Open(key item.Key, header history.Proven, head item.Part) (item.Check, error) {
@@ -63,10 +70,12 @@ func checkTile(key item.Key, proven history.Proven, part item.Part) (*Tile, erro
 	return readTile(r, t, header, part.Blobs)
 }
 
-// TileOf returns the tile that a check has proved. It reports false for any other check.
-func TileOf(check item.Check) (*Tile, bool) {
-	c, _ := check.(onePart)
-	return c.tile, c.tile != nil
+// SourceOf returns the tile that a check has proved, or what [bundle.OutcomeOf] gives. It reports false for any other check.
+func SourceOf(check item.Check) (Source, bool) {
+	if c, _ := check.(onePart); c.tile != nil {
+		return c.tile, true
+	}
+	return bundle.OutcomeOf(check)
 }
 
 type onePart struct{ tile *Tile }

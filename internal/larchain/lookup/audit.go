@@ -156,7 +156,7 @@ func (s *State) auditPiece(ctx context.Context, c pieceClaim) error {
 		}
 		return nil
 	}
-	source, _, err := r.source(ctx, c.PieceQuestion)
+	source, _, err := r.Sources.get(ctx, r.Network, c.Key())
 	if err == nil {
 		s.judgePiece(c, source)
 	}

@@ -25,6 +25,8 @@ type Facts struct {
 	header *larchain.Header
 	nodes  smt.Partial
 	codes  map[larchain.Hash]*vm.Code
+	// cleared has the keys whose absence only the block's replay has proved. [Facts.Encode] cannot write that.
+	cleared map[smt.Path]bool
 }
 
 // Header returns the block's header, if that has been proved.
@@ -53,6 +55,8 @@ func (f *Facts) get(path smt.Path, withCode bool) (value []byte, code *vm.Code, 
 	defer f.mu.Unlock()
 	if f.header == nil {
 		return nil, nil, &smt.Gap{}
+	} else if f.cleared[path] {
+		return nil, nil, nil
 	}
 	if value, gap = f.nodes.Get(f.header.StateRoot, path); gap != nil || !withCode {
 		return value, nil, gap
@@ -76,14 +80,15 @@ func (f *Facts) Size() int {
 	return size
 }
 
-var errUnproved = errors.New("a key or its code has not been proved")
+// ErrUnproved says that the facts have no pieces that prove a key or its code.
+var ErrUnproved = errors.New("a key or its code has not been proved")
 
 // Encode returns the block's place in the history, and the header with the proofs of some keys. No hash is written twice.
 func (f *Facts) Encode(keys []larchain.Key, withCode bool) (history.Proven, []byte, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.header == nil {
-		return f.proven, nil, errUnproved
+		return f.proven, nil, ErrUnproved
 	}
 	paths := make([]larchain.Hash, len(keys))
 	for i, key := range keys {
@@ -100,7 +105,7 @@ func (f *Facts) Encode(keys []larchain.Key, withCode bool) (history.Proven, []by
 			from := smt.Prefix{Path: smt.Path(path), Depth: gap.Depth}
 			piece, proved := f.nodes.Piece(root, from)
 			if !proved {
-				return f.proven, nil, errUnproved
+				return f.proven, nil, ErrUnproved
 			}
 			written.Add(from, piece)
 			pieces, count = piece.Append(append(pieces, path[:]...), from), count+1
@@ -114,7 +119,7 @@ func (f *Facts) Encode(keys []larchain.Key, withCode bool) (history.Proven, []by
 	b = binary.AppendUvarint(b, uint64(len(codes)))
 	for _, hash := range slices.SortedFunc(maps.Keys(codes), compareHashes) {
 		if codes[hash] == nil {
-			return f.proven, nil, errUnproved
+			return f.proven, nil, ErrUnproved
 		}
 		b = codec.AppendBytes(b, codes[hash].Bytes())
 	}

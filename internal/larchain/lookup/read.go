@@ -4,15 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync/atomic"
 
 	"github.com/larchain/tracewell/internal/base/panics"
-	"github.com/larchain/tracewell/internal/larchain"
-	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/larchain/chainindex"
-	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/smt"
 )
@@ -30,6 +26,8 @@ type read struct {
 	state    *State
 	path     smt.Path
 	withCode bool
+	// A thorough read asks every holder before it takes a page for lost, and tells a full row from that. A hasty one is cheaper.
+	thorough bool
 	// guessed, if it is not nil, is told of new guesses. If wantsGuesses is set, a holder is asked for some.
 	guessed      func()
 	wantsGuesses bool
@@ -38,10 +36,15 @@ type read struct {
 	// The search's mutex guards the rest. Origins says where leaves lay that pieces did not open, and votes has all hints so far.
 	origins map[smt.Hash][]smt.Prefix
 	votes   map[index.Column][]index.Hint
+	// full says whether a column has been proved to have a full row.
+	full map[index.Column]bool
 }
 
 func (s *State) newRead(path smt.Path, withCode bool) *read {
-	return &read{search: s.client.search(), state: s, path: path, withCode: withCode, origins: map[smt.Hash][]smt.Prefix{}, votes: map[index.Column][]index.Hint{}}
+	return &read{
+		search: s.client.search(), state: s, path: path, withCode: withCode,
+		origins: map[smt.Hash][]smt.Prefix{}, votes: map[index.Column][]index.Hint{}, full: map[index.Column]bool{},
+	}
 }
 
 // A target is the subtree that a read lacks.
@@ -83,13 +86,19 @@ func (r *read) doubt(t target) {
 	}
 }
 
+// whole asks the state's own block for the path from the root.
+func (r *read) whole() chainindex.PieceQuestion {
+	return chainindex.PieceQuestion{Block: r.state.block, From: smt.Prefix{Path: r.path}, Code: r.withCode}
+}
+
 func (r *read) run(ctx context.Context) error {
+	defer r.ended.Store(true)
 	if _, lacking := r.next(); !lacking {
 		return nil
 	}
-	var top []chainindex.PieceQuestion
+	var top []wanted
 	if _, proved := r.state.Header(); !proved {
-		top = append(top, chainindex.PieceQuestion{Block: r.state.block, From: smt.Prefix{Path: r.path}, Code: r.withCode})
+		top = append(top, wanted{PieceQuestion: r.whole()})
 	}
 	term, previous := index.TermOf(r.path), target{}
 	steps, err := r.pass(ctx, top, term, 1)
@@ -116,7 +125,8 @@ func (r *read) run(ctx context.Context) error {
 			err = r.askPieces(ctx, r.plan(steps, t))
 		}
 	}
-	if err != nil {
+	// Holders that each lack many pages may have all of them together.
+	if err != nil && (!r.thorough || len(r.votes) == 0 || !errors.Is(err, ErrUnavailable)) {
 		return err
 	}
 	return r.runOnProofs(ctx)
@@ -147,7 +157,7 @@ func (r *read) askGuesses(ctx context.Context, steps []step) (stop func()) {
 
 // pass asks for pieces, and at the same time asks so many holders of each column for a term's steps.
 // It does not wait for the steps if the pieces complete the read.
-func (r *read) pass(ctx context.Context, questions []chainindex.PieceQuestion, term index.Term, holders int) (steps []step, err error) {
+func (r *read) pass(ctx context.Context, questions []wanted, term index.Term, holders int) (steps []step, err error) {
 	hinting, stop := context.WithCancel(ctx)
 	defer stop()
 	var wg panics.Group
@@ -160,6 +170,7 @@ func (r *read) pass(ctx context.Context, questions []chainindex.PieceQuestion, t
 		return nil, err
 	}
 	wg.Wait()
+	r.state.hinted.Store(hintErr == nil)
 	return steps, hintErr
 }
 
@@ -186,7 +197,10 @@ func (r *read) runOnProofs(ctx context.Context) error {
 			return err
 		}
 		questions := r.plan(steps, t)
-		if _, err := each(ctx, questions, r.makePiece); err != nil {
+		if err := r.inWaves(ctx, questions, func(ctx context.Context, w wanted) error {
+			_, err := r.makePiece(ctx, w.PieceQuestion)
+			return err
+		}); err != nil {
 			return err
 		}
 		size = questions[len(questions)-1].Block
@@ -194,7 +208,7 @@ func (r *read) runOnProofs(ctx context.Context) error {
 }
 
 // plan returns the pieces that join into the path below a target, newest first. There is at least one.
-func (r *read) plan(steps []step, t target) (questions []chainindex.PieceQuestion) {
+func (r *read) plan(steps []step, t target) (questions []wanted) {
 	from, code := t.Prefix, r.withCode && t.Path == r.path
 	for _, s := range steps {
 		if !s.blind && s.Shared < min(t.Depth, index.TermBits) {
@@ -202,7 +216,7 @@ func (r *read) plan(steps []step, t target) (questions []chainindex.PieceQuestio
 		}
 		// Whoever touched a leaf's subtree opened the leaf, but has the code only if it touched the account.
 		last := !s.blind && (s.Shared == index.TermBits || t.gap.IsLeaf() && !code)
-		questions = append(questions, chainindex.PieceQuestion{Block: s.Block, From: from, Code: code && (last || s.blind && t.Depth >= index.TermBits)})
+		questions = append(questions, wanted{chainindex.PieceQuestion{Block: s.Block, From: from, Code: code && (last || s.blind && t.Depth >= index.TermBits)}, s.blind})
 		if last {
 			return questions
 		}
@@ -210,87 +224,5 @@ func (r *read) plan(steps []step, t target) (questions []chainindex.PieceQuestio
 			from.Depth = s.Shared + 1
 		}
 	}
-	return append(questions, chainindex.PieceQuestion{From: from, Code: code})
-}
-
-// askPieces asks side by side, and stops waiting once the read is complete.
-func (r *read) askPieces(ctx context.Context, questions []chainindex.PieceQuestion) error {
-	errComplete := errors.New("the read is complete")
-	_, err := each(ctx, questions, func(ctx context.Context, q chainindex.PieceQuestion) (larchain.Header, error) {
-		header, err := r.askPiece(ctx, q)
-		if _, lacking := r.next(); !lacking {
-			err = errComplete
-		}
-		return header, err
-	})
-	if errors.Is(err, errComplete) {
-		return nil
-	}
-	return err
-}
-
-// askPiece files one holder's piece, if it has one.
-func (r *read) askPiece(ctx context.Context, q chainindex.PieceQuestion) (header larchain.Header, err error) {
-	heavy := 0
-	err = r.ask(ctx, q, func(reply Reply) error {
-		piece, h, err := q.Read(reply.Part, reply.Header)
-		switch {
-		case err == nil:
-			header = h
-			r.state.claim(pieceClaim{q, r, reply.From, reply.Data, new(r.file(q, piece, h, reply))})
-		case errors.Is(err, chainindex.ErrNotReached):
-			r.state.claim(pieceClaim{q, r, reply.From, reply.Data, nil})
-			return nil
-		case errors.Is(err, bundle.ErrHeavy):
-			if heavy++; heavy < maxDenials {
-				return errAskAnother
-			}
-		}
-		return err
-	})
-	if errors.Is(err, bundle.ErrHeavy) {
-		return r.makePiece(ctx, q)
-	}
-	// A short piece may be needless, because its hint was false.
-	if errors.Is(err, ErrUnavailable) && !q.Whole() {
-		return header, ctx.Err()
-	}
-	return header, err
-}
-
-// makePiece files a piece that it works out from the verified bundle or tile.
-func (r *read) makePiece(ctx context.Context, q chainindex.PieceQuestion) (larchain.Header, error) {
-	source, proven, err := r.source(ctx, q)
-	if err != nil {
-		return larchain.Header{}, unavailable(err)
-	}
-	r.state.judgePieces(q.Key(), source)
-	if piece, ok := source.Piece(q.From); ok {
-		r.file(q, piece, source.Header(), Reply{Part: q.Answer(source), Header: proven})
-	}
-	return source.Header(), nil
-}
-
-func (s *search) source(ctx context.Context, q chainindex.PieceQuestion) (chainindex.Source, history.Proven, error) {
-	if q.Block == 0 {
-		return s.Network.Tile(ctx, q.Tile())
-	}
-	block, proven, err := s.Network.Block(ctx, q.Block, larchain.MaxTransactions)
-	if err != nil {
-		return nil, proven, err
-	}
-	outcome, err := bundle.Rerun(block.Parts(), math.MaxInt)
-	return outcome, proven, err
-}
-
-func (r *read) file(q chainindex.PieceQuestion, piece smt.Piece, header larchain.Header, reply Reply) smt.Hash {
-	r.mu.Lock()
-	if piece.Origin.Depth > 0 {
-		r.origins[piece.End] = append(r.origins[piece.End], piece.Origin)
-	}
-	r.mu.Unlock()
-	if r.guessed != nil && piece.Leaf != nil {
-		defer r.guessed() // a dry run need not wait for the other pieces
-	}
-	return r.state.add(q, piece, header, reply)
+	return append(questions, wanted{PieceQuestion: chainindex.PieceQuestion{From: from, Code: code}})
 }

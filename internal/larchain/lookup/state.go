@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/chainindex"
@@ -17,6 +18,9 @@ type State struct {
 	client Client
 	block  uint64
 
+	// hinted says that the index has answered the last read that waited for it.
+	hinted atomic.Bool
+
 	Facts // whose mutex guards the rest too
 	// reading has a channel for each key that is being read, which is closed when that read ends.
 	reading map[smt.Path]chan struct{}
@@ -28,8 +32,11 @@ type State struct {
 
 // At returns the state after a final block. It sends nothing.
 func (c Client) At(block uint64) *State {
+	if c.Sources == nil {
+		c.Sources = new(Sources)
+	}
 	s := &State{client: c, block: block, reading: map[smt.Path]chan struct{}{}, guesses: map[index.Term][]byte{}, hints: map[index.Column][]hintClaim{}}
-	s.codes = map[larchain.Hash]*vm.Code{}
+	s.codes, s.cleared = map[larchain.Hash]*vm.Code{}, map[smt.Path]bool{}
 	return s
 }
 
@@ -48,21 +55,6 @@ func (s *State) Account(ctx context.Context, address larchain.Address) (larchain
 	value, code, _ := s.Facts.Peek(larchain.AccountKey(address), true)
 	account, err := larchain.ParseAccount(value)
 	return account, code.Bytes(), err
-}
-
-// Prove adds a key to the facts, with its account's code if that is wanted. If guessed is not nil, it also
-// asks what else the key's last transaction touched, and calls guessed once [State.Peek] has those values.
-func (s *State) Prove(ctx context.Context, key larchain.Key, withCode bool, guessed func()) error {
-	r := s.newRead(smt.Path(key.Path()), withCode)
-	end, err := s.awaitTurn(ctx, r.path)
-	if err != nil {
-		return err
-	}
-	defer end()
-	defer r.ended.Store(true)
-	_, foreseen := s.guess(r.path)
-	r.guessed, r.wantsGuesses = guessed, guessed != nil && !foreseen
-	return r.run(ctx)
 }
 
 // awaitTurn waits until nobody else reads a key. Tools ask for an account's balance, nonce and code at once.

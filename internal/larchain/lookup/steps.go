@@ -17,8 +17,17 @@ type step struct {
 	blind bool
 }
 
+// A finding is the hint that a read follows for a column.
+type finding struct {
+	index.Hint
+	// lost masks the unknown tables that may be in no holder's hands. The others are unknown since their rows are full.
+	lost uint64
+}
+
+type finder func(context.Context, index.Column) (finding, error)
+
 // steps returns, newest first, those of the first size blocks that last touched each ever smaller subtree around a term.
-func (r *read) steps(ctx context.Context, term index.Term, size uint64, hint func(context.Context, index.Column) (index.Hint, error)) ([]step, error) {
+func (r *read) steps(ctx context.Context, term index.Term, size uint64, hint finder) ([]step, error) {
 	var steps []step
 	var touched uint64 // the last block that is known to have touched the term; none before it matters
 	r.missing = 0
@@ -29,11 +38,16 @@ func (r *read) steps(ctx context.Context, term index.Term, size uint64, hint fun
 			return nil, err
 		}
 		var unknown []index.Table
+		lost := map[index.Table]bool{}
 		for i, h := range hints {
 			for _, s := range h.Steps {
 				if steps = append(steps, step{Step: s}); s.Shared == index.TermBits {
 					touched = max(touched, s.Block)
 				}
+			}
+			columns[i].Mask = h.lost
+			for t := range columns[i].Tables() {
+				lost[t] = true
 			}
 			columns[i].Mask = h.Unknown
 			unknown = slices.AppendSeq(unknown, columns[i].Tables())
@@ -44,8 +58,10 @@ func (r *read) steps(ctx context.Context, term index.Term, size uint64, hint fun
 			if t.Last() <= touched {
 				continue
 			}
-			if err := r.lack(t); err != nil {
-				return nil, err
+			if lost[t] {
+				if err := r.lack(t); err != nil {
+					return nil, err
+				}
 			}
 			if t.Level == 0 {
 				steps = append(steps, step{index.Step{Block: t.Number}, true})
@@ -74,12 +90,17 @@ func unhidden(steps []step) (kept []step) {
 }
 
 // poll returns a function that asks so many more holders for a column's hint, and returns the one that most have given.
-func (r *read) poll(holders int) func(context.Context, index.Column) (index.Hint, error) {
-	return func(ctx context.Context, c index.Column) (index.Hint, error) {
+func (r *read) poll(holders int) finder {
+	return func(ctx context.Context, c index.Column) (finding, error) {
 		_, err := each(ctx, slices.Repeat([]index.Column{c}, holders), r.askHint)
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		return likeliest(c, r.votes[c]), err
+		f := finding{Hint: likeliest(c, r.votes[c])}
+		// With no attesters nothing proves a row full, so a thorough read takes the holders' word for it.
+		if believed := r.thorough && !r.Trust.HasAttesters() && len(r.votes[c]) > 0; !believed && !r.full[c] {
+			f.lost = f.Unknown
+		}
+		return f, err
 	}
 }
 
@@ -115,9 +136,13 @@ func (r *read) askHint(ctx context.Context, c index.Column) (h index.Hint, err e
 		}
 		r.state.claimHint(c, hintClaim{h, r, reply.From})
 		r.mu.Lock()
-		defer r.mu.Unlock()
 		r.votes[c] = append(r.votes[c], h)
-		if denials++; lacksMany(h) && denials < maxDenials {
+		r.mu.Unlock()
+		switch denials++; {
+		case !lacksMany(h):
+		case r.thorough && !r.isFull(ctx, c, h):
+			return errLacking
+		case !r.thorough && denials < maxDenials:
 			return errAskAnother
 		}
 		return nil
@@ -128,15 +153,38 @@ func (r *read) askHint(ctx context.Context, c index.Column) (h index.Hint, err e
 	return h, err
 }
 
+// isFull reports whether a column has a full row, as that of a hint's newest unknown table proves.
+// One is enough: it took a chain's transactions to fill it, and excuses at most the column's other tables.
+func (r *read) isFull(ctx context.Context, c index.Column, h index.Hint) bool {
+	newest := c
+	newest.Mask = 1 << (bits.Len64(h.Unknown) - 1)
+	r.mu.Lock()
+	full, asked := r.full[newest]
+	r.mu.Unlock()
+	if !asked {
+		rows, _ := r.rows(ctx, newest) // one that cannot be had is lost
+		for _, row := range rows {
+			full = row.HidesTouches()
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.full[newest], r.full[c] = full, full || r.full[c]
+	return full
+}
+
 // provedHint works out a column's hint from its proved rows.
-func (r *read) provedHint(ctx context.Context, c index.Column) (h index.Hint, err error) {
+func (r *read) provedHint(ctx context.Context, c index.Column) (f finding, err error) {
 	rows, err := r.rows(ctx, c)
 	r.state.mu.Lock()
 	defer r.state.mu.Unlock()
 	for t := range c.Tables() {
-		if h.Add(t, rows[t]); rows[t] != nil {
+		before := f.Unknown
+		if f.Add(t, rows[t]); rows[t] == nil {
+			f.lost |= f.Unknown &^ before
+		} else {
 			r.state.hints[c] = r.state.judgeHints(r.state.hints[c], rows[t])
 		}
 	}
-	return h, err
+	return f, err
 }

@@ -3,11 +3,13 @@ package fetch
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/fetch/plan"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -30,7 +32,12 @@ type Question struct {
 	// Attempt counts the times that it has been asked before, and Answered has the holders that have answered those. Others are asked first.
 	Attempt  int
 	Answered []*Sender
+	// Lacking has the holders whose answers are of no more use. They count as "not here".
+	Lacking []*Sender
 }
+
+// ErrUnheard is an [ErrNotFound] in which a likely holder has been silent, or has not caught up.
+var ErrUnheard = fmt.Errorf("%w", ErrNotFound)
 
 // An Answer is one holder's word. Only its header is proved.
 type Answer struct {
@@ -102,7 +109,7 @@ func (q *Question) have(c *BlobCache) []item.Blob {
 func (q *Question) narrow(list plan.Shortlist) plan.Shortlist {
 	var fresh, answered []plan.Peer
 	for _, p := range list.Peers {
-		if p.Banned || slices.ContainsFunc(q.Answered, func(s *Sender) bool { return s.Addr == p.Addr }) {
+		if p.Banned || includes(q.Answered, p.Addr) {
 			answered = append(answered, p)
 		} else {
 			fresh = append(fresh, p)
@@ -114,6 +121,19 @@ func (q *Question) narrow(list plan.Shortlist) plan.Shortlist {
 		list.Width = questionWidth
 	}
 	return list
+}
+
+func includes(senders []*Sender, addr netip.AddrPort) bool {
+	return slices.ContainsFunc(senders, func(s *Sender) bool { return s.Addr == addr })
+}
+
+// sift turns the answer of a holder that is lacking into a denial. A nil question changes nothing.
+func (q *Question) sift(from sender, n news) news {
+	if q == nil || n.answer == nil || n.answer.Status == wire.StatusNotHere || !includes(q.Lacking, from.Addr) {
+		return n
+	}
+	a := n.answer
+	return news{answer: &wire.Answer{Status: wire.StatusNotHere, Shortlist: a.Shortlist, Place: a.Place, Members: a.Members, Keepers: a.Keepers}, at: n.at, ended: true}
 }
 
 // lag is a running mean of how much longer than their round trips holders have taken over questions. A piece costs

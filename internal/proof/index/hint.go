@@ -27,7 +27,7 @@ type Hint struct {
 func (h *Hint) Add(t Table, row *Row) {
 	switch {
 	case h.complete():
-	case row == nil || row.overflow && row.entry.Touch > 0:
+	case row == nil || row.HidesTouches():
 		h.Unknown |= t.bit()
 	default:
 		start, least, newest := len(h.Steps), 0, uint32(0)

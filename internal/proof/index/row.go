@@ -21,6 +21,9 @@ type Row struct {
 // Table returns the table that the row is from.
 func (r *Row) Table() Table { return r.table }
 
+// HidesTouches reports whether the row overflows, and so does not say which of its keys were touched.
+func (r *Row) HidesTouches() bool { return r.overflow && r.entry.Touch > 0 }
+
 // A Place is a transaction in which a term occurs.
 type Place struct {
 	Block uint64
@@ -84,10 +87,9 @@ func (c Column) ProveRows(shelf Shelf) []byte {
 	return append(appendUvarints(nil, held), rows...)
 }
 
-// VerifyRows checks an answer from [Column.ProveRows]. It returns the rows, newest
-// first, and the column of the tables that the holder lacks, whose mask may be zero.
-func (c Column) VerifyRows(t Trust, data []byte) (rows []*Row, missing Column, err error) {
-	in, held, missing := codec.NewReader(data), c, c
+// VerifyRows checks an answer from [Column.ProveRows]. It returns the rows that the holder has, newest first.
+func (c Column) VerifyRows(t Trust, data []byte) (rows []*Row, err error) {
+	in, held := codec.NewReader(data), c
 	if held.Mask = in.Uvarint(); held.Mask&^c.Mask != 0 {
 		in.Fail("a table was not asked for")
 	}
@@ -98,18 +100,17 @@ func (c Column) VerifyRows(t Trust, data []byte) (rows []*Row, missing Column, e
 			break
 		}
 		if err := t.check(table, s, Climb(rowNode(data, touch), c.Level.rowOf(c.Term), path)); err != nil {
-			return nil, c, err
+			return nil, err
 		}
 		row := &Row{table: table, term: c.Term}
 		row.addPath(path)
 		if err := row.read(data, touch); err != nil {
-			return nil, c, unreadable(table, err)
+			return nil, unreadable(table, err)
 		}
 		rows = append(rows, row)
 	}
 	if err := in.Finish(); err != nil {
-		return nil, c, invalid("rows", err)
+		return nil, invalid("rows", err)
 	}
-	missing.Mask &^= held.Mask
-	return rows, missing, nil
+	return rows, nil
 }

@@ -45,9 +45,9 @@ var someNotes = []Note{{100, 3, Touched}, {100, 3, 4}, {100, 9, 2}, {101, 0, 0},
 
 func TestARowNeedsAQuorumOnItsOwnTable(t *testing.T) {
 	proof := column.ProveRows(shelfOf(t, pageOf(3, someNotes...)))
-	rows, missing, err := column.VerifyRows(trust, proof)
-	if err != nil || missing.Mask != 0 {
-		t.Fatal(missing, err)
+	rows, err := column.VerifyRows(trust, proof)
+	if err != nil || len(rows) != 1 {
+		t.Fatal(rows, err)
 	}
 	if places, children := rows[0].Find(6); children != 0 || !slices.Equal(places, []Place{{5, 3, 5}, {5, 9, 2}}) {
 		t.Errorf("Find = %v, %b", places, children)
@@ -55,21 +55,21 @@ func TestARowNeedsAQuorumOnItsOwnTable(t *testing.T) {
 	otherChain := historytest.NewBuilder(lastHash).Root(1)
 	otherChain.ChainID++
 	for name, err := range map[string]error{
-		"two of four":   third(column.VerifyRows(trust, column.ProveRows(shelfOf(t, pageOf(2, someNotes...))))),
-		"another table": third(Column{0, 1, column.Mask, column.Term}.VerifyRows(trust, proof)),
-		"another row":   third(Column{0, 0, column.Mask, 1 << 60}.VerifyRows(trust, proof)),
-		"another chain": third(column.VerifyRows(TrustOf(otherChain), proof)),
+		"two of four":   errorOf(column.VerifyRows(trust, column.ProveRows(shelfOf(t, pageOf(2, someNotes...))))),
+		"another table": errorOf(Column{0, 1, column.Mask, column.Term}.VerifyRows(trust, proof)),
+		"another row":   errorOf(Column{0, 0, column.Mask, 1 << 60}.VerifyRows(trust, proof)),
+		"another chain": errorOf(column.VerifyRows(TrustOf(otherChain), proof)),
 	} {
 		if !errors.Is(err, item.ErrInvalid) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
-	if err := third(column.VerifyRows(Trust{}, proof)); !errors.Is(err, ErrNoAttesters) || errors.Is(err, item.ErrInvalid) {
+	if err := errorOf(column.VerifyRows(Trust{}, proof)); !errors.Is(err, ErrNoAttesters) || errors.Is(err, item.ErrInvalid) {
 		t.Errorf("with no attesters: %v", err)
 	}
 }
 
-func third[A, B any](_ A, _ B, err error) error { return err }
+func errorOf[A any](_ A, err error) error { return err }
 
 func TestAPageIsStoredOnlyUnderItsOwnChain(t *testing.T) {
 	page := shelfOf(t, pageOf(3, someNotes...))(fifth)
@@ -84,7 +84,7 @@ func TestAPageIsStoredOnlyUnderItsOwnChain(t *testing.T) {
 func TestARowChecksAHint(t *testing.T) {
 	shelf := shelfOf(t, pageOf(3, someNotes...))
 	near := Column{Mask: column.Mask, Term: 102} // 100 and 101 share 62 bits with it
-	rows, _, _ := near.VerifyRows(trust, near.ProveRows(shelf))
+	rows, _ := near.VerifyRows(trust, near.ProveRows(shelf))
 	honest, err := near.ReadHint(near.Hint(shelf))
 	if err != nil || !slices.Equal(honest.Steps, []Step{{5, 62}}) || honest.Check(rows[0]) != nil || (Hint{Unknown: near.Mask}).Check(rows[0]) != nil {
 		t.Errorf("the honest hint is %v, %v", honest, err)
@@ -107,7 +107,7 @@ func FuzzPage(f *testing.F) {
 		// A holder must come to no harm from a page that its disk has changed.
 		shelf := func(PageID) *Page { return page }
 		_, _ = c.ReadHint(c.Hint(shelf))
-		if _, _, err := c.VerifyRows(trust, c.ProveRows(shelf)); err == nil {
+		if _, err := c.VerifyRows(trust, c.ProveRows(shelf)); err == nil {
 			t.Error("a row of a table that nobody signed was accepted")
 		}
 	})
@@ -119,7 +119,7 @@ func FuzzAnswers(f *testing.F) {
 	f.Add(honest)
 	f.Add(column.Hint(shelf))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if rows, _, err := column.VerifyRows(trust, data); err == nil && len(rows) > 0 && !bytes.Equal(data, honest) {
+		if rows, err := column.VerifyRows(trust, data); err == nil && len(rows) > 0 && !bytes.Equal(data, honest) {
 			t.Error("another row was accepted")
 		}
 		if h, err := column.ReadHint(data); err == nil && slices.ContainsFunc(h.Steps, func(s Step) bool { return s.Block != 5 }) {

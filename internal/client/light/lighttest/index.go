@@ -9,6 +9,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/indexsim"
 	"github.com/larchain/tracewell/internal/larchain/chainindex"
 	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -45,7 +46,11 @@ func (n *Network) record(key item.Key) (*item.Record, error) {
 // Answer implements [item.Oracle].
 func (p *Peer) Answer(key item.Key, question []byte, shelf item.Shelf) (item.Answer, error) {
 	answer, err := chainindex.Verifier{}.Answer(key, question, shelf)
-	if q, _ := chainindex.ParseQuestion(question); err == nil && p.Misleads.Load() && len(answer.Data) > 0 {
+	q, _ := chainindex.ParseQuestion(question)
+	if err == nil && p.Denies.Load() && key.Kind == item.Page {
+		answer.Part, err = chainindex.Holder{Pages: func(index.PageID) *index.Page { return nil }}.Answer(q)
+	}
+	if err == nil && p.Misleads.Load() && len(answer.Data) > 0 {
 		answer.Part = indexsim.Liars(uint64(p.ID), 1)(q, 0, answer.Part)
 	}
 	return answer, err

@@ -78,6 +78,9 @@ func (p *Planner) Bans() int { return p.count(isBanned) }
 // Unsure returns how many peers have said that they have not caught up.
 func (p *Planner) Unsure() int { return p.count(func(q *peer) bool { return q.unsure }) }
 
+// Unheard reports whether a likely holder has yet to say that it lacks the item.
+func (p *Planner) Unheard() bool { return p.count(p.owesAnswer)+p.Unsure() > 0 }
+
 func claims(q *peer) bool { return q.claimed && q.standing != banned && !q.denied }
 func isBusy(q *peer) bool {
 	return q.standing == busy || q.standing == asked && q.answered && !q.denied && !q.unsure

@@ -1,0 +1,14 @@
+# A state read is hasty first, and then thorough
+
+"Unknown" in a hint stood for three things: a full row, a denial and a lost page. A fourth, a holder's silence, ended a search after a second, and so passed for loss too.
+
+A mask of full tables in the hint would have split the network by version, and liars could set it. Asking every holder at once would cost each read at the newest blocks, where the index often lags, eight calls in place of three.
+So the first try is as it was. Only a read that would have been refused pays for more:
+
+- It asks until no holder is left. To a search, a holder that has lacked pages now counts as "not here". Putting it last is not enough, since a hedge reaches it before a slow honest one answers.
+- It proves one row of a column to tell full from lost. All 64 would be 26 KB.
+- It repeats until its deadline while a likely holder has been silent.
+
+"The network is overloaded" also passed for a lost page, and so drew up to 32 more questions. That question now waits a second, and is asked again.
+
+**Cost.** On a network with no index, a key that nobody can prove takes twice the questions. If a likely holder is dead too, its refusal comes at the deadline. So does a refusal of state in an overload.
