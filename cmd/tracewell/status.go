@@ -10,8 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/larchain/chainindex"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/census"
 )
@@ -30,6 +31,8 @@ type statusCmd struct {
 	Check  bool          `xor:"mode" group:"Checking" help:"Exit with code 4 if blocks are lost, scarce or stale, or the network is full."`
 	MaxAge time.Duration `group:"Checking" default:"30m" help:"The longest time without a new checkpoint, or 0 for a chain that has ended (default: ${default})."`
 	Grace  time.Duration `group:"Checking" default:"30s" help:"Look again after this long, and fail only on what has lasted (default: ${default})."`
+
+	NoIndex bool `group:"Checking" help:"Pass though pages and tiles are missing, as in a network whose bridges have stopped placing the index."`
 }
 
 func (c *statusCmd) Validate() error {
@@ -50,7 +53,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	}
 	endpoint := transport.New(conn, transport.Config{})
 	defer endpoint.Close()
-	taker := census.New(root, endpoint, bundle.Verifier{})
+	taker := census.New(root, endpoint, chainindex.Verifier{Trust: index.TrustOf(root)})
 	defer taker.Close()
 	if c.Block != nil {
 		err = c.printHolders(ctx, taker)
@@ -69,7 +72,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 func (c *statusCmd) printCensus(ctx context.Context, taker *census.Taker) (err error) {
 	var found *census.Census
 	if c.Check {
-		found, err = taker.Check(ctx, census.Limits{MaxAge: c.MaxAge, Grace: c.Grace})
+		found, err = taker.Check(ctx, census.Limits{MaxAge: c.MaxAge, Grace: c.Grace, NoIndex: c.NoIndex})
 	} else {
 		found, err = taker.Take(ctx)
 	}

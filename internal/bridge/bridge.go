@@ -23,6 +23,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/expected"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/admit"
@@ -103,15 +104,17 @@ type Bridge struct {
 	indexers  indexers
 	backlog   *backlog
 	unsettled *backlog // stored blocks that were let go before a slow peer had them
-	lostIndex chan []item.Shard
+	lostIndex chan expected.Set
 	placer    *placer
 	packer    *packer
 	spool     *spool
 	faults    chan error // has the first that ends the run
 	warner    warner
 	vitals    *vitals
-	reads     atomic.Int32             // of blocks from the source, under way
+	reads     atomic.Int32             // from the source, under way
 	cramped   [priorities]atomic.Int32 // readers that wait for memory
+	signed    atomic.Uint64            // the blocks whose tables the source has last had signed
+	indexGone atomic.Bool              // see [errIndexGone]
 	// These are nil without partners.
 	shuffler *shuffler
 	depot    *depot
@@ -133,7 +136,7 @@ func Open(cfg Config) (*Bridge, error) {
 	folder := disk.NewTimed(cfg.FS)
 	cfg.FS = folder
 	b := &Bridge{cfg: cfg, sharding: item.Sharding(cfg.Root.ShardBits), backlog: newBacklog(), unsettled: newBacklog(), packer: newPacker(), warner: warner{logger: cfg.Logger}}
-	b.lostIndex, b.indexers.known = make(chan []item.Shard), recent.New[transport.Contact, struct{}](maxIndexers)
+	b.lostIndex, b.indexers.known = make(chan expected.Set), recent.New[transport.Contact, struct{}](maxIndexers)
 	now := time.Now()
 	b.vitals = &vitals{folder: folder, finalAt: now, storedAt: now, waitingSince: now, failing: map[*sourceFailure]struct{}{}}
 	b.log = historydisk.Open(cfg.Root, cfg.FS)
@@ -173,7 +176,7 @@ func (b *Bridge) Progress() Progress { return b.journal.durable.Load().clone() }
 
 // Run publishes until the range is settled and no partner needs it, and returns
 // nil; or until ctx ends, and returns its error unless the range is settled. It fails if the source is not of the root file's
-// chain, or the folder cannot be written. Anything else it waits out.
+// chain or gives up the index of the range, or the folder cannot be written. Anything else it waits out.
 func (b *Bridge) Run(ctx context.Context) error {
 	defer func() { _ = b.spool.clear() }() // the next start tries again
 	var mux wire.Mux
@@ -246,10 +249,10 @@ func (b *Bridge) Run(ctx context.Context) error {
 		if err := b.meetSource(ctx); err != nil {
 			return err
 		}
-		settled, tip := b.Progress().Settled, b.log.Size()
+		earlier, tip := b.Progress(), b.log.Size()
 		if b.cfg.To != 0 {
 			// What is final already is all backfill, so that it goes in few, large batches.
-			b.backlog.add(lacking(settled, b.cfg.From, min(tip-1, b.cfg.To)))
+			b.backlog.add(lacking(earlier.Settled, b.cfg.From, min(tip-1, b.cfg.To)))
 		} else {
 			tip = 0
 			start(b.republish) // the many bridges of a backfill would each audit every peer
@@ -267,7 +270,7 @@ func (b *Bridge) Run(ctx context.Context) error {
 		start(b.settleLate)
 		if b.cfg.To != 0 {
 			start(func(ctx context.Context) error {
-				err := b.recheck(ctx, settled.Within(blockset.Through(b.cfg.From, b.cfg.To)))
+				err := b.recheck(ctx, earlier)
 				if err == nil {
 					close(rechecked)
 				}
@@ -278,14 +281,16 @@ func (b *Bridge) Run(ctx context.Context) error {
 			start(b.depot.run)
 			start(b.depot.followDeputy)
 		}
-		return b.followTip(ctx, max(tip, b.cfg.From), settled)
+		return b.followTip(ctx, max(tip, b.cfg.From), earlier.Settled)
 	})
 	if err := tasks.Wait(); err != nil {
 		return err
 	}
 	select {
 	case <-rechecked:
-		if b.journal.finished() {
+		if b.journal.finished() && b.indexGone.Load() {
+			return errIndexGone
+		} else if b.journal.finished() {
 			return nil
 		}
 	default:

@@ -12,10 +12,10 @@ import (
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/base/pipeline"
+	"github.com/larchain/tracewell/internal/proof/expected"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
-	"github.com/larchain/tracewell/internal/replica/census"
 )
 
 // An IndexSource is a node that may have the chain's index. It is trusted no more than a [Source].
@@ -29,14 +29,12 @@ type IndexSource interface {
 // The index has lanes and memory of its own, so no block waits for it.
 const indexTipShare, indexShare = 4 << 20, 16 << 20
 
-// indexRange returns the blocks up to last whose pages the bridge places. Block 0 goes
-// with block 1, so bridges that divide a chain among them place each page and tile once.
-func (c *Config) indexRange(last uint64) blockset.Range {
-	if c.From == 1 {
-		return blockset.Through(0, last)
-	}
-	return blockset.Through(c.From, last)
-}
+// errIndexGone ends a bridge with a last block, whose source had an index and has none now.
+var errIndexGone = errors.New("the blocks are settled, but pages or tiles are missing, and the source no longer keeps an index: " +
+	"start the node with its index and run this again, or use --no-index")
+
+// indexRange returns the blocks up to last whose pages the bridge places. Bridges that divide a chain among them place each page and tile once.
+func (c *Config) indexRange(last uint64) blockset.Range { return expected.Indexed(c.From, last) }
 
 // publishIndex places the pages of each table once it is signed, and the tiles, until ctx ends.
 func (b *Bridge) publishIndex(ctx context.Context) error {
@@ -46,14 +44,14 @@ func (b *Bridge) publishIndex(ctx context.Context) error {
 	older, tip := newLane(b, backfill, indexShare), newLane(b, urgent, indexTipShare)
 	older.shuffles = b.shuffler != nil
 	backlog := newBacklog()
-	tasks, ctx := errgroup.WithContext(ctx)
+	tasks, placing := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
-		for {
+		for ctx := placing; ; {
 			jobs := older.indexJobs(ctx, backlog.drain)
 			select {
 			case <-backlog.added:
-			case shards := <-b.lostIndex:
-				jobs = older.shardJobs(shards)
+			case lost := <-b.lostIndex:
+				jobs = older.lostJobs(lost)
 			case <-ctx.Done():
 				return ctx.Err()
 			}
@@ -62,22 +60,47 @@ func (b *Bridge) publishIndex(ctx context.Context) error {
 			}
 		}
 	})
-	tasks.Go(func() error { return b.followIndex(ctx, tip, backlog) })
-	return tasks.Wait()
+	tasks.Go(func() error { return b.followIndex(placing, tip, backlog) })
+	return b.outliveIndex(ctx, tasks.Wait())
+}
+
+// outliveIndex notes an error that says that the source has no index, so that the blocks are still settled. It returns any other.
+func (b *Bridge) outliveIndex(ctx context.Context, err error) error {
+	if !errors.Is(err, index.ErrNone) {
+		return err
+	}
+	if b.signed.Load() > 0 || len(b.Progress().Indexed) > 0 {
+		b.indexGone.Store(true)
+	}
+	b.journal.record(ctx, entry{noIndex: true})
+	return nil
+}
+
+// persistIndex is [Bridge.persist] for the index. A bridge that follows the chain also waits for a source that has none.
+func (b *Bridge) persistIndex(ctx context.Context, call func(context.Context) error) error {
+	return b.persist(ctx, "read the index", func(ctx context.Context) error {
+		b.reads.Add(1)
+		defer b.reads.Add(-1)
+		switch err := call(ctx); {
+		case err == nil:
+			return nil
+		case errors.Is(err, index.ErrNone) && b.cfg.To != 0:
+			return fatal{err}
+		default:
+			return errors.New(err.Error()) // nothing that is wrong with the index is a reason to stop storing blocks
+		}
+	})
 }
 
 // followIndex publishes the newest blocks' pages, and leaves the others in a backlog.
 func (b *Bridge) followIndex(ctx context.Context, tip *lane, older *backlog) error {
 	for taken := b.Progress().Indexed; b.cfg.To == 0 || !taken.Covers(blockset.Of(b.cfg.indexRange(b.cfg.To))); {
-		size, err := b.cfg.Index.IndexSize(ctx)
-		switch {
-		case errors.Is(err, index.ErrNone) && b.cfg.To != 0:
-			b.journal.record(ctx, entry{noIndex: true})
-			return nil
-		case errors.Is(err, index.ErrNone):
-		case err != nil:
-			b.warner.warn("waiting for the source's index", "err", err)
-		case size > 0:
+		size, err := b.indexSize(ctx)
+		if err != nil {
+			return err
+		}
+		if size > 0 {
+			b.signed.Store(size)
 			signed := b.cfg.indexRange(min(size-1, b.last()))
 			due := blockset.Of(signed).Minus(taken)
 			var newest blockset.Set
@@ -106,6 +129,17 @@ func (b *Bridge) followIndex(ctx context.Context, tip *lane, older *backlog) err
 	return nil
 }
 
+// indexSize returns the number of first blocks whose tables are signed. For a bridge that follows the chain, no index is an empty one.
+func (b *Bridge) indexSize(ctx context.Context) (size uint64, err error) {
+	err = b.persistIndex(ctx, func(ctx context.Context) (err error) {
+		if size, err = b.cfg.Index.IndexSize(ctx); errors.Is(err, index.ErrNone) && b.cfg.To == 0 {
+			return nil
+		}
+		return err
+	})
+	return size, err
+}
+
 // An indexJob is one page or tile to place.
 type indexJob struct {
 	loaded
@@ -130,58 +164,25 @@ func (l *lane) indexJobs(ctx context.Context, blocks iter.Seq[uint64]) iter.Seq[
 	}
 }
 
-// shardJobs yields the items that have been placed in some shards.
-func (l *lane) shardJobs(shards []item.Shard) iter.Seq[indexJob] {
+// lostJobs yields some items that a census has missed.
+func (l *lane) lostJobs(lost expected.Set) iter.Seq[indexJob] {
+	l.cfg.Logger.Warn("publishing lost pages of the index again", "items", lost.Len())
 	return func(yield func(indexJob) bool) {
-		for _, shard := range shards {
-			for block, key := range l.indexIn(shard, l.Progress().Indexed) {
-				if !yield(indexJob{loaded{number: block, group: newGroup(1, l.room, func() {}, func() {})}, key}) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// indexIn yields the block and the key of each page and tile that some blocks have in a shard.
-func (b *Bridge) indexIn(shard item.Shard, blocks blockset.Set) iter.Seq2[uint64, item.Key] {
-	return func(yield func(uint64, item.Key) bool) {
-		for tile := range index.TilesIn(b.sharding, shard) {
-			if blocks.Has(0) && !yield(0, tile.Key()) {
-				return
-			}
-		}
-		for page := range index.PagesIn(b.sharding, shard, blocks.Span().To) {
-			if blocks.Has(page.Last()) && !yield(page.Last(), page.Key()) {
+		for block, key := range lost.Items() {
+			if !yield(indexJob{loaded{number: block, group: newGroup(1, l.room, func() {}, func() {})}, key}) {
 				return
 			}
 		}
 	}
 }
 
-// lackingIndex returns, in order, the shards in which a census has found fewer pages and tiles than some blocks have.
-func (b *Bridge) lackingIndex(c *census.Census, indexed blockset.Set) (shards []item.Shard) {
-	indexed = indexed.Within(blockset.Through(0, c.Newest))
-	for shard := item.Shard(0); len(indexed) > 0 && uint32(shard) < b.sharding.Count(); shard++ {
-		placed := 0
-		for range b.indexIn(shard, indexed) {
-			placed++
-		}
-		if c.IndexByShard[shard] < placed {
-			shards = append(shards, shard)
-		}
-	}
-	return shards
-}
-
-// restoreIndex has some shards' pages and tiles placed again. If the index's lane is busy, a later census finds them again.
-func (b *Bridge) restoreIndex(shards []item.Shard) {
-	if len(shards) == 0 {
+// restoreIndex has some pages and tiles placed again. If the index's lane is busy, a later census finds them again.
+func (b *Bridge) restoreIndex(lost expected.Set) {
+	if len(lost) == 0 {
 		return
 	}
 	select {
-	case b.lostIndex <- shards:
-		b.cfg.Logger.Warn("publishing lost pages of the index again", "shards", len(shards))
+	case b.lostIndex <- lost:
 	default:
 	}
 }
@@ -189,18 +190,18 @@ func (b *Bridge) restoreIndex(shards []item.Shard) {
 // loadIndex yields items one at a time, since a large table would not fit in memory.
 func (l *lane) loadIndex(ctx context.Context, jobs iter.Seq[indexJob]) iter.Seq[loaded] {
 	return pipeline.Map(ctx, jobs, min(2*runtime.GOMAXPROCS(0), 32), func(ctx context.Context, j indexJob) loaded {
-		it, header, err := l.readIndex(ctx, j.number, j.key)
-		for ; err != nil && beat.Sleep(ctx, maxRetryPause) == nil; it, header, err = l.readIndex(ctx, j.number, j.key) {
-			l.warner.warn("waiting for the source's index", "err", err)
-		}
-		if j.err = ctx.Err(); j.err == nil {
-			j.items = []held{{record: it.Pack(header.Stub(), l.packer.pack)}}
-		}
+		j.err = l.persistIndex(ctx, func(ctx context.Context) error {
+			it, header, err := l.readIndex(ctx, j.number, j.key)
+			if err == nil {
+				j.items = []held{{record: it.Pack(header.Stub(), l.packer.pack)}}
+			}
+			return err
+		})
 		return j.loaded
 	})
 }
 
-// readIndex asks the source for a page or a tile once, and verifies it. A wrong one is no reason to stop storing blocks.
+// readIndex asks the source for a page or a tile once, and verifies it.
 func (b *Bridge) readIndex(ctx context.Context, block uint64, key item.Key) (it item.Item, header history.Proven, err error) {
 	if err = b.log.Fill(ctx, b.cfg.Source, block/history.EpochSize); err != nil {
 		return it, header, err

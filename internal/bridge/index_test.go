@@ -2,6 +2,7 @@ package bridge_test
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"slices"
 	"strings"
@@ -189,5 +190,42 @@ func TestPagesWithOtherSignersPassSpotChecks(t *testing.T) {
 		if hosts := again.receipts[index.PageID{Table: index.Table{Number: 9}}.Key()]; len(hosts) < item.Copies {
 			n.tb.Errorf("a page has receipts from %d hosts", len(hosts))
 		}
+	})
+}
+
+// A failingIndex answers with an error, once it has given some items.
+type failingIndex struct {
+	bridge.IndexSource
+	err   error
+	given atomic.Int32
+}
+
+const itemsBeforeFailing = 20
+
+func (f *failingIndex) IndexItem(ctx context.Context, key item.Key) (item.Item, error) {
+	if f.given.Add(1) > itemsBeforeFailing {
+		return item.Item{}, f.err
+	}
+	return f.IndexSource.IndexItem(ctx, key)
+}
+
+func TestABackfillFailsOnceItsBlocksAreSettledIfTheSourceGivesUpItsIndex(t *testing.T) {
+	simulate(t, layout{peers: 9, blocks: 10, index: true}, func(t *testing.T, n *network) {
+		r := n.bridge(bridge.Config{To: 10, Index: &failingIndex{IndexSource: n.archive, err: index.ErrNone}})
+		if err := r.wait(time.Minute); err == nil || !strings.Contains(err.Error(), "no longer keeps an index") || !r.Progress().Settled.Covers(n.all()) {
+			t.Errorf("%v, at %+v", err, r.Progress())
+		}
+	})
+}
+
+func TestHealthSaysThatTheSourceFailsThoughOnlyTheIndexIsLeft(t *testing.T) {
+	simulate(t, layout{peers: 9, blocks: 10, index: true}, func(t *testing.T, n *network) {
+		source := &failingIndex{IndexSource: n.archive, err: errors.New("connection refused")}
+		r := n.bridge(bridge.Config{To: 10, Index: source})
+		if time.Sleep(45 * time.Second); r.Status().State != bridge.NoSource {
+			t.Errorf("%+v", r.Status())
+		}
+		source.given.Store(-2 * index.Tiles)
+		n.await([]*run{r}, time.Minute)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/overlay/logsync"
+	"github.com/larchain/tracewell/internal/proof/expected"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/census"
 )
@@ -32,8 +33,8 @@ type loss struct {
 	shards []item.Shard // that lack locators
 	// incomplete are blocks of which a census has missed a locator. Its sample cannot tell which other shards lack some.
 	incomplete []uint64
-	// index has the shards that lack pages or tiles.
-	index []item.Shard
+	// index has the pages and tiles.
+	index expected.Set
 }
 
 func (l loss) empty() bool { return len(l.blocks)+len(l.shards)+len(l.incomplete) == 0 }
@@ -49,7 +50,7 @@ type watch struct {
 
 func newWatch(b *Bridge) *watch { return &watch{Bridge: b, rescanned: map[item.Shard]time.Time{}} }
 
-// republish looks now and then for blocks and locator shards with no copy left,
+// republish looks now and then for blocks, locator shards, pages and tiles with no copy left,
 // and publishes them again. A census is not one moment, and writes and repairs go on
 // during it. So only what two in a row have missed counts as lost.
 func (b *Bridge) republish(ctx context.Context) error {
@@ -58,30 +59,39 @@ func (b *Bridge) republish(ctx context.Context) error {
 		if err := beat.Sleep(ctx, censusEvery+time.Duration(w.expected)*censusPerPeer); err != nil {
 			return err
 		}
-		first, _ := w.look(ctx, b.Progress().Settled)
+		first, _ := w.look(ctx, b.Progress())
 		if first.empty() && len(first.index) == 0 || beat.Sleep(ctx, recountAfter) != nil {
 			continue
 		}
-		settled := b.Progress().Settled
-		second, _ := w.look(ctx, settled, first.incomplete...)
-		b.restoreIndex(common(first.index, second.index))
+		placed := b.Progress()
+		second, _ := w.look(ctx, placed, first.incomplete...)
+		b.restoreIndex(first.index.Common(second.index))
 		lost := loss{blocks: common(first.blocks, second.blocks), shards: common(first.shards, second.shards), incomplete: common(first.incomplete, second.incomplete)}
-		if err := w.restore(ctx, l, lost, settled); err != nil {
+		if err := w.restore(ctx, l, lost, placed.Settled); err != nil {
 			return err
 		}
 	}
 }
 
-// recheck returns once some blocks that earlier runs settled have been found by a census, or are settled again.
-func (b *Bridge) recheck(ctx context.Context, settled blockset.Set) error {
-	if len(settled) == 0 {
+// recheck returns once all that earlier runs settled of the range has been found by a census, or is settled again.
+func (b *Bridge) recheck(ctx context.Context, earlier Progress) error {
+	earlier.Settled = earlier.Settled.Within(blockset.Through(b.cfg.From, b.cfg.To))
+	earlier.Indexed = earlier.Indexed.Within(b.cfg.indexRange(b.cfg.To))
+	if len(earlier.Settled)+len(earlier.Indexed) == 0 {
 		return nil
 	}
 	w, l := newWatch(b), newLane(b, backfill, againShare)
 	for w.expected = b.table.Len(); ; {
-		if lost, whole := w.look(ctx, settled); whole {
-			if err := w.restore(ctx, l, lost, settled); err != nil {
+		if lost, whole := w.look(ctx, earlier); whole {
+			if err := w.restore(ctx, l, lost, earlier.Settled); err != nil {
 				return err
+			}
+			if err := l.drain(ctx); err != nil || len(lost.index) == 0 {
+				return err
+			}
+			l = newLane(b, backfill, againShare)
+			if err := l.dispatch(ctx, l.loadIndex(ctx, l.lostJobs(lost.index))); err != nil {
+				return b.outliveIndex(ctx, err)
 			}
 			return l.drain(ctx)
 		}
@@ -125,8 +135,8 @@ func common[T cmp.Ordered](a, b []T) []T {
 }
 
 // look takes a census, through peers that the bridge knows as well as the root file's.
-// It returns what is missing of some settled blocks, and whether it could tell of them all.
-func (w *watch) look(ctx context.Context, settled blockset.Set, again ...uint64) (l loss, whole bool) {
+// It returns what is missing of all that was placed, and whether it could tell of all that.
+func (w *watch) look(ctx context.Context, placed Progress, again ...uint64) (l loss, whole bool) {
 	root := *w.cfg.Root
 	root.Bootstrap = slices.Clip(root.Bootstrap)
 	for _, c := range w.addresses() {
@@ -134,7 +144,7 @@ func (w *watch) look(ctx context.Context, settled blockset.Set, again ...uint64)
 	}
 	taker := census.New(&root, w.stranger, w.cfg.Verifier)
 	defer taker.Close()
-	indexed := w.Progress().Indexed
+	settled := placed.Settled
 	c, err := taker.TakeForLosses(ctx, again...)
 	if err != nil || c.Peers-c.Unheard < w.expected/2 {
 		// From the small side of a partition nearly everything looks lost.
@@ -142,9 +152,9 @@ func (w *watch) look(ctx context.Context, settled blockset.Set, again ...uint64)
 		w.expected -= w.expected / 4
 		return loss{}, false
 	}
-	w.expected, l.index = c.Peers, w.lackingIndex(c, indexed)
+	w.expected, l.index = c.Peers, c.MissingIndex(w.indexDue(c, placed.Indexed))
 	// A census sees no block past the peers' checkpoint, and those that are back with old disks hear of no newer one by themselves.
-	if whole = settled.Span().To <= c.Newest+1; !whole {
+	if whole = settled.Union(placed.Indexed).Span().To <= c.Newest+1; !whole {
 		w.announce(ctx)
 	}
 	for block := range settled.Values() {
@@ -170,6 +180,18 @@ func (w *watch) look(ctx context.Context, settled blockset.Set, again ...uint64)
 		return !w.rescanned[shard].IsZero()
 	})
 	return l, whole
+}
+
+// indexDue returns the blocks whose pages and tiles the bridge looks for in a census. State at one block is read through those of all
+// before it. So beside the ones that it has placed, a bridge that follows the chain answers for the earlier ones, unless a backfill is at work.
+func (w *watch) indexDue(c *census.Census, indexed blockset.Set) blockset.Set {
+	if w.cfg.Index == nil {
+		return nil
+	}
+	if below := min(w.cfg.From, w.signed.Load()); w.cfg.To == 0 && !c.Loading && c.First() > 0 && c.First() < below {
+		indexed = indexed.Union(blockset.Of(expected.Indexed(c.First(), below-1)))
+	}
+	return indexed.Within(blockset.Through(0, c.Newest))
 }
 
 // announce tells a few peers of the bridge's checkpoint, which they pass on.

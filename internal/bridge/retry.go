@@ -42,9 +42,9 @@ func (b *Bridge) persist(ctx context.Context, what string, call func(context.Con
 			return fmt.Errorf("cannot %s: %w", what, err)
 		}
 		if failure == nil {
-			failure = &sourceFailure{began, err}
-			b.vitals.update(func(v *vitals) { v.failing[failure] = struct{}{} })
+			failure = &sourceFailure{since: began}
 		}
+		b.vitals.update(func(v *vitals) { failure.err, v.failing[failure] = err, struct{}{} })
 		b.warner.warn("waiting for the source", "to", what, "err", err)
 		if err := beat.Sleep(ctx, pause); err != nil {
 			return err

@@ -87,7 +87,7 @@ type vitals struct {
 	// waitingSince is when a block last came while none was waiting.
 	finalAt, storedAt, waitingSince time.Time
 	receipts, lost, returned        uint64
-	// failing holds the first error of each call to the source that is being repeated.
+	// failing holds the last error of each call to the source that is being repeated.
 	failing map[*sourceFailure]struct{}
 	stuck   shortage
 }

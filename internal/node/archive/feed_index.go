@@ -74,6 +74,11 @@ func (r *Remote) indexNumber(ctx context.Context, method, path string, content [
 func (r *Remote) IndexItem(ctx context.Context, key item.Key) (item.Item, error) {
 	path := fmt.Sprintf("index/items/%02x%x", key.Kind, key.Name)
 	body, err := r.get(ctx, path)
+	if errors.As(err, &noSuchPath{}) {
+		if _, none := r.IndexSize(ctx); errors.Is(none, index.ErrNone) {
+			err = none
+		}
+	}
 	if err != nil {
 		return item.Item{}, err
 	}

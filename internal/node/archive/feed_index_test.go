@@ -25,9 +25,13 @@ func TestOnlyTheNodeCanSayThatItHasNoIndex(t *testing.T) {
 					feed.ServeHTTP(w, r)
 				}
 			})).URL)
-			_, err := remote.IndexSize(t.Context())
-			if none := errors.Is(err, index.ErrNone); none && kept || !none && !kept && outage == 0 {
-				t.Errorf("an index is kept: %v; with the outage %03b, the error is %v", kept, outage, err)
+			_, ofSize := remote.IndexSize(t.Context())
+			requests.Store(0)
+			_, ofItem := remote.IndexItem(t.Context(), index.Tile(0).Key())
+			for _, err := range []error{ofSize, ofItem} {
+				if none := errors.Is(err, index.ErrNone); none && kept || !none && !kept && outage == 0 {
+					t.Errorf("an index is kept: %v; with the outage %03b, the error is %v", kept, outage, err)
+				}
 			}
 		}
 	}

@@ -43,24 +43,42 @@ func PageOfKey(k item.Key) (PageID, bool) {
 	return p, p.Level < Levels && p.Number < p.Level.Tables(MaxBlocks) && uint(p.Page) < uint(p.Level.Pages()) && p.Key() == k
 }
 
-// PagesIn yields the pages that a shard must hold when the chain has size blocks, level by level and oldest first.
-func PagesIn(s item.Sharding, shard item.Shard, size uint64) iter.Seq[PageID] {
-	return func(yield func(PageID) bool) {
-		step := uint64(s.Count())
-		for l := range Level(Levels) {
-			for column := (s.FirstBlock(shard) - uint64(l)*levelStride) % step; ; column += step {
-				first := column >> pageBits[l] << l.siblingBits()
-				if first >= l.Tables(size) {
-					break
-				}
-				for n := first; n < min(first+1<<l.siblingBits(), l.Tables(size)); n++ {
-					if !yield(PageID{Table{l, n}, int(column % uint64(l.Pages()))}) {
-						return
-					}
-				}
-			}
-		}
+// columnsIn returns the first of a level's columns that lies in a shard, and how many of those under a number do.
+func (l Level) columnsIn(s item.Sharding, shard item.Shard, below uint64) (first, count uint64) {
+	step := uint64(s.Count())
+	first = (s.FirstBlock(shard) - uint64(l)*levelStride) & (step - 1)
+	return first, (below + step - 1 - first) >> s
+}
+
+// pagesIn returns how many of a table's pages lie in a shard, and how many of the level's columns there come before those.
+func (t Table) pagesIn(s item.Sharding, shard item.Shard) (pages, before uint64) {
+	start := t.Number >> t.Level.siblingBits() << pageBits[t.Level]
+	_, before = t.Level.columnsIn(s, shard, start)
+	_, through := t.Level.columnsIn(s, shard, start+uint64(t.Level.Pages()))
+	return through - before, before
+}
+
+// PagesIn returns the number of pages that a shard must hold when the chain has size blocks.
+func PagesIn(s item.Sharding, shard item.Shard, size uint64) (count uint64) {
+	for l := range Level(Levels) {
+		next := Table{l, l.Tables(size)}
+		pages, fullColumns := next.pagesIn(s, shard)
+		count += fullColumns<<l.siblingBits() + pages*(next.Number%(1<<l.siblingBits()))
 	}
+	return count
+}
+
+// PageIn returns the i-th of the pages that a block proves in a shard, in the order of [KeysOf]. There must be so many.
+func PageIn(s item.Sharding, shard item.Shard, block, i uint64) PageID {
+	for t := range Ending(block) {
+		pages, before := t.pagesIn(s, shard)
+		if i < pages {
+			first, _ := t.Level.columnsIn(s, shard, 0)
+			return PageID{t, int((first + (before+i)<<s) % uint64(t.Level.Pages()))}
+		}
+		i -= pages
+	}
+	return PageID{}
 }
 
 // PageCount returns the number of pages that a chain of size blocks has.
@@ -90,15 +108,6 @@ func (t Tile) Key() item.Key { return keyOf(item.Tile, uint64(t)) }
 func TileOfKey(k item.Key) (Tile, bool) {
 	t := Tile(bits.Reverse32(be.Uint32(k.Name[:])) % Tiles)
 	return t, t.Key() == k
-}
-
-// TilesIn yields the tiles that a shard must hold.
-func TilesIn(s item.Sharding, shard item.Shard) iter.Seq[Tile] {
-	return func(yield func(Tile) bool) {
-		for t := s.FirstBlock(shard); t < Tiles && yield(Tile(t)); {
-			t += uint64(s.Count())
-		}
-	}
 }
 
 // KeysOf yields the items of the index that a block's header proves: the pages of each table that it ends, and for block 0 the tiles.

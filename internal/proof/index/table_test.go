@@ -8,27 +8,18 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-func TestEachPageAndTileIsDueInTheShardOfItsKey(t *testing.T) {
-	for _, sharding := range []item.Sharding{1, 3, 8, 16} {
-		for _, size := range []uint64{0, 1, 63, 64, 3000, 70_000} {
-			seen, tiles := map[PageID]bool{}, 0
-			for shard := range item.Shard(sharding.Count()) {
-				for id := range PagesIn(sharding, shard, size) {
-					if back, ok := PageOfKey(id.Key()); !ok || back != id || seen[id] || id.Last() >= size || sharding.Of(id.Key()) != shard {
-						t.Fatalf("%d bits, %d blocks: shard %d lists %v", sharding, size, shard, id)
-					}
-					seen[id] = true
-				}
-				for tile := range TilesIn(sharding, shard) {
-					if back, ok := TileOfKey(tile.Key()); !ok || back != tile || sharding.Of(tile.Key()) != shard {
-						t.Fatalf("%d bits: shard %d lists tile %d", sharding, shard, tile)
-					}
-					tiles++
-				}
+func TestEachPageAndTileIsNamedByItsKey(t *testing.T) {
+	seen := map[item.Key]bool{}
+	for block := range uint64(70_000) {
+		for key := range KeysOf(block) {
+			id, isPage := PageOfKey(key)
+			if _, isTile := TileOfKey(key); isPage == isTile || isPage && id.Last() != block || seen[key] {
+				t.Fatalf("block %d proves %v", block, key)
 			}
-			if uint64(len(seen)) != PageCount(size) || tiles != Tiles {
-				t.Errorf("%d bits, %d blocks: %d pages of %d, and %d tiles", sharding, size, len(seen), PageCount(size), tiles)
-			}
+			seen[key] = true
+		}
+		if uint64(len(seen)) != Tiles+PageCount(block+1) {
+			t.Fatalf("%d blocks have %d pages and tiles", block+1, len(seen))
 		}
 	}
 }
@@ -37,10 +28,7 @@ func TestALongChainsPagesFillTheShardsEvenly(t *testing.T) {
 	const size = 1 << 21
 	for _, sharding := range []item.Sharding{1, 4, 12} {
 		for shard := range item.Shard(sharding.Count()) {
-			count := uint64(0)
-			for range PagesIn(sharding, shard, size) {
-				count++
-			}
+			count := PagesIn(sharding, shard, size)
 			if want := PageCount(size) >> sharding; count != want {
 				t.Fatalf("%d bits: shard %d has %d pages, not %d", sharding, shard, count, want)
 			}

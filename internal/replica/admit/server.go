@@ -18,6 +18,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/recent"
 	"github.com/larchain/tracewell/internal/base/slab"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -250,21 +251,30 @@ func (s *Server) take(ctx context.Context, req transport.Request, o offer) (answ
 			}
 		}
 	}
-	if err = ErrFull; len(lacking) == 0 || !s.full() {
-		err = s.noteFull(in.run(ctx, lacking))
-	}
-	if errors.Is(err, ErrFull) { // what did fit has been paid for, and earns its receipt
+	keepOnlyHeld := func() {
 		for _, e := range lacking {
 			if !s.has(e.key) {
 				delete(held, e.key)
 			}
 		}
-		if len(held) > 0 {
+	}
+	if err = ErrFull; len(lacking) == 0 || !s.full() {
+		err = s.noteFull(in.run(ctx, lacking))
+	}
+	if errors.Is(err, ErrFull) { // what did fit has been paid for, and earns its receipt
+		if keepOnlyHeld(); len(held) > 0 {
 			err = diskRefusal(s.cfg.Store.Put(nil))
 		}
 	}
 	if err != nil {
 		return answer{}, err
+	}
+	// A copy that was here already keeps its stub, and may need hashes that the log has lost. The sender has them.
+	if len(s.cfg.Log.Unprovable()) > 0 {
+		pulling, cancel := context.WithTimeout(ctx, prefaceTimeout)
+		defer cancel()
+		_ = logsync.Pull(pulling, s.endpoint.Load(), transport.Contact{Addr: req.From}, s.cfg.Log) // what is still unproved is not signed for
+		keepOnlyHeld()
 	}
 	a, keys := answer{held: newBitmap(len(entries))}, make([]item.Key, 0, len(held))
 	for i, e := range entries {

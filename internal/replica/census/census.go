@@ -16,6 +16,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/expected"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/audit"
@@ -96,14 +97,18 @@ type Census struct {
 	// LostLocators lists the shards of those locators. On a long chain the sample misses most shards, so it also lists
 	// those that have far fewer than chance allows, or have lost blocks and so very likely locators.
 	LostLocators []item.Shard `json:"lost_locator_shards"`
-	// IndexItems counts the pages and tiles that most of their shard's owners have.
-	IndexItems   int                `json:"index_items,omitzero"`
-	IndexByShard map[item.Shard]int `json:"-"`
+	// IndexItems counts the pages and tiles that have a copy, and LostIndexItems those that have none, below the newest that has.
+	IndexItems     int    `json:"index_items,omitzero"`
+	LostIndexItems uint64 `json:"lost_index_items,omitzero"`
 	// Problems is nil, unless [Taker.Check] took the census.
 	Problems []Problem `json:"problems,omitzero"`
 
 	// doubtful counts those of Scarce that would not be, if the copies of the Unconfirmed counted.
 	doubtful int
+	found    inventory
+	// lostIndex has the LostIndexItems, and unindexed the stored blocks after the last that has a page. Both are empty in a network with no index.
+	lostIndex expected.Set
+	unindexed blockset.Range
 }
 
 // A member is a peer that answered.
@@ -252,14 +257,25 @@ func (t inquiry) summary(ctx context.Context, remote holdings.Remote, below uint
 		summary, err = remote.Summary(ctx, holdings.SummaryRequest{Below: below, Positions: true})
 		return err
 	})
+	if err == nil && !t.root.Anchor().Advances() { // no page could be verified
+		for i := range summary.Claims {
+			clear(summary.Claims[i].Contents[holdings.BlockKinds:])
+		}
+	}
 	return summary, err
 }
 
 func (t inquiry) audit(ctx context.Context, remote holdings.Remote, claims []holdings.Claim, size uint64) error {
-	return t.run(ctx, audit.Draw(claims, size).WithoutIndex(), remote)
-}
-
-func (t inquiry) run(ctx context.Context, a audit.Audit, remote holdings.Remote) error {
+	a := audit.Draw(claims, size).WithoutIndex()
 	a.Parts, a.Patient = audit.HeadAndOnePart, true
 	return t.line.ask(ctx, func() error { return a.Run(ctx, t.fetcher, remote) })
+}
+
+// readFrom returns nil if a peer sends some parts of an item from its own disk, or all if that is zero, at the speed that an audit asks for.
+func (t inquiry) readFrom(ctx context.Context, peer transport.Contact, key item.Key, parts int) error {
+	want := fetch.Want{Key: key, Parts: parts, Upkeep: true, Allowance: func(received, _ int64) time.Duration { return audit.Allowance(received) }}
+	return t.line.ask(ctx, func() error {
+		_, err := t.fetcher.From(ctx, peer, want)
+		return err
+	})
 }

@@ -24,6 +24,8 @@ type Limits struct {
 	MaxAge time.Duration
 	// Grace is how long a block or a copy may be missing. A bridge and repair are seldom idle.
 	Grace time.Duration
+	// NoIndex says that the network is not meant to have every page and tile.
+	NoIndex bool
 }
 
 // Check takes a census, and fills in its Problems. If it finds any, it takes
@@ -33,7 +35,7 @@ func (t *Taker) Check(ctx context.Context, l Limits) (*Census, error) {
 	if err != nil {
 		return nil, err
 	}
-	if first.Problems = problems(first, first, l.MaxAge); len(first.Problems) == 0 || l.Grace == 0 {
+	if first.Problems = problems(first, first, l); len(first.Problems) == 0 || l.Grace == 0 {
 		return first.verdict()
 	}
 	if err := beat.Sleep(ctx, l.Grace); err != nil {
@@ -43,7 +45,7 @@ func (t *Taker) Check(ctx context.Context, l Limits) (*Census, error) {
 	if err != nil {
 		return nil, err
 	}
-	second.Problems = problems(first, second, l.MaxAge)
+	second.Problems = problems(first, second, l)
 	return second.verdict()
 }
 
@@ -60,7 +62,7 @@ func (c *Census) verdict() (*Census, error) {
 }
 
 // problems returns what is wrong in both of two censuses.
-func problems(before, now *Census, maxAge time.Duration) []Problem {
+func problems(before, now *Census, l Limits) []Problem {
 	found := []Problem{}
 	add := func(kind, format string, args ...any) {
 		found = append(found, Problem{kind, fmt.Sprintf(format, args...)})
@@ -71,19 +73,30 @@ func problems(before, now *Census, maxAge time.Duration) []Problem {
 	if shards := common(before.LostLocators, now.LostLocators); len(shards) > 0 {
 		add("lost", "shards that lost locators: %s", some(uint64(len(shards)), shards))
 	}
+	if lost := now.lostIndex.Common(before.MissingIndex(blockset.Of(blockset.Through(0, before.Newest)))); len(lost) > 0 && !l.NoIndex {
+		add("lost", "pages and tiles of the index of which no copy was found: %d, of blocks %v", lost.Len(), bridged(lost.Span()))
+	}
 	if shards := common(before.Scarce, now.Scarce); len(shards) > 0 {
 		add("scarce", "shards on fewer than %d hosts: %s", item.Quorum, some(uint64(len(shards)), shards))
 	}
 	if late := blockset.Of(before.unstored()).Within(now.unstored()); len(late) > 0 {
 		add("stale", "final blocks that are not stored: %s", some(late.Len(), late))
 	}
-	if maxAge > 0 && now.quiet() > maxAge {
+	if late := blockset.Of(before.unindexed).Within(now.unindexed); len(late) > 0 && !l.NoIndex {
+		add("stale", "stored blocks that are not in the index: %s", some(late.Len(), late))
+	}
+	if l.MaxAge > 0 && now.quiet() > l.MaxAge {
 		add("stale", "no new checkpoint for %v; check the bridge and its archive node", now.quiet())
 	}
 	if before.full() && now.full() {
 		add("full", "a new block needs %d hosts with room, and it can have %d", item.Quorum, now.HostsWithRoom)
 	}
 	return found
+}
+
+// bridged returns the range with which a bridge places the pages and tiles of some blocks.
+func bridged(blocks blockset.Range) blockset.Range {
+	return blockset.Range{From: max(blocks.From, 1), To: max(blocks.To, 2)}
 }
 
 // unstored returns the final blocks after the last that was found. Block 0 is never stored.

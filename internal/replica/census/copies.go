@@ -5,18 +5,18 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
-// rarestCopies counts the hosts that have the rarest of some bundles, of the shard at a point. One
+// rarestCopies counts the hosts that have the rarest of some items, of the shard at a point. One
 // owner may run every peer in a crowd, so those count as one, and it says if there are any.
 //
 // Of a faint crowd it takes the holders' own view, which shows in where they have put the shard: on
 // eight hosts beyond the crowd if they see it, and on all of the inner core that has room if they do not.
-func (t *Taker) rarestCopies(members []member, copies []copyOf, bundles blockset.Set, point uint64) (count int, crowded bool) {
+func (t *Taker) rarestCopies(members []member, copies []copyOf, items holdings.Positions, point uint64) (count int, crowded bool) {
 	distances, radius := t.distancesFrom(point), t.table.Radius(item.Copies)
 	crowds := placement.FindPlainCrowds(distances, t.table.Size())
 	hosts, owners := map[netip.Prefix]bool{}, map[netip.Prefix]bool{}
@@ -27,7 +27,7 @@ func (t *Taker) rarestCopies(members []member, copies []copyOf, bundles blockset
 		}
 		return t.table.Host(c.remote.Peer)
 	}
-	for _, c := range withRarest(bundles, copies, owner).copies {
+	for _, c := range withRarest(items, copies, owner).copies {
 		hosts[t.table.Host(c.remote.Peer)], owners[owner(c)] = true, true
 		sizes, crowded = append(sizes, c.contents.Bytes()), crowded || !owner(c).IsValid()
 	}

@@ -39,11 +39,11 @@ func TestStalePartsHideNoLastCopyWhereNobodyOwnsAShard(t *testing.T) {
 
 func TestAShardHasAsManyCopiesAsItsRarestBundle(t *testing.T) {
 	having := func(hosts int, from, to uint64) []copyOf {
-		return slices.Repeat([]copyOf{{bundles: blockset.Set{{From: from, To: to}}}}, hosts)
+		return slices.Repeat([]copyOf{{has: holdings.Positions{{{From: from, To: to}}}}}, hosts)
 	}
 	fresh := func(copies []copyOf, from uint64) []copyOf {
 		for i := range copies {
-			copies[i].fresh = blockset.Set{{From: from, To: 1 << 20}}
+			copies[i].fresh[0] = blockset.Set{{From: from, To: 1 << 20}}
 		}
 		return copies
 	}

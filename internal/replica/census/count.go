@@ -17,9 +17,10 @@ import (
 type copyOf struct {
 	remote   holdings.Remote
 	contents holdings.Contents
-	// bundles has the positions of its bundles, and fresh those that a bridge has just written to.
-	bundles, fresh blockset.Set
-	// unprovable has the positions that the peer says it cannot prove. Its word against itself needs no check.
+	// has are the positions of its items, and fresh those of freshBlocks, which a bridge may still be placing.
+	has, fresh  holdings.Positions
+	freshBlocks blockset.Set
+	// unprovable has the blocks that the peer says it cannot prove. Its word against itself needs no check.
 	unprovable blockset.Set
 	// mirror says that it shows that the blocks exist, and counts as no copy.
 	mirror bool
@@ -35,9 +36,10 @@ type copyOf struct {
 func (t inquiry) count(ctx context.Context, members []member, size uint64, again []uint64) *Census {
 	c := &Census{
 		Peers: len(members), Newest: size - 1, Copies: []int{},
-		LostLocators: []item.Shard{}, Scarce: []item.Shard{}, Crowded: []item.Shard{}, IndexByShard: map[item.Shard]int{},
+		LostLocators: []item.Shard{}, Scarce: []item.Shard{}, Crowded: []item.Shard{},
 	}
 	c.HostsWithRoom, c.QuietSeconds = t.sumVitals(members)
+	c.Loading = t.manySay(members, func(m member) bool { return m.filling })
 	hosts := map[netip.Prefix]bool{}
 	shards := map[item.Shard][]copyOf{}
 	for _, m := range members {
@@ -52,13 +54,12 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 		} else if m.unconfirmed {
 			c.Unconfirmed++
 		}
-		c.Loading = c.Loading || m.filling
 		unprovable := cmp.Or(m.vitals, &Vitals{}).Unprovable
 		for _, claim := range m.claims {
 			if claim.Contents.Count() > 0 {
 				shards[claim.Shard] = append(shards[claim.Shard], copyOf{
-					m.remote, claim.Contents, claim.Positions[0], t.positionsIn(claim.Shard, m.fresh), t.positionsIn(claim.Shard, unprovable),
-					claim.Mirror, claim.Surplus, m.sheds || m.hidden, m.unconfirmed,
+					remote: m.remote, contents: claim.Contents, has: claim.Positions, freshBlocks: m.fresh, unprovable: unprovable,
+					mirror: claim.Mirror, surplus: claim.Surplus, unserved: m.sheds || m.hidden, unconfirmed: m.unconfirmed,
 				})
 			}
 		}
@@ -69,10 +70,12 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 		}
 	}
 	c.Hosts = len(hosts)
-	found := t.blocksFound(ctx, shards, size)
+	c.found = t.itemsFound(ctx, shards, size)
+	found := c.found.blocks(size)
 	if c.Stored = found.Span(); len(found) > 0 {
 		c.Lost = blockset.Set{{From: t.firstLocated(ctx, members, t.firstUnprovable(members, c.Stored.From)), To: c.Stored.To}}.Minus(found)
 	}
+	c.countIndex(t.manySay(members, member.keepsIndex))
 
 	holed := map[item.Shard]bool{}
 	for _, lost := range t.lostLocators(ctx, shards, found, again) {
@@ -87,9 +90,6 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 	locators := make([]int, t.sharding.Count())
 	for shard, copies := range shards {
 		locators[shard] = usualLocators(copies)
-		if items := usual(copies, func(has holdings.Contents) int { return has[2].Count + has[3].Count }); items > 0 {
-			c.IndexByShard[shard], c.IndexItems = items, c.IndexItems+items
-		}
 	}
 	usual := placement.Median(slices.Clone(locators))
 	for shard := range item.Shard(t.sharding.Count()) {
@@ -98,10 +98,10 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 			c.LostLocators = append(c.LostLocators, shard)
 		}
 		if thin || len(shards[shard]) > 0 {
-			whole, bundles := counted(shards[shard]), stored(shards[shard])
-			atMost, _ := t.rarestCopies(members, whole, bundles, t.sharding.Point(shard))
+			whole, items := counted(shards[shard]), stored(shards[shard])
+			atMost, _ := t.rarestCopies(members, whole, items, t.sharding.Point(shard))
 			whole = slices.DeleteFunc(whole, func(c copyOf) bool { return c.unconfirmed })
-			n, crowded := t.rarestCopies(members, whole, bundles, t.sharding.Point(shard))
+			n, crowded := t.rarestCopies(members, whole, items, t.sharding.Point(shard))
 			if crowded {
 				c.Crowded = append(c.Crowded, shard)
 			}
@@ -117,21 +117,30 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 	return c
 }
 
-func usualLocators(copies []copyOf) int {
-	return usual(copies, func(has holdings.Contents) int { return has[1].Count })
-}
-
-// usual returns how many of some items a whole copy has. No list says, so it is the median, which a minority cannot move.
+// usualLocators returns how many a whole copy has. No list says, so it is the median, which a minority cannot move.
 // Surplus may be any part of a copy, so it counts only if nobody owns the shard.
-func usual(copies []copyOf, count func(holdings.Contents) int) int {
+func usualLocators(copies []copyOf) int {
 	owned := isOwned(copies)
 	var counts []int
 	for _, c := range copies {
 		if !c.surplus || !owned {
-			counts = append(counts, count(c.contents))
+			counts = append(counts, c.contents[1].Count)
 		}
 	}
 	return placement.Median(counts)
+}
+
+// manySay reports whether sound peers on [item.Quorum] hosts say something, or on most. Fewer could make it up.
+func (t *Taker) manySay(members []member, says func(member) bool) bool {
+	all, saying := map[netip.Prefix]bool{}, map[netip.Prefix]bool{}
+	for _, m := range members {
+		if host := t.table.Host(m.remote.Peer); m.sound {
+			if all[host] = true; says(m) {
+				saying[host] = true
+			}
+		}
+	}
+	return len(saying) >= min(item.Quorum, len(all)/2+1)
 }
 
 // sumVitals returns how many hosts have room, and the median quiet in seconds, which a minority cannot move.

@@ -54,6 +54,11 @@ func (c *Census) printStored(t io.Writer) {
 	}
 	if c.IndexItems > 0 {
 		fmt.Fprintf(t, "Index\t%d of %d pages and tiles\n", c.IndexItems, index.PageCount(c.Newest+1)+index.Tiles)
+	} else {
+		fmt.Fprintf(t, "Index\tnone\n")
+	}
+	if c.LostIndexItems > 0 {
+		fmt.Fprintf(t, "Lost pages and tiles\t%d\n", c.LostIndexItems)
 	}
 	fmt.Fprintf(t, "Lost blocks\t%s\n", some(c.Lost.Len(), c.Lost))
 	fmt.Fprintf(t, "Shards that lost locators\t%s\n", some(uint64(len(c.LostLocators)), c.LostLocators))

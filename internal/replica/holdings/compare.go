@@ -117,26 +117,3 @@ func (c *Comparison) lackingPieces(block store.Range, entries []store.Entry) (ga
 	}
 	return gaps
 }
-
-// Entries returns all that the peer lists in a section, in order of block.
-func (r Remote) Entries(ctx context.Context, s Section) ([]store.Entry, error) {
-	var entries []store.Entry
-	pending := []store.Range{s.Blocks}
-	for asked := 0; len(pending) > 0; asked++ {
-		if asked == maxListings {
-			return nil, errEndless
-		}
-		s.Blocks, pending = pending[len(pending)-1], pending[:len(pending)-1]
-		l, err := r.list(ctx, s)
-		if err != nil {
-			return nil, err
-		}
-		entries = append(entries, l.entries...)
-		for i := len(l.parts) - 1; i >= 0; i-- {
-			if l.parts[i].Count > 0 {
-				pending = append(pending, split(s.Blocks)[i])
-			}
-		}
-	}
-	return entries, nil
-}

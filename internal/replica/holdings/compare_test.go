@@ -129,8 +129,8 @@ func TestSamplingShowsUpAnInflatedClaim(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		remote := connect(t, idleServer(t, filled(t, func(n int) bool { return n%10 != 0 })))
 		const kept = blocks * perBlock / 10
-		if entries := must(remote.Entries(t.Context(), whole)); len(entries) != kept {
-			t.Fatalf("%d entries, want %d", len(entries), kept)
+		if listed := must(remote.list(t.Context(), whole)).count(); listed != kept {
+			t.Fatalf("%d entries, want %d", listed, kept)
 		}
 		shown := 0
 		for range 200 {

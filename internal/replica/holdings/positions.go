@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/proof/expected"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -14,16 +15,12 @@ import (
 // list, a copy is a set of positions in it, and copies are counted for each position.
 
 // Expected returns the positions that a shard's list of a kind has, for the blocks under a number.
-// It reports false for a kind that has no list. A bundle's position is its block's number without the bits that name its shard.
+// It reports false for a kind whose positions no summary gives. A bundle's position is its block's number without the bits that name its shard.
 func Expected(kind item.Kind, sharding item.Sharding, shard item.Shard, below uint64) (positions blockset.Range, listed bool) {
-	first := sharding.FirstBlock(shard)
-	if kind != item.Bundle || first >= below {
-		return blockset.Range{}, kind == item.Bundle
+	if kind != item.Bundle {
+		return blockset.Range{}, false
 	}
-	if positions.To = (below-1-first)>>sharding + 1; first == 0 {
-		positions.From = 1 // block 0 is never stored
-	}
-	return positions, true
+	return expected.List{Kind: kind, Sharding: sharding, Shard: shard}.Of(blockset.Range{To: below}), true
 }
 
 // Positions has a copy's set for each of [Kinds]. That is nil if the copy has none of the kind, or if only their count is known.
