@@ -30,6 +30,7 @@ func Cached(b Backend) Backend { return &cache{Backend: b} }
 
 type cache struct {
 	Backend
+	calls lead
 
 	mu      sync.Mutex
 	entries []*entry // the one used last is last

@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/holiman/uint256"
 
@@ -17,9 +20,6 @@ import (
 const (
 	// MaxCallKeys bounds the accounts and slots that a call may read, unless all are at hand.
 	MaxCallKeys = 1024
-	// After each lookAheadKeys that a call has read, it is refused if it would pass that limit were all other keys absent.
-	// Peers replay several blocks for a key, so a call that reads without end must not get as far as the limit.
-	lookAheadKeys = 256
 	// maxFetching bounds those that are on their way at once, and so what one wrong guess can waste.
 	maxFetching = 48
 	// keyBytes is taken from a request's budget while a key is fetched. Of that, a call keeps proofBytes and the size of the code.
@@ -46,12 +46,12 @@ type runner struct {
 	proved, unproved []larchain.Key
 	// certain counts the keys in proved that came before any guess. The sender is there twice.
 	certain int
-	// lookingAhead is set for a run that takes no guess, and goes on to the limit. The last was at lookedAt certain keys.
+	// lookingAhead is set for a run that takes no guess, and goes on to the limit.
 	lookingAhead bool
-	lookedAt     int
 
 	fetches  panics.Group
-	fetching int
+	pace     *pace
+	fetching map[larchain.Key]context.CancelFunc
 	asked    map[larchain.Key]error // nil unless the fetch has failed
 	fetched  chan fetchedKey
 	guessed  chan struct{}
@@ -69,7 +69,8 @@ var errGuessedEnough = errors.New("the dry run has guessed enough")
 func newRunner(ctx context.Context, b Backend, q Question) (r *runner, err error) {
 	r = &runner{
 		q: q, codes: map[larchain.Hash]*vm.Code{}, overriding: map[larchain.Address]larchain.Hash{},
-		asked: map[larchain.Key]error{}, fetched: make(chan fetchedKey, maxFetching), guessed: make(chan struct{}, 1),
+		fetching: map[larchain.Key]context.CancelFunc{},
+		asked:    map[larchain.Key]error{}, fetched: make(chan fetchedKey, maxFetching), guessed: make(chan struct{}, 1),
 	}
 	for address, o := range q.Call.StateOverrides {
 		if o.State != nil && o.StateDiff != nil {
@@ -88,6 +89,11 @@ func newRunner(ctx context.Context, b Backend, q Question) (r *runner, err error
 	if r.state, err = b.State(ctx, q); err != nil {
 		return nil, err
 	}
+	shared := new(lead)
+	if c, ok := b.(*cache); ok {
+		shared = &c.calls
+	}
+	r.pace = shared.join(deadlineOf(ctx))
 	r.ctx, r.stop = context.WithCancel(ctx)
 	return r, nil
 }
@@ -126,6 +132,7 @@ func (r *runner) close() {
 
 // run returns the outcome of a transaction on the proved state.
 func (r *runner) run(tx *larchain.Transaction) (*vm.Execution, error) {
+	defer r.pace.leave()
 	task := budget.From(r.ctx)
 	for {
 		header, sure := r.state.Header()
@@ -137,15 +144,13 @@ func (r *runner) run(tx *larchain.Transaction) (*vm.Execution, error) {
 		switch {
 		case task.Err() != nil:
 			return nil, task.Err()
-		case len(r.unproved) > 0 && r.certain > r.lookedAt+lookAheadKeys:
-			if r.readsTooMuch(env, tx) {
-				return nil, Refuse(TooLarge, "%v reads over %d accounts and slots, which is the most that are fetched for one call", r.q, MaxCallKeys)
-			}
+		case len(r.unproved) > 0 && r.certain > MaxCallKeys:
+			return nil, Refuse(TooLarge, "%v reads over %d accounts and slots, which is the most that are fetched for one call", r.q, MaxCallKeys)
 		case len(r.unproved) > 0:
 			if tx.To != nil {
 				_, _ = r.stored(larchain.AccountKey(*tx.To)) // a wrong guess at the sender's balance hides the recipient
 			}
-			if err := r.fetch(); err != nil {
+			if err := r.fetch(sync.OnceValue(func() int { return r.lookAhead(env, tx) })); err != nil {
 				return nil, err
 			}
 		case errors.Is(err, context.DeadlineExceeded):
@@ -156,12 +161,13 @@ func (r *runner) run(tx *larchain.Transaction) (*vm.Execution, error) {
 	}
 }
 
-// readsTooMuch runs a transaction as if all unproved keys were absent. So no peer's guess has a part in a refusal.
-func (r *runner) readsTooMuch(env vm.Env, tx *larchain.Transaction) bool {
-	r.lookingAhead, r.lookedAt = true, (r.certain-1)/lookAheadKeys*lookAheadKeys
+// lookAhead returns how many keys a transaction would still lack, were they all absent.
+func (r *runner) lookAhead(env vm.Env, tx *larchain.Transaction) int {
+	next := slices.Clone(r.unproved)
+	defer func() { r.lookingAhead, r.unproved = false, next }()
+	r.lookingAhead = true
 	_, _ = r.try(env, tx) // only its reads matter
-	r.lookingAhead = false
-	return len(r.proved)+len(r.unproved)-1 > MaxCallKeys
+	return len(r.unproved)
 }
 
 // try runs a transaction once, on what is known so far.
@@ -184,43 +190,89 @@ func (r *runner) tick(work, bytes int) error {
 
 func (r *runner) late() error { return Refuse(Unavailable, "%v: time ran out", r.q) }
 
-// fetch starts on the keys that the last run lacked, and waits until more is known.
-func (r *runner) fetch() error {
+// fetch starts on the keys that the last run lacked, and waits until more is known. Lacks guesses how many are left in all.
+func (r *runner) fetch(lacks func() int) error {
 	// All that came before the first unproved key was proved, so the call is sure to need that one.
 	if err := r.asked[r.unproved[0]]; err != nil {
 		return err
 	}
+	var due <-chan time.Time
+	if len(r.unproved) >= maxFetching {
+		if leader := r.pace.check(lacks); leader != nil {
+			return r.giveWay(leader)
+		}
+		due = time.After(r.pace.interval())
+	} else {
+		r.pace.leave()
+	}
 	for i, key := range r.unproved {
-		if _, asked := r.asked[key]; !asked && r.fetching < maxFetching && (i == 0 || len(r.asked) < 2*MaxCallKeys) {
+		if _, asked := r.asked[key]; !asked && len(r.fetching) < maxFetching && (i == 0 || len(r.asked) < 2*MaxCallKeys) {
 			if err := r.start(key); err != nil {
 				return err
 			}
 		}
 	}
-	for waiting := r.fetching > 0; waiting; waiting = len(r.fetched) > 0 {
+	for waiting := len(r.fetching) > 0; waiting; waiting = len(r.fetched) > 0 {
 		select {
+		case <-due:
 		case <-r.guessed:
 		case f := <-r.fetched:
-			if bug, ok := errors.AsType[*panics.Error](f.err); ok {
-				panic(bug)
-			}
-			r.asked[f.key], r.fetching = f.err, r.fetching-1
-			_, code, _ := r.state.Peek(f.key, !f.key.IsSlot)
-			budget.From(r.ctx).Give(max(keyBytes-proofBytes-len(code.Bytes()), 0))
+			r.land(f)
 		}
 	}
 	return nil
+}
+
+// giveWay drops the fetches that the call may not need next, and waits until another call no longer leads.
+func (r *runner) giveWay(leader <-chan struct{}) error {
+	for key, cancel := range r.fetching {
+		if key != r.unproved[0] {
+			cancel()
+		}
+	}
+	for {
+		select {
+		case <-leader:
+			return nil
+		case f := <-r.fetched:
+			r.land(f)
+		case <-r.ctx.Done():
+			if errors.Is(r.ctx.Err(), context.Canceled) {
+				return context.Canceled
+			}
+			return Refuse(Unavailable, "%v: time ran out behind other calls that read many accounts and slots", r.q)
+		}
+	}
 }
 
 func (r *runner) start(key larchain.Key) error {
 	if err := budget.From(r.ctx).Take(keyBytes); err != nil {
 		return err
 	}
-	r.asked[key], r.fetching = nil, r.fetching+1
+	ctx, cancel := context.WithCancel(r.ctx)
+	r.asked[key], r.fetching[key] = nil, cancel
 	r.fetches.Go(func() {
-		r.fetched <- fetchedKey{key, panics.Catch(func() error { return r.state.Prove(r.ctx, key, !key.IsSlot, r.wake) })}
+		defer cancel()
+		r.fetched <- fetchedKey{key, panics.Catch(func() error { return r.state.Prove(ctx, key, !key.IsSlot, r.wake) })}
 	})
 	return nil
+}
+
+// land takes the end of a fetch. One that was dropped may be started again.
+func (r *runner) land(f fetchedKey) {
+	if bug, ok := errors.AsType[*panics.Error](f.err); ok {
+		panic(bug)
+	}
+	delete(r.fetching, f.key)
+	if errors.Is(f.err, context.Canceled) && !errors.Is(r.ctx.Err(), context.Canceled) {
+		delete(r.asked, f.key)
+		budget.From(r.ctx).Give(keyBytes)
+		return
+	}
+	r.asked[f.key] = f.err
+	r.pace.fetched++
+	_, code, _ := r.state.Peek(f.key, !f.key.IsSlot)
+	budget.From(r.ctx).Give(max(keyBytes-proofBytes-len(code.Bytes()), 0))
 }
 
 func (r *runner) wake() {

@@ -1,0 +1,124 @@
+package query
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
+)
+
+// Only fullSlot has a value, and no key of stuckBlock ever comes.
+const fullSlot, stuckBlock = 0x300, 7
+
+// keyPeers prove so many keys at once, each in some time. Every call has a state of its own.
+type keyPeers struct {
+	Backend
+	places chan struct{}
+	perKey time.Duration
+}
+
+type keyState struct {
+	State
+	peers  keyPeers
+	stuck  bool
+	proved sync.Map
+}
+
+func (p keyPeers) State(_ context.Context, q Question) (State, error) {
+	return &keyState{peers: p, stuck: q.Block == stuckBlock}, nil
+}
+
+func (*keyState) Header() (larchain.Header, bool) { return larchain.Header{}, true }
+
+func (s *keyState) Peek(key larchain.Key, _ bool) (value []byte, _ *vm.Code, proved bool) {
+	if _, proved = s.proved.Load(key); proved && key.Slot == (larchain.Hash{30: fullSlot >> 8}) {
+		value = []byte{1}
+	}
+	return value, nil, proved
+}
+
+func (s *keyState) Prove(ctx context.Context, key larchain.Key, _ bool, _ func()) error {
+	if s.stuck {
+		return beat.Sleep(ctx, time.Hour)
+	}
+	select {
+	case s.peers.places <- struct{}{}:
+		defer func() { <-s.peers.places }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	err := beat.Sleep(ctx, s.peers.perKey)
+	if err == nil {
+		s.proved.Store(key, true)
+	}
+	return err
+}
+
+func callWithin(t *testing.T, b Backend, block larchain.Quantity, code []byte) error {
+	ctx, cancel := context.WithTimeout(t.Context(), requestTime)
+	defer cancel()
+	_, err := Prove(ctx, b, Question{Block: block, Call: &Call{Input: code}})
+	return err
+}
+
+func readsSlots(count int) []byte {
+	start := vmtest.Asm(count)
+	return vmtest.Asm(start, vm.JUMPDEST, vm.DUP1, vm.SLOAD, vm.POP, 1, vm.SWAP1, vm.SUB, vm.DUP1, len(start), vm.JUMPI)
+}
+
+func TestOfManyWideCallsSomeAreAnswered(t *testing.T) {
+	for name, c := range map[string]struct {
+		places, calls, least int
+		perKey, gap          time.Duration
+	}{
+		"a burst at full peers":       {4, 24, 1, 16 * time.Millisecond, 0},
+		"a stream at full peers":      {4, 100, 5, 16 * time.Millisecond, 400 * time.Millisecond},
+		"far peers with room for all": {10_000, 24, 24, 200 * time.Millisecond, 100 * time.Millisecond},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b := Cached(keyPeers{places: make(chan struct{}, c.places), perKey: c.perKey})
+			var callers sync.WaitGroup
+			var answered atomic.Int32
+			for range c.calls {
+				callers.Go(func() {
+					if callWithin(t, b, 1, readsSlots(900)) == nil {
+						answered.Add(1)
+					}
+				})
+				time.Sleep(c.gap)
+			}
+			if callers.Wait(); int(answered.Load()) < c.least {
+				t.Errorf("%s: %d of %d were answered", name, answered.Load(), c.calls)
+			}
+		})
+	}
+}
+
+func TestAHopelessCallDoesNotGetOthersRefused(t *testing.T) {
+	for block, slots := range map[larchain.Quantity]int{1: 150, stuckBlock: 400} {
+		synctest.Test(t, func(t *testing.T) {
+			b := Cached(keyPeers{places: make(chan struct{}, 1000), perKey: 500 * time.Millisecond})
+			var hopeless sync.WaitGroup
+			defer hopeless.Wait()
+			hopeless.Go(func() { _ = callWithin(t, b, block, readsSlots(1000)) })
+			time.Sleep(100 * time.Millisecond)
+			if err := callWithin(t, b, 1, readsSlots(slots)); err != nil {
+				t.Errorf("%d slots, beside a call at block %d: %v", slots, block, err)
+			}
+		})
+	}
+}
+
+func TestASearchForAFarSlotIsNotTakenForEndless(t *testing.T) {
+	search := vmtest.Asm(1, vm.JUMPDEST, 1, vm.ADD, vm.DUP1, vm.SLOAD, vm.ISZERO, 2, vm.JUMPI)
+	if err := callWithin(t, keyPeers{places: make(chan struct{}, maxFetching)}, 1, search); err != nil {
+		t.Error(err)
+	}
+}

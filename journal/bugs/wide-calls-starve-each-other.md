@@ -1,0 +1,19 @@
+# Calls that read many slots starved each other
+
+**Found by** a tester, which is a model, on real processes.
+
+**How it showed.** One call of 900 slots took 3.5 s. Of 4 or 24 such callers at a gateway, none was ever answered.
+
+**Cause.** Each call kept 48 reads on their way. The budget puts one request first for cores and memory, but the scarce thing here was the peers' time.
+
+**Fix.** A call that lacks 48 keys or more measures its pace ten times in its timeout. If that is too slow for what it lacks, it takes the lead.
+Other such calls then drop their reads and wait, unless they lack under a quarter as many. A leader that gets nothing gives up the lead, and one that was late already loses it to a fresh one.
+
+**Designs that were dropped on paper.** A fixed limit on all reads would slow a gateway among many peers, where round trips are the bound. Oldest first serves, in a steady stream, only calls that are about to be refused.
+To stop the others without dropping their reads leaves 4 s of work ahead of the leader.
+
+**Tests.** `TestOfManyWideCallsSomeAreAnswered` and `TestAHopelessCallDoesNotGetOthersRefused`.
+
+**Measured** with eight peers on one core, and 24 callers for 22 s. With 240 slots, which take 4.6 s alone, 3 were answered; the release answered none. With 400, which take 5.9 s of the 7.5 allowed, still none was.
+
+**Cost.** A leader loses the first tenth of its time, and what is queued at the peers by then. A slow wide call is run once more for each measurement.
