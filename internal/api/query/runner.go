@@ -144,7 +144,7 @@ func (r *runner) run(tx *larchain.Transaction) (*vm.Execution, error) {
 		switch {
 		case task.Err() != nil:
 			return nil, task.Err()
-		case len(r.unproved) > 0 && r.certain > MaxCallKeys:
+		case len(r.unproved)+len(r.asked) > 0 && r.certain-1+min(len(r.unproved), 1) > MaxCallKeys:
 			return nil, Refuse(TooLarge, "%v reads over %d accounts and slots, which is the most that are fetched for one call", r.q, MaxCallKeys)
 		case len(r.unproved) > 0:
 			if tx.To != nil {
@@ -174,7 +174,7 @@ func (r *runner) lookAhead(env vm.Env, tx *larchain.Transaction) int {
 func (r *runner) try(env vm.Env, tx *larchain.Transaction) (x *vm.Execution, err error) {
 	task, block := budget.From(r.ctx), vm.NewBlock(env, r)
 	defer block.Release()
-	r.proved, r.unproved = r.proved[:0], r.unproved[:0]
+	r.proved, r.unproved, r.certain = r.proved[:0], r.unproved[:0], 0
 	r.peek(larchain.AccountKey(tx.From)) // even if the run does not, since an answer needs its block's header
 	block.Tick = r.tick
 	err = task.Run(0, func() (err error) {
@@ -327,9 +327,9 @@ func (r *runner) peek(key larchain.Key) []byte {
 	} else if code != nil {
 		r.codes[code.Hash()] = code
 	}
-	if proved {
-		r.proved = append(r.proved, key)
-	} else if r.unproved = append(r.unproved, key); len(r.unproved) == 1 {
+	if !proved {
+		r.unproved = append(r.unproved, key)
+	} else if r.proved = append(r.proved, key); len(r.unproved) == 0 {
 		r.certain = len(r.proved)
 	}
 	return value
