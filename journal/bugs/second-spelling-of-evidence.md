@@ -6,4 +6,5 @@
 - **Test:** `TestEvidenceOfStateHasOneSpelling`.
 - **Cost:** a file is encoded once more when it is read.
 - **What no reader can refuse:** nothing signs a question, so a change can give the true file of another, which is then shown with its answer.
-  A file of an estimate may have further true proofs, since released programs wrote such files.
+- **Estimates** were at first exempt, since released programs also proved what their search for gas had read. That search is deterministic, so the reader now repeats it, and takes just those proofs or the fewest.
+  Only a file with further proofs pays for it. `TestAReleasedEstimateWithTheProofsOfItsSearchVerifies` has one from the release.

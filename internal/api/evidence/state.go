@@ -112,13 +112,22 @@ func (c StateClaim) Answer(ctx context.Context, blocks query.Backend) (*query.An
 		return nil, query.Refuse(query.Unsupported, "a call with a txIndex needs the earlier transactions of its block, which its evidence lacks")
 	}
 	answer, err := query.Prove(ctx, claimed{blocks, c}, c.Question)
-	if err != nil || c.Question.Estimate { // an estimate's file may also prove what runs with less gas have read
+	if err != nil || c.hasProofsOf(answer.Evidence()) {
 		return answer, err
 	}
-	if file, err := answer.Evidence(); err != nil || !bytes.HasSuffix(file[:len(file)-crc32.Size], c.proofs) {
-		return nil, invalid(fmt.Errorf("the evidence has other proofs than those of %v", c.Question))
+	if answer.Gas > 0 {
+		keys, err := c.keysOfSearch(ctx, blocks, answer.Execution)
+		if err != nil {
+			return nil, err
+		} else if c.hasProofsOf(c.Evidence(c.Question, keys)) {
+			return answer, nil
+		}
 	}
-	return answer, nil
+	return nil, invalid(fmt.Errorf("the evidence has other proofs than those of %v", c.Question))
+}
+
+func (c StateClaim) hasProofsOf(file []byte, err error) bool {
+	return err == nil && bytes.HasSuffix(file[:len(file)-crc32.Size], c.proofs)
 }
 
 type claimed struct {

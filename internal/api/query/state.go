@@ -83,7 +83,8 @@ type Answer struct {
 	// Gas is enough for a call that did not fail to do the same again, and within a 64th of the least that is.
 	Gas uint64
 
-	// Evidence returns a file that proves the answer. Only [Prove] is sure to set it.
+	// Keys are those that the answer has read, and Evidence returns a file that proves them. Only [Prove] is sure to set these.
+	Keys     []larchain.Key
 	Evidence func() ([]byte, error)
 }
 
@@ -155,5 +156,5 @@ func prove(ctx context.Context, b Backend, q Question) (*Answer, error) {
 
 func answerFrom(s State, q Question, keys []larchain.Key) *Answer {
 	header, _ := s.Header()
-	return &Answer{Question: q, Header: header, Evidence: func() ([]byte, error) { return s.Evidence(q, keys) }}
+	return &Answer{Question: q, Header: header, Keys: keys, Evidence: func() ([]byte, error) { return s.Evidence(q, keys) }}
 }

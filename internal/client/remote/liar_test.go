@@ -89,7 +89,8 @@ func TestEvidenceOfStateHasOneSpelling(t *testing.T) {
 			{one, `{"block":"0x1",` + account[1:], false},
 			{both, account, false},
 			{both, call(from, ""), false},
-			{both, call(from, `,"estimate":true`), true},
+			{both, call(from, `,"estimate":true`), false},
+			{one, call(from, `,"estimate":true`), true},
 		} {
 			if _, err := remote.New(remote.Config{Root: w.Root}).Use(t.Context(), withQuestion(c.proofs, c.question)); (err == nil) != c.valid {
 				t.Errorf("%s, with a key too many: %v, gives %v", c.question, bytes.Equal(c.proofs, both), err)
