@@ -132,7 +132,7 @@ To spread level 0 by block would have made those 32 calls again.
 
 ## Limits
 
-- A row's seal names its table's last block, but a client does not prove that block against its own checkpoint. A quorum that signs two chains with one ID can therefore hide entries. Peers do check it before they store a page.
+- A row's seal names its table's last block, which a client at first did not prove. That was [a bug](bugs/rows-of-another-chain.md).
 - An attacker who fills rows in many blocks makes each list over those blocks read them. The cost follows the gas that was burnt, and the answer stays right.
 - A holder's answer of 64 rows can be 2 MB, from 64 MB of pages, if all of them were ground. Holders must budget for it.
 

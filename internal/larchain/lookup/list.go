@@ -69,7 +69,9 @@ func (s *search) follow(ctx context.Context, leads []lead, term index.Term, role
 			tables = append(tables, *l.table)
 		}
 	}
-	columns, err := each(ctx, index.Columns(tables, term), s.rows)
+	columns, err := each(ctx, index.Columns(tables, term), func(ctx context.Context, c index.Column) (map[index.Table]*index.Row, error) {
+		return s.rows(ctx, c, everyRow)
+	})
 	if err != nil {
 		return nil, err
 	}

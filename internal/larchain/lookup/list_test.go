@@ -170,3 +170,23 @@ func TestWhatCannotBeHadIsNeverLeftOut(t *testing.T) {
 		}
 	}
 }
+
+// The same attesters have signed two chains, which part after block 0. The first holder of each question gives the other chain's answers.
+func TestRowsOfAnotherSignedChainHideNothingAndAccuseNobody(t *testing.T) {
+	own, other := newWorld(), newWorld()
+	tx := own.set(larchain.Hash{1}, larchain.Hash{2}, untouched)
+	own.mine(tx)
+	for other.mine(); own.Size() < 70; other.mine() {
+		own.mine()
+	}
+	n := &indexsim.Network{Chain: own.Chain, Lie: func(q chainindex.Question, attempt int, honest item.Part) item.Part {
+		if attempt > 0 || q.Key().Kind != item.Page {
+			return honest
+		}
+		return must((&indexsim.Network{Chain: other.Chain}).Holder().Answer(q))
+	}}
+	if _, found, err := n.Client().Find(t.Context(), tx.Hash(), own.Size()); !found {
+		t.Errorf("a transaction of the chain was not found: %v", err)
+	}
+	own.read(t, n, 69, larchain.SlotKey(store, larchain.Hash{1}))
+}

@@ -162,7 +162,7 @@ func (r *read) isFull(ctx context.Context, c index.Column, h index.Hint) bool {
 	full, asked := r.full[newest]
 	r.mu.Unlock()
 	if !asked {
-		rows, _ := r.rows(ctx, newest) // one that cannot be had is lost
+		rows, _ := r.rows(ctx, newest, noRow) // one that cannot be had is lost
 		for _, row := range rows {
 			full = row.HidesTouches()
 		}
@@ -175,14 +175,20 @@ func (r *read) isFull(ctx context.Context, c index.Column, h index.Hint) bool {
 
 // provedHint works out a column's hint from its proved rows.
 func (r *read) provedHint(ctx context.Context, c index.Column) (f finding, err error) {
-	rows, err := r.rows(ctx, c)
+	accusing := map[*index.Row]bool{}
+	rows, err := r.rows(ctx, c, func(row *index.Row) bool {
+		r.state.mu.Lock()
+		defer r.state.mu.Unlock()
+		accusing[row] = slices.ContainsFunc(r.state.hints[c], func(h hintClaim) bool { return h.Check(row) != nil })
+		return accusing[row]
+	})
 	r.state.mu.Lock()
 	defer r.state.mu.Unlock()
 	for t := range c.Tables() {
 		before := f.Unknown
 		if f.Add(t, rows[t]); rows[t] == nil {
 			f.lost |= f.Unknown &^ before
-		} else {
+		} else if accusing[rows[t]] {
 			r.state.hints[c] = r.state.judgeHints(r.state.hints[c], rows[t])
 		}
 	}

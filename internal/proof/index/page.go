@@ -125,10 +125,17 @@ func ParsePage(id PageID, data []byte) (*Page, error) {
 
 // Verify checks every byte of the page, given the header of its table's last block.
 func (p *Page) Verify(t Trust, last history.Proven) error {
-	if last.Number() != p.id.Last() || last.Hash() != p.seal.lastHash {
-		return invalid(p.id, errors.New("its table does not end with the proved header"))
+	if err := p.id.endsWith(p.seal.lastHash, last); err != nil {
+		return err
 	}
 	return t.check(p.id.Table, p.seal, Climb(p.rows.tree()[1], p.id.Page, p.path))
+}
+
+func (t Table) endsWith(sealed [32]byte, last history.Proven) error {
+	if last.Number() != t.Last() || last.Hash() != sealed {
+		return invalid(t, errors.New("it does not end with the proved header"))
+	}
+	return nil
 }
 
 // appendRow appends the row that has a term, with its proof.

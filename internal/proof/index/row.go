@@ -5,13 +5,15 @@ import (
 	"slices"
 
 	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 // A Row is what one table says of one term. Other packages get one only from [Column.VerifyRows].
 type Row struct {
-	table Table
-	term  Term
-	entry Entry // the term's; or if the row overflows, the summary of all
+	table    Table
+	lastHash [32]byte // of the table's last block, as its seal has it
+	term     Term
+	entry    Entry // the term's; or if the row overflows, the summary of all
 	// touches has the last touch among the keys that share exactly so many first bits with the term.
 	// If the row overflows, it lacks those in the row.
 	touches  [TermBits + 1]uint32
@@ -23,6 +25,10 @@ func (r *Row) Table() Table { return r.table }
 
 // HidesTouches reports whether the row overflows, and so does not say which of its keys were touched.
 func (r *Row) HidesTouches() bool { return r.overflow && r.entry.Touch > 0 }
+
+// CheckChain fails unless the row is of the chain that has a header, which must be that of its table's last block.
+// Attesters' signatures do not show that, if they have signed another chain under the same ID.
+func (r *Row) CheckChain(last history.Proven) error { return r.table.endsWith(r.lastHash, last) }
 
 // A Place is a transaction in which a term occurs.
 type Place struct {
@@ -102,7 +108,7 @@ func (c Column) VerifyRows(t Trust, data []byte) (rows []*Row, err error) {
 		if err := t.check(table, s, Climb(rowNode(data, touch), c.Level.rowOf(c.Term), path)); err != nil {
 			return nil, err
 		}
-		row := &Row{table: table, term: c.Term}
+		row := &Row{table: table, lastHash: s.lastHash, term: c.Term}
 		row.addPath(path)
 		if err := row.read(data, touch); err != nil {
 			return nil, unreadable(table, err)
