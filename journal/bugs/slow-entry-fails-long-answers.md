@@ -8,6 +8,7 @@
 
 **Test.** `TestEntryThatHangsFailsNoLongAnswerOfItsBatch`, which failed without the fix. The first case and its control pass.
 
-**Left.** An entry with a long answer that also holds over 4 MiB is not kept, and can still be refused behind a slow one. Keeping 15 of those would leave no room for other requests.
+**Later.** An entry with a long answer that also holds over 4 MiB is not kept, since 15 of those would leave no room for other requests, and it was still refused. Its second run now has a timeout of its own, until one such run of the batch has failed.
+The test is `TestASlowEntryFailsNoLargeResultBehindIt`.
 
-**Cost.** None known.
+**Cost.** If that second run fails, its refusal comes up to one timeout late.

@@ -227,6 +227,14 @@ func (t *Task) Exempt() {
 	}
 }
 
+// Renew gives a fork a deadline of its own.
+func (t *Task) Renew(deadline time.Time) {
+	if t != nil {
+		defer t.lock()()
+		t.deadline = deadline
+	}
+}
+
 // Commit lifts the deadline: part of the answer is about to be sent, so a refusal can no longer take its place.
 // It fails with [ErrBusy] if answers that are being read hold too much already, since those may last for hours.
 func (t *Task) Commit() error {

@@ -35,6 +35,8 @@ type entry struct {
 	held int64
 	// dropped says that its result was too large to keep.
 	dropped bool
+	// long says that it would have begun to be sent in time, had it been its turn.
+	long bool
 }
 
 func (r *runner) runBatch(ctx context.Context, calls []call, out *response) {
@@ -71,6 +73,7 @@ func (r *runner) runBatch(ctx context.Context, calls []call, out *response) {
 		}
 	})
 	crowded := false // by other requests
+	spent := false   // a second timeout has gone in vain
 	for i, c := range calls {
 		b.turn.Store(int64(i))
 		close(places[i].due)
@@ -78,16 +81,22 @@ func (r *runner) runBatch(ctx context.Context, calls []call, out *response) {
 		if !ok {
 			return // Wait has the panic
 		}
+		held := e.held // so that e does not keep a result that has given up its memory
 		if !out.full() && (e.dropped || errors.Is(e.err, budget.ErrBusy) && len(calls) > 1 && !crowded && ctx.Err() == nil) {
 			_ = b.running.Acquire(writing, int64(r.Window)) // writing ends only after this loop
-			e.outcome = r.call(ctx, c, nil)
+			if e.long && !spent {
+				e.outcome = r.callAgain(out.ctx, c)
+				spent = e.err != nil
+			} else {
+				e.outcome = r.call(ctx, c, nil)
+			}
 			crowded = errors.Is(e.err, budget.ErrBusy)
 			out.add(e.outcome)
 			b.running.Release(int64(r.Window))
 		} else {
 			out.add(e.outcome)
 		}
-		b.encoded.Add(-e.held)
+		b.encoded.Add(-held)
 		places[i].leaveWindow()
 		if out.full() {
 			cancel()
@@ -115,11 +124,11 @@ func (b *batch) park(ctx context.Context, index int, p *place, o outcome) entry 
 		if o.err = nil; o.task.Size() <= mostKept || b.turn.Load() == int64(index) {
 			return b.keep(p, o)
 		}
-		text = &earlyText{overflowed: true}
+		text = &earlyText{overflowed: true, long: text.long}
 	}
 	o.task.End()
 	p.leaveWindow()
-	return entry{outcome: outcome{o.id, keeper, Stream(text.writeTo), o.err}, dropped: text.overflowed}
+	return entry{outcome: outcome{o.id, keeper, Stream(text.writeTo), o.err, o.again}, dropped: text.overflowed, long: text.long}
 }
 
 // keep lets a result wait as it is. It leaves the window, unless the batch holds a whole response already.

@@ -3,9 +3,11 @@ package jsonrpc
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/base/panics"
@@ -32,6 +34,11 @@ type response struct {
 	task      *budget.Task
 	paid      int
 	committed bool // the budget can no longer refuse that answer
+	// earlier bytes of held are of the answers before it.
+	earlier int
+	// resumable says that it may be made again, and resumption is set once such an answer has begun to be sent.
+	resumable  bool
+	resumption *resumption
 }
 
 func (r *response) size() int { return r.sent + len(r.held) }
@@ -66,8 +73,8 @@ func (r *response) Write(p []byte) (int, error) {
 
 // send sends what is held, and then more.
 func (r *response) send(more []byte) error {
-	err := r.out.send(r.task, r.held, more)
-	r.sent, r.held = r.size()+len(more), r.held[:0]
+	err := r.pass(more)
+	r.sent, r.held, r.earlier = r.size()+len(more), r.held[:0], 0
 	if r.paid > sendSize {
 		r.task.Give(r.paid - sendSize)
 		r.held, r.paid = nil, sendSize
@@ -75,18 +82,60 @@ func (r *response) send(more []byte) error {
 	return err
 }
 
+func (r *response) pass(more []byte) error {
+	if !r.resumable {
+		return r.out.send(r.task, r.held, more)
+	}
+	if r.resumption == nil {
+		if r.resumable = r.task.Size() >= holdBack; !r.resumable { // little would be freed
+			return r.pass(more)
+		}
+		r.resumption = newResumption(r.out, r.held[:r.earlier])
+	}
+	if err := r.resumption.send(r.task, r.held[r.earlier:]); err != nil {
+		return err
+	}
+	return r.resumption.send(r.task, more)
+}
+
+// add writes an answer. One that has given up its memory has writeTimeout in which to get it back.
 func (r *response) add(o outcome) {
-	defer o.task.End()
 	if o.id == nil {
+		o.task.End()
 		return
 	}
 	if r.full() {
 		o.err = errFull
 	}
+	before := r.size()
+	r.earlier, r.resumable, r.resumption = len(r.held), o.again != nil, nil
+	again := o.again
+	err := r.write(o) // after which nothing keeps its result
+	for r.resumption != nil && r.resumption.paused {
+		r.held = nil
+		if err = r.resumption.await(); err != nil {
+			break
+		}
+		for since := time.Now(); ; time.Sleep(remakeEvery) {
+			r.resumption.rewind()
+			r.sent, r.held = before, nil
+			if err = r.write(again(r.ctx)); !errors.Is(err, budget.ErrBusy) || time.Since(since) > writeTimeout {
+				break
+			}
+		}
+	}
+	if r.answers++; err != nil {
+		r.resumption.close()
+		panic(http.ErrAbortHandler)
+	}
+}
+
+// write fails if part of the answer has been sent, and the rest has not.
+func (r *response) write(o outcome) error {
+	defer o.task.End()
 	if r.batch {
 		r.held = append(r.held, "[,"[min(r.answers, 1)])
 	}
-	r.answers++
 	r.held = append(append(r.held, `{"jsonrpc":"2.0","id":`...), o.id...)
 	r.task, r.paid, r.committed = o.task, sendSize, false
 	mark, sent := len(r.held), r.sent
@@ -99,8 +148,8 @@ func (r *response) add(o outcome) {
 	}
 	if o.err != nil {
 		text, err := json.Marshal(r.describe(o.err))
-		if r.sent > sent || err != nil {
-			panic(http.ErrAbortHandler)
+		if r.sent > sent || r.resumption != nil || err != nil {
+			return o.err
 		}
 		r.held = append(append(r.held[:mark], `,"error":`...), text...)
 	}
@@ -109,9 +158,14 @@ func (r *response) add(o outcome) {
 		r.held = append(r.held, '\n')
 	}
 	// What outlives the answer's task is no more than the request's has paid for.
-	if (len(r.held) > sendSize || r.paid > sendSize) && r.send(nil) != nil {
-		panic(http.ErrAbortHandler)
+	if len(r.held) <= sendSize && r.paid <= sendSize && r.resumption == nil {
+		return nil
 	}
+	err := r.send(nil)
+	if err == nil && r.resumption != nil && r.resumption.behind() {
+		return errChanged
+	}
+	return err
 }
 
 // close ends the response.

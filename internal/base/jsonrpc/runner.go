@@ -18,12 +18,16 @@ type runner struct {
 	*Server
 	// stuck says that a method has let its last word pass. No other is then begun, since it would be later still.
 	stuck atomic.Bool
+	// renewed, unless it is zero, takes the place of the request's deadline.
+	renewed time.Time
 }
 
 // call runs a method. Aside, which may be nil, is what [budget.Task.StepAside] does for it.
 func (r *runner) call(ctx context.Context, c call, aside func() (back func())) outcome {
 	ctx, task := budget.Fork(ctx)
-	task.OnAside(aside)
+	if task.OnAside(aside); !r.renewed.IsZero() {
+		task.Renew(r.renewed)
+	}
 	o := outcome{id: c.ID, task: task, err: c.err}
 	switch method := r.Methods[c.Method]; {
 	case o.err != nil:
@@ -32,10 +36,18 @@ func (r *runner) call(ctx context.Context, c call, aside func() (back func())) o
 		o.err = Errorf(CodeMethodNotFound, "the method %.100s does not exist/is not available", c.Method)
 		return o
 	case r.Window > 1:
+		o.again = func(ctx context.Context) outcome { return r.callAgain(ctx, c) }
 		return r.inTime(ctx, o, method, c.arguments)
 	default:
 		return o.of(ctx, method, c.arguments)
 	}
+}
+
+func (s *Server) callAgain(ctx context.Context, c call) outcome {
+	r := &runner{Server: s, renewed: time.Now().Add(s.Timeout)}
+	ctx, cancel := context.WithDeadline(ctx, r.renewed)
+	defer cancel()
+	return r.call(ctx, c, nil)
 }
 
 func (o outcome) of(ctx context.Context, method Method, p Params) outcome {

@@ -122,10 +122,9 @@ func (s *sender) send(task *budget.Task, pieces ...[]byte) error {
 func (s *sender) Write(p []byte) (int, error) {
 	// A writer without deadlines, such as a test's recorder, cannot stall.
 	conn := http.NewResponseController(s.w)
-	hangUp := func() { _ = conn.SetWriteDeadline(time.Now()) }
 	for piece := range slices.Chunk(p, 2*sendSize) {
 		_ = conn.SetWriteDeadline(time.Now().Add(writeTimeout))
-		if err := s.task.AwaitCaller(hangUp, func() error {
+		if err := s.task.AwaitCaller(s.hangUp, func() error {
 			_, err := s.w.Write(piece)
 			return err
 		}); err != nil {
@@ -134,6 +133,8 @@ func (s *sender) Write(p []byte) (int, error) {
 	}
 	return len(p), nil
 }
+
+func (s *sender) hangUp() { _ = http.NewResponseController(s.w).SetWriteDeadline(time.Now()) }
 
 // close sends the last of the body.
 func (s *sender) close(task *budget.Task, rest []byte) error {

@@ -66,6 +66,8 @@ type outcome struct {
 	task   *budget.Task
 	result any
 	err    error
+	// again makes the call once more, with a timeout of its own. It is nil if calls may have effects.
+	again func(context.Context) outcome
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -1,5 +1,3 @@
-//go:build open
-
 package gateway_test
 
 import (
@@ -36,7 +34,7 @@ func TestAProgramThatReadsSlowlyFromAFastLineGetsItsWholeAnswer(t *testing.T) {
 			var tasks sync.WaitGroup
 			t.Cleanup(tasks.Wait)
 			tasks.Go(func() {
-				if err := gateway.Serve(t.Context(), l, &jsonrpc.Server{Methods: jsonrpc.Methods{"large": large}, Budget: b, Timeout: timeout, Window: 1}); err != nil {
+				if err := gateway.Serve(t.Context(), l, &jsonrpc.Server{Methods: jsonrpc.Methods{"large": large}, Budget: b, Timeout: timeout, Window: 16}); err != nil {
 					t.Error(err)
 				}
 			})
