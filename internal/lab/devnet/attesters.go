@@ -21,7 +21,6 @@ const attestersFile = "attesters.txt"
 
 // initAttesters makes the attesters' folders, and the node's list of them. They get the keys of a node that signed for itself, or else new ones.
 func (n *Net) initAttesters(ctx context.Context, seed uint64) error {
-	// A copy of a devnet has its peers in it too, so none knows of more than its node.
 	keys, err := attester.MoveKeys(ctx, n.path("archive"), n.path("attesters"), func() error { return nil })
 	if errors.Is(err, archive.ErrNoKeys) {
 		keys, err = make([]ed25519.PublicKey, archive.UsualAttesters), nil
@@ -30,6 +29,9 @@ func (n *Net) initAttesters(ctx context.Context, seed uint64) error {
 		}
 	}
 	if err != nil {
+		return err
+	}
+	if err := errors.Join(n.claimKeys(ctx, keys), n.checkAges(keys)); err != nil {
 		return err
 	}
 	if archive.ArePublic(seed, keys) {
@@ -49,7 +51,6 @@ func (n *Net) startAttesters(ctx context.Context, seed uint64, node *child, feed
 	}
 	for i := range archive.UsualAttesters {
 		dir := attester.Folder(n.path("attesters"), i)
-		// A devnet's folder may be copied or moved. The node's chain is in it too, so that is as old as the attesters' history.
 		word, err := attester.Voucher(dir)
 		if err != nil {
 			return nil, err

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/netip"
 	"path/filepath"
 	"time"
@@ -69,6 +70,7 @@ type Net struct {
 	config   Config
 	folder   *disk.Dir
 	ports    webPorts
+	claim    net.Listener // of its keys, or nil
 	children []*child
 }
 
@@ -144,4 +146,7 @@ func (n *Net) Close() {
 	}
 	proc.Stop(3*time.Second, processes...)
 	n.folder.Close()
+	if n.claim != nil {
+		n.claim.Close()
+	}
 }

@@ -2,10 +2,14 @@ package devnet_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/lab/proc"
 )
 
 // once runs a small devnet to its first trace, and returns its log.
@@ -48,4 +52,21 @@ func TestAReleasesDevnetKeepsItsKeysAndSaysThatTheyArePublic(t *testing.T) {
 	if after, err := os.ReadFile(filepath.Join(dir, "root.json")); err != nil || !bytes.HasSuffix(after, keysAndPin) {
 		t.Errorf("the root file is now %s: %v", after, err)
 	}
+}
+
+func TestACopySignsNoSecondHistory(t *testing.T) {
+	dir, backup := t.TempDir(), t.TempDir()
+	refuses := func(dir, why string) {
+		if _, log := run(t, 1, "devnet", "--once", "--dir", dir, "--peers", "5", "--blocks", "3"); !strings.Contains(log, why) {
+			t.Errorf("it says: %s", log)
+		}
+	}
+	once(t, dir)
+	must(t, os.CopyFS(backup, os.DirFS(dir)))
+	d, _ := startDevnet(t, dir, "--peers", "5", "--blocks", "6")
+	refuses(backup, "the same keys")
+	proc.Stop(time.Minute, d.Process)
+	peers := filepath.Join(backup, "peers")
+	must(t, errors.Join(os.RemoveAll(peers), os.Rename(filepath.Join(dir, "peers"), peers)))
+	refuses(backup, "the peers know of block 6")
 }
