@@ -6,7 +6,8 @@
 - **Fix:** every gateway has half of the request's time. A fifth was weighed, but a gateway can be slower than that and still deliver. Checkpoints in evidence count too.
 - **Test:** `TestOneGatewayCannotHoldTheNewestBlockBack`, which had asserted the early end.
 - **Cost:** a gateway that is silent, and does not refuse the connection, adds 3.75 s to each `latest`.
-  A new tester (a model) found that such reads are then refused if the honest gateway needs 4.2 s. That is open.
+  A new tester (a model) found that such reads are then refused if the honest gateway needs 4.2 s. The method now also runs at the newest known block while it waits, and that answer is given if no newer checkpoint has come.
+  The test is `TestASilentGatewayTakesNoTimeFromAReadAtLatest`, which failed without that. A gateway that is slow and ahead still takes its time from the read.
 
 ## All gateways together still can
 

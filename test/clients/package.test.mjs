@@ -398,6 +398,26 @@ test("a verifier that dies fails its requests, and the next request starts anoth
   assert.equal(await ask("eth_chainId"), await rpc(devnet.rpc, "eth_chainId"));
 });
 
+test("a heavy call holds up no other request", async (t) => {
+  const { ask } = await open(t, [devnet.rpc]);
+  await ask("eth_getBlockByNumber", "0x3");
+  // It hashes until its gas is gone.
+  const hashing = { data: "0x5b6180005f20505f56", gas: "0x1c9c380" };
+  let over = false;
+  const began = performance.now();
+  const heavy = assert.rejects(ask("eth_call", hashing, "0x3"), /out of gas/).finally(() => (over = true));
+  let longest = 0;
+  while (!over) {
+    const asked = performance.now();
+    await ask("eth_getBlockByNumber", "0x3");
+    longest = Math.max(longest, performance.now() - asked);
+  }
+  await heavy;
+  const whole = performance.now() - began;
+  t.diagnostic(`a light request took ${longest} ms of ${whole}`);
+  assert(longest < whole / 4);
+});
+
 test("wrong usage is named", async (t) => {
   const gateways = [devnet.rpc];
   await assert.rejects(createProvider({ root: JSON.parse(root), gateways }), /text of a root file/);

@@ -311,7 +311,7 @@ func (t *Task) await(queue *[]*waiter, bytes int) error {
 // about a millisecond at most, and the bytes of scratch memory that it now uses.
 // It waits while lighter tasks run.
 func (t *Task) Tick(work, scratch int) error {
-	if t == nil {
+	if breathe(); t == nil {
 		return nil
 	}
 	b, now := t.budget, time.Now()

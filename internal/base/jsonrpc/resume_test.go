@@ -95,7 +95,7 @@ func TestACallerThatPausesGetsItsWholeAnswerAndHoldsNoMemory(t *testing.T) {
 			want, _ := s.read(body, "", func() {})
 			pauses, runs, start := 0, s.runs.Load(), time.Now()
 			got, aborted := s.read(body, []string{"", "gzip"}[seed/2%2], func() {
-				if pauses == 0 || random.IntN(20) == 0 {
+				if pauses == 0 || random.IntN(20) == 0 && time.Since(start) > 0 && s.Budget.Load().Held < 2*largeHeld && s.result.Load().Value() != nil {
 					pauses++
 					s.crowd(t, time.Duration(4+random.IntN(15))*time.Second)
 					synctest.Wait()

@@ -140,16 +140,34 @@ func hostOf(r *http.Request) string {
 func (s *Server) Call(ctx context.Context, w io.Writer, method string, params json.RawMessage) *Error {
 	c := call{Method: method}
 	c.arguments, c.err = parseArguments(params)
+	if s.Budget != nil {
+		ctx, _ = s.Budget.Start(ctx, "", time.Now().Add(s.Timeout))
+		defer budget.From(ctx).End()
+	}
 	limited, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
 	o := (&runner{Server: s}).call(limited, c, nil)
 	if o.err == nil {
-		o.err = panics.Catch(func() error { return Encode(ctx, w, o.result) })
+		o.err = panics.Catch(func() error { return Encode(budget.With(ctx, o.task), &exempting{to: w, task: o.task}, o.result) })
 	}
 	if o.err != nil {
 		return s.describe(o.err)
 	}
 	return nil
+}
+
+// An exempting writer lifts the deadline of an answer that has become long, as a [response] does.
+type exempting struct {
+	to      io.Writer
+	task    *budget.Task
+	written int
+}
+
+func (e *exempting) Write(p []byte) (int, error) {
+	if e.written += len(p); e.written > holdBack {
+		e.task.Exempt()
+	}
+	return e.to.Write(p)
 }
 
 func (s *Server) describe(err error) *Error {

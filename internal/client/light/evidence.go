@@ -20,7 +20,7 @@ import (
 // Verify checks an evidence file against a root. It calls link, which may be nil, only if the file is too old
 // to reach the root's pin. The result shares the file's memory. Every error is a [*query.Refusal], unless link was cancelled.
 func Verify(root *history.Root, file []byte, link evidence.Linker) (*query.Result, error) {
-	claim, err := evidence.Verify(root, file, link)
+	claim, err := evidence.Verify(context.Background(), root, file, link)
 	if err != nil {
 		return nil, evidenceRefusal(err)
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -67,7 +68,7 @@ func describe(err error) string {
 		return history.ErrBeyondPin.Error()
 	case errors.Is(err, item.ErrUnsupported):
 		return "its evidence has a format or rules that this program does not know"
-	case errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, budget.ErrSlow), errors.Is(err, budget.ErrBusy):
 		return "time ran out"
 	}
 	return "its evidence gave no answer"

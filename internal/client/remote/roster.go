@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/proof/history"
 )
@@ -136,21 +137,33 @@ func first[T any](ctx context.Context, r *roster, prove func(context.Context, Ga
 // poll runs f for all gateways at once. It fails with [failures] if it works for none, or if checkpoints conflict.
 // Once it has worked for one, the others have until half of the time is gone, however fast that one
 // was. A gateway that takes longer could not have delivered both a checkpoint and evidence.
-func (r *roster) poll(ctx context.Context, f func(context.Context, Gateway) error) error {
+// If they are still awaited after half of a [query.Patience], it calls meanwhile, once.
+func (r *roster) poll(ctx context.Context, meanwhile func(), f func(context.Context, Gateway) error) error {
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
 	deadline, limited := ctx.Deadline()
 	half, members := time.Now().Add(time.Until(deadline)/2), r.inOrder()
 	errs := make([]error, len(members))
-	var calls panics.Group
+	overdue := time.Now().Add(query.Patience(ctx) / 2)
+	var calls, waiting panics.Group
+	var worked sync.Once
+	await := func() {
+		defer cancel()
+		if beat.Sleep(asking, time.Until(overdue)) == nil {
+			meanwhile()
+			_ = beat.Sleep(asking, time.Until(half))
+		}
+	}
 	for i, m := range members {
 		calls.Go(func() {
 			if errs[i] = r.ask(asking, m, f); errs[i] == nil && limited {
-				time.AfterFunc(time.Until(half), cancel)
+				worked.Do(func() { waiting.Go(await) })
 			}
 		})
 	}
 	calls.Wait()
+	cancel()
+	waiting.Wait()
 	failed := failures(slices.DeleteFunc(errs, func(err error) bool { return err == nil }))
 	if len(failed) == len(members) || errors.Is(failed, history.ErrConflict) {
 		return failed

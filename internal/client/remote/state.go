@@ -29,7 +29,7 @@ func (c *Client) State(ctx context.Context, q query.Question) (query.State, erro
 			return given, nil
 		}
 	}
-	verify := func(root *history.Root, file []byte, link evidence.Linker) (evidence.StateClaim, error) {
+	verify := func(_ context.Context, root *history.Root, file []byte, link evidence.Linker) (evidence.StateClaim, error) {
 		if evidence.IsOfOther(file, question) { // before anything of the gateway's is parsed
 			return evidence.StateClaim{}, fmt.Errorf("%w: the evidence answers another question", item.ErrInvalid)
 		}

@@ -8,7 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/api/gateway"
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/jsonrpc"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/node/archive"
 )
@@ -62,5 +64,24 @@ func TestHashesOfManyBlocksAreAllAnsweredByASlowGateway(t *testing.T) {
 			hashes = append(hashes, all[:min(len(all), 1)]...)
 		}
 		w.wantReceipts(newProvider(t, w.Root, distant{w.gateway(w.Root), 4 * time.Second}), hashes)
+	})
+}
+
+func TestASilentGatewayTakesNoTimeFromAReadAtLatest(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.grow(3)
+		honest := w.gateway(w.Root)
+		late := &fake{Server: gateway.Local(gateway.Config{})}
+		late.Methods["tracewell_getCheckpoint"] = func(ctx context.Context, p jsonrpc.Params) (any, error) {
+			time.Sleep(3 * time.Second)
+			return honest.Methods["tracewell_getCheckpoint"](ctx, p)
+		}
+		stale := w.gateway(w.Root)
+		stale.Methods["tracewell_getCheckpoint"] = func(context.Context, jsonrpc.Params) (any, error) { return w.Root.Anchor().Marshal(), nil }
+		for _, call := range []string{`eth_getBlockByNumber "latest"`, `eth_getLogs {}`, `eth_call {"data":"0x435f5260205ff3"}`, "eth_blockNumber"} {
+			want := ask(t, honest.Server, call)
+			newProvider(t, w.Root, distant{honest, 4200 * time.Millisecond}, silent()).want(call, want)
+			newProvider(t, w.Root, stale, late).want(call, want)
+		}
 	})
 }
