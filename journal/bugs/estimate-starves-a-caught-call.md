@@ -9,3 +9,8 @@
 - **Cost:** a contract that works until its gas is gone gets nearly all of it. Estimates can be above geth's.
 - **What the fix broke:** it first tried one gas less, which a proxy rounds away for one input in 64. A new tester (a model) then got 30 million. `TestARecordOfTheGasLeftBehindAProxyNeedsLittleGas` has that.
   Such a record behind a call with a fixed gas limit, or after a call that burns its gas, still gets an estimate that is too high.
+
+## Behind a call with a fixed limit
+
+A tester (a model) found that a record of the gas left was still estimated at 5 million there, since the probe took its 64 gas from the ample amount, which such a call never sees.
+The probe now adds gas to the amount on trial, twice. The test is `TestARecordOfTheGasLeftBehindAFixedLimitNeedsLittleGas`, which failed before.

@@ -403,11 +403,11 @@ test("a heavy call holds up no other request", async (t) => {
   await ask("eth_getBlockByNumber", "0x3");
   // It hashes until its gas is gone.
   const hashing = { data: "0x5b6180005f20505f56", gas: "0x1c9c380" };
-  let over = false;
+  const ended = new AbortController();
   const began = performance.now();
-  const heavy = assert.rejects(ask("eth_call", hashing, "0x3"), /out of gas/).finally(() => (over = true));
+  const heavy = assert.rejects(ask("eth_call", hashing, "0x3"), /out of gas/).finally(() => ended.abort());
   let longest = 0;
-  while (!over) {
+  while (!ended.signal.aborted) {
     const asked = performance.now();
     await ask("eth_getBlockByNumber", "0x3");
     longest = Math.max(longest, performance.now() - asked);

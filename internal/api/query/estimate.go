@@ -24,10 +24,16 @@ func (r *runner) estimate(x *vm.Execution) (uint64, error) {
 		if same := c.hasEffectsOf(ample); err != nil || same || c.calls != ample.calls || c.used != ample.used {
 			return same, err
 		}
-		// It has gone the same way to other values. If a little less gas changes those too, they are a record of the gas itself.
-		// Each inner call can round one gas of that away.
-		c, err = r.conductWith(x, x.Tx.Gas-64)
-		return c.used == ample.used && !c.hasEffectsOf(ample), err
+		// It has gone the same way to other values. If a little more gas changes those, and more again, they are a record of the gas itself.
+		// One step could cross a limit that it tests, and each inner call can round one gas away.
+		for range 2 {
+			before := c
+			gas += 64
+			if c, err = r.conductWith(x, gas); err != nil || c.used != ample.used || c.hasEffectsOf(before) {
+				return false, err
+			}
+		}
+		return true, nil
 	}
 	needed := ample.used - ample.burnt
 	short, enough := needed-1, x.Tx.Gas
