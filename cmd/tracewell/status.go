@@ -32,7 +32,8 @@ type statusCmd struct {
 	MaxAge time.Duration `group:"Checking" default:"30m" help:"The longest time without a new checkpoint, or 0 for a chain that has ended (default: ${default})."`
 	Grace  time.Duration `group:"Checking" default:"30s" help:"Look again after this long, and fail only on what has lasted (default: ${default})."`
 
-	NoIndex bool `group:"Checking" help:"Pass though pages and tiles are missing, as in a network whose bridges have stopped placing the index."`
+	From    uint64 `group:"Checking" default:"1" placeholder:"N" help:"The first block that the network is meant to have (default: ${default})."`
+	NoIndex bool   `group:"Checking" help:"Pass though pages and tiles are missing, as in a network whose bridges have stopped placing the index."`
 }
 
 func (c *statusCmd) Validate() error {
@@ -72,7 +73,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 func (c *statusCmd) printCensus(ctx context.Context, taker *census.Taker) (err error) {
 	var found *census.Census
 	if c.Check {
-		found, err = taker.Check(ctx, census.Limits{MaxAge: c.MaxAge, Grace: c.Grace, NoIndex: c.NoIndex})
+		found, err = taker.Check(ctx, census.Limits{From: c.From, MaxAge: c.MaxAge, Grace: c.Grace, NoIndex: c.NoIndex})
 	} else {
 		found, err = taker.Take(ctx)
 	}
@@ -94,19 +95,29 @@ func (c *statusCmd) printCensus(ctx context.Context, taker *census.Taker) (err e
 }
 
 func (c *statusCmd) printHolders(ctx context.Context, taker *census.Taker) error {
-	holders, err := taker.Holders(ctx, item.BundleKey(*c.Block))
+	holders, unheard, err := taker.Holders(ctx, item.BundleKey(*c.Block))
 	switch {
 	case err != nil:
-		return err
 	case c.JSON:
-		return json.NewEncoder(os.Stdout).Encode(struct {
+		err = json.NewEncoder(os.Stdout).Encode(struct {
 			Block   uint64              `json:"block"`
 			Holders []transport.Contact `json:"holders"`
-		}{*c.Block, holders})
+			Unheard []transport.Contact `json:"unheard,omitempty"`
+		}{*c.Block, holders, unheard})
+	default:
+		if printPeers(fmt.Sprintf("Holders of block %d", *c.Block), holders); len(unheard) > 0 {
+			printPeers("Too slow or too busy to tell", unheard)
+		}
 	}
-	fmt.Printf("Holders of block %d: %d\n", *c.Block, len(holders))
-	for _, h := range holders {
-		fmt.Printf("  %v  %v\n", h.ID, h.Addr)
+	if err == nil && len(holders) == 0 && len(unheard) > 0 {
+		return fmt.Errorf("cannot tell whether block %d has a holder: some peers were too slow or too busy", *c.Block)
 	}
-	return nil
+	return err
+}
+
+func printPeers(title string, peers []transport.Contact) {
+	fmt.Printf("%s: %d\n", title, len(peers))
+	for _, p := range peers {
+		fmt.Printf("  %v  %v\n", p.ID, p.Addr)
+	}
 }

@@ -145,7 +145,7 @@ func (w *watch) look(ctx context.Context, placed Progress, again ...uint64) (l l
 	taker := census.New(&root, w.stranger, w.cfg.Verifier)
 	defer taker.Close()
 	settled := placed.Settled
-	c, err := taker.TakeForLosses(ctx, again...)
+	c, err := taker.TakeForLosses(ctx, w.log.Size(), again...)
 	if err != nil || c.Peers-c.Unheard < w.expected/2 {
 		// From the small side of a partition nearly everything looks lost.
 		// If the others are really gone, that is believed a few rounds later.

@@ -12,25 +12,6 @@ import (
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
-// Tests replace these, to stand for file systems that keep less.
-var statx, nameToHandleAt = unix.Statx, unix.NameToHandleAt
-
-// birth tells a file from every copy of it. A new file can get the inode of a removed one, but not its time of creation.
-// Where that is not kept, the file's handle has the inode's generation. With neither, it ends in [untold].
-func birth(path string) (string, error) {
-	var s unix.Statx_t
-	if err := statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &s); err != nil {
-		return "", fmt.Errorf("statx %s: %w", path, err)
-	}
-	if s.Mask&unix.STATX_BTIME != 0 && s.Btime.Sec != 0 {
-		return fmt.Sprintf("%d@%d.%09d", s.Ino, s.Btime.Sec, s.Btime.Nsec), nil
-	}
-	if handle, _, err := nameToHandleAt(unix.AT_FDCWD, path, unix.AT_SYMLINK_FOLLOW); err == nil {
-		return fmt.Sprintf("%d#%x", s.Ino, handle.Bytes()), nil
-	}
-	return fmt.Sprint(s.Ino, untold), nil
-}
-
 // supersede calls replace, which durably puts another file at path. If a hard link keeps the old file, as some backups do,
 // that then gets text too, so it no longer names its own birth. Until then it has a second name, by which it is found after a crash.
 func supersede(path string, text []byte, replace func() error) error {

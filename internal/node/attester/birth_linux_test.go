@@ -7,12 +7,14 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 func TestACopyShowsWithoutTimesOfCreation(t *testing.T) {
-	t.Cleanup(func() { statx, nameToHandleAt = unix.Statx, unix.NameToHandleAt })
+	t.Cleanup(func() { disk.Statx, disk.NameToHandleAt = unix.Statx, unix.NameToHandleAt })
 	// At worst, each new file gets the same inode.
-	statx = func(_ int, _ string, _, _ int, s *unix.Statx_t) error {
+	disk.Statx = func(_ int, _ string, _, _ int, s *unix.Statx_t) error {
 		*s = unix.Statx_t{Mask: unix.STATX_INO, Ino: 12}
 		return nil
 	}
@@ -26,13 +28,13 @@ func TestACopyShowsWithoutTimesOfCreation(t *testing.T) {
 	backup, err := os.ReadFile(path)
 	check(err)
 	check(Mark{Size: 2}.Write(path))
-	if _, _, err := nameToHandleAt(unix.AT_FDCWD, path, 0); err == nil {
+	if _, _, err := disk.NameToHandleAt(unix.AT_FDCWD, path, 0); err == nil {
 		expect("the last mark", Original)
 	}
 	check(os.WriteFile(path, backup, 0o600))
 	expect("an older one in its place", Copied)
 
-	nameToHandleAt = func(int, string, int) (unix.FileHandle, int, error) { return unix.FileHandle{}, 0, unix.EOPNOTSUPP }
+	disk.NameToHandleAt = func(int, string, int) (unix.FileHandle, int, error) { return unix.FileHandle{}, 0, unix.EOPNOTSUPP }
 	check(Mark{Size: 3}.Write(path))
 	expect("one that has no handle either", Copied)
 }

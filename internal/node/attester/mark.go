@@ -43,9 +43,6 @@ const (
 	Original
 )
 
-// untold ends the birth of a file that its file system cannot tell from a copy.
-const untold = "?"
-
 type markFile struct {
 	Mark
 	// Root is only in the mark of a node that signed for itself.
@@ -80,7 +77,7 @@ func readMarkFile(path string) (markFile, Provenance, error) {
 		return markFile{}, Copied, nil
 	}
 	born, err := births(filepath.Dir(path), path)
-	if born != f.Birth || strings.HasSuffix(born, untold) {
+	if born != f.Birth || strings.HasSuffix(born, disk.Untold) {
 		return f, Copied, err
 	}
 	return f, Original, err
@@ -173,7 +170,7 @@ func unmarkedBirth(dir string) (string, error) {
 	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
 		if entry.Type().IsRegular() {
-			born, failed := birth(filepath.Join(dir, entry.Name()))
+			born, failed := disk.Birth(filepath.Join(dir, entry.Name()))
 			all, err = append(all, born), errors.Join(err, failed)
 		}
 	}
@@ -181,7 +178,7 @@ func unmarkedBirth(dir string) (string, error) {
 }
 
 func births(dir, file string) (string, error) {
-	outer, err1 := birth(dir)
-	inner, err2 := birth(file)
+	outer, err1 := disk.Birth(dir)
+	inner, err2 := disk.Birth(file)
 	return outer + "/" + inner, errors.Join(err1, err2)
 }

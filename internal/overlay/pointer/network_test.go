@@ -149,7 +149,7 @@ func TestALastHolderIsFoundAfterGrowth(t *testing.T) {
 			distance := func(k item.Key) uint64 { return n.Sharding.Point(n.Sharding.Of(k)) ^ uint64(last.Contact.ID) }
 			return cmp.Compare(distance(a), distance(b))
 		})
-		if holders, err := taker.Holders(t.Context(), farthest); err != nil || !slices.Equal(holders, []transport.Contact{last.Contact}) {
+		if holders, _, err := taker.Holders(t.Context(), farthest); err != nil || !slices.Equal(holders, []transport.Contact{last.Contact}) {
 			t.Errorf("status finds %v for %v: %v", holders, farthest, err)
 		}
 	})

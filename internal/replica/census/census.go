@@ -72,7 +72,11 @@ type Census struct {
 	// Unconfirmed counts the sound peers whose copies are left out, because this host
 	// runs a peer, and no stranger is known to have reached them.
 	Unconfirmed int `json:"unconfirmed_peers"`
-	// HostsWithRoom counts the hosts of sound peers that say they can store more.
+	// Slow counts the peers that show that they have their blocks, but too slowly for clients. Their copies are left out too.
+	Slow int `json:"slow_peers"`
+	// Restored counts the sound peers that run on a copy of their folder, and have not heard from a bridge since.
+	Restored int `json:"restored_peers"`
+	// HostsWithRoom counts the hosts of peers that a bridge would use, and that say they can store more.
 	HostsWithRoom int `json:"hosts_with_room"`
 	// Newest is the newest block under a signed checkpoint.
 	Newest uint64 `json:"newest_block"`
@@ -103,9 +107,11 @@ type Census struct {
 	// Problems is nil, unless [Taker.Check] took the census.
 	Problems []Problem `json:"problems,omitzero"`
 
-	// doubtful counts those of Scarce that would not be, if the copies of the Unconfirmed counted.
+	// doubtful counts those of Scarce that would not be, if the copies of the Unconfirmed and the Slow counted.
 	doubtful int
-	found    inventory
+	// fullHosts counts those that say that they have no room.
+	fullHosts int
+	found     inventory
 	// lostIndex has the LostIndexItems, and unindexed the stored blocks after the last that has a page. Both are empty in a network with no index.
 	lostIndex expected.Set
 	unindexed blockset.Range
@@ -124,26 +130,30 @@ type member struct {
 	sheds bool
 	// hidden says that dialers could not reach it, and unconfirmed that no stranger is known to have. Neither is a copy.
 	hidden, unconfirmed bool
-	vitals              *Vitals // nil if it gave none
+	// slow says that it is sound, but has needed longer than an audit allows. It is no copy.
+	slow   bool
+	vitals *Vitals // nil if it gave none
 }
 
 // An inquiry is one census while it is being taken.
 type inquiry struct {
 	*Taker
 	line *line
+	// final is the size of the history at the taker's archive node, or zero if it has none.
+	final uint64
 }
 
 // Take questions and audits every peer that it can find. Its sample of heads begins with some blocks: an earlier census's Incomplete.
 func (t *Taker) Take(ctx context.Context, again ...uint64) (*Census, error) {
-	return t.take(ctx, again, t.confirmReach)
+	return t.take(ctx, 0, again, t.confirmReach)
 }
 
-// TakeForLosses is [Taker.Take] for a caller that counts no copies. It spares the test of who can reach them.
-func (t *Taker) TakeForLosses(ctx context.Context, again ...uint64) (*Census, error) {
-	return t.take(ctx, again, func(context.Context, []member, []transport.Contact) {})
+// TakeForLosses is [Taker.Take] for a bridge, whose source has a history of some size. It counts no copies, and so spares the test of who can reach them.
+func (t *Taker) TakeForLosses(ctx context.Context, final uint64, again ...uint64) (*Census, error) {
+	return t.take(ctx, final, again, func(context.Context, []member, []transport.Contact) {})
 }
 
-func (t *Taker) take(ctx context.Context, again []uint64, confirm func(context.Context, []member, []transport.Contact)) (*Census, error) {
+func (t *Taker) take(ctx context.Context, final uint64, again []uint64, confirm func(context.Context, []member, []transport.Contact)) (*Census, error) {
 	if err := t.orient(ctx); err != nil {
 		return nil, err
 	}
@@ -155,12 +165,9 @@ func (t *Taker) take(ctx context.Context, again []uint64, confirm func(context.C
 	if err != nil {
 		return nil, err
 	}
-	var probes sync.WaitGroup
-	defer probes.Wait()
-	ctx, end := context.WithCancelCause(ctx)
-	defer end(nil)
-	q := inquiry{t, newLine(t.endpoint, end)}
-	probes.Go(func() { q.line.watch(ctx, live) })
+	q, ctx, end := t.inquire(ctx, live)
+	defer end()
+	q.final = final
 	members := make([]member, len(live))
 	each(len(live), func(i int) { members[i] = q.question(ctx, live[i], size) })
 	q.weighShedding(ctx, members, size)
@@ -170,6 +177,18 @@ func (t *Taker) take(ctx context.Context, again []uint64, confirm func(context.C
 		return nil, err
 	}
 	return c, nil
+}
+
+// inquire begins an inquiry that watches its line through some peers. Its context ends if the line cannot carry it.
+func (t *Taker) inquire(ctx context.Context, live []transport.Contact) (_ inquiry, _ context.Context, end func()) {
+	var probes sync.WaitGroup
+	ctx, cancel := context.WithCancelCause(ctx)
+	q := inquiry{Taker: t, line: newLine(t.endpoint, cancel)}
+	probes.Go(func() { q.line.watch(ctx, live) })
+	return q, ctx, func() {
+		cancel(nil)
+		probes.Wait()
+	}
 }
 
 // each calls do for the numbers below n, several at once.
@@ -242,6 +261,9 @@ func (t inquiry) question(ctx context.Context, c transport.Contact, size uint64)
 			m.claims = slices.DeleteFunc(m.claims, holdings.Claim.IsMirror)
 		}
 		m.unheard = errors.Is(err, transport.ErrTimeout) || errors.Is(err, transport.ErrBusy) || summary == nil && audit.IsLate(err)
+		if errors.Is(err, context.DeadlineExceeded) && summary != nil && t.isOnlySlow(ctx, m.remote, summary.Audited(), size) {
+			m.slow, m.claims, err = true, summary.Audited(), nil
+		}
 		if m.sound = err == nil; m.sound || audit.IsLie(err) || errors.Is(err, context.DeadlineExceeded) {
 			break
 		}

@@ -110,7 +110,7 @@ func TestHoldersAreThoseThatProveIt(t *testing.T) {
 		onDisk := n.Sweep()
 		for _, block := range []uint64{1, 2, 3, 4, 999} {
 			key := item.BundleKey(block)
-			got, err := taker.Holders(t.Context(), key)
+			got, _, err := taker.Holders(t.Context(), key)
 			var want []transport.Contact
 			for _, node := range n.Nearest(key) {
 				// Peers begin their mirrors at about this time, and one may be ready when it is asked.
@@ -145,7 +145,7 @@ func TestLossesAreReported(t *testing.T) {
 		if _, err := taker.Take(t.Context()); !errors.Is(err, census.ErrNoPeers) {
 			t.Errorf("with no peers, Take = %v", err)
 		}
-		if _, err := taker.Holders(t.Context(), item.BundleKey(1)); !errors.Is(err, census.ErrNoPeers) {
+		if _, _, err := taker.Holders(t.Context(), item.BundleKey(1)); !errors.Is(err, census.ErrNoPeers) {
 			t.Errorf("with no peers, Holders = %v", err)
 		}
 	})
@@ -217,7 +217,7 @@ func TestHoldersAreFoundBehindACrowdOfAnySize(t *testing.T) {
 			n.JoinNear(n.Sharding.Point(n.Sharding.Of(key)), 8)
 		}
 		time.Sleep(20 * time.Second)
-		if got, err := newTaker(t, n).Holders(t.Context(), key); err != nil || len(got) < want {
+		if got, _, err := newTaker(t, n).Holders(t.Context(), key); err != nil || len(got) < want {
 			t.Errorf("%d holders of %d: %v", len(got), want, err)
 		}
 	})

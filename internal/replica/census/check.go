@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
@@ -20,6 +21,8 @@ type Problem struct {
 
 // Limits says what a check lets pass.
 type Limits struct {
+	// From is the first block that the network is meant to have. Zero means 1.
+	From uint64
 	// MaxAge is the longest time without a new checkpoint. Zero allows any.
 	MaxAge time.Duration
 	// Grace is how long a block or a copy may be missing. A bridge and repair are seldom idle.
@@ -35,7 +38,7 @@ func (t *Taker) Check(ctx context.Context, l Limits) (*Census, error) {
 	if err != nil {
 		return nil, err
 	}
-	if first.Problems = problems(first, first, l); len(first.Problems) == 0 || l.Grace == 0 {
+	if first.Problems = problems(first, first, l); len(first.Problems) == 0 && !first.rolledBack() || l.Grace == 0 {
 		return first.verdict()
 	}
 	if err := beat.Sleep(ctx, l.Grace); err != nil {
@@ -55,8 +58,11 @@ func (c *Census) verdict() (*Census, error) {
 		return nil, fmt.Errorf("%w: %d of %d peers fell silent or were busy", ErrUnclear, c.Unheard, c.Peers)
 	}
 	if len(c.Problems) == 1 && c.Problems[0].Kind == "scarce" && c.doubtful == len(c.Scarce) {
-		return nil, fmt.Errorf("%w: %s can be on %d hosts only with %s %s",
-			ErrUnclear, plural(uint64(c.doubtful), "shard"), item.Quorum, plural(uint64(c.Unconfirmed), "peer"), unconfirmedAdvice)
+		return nil, fmt.Errorf("%w: %s can be on %d hosts only with %s",
+			ErrUnclear, plural(uint64(c.doubtful), "shard"), item.Quorum, strings.Join(c.uncounted(), ", and "))
+	}
+	if len(c.Problems) == 0 && c.rolledBack() {
+		return nil, fmt.Errorf("%w: %s", ErrUnclear, c.restoredAdvice())
 	}
 	return c, nil
 }
@@ -67,7 +73,10 @@ func problems(before, now *Census, l Limits) []Problem {
 	add := func(kind, format string, args ...any) {
 		found = append(found, Problem{kind, fmt.Sprintf(format, args...)})
 	}
-	if lost := now.Lost.Minus(now.Lost.Minus(before.Lost.Union(blockset.Of(before.unstored())))); len(lost) > 0 {
+	missed := before.Lost.Union(before.unstored(l.From))
+	lasted := func(missing blockset.Set) blockset.Set { return missing.Minus(missing.Minus(missed)) }
+	lost, late := lasted(now.Lost), lasted(now.unstored(l.From))
+	if len(lost) > 0 {
 		add("lost", "blocks of which no copy was found: %s", some(lost.Len(), lost))
 	}
 	if shards := common(before.LostLocators, now.LostLocators); len(shards) > 0 {
@@ -79,7 +88,9 @@ func problems(before, now *Census, l Limits) []Problem {
 	if shards := common(before.Scarce, now.Scarce); len(shards) > 0 {
 		add("scarce", "shards on fewer than %d hosts: %s", item.Quorum, some(uint64(len(shards)), shards))
 	}
-	if late := blockset.Of(before.unstored()).Within(now.unstored()); len(late) > 0 {
+	if len(late) > 0 && late[0].From < now.First() {
+		add("stale", "final blocks that are not stored: %s; only for a network that is meant to begin later, name its first block with --from", some(late.Len(), late))
+	} else if len(late) > 0 {
 		add("stale", "final blocks that are not stored: %s", some(late.Len(), late))
 	}
 	if late := blockset.Of(before.unindexed).Within(now.unindexed); len(late) > 0 && !l.NoIndex {
@@ -90,6 +101,8 @@ func problems(before, now *Census, l Limits) []Problem {
 	}
 	if before.full() && now.full() {
 		add("full", "a new block needs %d hosts with room, and it can have %d", item.Quorum, now.HostsWithRoom)
+	} else if len(lost)+len(late) > 0 && now.fullHosts > now.HostsWithRoom { // room cannot be proved
+		add("full", "%d hosts have no room, and the %d that claim some have not stored the missing blocks", now.fullHosts, now.HostsWithRoom)
 	}
 	return found
 }
@@ -99,8 +112,16 @@ func bridged(blocks blockset.Range) blockset.Range {
 	return blockset.Range{From: max(blocks.From, 1), To: max(blocks.To, 2)}
 }
 
-// unstored returns the final blocks after the last that was found. Block 0 is never stored.
-func (c *Census) unstored() blockset.Range { return blockset.Through(max(c.Stored.To, 1), c.Newest) }
+// behind returns the final blocks after the last that was found. Block 0 is never stored.
+func (c *Census) behind() blockset.Range { return blockset.Through(max(c.Stored.To, 1), c.Newest) }
+
+// unstored returns the final blocks from some number on that lie before or after all that the network has been given.
+func (c *Census) unstored(from uint64) blockset.Set {
+	return blockset.Of(blockset.Range{From: 1, To: c.First()}, c.behind()).Within(blockset.Through(from, c.Newest))
+}
+
+// rolledBack reports whether the newest block is mostly the word of restored peers.
+func (c *Census) rolledBack() bool { return 2*c.Restored > c.Peers-c.Failing }
 
 func (c *Census) quiet() time.Duration { return time.Duration(c.QuietSeconds) * time.Second }
 

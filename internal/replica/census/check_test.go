@@ -11,11 +11,15 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/census"
 	"github.com/larchain/tracewell/internal/storage/disk"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
 var limits = census.Limits{MaxAge: 2 * time.Minute, Grace: 30 * time.Second}
@@ -129,7 +133,10 @@ func TestCheckFailsOnBlocksLostAtTheLowEndButNotOnALateStart(t *testing.T) {
 			t.Fatal(err)
 		}
 		time.Sleep(time.Minute)
-		expectProblems(t, newTaker(t, n), "with blocks from 4 on")
+		expectProblems(t, newTaker(t, n), "with a backfill stopped at block 4", "stale")
+		if got := kinds(t, newTaker(t, n), census.Limits{From: 4}); len(got) > 0 {
+			t.Errorf("in a network that is meant to begin at block 4, the problems are %v", got)
+		}
 
 		file := func(block uint64) string { return fmt.Sprintf("bundles-%06x.", n.Sharding.Of(item.BundleKey(block))) }
 		restartWithout(t, n, file(4), file(5))
@@ -180,7 +187,7 @@ func TestCheckFailsOnWhatRepairDoesNotMend(t *testing.T) {
 }
 
 func FuzzDecodeVitals(f *testing.F) {
-	f.Add(census.Vitals{Quiet: time.Hour, Free: 1 << 40, Visited: true}.Encode())
+	f.Add(census.Vitals{Quiet: time.Hour, Free: 1 << 40, Visited: true, Restored: true}.Encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if v, err := census.DecodeVitals(body); err == nil && (v.Quiet < 0 || v.Free < 0 || !bytes.Equal(v.Encode(), body)) {
 			t.Errorf("%x decodes as %+v", body, v)
@@ -208,5 +215,114 @@ func TestCheckFailsOnAFullNetworkOfLargePeers(t *testing.T) {
 		if got := kinds(t, newTaker(t, n), limits); !slices.Contains(got, "full") {
 			t.Errorf("with %d bytes free, the problems are %v", node.Peer.Stats().Store.Free, got)
 		}
+	})
+}
+
+// claimingRoom has each peer report some room, in place of its own.
+func claimingRoom(free func(*peertest.Node) int64) func(*peertest.Node, *peer.Config) {
+	return func(node *peertest.Node, cfg *peer.Config) {
+		cfg.Wrap = func(honest transport.Handler) transport.Handler {
+			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+				if wire.Type(req.Body[0]) == census.TypeVitals {
+					return transport.Response{Body: census.Vitals{Free: free(node)}.Encode()}
+				}
+				return honest.Serve(ctx, req)
+			})
+		}
+	}
+}
+
+func TestTheRoomOfPeersPastTheirHostsBoundHidesNoFullNetwork(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var table *routing.Table
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 15, PeersPerHost: 3, HostBound: 2, ShardBits: 2, Blocks: 4, Configure: claimingRoom(func(node *peertest.Node) int64 {
+			if table.Counts(node.Contact) {
+				return 0
+			}
+			return 1 << 30
+		})})
+		table = routing.NewTable(0, n.Root.Hosts)
+		for _, node := range n.Nodes {
+			table.Add(node.Contact)
+		}
+		expectProblems(t, newTaker(t, n), "with room only where no bridge stores", "full")
+	})
+}
+
+func TestFalseRoomHidesNoFullNetworkOnceABlockIsMissing(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 12, ShardBits: 2, Blocks: 4, Configure: claimingRoom(func(node *peertest.Node) int64 {
+			return int64(max(item.Quorum-node.Index, 0)) << 30
+		})})
+		n.Chain.Grow(2)
+		if err := n.Publish(t.Context(), 5, 5); err != nil {
+			t.Fatal(err)
+		}
+		expectProblems(t, newTaker(t, n), "with block 6 unstored", "stale", "full")
+	})
+}
+
+// backUp returns a function that puts every peer back to now.
+func backUp(n *peertest.Network) (restore func()) {
+	var copies []*disktest.Mem
+	for _, node := range n.Nodes {
+		copies = append(copies, node.Disk.Clone())
+	}
+	return func() {
+		n.Kill(n.Nodes...)
+		for i, node := range n.Nodes {
+			node.Disk = copies[i]
+		}
+		n.Start(n.Nodes...)
+		time.Sleep(20 * time.Second)
+	}
+}
+
+func TestACheckOfRestoredPeersCannotTellUntilABridgeHasRun(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		files := "the first"
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 8, ShardBits: 2, Blocks: 8, Configure: func(_ *peertest.Node, cfg *peer.Config) {
+			birth := files
+			cfg.Birth = func(string) string { return birth }
+		}})
+		expect := func(when string, want error) {
+			t.Helper()
+			n.Kill(n.Nodes...)
+			n.Start(n.Nodes...)
+			time.Sleep(20 * time.Second)
+			if c, err := newTaker(t, n).Check(t.Context(), census.Limits{Grace: time.Second}); !errors.Is(err, want) || err == nil && len(c.Problems) > 0 {
+				t.Errorf("%s: %+v, %v", when, c, err)
+			}
+		}
+		restore := backUp(n)
+		n.Chain.Grow(4)
+		if err := n.Publish(t.Context(), 9, 12); err != nil {
+			t.Fatal(err)
+		}
+		expect("after a restart", nil)
+		files = "copies"
+		restore()
+		expect("after a restore", census.ErrUnclear)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_ = n.Bridge(9, 0).Run(ctx) // it ends only with ctx
+		expect("after a bridge has run", nil)
+	})
+}
+
+func TestAnOldSnapshotOfAGrowingChainIsStaleAtOnce(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 8, ShardBits: 2, Blocks: 8})
+		kill := follow(t, n, 9)
+		time.Sleep(6*time.Minute + 6*time.Second)
+		restore := backUp(n)
+		time.Sleep(10 * time.Minute)
+		kill()
+		restore()
+		expectProblems(t, newTaker(t, n), "ten minutes back", "stale")
 	})
 }

@@ -38,7 +38,7 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 		Peers: len(members), Newest: size - 1, Copies: []int{},
 		LostLocators: []item.Shard{}, Scarce: []item.Shard{}, Crowded: []item.Shard{},
 	}
-	c.HostsWithRoom, c.QuietSeconds = t.sumVitals(members)
+	t.sumVitals(c, members)
 	c.Loading = t.manySay(members, func(m member) bool { return m.filling })
 	hosts := map[netip.Prefix]bool{}
 	shards := map[item.Shard][]copyOf{}
@@ -49,17 +49,20 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 			}
 			continue
 		}
-		if m.sheds || m.hidden {
+		switch {
+		case m.sheds || m.hidden:
 			c.Failing++
-		} else if m.unconfirmed {
+		case m.unconfirmed:
 			c.Unconfirmed++
+		case m.slow:
+			c.Slow++
 		}
 		unprovable := cmp.Or(m.vitals, &Vitals{}).Unprovable
 		for _, claim := range m.claims {
 			if claim.Contents.Count() > 0 {
 				shards[claim.Shard] = append(shards[claim.Shard], copyOf{
 					remote: m.remote, contents: claim.Contents, has: claim.Positions, freshBlocks: m.fresh, unprovable: unprovable,
-					mirror: claim.Mirror, surplus: claim.Surplus, unserved: m.sheds || m.hidden, unconfirmed: m.unconfirmed,
+					mirror: claim.Mirror, surplus: claim.Surplus, unserved: m.sheds || m.hidden, unconfirmed: m.unconfirmed || m.slow,
 				})
 			}
 		}
@@ -143,18 +146,23 @@ func (t *Taker) manySay(members []member, says func(member) bool) bool {
 	return len(saying) >= min(item.Quorum, len(all)/2+1)
 }
 
-// sumVitals returns how many hosts have room, and the median quiet in seconds, which a minority cannot move.
-func (t *Taker) sumVitals(members []member) (hostsWithRoom int, quiet int64) {
+// sumVitals enters what the members say of themselves. The quiet is their median, which a minority cannot move.
+func (t *Taker) sumVitals(c *Census, members []member) {
 	const someBlocks = 1 << 20 // bytes: an ordinary one takes 150 KB
-	hosts := map[netip.Prefix]bool{}
+	hosts, roomy := map[netip.Prefix]bool{}, map[netip.Prefix]bool{}
 	var seconds []int64
 	for _, m := range members {
 		if m.vitals == nil {
 			continue
 		}
-		if seconds = append(seconds, int64(m.vitals.Quiet/time.Second)); m.vitals.Free >= someBlocks {
-			hosts[t.table.Host(m.remote.Peer)] = true
+		if seconds = append(seconds, int64(m.vitals.Quiet/time.Second)); m.vitals.Restored {
+			c.Restored++
+		}
+		if host := t.table.Host(m.remote.Peer); t.table.Counts(m.remote.Peer) && !m.hidden {
+			if hosts[host] = true; m.vitals.Free >= someBlocks {
+				roomy[host] = true
+			}
 		}
 	}
-	return len(hosts), placement.Median(seconds)
+	c.HostsWithRoom, c.fullHosts, c.QuietSeconds = len(roomy), len(hosts)-len(roomy), placement.Median(seconds)
 }

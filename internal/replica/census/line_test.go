@@ -18,6 +18,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
+	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/census"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
@@ -189,6 +190,40 @@ func TestACensusOnACongestedLineIsWholeOrSaysThatItCannotTell(t *testing.T) {
 			} else if t.Logf("at %v: %d peers, %d failing, scarce shards %v", down, c.Peers, c.Failing, c.Scarce); c.Peers-c.Failing < peers*9/10 || len(c.Scarce) > 0 {
 				t.Fail()
 			}
+		}
+	})
+}
+
+func TestHoldersAreFoundFromASlowLine(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: item.Copies, ShardBits: 1, Blocks: 1, BundleSize: 500_000})
+		if got, _, err := takerBehind(t, n, 2*netsim.Mbit, 100*time.Millisecond).Holders(t.Context(), item.BundleKey(1)); err != nil || len(got) != item.Copies {
+			t.Errorf("%d holders, %v", len(got), err)
+		}
+		if got, _, err := takerBehind(t, n, netsim.Mbit/16, time.Second).Holders(t.Context(), item.BundleKey(1)); !errors.Is(err, census.ErrUnclear) {
+			t.Errorf("on a line that is too slow for any: %d holders, %v", len(got), err)
+		}
+	})
+}
+
+func TestASlowPeerIsNeitherFailingNorACopy(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var limit int64
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: item.Quorum, ShardBits: 1, Blocks: 2, BundleSize: 1 << 20, Configure: func(_ *peertest.Node, cfg *peer.Config) {
+			cfg.UploadLimit = limit
+		}})
+		n.Kill(n.Nodes[4])
+		limit = 100_000 / 8
+		n.Start(n.Nodes[4])
+		n.Sim.Block(func(from, to netip.AddrPort) bool { return from.Addr().As4()[1] == 1 && to.Addr().As4()[1] == 1 }) // so that no audit shares its line
+		taker := newTaker(t, n)
+		if c, text := take(t, taker); c.Failing != 0 || c.Slow != 1 {
+			t.Error(text)
+		}
+		if _, err := taker.Check(t.Context(), census.Limits{}); !errors.Is(err, census.ErrUnclear) {
+			t.Errorf("the check gives %v", err)
 		}
 	})
 }

@@ -8,9 +8,24 @@ import (
 	"text/tabwriter"
 
 	"github.com/larchain/tracewell/internal/proof/index"
+	"github.com/larchain/tracewell/internal/replica/audit"
 )
 
-const unconfirmedAdvice = "that no stranger has reached lately. This machine runs a peer, so it is no stranger: run this on one that does not"
+// uncounted describes the sound peers whose copies are left out.
+func (c *Census) uncounted() (kinds []string) {
+	if c.Slow > 0 {
+		kinds = append(kinds, fmt.Sprintf("%s that sent under %d KiB a second", plural(uint64(c.Slow), "peer"), audit.LeastSpeed>>10))
+	}
+	if c.Unconfirmed > 0 {
+		kinds = append(kinds, plural(uint64(c.Unconfirmed), "peer")+
+			" that no stranger has reached lately. This machine runs a peer, so it is no stranger: run this on one that does not")
+	}
+	return kinds
+}
+
+func (c *Census) restoredAdvice() string {
+	return fmt.Sprintf("%d of %d peers run on copies of their folders, so blocks after %d may be missing; run a bridge that follows the chain", c.Restored, c.Peers, c.Newest)
+}
 
 // Print writes the census for a person to read.
 func (c *Census) Print(w io.Writer) error {
@@ -19,8 +34,8 @@ func (c *Census) Print(w io.Writer) error {
 	if c.Failing > 0 {
 		fmt.Fprintf(t, "; %d failed an audit or are unreachable, and their copies are not counted", c.Failing)
 	}
-	if c.Unconfirmed > 0 {
-		fmt.Fprintf(t, "\nNot counted\t%s %s", plural(uint64(c.Unconfirmed), "peer"), unconfirmedAdvice)
+	for _, peers := range c.uncounted() {
+		fmt.Fprintf(t, "\nNot counted\t%s", peers)
 	}
 	fmt.Fprintf(t, "\nHosts with room\t%d", c.HostsWithRoom)
 	if c.full() {
@@ -32,6 +47,9 @@ func (c *Census) Print(w io.Writer) error {
 	} else {
 		c.printStored(t)
 	}
+	if c.rolledBack() {
+		fmt.Fprintf(t, "Note\t%s\n", c.restoredAdvice())
+	}
 	for _, p := range c.Problems {
 		fmt.Fprintf(t, "Problem: %s\t%s\n", p.Kind, p.Message)
 	}
@@ -40,7 +58,7 @@ func (c *Census) Print(w io.Writer) error {
 
 func (c *Census) printStored(t io.Writer) {
 	fmt.Fprintf(t, "Stored blocks\t%v", c.Stored)
-	if behind := c.unstored().Len(); behind > 0 {
+	if behind := c.behind().Len(); behind > 0 {
 		fmt.Fprintf(t, "; %s behind", plural(behind, "block"))
 	}
 	fmt.Fprintln(t)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
@@ -17,6 +18,8 @@ const (
 	quietFile = "quiet"
 	// saveQuietAfter spares a growing chain a write for each block.
 	saveQuietAfter = 30 * time.Second
+	// saveGrowthAfter is how far the file may fall behind a chain that never pauses for so long.
+	saveGrowthAfter = 5 * time.Minute
 )
 
 // A Reporter tells a peer's [Vitals] to whoever takes a census. Route
@@ -26,6 +29,7 @@ type Reporter struct {
 	folder  disk.FS
 	free    func() int64
 	visited func() bool
+	origin  *provenance
 	last    atomic.Pointer[growth]
 }
 
@@ -39,14 +43,18 @@ func (g growth) encode() []byte {
 	return codec.Seal(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, g.size), uint64(g.at.Unix())))
 }
 
-// NewReporter returns a reporter that goes on from what the folder has.
-func NewReporter(log *history.Log, folder disk.FS, free func() int64, visited func() bool) *Reporter {
-	r := &Reporter{log: log, folder: folder, free: free, visited: visited}
+// NewReporter returns a reporter that goes on from what the folder has. If birth is not nil, it gives the [disk.Birth] of a file there.
+func NewReporter(log *history.Log, folder disk.FS, birth func(name string) string, free func() int64, visited func() bool) *Reporter {
+	r := &Reporter{log: log, folder: folder, free: free, visited: visited, origin: newProvenance(folder, birth)}
 	last := growth{log.Size(), time.Now()}
 	if saved, err := disk.ReadFile(folder, quietFile); err == nil {
 		in := codec.NewReader(saved)
 		g := growth{in.Uint64(), time.Unix(int64(in.Uint64()), 0)}
-		if string(g.encode()) == string(saved) && g.size >= last.size && g.at.Before(last.at) {
+		sound := string(g.encode()) == string(saved)
+		if g.size < last.size {
+			g = growth{last.size, g.at.Add(saveGrowthAfter)}
+		}
+		if sound && g.at.Before(last.at) {
 			last = g
 		}
 	}
@@ -56,28 +64,45 @@ func NewReporter(log *history.Log, folder disk.FS, free func() int64, visited fu
 
 // Run notes when the log grows, until ctx ends. A folder that takes no writes is reported by the store.
 func (r *Reporter) Run(ctx context.Context) {
-	for saved := false; ; {
+	for saved := new(growth); ; {
 		grown := r.log.Grown()
 		if size := r.log.Size(); size > r.last.Load().size {
 			r.last.Store(&growth{size, time.Now()})
-			saved = false
+			if time.Since(saved.at) > saveGrowthAfter {
+				saved = r.save()
+			}
 		}
 		var due <-chan time.Time
-		if !saved {
+		if *saved != *r.last.Load() {
 			due = time.After(saveQuietAfter)
 		}
 		select {
 		case <-grown:
 		case <-due:
-			saved = disk.Replace(r.folder, quietFile, r.last.Load().encode()) == nil
+			saved = r.save()
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
+// save writes the last growth, and returns it. If that fails, it leaves out the size.
+func (r *Reporter) save() *growth {
+	g := r.last.Load()
+	if disk.Replace(r.folder, quietFile, g.encode()) != nil {
+		return &growth{at: g.at}
+	}
+	return g
+}
+
 // Serve implements [transport.Handler].
-func (r *Reporter) Serve(context.Context, transport.Request) transport.Response {
+func (r *Reporter) Serve(_ context.Context, req transport.Request) transport.Response {
+	in := wire.OpenRequest(req.Body, TypeVitals)
+	final := in.Uvarint()
+	if final > 0 && r.log.Size() >= final {
+		r.origin.confirm()
+	}
 	v := Vitals{Quiet: max(time.Since(r.last.Load().at), 0), Free: r.free(), Visited: r.visited(), Unprovable: r.log.Unprovable()}
+	v.Restored = in.Finish() == nil && r.origin.restored.Load()
 	return transport.Response{Body: v.Encode(), Class: transport.Urgent}
 }

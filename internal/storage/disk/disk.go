@@ -20,6 +20,9 @@ var (
 // Unlimited is the room on a device that has no known size.
 const Unlimited = 1 << 60
 
+// Untold ends the [Birth] of a file that its file system cannot tell from a copy.
+const Untold = "?"
+
 // An FS is one flat folder. It is safe for concurrent use. Errors about a file
 // that does not exist match [fs.ErrNotExist].
 //

@@ -1,0 +1,16 @@
+# `status --check` passed after every peer had gone back 900 blocks
+
+**Found by** a tester, which is a model, on real processes.
+
+**Cause.** The newest block is the peers' own word. They also counted its age from their start, since the time was saved only after 30 s without a block.
+
+**Fix.** A peer keeps a file that names its own inode and time of creation, as an attester's mark does. If that is wrong, the folder is a copy, and the peer says so until a bridge's census finds its history current.
+While most do, the check cannot tell. The checkpoint's time is now also saved every 5 minutes while the chain grows, so an old snapshot is `stale` at once.
+
+**Not taken.** To doubt every restart of all peers would cover snapshots too, but would fail each upgrade that is done with no bridge running.
+
+**Tests.** `TestACheckOfRestoredPeersCannotTellUntilABridgeHasRun` and `TestAnOldSnapshotOfAGrowingChainIsStaleAtOnce`.
+
+**Cost.** One more small file, and a small write every 5 minutes. After most peers have moved to other disks, the check exits with 1 until a bridge has taken a census.
+
+**Left.** Snapshots of whole disks that are younger than `--max-age` pass until they reach it. Anybody can speak as a bridge, which only brings the old answer back.

@@ -1,0 +1,12 @@
+# `status` called a sound peer of 100 kbit/s failing
+
+**Found by** a tester, which is a model, on real processes.
+
+**Cause.** An audit that ran out of time had one result, whether the peer was slow or had nothing.
+
+**Fix.** Such a peer gets one more read, with four times as long for each byte that comes. If that passes it is *slow*: its blocks are not lost, and its copies still do not count, since clients would run out of time too.
+A check that lacks only those copies cannot tell, and says why.
+
+**Test.** `TestASlowPeerIsNeitherFailingNorACopy`.
+
+**Cost.** A peer that stalls or drips holds a census up for about 5 s more, and one that sends junk at just that speed for up to 2 minutes.
