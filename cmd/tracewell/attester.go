@@ -66,7 +66,7 @@ type attesterRunCmd struct {
 
 func (c *attesterRunCmd) Validate() error {
 	if c.Source != "" && !isURL(c.Source) {
-		return fmt.Errorf("--source %q: write a URL such as http://127.0.0.1:8547", c.Source)
+		return errors.New("--source: write a URL such as http://127.0.0.1:8547") // its text may hold a key
 	}
 	return errors.Join(ledgerFlags{BlockScale: 1, StateScale: c.StateScale}.validate(), host.CheckAddress("--http", cmp.Or(c.HTTP, ":0")))
 }

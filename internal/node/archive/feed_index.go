@@ -84,7 +84,7 @@ func (r *Remote) IndexItem(ctx context.Context, key item.Key) (item.Item, error)
 	}
 	items, err := decodeItems(0, body)
 	if err != nil || len(items) != 1 {
-		return item.Item{}, notTheFeed(path, body)
+		return item.Item{}, r.notTheFeed(path, body)
 	}
 	return items[0], nil
 }

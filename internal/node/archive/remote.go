@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,7 +32,7 @@ var errSilent = fmt.Errorf("nothing has come for %v", longestSilence)
 // A Remote is an archive at a URL, as a bridge's or an attester's source. It verifies nothing. But an answer
 // that does not even have the feed's form, such as a proxy's page, is a failed call, and says nothing of the chain.
 type Remote struct {
-	url    string
+	at     location
 	client *http.Client
 	pass   string
 	// keepsIndex is what the last answer about the checkpoint said.
@@ -40,12 +40,9 @@ type Remote struct {
 }
 
 // NewRemote returns the archive at a URL, whose "http://" may be left out. It sends nothing yet.
-func NewRemote(url string) *Remote {
-	if url = strings.TrimRight(strings.TrimSpace(url), "/"); !strings.Contains(url, "://") {
-		url = "http://" + url
-	}
+func NewRemote(address string) *Remote {
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute}
-	return &Remote{url: url, client: &http.Client{Transport: transport, CheckRedirect: keepMethod}}
+	return &Remote{at: parseLocation(address), client: &http.Client{Transport: transport, CheckRedirect: keepMethod}}
 }
 
 // ShowPass has each request show an attester's [Pass], so that it waits behind nobody else's. Call it before any request.
@@ -71,13 +68,13 @@ func (r *Remote) Close() { r.client.CloseIdleConnections() }
 func (r *Remote) Checkpoint(ctx context.Context) ([]byte, error) {
 	body, err := r.get(ctx, checkpointPath)
 	if err == nil && history.CheckpointSize(body) == 0 {
-		return nil, notTheFeed(checkpointPath, body)
+		return nil, r.notTheFeed(checkpointPath, body)
 	}
 	return body, err
 }
 
-func notTheFeed(path string, body []byte) error {
-	return fmt.Errorf("the answer to %s%s is %.100q; is it from a Larchain archive node?", feedPath, path, bytes.TrimSpace(body))
+func (r *Remote) notTheFeed(path string, body []byte) error {
+	return fmt.Errorf("the answer to %s%s is %.100q; is it from a Larchain archive node?", feedPath, path, r.at.masked(body))
 }
 
 // EpochRoots implements [history.Feed].
@@ -104,7 +101,7 @@ func (r *Remote) Items(ctx context.Context, block uint64) ([]item.Item, error) {
 	}
 	items, err := decodeItems(block, body)
 	if err != nil || len(items) == 0 {
-		return nil, notTheFeed(path, body)
+		return nil, r.notTheFeed(path, body)
 	}
 	return items, nil
 }
@@ -125,7 +122,7 @@ func (r *Remote) number(ctx context.Context, method, path string, content []byte
 		return 0, err
 	}
 	if n, err = strconv.ParseUint(string(body[:min(len(body), 32)]), 10, 64); err != nil {
-		return 0, notTheFeed(path, body)
+		return 0, r.notTheFeed(path, body)
 	}
 	return n, nil
 }
@@ -137,7 +134,7 @@ func (r *Remote) getHashes(ctx context.Context, path string, count int) ([][32]b
 	}
 	// Any bytes of that length are hashes, but those are never text.
 	if len(body) != 32*count || count > 0 && bytes.IndexFunc(body, isBinary) < 0 {
-		return nil, notTheFeed(path, body)
+		return nil, r.notTheFeed(path, body)
 	}
 	return history.ReadHashes(codec.NewReader(body)), nil
 }
@@ -154,7 +151,11 @@ func (r *Remote) call(ctx context.Context, method, path string, content []byte, 
 	defer cancel(nil)
 	silence := time.AfterFunc(longestSilence, func() { cancel(errSilent) })
 	defer silence.Stop()
-	request, err := http.NewRequestWithContext(ctx, method, r.url+feedPath+path, bytes.NewReader(content))
+	whole, shown, err := r.at.of(path)
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, method, whole, bytes.NewReader(content))
 	if err != nil {
 		return nil, err
 	}
@@ -162,6 +163,9 @@ func (r *Remote) call(ctx context.Context, method, path string, content []byte, 
 		request.Header.Set(passHeader, r.pass)
 	}
 	response, err := r.client.Do(request)
+	if failed, ok := errors.AsType[*url.Error](err); ok {
+		failed.URL = shown
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -173,22 +177,22 @@ func (r *Remote) call(ctx context.Context, method, path string, content []byte, 
 	_, err = body.ReadFrom(io.LimitReader(watched{response.Body, silence}, maxAnswer+1))
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("reading %s: %w", request.URL.Redacted(), err)
+		return nil, fmt.Errorf("reading %s: %w", shown, err)
 	case response.StatusCode == statusBehind:
 		return nil, fmt.Errorf("%w: the archive has no %s yet", history.ErrBehind, path)
 	case response.StatusCode == http.StatusConflict && method == http.MethodPost:
 		return nil, fmt.Errorf("%w: the archive has another history", history.ErrConflict)
 	case response.StatusCode == http.StatusForbidden:
-		return nil, fmt.Errorf("%s refuses: %.200q", request.URL.Redacted(), bytes.TrimSpace(body.Bytes()))
+		return nil, fmt.Errorf("%s refuses: %.200q", shown, r.at.masked(body.Bytes()))
 	case response.StatusCode != http.StatusOK:
 		err = fmt.Errorf("%s answered with status %d, %.200q; is it a Larchain archive node?",
-			request.URL.Redacted(), response.StatusCode, bytes.TrimSpace(body.Bytes()))
+			shown, response.StatusCode, r.at.masked(body.Bytes()))
 		if response.StatusCode == http.StatusNotFound {
 			err = noSuchPath{err}
 		}
 		return nil, err
 	case body.Len() > maxAnswer:
-		return nil, fmt.Errorf("%s answered with more than %d bytes", request.URL.Redacted(), maxAnswer)
+		return nil, fmt.Errorf("%s answered with more than %d bytes", shown, maxAnswer)
 	}
 	return body.Bytes(), nil
 }

@@ -122,3 +122,24 @@ func TestOnlySmallBlocksThatWereBuiltAreCached(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyInTheURLIsSentAndNeverShown(t *testing.T) {
+	echo := func(status int) string {
+		return serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if user, _, _ := r.BasicAuth(); r.URL.String() != "/v2/SECRET"+feedPath+"checkpoint?key=SECRET" || user != "SECRET" {
+				t.Errorf("%q asked for %v", user, r.URL)
+			}
+			w.Header().Set("Location", r.URL.String())
+			http.Error(w, "Cannot GET "+r.URL.String(), status)
+		})).Listener.Addr().String()
+	}
+	closed := serve(t, nil)
+	closed.Close()
+	for _, host := range []string{echo(200), echo(307), echo(403), echo(404), echo(500), closed.Listener.Addr().String(), "no host"} {
+		remote := NewRemote("http://SECRET@" + host + "/v2/SECRET/?key=SECRET")
+		_, err := remote.Checkpoint(t.Context())
+		if remote.Close(); err == nil || strings.Contains(err.Error(), "SECRET") {
+			t.Errorf("at %s: %v", host, err)
+		}
+	}
+}
