@@ -48,7 +48,7 @@ func receiptFiles(fsys disk.FS) ([]receiptFile, error) {
 func ReadReceipts(fsys disk.FS, chainID uint64, visit func(admit.Receipt)) (damaged []string, err error) {
 	files, err := receiptFiles(fsys)
 	for _, f := range files {
-		data, unread := disk.ReadFile(fsys, f.name())
+		data, unread := disk.ReadSectors(fsys, f.name())
 		known, unknown := readHolders(fsys, f) // second, since a running bridge adds to both
 		valid := func(r admit.Receipt) bool { return known.admits(r.Holder) && r.Valid(chainID) }
 		if err = errors.Join(err, disk.IgnoreMissing(unread), unknown); len(data) > 0 && !scanReceipts(data[1:], valid, visit) {

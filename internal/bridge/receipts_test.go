@@ -1,8 +1,10 @@
 package bridge_test
 
 import (
+	"errors"
 	"reflect"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -64,6 +66,28 @@ func TestNoFlippedBitChangesAListedReceipt(t *testing.T) {
 					t.Errorf("with byte %d damaged, a receipt is listed that was never given", i)
 				}
 			}
+		}
+	})
+}
+
+// badSector fails each read of the second sector of the receipts.
+type badSector struct{ disk.FS }
+
+func (d badSector) ReadAt(name string, p []byte, off int64) error {
+	if name == "receipts.1" && off < 8192 && off+int64(len(p)) > 4096 {
+		return syscall.EIO
+	}
+	return d.FS.ReadAt(name, p, off)
+}
+
+func TestAnUnreadableSectorCostsOnlyItsReceipts(t *testing.T) {
+	simulate(t, layout{peers: 12, blocks: 30}, func(t *testing.T, n *network) {
+		folder, all, left := disktest.NewMem(), 0, 0
+		n.await([]*run{n.bridge(bridge.Config{FS: folder, To: 30})}, time.Minute)
+		must(bridge.ReadReceipts(folder, n.root.ChainID, func(admit.Receipt) { all++ }))
+		_, err := bridge.ReadReceipts(badSector{folder}, n.root.ChainID, func(admit.Receipt) { left++ })
+		if left < all*3/4 || left == all || !errors.Is(err, syscall.EIO) {
+			t.Errorf("%d receipts of %d are left: %v", left, all, err)
 		}
 	})
 }

@@ -1,7 +1,9 @@
-# One bad sector hides a whole file of receipts
+# One unreadable sector hid a whole file of receipts
 
-**Found by** a tester, which is a model, on real processes. With one sector of 44 unreadable, `receipts` listed none of 11,160 lines, and exited with 1.
+**Found by** a tester, which is a model, on a loop device: 1 sector of 44 left 0 of 11,160 lines.
 
-**Cause,** by reading. The file is read whole or not at all.
+**Cause.** The file was read in one call, which gives all or nothing.
 
-**It is open.** The script is `receipts/receipts_bad_sector.py`.
+**Fix.** After a failure it is read sector by sector, as the files of history are. `receipts` lists what is left, names the file, and still exits with 1.
+
+**Test.** `TestAnUnreadableSectorCostsOnlyItsReceipts`.

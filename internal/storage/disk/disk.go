@@ -79,6 +79,23 @@ func ReadFile(fsys FS, name string) ([]byte, error) {
 	return data, nil
 }
 
+// ReadSectors is [ReadFile], but if the disk fails the whole, it returns each sector that it can beside that error. The others are zeros.
+func ReadSectors(fsys FS, name string) ([]byte, error) {
+	const sectorSize = 4096
+	size, err := fsys.Size(name)
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, size)
+	err = fsys.ReadAt(name, data, 0)
+	for off := int64(0); err != nil && off < size; off += sectorSize {
+		if sector := data[off:min(off+sectorSize, size)]; fsys.ReadAt(name, sector, off) != nil {
+			clear(sector)
+		}
+	}
+	return data, err
+}
+
 // TempSuffix ends the name of a file that [Replace] has not finished.
 const TempSuffix = ".tmp"
 

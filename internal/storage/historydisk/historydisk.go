@@ -53,16 +53,9 @@ func (f files) Mend(name string, grow bool) error {
 
 // read returns a file's contents. If the disk fails the whole, it reads each sector that it can.
 func (f files) read(name string) ([]byte, condition, error) {
-	size, err := f.fsys.Size(name)
-	if err != nil {
-		return nil, 0, err
-	}
-	raw := make([]byte, size)
-	failed := f.fsys.ReadAt(name, raw, 0)
-	for off := int64(0); failed != nil && off < size; off += sectorSize {
-		if sector := raw[off:min(off+sectorSize, size)]; f.fsys.ReadAt(name, sector, off) != nil {
-			clear(sector)
-		}
+	raw, failed := disk.ReadSectors(f.fsys, name)
+	if raw == nil {
+		return nil, 0, failed
 	}
 	data, state := decode(raw)
 	switch {
