@@ -149,6 +149,8 @@ func (s archiveShelf) item(key item.Key) (item.Item, error) {
 	return items[0], nil
 }
 
+func (archiveShelf) AwaitTurn() error { return nil }
+
 func (s archiveShelf) Head(key item.Key) ([]byte, error) {
 	it, err := s.item(key)
 	if err != nil {

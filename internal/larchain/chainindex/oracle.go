@@ -22,6 +22,11 @@ func (Verifier) Answer(key item.Key, question []byte, shelf item.Shelf) (item.An
 	if q.Key() != key {
 		return item.Answer{}, fmt.Errorf("the question is about %v, not %v", q.Key(), key)
 	}
+	if _, long := q.(RowsQuestion); long {
+		if err := shelf.AwaitTurn(); err != nil {
+			return item.Answer{}, err
+		}
+	}
 	missing := fs.ErrNotExist
 	part, err := Holder{
 		Pages: func(id index.PageID) *index.Page {

@@ -208,7 +208,7 @@ func TestTicksComeOftenAndCanEndARun(t *testing.T) {
 			return nil
 		}
 		x, err := block.Apply(tx)
-		if err != nil || x.Receipt.GasUsed != tx.Gas || total != x.Work || total < 4_900_000 || (held > 10e6) != (name == "transient storage") {
+		if err != nil || x.Receipt.GasUsed != tx.Gas || total != x.Work || total < 4_900_000 || (held > 3e6) != (name == "transient storage") {
 			t.Fatalf("%s: %+v, %v, after %d work in %d bytes", name, x, err, total, held)
 		}
 		ticks, stop := 0, errors.New("stop")

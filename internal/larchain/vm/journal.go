@@ -23,7 +23,10 @@ type slotUndo struct {
 }
 
 // A snapshot is a point within a transaction that a failed call returns to.
-type snapshot struct{ accounts, slots, logs int }
+type snapshot struct {
+	accounts, slots, logs int
+	transient             transientMark
+}
 
 // A boundary is a point between transactions.
 type boundary struct{ reads, weight int }
@@ -52,11 +55,12 @@ func (s *state) transfer(from, to *account, value *uint256.Int) {
 }
 
 func (s *state) snapshot() snapshot {
-	return snapshot{len(s.journal.accounts), len(s.journal.slots), len(s.logs)}
+	return snapshot{len(s.journal.accounts), len(s.journal.slots), len(s.logs), s.transient.mark()}
 }
 
 // revert undoes writes, warmth and logs. What was touched stays touched.
 func (s *state) revert(to snapshot) {
+	s.transient.revert(to.transient)
 	j := &s.journal
 	for _, u := range slices.Backward(j.accounts[to.accounts:]) {
 		u.entry.accountValue = u.old
@@ -64,7 +68,7 @@ func (s *state) revert(to snapshot) {
 	for _, u := range slices.Backward(j.slots[to.slots:]) {
 		u.entry.slotValue = u.old
 	}
-	j.accounts, j.slots, s.logs = j.accounts[:to.accounts], j.slots[:to.slots], s.logs[:to.logs]
+	j.accounts, j.slots, s.logs = j.accounts[:to.accounts], j.slots[:to.slots], slices.Delete(s.logs, to.logs, len(s.logs))
 }
 
 // begin starts a transaction, and makes the last one final.
@@ -72,8 +76,10 @@ func (s *state) begin() boundary {
 	s.serial++
 	s.touchedAccounts, s.touchedSlots = s.touchedAccounts[:0], s.touchedSlots[:0]
 	s.journal.accounts, s.journal.slots = s.journal.accounts[:0], s.journal.slots[:0]
-	s.logs, s.topics, s.logData = s.logs[:0], s.topics[:0], s.logData[:0]
-	s.transient, s.err = nil, nil
+	s.logs, s.err = slices.Delete(s.logs, 0, len(s.logs)), nil
+	s.topics.reset()
+	s.logData.reset()
+	s.transient.revert(transientMark{})
 	return boundary{len(s.reads), s.weight}
 }
 

@@ -12,16 +12,37 @@ func (m *machine) opLog(f *frame, topics int) error {
 		return errWriteProtection
 	}
 	s, data := m.state, f.popMemory()
-	s.logData = append(s.logData, data...)
-	for range topics {
-		s.topics = append(s.topics, f.pop().Bytes32())
+	log := larchain.Log{Address: f.self.address, Topics: s.topics.take(topics), Data: s.logData.take(len(data))}
+	copy(log.Data, data)
+	for i := range log.Topics {
+		log.Topics[i] = f.pop().Bytes32()
 	}
-	s.logs = append(s.logs, larchain.Log{Address: f.self.address, Topics: last(s.topics, topics), Data: last(s.logData, len(data))})
+	s.logs = append(s.logs, log)
 	if m.hooks.Log != nil {
 		s.abort(m.hooks.Log(s.logs[len(s.logs)-1]))
 	}
 	return nil
 }
+
+// An arena hands out slices that never move. It copies nothing as it grows, since those keep its earlier arrays alive.
+type arena[T any] struct {
+	newest  []T
+	earlier int // bytes
+}
+
+// take returns n elements for the caller to fill, or nil for none.
+func (a *arena[T]) take(n int) []T {
+	const longest = 64 << 10 // bytes, unless one slice needs more
+	if len(a.newest)+n > cap(a.newest) {
+		a.earlier += room(a.newest)
+		a.newest = make([]T, 0, max(n, min(2*cap(a.newest), longest/sizeOf[T]())))
+	}
+	a.newest = a.newest[:len(a.newest)+n]
+	return last(a.newest, n)
+}
+
+func (a *arena[T]) reset()    { a.newest, a.earlier = a.newest[:0], 0 }
+func (a *arena[T]) size() int { return a.earlier + room(a.newest) }
 
 // last returns the last n elements, or nil for none.
 func last[T any](s []T, n int) []T {

@@ -55,8 +55,8 @@ func (m *machine) tick() {
 func (m *machine) footprint() int {
 	const mapEntry = 128 // a key and a pointer, in a map that has just doubled
 	s := m.state
-	bytes := (len(s.touchedAccounts)+len(s.touchedSlots)+len(s.transient))*(sizeOf[slot]()+mapEntry) + cap(s.logData) +
-		room(s.logs) + room(s.topics) + room(s.journal.accounts) + room(s.journal.slots)
+	bytes := (len(s.touchedAccounts)+len(s.touchedSlots))*(sizeOf[slot]()+mapEntry) + s.transient.size() + s.logData.size() +
+		room(s.logs) + s.topics.size() + room(s.journal.accounts) + room(s.journal.slots)
 	for _, f := range m.frames[:m.deepest] {
 		bytes += sizeOf[frame]() + cap(f.memory)
 	}

@@ -27,10 +27,10 @@ type state struct {
 	serial          int
 	touchedAccounts []*account
 	touchedSlots    []*slot
-	transient       map[slotKey]*slot
+	transient       transient
 	logs            []larchain.Log // whose topics and data lie in the next two
-	topics          []larchain.Hash
-	logData         []byte
+	topics          arena[larchain.Hash]
+	logData         arena[byte]
 	journal         journal
 }
 
@@ -117,14 +117,15 @@ func newState(r Reader) *state {
 // release returns s to the pool, unless an unusual block has made it large.
 func (s *state) release() {
 	const mostEntries, mostBytes = 2048, 64 << 10
-	if max(len(s.accounts.chains), len(s.slots.chains), cap(s.journal.accounts), cap(s.journal.slots), cap(s.logs), cap(s.topics)) > mostEntries || cap(s.logData) > mostBytes {
+	if max(len(s.accounts.chains), len(s.slots.chains), cap(s.journal.accounts), cap(s.journal.slots), cap(s.logs)) > mostEntries ||
+		max(s.topics.size(), s.logData.size(), s.transient.size()) > mostBytes {
 		return
 	}
 	s.accounts.reset()
 	s.slots.reset()
 	clear(s.codes)
 	clear(s.journal.accounts[:cap(s.journal.accounts)]) // or the pool would keep the block's code alive
-	s.reader, s.reads, s.weight, s.transient = nil, s.reads[:0], 0, nil
+	s.reader, s.reads, s.weight = nil, s.reads[:0], 0
 	states.Put(s)
 }
 
@@ -266,25 +267,6 @@ func (s *state) useSlot(e *slot, value *uint256.Int) {
 func (s *state) isWarmSlot(owner *account, word *uint256.Int) bool {
 	e := s.slots.find(owner.id, word)
 	return e != nil && e.warm == s.serial
-}
-
-func (s *state) transientValue(key slotKey) uint256.Int {
-	if e := s.transient[key]; e != nil {
-		return e.value
-	}
-	return uint256.Int{}
-}
-
-func (s *state) setTransient(key slotKey, value *uint256.Int) {
-	e := s.transient[key]
-	if e == nil {
-		if s.transient == nil {
-			s.transient = map[slotKey]*slot{}
-		}
-		e = new(slot)
-		s.transient[key] = e
-	}
-	s.setSlot(e, value)
 }
 
 // accesses returns what the present transaction has touched.

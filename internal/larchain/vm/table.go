@@ -37,9 +37,13 @@ func fold(a, b uint64) uint64 {
 
 func newTable[V any]() table[V] { return table[V]{chains: make([]*cell[V], usualChains)} }
 
-func (t *table[V]) chain(salt uint64, w *uint256.Int) **cell[V] {
+func hashWord(salt uint64, w *uint256.Int) uint64 {
 	sum := fold(w[0]^hashSeed[0], w[1]^hashSeed[1]) ^ fold(w[2]^hashSeed[2], w[3]^hashSeed[3])
-	return &t.chains[fold(sum, salt^hashSeed[4])&uint64(len(t.chains)-1)]
+	return fold(sum, salt^hashSeed[4])
+}
+
+func (t *table[V]) chain(salt uint64, w *uint256.Int) **cell[V] {
+	return &t.chains[hashWord(salt, w)&uint64(len(t.chains)-1)]
 }
 
 // link returns the link to a key's cell, or else the nil link that ends its chain.

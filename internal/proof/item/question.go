@@ -23,6 +23,8 @@ var ErrTooLarge = errors.New("the item is too large to open")
 type Shelf interface {
 	// Head returns the data of an item's first part, which is good until the next call.
 	Head(Key) ([]byte, error)
+	// AwaitTurn must come before an answer that may be long is built. Its error fails the question.
+	AwaitTurn() error
 	// Open returns what open makes of an item of up to maxSize bytes. Other questions share the result, and open's error too.
 	Open(key Key, maxSize int, open func(Item) (any, error)) (any, error)
 }

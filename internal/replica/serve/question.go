@@ -18,8 +18,10 @@ import (
 const (
 	// questionClass ranks a long answer below the parts of a trace on the uplink.
 	questionClass = transport.Urgent
-	// maxOpening bounds the questions that wait for an item to be opened, so that they leave handlers to traces.
+	// maxOpening bounds the questions that wait for their turn, so that they leave handlers to traces.
 	maxOpening = 24
+	// A question that copies a page of over longPage bytes takes its turn first. The ledger's pages are a tenth of that.
+	longPage = 128 << 10
 	// openedBytes bounds the sizes of the items that stay open for the next question. The newest stays whatever its size.
 	openedBytes = 1 << 20
 )
@@ -33,6 +35,7 @@ func (s *Server) question(ctx context.Context, q wire.Read, req transport.Reques
 		return say(s.notHere(q))
 	}
 	shelf := &shelf{ctx: ctx, asker: transport.HostOf(req.From.Addr()), view: s.cfg.View, opener: s.opener}
+	defer shelf.close()
 	answer, err := s.cfg.Oracle.Answer(q.Key, q.Question, shelf)
 	var proof []byte
 	if err == nil && answer.Proved {
@@ -41,7 +44,7 @@ func (s *Server) question(ctx context.Context, q wire.Read, req transport.Reques
 	switch {
 	case ctx.Err() != nil:
 		return transport.Response{}
-	case errors.Is(err, errCrowded):
+	case errors.Is(shelf.refused, errCrowded):
 		return say(wire.Answer{Status: wire.StatusBusy})
 	case errors.Is(err, history.ErrBehind):
 		return say(wire.Answer{Status: wire.StatusBehind})
@@ -71,23 +74,51 @@ type shelf struct {
 	opener *opener
 	head   []byte
 	last   *opened
+	// hasTurn is set from when the question has the opener's turn until it is answered. Refused says why it did not get it.
+	hasTurn bool
+	refused error
+}
+
+func (s *shelf) AwaitTurn() error {
+	if !s.hasTurn && s.refused == nil {
+		s.refused = s.opener.await(s.ctx, s.asker)
+		s.hasTurn = s.refused == nil
+	}
+	return s.refused
+}
+
+func (s *shelf) close() {
+	if s.hasTurn {
+		<-s.opener.turn
+		s.opener.leave(s.asker)
+	}
 }
 
 func (s *shelf) Head(key item.Key) ([]byte, error) {
-	err := s.view(key, store.Want{To: 1}, func(rec *item.Record, _ []int) { s.head = append(s.head[:0], rec.Parts[0].Data...) })
-	return s.head, err
+	var mustWait bool
+	err := s.view(key, store.Want{To: 1}, func(rec *item.Record, _ []int) {
+		if mustWait = !s.hasTurn && len(rec.Parts[0].Data) > longPage; !mustWait {
+			s.head = append(s.head[:0], rec.Parts[0].Data...)
+		}
+	})
+	if !mustWait {
+		return s.head, err
+	} else if err := s.AwaitTurn(); err != nil {
+		return nil, err
+	}
+	return s.Head(key)
 }
 
 func (s *shelf) Open(key item.Key, maxSize int, open func(item.Item) (any, error)) (_ any, err error) {
-	if s.last, err = s.opener.get(s.ctx, s.asker, s.view, key, maxSize, open); err != nil {
+	if s.last, err = s.opener.get(s.AwaitTurn, s.view, key, maxSize, open); err != nil {
 		return nil, err
 	}
 	return s.last.value, s.last.err
 }
 
-// An opener opens one item at a time, which bounds the memory and the cores that questions take from traces. It keeps the last few.
+// An opener opens one item, or builds one long answer, at a time, which bounds the memory and the cores that questions take from traces. It keeps the last few.
 type opener struct {
-	turn chan struct{} // has a value while an item is being opened
+	turn chan struct{} // has a value while a question has the turn
 
 	mu   sync.Mutex
 	kept []*opened // the one that was used last comes first
@@ -106,19 +137,26 @@ type opened struct {
 
 func newOpener() *opener { return &opener{turn: make(chan struct{}, 1)} }
 
-func (o *opener) get(ctx context.Context, asker netip.Prefix, view View, key item.Key, maxSize int, open func(item.Item) (any, error)) (*opened, error) {
+// await takes the turn.
+func (o *opener) await(ctx context.Context, asker netip.Prefix) error {
+	if !o.enter(asker) {
+		return errCrowded
+	}
+	select {
+	case o.turn <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		o.leave(asker)
+		return ctx.Err()
+	}
+}
+
+func (o *opener) get(awaitTurn func() error, view View, key item.Key, maxSize int, open func(item.Item) (any, error)) (*opened, error) {
 	if kept := o.find(key); kept != nil {
 		return kept, nil
 	}
-	if !o.enter(asker) {
-		return nil, errCrowded
-	}
-	defer o.leave(asker)
-	select {
-	case o.turn <- struct{}{}:
-		defer func() { <-o.turn }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	if err := awaitTurn(); err != nil {
+		return nil, err
 	}
 	if kept := o.find(key); kept != nil {
 		return kept, nil

@@ -10,8 +10,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/larchain/chainindex"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -102,4 +104,38 @@ func TestQuestionsAreBounded(t *testing.T) {
 			t.Error("another host was told busy")
 		}
 	})
+}
+
+func TestRowsAndLongPagesTakeTurns(t *testing.T) {
+	const askers = 64
+	column := index.Column{Mask: 3}
+	for _, c := range []struct {
+		chainindex.Question
+		pageSize, answered int
+	}{
+		{chainindex.RowsQuestion(column), 1000, maxOpening / 2},
+		{chainindex.HintQuestion(column), 1 << 20, maxOpening / 2},
+		{chainindex.HintQuestion(column), 1000, askers},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			page := &item.Record{Parts: []item.PackedPart{{Data: make([]byte, c.pageSize)}}}
+			s := &Server{opener: newOpener(), cfg: Config{Oracle: chainindex.Verifier{}, View: ViewOf(func(item.Key) (*item.Record, error) {
+				time.Sleep(time.Millisecond)
+				return page, nil
+			})}}
+			var answered atomic.Int32
+			var all sync.WaitGroup
+			for range askers {
+				all.Go(func() {
+					body := wire.Read{Key: c.Key(), To: 1, Question: c.Append(nil)}.Encode()
+					if s.Serve(t.Context(), transport.Request{From: netip.MustParseAddrPort("10.9.9.9:9"), Body: body}).Body[0] != byte(wire.StatusBusy) {
+						answered.Add(1)
+					}
+				})
+			}
+			if all.Wait(); int(answered.Load()) != c.answered {
+				t.Errorf("%T of pages of %d bytes: %d were answered, want %d", c.Question, c.pageSize, answered.Load(), c.answered)
+			}
+		})
+	}
 }
