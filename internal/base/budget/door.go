@@ -29,6 +29,10 @@ type door struct {
 	// lag is the longest wait since the runtime fell behind, which it last was at laggedAt.
 	lag      time.Duration
 	laggedAt time.Time
+	// So many tasks have passed the queue in this span of lagMemory. In the last, one did each gap, which is zero if the queue has been empty since.
+	passed    int
+	spanStart time.Time
+	gap       time.Duration
 }
 
 // Enter waits until the processor keeps up with the work that has begun. A task calls it before it starts more.
@@ -55,6 +59,9 @@ func (t *Task) Enter() error {
 // queueAtDoor needs the lock, and lets go of it meanwhile.
 func (t *Task) queueAtDoor() {
 	b := t.budget
+	if len(b.entering) == 0 {
+		b.spanStart, b.passed, b.gap = time.Now(), 0, 0
+	}
 	for err := t.await(&b.entering, 0); err == nil && !b.inside[t] && t.caller.Err() == nil; err = t.err {
 		b.mu.Unlock()
 		time.Sleep(entryGap)
@@ -121,17 +128,30 @@ func (d *door) settle(now time.Time, width int) {
 		return
 	}
 	d.siftedAt = now
+	d.measure(now)
+	var wait time.Duration
 	slices.SortFunc(d.entering, func(a, b *waiter) int { return byArrival(a.task, b.task) })
 	sift(&d.entering, now, func(w *waiter) bool {
 		if !d.crowded(width) {
 			d.inside[w.task] = true
+			d.passed++
 			return true
 		}
 		if len(d.inDoor) < width {
 			d.inDoor[w.task] = true
-		} else if w.task.shortOfTime(now) {
+			d.passed++
+		} else if w.task.shortOfTime(now.Add(wait)) {
 			w.task.fail(ErrBusy)
+		} else {
+			wait += d.gap
 		}
 		return d.inDoor[w.task] || w.task.err != nil
 	})
+}
+
+// measure finds the pace of a queue that lasts. Those whom it cannot reach in time would only keep other callers from being heard.
+func (d *door) measure(now time.Time) {
+	if span := now.Sub(d.spanStart); span >= lagMemory {
+		d.spanStart, d.passed, d.gap = now, 0, span/time.Duration(max(d.passed, leastInside))
+	}
 }
