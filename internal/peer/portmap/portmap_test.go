@@ -31,6 +31,7 @@ type mock struct {
 	requests atomic.Int32 // by PCP
 	// taken and permanent, if set, replace the usual codes of its two UPnP faults.
 	taken, permanent atomic.Int32
+	noRepeats        atomic.Bool
 	// ignore is how many of the next PCP requests get no answer.
 	ignore atomic.Int32
 	nonce  string // of the first of those
@@ -155,8 +156,14 @@ func (m *mock) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	action, fault, body := request.Body.Action, 0, ""
 	m.mu.Lock()
 	m.client = cmp.Or(action.NewInternalClient, m.client)
+	inside, mapped := m.forwards[action.NewExternalPort]
+	client := m.client
 	m.mu.Unlock()
-	switch {
+	switch name := r.Header.Get("SOAPAction"); {
+	case strings.Contains(name, "GetSpecificPortMappingEntry"):
+		body = fmt.Sprintf("<Entry><NewInternalPort>%s</NewInternalPort><NewInternalClient>%s</NewInternalClient></Entry>", inside, client)
+	case mapped && m.noRepeats.Load() && strings.Contains(name, "AddPortMapping"):
+		fault = 718
 	case action.NewExternalPort == 7847:
 		fault = cmp.Or(int(m.taken.Load()), 718)
 	case action.NewLeaseDuration > 0:
@@ -315,5 +322,17 @@ func TestARestartedPeerAsksForTheSameOtherPort(t *testing.T) {
 	first, _, _ := keep(t, m)
 	if again, _, _ := keep(t, m); again.Outside() == 0 || again.Outside() != first.Outside() {
 		t.Errorf("the outside port was %d, and is %d", first.Outside(), again.Outside())
+	}
+}
+
+func TestARouterThatRefusesARepeatKeepsOnePort(t *testing.T) {
+	m := newMock(t, "UPnP", netip.Addr.String)
+	m.noRepeats.Store(true)
+	first, _, _ := keep(t, m)
+	again, _, _ := keep(t, m)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(m.forwards) != 1 || again.Outside() != first.Outside() {
+		t.Errorf("port %d became %d, and the router has %v", first.Outside(), again.Outside(), m.forwards)
 	}
 }

@@ -1,6 +1,7 @@
 package portmap
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -24,14 +25,14 @@ var (
 	permanentFaults = []int{402, 501, 725}
 )
 
-// mapByUPnP has a router forward an outside port: the wanted one, if it is free.
-func mapByUPnP(ctx context.Context, r Router, secret []byte, inside, wanted uint16) (grant, error) {
+// mapByUPnP has a router forward an outside port: the one that it has granted, or if that is zero the inside one, if it is free.
+func mapByUPnP(ctx context.Context, r Router, secret []byte, inside, held uint16) (grant, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*answerTime)
 	defer cancel()
 	services, err := findServices(ctx, r)
 	// A router may list a connection for each kind of line that it could have, and use one.
 	for _, s := range services {
-		g, refusal := s.forward(ctx, r, secret, inside, wanted)
+		g, refusal := s.forward(ctx, r, secret, inside, held)
 		if refusal == nil {
 			return g, nil
 		}
@@ -41,17 +42,22 @@ func mapByUPnP(ctx context.Context, r Router, secret []byte, inside, wanted uint
 }
 
 // forward is [mapByUPnP] for one service.
-func (s service) forward(ctx context.Context, r Router, secret []byte, inside, wanted uint16) (_ grant, err error) {
-	seconds := uint32(lease.Seconds())
+func (s service) forward(ctx context.Context, r Router, secret []byte, inside, held uint16) (_ grant, err error) {
+	seconds, wanted, freed := uint32(lease.Seconds()), cmp.Or(held, inside), false
 	// A restarted peer tries the same other ports, and so finds the mapping that a kill left behind.
 	others := rand.New(rand.NewChaCha8(sha256.Sum256(slices.Concat([]byte("tracewell UPnP ports"), secret))))
-	for range 4 {
+	for range 5 {
 		err = s.add(ctx, inside, wanted, r, seconds)
 		fault, refused := errors.AsType[*soap.SOAPFaultError](err)
 		switch {
 		case err == nil:
 			return grant{outside: wanted, release: func() error { return s.remove(wanted) }}, nil
 		case refused && slices.Contains(otherPortFaults, fault.Detail.UPnPError.Errorcode):
+			// Some routers call a renewal a conflict.
+			if own, told := s.isOwn(ctx, r, inside, wanted); !freed && (own || !told && wanted == held) && s.remove(wanted) == nil {
+				freed = true
+				continue
+			}
 			wanted = 1<<15 + uint16(others.UintN(1<<15))
 		case refused && seconds > 0 && slices.Contains(permanentFaults, fault.Detail.UPnPError.Errorcode):
 			seconds = 0
@@ -74,6 +80,17 @@ func (s service) add(ctx context.Context, inside, outside uint16, r Router, seco
 	}{"", text(outside), "UDP", text(inside), r.Local.String(), "1", "Tracewell", text(seconds)}, nil)
 }
 
+// isOwn reports whether an outside port is forwarded to this machine's inside one, if the router tells.
+func (s service) isOwn(ctx context.Context, r Router, inside, outside uint16) (own, told bool) {
+	var entry struct{ NewInternalPort, NewInternalClient string }
+	err := s.soap.PerformActionCtx(ctx, s.kind, "GetSpecificPortMappingEntry", entryOf(outside), &entry)
+	return entry.NewInternalClient == r.Local.String() && entry.NewInternalPort == text(inside), err == nil && entry.NewInternalClient != ""
+}
+
+type entryName struct{ NewRemoteHost, NewExternalPort, NewProtocol string }
+
+func entryOf(outside uint16) *entryName { return &entryName{"", text(outside), "UDP"} }
+
 // connected reports whether the service says that its line is up. One that is down may take a mapping all the same.
 func (s service) connected(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, answerTime)
@@ -85,7 +102,7 @@ func (s service) connected(ctx context.Context) bool {
 func (s service) remove(outside uint16) error {
 	ctx, cancel := context.WithTimeout(context.Background(), answerTime)
 	defer cancel()
-	return s.soap.PerformActionCtx(ctx, s.kind, "DeletePortMapping", &struct{ NewRemoteHost, NewExternalPort, NewProtocol string }{"", text(outside), "UDP"}, nil)
+	return s.soap.PerformActionCtx(ctx, s.kind, "DeletePortMapping", entryOf(outside), nil)
 }
 
 func text[N uint16 | uint32](n N) string { return strconv.FormatUint(uint64(n), 10) }
