@@ -190,7 +190,7 @@ func (f *Fetcher) SaveBlobs() []byte {
 	b := make([]byte, 0, f.blobs.limit+8*len(f.blobs.entries))
 	f.blobs.rank()
 	for _, blob := range f.blobs.best {
-		b = codec.AppendBytes(binary.AppendUvarint(b, uint64(f.blobs.entries[blob.Hash()].uses)), blob.Bytes())
+		b = codec.AppendBytes(binary.AppendUvarint(b, uint64(min(f.blobs.entries[blob.Hash()].uses, math.MaxInt16))), blob.Bytes())
 	}
 	return seal(blobsVersion, b)
 }
