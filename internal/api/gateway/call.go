@@ -22,12 +22,22 @@ type Request struct {
 	From        address
 	To          *address
 	Gas, Nonce  *quantity
-	Value       larchain.Amount
+	Value       amount
 	Data, Input larchain.Bytes
 
-	GasPrice, MaxFeePerGas larchain.Amount
+	GasPrice, MaxFeePerGas amount
 	// These would change what a call does on Ethereum, and Larchain has nothing like them.
 	AuthorizationList, BlobVersionedHashes, Blobs []unread
+}
+
+// An amount is a [larchain.Amount] that may be empty, as in go-ethereum.
+type amount larchain.Amount
+
+func (a *amount) UnmarshalText(text []byte) error {
+	if *a = (amount{}); len(text) == 0 {
+		return nil
+	}
+	return (*larchain.Amount)(a).UnmarshalText(text)
 }
 
 // unread is a value of which only the presence matters.
@@ -44,10 +54,10 @@ func (r Request) Call() (*query.Call, error) {
 	}
 	if r.Input == nil {
 		r.Input = r.Data
-	} else if r.Data != nil && !bytes.Equal(r.Data, r.Input) {
+	} else if len(r.Data) > 0 && !bytes.Equal(r.Data, r.Input) {
 		return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, `"data" and "input" are both set, and differ`)
 	}
-	return &query.Call{From: r.From, To: r.To, Gas: r.Gas, Value: r.Value, Input: r.Input}, nil
+	return &query.Call{From: r.From, To: r.To, Gas: r.Gas, Value: larchain.Amount(r.Value), Input: r.Input}, nil
 }
 
 // callOptions are those of debug_traceCall's that are no tracer's.
@@ -63,14 +73,18 @@ func (a api) run(ctx context.Context, r Request, tag BlockTag, o callOptions, es
 		return nil, err
 	}
 	c.StateOverrides, c.BlockOverrides, c.TxIndex = o.StateOverrides, o.BlockOverrides, o.TxIndex
-	// These two rules are go-ethereum's.
-	if r.GasPrice == (larchain.Amount{}) && r.MaxFeePerGas == (larchain.Amount{}) {
+	// These rules are go-ethereum's.
+	if r.GasPrice == (amount{}) && r.MaxFeePerGas == (amount{}) {
 		c.BlockOverrides.BaseFee = nil
 	}
 	if estimate && c.Gas != nil && uint64(*c.Gas) < vm.IntrinsicGas(&larchain.Transaction{To: new(address)}) {
 		c.Gas = nil
 	}
-	return a.ask(ctx, tag, query.Question{Call: c, Estimate: estimate})
+	answer, err := a.ask(ctx, tag, query.Question{Call: c, Estimate: estimate})
+	if tx := c.Transaction(); estimate && (err == nil && errors.Is(answer.Execution.Err, vm.ErrOutOfGas) || errors.Is(err, vm.ErrInvalidTransaction) && tx.Gas < vm.IntrinsicGas(tx)) {
+		return nil, jsonrpc.Errorf(jsonrpc.CodeServer, "gas required exceeds allowance (%d)", min(tx.Gas, larchain.MaxTransactionGas))
+	}
+	return answer, err
 }
 
 // call returns eth_call, or eth_estimateGas.

@@ -108,3 +108,24 @@ func TestAnArgumentThatWouldChangeACallIsNeverDropped(t *testing.T) {
 		}
 	})
 }
+
+func TestArgumentsThatGethTakesAreTaken(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		fill := strings.NewReplacer("TO", fmt.Sprintf(`"%v"`, larchain.Address{0xa1}), "SIZE", `{"code":"0x365f526003601df3"}`).Replace
+		for call, want := range map[string]string{
+			`eth_call {"to":TO,"data":"0x` + strings.Repeat("00", 0x20001) + `"},"0x3",{TO:SIZE}`: "0x020001",
+			`eth_call {"to":TO,"data":"0x","input":"0x01"},"0x3",{TO:SIZE}`:                       "0x000001",
+			`eth_call {"to":TO,"value":"","gasPrice":""},"0x3",{TO:SIZE}`:                         "0x000000",
+			`eth_getStorageAt TO,"0x","0x3"`:                                                      larchain.Hash{}.String(),
+			`eth_getStorageAt TO,"` + strings.Repeat("1", 64) + `","0x3"`:                         larchain.Hash{}.String(),
+			`eth_getStorageAt TO,"10","0x3"`:                                                      "is not 0x and a hex number",
+			`eth_estimateGas {"to":TO,"gas":"0x6000"},"0x3",{TO:{"code":"0x5b5f56"}}`:             "gas required exceeds allowance (24576)",
+			`eth_estimateGas {"to":TO,"gas":"0x5208","data":"0x01"},"0x3"`:                        "gas required exceeds allowance (21000)",
+			`eth_getLogs {"fromBlock":"0x1","toBlock":"0x81"}`:                                    "block range too large: eth_getLogs is limited to a 128 block range",
+		} {
+			if got := p.same(t, fill(call)); !strings.Contains(fmt.Sprint(got, got.Error), want) {
+				t.Errorf("%.100s gives %v, %v", call, got, got.Error)
+			}
+		}
+	})
+}

@@ -45,16 +45,27 @@ func (a api) account(withCode bool, field func(*query.Answer) any) jsonrpc.Metho
 	}
 }
 
+// A slotName is a [larchain.Amount]. As in go-ethereum, it may lack its digits. It may lack its 0x only with all 64, since "10" may mean ten.
+type slotName larchain.Amount
+
+func (s *slotName) UnmarshalText(text []byte) error {
+	var word hash
+	if string(text) == "0x" || word.UnmarshalText(text) == nil {
+		text = []byte(word.String())
+	}
+	return (*larchain.Amount)(s).UnmarshalText(text)
+}
+
 func (a api) storage(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var (
 		who  address
-		slot larchain.Amount
+		slot slotName
 		tag  BlockTag
 	)
 	if err := p.Read(2, &who, &slot, &tag); err != nil {
 		return nil, err
 	}
-	answer, err := a.ask(ctx, tag, query.Question{Address: who, Slot: new(slot.Word())})
+	answer, err := a.ask(ctx, tag, query.Question{Address: who, Slot: new(larchain.Amount(slot).Word())})
 	if err != nil {
 		return nil, err
 	}

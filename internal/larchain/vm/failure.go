@@ -9,9 +9,11 @@ import (
 // of running code, it keeps the call's output and its unused gas.
 var ErrReverted = errors.New("execution reverted")
 
+// ErrOutOfGas is the failure of a call that cannot pay for an instruction.
+var ErrOutOfGas = errors.New("out of gas")
+
 // The other ways for a call to fail. Traces print them, so the text is geth's.
 var (
-	errOutOfGas          = errors.New("out of gas")
 	errGasOverflow       = errors.New("gas uint64 overflow")
 	errCodeStoreOutOfGas = errors.New("contract creation code storage out of gas")
 	errSentry            = errors.New("not enough gas for reentrancy sentry")
@@ -25,7 +27,7 @@ var (
 )
 
 // unpriced is the failure of an instruction whose cost cannot be worked out.
-func unpriced(cause error) error { return fmt.Errorf("%w: %w", errOutOfGas, cause) }
+func unpriced(cause error) error { return fmt.Errorf("%w: %w", ErrOutOfGas, cause) }
 
 func errTooLong(what string, size, limit uint64) error {
 	return fmt.Errorf("max %s size exceeded: code size %d limit %d", what, size, limit)

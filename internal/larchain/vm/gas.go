@@ -69,7 +69,7 @@ func (m *machine) quote(f *frame, op Op) (quote, error) {
 		return q, spec.errStack(f.height)
 	}
 	if q.gas > f.gas {
-		return q, errOutOfGas
+		return q, ErrOutOfGas
 	}
 	if !byOperands[op] {
 		return q, nil
@@ -83,7 +83,7 @@ func (m *machine) quote(f *frame, op Op) (quote, error) {
 		return q, unpriced(err)
 	}
 	if q.gas += extra; q.gas > f.gas {
-		return q, errOutOfGas
+		return q, ErrOutOfGas
 	}
 	return q, nil
 }
@@ -221,7 +221,7 @@ func (m *machine) storeGas(f *frame, q *quote) (gas uint64, err error) {
 func (m *machine) callGas(f *frame, op Op, q *quote) (uint64, error) {
 	left, gas := f.gas-q.gas, m.coldGas(f.peek(1))
 	if gas > left {
-		return 0, errOutOfGas
+		return 0, ErrOutOfGas
 	}
 	growth, err := f.growthGas(q.memory)
 	if err != nil {
@@ -235,7 +235,7 @@ func (m *machine) callGas(f *frame, op Op, q *quote) (uint64, error) {
 		}
 	}
 	if gas > left {
-		return 0, errOutOfGas
+		return 0, ErrOutOfGas
 	}
 	if q.forwarded = forwardable(left - gas); f.peek(0).LtUint64(q.forwarded) {
 		q.forwarded = f.peek(0).Uint64()

@@ -61,9 +61,9 @@ func IntrinsicGas(tx *larchain.Transaction) uint64 {
 }
 
 // validate checks what can be checked of a transaction without the state.
-func validate(tx *larchain.Transaction, intrinsic uint64) error {
+func (m *machine) validate(tx *larchain.Transaction, intrinsic uint64) error {
 	switch {
-	case len(tx.Input) > larchain.MaxInputSize:
+	case len(tx.Input) > larchain.MaxInputSize && m.env.Simulated == nil:
 		return invalid("input of %d bytes is over the limit of %d", len(tx.Input), larchain.MaxInputSize)
 	case tx.To == nil && len(tx.Input) > larchain.MaxInitCodeSize:
 		return invalid("creation code of %d bytes is over the limit of %d", len(tx.Input), larchain.MaxInitCodeSize)
@@ -94,7 +94,7 @@ func invalid(format string, args ...any) error {
 // transact runs tx. An error means that it did not run to its end.
 func (m *machine) transact(tx *larchain.Transaction) (Result, error) {
 	intrinsic := IntrinsicGas(tx)
-	if err := validate(tx, intrinsic); err != nil {
+	if err := m.validate(tx, intrinsic); err != nil {
 		return Result{}, err
 	}
 	sender := m.state.warmAccount(tx.From)

@@ -66,7 +66,7 @@ func TestAPushedJumpEqualsItsSteps(t *testing.T) {
 						var err error
 						for err == nil {
 							if hooks.Step == nil && !f.runPlain(code.bytes) {
-								return errOutOfGas.Error()
+								return ErrOutOfGas.Error()
 							}
 							_, err = m.step(f)
 						}
