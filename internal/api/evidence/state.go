@@ -101,6 +101,12 @@ func (c StateClaim) Prove(_ context.Context, key larchain.Key, withCode bool, _ 
 	return nil
 }
 
+// HasKeyOf reports whether a question is about an account or a slot that the claim proves.
+func (c StateClaim) HasKeyOf(q query.Question) bool {
+	_, _, proved := c.Peek(q.Key(), q.NeedsCode())
+	return proved && q.Call == nil && q.StateBlock() == c.Proven.Number()
+}
+
 // Evidence implements [query.State].
 func (c StateClaim) Evidence(q query.Question, keys []larchain.Key) ([]byte, error) {
 	return EncodeState(c.Facts, q, keys)

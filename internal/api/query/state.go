@@ -51,7 +51,8 @@ func (q Question) StateBlock() uint64 {
 // NeedsCode reports whether the answer depends on the code of the accounts that it reads.
 func (q Question) NeedsCode() bool { return q.Call != nil || q.WithCode && q.Slot == nil }
 
-func (q Question) key() larchain.Key {
+// Key returns the account or the slot that a question with no call is about.
+func (q Question) Key() larchain.Key {
 	if q.Slot != nil {
 		return larchain.SlotKey(q.Address, *q.Slot)
 	}
@@ -61,7 +62,7 @@ func (q Question) key() larchain.Key {
 func (q Question) String() string {
 	switch {
 	case q.Call == nil:
-		return fmt.Sprintf("%v at block %d", q.key(), q.Block)
+		return fmt.Sprintf("%v at block %d", q.Key(), q.Block)
 	case q.Call.To == nil:
 		return fmt.Sprintf("a creation at block %d", q.Block)
 	}
@@ -138,11 +139,11 @@ func prove(ctx context.Context, b Backend, q Question) (*Answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.Prove(ctx, q.key(), q.NeedsCode(), nil); err != nil {
+	if err := s.Prove(ctx, q.Key(), q.NeedsCode(), nil); err != nil {
 		return nil, err
 	}
-	a := answerFrom(s, q, []larchain.Key{q.key()})
-	value, code, proved := s.Peek(q.key(), q.NeedsCode())
+	a := answerFrom(s, q, []larchain.Key{q.Key()})
+	value, code, proved := s.Peek(q.Key(), q.NeedsCode())
 	switch a.Code = code; {
 	case !proved:
 		err = ErrReplaced

@@ -25,7 +25,7 @@ func (c *Client) State(ctx context.Context, q query.Question) (query.State, erro
 	given := c.givenState
 	c.mu.Unlock()
 	if given != nil {
-		if own, err := questionFor(given.Question); err == nil && bytes.Equal(own, question) {
+		if own, err := questionFor(given.Question); err == nil && bytes.Equal(own, question) || given.HasKeyOf(q) {
 			return given, nil
 		}
 	}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -128,7 +129,7 @@ func (u *Unlinked) Match(pinned Proven) (Proven, error) {
 func (u *Unlinked) Neighbour() uint64 { return sibling(u.Block(), len(u.header.path)).end() - 1 }
 
 // Join completes the proof with the header of its [Unlinked.Neighbour], which has been proved through the pin.
-// If the two contradict each other, it fails as [Unlinked.VerifyLink] does.
+// The result rests on the pin. If the two contradict each other, it fails as [Unlinked.VerifyLink] does.
 func (u *Unlinked) Join(neighbour Proven) (Proven, error) {
 	if neighbour.under == nil || neighbour.number != u.Neighbour() {
 		return Proven{}, fmt.Errorf("%w: block %d does not link block %d", ErrInvalid, neighbour.number, u.Block())
@@ -137,7 +138,15 @@ func (u *Unlinked) Join(neighbour Proven) (Proven, error) {
 	if h, ok := neighbour.lookup(start); !ok || h != climb(u.Block(), u.header.hash, u.header.path) {
 		return Proven{}, u.forked(start)
 	}
-	return u.header, nil
+	joined := Proven{number: u.Block(), hash: u.header.hash, path: slices.Clone(u.header.path), under: u.pin}
+	for _, n := range u.Gap().nodes()[1:] {
+		h, _ := neighbour.lookup(n)
+		joined.path = append(joined.path, h)
+	}
+	if want, _ := u.pin.peak(peakOver(u.Block(), u.pin.size)); climb(u.Block(), joined.hash, joined.path) != want {
+		return Proven{}, fmt.Errorf("%w: block %d has not been proved through the pin", ErrInvalid, neighbour.number)
+	}
+	return joined, nil
 }
 
 func (u *Unlinked) forked(n node) error {
