@@ -172,8 +172,11 @@ func (a *Answer) Output(ctx context.Context) (output []byte, err error) {
 	}
 	task := budget.From(ctx)
 	err = task.Run(a.Execution.Work, func() (err error) {
-		output, err = a.Execution.Output(vm.Hooks{Tick: task.Tick})
-		return err
+		if output, err = a.Execution.Output(vm.Hooks{Tick: task.Tick}); err != nil {
+			return err
+		}
+		// A server keeps it, and two copies of its JSON: in hex, and with a revert's reason, in which a byte may take six.
+		return task.Take(len(output) + 2*(2*len(output)+6*len(tracer.RevertReason(output))))
 	})
 	if err == nil && a.Execution.Err != nil {
 		return nil, &Failure{a.Execution.Err, output}

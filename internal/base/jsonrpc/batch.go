@@ -107,13 +107,19 @@ func (r *runner) runBatch(ctx context.Context, calls []call, out *response) {
 
 // park makes an outcome as small as it can be until its turn.
 func (b *batch) park(ctx context.Context, index int, p *place, o outcome) entry {
-	if o.err == nil && o.id != nil && b.turn.Load() == int64(index) {
+	body, weighs := o.result, o.err == nil
+	if failure, ok := errors.AsType[*Error](o.err); ok && failure.Data != nil { // which can be as long as any result
+		body, weighs = failure, true
+	}
+	if weighs = weighs && o.id != nil; weighs && b.turn.Load() == int64(index) {
 		return entry{outcome: o}
 	}
 	_, keeper := budget.Fork(ctx)
 	text := &earlyText{batch: b, task: keeper}
-	if o.err == nil && o.id != nil {
-		o.err = panics.Catch(func() error { return Encode(budget.With(ctx, o.task), text, o.result) })
+	if weighs {
+		if err := panics.Catch(func() error { return Encode(budget.With(ctx, o.task), text, body) }); err != nil && !text.overflowed {
+			o.err = err
+		}
 	}
 	if text.overflowed {
 		keeper.End()
@@ -121,10 +127,10 @@ func (b *batch) park(ctx context.Context, index int, p *place, o outcome) entry 
 		if text.long {
 			o.task.Exempt()
 		}
-		if o.err = nil; o.task.Size() <= mostKept || b.turn.Load() == int64(index) {
+		if o.task.Size() <= mostKept || b.turn.Load() == int64(index) {
 			return b.keep(p, o)
 		}
-		text = &earlyText{overflowed: true, long: text.long}
+		text, o.err = &earlyText{overflowed: true, long: text.long}, nil
 	}
 	o.task.End()
 	p.leaveWindow()
