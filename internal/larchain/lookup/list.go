@@ -70,7 +70,7 @@ func (s *search) follow(ctx context.Context, leads []lead, term index.Term, role
 		}
 	}
 	columns, err := each(ctx, index.Columns(tables, term), func(ctx context.Context, c index.Column) (map[index.Table]*index.Row, error) {
-		return s.rows(ctx, c, everyRow)
+		return s.rows(ctx, c, new([]Holder), everyRow)
 	})
 	if err != nil {
 		return nil, err

@@ -44,20 +44,26 @@ func rowFiller(victim larchain.Address) []byte {
 	return code
 }
 
-func TestFullRowsMakeNoAccountUnreadable(t *testing.T) {
+// withFullRows returns a chain whose blocks all fill the row of the account untouched. An early one, which is heavy, touches it too.
+func withFullRows(size uint64) *world {
 	const hidden = 9
 	w, filler := newWorld(), rowFiller(untouched)
 	const start = 32
 	deploy := vmtest.Asm(len(filler), start, 0, vm.CODECOPY, len(filler), 0, vm.RETURN)
 	w.mine(w.send(nil, 0, slices.Concat(deploy, make([]byte, start-len(deploy)), filler)))
 	contract := w.executions[1][0].Accounts[1].Address
-	for w.Size() < 330 {
+	for w.Size() < size {
 		txs := []*larchain.Transaction{w.send(&contract, 0, nil)}
 		if w.Size() == hidden {
 			txs = append(txs, w.send(&untouched, 0, nil), w.burn())
 		}
 		w.mine(txs...)
 	}
+	return w
+}
+
+func TestFullRowsMakeNoAccountUnreadable(t *testing.T) {
+	w := withFullRows(330)
 	// No later block has the account's code. Without the tile, only the hidden one does.
 	noTile := func(key item.Key) bool { return key.Kind == item.Tile }
 	for name, c := range map[string]struct {

@@ -13,12 +13,12 @@ import (
 // rows returns the proved rows of a column, by table. It lacks those that no holder has given.
 //
 // A row that decides an answer or a ban must also be of the client's own chain, which costs the head of a block.
-func (s *search) rows(ctx context.Context, c index.Column, decides func(*index.Row) bool) (map[index.Table]*index.Row, error) {
+func (s *search) rows(ctx context.Context, c index.Column, lacking *[]Holder, decides func(*index.Row) bool) (map[index.Table]*index.Row, error) {
 	if !s.Trust.HasAttesters() {
 		return nil, index.ErrNoAttesters
 	}
 	found := map[index.Table]*index.Row{}
-	err := s.ask(ctx, chainindex.RowsQuestion(c), func(reply Reply) error {
+	err := s.askBeyond(ctx, chainindex.RowsQuestion(c), lacking, func(reply Reply) error {
 		rows, err := c.VerifyRows(s.Trust, reply.Data)
 		if err != nil {
 			return err

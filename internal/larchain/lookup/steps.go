@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/bits"
 	"slices"
 
@@ -71,6 +72,9 @@ func (r *read) steps(ctx context.Context, term index.Term, size uint64, hint fin
 				tables = append(tables, t.Child(i))
 			}
 		}
+		if !r.thorough && len(tables) > maxMissing { // other holders may save all those
+			return nil, fmt.Errorf("%w: the %v and others are unknown", ErrUnavailable, unknown[0])
+		}
 	}
 	return unhidden(steps), nil
 }
@@ -129,8 +133,8 @@ func lacksMany(h index.Hint) bool { return bits.OnesCount64(h.Unknown) > 2 }
 
 // askHint adds a holder's hint to the votes, if any answers.
 func (r *read) askHint(ctx context.Context, c index.Column) (h index.Hint, err error) {
-	denials := 0
-	err = r.ask(ctx, chainindex.HintQuestion(c), func(reply Reply) (err error) {
+	denials, lacking := 0, new([]Holder)
+	err = r.askBeyond(ctx, chainindex.HintQuestion(c), lacking, func(reply Reply) (err error) {
 		if h, err = c.ReadHint(reply.Data); err != nil {
 			return err
 		}
@@ -140,7 +144,7 @@ func (r *read) askHint(ctx context.Context, c index.Column) (h index.Hint, err e
 		r.mu.Unlock()
 		switch denials++; {
 		case !lacksMany(h):
-		case r.thorough && !r.isFull(ctx, c, h):
+		case r.thorough && !r.isFull(ctx, c, h, lacking):
 			return errLacking
 		case !r.thorough && denials < maxDenials:
 			return errAskAnother
@@ -155,14 +159,14 @@ func (r *read) askHint(ctx context.Context, c index.Column) (h index.Hint, err e
 
 // isFull reports whether a column has a full row, as that of a hint's newest unknown table proves.
 // One is enough: it took a chain's transactions to fill it, and excuses at most the column's other tables.
-func (r *read) isFull(ctx context.Context, c index.Column, h index.Hint) bool {
+func (r *read) isFull(ctx context.Context, c index.Column, h index.Hint, lacking *[]Holder) bool {
 	newest := c
 	newest.Mask = 1 << (bits.Len64(h.Unknown) - 1)
 	r.mu.Lock()
 	full, asked := r.full[newest]
 	r.mu.Unlock()
 	if !asked {
-		rows, _ := r.rows(ctx, newest, noRow) // one that cannot be had is lost
+		rows, _ := r.rows(ctx, newest, lacking, noRow) // one that cannot be had is lost
 		for _, row := range rows {
 			full = row.HidesTouches()
 		}
@@ -176,7 +180,7 @@ func (r *read) isFull(ctx context.Context, c index.Column, h index.Hint) bool {
 // provedHint works out a column's hint from its proved rows.
 func (r *read) provedHint(ctx context.Context, c index.Column) (f finding, err error) {
 	accusing := map[*index.Row]bool{}
-	rows, err := r.rows(ctx, c, func(row *index.Row) bool {
+	rows, err := r.rows(ctx, c, new([]Holder), func(row *index.Row) bool {
 		r.state.mu.Lock()
 		defer r.state.mu.Unlock()
 		accusing[row] = slices.ContainsFunc(r.state.hints[c], func(h hintClaim) bool { return h.Check(row) != nil })
