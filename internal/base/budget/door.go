@@ -137,12 +137,13 @@ func (d *door) settle(now time.Time, width int) {
 			d.passed++
 			return true
 		}
-		if len(d.inDoor) < width {
+		switch {
+		case len(d.inDoor) < width:
 			d.inDoor[w.task] = true
 			d.passed++
-		} else if w.task.shortOfTime(now.Add(wait)) {
+		case w.task.shortOfTime(now.Add(wait)):
 			w.task.fail(ErrBusy)
-		} else {
+		default:
 			wait += d.gap
 		}
 		return d.inDoor[w.task] || w.task.err != nil
