@@ -15,7 +15,7 @@ func TestAKeyBehindFullRowsCostsFewerCallsThanBlocks(t *testing.T) {
 	const blocks = 600
 	w := withFullRows(blocks)
 	n := &indexsim.Network{Chain: w.Chain, Lost: func(key item.Key) bool { return key.Kind == item.Tile }}
-	if _, err := n.Client().At(blocks-1).Value(t.Context(), larchain.AccountKey(untouched)); err != nil || n.Cost().Calls > blocks/2 {
+	if err := w.compare(n.Client().At(blocks-1), blocks-1, larchain.AccountKey(untouched)); err != nil || n.Cost().Calls > blocks/2 {
 		t.Errorf("%v, after %+v", err, n.Cost())
 	}
 }
