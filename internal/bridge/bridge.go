@@ -114,6 +114,7 @@ type Bridge struct {
 	reads     atomic.Int32             // from the source, under way
 	cramped   [priorities]atomic.Int32 // readers that wait for memory
 	signed    atomic.Uint64            // the blocks whose tables the source has last had signed
+	sawIndex  atomic.Bool              // the source has said that it keeps one
 	indexGone atomic.Bool              // see [errIndexGone]
 	// These are nil without partners.
 	shuffler *shuffler
@@ -138,7 +139,7 @@ func Open(cfg Config) (*Bridge, error) {
 	b := &Bridge{cfg: cfg, sharding: item.Sharding(cfg.Root.ShardBits), backlog: newBacklog(), unsettled: newBacklog(), packer: newPacker(), warner: warner{logger: cfg.Logger}}
 	b.lostIndex, b.indexers.known = make(chan expected.Set), recent.New[transport.Contact, struct{}](maxIndexers)
 	now := time.Now()
-	b.vitals = &vitals{folder: folder, finalAt: now, storedAt: now, waitingSince: now, failing: map[*sourceFailure]struct{}{}}
+	b.vitals = &vitals{folder: folder, finalAt: now, storedAt: now, waitingSince: now, indexedAt: now, failing: map[*sourceFailure]struct{}{}}
 	b.log = historydisk.Open(cfg.Root, cfg.FS)
 	b.faults, b.spool = make(chan error, 1), &spool{fsys: cfg.FS, fail: b.fail}
 	var err error

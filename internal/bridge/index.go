@@ -69,7 +69,7 @@ func (b *Bridge) outliveIndex(ctx context.Context, err error) error {
 	if !errors.Is(err, index.ErrNone) {
 		return err
 	}
-	if b.signed.Load() > 0 || len(b.Progress().Indexed) > 0 {
+	if b.sawIndex.Load() || len(b.Progress().Indexed) > 0 {
 		b.indexGone.Store(true)
 	}
 	b.journal.record(ctx, entry{noIndex: true})
@@ -134,6 +134,8 @@ func (b *Bridge) indexSize(ctx context.Context) (size uint64, err error) {
 	err = b.persistIndex(ctx, func(ctx context.Context) (err error) {
 		if size, err = b.cfg.Index.IndexSize(ctx); errors.Is(err, index.ErrNone) && b.cfg.To == 0 {
 			return nil
+		} else if err == nil {
+			b.sawIndex.Store(true)
 		}
 		return err
 	})

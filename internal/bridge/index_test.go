@@ -229,3 +229,22 @@ func TestHealthSaysThatTheSourceFailsThoughOnlyTheIndexIsLeft(t *testing.T) {
 		n.await([]*run{r}, time.Minute)
 	})
 }
+
+// unsignedIndex is one of which the attesters sign nothing.
+type unsignedIndex struct{ bridge.IndexSource }
+
+func (unsignedIndex) IndexSize(context.Context) (uint64, error) { return 0, nil }
+
+func TestHealthSaysThatTheIndexStandsStill(t *testing.T) {
+	simulate(t, layout{peers: 5, blocks: 3}, func(t *testing.T, n *network) {
+		r := n.bridge(bridge.Config{To: 3, Index: unsignedIndex{}})
+		time.Sleep(29 * time.Minute)
+		if line, well := r.Status().Health(); !well {
+			t.Error(line)
+		}
+		time.Sleep(2 * time.Minute)
+		if line, _ := r.Status().Health(); !strings.HasPrefix(line, "stale: 3 blocks wait for the index") {
+			t.Error(line)
+		}
+	})
+}

@@ -155,6 +155,9 @@ func (j *journal) flush(entries []entry) error {
 		if _, waiting := before.count(j.cfg); waiting == 0 {
 			v.waitingSince = now
 		}
+		if before.unindexed(j.cfg) == 0 || p.Indexed.Len() > before.Indexed.Len() {
+			v.indexedAt = now
+		}
 		if p.Final > before.Final {
 			v.finalAt = now
 		}

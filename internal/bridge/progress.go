@@ -79,6 +79,11 @@ func (p Progress) count(cfg *Config) (stored, waiting uint64) {
 	return stored, blockset.Of(final).Len() - stored
 }
 
+// unindexed returns how many final blocks of a bridge's range lack their pages.
+func (p Progress) unindexed(cfg *Config) uint64 {
+	return lacking(p.Indexed, cfg.From, min(p.Final, cmp.Or(cfg.To, p.Final))).Len()
+}
+
 func (p Progress) equal(q Progress) bool {
 	return p.Final == q.Final && slices.Equal(p.Stored, q.Stored) && slices.Equal(p.Settled, q.Settled) && slices.Equal(p.Indexed, q.Indexed)
 }

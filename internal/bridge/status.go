@@ -41,7 +41,7 @@ const (
 	NoPeers State = "no_peers"
 	// Slow has peers for its items, but has stored none of them for a minute.
 	Slow State = "slow"
-	// Stale has seen no new block, or has stored none of those that wait, for half an hour.
+	// Stale has seen no new block, or has stored or indexed none of those that wait, for half an hour.
 	Stale State = "stale"
 )
 
@@ -86,7 +86,9 @@ type vitals struct {
 	// finalAt is when the newest block came, and storedAt when one was stored.
 	// waitingSince is when a block last came while none was waiting.
 	finalAt, storedAt, waitingSince time.Time
-	receipts, lost, returned        uint64
+	// indexedAt is when a block was last indexed, or came while none was waiting for that.
+	indexedAt                time.Time
+	receipts, lost, returned uint64
 	// failing holds the last error of each call to the source that is being repeated.
 	failing map[*sourceFailure]struct{}
 	stuck   shortage
@@ -131,10 +133,17 @@ func (b *Bridge) Status() Status {
 		s.State, s.Advice = Stale, fmt.Sprintf("%d blocks wait, and none was stored in %v", s.Waiting, staleAfter)
 	case (b.cfg.To == 0 || p.Final < b.cfg.To) && time.Since(v.finalAt) >= staleAfter:
 		s.State, s.Advice = Stale, fmt.Sprintf("the archive node has had no new final block in %v; check it and the attesters", staleAfter)
+	case b.awaitsIndex(p) && time.Since(v.indexedAt) >= staleAfter:
+		s.State, s.Advice = Stale, fmt.Sprintf("%d blocks wait for the index, and none was indexed in %v; check that the node and the attesters keep one", p.unindexed(&b.cfg), staleAfter)
 	case s.Waiting == 0 && p.Final > 0:
 		s.State = UpToDate
 	}
 	return s
+}
+
+// awaitsIndex reports whether some blocks lack an index that the source has, or has had.
+func (b *Bridge) awaitsIndex(p *Progress) bool {
+	return b.cfg.Index != nil && (b.sawIndex.Load() || len(p.Indexed) > 0) && p.unindexed(&b.cfg) > 0
 }
 
 // watchFolder logs each time that the folder stalls, until ctx ends.

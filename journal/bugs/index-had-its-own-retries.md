@@ -8,8 +8,10 @@
 
 **Fix.** Both now go through `persist`, as blocks do. If a source that had an index has none, a bridge with `--to` settles its blocks and exits with 1. An exit with 0 would say that its range can be read.
 
+A bridge whose blocks have waited 30 minutes for an index that nobody signs is `stale`.
+
 **A first try** passed its test and failed on real processes: over HTTP, only the question of the index's size could say "no index". An item's 404 now asks that question.
 
-**Tests.** `TestHealthSaysThatTheSourceFailsThoughOnlyTheIndexIsLeft` and `TestABackfillFailsOnceItsBlocksAreSettledIfTheSourceGivesUpItsIndex`.
+**Tests.** `TestHealthSaysThatTheIndexStandsStill`, `TestHealthSaysThatTheSourceFailsThoughOnlyTheIndexIsLeft` and `TestABackfillFailsOnceItsBlocksAreSettledIfTheSourceGivesUpItsIndex`.
 
 **Cost.** A following bridge says `no_source` while a page that it needs is wrong or missing, though it goes on storing blocks.

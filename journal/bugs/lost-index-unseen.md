@@ -17,3 +17,4 @@ One peer's word no longer makes a census say that a backfill is at work, since t
 **Cost.** A few listings for each shard whose pages fall short. A follower takes on the index of a backfill that ran with `--no-index`.
 
 **Left.** An index that is wholly lost looks like one that was never placed, though a bridge that has placed it knows better. Locators have no list, so a census still samples them. Damage that no holder has read yet is not seen.
+A bridge with `--to` takes its census at its start, so it misses what is lost after that.
