@@ -367,6 +367,33 @@ test("the page reads a file afresh when the same path is chosen again", async (t
   }
 });
 
+test("the page keeps what was typed or linked to before its files were chosen", async (t) => {
+  const file = join(scratch, "block.evidence");
+  writeFileSync(file, await rpc(devnet.rpc, "tracewell_getEvidence", "5"), "base64");
+  for (const link of ["", "#5:1/0"]) {
+    const { page, choose } = await openFilePage(t, { offline: true });
+    await (link ? page.goto(page.url() + link) : page.getByLabel("Transaction hash").fill("5:1"));
+    await choose("Root file", devnet.root);
+    await choose("Evidence file", file);
+    await page.getByRole("heading", { name: /^(Transaction|Block) 5/ }).waitFor();
+    assert.equal(await page.locator("h1").innerText(), "Transaction 5:1");
+    if (link) await page.locator(".row.selected").waitFor();
+    await page.goto("about:blank");
+    await page.goBack();
+    await page.getByText(/Choose a root file|Verified in this browser/).waitFor();
+    assert.equal(Boolean(await page.getByLabel("Root file").inputValue()), await page.getByText("Verified in this browser").isVisible());
+  }
+});
+
+test("the page shows a contract whose evidence lacks its code", async (t) => {
+  const { to: address } = await rpc(devnet.archive_rpc, "eth_getTransactionByHash", devnet.sample_tx), file = join(scratch, "bare.evidence");
+  writeFileSync(file, await rpc(devnet.rpc, "tracewell_getEvidence", { block: "0x7", address }), "base64");
+  const { page, choose } = await openFilePage(t, { offline: true });
+  await choose("Root file", devnet.root);
+  await choose("Evidence file", file);
+  assert.equal(await page.getByText(/not in this evidence|Refused:/).innerText(), "not in this evidence");
+});
+
 test("the page verifies what a gateway sends", async (t) => {
   const { page, choose, verdict } = await openFilePage(t);
   await choose("Root file", devnet.root);

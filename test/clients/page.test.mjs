@@ -390,3 +390,43 @@ test("text with an address is understood whole, or gets a message", async (t) =>
     assert.equal(await box.inputValue(), typed);
   }
 });
+
+test("latest is read afresh, and typing mistakes are named", async (t) => {
+  const [address] = await rpc(devnet.archive_rpc, "eth_accounts");
+  const page = await openPage(t, `${gateway.url}/#${address}`), box = page.locator("#target");
+  await page.getByLabel("At block").fill("");
+  await Promise.all([page.waitForRequest((request) => request.postData()?.includes("eth_blockNumber")), click(page, "Read")]);
+  for (const [typed, shown] of [["latest", /^Block [\d,]+$/], [address.slice(0, -1), /has 39 digits, and an address has 40/]]) {
+    await box.fill(typed);
+    await box.press("Enter");
+    await page.getByText(shown).waitFor();
+  }
+  await page.route(gateway.url, (route) => route.fulfill({ contentType: "text/html", body: "<h1>Log in</h1>" }));
+  await box.fill("5");
+  await box.press("Enter");
+  await page.getByText("is not JSON").waitFor();
+});
+
+test("an account and its slot are saved under two names, and fit a phone with big text", async (t) => {
+  const [address] = await rpc(devnet.archive_rpc, "eth_accounts"), names = new Set();
+  const page = await openPage(t, gateway.url, { viewport: { width: 240, height: 500 } });
+  for (const [slot, heading] of [["", "Account"], [":1", "Storage"]]) {
+    await page.goto(`${gateway.url}/#${address}${slot}@5`);
+    await page.getByRole("heading", { name: heading }).waitFor();
+    assert(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), "the page is wider than the window");
+    const [download] = await Promise.all([page.waitForEvent("download"), click(page, "Download evidence")]);
+    names.add(download.suggestedFilename());
+  }
+  assert.equal(names.size, 2);
+});
+
+test("a phone shows a match beside the search box, and the link to a deep failure", async (t) => {
+  const page = await openPage(t, `${gateway.url}/#${deep}`, { viewport: screens.phone });
+  const search = page.getByLabel("Search calls and logs");
+  await search.fill("out of gas");
+  assert(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), "the page is wider than the window");
+  for (const shown of [search, page.locator(".row.selected")]) {
+    const { y, height } = await shown.boundingBox();
+    assert(y >= 0 && y + height <= screens.phone.height, `${shown} is at ${y}`);
+  }
+});
