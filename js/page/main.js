@@ -1,7 +1,7 @@
 // Adds a choice of root file, evidence file and gateway to the trace page.
 
 import { el } from "../../internal/api/gateway/web/dom.js";
-import { reload } from "../../internal/api/gateway/web/main.js";
+import { reload, typedFragment } from "../../internal/api/gateway/web/main.js";
 import { useProvider } from "./rpc.js";
 
 // The page's policy admits only workers from blobs, and no string as markup or script.
@@ -12,7 +12,7 @@ const evidence = el("input", { type: "file" });
 const gateway = el("input", { type: "text", placeholder: "https://…", spellcheck: false });
 const problem = el("p.problem", { role: "alert", hidden: true });
 
-const form = el("form.sources", el("label", "Root file", root), el("label", "Evidence file", evidence), el("label", "Gateway (optional)", gateway), problem);
+const form = el("form.sources", { autocomplete: "off" }, el("label", "Root file", root), el("label", "Evidence file", evidence), el("label", "Gateway (optional)", gateway), problem);
 document.querySelector("header").append(form);
 
 /** Over the limits on a root file and on evidence. It keeps a file that was chosen by mistake out of memory. */
@@ -31,14 +31,17 @@ async function options() {
 }
 
 let newest;
+/** Whether an evidence file has been verified, so that the address names something of that. */
+let hadSubject = false;
 
 async function restart({ target }) {
-  if (target === evidence) history.replaceState(null, "", "#"); // the address names what another file was of
+  history.replaceState(null, "", typedFragment() ?? (target === evidence && hadSubject ? "#" : location.href));
   problem.hidden = true;
   const mine = (newest = useProvider(options()));
   reload();
   try {
     const { subject } = await mine;
+    hadSubject ||= Boolean(subject);
     if (mine === newest && subject && !location.hash) location.hash = subject;
   } catch (error) {
     if (mine !== newest || location.hash) return; // then the page shows the error in the trace's place

@@ -81,7 +81,7 @@ test("the dashboard is right as real peers leave and return, on each screen", { 
     holders.forEach(restart);
     for (const end = Date.now() + 45_000; Date.now() < end; await sleep(100)) {
       assert((await status(watched)).fewest_copies >= 8, "it fell in /status");
-      for (const text of await read("#copies .figure")) assert.equal(text, "Every shard has 8 copies");
+      for (const text of await read("#copies .figure")) assert.equal(text, "Every shard has 8 copies or more");
     }
   });
 

@@ -401,7 +401,7 @@ test("latest is read afresh, and typing mistakes are named", async (t) => {
     await box.press("Enter");
     await page.getByText(shown).waitFor();
   }
-  await page.route(gateway.url, (route) => route.fulfill({ contentType: "text/html", body: "<h1>Log in</h1>" }));
+  await page.route(`${gateway.url}/`, (route) => route.fulfill({ contentType: "text/html", body: "<h1>Log in</h1>" }));
   await box.fill("5");
   await box.press("Enter");
   await page.getByText("is not JSON").waitFor();

@@ -12,17 +12,19 @@ const form = new RegExp(String.raw`^(0x[\da-f]{40})(?::(${slotForm}))?(?:@(?:(${
 export async function questionOf(target) {
   const [, address, slot, block] = target.match(form) ?? [];
   if (!address && hasAddress(target)) throw new Error(`"${target}" is not ADDRESS, ADDRESS@BLOCK or ADDRESS:SLOT@BLOCK, with a number for the slot and for the block.`);
+  const digits = target.match(/^0x([\da-f]{30,50})\b/i)?.[1];
+  if (!address && digits) throw new Error(`"0x${digits}" has ${digits.length} digits, and an address has 40.`);
   if (!address) return null;
   const about = slot ? { slot: `0x${BigInt(slot).toString(16).padStart(64, "0")}` } : { withCode: true };
   return { block: block ? `0x${BigInt(block).toString(16)}` : await call("eth_blockNumber"), address: address.toLowerCase(), ...about };
 }
 
-/** Shows what tracewell_explain has given for a question. */
-export function accountSummary({ address, slot }, e, time) {
+/** Shows what tracewell_explain has given for a question. visit goes to a fragment. */
+export function accountSummary({ address, slot }, e, time, visit) {
   const name = slot && `0x${BigInt(slot).toString(16)}`;
   const values = slot
     ? [["Slot", el("code", name)], ["Value", el("code", e.word)], ["As a number", grouped(BigInt(e.word))]]
-    : [["Balance", grouped(BigInt(e.account.balance))], ["Nonce", grouped(BigInt(e.account.nonce))], ["Code", code(e.account.code)]];
+    : [["Balance", grouped(BigInt(e.account.balance))], ["Nonce", grouped(BigInt(e.account.nonce))], ["Code", e.account.code ? code(e.account.code) : "not in this evidence"]];
   return el("section.card", el("div.heading", el("h1", `${slot ? "Storage" : "Account"} at block ${grouped(e.number)}`)),
     fields([
       ["Address", el("code", fullAddress(address))],
@@ -30,18 +32,18 @@ export function accountSummary({ address, slot }, e, time) {
       ...values,
       ["Proved by", e.root && ["the block's state root, ", el("code", e.stateRoot)]],
     ]),
-    elsewhere(address, name, e.number));
+    elsewhere(address, name, e.number, visit));
 }
 
 const code = (hex) => (hex === "0x" ? "none" : el("details", el("summary", plural(byteLength(hex), "byte")), el("code", hex)));
 
-function elsewhere(address, name, at) {
+function elsewhere(address, name, at, visit) {
   const input = (properties) => el("input", { spellcheck: false, ...properties });
   const block = input({ value: at, placeholder: "latest" }), slot = input({ value: name ?? "", placeholder: "none" });
   const part = (mark, { value }) => value.trim().replace(/^\d{1,3}(,\d{3})+$/, (number) => number.replaceAll(",", "")).replace(/^(?=.)/, mark);
   function onsubmit(event) {
     event.preventDefault();
-    location.hash = fragmentFor(address + part(":", slot) + part("@", block));
+    visit(fragmentFor(address + part(":", slot) + part("@", block)));
   }
   return el("form.elsewhere", { onsubmit }, el("label", "At block", block), el("label", "Storage slot", slot), el("button", "Read"));
 }

@@ -81,7 +81,7 @@ function drawCopies(s) {
   const goal = s.copies.length - 1;
   if (isChecking(s)) return { fewest: fewest > 0 ? `Counting: at least ${fewest} of ${goal} copies` : "Counting copies" };
   if (fewest < 0) return { fewest: "No shards yet" };
-  return { fewest: fewest === goal ? `Every shard has ${goal} copies` : `At least ${fewest} of ${goal} copies` };
+  return { fewest: fewest === goal ? `Every shard has ${goal} copies or more` : `At least ${fewest} of ${goal} copies` };
 }
 
 // Until a peer has heard from the other holders, it knows neither their copies nor what it has missed.
