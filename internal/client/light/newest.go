@@ -14,13 +14,9 @@ import (
 	"github.com/larchain/tracewell/internal/proof/history"
 )
 
-const (
-	// checkpointPeers is how many near peers, and how many others, are asked for
-	// their checkpoint. None can invent one, but any can hold one back.
-	checkpointPeers = 3
-	// After the first answer, the others get as long again, and this much more, up to [transport.RetryTime].
-	stragglerWait = 50 * time.Millisecond
-)
+// checkpointPeers is how many near peers, and how many others, are asked for
+// their checkpoint. None can invent one, but any can hold one back.
+const checkpointPeers = 3
 
 // Newest implements [query.Backend]. It asks several peers for their checkpoint.
 func (c *Client) Newest(ctx context.Context) (uint64, error) {
@@ -54,6 +50,7 @@ func (c *Client) newest(ctx context.Context) (uint64, error) {
 
 // askNewest asks more peers after each [transport.RetryTime], until one answers or
 // ctx ends. The earlier calls go on meanwhile, since a far peer's answer takes longer.
+// Then it waits for all whom it has asked: the quickest may be stale, and must not set the others' time.
 func (c *Client) askNewest(ctx context.Context, heard func()) error {
 	var calls panics.Group
 	defer calls.Wait()
@@ -61,8 +58,8 @@ func (c *Client) askNewest(ctx context.Context, heard func()) error {
 	defer cancel()
 
 	type answer struct {
+		from transport.Contact
 		err  error
-		took time.Duration
 	}
 	answers, chosen := make(chan answer), make(chan []transport.Contact)
 	choose := func(again bool) {
@@ -71,27 +68,32 @@ func (c *Client) askNewest(ctx context.Context, heard func()) error {
 	choose(false)
 	rounds := time.NewTicker(transport.RetryTime)
 	defer rounds.Stop()
-	var enough <-chan time.Time
-	for waiting := 0; waiting > 0 || enough == nil; {
+	answered, silent := false, map[transport.Contact]bool{}
+	defer func() {
+		for peer := range silent {
+			if answered { // or it may be the client's own line
+				c.fetcher.Missed(peer)
+			}
+		}
+	}()
+	for waiting := 0; waiting > 0 || !answered; {
 		select {
 		case <-rounds.C:
 			choose(true)
 		case peers := <-chosen:
-			start := time.Now()
 			for _, peer := range peers {
-				waiting++
-				calls.Go(func() { send(ctx, answers, answer{c.learnFrom(ctx, peer), time.Since(start)}) })
+				waiting, silent[peer] = waiting+1, true
+				calls.Go(func() { send(ctx, answers, answer{peer, c.learnFrom(ctx, peer)}) })
 			}
 		case a := <-answers:
 			if waiting--; errors.Is(a.err, history.ErrConflict) {
 				return a.err
-			} else if a.err == nil && enough == nil {
+			} else if a.err == nil {
+				answered = true
+				delete(silent, a.from)
 				heard()
 				rounds.Stop()
-				enough = time.After(min(a.took+stragglerWait, transport.RetryTime))
 			}
-		case <-enough:
-			return nil
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/client/light"
 	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 func (w world) newestWithin(t *testing.T, limit time.Duration) (uint64, error) {
@@ -93,5 +94,69 @@ func TestOneLiveEntryGivesTheNewestBlock(t *testing.T) {
 			}
 			w.client.Close()
 		}
+	})
+}
+
+// oneFar is a LAN on which one peer's packets take longer.
+type oneFar struct {
+	netsim.Uniform
+	peer  netip.AddrPort
+	delay time.Duration
+}
+
+func (m oneFar) Between(from, _ netip.AddrPort) (path netsim.Path) {
+	if from == m.peer {
+		path.Delay = m.delay
+	}
+	return path
+}
+
+func TestFastStalePeersCannotHoldTheNewestBlockBack(t *testing.T) {
+	for _, delay := range []time.Duration{100 * time.Millisecond, 800 * time.Millisecond} {
+		onWAN(t, func(t *testing.T, w world) {
+			old := history.NewLog(w.Root)
+			must(t, old.Pull(t.Context(), w.Archive))
+			w.Root.Bootstrap = w.Root.Bootstrap[:6]
+			for _, p := range w.Peers[:5] {
+				p.Stale.Store(old)
+			}
+			w.sim.SetModel(oneFar{peer: w.Peers[5].Addr, delay: delay})
+			for range 10 {
+				must(t, errors.Join(w.Archive.Mine(1), w.Publish()))
+				if newest, err := w.newestWithin(t, timeout); err != nil || newest != w.Archive.Final() {
+					t.Fatalf("beside an honest peer %v away: %d, %v; want %d", delay, newest, err, w.Archive.Final())
+				}
+			}
+		})
+	}
+}
+
+func TestADeadPeerDelaysTheNewestBlockOnceAndHoldsUpNoOtherCaller(t *testing.T) {
+	onWAN(t, func(t *testing.T, w world) {
+		traceOf(t, w.client, query.ByBlock(2), "callTracer")
+		time.Sleep(timeout)
+		w.sim.SetModel(netsim.LAN())
+		timed := func() time.Duration {
+			start := time.Now()
+			if _, err := w.newestWithin(t, timeout); err != nil || time.Since(start) > timeout/4 {
+				t.Errorf("got %v after %v", err, time.Since(start))
+			}
+			return time.Since(start)
+		}
+		w.Peers[0].Stop()
+		var waited time.Duration
+		for range 50 {
+			waited += timed()
+		}
+		if waited > timeout/4 {
+			t.Errorf("50 calls waited %v for one dead peer", waited)
+		}
+		w.Peers[1].Stop()
+		var asking sync.WaitGroup
+		for range 100 {
+			time.Sleep(10 * time.Millisecond)
+			asking.Go(func() { timed() })
+		}
+		asking.Wait()
 	})
 }

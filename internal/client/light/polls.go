@@ -3,27 +3,31 @@ package light
 import (
 	"context"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"github.com/larchain/tracewell/internal/base/panics"
 )
 
-// mostPolls bounds what a dead line costs, however many callers wait. A few callers never wait for each other.
-const mostPolls = 4
+const (
+	// mostPolls have no answer at once. That bounds what a dead line costs, however many callers wait. A few callers never wait for each other.
+	mostPolls = 4
+	// A caller that has one answer gives the others one part in stragglersShare of its time. The rest is for the read that follows.
+	stragglersShare = 5
+)
 
 // polls lets callers share a question whose answer changes. Each gets a poll that began after it asked.
 type polls struct {
 	mu      sync.Mutex
-	running int
-	next    *poll // it has callers, and waits for a running one to end
+	running int   // that have no answer yet
+	next    *poll // it has callers, and waits for room
 }
 
 // A poll goes on while any of its callers waits.
 type poll struct {
-	ask     func() error
+	ask     func(heard func()) error
 	cancel  context.CancelFunc
 	callers int
-	heard   atomic.Bool // it has an answer, and waits only for a better one
+	heard   chan struct{} // closed once it has an answer, and waits only for a better one
 	done    chan struct{}
 	err     error
 }
@@ -32,14 +36,24 @@ type poll struct {
 func (ps *polls) await(ctx context.Context, ask func(ctx context.Context, heard func()) error) error {
 	p := ps.join(ctx, ask)
 	defer ps.leave(p)
-	select {
-	case <-p.done:
-		return p.err
-	case <-ctx.Done():
-		if p.heard.Load() {
+	var enough <-chan time.Time
+	for heard := p.heard; ; {
+		select {
+		case <-p.done:
+			return p.err
+		case <-heard:
+			heard = nil
+			if deadline, ok := ctx.Deadline(); ok {
+				enough = time.After(time.Until(deadline) / stragglersShare)
+			}
+		case <-enough:
 			return nil
+		case <-ctx.Done():
+			if heard == nil {
+				return nil
+			}
+			return ctx.Err()
 		}
-		return ctx.Err()
 	}
 }
 
@@ -49,8 +63,8 @@ func (ps *polls) join(ctx context.Context, ask func(context.Context, func()) err
 	p := ps.next
 	if p == nil {
 		wanted, cancel := context.WithCancel(context.WithoutCancel(ctx))
-		p = &poll{cancel: cancel, done: make(chan struct{})}
-		p.ask = func() error { return ask(wanted, func() { p.heard.Store(true) }) }
+		p = &poll{cancel: cancel, heard: make(chan struct{}), done: make(chan struct{})}
+		p.ask = func(heard func()) error { return ask(wanted, heard) }
 		ps.next = p
 	}
 	p.callers++
@@ -65,13 +79,20 @@ func (ps *polls) start() {
 		return
 	}
 	ps.next, ps.running = nil, ps.running+1
-	go func() {
-		p.err = panics.Catch(p.ask)
+	makeRoom := sync.OnceFunc(func() {
 		ps.mu.Lock()
 		defer ps.mu.Unlock()
-		close(p.done)
 		ps.running--
 		ps.start()
+	})
+	heard := sync.OnceFunc(func() {
+		close(p.heard)
+		makeRoom()
+	})
+	go func() {
+		p.err = panics.Catch(func() error { return p.ask(heard) })
+		makeRoom()
+		close(p.done)
 	}()
 }
 
