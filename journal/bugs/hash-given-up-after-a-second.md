@@ -4,13 +4,15 @@
 
 **Cause.** Once most peers had denied an item, 1 s of silence counted as a denial too, even from a peer that a keeper had pointed to.
 
-**Fix.** While a likely holder is silent, a client's search for a hash goes on for two fifths of its timeout.
+**Fix.** While any peer of the region, or one that is pointed to, is silent, a client's search for a hash goes on until 0.1 s before its deadline. The refusal still names its cause.
+Block 0 has no locator, and was recognised from block 1 after the search. Block 1 is now read beside the search's last 2 s.
 
-**What failed.** Waiting until the deadline broke the promise that an unknown hash is refused before it: most regions have a dead peer, and nothing tells that from a slow one.
-So a holder that stays silent for 4 s of the usual 10 is still given up, if most of the others deny the hash. A longer timeout waits longer.
+**What failed.** The first fix waited for two fifths of the timeout, so that a mistyped hash would be refused early. That still gave up a holder that came back after 4 s of 10.
+An unreleased change shortened the wait for silent peers after one late answer. It is left out: a hash no longer goes by that wait, and a page's slow holder would only get less time.
 
-**Test.** `TestAPatientSearchWaitsForASlowHolder`, in `internal/overlay/fetch/plan`, and `TestAHashWaitsForItsOnlyHolder` in `internal/overlay/fetch`.
+**Tests.** `TestAPatientSearchWaitsForASlowHolder` in `internal/overlay/fetch/plan`. `TestAHashWaitsForItsOnlyHolder` and `TestAHashIsFoundThoughItsOnlyHolderIsAwayForMostOfTheTime` in `internal/overlay/fetch`.
+`TestBlockZeroIsFoundByHashThoughItsSearchTakesAllTheTime` in `internal/client/light`. A test in `internal/peer` had asked for a refusal within 4 s of 8 beside dead peers, and now asks for one before the deadline.
 
-**Cost.** Where a peer near the key is dead, an unknown hash is refused after 4 s, and not after about 1.5.
+**Cost.** Where a listed peer near the key is dead, an unknown hash takes its whole timeout, and not about 1.5 s. Block 0 by hash takes 2 s less than that.
 
 **Left.** Searches for pages and tiles keep the short wait, since a read of state needs time for its other ways.

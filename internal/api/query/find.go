@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
@@ -41,14 +44,38 @@ func Find(ctx context.Context, b Backend, t Target) (*Result, error) {
 const genesisWait = 2 * time.Second
 
 // Locate is [Backend.Locate], but it also knows block 0, for which peers have no locator.
+// A search may take all the time, so block 1 is then read beside its last part.
 func Locate(ctx context.Context, b Backend, hash larchain.Hash) (Position, error) {
-	at, err := b.Locate(ctx, hash)
-	if errors.Is(err, NotFound) || errors.Is(err, ErrUnknownHash) {
+	var reading panics.Group
+	defer reading.Wait()
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	searching, unknown := context.WithCancel(ctx)
+	defer unknown()
+	wait, isGenesis := time.Duration(math.MaxInt64), false
+	if deadline, ok := ctx.Deadline(); ok {
+		wait = max(time.Until(deadline)-genesisWait, time.Until(deadline)/2)
+	}
+	reading.Go(func() {
+		if _ = beat.Sleep(searching, wait); ctx.Err() != nil {
+			return
+		}
+		ctx, task := budget.Fork(ctx)
+		defer task.End()
 		ctx, cancel := context.WithTimeout(ctx, genesisWait)
 		defer cancel()
 		if first, err := b.Replay(ctx, 1, 0); err == nil && first.Header.ParentHash == hash {
-			return Position{0, WholeBlock}, nil
+			isGenesis = true
+			end()
 		}
+	})
+	at, err := b.Locate(ctx, hash)
+	if !errors.Is(err, NotFound) && !errors.Is(err, ErrUnknownHash) {
+		end()
+	}
+	unknown()
+	if reading.Wait(); isGenesis {
+		return Position{0, WholeBlock}, nil
 	}
 	return at, err
 }

@@ -298,3 +298,19 @@ func TestAHashWaitsForItsOnlyHolder(t *testing.T) {
 		}
 	})
 }
+
+func TestAHashIsFoundThoughItsOnlyHolderIsAwayForMostOfTheTime(t *testing.T) {
+	for _, timeout := range []time.Duration{10 * time.Second, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			locator := listItem(0, 0)
+			locator.Key = item.LocatorKey(sha256.Sum256(nil))
+			w := newWorld(t, delayed(10*time.Millisecond), 30, locator)
+			holder := w.place(0, w.rankedFor(locator.Key)[9:10])[0]
+			w.net.Partition(func(addr netip.AddrPort) bool { return addr == holder.Addr })
+			time.AfterFunc(timeout-4*time.Second, w.net.Heal)
+			if err := refusalAfter(t, w.client(), locator.Key, timeout); err != nil {
+				t.Errorf("within %v: %v", timeout, err)
+			}
+		})
+	}
+}

@@ -118,9 +118,9 @@ func (p *Planner) absent() bool {
 	return p.denied()
 }
 
-// owesAnswer reports whether a peer is a likely holder, and has yet to say that it lacks the item.
+// owesAnswer reports whether a peer could be a holder, and has yet to say that it lacks the item.
 func (p *Planner) owesAnswer(q *peer) bool {
-	return mayDeliver(q) && !q.unsure && (q.pointedTo || q.named > 0 && p.believed(q, q.asMember))
+	return mayDeliver(q) && !q.unsure && (q.pointedTo || p.believed(q, q.asMember))
 }
 
 // believed reports whether a peer is known to exist. It is if it has answered, in this fetch or with a token that is
