@@ -25,12 +25,18 @@ func byPosition(contacts []transport.Contact, n int) (drawn []transport.Contact)
 	return drawn
 }
 
-func shuffled(entries []transport.Contact) []transport.Contact {
-	rand.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
+// shuffled puts bootstrap entries in random order, but those that the user has named first.
+func (f *Fetcher) shuffled(entries []transport.Contact) []transport.Contact {
+	given := routing.Resolved(f.cfg.Root.Given())
+	rest := entries
+	for len(rest) > 0 && slices.Contains(given, rest[0]) {
+		rest = rest[1:]
+	}
+	rand.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
 	return entries
 }
 
-// addEntries hands the planner the root file's peers, in random order, and some spares: at once those
+// addEntries hands the planner the bootstrap entries and some spares: at once those
 // whose addresses are known, and the others as their names resolve.
 func (r *run) addEntries(spares []transport.Contact) {
 	add := func(entries []transport.Contact) {
@@ -43,10 +49,10 @@ func (r *run) addEntries(spares []transport.Contact) {
 	if len(known) == 0 && len(spares) == 0 {
 		known = routing.Resolve(r.ctx, r.f.cfg.Root.Bootstrap)
 	}
-	add(slices.Concat(shuffled(known), spares))
+	add(slices.Concat(r.f.shuffled(known), spares))
 	for more := range routing.Resolving(r.ctx, r.f.cfg.Root.Bootstrap) {
 		if more = slices.DeleteFunc(more, func(c transport.Contact) bool { return slices.Contains(known, c) }); len(more) > 0 {
-			add(shuffled(more))
+			add(r.f.shuffled(more))
 		}
 	}
 }
@@ -86,11 +92,11 @@ func (f *Fetcher) Peers(ctx context.Context, n int, again bool) []transport.Cont
 }
 
 // nextEntries returns those that have been asked least, so that all have their turn. Among equals
-// the first goes first, since that is where one named by the user stands. The others go in random order.
+// the first goes first, then any others that the user has named, and then the rest in random order.
 func (f *Fetcher) nextEntries(entries []transport.Contact) []transport.Contact {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	shuffled(entries[min(len(entries), 1):])
+	f.shuffled(entries[min(len(entries), 1):])
 	slices.SortStableFunc(entries, func(a, b transport.Contact) int { return f.entryTurns[a.Addr] - f.entryTurns[b.Addr] })
 	entries = entries[:min(len(entries), maxEntries)]
 	for _, c := range entries {

@@ -72,7 +72,7 @@ func (m *Member) explore(ctx context.Context, c routing.Caller) {
 // lookUpSelf meets the peers around this one.
 func (m *Member) lookUpSelf(ctx context.Context, c routing.Caller) {
 	bootstrap := m.cfg.Bootstrap
-	if m.table.Len() >= homeSize && rand.N(bootstrapOdds) > 0 {
+	if _, joined := m.anyLive(transport.Contact{}); joined && m.table.Len() >= homeSize && rand.N(bootstrapOdds) > 0 {
 		bootstrap = nil
 	}
 	heard, depth := routing.LookupDepth(ctx, c, m.table, bootstrap, uint64(m.table.Self()), homeSize)

@@ -47,7 +47,7 @@ const (
 	// RoundGap is the least time between rounds: two long round trips. While nobody answers, they pause for up to longestPause more.
 	RoundGap     = 500 * time.Millisecond
 	longestPause = 20 * RoundGap
-	// While no relay answers, one more is tried each spareGap: the two round trips in which the farthest would.
+	// While no relay answers, more are tried each spareGap: the two round trips in which the farthest would.
 	spareGap = 700 * time.Millisecond
 	// poolSize is how many peers the relays are drawn from.
 	poolSize = 48
@@ -355,7 +355,7 @@ func (k *Checker) round(ctx context.Context, c routing.Caller, drawn draw) (next
 					return
 				case <-ctx.Done():
 					return
-				case <-time.After(time.Duration(turn+1) * spareGap):
+				case <-time.After(spareDue(turn)):
 				}
 			}
 			relay, seen, ok := k.observe(observing, c, relay)

@@ -21,8 +21,10 @@ type draw struct{ relays, spares []transport.Contact }
 func (k *Checker) relays(n int, callers []transport.Contact) draw {
 	pool := k.cfg.Table.Sample(poolSize)
 	_, reach := k.State()
+	var entries []transport.Contact
 	if reach != wire.Reachable || len(pool) == 0 {
-		pool = slices.Concat(pool, k.cfg.Known, routing.Resolved(k.cfg.Bootstrap), callers[:min(len(callers), widestRound)])
+		entries = routing.Resolved(k.cfg.Bootstrap)
+		pool = slices.Concat(pool, k.cfg.Known, entries, callers[:min(len(callers), widestRound)])
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -64,7 +66,7 @@ func (k *Checker) relays(n int, callers []transport.Contact) draw {
 		case slices.Contains(relays, c):
 		case len(relays) < distinct:
 			relays = append(relays, c)
-		case reach != wire.Reachable && len(spares) < widestRound:
+		case reach != wire.Reachable:
 			spares = append(spares, c)
 		}
 	}
@@ -72,7 +74,26 @@ func (k *Checker) relays(n int, callers []transport.Contact) draw {
 	for i := 0; reach == wire.Unchecked && len(relays) > 0 && len(relays) < min(n, widestRound/2); i++ {
 		relays = append(relays, relays[i])
 	}
-	return draw{relays, spares}
+	return draw{relays, inTurn(spares, entries)}
+}
+
+// inTurn gives every second place among the spares to the bootstrap entries, in their order: those that the user has named stand first.
+func inTurn(spares, entries []transport.Contact) (ordered []transport.Contact) {
+	for _, entry := range entries {
+		if i := slices.IndexFunc(spares, func(c transport.Contact) bool { return c.Addr == entry.Addr }); i >= 0 {
+			spares[0], spares[i] = spares[i], spares[0]
+			n := min(2, len(spares))
+			ordered, spares = append(ordered, spares[:n]...), spares[n:]
+		}
+	}
+	return append(ordered, spares...)
+}
+
+// spareDue returns when in a round a spare is tried, if no relay has answered. The first few go singly,
+// since each that is alive is a stranger no more.
+func spareDue(turn int) time.Duration {
+	const singly = widestRound / 2
+	return time.Duration(1+min(turn, singly+(turn-singly)/(2*widestRound))) * spareGap
 }
 
 // putOff returns contacts in their order, but with those that a function picks last.

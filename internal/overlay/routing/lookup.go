@@ -9,17 +9,19 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
 const (
-	// A lookup has tablePaths that start in the table, and one from a bootstrap
-	// entry. With too few contacts it has two such, which try maxEntries in all:
-	// everyone knows those few addresses, so they must be spared.
-	tablePaths  = 3
-	maxEntries  = 8
-	lookupSteps = 8
+	// A lookup has tablePaths that start in the table, and one from a bootstrap entry. With too few
+	// contacts it has two such: everyone knows those few addresses, so they must be spared.
+	tablePaths = 3
+	// While nobody has answered, it starts waveSize more paths from entries, and as many from the table, in each [transport.RetryTime].
+	// It tries every entry, and mostKnown of the table.
+	waveSize, mostKnown = 16, 128
+	lookupSteps         = 8
 )
 
 // Lookup asks its way toward a point, and returns the peers that it heard of,
@@ -39,40 +41,49 @@ func LookupDepth(ctx context.Context, c Caller, t *Table, bootstrap []string, po
 	// Names are waited for only until somebody has shown the way.
 	unguided, guided := context.WithCancel(ctx)
 	defer guided()
-	l := &lookup{caller: c, self: t.self, point: point, n: n, asked: map[netip.AddrPort]bool{}}
+	unanswered, answered := context.WithCancel(ctx)
+	defer answered()
+	l := &lookup{caller: c, answered: answered, self: t.self, point: point, n: n, asked: map[netip.AddrPort]bool{}}
 	var paths panics.Group
-	// start begins a path at the first of some peers that answers.
-	start := func(peers []transport.Contact) {
+	start := func(to transport.Contact) {
+		if !l.claim(to) {
+			return
+		}
 		paths.Go(func() {
-			for _, to := range peers {
-				if !l.claim(to) {
-					continue
-				}
-				steps, arrived := l.follow(ctx, to)
-				if arrived {
-					l.arrived.Do(func() { l.deadline = time.AfterFunc(ShortWait, cancel) })
-					guided()
-				}
-				if steps > 0 || ctx.Err() != nil {
+			if l.follow(ctx, to) {
+				l.arrived.Do(func() { l.deadline = time.AfterFunc(ShortWait, cancel) })
+				guided()
+			}
+		})
+	}
+	// begin starts paths at some peers, and at the spares in their order while nobody answers.
+	begin := func(first, spares []transport.Contact) {
+		for _, to := range first {
+			start(to)
+		}
+		paths.Go(func() {
+			untried := slices.DeleteFunc(slices.Clone(spares), func(c transport.Contact) bool { return slices.Contains(first, c) })
+			for wave := range slices.Chunk(untried, waveSize) {
+				if beat.Sleep(unanswered, transport.RetryTime) != nil {
 					return
+				}
+				for _, to := range wave {
+					start(to)
 				}
 			}
 		})
 	}
-	known := t.Nearest(point, tablePaths)
-	for i := range known {
-		start(known[i : i+1])
+	known := t.Nearest(point, mostKnown)
+	if len(bootstrap) == 0 { // it is a routine of a node that has joined, and must not add to an overload
+		known = known[:min(len(known), tablePaths)]
 	}
+	begin(known[:min(len(known), tablePaths)], known)
 	for entries := range Resolving(unguided, bootstrap) {
-		if len(known) == tablePaths {
-			start([]transport.Contact{entries[rand.IntN(len(entries))]})
-			continue
+		first := []transport.Contact{entries[rand.IntN(len(entries))]}
+		if len(known) < tablePaths && len(entries) > 1 { // those that the user has named stand first
+			first = []transport.Contact{entries[0], entries[1+rand.IntN(len(entries)-1)]}
 		}
-		others := entries[1:] // one that the user has named stands first
-		rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-		entries = entries[:min(len(entries), maxEntries)]
-		start(entries[:len(entries)/2])
-		start(entries[len(entries)/2:])
+		begin(first, entries)
 	}
 	if paths.Wait(); l.deadline != nil {
 		l.deadline.Stop()
@@ -88,6 +99,8 @@ type lookup struct {
 	self   transport.ID
 	point  uint64
 	n      int
+	// answered is called when another node has.
+	answered func()
 
 	arrived  sync.Once
 	deadline *time.Timer
@@ -107,21 +120,20 @@ func (l *lookup) claim(to transport.Contact) bool {
 	return fresh
 }
 
-// follow walks one path, and counts its answers. It has arrived if it came to
-// a peer that knows of nobody better to ask.
-func (l *lookup) follow(ctx context.Context, to transport.Contact) (steps int, arrived bool) {
-	for steps < lookupSteps {
+// follow walks one path. It has arrived if it came to a peer that knows of nobody better to ask.
+func (l *lookup) follow(ctx context.Context, to transport.Contact) (arrived bool) {
+	for range lookupSteps {
 		call, cancel := context.WithTimeout(ctx, ListTimeout)
 		from, answer, err := AskNearest(call, l.caller, to, l.point, l.n)
 		if cancel(); err != nil {
-			return steps, false
+			return false
 		}
-		steps++
 		answer = append(answer, from)
 		SortByDistance(answer, l.point)
 		l.mu.Lock()
 		l.heard = append(l.heard, answer...)
 		if from.ID != l.self {
+			l.answered()
 			l.depth = max(l.depth, bits.LeadingZeros64(uint64(from.ID)^l.point))
 		}
 		l.mu.Unlock()
@@ -131,5 +143,5 @@ func (l *lookup) follow(ctx context.Context, to transport.Contact) (steps int, a
 		}
 		to = answer[next]
 	}
-	return steps, true
+	return true
 }

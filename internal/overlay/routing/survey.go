@@ -33,7 +33,7 @@ func (t *Table) Survey(ctx context.Context, c Caller, bootstrap []string, known 
 		return answered
 	}
 	var addresses []string
-	for _, i := range rand.Perm(len(known))[:min(len(known), maxEntries)] {
+	for _, i := range rand.Perm(len(known))[:min(len(known), mostKnown)] {
 		addresses = append(addresses, known[i].Addr.String())
 	}
 	return t.surveyFrom(ctx, c, bootstrap, nil) || t.surveyFrom(ctx, c, addresses, nil)

@@ -69,3 +69,24 @@ func TestInventedPeersMakeASurveyNeitherSlowNorShort(t *testing.T) {
 		}
 	})
 }
+
+func TestALookupTriesEveryEntryAndEveryKnownPeer(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(5, 5))
+		peers, gone := youngNetwork(scatter(random, 96, 0, math.MaxUint64, 0)), scatter(random, 96, 0, math.MaxUint64, 500)
+		for place := range gone {
+			listed := slices.Clone(gone)
+			listed[place] = peers[1]
+			var bootstrap []string
+			for _, c := range listed[:48] {
+				bootstrap = append(bootstrap, c.Addr.String())
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+			heard := routing.Lookup(ctx, peers, tableOf(listed[48:]), bootstrap, random.Uint64(), 8)
+			if cancel(); len(heard) == 0 {
+				t.Errorf("the live peer was not asked in place %d", place)
+			}
+		}
+	})
+}

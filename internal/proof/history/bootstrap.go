@@ -12,12 +12,15 @@ import (
 // WithBootstrap returns a copy of the root that names other peers, given as HOST:PORT, before its own.
 func (r *Root) WithBootstrap(entries ...string) (*Root, error) {
 	more := *r
-	more.Bootstrap = nil
+	more.Bootstrap, more.given = nil, r.given+len(entries)
 	if err := more.addBootstrap(slices.Concat(entries, r.Bootstrap)); err != nil {
 		return nil, err
 	}
 	return &more, nil
 }
+
+// Given returns the entries that [Root.WithBootstrap] has added.
+func (r *Root) Given() []string { return r.Bootstrap[:min(r.given, len(r.Bootstrap))] }
 
 func (r *Root) addBootstrap(entries []string) error {
 	for _, entry := range entries {

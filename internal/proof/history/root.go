@@ -33,6 +33,7 @@ type Root struct {
 	Bootstrap []string
 	Notaries  []Notary
 
+	given     int // how many of Bootstrap, from the first, are not from the file
 	attesters []ed25519.PublicKey
 	quorum    int
 	pin       *checkpoint
