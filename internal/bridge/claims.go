@@ -18,7 +18,7 @@ import (
 //   - The lot is stored once each item has receipts from [item.Quorum] hosts near it, each of which has passed another
 //     bridge's spot checks, and from every host in its core that the deputy waits for. The owner's samples must have passed.
 //   - It is settled once it has receipts from every host with a place that the deputy has not passed over.
-//   - In both cases, an excused peer that its referee finds working is waited for, or offered the lot by this bridge.
+//   - In both cases, an excused peer whose referee does not bear that out is waited for, or offered the lot by this bridge.
 //
 // So not even a whole team can leave out one honest holder of one lot.
 type claim struct {
@@ -95,15 +95,15 @@ type hearing struct {
 	places, corePlaces int
 	// absent are those whose hosts have not signed for all of it.
 	absent []transport.Contact
+	// quorate says that [item.Quorum] places have signed.
+	quorate bool
 }
 
 func (c hearing) inCore(peer transport.Contact) bool { return uint64(peer.ID)^c.point <= c.region.core }
 
 // needs reports whether the lot cannot be stored without a place, unless that is excused.
 // A lone bridge waits for the inner core, and for the others too until a quorum of them has signed.
-func (c hearing) needs(peer transport.Contact) bool {
-	return c.inCore(peer) || c.places-len(c.absent) < item.Quorum
-}
+func (c hearing) needs(peer transport.Contact) bool { return c.inCore(peer) || !c.quorate }
 
 // forStoring returns the hearing with only those absent that it needs.
 func (c hearing) forStoring() hearing {
@@ -150,6 +150,7 @@ func (h *handover) hear(d *directory, c *claim) hearing {
 			at.absent = append(at.absent, peer)
 		}
 	}
+	at.quorate = at.places-len(at.absent) >= item.Quorum
 	return at
 }
 
@@ -187,14 +188,14 @@ func (h *handover) judge(ctx context.Context) (left outlook, err error) {
 	}
 	doubted := h.examine(ctx, hearings, opinions)
 	// Samples are of just the lots that are about to count, or a decoy could pass for all that follow it.
-	notDue := func(c hearing) bool {
+	due := slices.DeleteFunc(slices.Clone(hearings), func(c hearing) bool {
 		stored, _ := h.weigh(c, opinions, doubted)
 		return c.counted || stored != yes
-	}
-	due := slices.DeleteFunc(slices.Clone(hearings), notDue)
+	})
+	var waiting map[*claim]bool
 	if !h.final { // after that no receipt comes, so this bridge offers such peers the lots itself
-		h.referLaggards(ctx, due, opinions)
-		due = slices.DeleteFunc(due, notDue)
+		waiting = h.referLaggards(ctx, due, opinions)
+		due = slices.DeleteFunc(due, func(c hearing) bool { return waiting[c.claim] })
 	}
 	borneOut, err := h.sample(ctx, due, opinions)
 	if err != nil {
@@ -204,7 +205,7 @@ func (h *handover) judge(ctx context.Context) (left outlook, err error) {
 	var excused []hearing
 	for _, c := range hearings {
 		stored, settled := h.weigh(c, opinions, doubted)
-		if !c.counted && !borneOut {
+		if !c.counted && !borneOut || waiting[c.claim] {
 			stored, settled = min(stored, later), min(settled, later)
 		}
 		if lacks := c.forStoring(); stored == yes && !c.counted && len(lacks.absent) > 0 {
@@ -230,7 +231,7 @@ func (h *handover) judge(ctx context.Context) (left outlook, err error) {
 
 // storeExcused counts lots that lack a peer which they need, once those excuses have been checked.
 func (h *handover) storeExcused(ctx context.Context, due []hearing) {
-	if h.checkExcuses(ctx, due, grace); ctx.Err() != nil {
+	if h.checkExcuses(ctx, due, hearing.storesWithout, grace); ctx.Err() != nil {
 		return
 	}
 	for _, c := range due {
@@ -243,7 +244,7 @@ func (h *handover) storeExcused(ctx context.Context, due []hearing) {
 func (h *handover) settle(ctx context.Context, due []hearing, left outlook) {
 	wait := left.unstored && !h.final
 	if !wait {
-		h.checkExcuses(ctx, due, longestRest)
+		h.checkExcuses(ctx, due, hearing.settlesWithout, longestRest)
 	}
 	for _, c := range due {
 		if ctx.Err() != nil || wait && len(c.absent) > 0 {

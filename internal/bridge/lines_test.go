@@ -59,14 +59,15 @@ func (n *network) mineEvery(r *run, every time.Duration, until func() bool) (lon
 	return longest
 }
 
-// A thinUplink is a network in which only the first bridge's line is slow.
+// A thinUplink is a network in which only one bridge's line is slow.
 type thinUplink struct {
 	netsim.Uniform
-	up netsim.Rate
+	bridge int
+	up     netsim.Rate
 }
 
 func (m thinUplink) AccessOf(addr netip.AddrPort, _ netsim.Role) netsim.Access {
-	if addr == bridgeAddr(1) {
+	if addr == bridgeAddr(m.bridge) {
 		return netsim.Access{Up: m.up, Queue: 100 * time.Millisecond}
 	}
 	return m.Access
@@ -76,7 +77,7 @@ func TestALongBlockTakesLittleMoreThanFiveCopiesOfASlowUplink(t *testing.T) {
 	const size = 2_300_000
 	for _, up := range []netsim.Rate{3 * netsim.Mbit / 2, 3 * netsim.Mbit} {
 		t.Run(fmt.Sprint(up), func(t *testing.T) {
-			model := thinUplink{netsim.Uniform{Path: netsim.Path{Delay: 10 * time.Millisecond}}, up}
+			model := thinUplink{netsim.Uniform{Path: netsim.Path{Delay: 10 * time.Millisecond}}, 1, up}
 			simulate(t, layout{peers: 12, blocks: 1, model: model}, func(t *testing.T, n *network) {
 				block, fiveCopies := n.mineLong(size), 5*8*size*time.Second/time.Duration(up)
 				r, began := n.bridge(bridge.Config{From: block}), time.Now()
@@ -95,7 +96,7 @@ func TestALongBlockTakesLittleMoreThanFiveCopiesOfASlowUplink(t *testing.T) {
 // The line is slower than the least pace that the transport takes on its callers' word.
 func TestALongBlockIsStoredOverAnUplinkOfUnderAMegabit(t *testing.T) {
 	const size, up = 1_200_000, netsim.Mbit / 3
-	model := thinUplink{netsim.Uniform{Path: netsim.Path{Delay: 10 * time.Millisecond}}, up}
+	model := thinUplink{netsim.Uniform{Path: netsim.Path{Delay: 10 * time.Millisecond}}, 1, up}
 	simulate(t, layout{peers: 12, blocks: 1, model: model}, func(t *testing.T, n *network) {
 		block, patience := n.mineLong(size), 2*5*8*size*time.Second/time.Duration(up)
 		r, began := n.bridge(bridge.Config{From: block}), time.Now()

@@ -5,12 +5,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/transport"
-	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/admit"
 )
 
@@ -27,6 +27,8 @@ const (
 	// worksWell took a bundle, and passed its check.
 	worksWell
 	fails
+	// worksSlowly has passed its check too, and was then late with a batch.
+	worksSlowly
 )
 
 const (
@@ -36,6 +38,8 @@ const (
 	refereeSeats = 5
 	// parallelSupplies bounds a builder's open offers to peers that were wrongly passed over.
 	parallelSupplies = 16
+	// parallelTimings bounds the batches that a referee has in hand.
+	parallelTimings = 8
 )
 
 // rulings remembers one for each peer. It is safe for concurrent use.
@@ -90,7 +94,7 @@ func (s *shuffler) refer(ctx context.Context, id transport.ID, t team) ruling {
 			ask := transport.Ask{Body: binary.BigEndian.AppendUint64([]byte{byte(admit.TypeReferral)}, uint64(id)), Class: transport.Urgent, Limit: 1, Slow: true}
 			for {
 				reply, err := s.endpoint.Do(call, transport.Contact{Addr: s.cfg.Partners[referee]}, ask)
-				if len(reply.Body) == 1 && (ruling(reply.Body[0]) == worksWell || ruling(reply.Body[0]) == fails) {
+				if len(reply.Body) == 1 && worksWell <= ruling(reply.Body[0]) && ruling(reply.Body[0]) <= worksSlowly {
 					return ruling(reply.Body[0])
 				} else if !errors.Is(err, transport.ErrTimeout) && !errors.Is(err, transport.ErrBusy) || beat.Sleep(call, rand.N(minPatience)) != nil {
 					break
@@ -113,49 +117,6 @@ func (s *shuffler) answerReferral(running context.Context, body []byte) transpor
 	return transport.Response{Body: []byte{byte(found)}, Class: transport.Urgent}
 }
 
-// rule tests a peer with a bundle of this bridge's range: that of the nearest shard, for which a tight disk has room too.
-func (s *shuffler) rule(ctx context.Context, id transport.ID) ruling {
-	peer, known := s.placer.directory.Load().find(id)
-	if !known {
-		return unknownPeer
-	}
-	return s.ruled.of(id, func() ruling {
-		distance := func(block uint64) uint64 { return s.sharding.Point(s.sharding.Of(item.BundleKey(block))) ^ uint64(id) }
-		nearest := s.cfg.From
-		for block := nearest; block <= min(s.last(), s.cfg.From+uint64(s.sharding.Count())); block++ {
-			if distance(block) < distance(nearest) {
-				nearest = block
-			}
-		}
-		bundle, err := newLane(s.Bridge, backfill, 0).load(ctx, nearest, func(key item.Key) bool { return key.Kind == item.Bundle })
-		if err != nil {
-			return unknownPeer
-		}
-		defer bundle[0].spooled.release()
-		switch s.callPeer(ctx, bundle[0], func(rec *item.Record) verdict { return s.tryPeer(ctx, peer, rec) }) {
-		case unchecked:
-			return unknownPeer
-		case passed:
-			return worksWell
-		}
-		return fails
-	})
-}
-
-// tryPeer offers a peer one record, and checks it if it signs. The bridge's own outage fails nobody.
-func (b *Bridge) tryPeer(ctx context.Context, peer transport.Contact, rec *item.Record) (v verdict) {
-	b.outlast(ctx, func() bool {
-		result, err := b.offerTo(ctx, peer, admit.Batch{Lots: []admit.Lot{{Records: []*item.Record{rec}}}}, grace)
-		if v = unreachable; err == nil && !result.Held[0] {
-			return true
-		} else if err == nil {
-			v = b.check(ctx, peer, rec, func(time.Duration) {})
-		}
-		return !outcome{answer: answerFor(err), verdict: v}.unheard()
-	})
-	return v
-}
-
 // referStrangers passes over the absent peers that the deputy has no dealings with, and that fail their referees.
 func (h *handover) referStrangers(ctx context.Context, hearings []hearing, opinions map[transport.ID]opinion) {
 	for id, r := range h.referAbsent(ctx, hearings, func(id transport.ID) bool { o, asked := opinions[id]; return asked && o == 0 }) {
@@ -165,18 +126,27 @@ func (h *handover) referStrangers(ctx context.Context, hearings []hearing, opini
 	}
 }
 
-// referLaggards has lots that would now count wait for the peers that the deputy calls slow, and whose referees find them working.
-func (h *handover) referLaggards(ctx context.Context, due []hearing, opinions map[transport.ID]opinion) {
+// referLaggards takes lots that would now count, and returns those that must wait for a peer which only the team calls slow.
+func (h *handover) referLaggards(ctx context.Context, due []hearing, opinions map[transport.ID]opinion) (waiting map[*claim]bool) {
 	needy := make([]hearing, len(due))
 	for i, c := range due {
 		needy[i] = c.forStoring()
 	}
-	for id, r := range h.referAbsent(ctx, needy, func(id transport.ID) bool { return !opinions[id].is(passedOver) }) {
-		if *r != fails {
-			opinions[id] = opinions[id]&^lagging | pending
-		}
+	found := h.referAbsent(ctx, needy, func(id transport.ID) bool { return !opinions[id].is(passedOver) })
+	waiting = map[*claim]bool{}
+	for _, c := range needy {
+		waiting[c.claim] = slices.ContainsFunc(c.absent, func(peer transport.Contact) bool {
+			return found[peer.ID] != nil && !c.storesWithout(*found[peer.ID])
+		})
 	}
+	return waiting
 }
+
+// storesWithout reports whether a ruling lets the lot be stored without a place. A lone bridge does not wait for a late peer in the core either.
+// But in a heavy load most are late, so that is no reason to count hosts that have no place.
+func (c hearing) storesWithout(r ruling) bool { return r == fails || r == worksSlowly && c.quorate }
+
+func (hearing) settlesWithout(r ruling) bool { return r == fails }
 
 // referAbsent returns the rulings on some of the peers that lots lack.
 func (h *handover) referAbsent(ctx context.Context, hearings []hearing, match func(transport.ID) bool) map[transport.ID]*ruling {
@@ -195,20 +165,27 @@ func (h *handover) referAbsent(ctx context.Context, hearings []hearing, match fu
 	return found
 }
 
-// checkExcuses returns once every peer that some lots lack has failed its referee too, or has been offered them by this bridge.
+// checkExcuses returns once every peer that some lots lack has a ruling that excuses it, or has been offered them by this bridge.
 // It waits for one that is slow or busy over that for up to patience.
-func (h *handover) checkExcuses(ctx context.Context, due []hearing, patience time.Duration) {
-	lacking := map[transport.Contact][]admit.Lot{}
+func (h *handover) checkExcuses(ctx context.Context, due []hearing, excuses func(hearing, ruling) bool, patience time.Duration) {
+	lacking := map[transport.Contact][]hearing{}
 	for _, c := range due {
 		for _, peer := range c.absent {
-			lacking[peer] = append(lacking[peer], c.offered())
+			lacking[peer] = append(lacking[peer], c)
 		}
 	}
 	var checks sync.WaitGroup
 	defer checks.Wait()
-	for peer, lots := range lacking {
+	for peer, hearings := range lacking {
 		checks.Go(func() {
-			if h.refer(ctx, peer.ID, h.to) != fails {
+			var lots []admit.Lot
+			r := h.refer(ctx, peer.ID, h.to)
+			for _, c := range hearings {
+				if !excuses(c, r) {
+					lots = append(lots, c.offered())
+				}
+			}
+			if len(lots) > 0 {
 				h.outlast(ctx, func() bool { return !outcome{answer: h.supply(ctx, peer, lots, patience)}.unheard() })
 			}
 		})

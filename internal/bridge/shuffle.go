@@ -49,6 +49,7 @@ type shuffler struct {
 	// referred has the rulings that this bridge has asked for, and ruled those that it has made.
 	referred, ruled rulings
 	supplies        chan struct{} // has a value for each offer that makes up for a team
+	timings         chan struct{} // has one for each that times a peer
 }
 
 // A partner is one of the bridges, as an owner or a deputy.
@@ -64,7 +65,7 @@ func newShuffler(b *Bridge) *shuffler {
 	s := &shuffler{
 		Bridge: b, started: time.Now(), unfetched: semaphore.NewWeighted(maxUnfetched), partners: make([]partner, len(b.cfg.Partners)),
 		replays: make(chan struct{}, runtime.GOMAXPROCS(0)), strays: semaphore.NewWeighted(maxStrays), checks: make(chan struct{}, maxOffers),
-		supplies: make(chan struct{}, parallelSupplies),
+		supplies: make(chan struct{}, parallelSupplies), timings: make(chan struct{}, parallelTimings),
 	}
 	s.allowance.Store(firstExams * itemsPerExam)
 	return s

@@ -89,7 +89,7 @@ func (n *network) besideTeam(blocks uint64, opinion func(transport.ID) byte, pla
 		})
 	}
 	r := n.bridge(bridge.Config{To: blocks, Partners: partners, Logger: n.logger})
-	n.bridge(bridge.Config{From: blocks + 1, To: blocks + 1, Partners: partners, Self: 2})
+	n.bridge(bridge.Config{From: blocks + 1, To: uint64(n.blocks), Partners: partners, Self: 2})
 	return r
 }
 

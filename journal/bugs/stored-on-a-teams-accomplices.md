@@ -24,5 +24,4 @@ So a shared load counts as stored up to twice as late, or more, and ends at abou
 The first of those tests then failed 1 run of 26. It had one bound for all calls, and a run that waits long for stallers makes more for its table, before the fix too.
 Those calls now have a bound by the second, and the others keep the room that they had in a usual run.
 
-**A further cost,** found by a new tester (a model) on real processes. With three partners and one of 12 peers on 1 Mbit/s, 300 blocks counted as stored after 68, 69 and 71 s, against 20, 11 and 10 s before.
-By reading, a referee offers one bundle, which a slow peer takes, so lots wait for it. The fix stays, since the old fault lost data. This is open: `joining/slow_peer_holds_up_partners.py`.
+**It caused a new bug:** [one slow peer set the pace of partners](slow-peer-holds-up-partners.md).
