@@ -186,6 +186,11 @@ func (h *handover) judge(ctx context.Context) (left outlook, err error) {
 	if h.final {
 		h.referStrangers(ctx, hearings, opinions)
 	}
+	for _, s := range h.signers {
+		if h.lapsed(s.Contact) {
+			s.proof = noProof
+		}
+	}
 	doubted := h.examine(ctx, hearings, opinions)
 	// Samples are of just the lots that are about to count, or a decoy could pass for all that follow it.
 	due := slices.DeleteFunc(slices.Clone(hearings), func(c hearing) bool {

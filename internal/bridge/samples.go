@@ -32,7 +32,7 @@ type trial int
 func (t trial) passed() bool { return t >= passLead }
 
 // run takes samples until the partner has passed, or the round is over, or there is none to take. It returns
-// [errFalse] if the partner has failed. A sample whose peer does not answer decides nothing.
+// [errFalse] if the partner has failed. A sample whose peer does not answer says nothing of the partner.
 func (t *trial) run(sample func() verdict) error {
 	for i := 0; i < maxSamples && !t.passed(); i++ {
 		switch sample() {
@@ -74,7 +74,10 @@ func (h *handover) sampleSigners(ctx context.Context, hearings []hearing) error 
 			return unchecked
 		}
 		v := h.callPeer(ctx, it, func(rec *item.Record) verdict { return h.readBack(ctx, from.Contact, rec) })
-		from.refuted = v == refuted
+		if from.refuted = v == refuted; v == refuted || v == unreachable && !h.cutOff(ctx) {
+			from.proof = noProof
+			h.proofs.Store(from.Contact, noProof)
+		}
 		return v
 	})
 }
@@ -175,7 +178,7 @@ func (s *shuffler) callPeer(ctx context.Context, it held, check func(*item.Recor
 	return v
 }
 
-// examine checks the signers with which the deputy has no dealings, for the lots that need them, as far as the
+// examine checks the signers that have lapsed or with which the deputy has no dealings, for the lots that need them, as far as the
 // allowance goes. It returns the signers that may yet count: those of which the deputy will soon know more.
 func (h *handover) examine(ctx context.Context, hearings []hearing, opinions map[transport.ID]opinion) (doubted map[*signer]bool) {
 	doubted = map[*signer]bool{}
@@ -188,7 +191,7 @@ func (h *handover) examine(ctx context.Context, hearings []hearing, opinions map
 			o, needed := opinions[s.ID], proofFor(c.records[0].Key)
 			if s.proof = max(s.proof, h.proofOf(s.Contact)); s.proof >= needed || o.is(passedOver) && o.proof() == noProof {
 				continue
-			} else if o.is(pending) && s.by != h.to.deputy {
+			} else if o.is(pending) && s.by != h.to.deputy && !h.lapsed(s.Contact) {
 				doubted[s] = true
 				continue
 			}
@@ -220,6 +223,12 @@ func (s *shuffler) proofOf(c transport.Contact) proof {
 	shown, _ := s.proofs.Load(c)
 	had, _ := shown.(proof)
 	return had
+}
+
+// lapsed reports whether a signer has failed a sample, and has not been examined since. No partner's word makes up for that.
+func (s *shuffler) lapsed(c transport.Contact) bool {
+	shown, tried := s.proofs.Load(c)
+	return tried && shown == noProof
 }
 
 // examineOne makes all of a signer's check, and remembers a pass.

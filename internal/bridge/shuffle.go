@@ -39,7 +39,7 @@ type shuffler struct {
 	strays           *semaphore.Weighted // counts up to maxStrays
 	tasks            sync.WaitGroup
 
-	// proofs has the [proof] of each signer that this bridge has examined, and that has passed.
+	// proofs has the [proof] of each signer that this bridge has examined with success, and none for one that has since failed a sample.
 	proofs   sync.Map
 	checking singleflight.Group
 	checks   chan struct{} // has a value for each peer that is being called
