@@ -183,9 +183,7 @@ func (h *handover) judge(ctx context.Context) (left outlook, err error) {
 		hearings[i] = h.hear(d, c)
 	}
 	opinions := h.consult(ctx, hearings)
-	if h.final {
-		h.referStrangers(ctx, hearings, opinions)
-	}
+	h.referStrangers(ctx, hearings, opinions)
 	for _, s := range h.signers {
 		if h.lapsed(s.Contact) {
 			s.proof = noProof
@@ -286,10 +284,13 @@ func (h *handover) weigh(c hearing, opinions map[transport.ID]opinion, doubted m
 		o, signs := opinions[peer.ID], no
 		if o.is(passedOver) {
 			continue
-		} else if o.is(pending) {
+		} else if o.is(pending) && (!h.final || o.proof() == noProof) { // other builders' leftovers would keep it pending
 			signs = later
 		}
-		if settled = min(settled, signs); c.needs(peer) && !o.is(lagging) {
+		if !h.final || !o.is(shortOfRoom) {
+			settled = min(settled, signs)
+		}
+		if c.needs(peer) && !o.is(lagging) {
 			stored = min(stored, signs)
 		}
 	}

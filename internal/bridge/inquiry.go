@@ -30,6 +30,8 @@ const (
 	lagging opinion = 8
 	// passedOver says that other hosts have taken the peer's place, or that the bridge's table lacks it.
 	passedOver opinion = 16
+	// shortOfRoom says that the peer has declined some lot, so that it is no use to hand this bridge what it lacks.
+	shortOfRoom opinion = 32
 )
 
 func (o opinion) proof() proof         { return min(proof(o&proofBits), bundleProof) }
@@ -51,6 +53,9 @@ func (pl *planner) opinionOf(id transport.ID, expecting bool) opinion {
 	}
 	if expecting || !p.idleAt(backfill) {
 		o |= pending
+	}
+	if p.declines {
+		o |= shortOfRoom
 	}
 	if p.trails {
 		o |= lagging

@@ -72,8 +72,8 @@ type peer struct {
 	proof    proof
 	// sheds says that it turned a client away at its last spot check, and aloof that most others did not.
 	sheds, aloof bool
-	// signs says that it has answered an offer with a receipt.
-	signs bool
+	// signs says that it has answered an offer with a receipt, and declines that it has had no room for some lot.
+	signs, declines bool
 	// pace is the most bytes a second at which it has taken an offer, since it was last slow over one.
 	pace float64
 	// strikes counts failed offers in a row, and doubts failed spot checks since one of a bundle passed.

@@ -117,9 +117,18 @@ func (s *shuffler) answerReferral(running context.Context, body []byte) transpor
 	return transport.Response{Body: []byte{byte(found)}, Class: transport.Urgent}
 }
 
-// referStrangers passes over the absent peers that the deputy has no dealings with, and that fail their referees.
+// referStrangers passes over the absent peers that the deputy has had no dealings with, and that fail their referees.
+// It may never have any: a shard at the edge of a team's stretch has peers of its own.
 func (h *handover) referStrangers(ctx context.Context, hearings []hearing, opinions map[transport.ID]opinion) {
-	for id, r := range h.referAbsent(ctx, hearings, func(id transport.ID) bool { o, asked := opinions[id]; return asked && o == 0 }) {
+	var held []hearing
+	for _, c := range hearings {
+		if h.final {
+			held = append(held, c)
+		} else if !c.counted && !c.early() {
+			held = append(held, c.forStoring())
+		}
+	}
+	for id, r := range h.referAbsent(ctx, held, func(id transport.ID) bool { o, asked := opinions[id]; return asked && o&^pending == 0 }) {
 		if *r == fails {
 			opinions[id] = passedOver
 		}
