@@ -76,7 +76,7 @@ func (h *handover) sampleSigners(ctx context.Context, hearings []hearing) error 
 		v := h.callPeer(ctx, it, func(rec *item.Record) verdict { return h.readBack(ctx, from.Contact, rec) })
 		if from.refuted = v == refuted; v == refuted || v == unreachable && !h.cutOff(ctx) {
 			from.proof = noProof
-			h.proofs.Store(from.Contact, noProof)
+			h.lapse(ctx, from.Contact)
 		}
 		return v
 	})
@@ -223,6 +223,16 @@ func (s *shuffler) proofOf(c transport.Contact) proof {
 	shown, _ := s.proofs.Load(c)
 	had, _ := shown.(proof)
 	return had
+}
+
+// lapse forgets what a signer has shown, so that this bridge's own offers check it afresh too.
+func (s *shuffler) lapse(ctx context.Context, c transport.Contact) {
+	s.proofs.Store(c, noProof)
+	_ = s.placer.do(ctx, func(pl *planner) { // it fails only when the run ends
+		if p := pl.peers[c]; p != nil {
+			p.proof = noProof
+		}
+	})
 }
 
 // lapsed reports whether a signer has failed a sample, and has not been examined since. No partner's word makes up for that.
