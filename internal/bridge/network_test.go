@@ -266,13 +266,16 @@ func bridgeAddr(n int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 9, byte(n >> 8), byte(n)}), 7000)
 }
 
+// strangerAddr returns that of its second socket.
+func strangerAddr(n int) netip.AddrPort { return bridgeAddr(128<<8 + n) }
+
 // bridge starts one, with the rest of cfg filled in.
 func (n *network) bridge(cfg bridge.Config) *run {
 	n.bridges++
 	r := &run{done: make(chan error, 1), receipts: hostsByKey{}, storedAt: map[uint64]time.Time{}}
 	r.addr = bridgeAddr(n.bridges)
 	r.conn = must(n.sim.Listen(r.addr, netsim.Peer))
-	cfg.Stranger = must(n.sim.Listen(netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 9, byte(128 + n.bridges>>8), byte(n.bridges)}), 7000), netsim.Peer))
+	cfg.Stranger = must(n.sim.Listen(strangerAddr(n.bridges), netsim.Peer))
 	cfg.Root, cfg.Conn, cfg.Verifier = n.root, r.conn, chainindex.Verifier{Trust: index.TrustOf(n.root)}
 	if cfg.FS == nil {
 		cfg.FS = disktest.NewMem()

@@ -87,7 +87,7 @@ func (s *shuffler) refereeOf(id transport.ID, t team) int {
 
 // refer returns the referee's ruling on a peer that a team has passed over. Without one, this bridge tries the peer.
 func (s *shuffler) refer(ctx context.Context, id transport.ID, t team) ruling {
-	return s.referred.of(id, func() ruling {
+	r := s.referred.of(id, func() ruling {
 		if referee := s.refereeOf(id, t); referee != s.cfg.Self {
 			call, cancel := context.WithTimeout(ctx, partnerPatience/2)
 			defer cancel()
@@ -103,6 +103,10 @@ func (s *shuffler) refer(ctx context.Context, id transport.ID, t team) ruling {
 		}
 		return s.rule(ctx, id)
 	})
+	if r == worksWell && s.foundLate(id) {
+		return worksSlowly
+	}
+	return r
 }
 
 // answerReferral takes the request after its type. The test outlasts its first caller, since others wait for it too.

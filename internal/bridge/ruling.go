@@ -34,7 +34,7 @@ func (s *shuffler) rule(ctx context.Context, id transport.ID) ruling {
 			return unknownPeer
 		case v != passed:
 			return fails
-		case s.lateWith(ctx, peer, blocks[1:]):
+		case s.foundLate(id) || s.lateWith(ctx, peer, blocks[1:]):
 			return worksSlowly
 		}
 		return worksWell
@@ -71,6 +71,13 @@ func (s *shuffler) loadBundles(ctx context.Context, blocks []uint64, size int) (
 	}
 }
 
+// foundLate reports whether a peer has lately been so with this bridge's own share.
+func (s *shuffler) foundLate(id transport.ID) bool {
+	entry, _ := s.late.Load(id)
+	at, found := entry.(time.Time)
+	return found && time.Since(at) < rulingLife
+}
+
 // lateWith reports whether a peer outlasts the time that a lone bridge would give it for some blocks' bundles. The offer ends then.
 // Time in which the peer waits for this bridge's own line does not count.
 func (s *shuffler) lateWith(ctx context.Context, peer transport.Contact, blocks []uint64) bool {
@@ -98,7 +105,7 @@ func (s *shuffler) lateWith(ctx context.Context, peer transport.Contact, blocks 
 	for left := minPatience + time.Duration(batch.Size())*time.Second/slowLine; left > 0; {
 		if beat.Sleep(ctx, firstRest) != nil {
 			return false
-		} else if !s.endpoint.Waiting()[peer.Addr] && !s.endpoint.Congested()[peer.Addr] {
+		} else if !s.endpoint.Waiting()[peer.Addr] {
 			left -= firstRest
 		}
 	}

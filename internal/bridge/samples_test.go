@@ -22,12 +22,12 @@ func TestASignerThatFailsASampleCountsOnlyOnceItHasPassedAgain(t *testing.T) {
 	const blocks = 4
 	var (
 		mute  atomic.Bool
-		asked sync.Map // the peers that have failed a bridge
+		asked sync.Map // the peers that have failed the builder
 	)
 	simulate(t, layout{peers: item.Quorum, blocks: blocks + 1, amend: func(i int, cfg *peer.Config) {
 		cfg.Wrap = func(honest transport.Handler) transport.Handler {
 			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
-				if wire.Type(req.Body[0]) == wire.TypeRead && req.From.Addr().As4()[1] != 0 && i >= 2 && mute.Load() {
+				if wire.Type(req.Body[0]) == wire.TypeRead && req.From == strangerAddr(1) && i >= 2 && mute.Load() {
 					asked.Store(i, true)
 					return transport.Response{}
 				}

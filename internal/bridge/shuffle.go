@@ -46,6 +46,8 @@ type shuffler struct {
 	// allowance is the items that have been dealt, less [itemsPerExam] for each examination.
 	allowance atomic.Int64
 
+	// late has when each peer was last seen to be late with an offer of the placer's.
+	late sync.Map
 	// referred has the rulings that this bridge has asked for, and ruled those that it has made.
 	referred, ruled rulings
 	supplies        chan struct{} // has a value for each offer that makes up for a team
