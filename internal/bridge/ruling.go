@@ -105,7 +105,7 @@ func (s *shuffler) lateWith(ctx context.Context, peer transport.Contact, blocks 
 	for left := minPatience + time.Duration(batch.Size())*time.Second/slowLine; left > 0; {
 		if beat.Sleep(ctx, firstRest) != nil {
 			return false
-		} else if !s.endpoint.Waiting()[peer.Addr] {
+		} else if !s.endpoint.Waiting()[peer.Addr] && !s.endpoint.Congested()[peer.Addr] {
 			left -= firstRest
 		}
 	}
