@@ -31,7 +31,7 @@ func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 		return outcome{offer: o, answer: withdrawn, wrong: wrong}
 	}
 	result, err := p.offerTo(ctx, o.peer.Contact, o.batch, o.timeout)
-	out := outcome{offer: o, answer: answerFor(err), held: result.Held, poor: result.Poor}
+	out := outcome{offer: o, answer: answerFor(err), brokeOff: errors.Is(err, admit.ErrUnreachable), held: result.Held, poor: result.Poor}
 	if len(result.Receipt.Keys) > 0 {
 		out.receipt = result.Cutter
 		p.keep(ctx, o, result)

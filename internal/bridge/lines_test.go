@@ -208,6 +208,14 @@ func TestStoringWaitsForNoSlowEighthHostAndSettlingDoes(t *testing.T) {
 	simulate(t, l, func(_ *testing.T, n *network) { n.storeAndThenSettle(time.Minute, func() { fast.Store(true) }) })
 }
 
+// For a minute, one peer says of each batch that it could not fetch it.
+func TestNothingIsSettledWithoutAPeerThatBreaksBatchesOff(t *testing.T) {
+	var fast atomic.Bool
+	simulate(t, layout{peers: item.Copies, blocks: 20, onOffer: func(_ context.Context, peer int) (transport.Response, bool) {
+		return transport.Response{Body: []byte{3}}, peer == item.Copies-1 && !fast.Load()
+	}}, func(_ *testing.T, n *network) { n.storeAndThenSettle(time.Minute, func() { fast.Store(true) }) })
+}
+
 // eightHosts has more blocks than a lane has room for, and no host that could stand in for another.
 func eightHosts() layout {
 	return layout{peers: item.Copies, blocks: 420, blockScale: 0.5, shardBits: 4}

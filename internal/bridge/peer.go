@@ -1,12 +1,14 @@
 package bridge
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/admit"
 )
 
 const (
@@ -76,6 +78,9 @@ type peer struct {
 	signs, declines bool
 	// pace is the most bytes a second at which it has taken an offer, since it was last slow over one.
 	pace float64
+	// brokeOffAt is when it last said that it could not fetch a batch. Its line may lose answers too. From then on, mostBytes bounds its batches.
+	brokeOffAt time.Time
+	mostBytes  int
 	// strikes counts failed offers in a row, and doubts failed spot checks since one of a bundle passed.
 	strikes, doubts int
 	// lapses counts all the spot checks that it has failed.
@@ -123,9 +128,20 @@ func (p *peer) timed(size int, took time.Duration, timely bool) {
 	if !timely || pace > p.pace {
 		p.pace = pace
 	}
+	if took < maxPatience {
+		p.mostBytes = min(2*p.mostBytes, admit.BatchBytes)
+	}
 	if pace >= slowLine {
 		p.lagsUntil = time.Time{}
 	}
+}
+
+// batchBytes returns the most that the peer is offered at once, unless that is one lot.
+func (p *peer) batchBytes(pr priority) int {
+	if !p.signs && pr == backfill {
+		return cmp.Or(p.mostBytes, firstBatch)
+	}
+	return cmp.Or(p.mostBytes, admit.BatchBytes)
 }
 
 // needsOver reports whether the peer is known to need more than a time for so many bytes.
