@@ -79,7 +79,7 @@ func (s *shuffler) foundLate(id transport.ID) bool {
 }
 
 // lateWith reports whether a peer outlasts the time that a lone bridge would give it for some blocks' bundles. The offer ends then.
-// Time in which the peer waits for this bridge's own line does not count.
+// Time in which the peer may be waiting for this bridge's own line does not count.
 func (s *shuffler) lateWith(ctx context.Context, peer transport.Contact, blocks []uint64) bool {
 	var offer sync.WaitGroup
 	defer offer.Wait()
@@ -105,11 +105,17 @@ func (s *shuffler) lateWith(ctx context.Context, peer transport.Contact, blocks 
 	for left := minPatience + time.Duration(batch.Size())*time.Second/slowLine; left > 0; {
 		if beat.Sleep(ctx, firstRest) != nil {
 			return false
-		} else if !s.endpoint.Waiting()[peer.Addr] && !s.endpoint.Congested()[peer.Addr] {
+		} else if !s.mayHoldUp(peer) {
 			left -= firstRest
 		}
 	}
 	return true
+}
+
+// mayHoldUp reports whether the bridge's own line is full, losing pieces, or slower than a volunteer's.
+func (b *Bridge) mayHoldUp(peer transport.Contact) bool {
+	speed, _ := b.endpoint.Load()
+	return speed < slowLine*15/16 || b.endpoint.Waiting()[peer.Addr] || b.endpoint.Congested()[peer.Addr]
 }
 
 // tryPeer offers a peer one record, and checks it if it signs. The bridge's own outage fails nobody.

@@ -12,10 +12,10 @@ The ruling excuses the peer only where five other places have signed. Otherwise 
 **What failed.**
 
 - With the timed batch alone, 7 runs of 14 were as slow as before. The referee was sending its own parcels, and a wait for its line is not held against the peer. Hence the use of a bridge's own findings.
-- To hold lost pieces against the peer made a referee on 1 Mbit/s call a fast one slow, in 5 runs of 5.
+- To hold lost pieces against the peer made a referee on 1 Mbit/s call a fast one slow, in 5 runs of 5. With those excused it still did in 1 of 8, since its queue was in the router.
 
 **Tests,** in `internal/bridge`: `TestOneSlowPeerDoesNotSetThePaceOfPartners`, and `TestATeamCannotExcuseFastPeersInTheCoreAsSlow` for the other side. The tester's script is `joining/slow_peer_holds_up_partners.py`.
 
 **Cost.** A peer that is referred gets up to 1 MiB more each 5 minutes, perhaps of shards that it need not keep. A ruling takes up to 30 s longer.
 
-**What is left.** A referee whose own line is full cannot tell, and rules that the peer works. Builders that have no dealings with that peer then wait for it, until the ruling ends after 5 minutes.
+**What is left.** A referee whose own line is full or slow cannot tell, and rules that the peer works. Builders that have no dealings with that peer then wait for it, until the ruling ends after 5 minutes.
