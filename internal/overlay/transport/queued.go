@@ -20,13 +20,17 @@ func (q Queue) Upkeep() (bytes int) {
 }
 
 // Queued returns the endpoint's queue.
-func (e *Endpoint) Queued() (q Queue) {
+func (e *Endpoint) Queued() Queue { return e.QueuedFor(func(netip.AddrPort) bool { return true }) }
+
+// QueuedFor returns the part of it that is for some callers.
+func (e *Endpoint) QueuedFor(caller func(netip.AddrPort) bool) (q Queue) {
 	s := e.server
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, c := range s.sender.calls {
-		t := c.transfer
-		q[t.class.index()] += (t.total - t.fresh + len(t.repeats)) * MaxDatagram
+		if t := c.transfer; caller(c.id.from) {
+			q[t.class.index()] += (t.total - t.fresh + len(t.repeats)) * MaxDatagram
+		}
 	}
 	return q
 }

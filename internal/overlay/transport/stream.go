@@ -8,6 +8,7 @@ import (
 	"log"
 	"math"
 	"net"
+	"net/netip"
 	"runtime/debug"
 	"sync"
 	"time"
@@ -224,6 +225,20 @@ func (s *Stream) end(err error) {
 		if s.e.send(done, s.to.Addr, Background); len(s.pieces) > maxFirstWindow {
 			s.e.send(done, s.to.Addr, Background) // while the peer keeps so long a reply, it may have no room for the next
 		}
+		if len(s.pieces) > turnPieces && time.Since(s.heard) > 2*quietWait {
+			s.e.repeatDone(done, s.to.Addr)
+		}
+	}
+}
+
+// repeatDone tells a silent peer again that a call has ended. Once its line is back, it would spend that on the rest of the window.
+func (e *Endpoint) repeatDone(done []byte, to netip.AddrPort) {
+	for wait := 2 * quietWait; wait < 4*MaxSilence; wait *= 2 {
+		time.AfterFunc(wait, func() {
+			if e.ctx.Err() == nil {
+				e.send(done, to, Background)
+			}
+		})
 	}
 }
 
