@@ -44,6 +44,10 @@ type Batch struct {
 	Memory *slab.Bytes
 	// Each takes every item that passes. Its error ends the batch.
 	Each func(item.Verified) error
+	// Stumps are those of which the request has bookmarks.
+	Stumps []wire.Stump
+	// BrokeOff, if not nil, is given what has come of an item in which the reply breaks off.
+	BrokeOff func(wire.Stump)
 
 	// fill, if not nil, gives the log, durably, what the source's short stubs of an old epoch need.
 	fill func(epoch uint64) error
@@ -138,7 +142,7 @@ func (p *Puller) read(ctx context.Context, pull *pull, stream io.Reader) error {
 	var behind error
 	filled := map[uint64]error{}
 	items := wire.NewItemReader(reply, pull.blobs)
-	for items.Memory = b.Memory; ; {
+	for items.Memory, items.Stumps = b.Memory, b.Stumps; ; {
 		pull.working.Store(false)
 		it, stub, err := items.Next()
 		pull.working.Store(true)
@@ -146,6 +150,9 @@ func (p *Puller) read(ctx context.Context, pull *pull, stream io.Reader) error {
 		case errors.Is(err, io.EOF):
 			return behind
 		case err != nil:
+			if b.BrokeOff != nil && !IsLie(err) && !errors.Is(err, wire.ErrSwollen) {
+				b.BrokeOff(items.Stump())
+			}
 			return err
 		case b.Wanted != nil && !b.Wanted(it.Key):
 			continue

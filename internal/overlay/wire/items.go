@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 
@@ -25,6 +26,10 @@ import (
 // It keeps nothing of a record that it is given. The reply may wait seconds for
 // a slow link, so it is copied out at the end, and takes no more memory than its size.
 type ItemWriter struct {
+	// Bookmarks are the reader's. The first item that begins as one says goes without that start, and
+	// its first frame ends with the bookmark's number, from 1. Resumed then has them up to that one.
+	Bookmarks, Resumed Bookmarks
+
 	names  []byte
 	places map[item.BlobHash]int // among the names
 	// namedSize is the size of the named blobs that first came with a record.
@@ -64,6 +69,7 @@ func (w *ItemWriter) Add(rec *item.Record, stub history.Stub) {
 	head = binary.AppendUvarint(appendStub(head, stub, w.last), uint64(len(rec.Parts)))
 	w.last = append(w.last[:0], stub...)
 	b := codec.AppendBytes(*w.body, head)
+	first := len(b)
 	for _, p := range rec.Parts {
 		for _, blob := range p.Blobs {
 			if named := len(w.places); w.place(blob.Hash) == named {
@@ -71,6 +77,12 @@ func (w *ItemWriter) Add(rec *item.Record, stub history.Stub) {
 			}
 		}
 		b = appendPart(binary.AppendUvarint(b, uint64(partSize(p, w.place))), p, w.place)
+	}
+	if parts := b[first:]; w.Bookmarks != nil && w.Resumed == nil {
+		if w.Resumed = w.Bookmarks.upToMatch(rec.Key, parts); w.Resumed != nil {
+			head = binary.AppendUvarint(head, uint64(len(w.Resumed)))
+			b = slices.Replace(b, len(*w.body), first+w.Resumed.Longest(), codec.AppendBytes(nil, head)...)
+		}
 	}
 	*w.body = b
 }
@@ -130,6 +142,8 @@ var ErrSwollen = errors.New("the batch has more blobs than one item may have")
 type ItemReader struct {
 	// Memory, if not nil, is where the data of bundles goes.
 	Memory *slab.Bytes
+	// Stumps are those whose bookmarks the writer was given.
+	Stumps []Stump
 
 	r     *bufio.Reader
 	named []item.Blob
@@ -138,6 +152,45 @@ type ItemReader struct {
 	stub     history.Stub // of the last item, in stubRoom
 	stubRoom [history.StubSize]byte
 	head     []byte
+	// begun is the item that is being read, and frames what has come of its parts.
+	begun  Stump
+	frames []begunFrame
+}
+
+type begunFrame struct {
+	size  int
+	bytes []byte
+}
+
+// Stump returns what had come of the item at which [ItemReader.Next] has failed.
+func (ir *ItemReader) Stump() Stump {
+	var pieces [][]byte
+	for _, f := range ir.frames {
+		pieces = append(pieces, binary.AppendUvarint(nil, uint64(f.size)), f.bytes)
+	}
+	return Stump{ir.begun.Key, ir.begun.Block, slices.Concat(pieces...)}
+}
+
+// resume puts the stump that an item's first frame names before the rest of the reply.
+func (ir *ItemReader) resume(head *codec.Reader, key item.Key) {
+	n := head.Int(len(ir.Stumps))
+	if n == 0 || ir.Stumps[n-1].Key != key {
+		head.Fail("no such bookmark")
+		return
+	}
+	start := ir.Stumps[n-1].Bytes
+	rest := io.LimitReader(ir.r, int64(transport.MaxReply-len(start)))
+	ir.r, ir.Stumps = bufio.NewReaderSize(io.MultiReader(bytes.NewReader(start), rest), 0), nil
+}
+
+func (ir *ItemReader) nextFrame(take func(int) []byte) ([]byte, error) {
+	size, err := readLength(ir.r, transport.MaxReply)
+	if err != nil {
+		return nil, cutShort(err)
+	}
+	frame, err := readBytes(ir.r, size, take)
+	ir.frames = append(ir.frames, begunFrame{size, frame})
+	return frame, err
 }
 
 // NewItemReader reads the items of a reply, given the blobs that it has named.
@@ -147,6 +200,7 @@ func NewItemReader(r *bufio.Reader, named []item.Blob) *ItemReader {
 
 // Next returns the next item, unverified, or io.EOF. Its stub is good until the next call.
 func (ir *ItemReader) Next() (item.Item, history.Stub, error) {
+	ir.frames = slices.Delete(ir.frames, 0, len(ir.frames))
 	frame, err := readFrame(ir.r, transport.MaxReply, func(n int) []byte {
 		ir.head = slices.Grow(ir.head[:0], n)
 		return ir.head
@@ -158,6 +212,9 @@ func (ir *ItemReader) Next() (item.Item, history.Stub, error) {
 	it := item.Item{Key: ReadKey(r), Block: r.Uvarint()}
 	ir.stub = readStub(r, &ir.stubRoom, ir.stub)
 	parts := r.Int(item.MaxParts)
+	if ir.begun = (Stump{Key: it.Key, Block: it.Block}); r.Len() > 0 {
+		ir.resume(r, it.Key)
+	}
 	if err := r.Finish(); err != nil {
 		return item.Item{}, nil, err
 	}
@@ -167,8 +224,8 @@ func (ir *ItemReader) Next() (item.Item, history.Stub, error) {
 	}
 	it.Parts = make([]item.Part, 0, parts)
 	for blobs := 0; len(it.Parts) < parts; {
-		if frame, err = readFrame(ir.r, transport.MaxReply, take); err != nil {
-			return item.Item{}, nil, cutShort(err)
+		if frame, err = ir.nextFrame(take); err != nil {
+			return item.Item{}, nil, err
 		}
 		part, own, err := DecodePart(frame, ir.named)
 		if err != nil {

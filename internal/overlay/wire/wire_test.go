@@ -215,6 +215,7 @@ func FuzzMessages(f *testing.F) {
 		_, _ = wire.DecodeContacts(b)
 		_, _, _ = wire.DecodePart(b, []item.Blob{shared})
 		r := wire.NewItemReader(bufio.NewReader(bytes.NewReader(b)), []item.Blob{shared})
+		r.Stumps = []wire.Stump{{Key: sample.Key, Bytes: []byte{2, 1}}}
 		for err := error(nil); err == nil; {
 			_, _, err = r.Next()
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/store"
 )
@@ -19,7 +20,7 @@ var (
 		{Shard: 200},
 	}}
 	samplePull = Pull{
-		Mirror: true, Grain: 8,
+		Mirror: true, Grain: 8, Bookmarks: wire.Bookmarks{{Length: 5}, {Length: 70_000, Digest: [32]byte{1}}},
 		Shard: 5, Kind: item.Locator, Blocks: []store.Range{{From: 1, To: 9}, {From: 9, To: 300}},
 	}
 )
@@ -40,6 +41,9 @@ func TestTheLargestRequestsFitADatagram(t *testing.T) {
 	pull := Pull{Shard: item.MaxShard, Kind: item.Bundle}
 	for i := range uint64(maxRanges) {
 		pull.Blocks = append(pull.Blocks, store.Range{From: (2*i + 1) << 58, To: (2*i + 2) << 58})
+	}
+	for range wire.MaxBookmarks {
+		pull.Bookmarks = append(pull.Bookmarks, wire.Bookmark{Length: transport.MaxReply})
 	}
 	nudge := Nudge{}
 	for range MaxNudged {

@@ -20,7 +20,7 @@ const (
 
 // A Pull asks for the items of one kind in a shard, in some ranges of blocks.
 // The reply is a batch that names its blobs, and may stop early after twice [PullSize].
-// A peer whose line is booked resets the call: see [Uplink].
+// A peer whose line is booked resets the call, or says that it is busy if there are bookmarks: see [Uplink].
 type Pull struct {
 	Shard  item.Shard
 	Grain  item.Grain
@@ -31,6 +31,8 @@ type Pull struct {
 	// Skip is how many of the first items to leave out, in the order of the peer's
 	// listing. It lets a pull go on inside a block that has more than one reply holds.
 	Skip int
+	// Bookmarks let it go on inside an item in which an earlier one broke off.
+	Bookmarks wire.Bookmarks
 }
 
 // Asks reports whether an item is among those that the pull asks for.
@@ -56,8 +58,11 @@ func (p Pull) repeats(q Pull) bool {
 // Append appends the request, with its type.
 func (p Pull) Append(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, byte(TypePull)), uint64(p.Shard))
-	if b = AppendBlocks(append(b, byte(p.Kind), flags(p.Mirror, p.Skip > 0)), p.Blocks); p.Skip > 0 {
+	if b = AppendBlocks(append(b, byte(p.Kind), flags(p.Mirror, p.Skip > 0, p.Bookmarks != nil)), p.Blocks); p.Skip > 0 {
 		b = binary.AppendUvarint(b, uint64(p.Skip))
+	}
+	if p.Bookmarks != nil {
+		b = p.Bookmarks.Append(b)
 	}
 	return appendGrain(b, p.Grain)
 }
@@ -66,12 +71,15 @@ func (p Pull) Append(b []byte) []byte {
 func ParsePull(body []byte) (Pull, error) {
 	r := wire.OpenRequest(body, TypePull)
 	p := Pull{Shard: readShard(r), Kind: readKind(r)}
-	var skips bool
-	readFlags(r, &p.Mirror, &skips)
+	var skips, resumes bool
+	readFlags(r, &p.Mirror, &skips, &resumes)
 	if p.Blocks = ReadBlocks(r, maxRanges); skips {
 		if p.Skip = r.Int(maxEntries(p.Kind, 0)); p.Skip == 0 || p.Kind == item.Bundle || len(p.Blocks) != 1 {
 			r.Fail("a pull skips nothing, or bundles, or in several ranges")
 		}
+	}
+	if resumes {
+		p.Bookmarks = wire.ReadBookmarks(r)
 	}
 	p.Grain = readGrain(r, p.Shard)
 	return p, r.Finish()

@@ -151,16 +151,23 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 	queue := s.line.Queued()
 	class := classOf(demand, queue)
 	s.mu.Lock()
-	admitted := s.uplink.Admit(time.Now(), speed, queuedAhead(class, queue), demand)
+	// Others' audits must not pass for a reply that has broken off.
+	queued := min(queuedAhead(class, queue), s.line.QueuedFor(s.uplink.pullers()).Upkeep())
+	admitted := s.uplink.Admit(time.Now(), speed, queued, demand)
 	s.mu.Unlock()
+	refusal := transport.Response{NoRoom: p.Bookmarks != nil} // a reset would say that they are not understood
 	if !admitted {
-		return transport.Response{}
+		return refusal
 	}
-	reply, blobBytes := s.items(groups, p)
+	w := s.items(groups, p)
+	reply, blobBytes := w.Bytes(), w.NamedSize()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.uplink.Affords(time.Now(), speed, demand, len(reply)+blobBytes) {
-		return transport.Response{}
+	if demand.Bookmarks = w.Resumed; len(w.Resumed) < len(p.Bookmarks) { // only a true one earns a rank
+		admitted = s.uplink.Admit(time.Now(), speed, queued, demand)
+	}
+	if !admitted || !s.uplink.Affords(time.Now(), speed, demand, len(reply)+blobBytes) {
+		return refusal
 	}
 	s.uplink.Book(time.Now(), speed, demand, len(reply)+blobBytes)
 	if s.uplink.NameCode(blobBytes); class == transport.LastCopy {
@@ -170,11 +177,12 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 	return transport.Response{Body: reply, Class: class}
 }
 
-// items returns the reply to a pull, and the size of the blobs that its puller may ask for next.
+// items writes the reply to a pull.
 // It leaves out what it cannot read or prove, so a bad disk makes a reply short and never wrong.
-func (s *Server) items(groups store.Groups, p Pull) (reply []byte, blobBytes int) {
+func (s *Server) items(groups store.Groups, p Pull) *wire.ItemWriter {
 	const leastItem = 64 // bytes in the store
 	w := wire.NewItemWriter()
+	w.Bookmarks = p.Bookmarks
 	size := 0
 	for _, blocks := range p.Blocks {
 		entries, err := groups.List(p.Shard, p.Kind, blocks, (replySize-size)/leastItem)
@@ -183,12 +191,12 @@ func (s *Server) items(groups store.Groups, p Pull) (reply []byte, blobBytes int
 		}
 		for _, e := range entries[min(p.Skip, len(entries)):] {
 			if size += e.Size; w.Size() > 0 && size > replySize {
-				return w.Bytes(), w.NamedSize()
+				return w
 			}
 			s.add(w, e.Key)
 		}
 	}
-	return w.Bytes(), w.NamedSize()
+	return w
 }
 
 func (s *Server) add(w *wire.ItemWriter, key item.Key) {

@@ -1,6 +1,7 @@
 package holdings
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -39,7 +40,7 @@ type Demand struct {
 // A pull of a scarce shard ranks by the copies of its items, counting one for each
 // other peer that has lately been sent them. Among equals a sound puller goes first,
 // and for it only what went to sound peers counts. A peer that asks for the same
-// items again goes last. A pull is refused while the line is taken by one of a better
+// items again goes last, unless it goes on inside one. A pull is refused while the line is taken by one of a better
 // rank. So a last holder sends each item once, to a peer that will pass it on, before it sends any twice.
 type Uplink struct {
 	// owed is the bytes that the line had yet to send at owedAt.
@@ -61,6 +62,11 @@ type Rescues [item.Quorum]time.Time
 // A sending is a pull that has lately been answered.
 type sending struct {
 	Demand
+	// began is when the line was first booked for these items and this puller.
+	began time.Time
+	bytes int
+	// goneAt is when its reply was first found to have left the queue, whole or not.
+	goneAt time.Time
 	// The line has sent it at ends. If it is scarce, the line waits until keptUntil for more that is.
 	ends, keptUntil time.Time
 	// code is the bytes of its blobs that have yet to be asked for. They take the line as the reply does, if the puller
@@ -72,6 +78,18 @@ type sending struct {
 // counts reports whether its items still pass for one more copy.
 func (s *sending) counts(now time.Time) bool { return now.Sub(s.ends) < sentFor }
 
+// isResumedBy reports whether it broke off, and its puller has come far enough to keep the line: at a sixth of its speed.
+func (s *sending) isResumedBy(now time.Time, speed int, d Demand) bool {
+	return s.From == d.From && s.shares(d) && now.Sub(s.began) < 6*timeFor(float64(d.Bookmarks.Longest()), speed)
+}
+
+// mayBeResumed reports whether it is long, and has only just ended.
+func (s *sending) mayBeResumed(now time.Time, speed int) bool {
+	return timeFor(float64(s.Bookmarks.Longest()+s.bytes), speed) > sentFor && now.Sub(s.goneAt) < askingGap
+}
+
+func (s *sending) shares(d Demand) bool { return s.overlaps(d.Pull) && s.repeats(d.Pull) }
+
 // mayBeCounted reports whether a puller has finished, and is likely
 // to be among a later demand's copies, though deaths have kept their count from rising.
 func (u *Uplink) mayBeCounted(now time.Time, s sending, d Demand) bool {
@@ -81,7 +99,7 @@ func (u *Uplink) mayBeCounted(now time.Time, s sending, d Demand) bool {
 }
 
 // rankOf returns a pull's rank, of which lower is better, and whether its puller has begun on the shard.
-func (u *Uplink) rankOf(now time.Time, d Demand) (rank int, begun bool) {
+func (u *Uplink) rankOf(now time.Time, speed int, d Demand) (rank int, begun bool) {
 	copies, sendings := d.Copies, 0
 	for _, s := range u.sent {
 		if !s.overlaps(d.Pull) || !s.counts(now) {
@@ -89,7 +107,7 @@ func (u *Uplink) rankOf(now time.Time, d Demand) (rank int, begun bool) {
 		}
 		begun = begun || s.From == d.From
 		switch {
-		case !s.repeats(d.Pull):
+		case !s.repeats(d.Pull), s.isResumedBy(now, speed, d):
 		case s.From == d.From:
 			return plentiful + 1, false
 		case u.mayBeCounted(now, s, d):
@@ -116,11 +134,21 @@ func (u *Uplink) rankOf(now time.Time, d Demand) (rank int, begun bool) {
 func (u *Uplink) Admit(now time.Time, speed, queued int, d Demand) bool {
 	speed = min(speed, backlogSpeed)
 	u.owed, u.owedAt = min(max(u.owed-now.Sub(u.owedAt).Seconds()*float64(speed)/3, 0), float64(queued)), now
-	u.owed = max(u.owed, u.unasked(now, speed))
-	u.recount(now, d)
-	rank, begun := u.rankOf(now, d)
+	if u.owed = max(u.owed, u.unasked(now, speed)); u.owed == 0 {
+		u.cutShort(now)
+	}
+	u.recount(now, speed, d)
+	rank, begun := u.rankOf(now, speed, d)
 	if d.Sound && !d.Mirror && rank < plentiful {
 		u.soundAsked[rank] = now
+	}
+	if len(u.sent) > 0 && !d.Mirror {
+		switch last := &u.sent[len(u.sent)-1]; {
+		case last.isResumedBy(now, speed, d) && rank/2 <= u.rank/2: // the line is booked for this very item
+			return true
+		case last.mayBeResumed(now, speed) && last.From != d.From && last.shares(d) && u.rank <= rank: // another would start again
+			return false
+		}
 	}
 	if rank > u.rank && now.Before(u.rankUntil) {
 		return false
@@ -144,9 +172,29 @@ func (u *Uplink) Admit(now time.Time, speed, queued int, d Demand) bool {
 // Affords decides whether the line takes a pull that it has admitted, now that its size is known. A line falls
 // idle between the tries of sound pullers. A peer that may pass nothing on can fill such a gap, but not stretch it.
 func (u *Uplink) Affords(now time.Time, speed int, d Demand, bytes int) bool {
-	rank, _ := u.rankOf(now, d)
+	rank, _ := u.rankOf(now, speed, d)
 	lately := now.Add(-min(timeFor(float64(bytes), speed)/2, askingGap))
 	return d.Sound || !slices.ContainsFunc(u.soundAsked[:min(rank, plentiful)], lately.Before)
+}
+
+// cutShort ends the bookings of an idle line, whose replies have broken off, as soon as a puller that is alive would be back.
+func (u *Uplink) cutShort(now time.Time) {
+	by := now.Add(askingGap)
+	cut := func(t *time.Time) {
+		if t.After(by) {
+			*t = by
+		}
+	}
+	cut(&u.rankUntil)
+	for i := range u.sent {
+		s := &u.sent[i]
+		s.goneAt = cmp.Or(s.goneAt, now)
+		cut(&s.ends)
+		cut(&s.keptUntil)
+	}
+	for i := range u.rescues {
+		cut(&u.rescues[i])
+	}
 }
 
 func (u *Uplink) drained(speed int) time.Time {
@@ -159,13 +207,20 @@ func timeFor(bytes float64, speed int) time.Duration {
 
 // Book notes the reply to a pull that has just been admitted.
 func (u *Uplink) Book(now time.Time, speed int, d Demand, bytes int) {
-	rank, _ := u.rankOf(now, d)
+	rank, _ := u.rankOf(now, speed, d)
+	began := now
+	u.sent = slices.DeleteFunc(u.sent[max(len(u.sent)+1-maxSent, 0):], func(s sending) bool {
+		resumed := s.isResumedBy(now, speed, d)
+		if resumed {
+			began, u.owed = s.began, max(u.owed-float64(s.bytes), 0)
+		}
+		return resumed || !s.counts(now)
+	})
 	u.owed += float64(bytes)
 	ends := u.drained(speed)
-	u.sent = slices.DeleteFunc(u.sent[max(len(u.sent)+1-maxSent, 0):], func(s sending) bool { return !s.counts(now) })
 	// It waits a moment, and a slow line longer.
 	u.sent = append(u.sent, sending{
-		Demand: d, ends: ends, keptUntil: ends.Add(max(backlog/2, ends.Sub(now)/4)), owing: now.Add(3 * ends.Sub(now)),
+		Demand: d, began: began, bytes: bytes, ends: ends, keptUntil: ends.Add(max(backlog/2, ends.Sub(now)/4)), owing: now.Add(3 * ends.Sub(now)),
 	})
 	u.keep(rank, d.Copies)
 }
@@ -209,7 +264,7 @@ func (u *Uplink) keep(rank, copies int) {
 
 // recount ranks the last pull again, if a new one shows that their shard has lost copies since. On a
 // slow line that is usual, and a second pull of the same items would otherwise outrank the rest of the shard.
-func (u *Uplink) recount(now time.Time, d Demand) {
+func (u *Uplink) recount(now time.Time, speed int, d Demand) {
 	if len(u.sent) == 0 {
 		return
 	}
@@ -218,9 +273,18 @@ func (u *Uplink) recount(now time.Time, d Demand) {
 		return
 	}
 	rest := Demand{Pull{Shard: d.Shard, Grain: d.Grain}, last.From, d.Copies, last.Sound}
-	if rank, _ := u.rankOf(now, rest); rank < u.rank {
+	if rank, _ := u.rankOf(now, speed, rest); rank < u.rank {
 		u.keep(rank, d.Copies)
 	}
+}
+
+// pullers returns a test for those that have lately been answered.
+func (u *Uplink) pullers() func(netip.AddrPort) bool {
+	answered := map[netip.AddrPort]bool{}
+	for _, s := range u.sent {
+		answered[s.From] = true
+	}
+	return func(addr netip.AddrPort) bool { return answered[addr] }
 }
 
 // Rescues returns those of the line.
