@@ -53,6 +53,7 @@ func (r worker) do(ctx context.Context, job planner.Job) (result planner.Result)
 		}
 	case *planner.Sync:
 		result.Items, err = r.sync(ctx, j)
+		result.Unfinished = r.run.unfinished.Load()
 	case *planner.Proof:
 		result.Verdicts, err = r.prove(ctx, j)
 	case *planner.Release:

@@ -203,7 +203,7 @@ func (p *Planner) weigh(s *shard) {
 	s.awaited, s.lostAt = 0, 0
 	for _, t := range s.candidates {
 		p.noteSynced(s, t)
-		if t.liveness == silent && t.placed {
+		if p.isAway(t) && t.placed {
 			p.await(s, t)
 		}
 	}

@@ -46,6 +46,8 @@ type Result struct {
 	Summary *holdings.Summary
 	// Items counts those that a [Sync] has stored, whatever its outcome.
 	Items int
+	// Unfinished counts the bytes that it has added to items in which it broke off, from which the next goes on. They may be junk.
+	Unfinished int64
 	// Verdicts are of the holders that a [Proof] or a [Release] has asked. Its own outcome is Done only if all of theirs are.
 	Verdicts []Verdict
 	// Retired is the answer to a [Farewell].

@@ -131,7 +131,11 @@ func (p *Planner) planNudges() {
 }
 
 // settledFor returns when this peer, after its start, begins to repair a shard unasked. A last copy waits no longer than for a partition.
+// A substitute waits for as long as the holders keep an absent owner's place.
 func (p *Planner) settledFor(s *shard) Time {
+	if p.isSubstitute(s) && s.since > p.startedAt {
+		return max(p.settledAt, s.since.Add(usualPatience))
+	}
 	if s.likely <= 1 {
 		return min(p.settledAt, p.startedAt.Add(partitionWait))
 	}

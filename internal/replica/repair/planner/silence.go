@@ -154,10 +154,25 @@ func (p *Planner) mayBeBack(s *shard) bool {
 	return votes > 0
 }
 
-// await keeps a silent peer's place, for a time. One that was never seen with
+// isAway reports whether a peer is silent, or is an owner that may be restarting. Such a one can
+// miss polls before it has missed pings, and is hidden until it has found that it can be reached.
+func (p *Planner) isAway(t *candidate) bool {
+	restarting := t.placed && (t.owned || t.hidden && t.claim != nil) && t.failing() && !t.record.Failing()
+	return t.liveness == silent || restarting && p.before(t.missedAt().Add(usualPatience))
+}
+
+// missedAt returns when pings found a partner to be away, or would have.
+func (q *partner) missedAt() Time {
+	if q.liveness == silent {
+		return q.since
+	}
+	return q.presentAt.Add(noticeTime)
+}
+
+// await keeps an absent peer's place, for a time. One that was never seen with
 // the shard has that from when this peer came to it, so inventions delay nothing twice.
 func (p *Planner) await(s *shard, t *candidate) {
-	since := t.since
+	since := t.missedAt()
 	if !t.owned {
 		since = s.since
 	}
@@ -165,8 +180,8 @@ func (p *Planner) await(s *shard, t *candidate) {
 		return
 	}
 	p.wakeAt(since.Add(usualPatience))
-	if s.awaited++; s.lostAt == 0 || t.since < s.lostAt {
-		s.lostAt = t.since
+	if s.awaited++; s.lostAt == 0 || t.missedAt() < s.lostAt {
+		s.lostAt = min(t.missedAt(), p.now)
 	}
 }
 

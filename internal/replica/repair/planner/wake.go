@@ -19,7 +19,7 @@ func (p *Planner) planAgain() { p.ready.Wake = p.now }
 
 // bookDeadlines asks for a plan when any state of the peer, a partner or a shard runs out.
 func (p *Planner) bookDeadlines() {
-	p.wakeAt(p.settledAt, p.leisureAt, p.strainedAt.Add(usualPatience), p.faultyAt.Add(usualPatience), p.mirrors.offerAt, p.mirrors.restUntil)
+	p.wakeAt(p.settledAt, p.leisureAt, p.auditPace.restUntil, p.strainedAt.Add(usualPatience), p.faultyAt.Add(usualPatience), p.mirrors.offerAt, p.mirrors.restUntil)
 	if p.local.Retiring {
 		p.wakeAt(p.startedAt.Add(censusTime))
 	}
@@ -27,7 +27,7 @@ func (p *Planner) bookDeadlines() {
 		p.wakeAt(r.last.at.Add(urgentPatience), r.drawnAt.Add(urgentPatience), r.drawnAt.Add(longestCutOff))
 	}
 	for _, q := range p.partners {
-		p.wakeAt(q.suspectUntil(), q.ignoredSince.Add(usualPatience), q.leavingUntil)
+		p.wakeAt(q.suspectUntil(), q.ignoredSince.Add(usualPatience), q.leavingUntil, q.salvagedUntil)
 		if q.shedSince != 0 {
 			p.wakeAt(q.auditedAt.Add(usualPatience))
 		}

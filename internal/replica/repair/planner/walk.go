@@ -156,7 +156,7 @@ func (p *Planner) visit(s *shard, t *candidate, w *walker) {
 	p.watch(t.partner)
 	p.widen(s, t.partner)
 	first := t.met == 0
-	if t.met = p.round; t.liveness == silent {
+	if t.met = p.round; p.isAway(t) {
 		t.placed, t.waitingSince = t.placed || first, 0
 		w.passed++
 		return
@@ -172,7 +172,10 @@ func (p *Planner) visit(s *shard, t *candidate, w *walker) {
 	if !t.placed {
 		t.placedAt = p.now
 	}
-	if t.placed, t.owned = p.judgePlace(s, t, w), t.owns(); !t.placed {
+	if t.placed = p.judgePlace(s, t, w); !t.placed || p.believed(t.partner) {
+		t.owned = t.owns()
+	}
+	if !t.placed {
 		w.passed++
 		return
 	}
@@ -261,7 +264,7 @@ func (p *Planner) lookAhead(s *shard, from, count int) {
 // take the shard: whoever nudged it has done that. It counts only those that have.
 func (p *Planner) judgeDuty(s *shard, placed bool) {
 	distance := s.point ^ uint64(p.Self.ID)
-	committed := s.state.Owns() || s.invitedUntil > p.now && !p.before(s.since.Add(checkTime))
+	committed := s.state.Owns() && !p.isSubstitute(s) || s.invitedUntil > p.now && !p.before(s.since.Add(checkTime))
 	switch {
 	case placed, p.before(s.joinedUntil), committed && !p.displaced(s, distance):
 		s.duty = placement.Chosen
