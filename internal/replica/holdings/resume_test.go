@@ -30,7 +30,7 @@ func pullLong(u *Uplink, at time.Duration, puller uint16, has int) bool {
 func TestALineWaitsForAPullerThatBrokeOffButNotForLong(t *testing.T) {
 	var u Uplink
 	pullLong(&u, 0, 1, 0)
-	if pullLong(&u, time.Minute, 2, 0) {
+	if pullLong(&u, time.Millisecond, 2, 0) || pullLong(&u, time.Minute, 2, 0) {
 		t.Error("another puller starts again at once")
 	}
 	if !pullLong(&u, 64*time.Second, 1, 1_000_000) {

@@ -46,6 +46,8 @@ type Uplink struct {
 	// owed is the bytes that the line had yet to send at owedAt.
 	owed   float64
 	owedAt time.Time
+	// Until queuedBy, a long reply that has been booked may have yet to show in the queue.
+	queuedBy time.Time
 	// Pulls that rank worse than rank are kept off until rankUntil.
 	rank      int
 	rankUntil time.Time
@@ -63,8 +65,8 @@ type Rescues [item.Quorum]time.Time
 type sending struct {
 	Demand
 	// began is when the line was first booked for these items and this puller.
-	began time.Time
-	bytes int
+	began       time.Time
+	bytes, rank int
 	// goneAt is when its reply was first found to have left the queue, whole or not.
 	goneAt time.Time
 	// The line has sent it at ends. If it is scarce, the line waits until keptUntil for more that is.
@@ -133,6 +135,10 @@ func (u *Uplink) rankOf(now time.Time, speed int, d Demand) (rank int, begun boo
 // the queue is believed for as long as a third of the speed would explain it.
 func (u *Uplink) Admit(now time.Time, speed, queued int, d Demand) bool {
 	speed = min(speed, backlogSpeed)
+	if now.Before(u.queuedBy) {
+		last := &u.sent[len(u.sent)-1]
+		queued = max(queued, last.bytes-last.code)
+	}
 	u.owed, u.owedAt = min(max(u.owed-now.Sub(u.owedAt).Seconds()*float64(speed)/3, 0), float64(queued)), now
 	if u.owed = max(u.owed, u.unasked(now, speed)); u.owed == 0 {
 		u.cutShort(now)
@@ -142,15 +148,13 @@ func (u *Uplink) Admit(now time.Time, speed, queued int, d Demand) bool {
 	if d.Sound && !d.Mirror && rank < plentiful {
 		u.soundAsked[rank] = now
 	}
-	if len(u.sent) > 0 && !d.Mirror {
-		switch last := &u.sent[len(u.sent)-1]; {
-		case last.isResumedBy(now, speed, d) && rank/2 <= u.rank/2: // the line is booked for this very item
-			return true
-		case last.mayBeResumed(now, speed) && last.From != d.From && last.shares(d) && u.rank <= rank: // another would start again
-			return false
-		}
+	if len(u.sent) > 0 && !d.Mirror && u.sent[len(u.sent)-1].isResumedBy(now, speed, d) && rank/2 <= u.rank/2 {
+		return true // the line is booked for this very item
 	}
-	if rank > u.rank && now.Before(u.rankUntil) {
+	begunByAnother := func(s sending) bool {
+		return s.From != d.From && s.rank <= rank && s.mayBeResumed(now, speed) && s.shares(d)
+	}
+	if rank > u.rank && now.Before(u.rankUntil) || slices.ContainsFunc(u.sent, begunByAnother) {
 		return false
 	}
 	room := backlog.Seconds() * float64(speed)
@@ -218,9 +222,12 @@ func (u *Uplink) Book(now time.Time, speed int, d Demand, bytes int) {
 	})
 	u.owed += float64(bytes)
 	ends := u.drained(speed)
+	if ends.Sub(now) > askingGap {
+		u.queuedBy = now.Add(backlog / 4)
+	}
 	// It waits a moment, and a slow line longer.
 	u.sent = append(u.sent, sending{
-		Demand: d, began: began, bytes: bytes, ends: ends, keptUntil: ends.Add(max(backlog/2, ends.Sub(now)/4)), owing: now.Add(3 * ends.Sub(now)),
+		Demand: d, began: began, bytes: bytes, rank: rank, ends: ends, keptUntil: ends.Add(max(backlog/2, ends.Sub(now)/4)), owing: now.Add(3 * ends.Sub(now)),
 	})
 	u.keep(rank, d.Copies)
 }
@@ -232,7 +239,7 @@ func (u *Uplink) NameCode(bytes int) { u.sent[len(u.sent)-1].code = bytes }
 func (u *Uplink) SendCode(now time.Time, speed int, to netip.AddrPort, bytes int, more bool) (Demand, bool) {
 	for i := len(u.sent) - 1; i >= 0; i-- {
 		if s := &u.sent[i]; s.From == to && s.code > 0 {
-			if s.code, s.asking = s.code-bytes, now; more {
+			if s.code, s.asking, u.queuedBy = s.code-bytes, now, now; more {
 				s.asking = now.Add(3*timeFor(float64(bytes), speed) + backlog)
 			}
 			return s.Demand, true
