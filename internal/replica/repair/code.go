@@ -36,7 +36,10 @@ func (r *Repairer) regainCode(ctx context.Context) {
 		search := codeSearch{r, map[transport.Contact]bool{}, recent.New[denial, bool](maxDenials)}
 		whole := true
 		for shard, lacking := range r.cfg.Store.LackingCode() {
-			whole = ctx.Err() == nil && search.mend(ctx, shard, lacking) && whole
+			mended, err := search.mend(ctx, shard, lacking)
+			if whole = whole && mended; err != nil || ctx.Err() != nil {
+				break // The store reports its own faults.
+			}
 		}
 		if rest = min(max(2*rest, time.Second), longestCodeRest); whole {
 			rest, due = 0, nil
@@ -60,7 +63,8 @@ type denial struct {
 }
 
 // mend asks a shard's likely holders for its code, and then peers anywhere, whose blocks may use the same. It reports whether all is stored.
-func (s codeSearch) mend(ctx context.Context, shard item.Shard, lacking []item.BlobHash) bool {
+// It fails if the store takes no more.
+func (s codeSearch) mend(ctx context.Context, shard item.Shard, lacking []item.BlobHash) (bool, error) {
 	table := s.cfg.Table
 	for _, peer := range slices.Concat(table.Nearest(s.cfg.Sharding.Point(shard), 2*item.Copies), table.Nearest(rand.Uint64(), item.Copies)) {
 		for q := s.question(peer, lacking); len(q) > 0; q = s.question(peer, lacking) {
@@ -68,14 +72,14 @@ func (s codeSearch) mend(ctx context.Context, shard item.Shard, lacking []item.B
 			if len(blobs) == 0 {
 				continue
 			}
-			if s.cfg.Store.PutCode(shard, blobs) != nil {
-				return false // The store reports its own faults.
+			if err := s.cfg.Store.PutCode(shard, blobs); err != nil {
+				return false, err
 			}
 			s.service.Changed()
 			lacking = slices.DeleteFunc(lacking, func(hash item.BlobHash) bool { return slices.Contains(q[:len(blobs)], hash) })
 		}
 	}
-	return len(lacking) == 0
+	return len(lacking) == 0, nil
 }
 
 // question returns the next of some blobs that a peer may have.

@@ -3,7 +3,9 @@ package repair_test
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,8 +18,8 @@ import (
 
 // The others have the contract for later blocks of their own. No read meets the damage before the scrub does.
 func TestAFullLastHolderFetchesAContractThatItHasLost(t *testing.T) {
-	const blocks = 64
-	for _, spare := range []int64{1 << 20, 1000, -1 << 20} {
+	const blocks, readOnly = 64, 2 << 20
+	for _, spare := range []int64{1 << 20, 1000, -1 << 20, readOnly} {
 		t.Run(fmt.Sprint(spare, " bytes to spare"), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
@@ -50,11 +52,25 @@ func TestAFullLastHolderFetchesAContractThatItHasLost(t *testing.T) {
 				if err != nil || harmed != 1 {
 					t.Fatalf("harmed %d files: %v", harmed, err)
 				}
+				if spare == readOnly {
+					last.Disk.SetFault(func(op disktest.Op, _ string) error {
+						if op.Changes() {
+							return syscall.EROFS
+						}
+						return nil
+					})
+				}
 				n.Start(last)
 				time.Sleep(3 * time.Minute)
 				holders := n.Sweep()
 				if scarce := slices.DeleteFunc(n.Keys(), func(key item.Key) bool { return len(holders[key]) >= item.Quorum }); len(scarce) > 0 {
 					t.Errorf("%d items are scarce, and %v has %d copies", len(scarce), scarce[0], len(holders[scarce[0]]))
+				}
+				n.Kill(others...)
+				last.Disk.SetFault(nil)
+				time.Sleep(time.Minute)
+				if !slices.ContainsFunc(slices.Collect(maps.Values(files(last.Disk, ""))), func(data []byte) bool { return bytes.Contains(data, code[100:132]) }) {
+					t.Error("the contract is not on the disk")
 				}
 			})
 		})

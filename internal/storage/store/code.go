@@ -23,17 +23,30 @@ func findBlob[T any](s *Store, shard item.Shard, hash item.BlobHash, look func(*
 
 // blobEntry asks only the indexes for a blob, so it may find another with the same id.
 func (s *Store) blobEntry(shard item.Shard, hash item.BlobHash) (entry, error) {
-	return findBlob(s, shard, hash, func(t *table) (entry, error) {
+	return s.findEntry(shard, hash, func(t *table) (entry, error) {
 		return t.search(hash, func(entry) (bool, error) { return true, nil })
 	})
 }
 
 func (s *Store) blobHead(shard item.Shard, hash item.BlobHash) (entry, error) {
-	return findBlob(s, shard, hash, func(t *table) (entry, error) { return t.find(hash) })
+	return s.findEntry(shard, hash, func(t *table) (entry, error) { return t.find(hash) })
+}
+
+// findEntry gives only the size of a blob that is in memory.
+func (s *Store) findEntry(shard item.Shard, hash item.BlobHash, look func(*table) (entry, error)) (entry, error) {
+	e, err := findBlob(s, shard, hash, look)
+	if packed, ok := s.standIn(hash, err); ok {
+		return entry{size: bodyStart + len(packed)}, nil
+	}
+	return e, err
 }
 
 func (s *Store) blobBody(shard item.Shard, hash item.BlobHash, take func(size int) []byte) ([]byte, error) {
-	return findBlob(s, shard, hash, func(t *table) ([]byte, error) { return t.get(hash, take) })
+	body, err := findBlob(s, shard, hash, func(t *table) ([]byte, error) { return t.get(hash, take) })
+	if packed, ok := s.standIn(hash, err); ok {
+		return append(take(len(packed))[:0], packed...), nil
+	}
+	return body, err
 }
 
 // Blob returns a blob of any stored item, or [ErrNotFound].

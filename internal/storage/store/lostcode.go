@@ -84,18 +84,29 @@ func (s *Store) lackingCode(t *table) []item.BlobHash {
 
 // PutCode stores blobs that [Store.LackingCode] has named for a shard, and lists the items that have waited for them.
 // A full store takes up to a megabyte of them, which it has to spare unless its capacity was lowered.
+// Those that the disk will not take are served from memory until it does.
 func (s *Store) PutCode(shard item.Shard, blobs []item.Blob) error {
 	return s.change(func() error {
-		if err := s.recover(); err != nil || len(s.doubt(shard).Items) == 0 { // The shard may have been dropped.
+		if len(s.doubt(shard).Items) == 0 { // The shard may have been dropped.
+			return nil
+		}
+		if err := s.putCode(shard, blobs); err != nil && !s.keepUnwritten(shard, blobs) {
 			return err
 		}
-		defer s.quota.Waive()()
-		b := batch{sound: map[frameName]bool{}, mends: true}
-		for _, blob := range blobs {
-			if err := s.stageBlob(&b, shard, blob); err != nil {
-				return err
-			}
-		}
-		return s.flush(&b)
+		return nil
 	})
+}
+
+func (s *Store) putCode(shard item.Shard, blobs []item.Blob) error {
+	if err := s.recover(); err != nil {
+		return err
+	}
+	defer s.quota.Waive()()
+	b := batch{sound: map[frameName]bool{}, mends: true}
+	for _, blob := range blobs {
+		if err := s.stageBlob(&b, shard, blob); err != nil {
+			return err
+		}
+	}
+	return s.flush(&b)
 }
