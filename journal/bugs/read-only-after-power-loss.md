@@ -8,4 +8,12 @@
 
 **Test.** `TestAJournalThatCannotBeReplayedAtTheStartIsKept`.
 
-**Left.** Items that are only in the journal are kept, but not served until the disk takes writes.
+## What was only in the journal was not served
+
+The fix above kept such items, but they were refused until the disk took writes.
+
+**Fix.** Reads see each data file with the journal's writes laid over it, until a replay has made them. Only their offsets are in memory, since a journal can have 128 MiB.
+
+**Tests.** `TestAReadOnlyDiskServesWhatOnlyItsJournalHas`, `TestAReadOnlyDiskServesAllAfterAnyPowerLoss`.
+
+**Cost.** One atomic load for each read of a file.

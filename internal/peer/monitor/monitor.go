@@ -136,8 +136,8 @@ func withFolderTroubles(advice string, s store.Stats) string {
 	add(s.SetAside > 0, "some blocks are set aside, since a contract that they use is damaged or unread. They are kept until it is back, or others have them.")
 	add(s.Awaited != "", "the file "+s.Awaited+" is missing, or has lost blocks. If you have a good copy, put it back: see storage.md. "+
 		"Until then, what it held is neither dropped nor handed over, unless others have it.")
-	add(s.Unaccounted != "", "the peer cannot tell what it has held, since this is missing, unreadable or another peer's: "+s.Unaccounted+". It drops no shard until that is mended: see storage.md. "+
-		"If it cannot be, run tracewell retire --abandon, and start again with an empty folder.")
+	add(s.Unaccounted != "", "the peer cannot tell what it has held, since this is missing, unreadable or another peer's: "+s.Unaccounted+". It does not retire until that is mended and the peer is restarted: see storage.md. "+
+		"If it cannot be, or the folder had no data before, tracewell retire --abandon hands over all that is there.")
 	return advice
 }
 

@@ -97,3 +97,20 @@ func TestNoBundleIsClaimedForLongOnceItsCodeIsKnownToBeLost(t *testing.T) {
 		}
 	}
 }
+
+func TestADropWithNoManifestKeepsTheCodeOfAFileThatIsAway(t *testing.T) {
+	const capacity = 16 << 20
+	m, mem := newMaker(84), disktest.NewMem()
+	var items []item.Verified
+	for block := range uint64(96) {
+		items = append(items, verified(item.BundleKey(block), block, item.Part{Data: m.data(100), Blobs: []item.Blob{item.NewBlob(m.data(30_000))}}))
+	}
+	s := open(t, mem, capacity)
+	must(t, errors.Join(s.Put(items), s.Close()))
+	putBack := takeOut(t, mem, "bundles-000003")
+	takeOut(t, mem, manifestPrefix)
+	s = open(t, mem, capacity)
+	must(t, errors.Join(s.Drop(awayShard), s.Drop(allButAway...), s.Close()))
+	putBack(1)
+	servesAll(t, open(t, mem, capacity), outside(items, allButAway...))
+}

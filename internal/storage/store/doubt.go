@@ -14,10 +14,10 @@ import (
 var ErrUnproved = errors.New("the shard has data that is missing or unreadable, and that nobody has proved")
 
 // A Doubt is what a shard has been given, or may have been, beyond what the store lists. No proof of
-// the listed items covers it. It ends when the files can be read again or the items are stored again, and never with time.
+// the listed items covers it. It ends when the files can be read again or the items are stored again. Only that of a bad sector among locators ends with time.
 type Doubt struct {
 	Shard item.Shard
-	// Items are those that the store can name: every bundle that it cannot serve, and unread locators.
+	// Items are those that the store can name: every bundle, page and tile that it cannot serve, and unread locators.
 	Items []Missing
 	// Unknown says that there may be any others.
 	Unknown bool
@@ -68,8 +68,8 @@ func (s *Store) Doubts() (doubts []Doubt) {
 	return doubts
 }
 
-// Retire says that the whole folder is to go. Doubts then cover what it held before all of the store's files were
-// taken out, if they ever were. No drop can touch that, so until then such a store works like a new one.
+// Retire says that the whole folder is to go. Doubts then cover what it may have held by a manifest or a
+// journal that is missing. A drop removes only files that are there, so it need not wait for those.
 func (s *Store) Retire() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -82,13 +82,24 @@ func (s *Store) unaccounted() []string {
 	files := slices.Clip(s.strays().unread)
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if s.manifest.lost.Load() && (s.retiring || !s.manifest.emptied.Load()) {
-		files = append(files, manifestPrefix+"*")
+	if s.retiring {
+		files = append(files, s.lostRecords()...)
 	}
 	if s.listErr != nil {
 		return append(files, ".")
 	} else if s.foreign != "" {
 		return append(files, s.foreign)
+	}
+	return files
+}
+
+// lostRecords names the manifest and the journal, if they are missing.
+func (s *Store) lostRecords() (files []string) {
+	if s.manifest.lost.Load() {
+		files = append(files, manifestPrefix+"*")
+	}
+	if s.manifest.journalAway.Load() {
+		files = append(files, s.journalOf(folderVersion))
 	}
 	return files
 }
@@ -99,9 +110,7 @@ func (s *Store) doubt(shard item.Shard) Doubt {
 	d := Doubt{Shard: shard, Items: slices.Clone(strays.items[shard]), Files: slices.Clone(strays.files[shard])}
 	for _, kind := range itemKinds {
 		t := s.lookIn(tableOf(kind, shard))
-		for block := range s.blocksAt(shard, t.missing) {
-			d.Items = append(d.Items, Missing{kind, block, Digest(item.BundleKey(block))})
-		}
+		d.Items = slices.AppendSeq(d.Items, s.itemsAt(t.id, t.missing))
 		if len(t.missing) > 0 {
 			d.Files = append(d.Files, t.awaited()...)
 		}
@@ -123,7 +132,7 @@ func (s *Store) doubt(shard item.Shard) Doubt {
 	return d
 }
 
-// awaited names the files in which a table's missing bundles may have been.
+// awaited names the files in which a table's missing items may have been.
 func (t *table) awaited() (names []string) {
 	files := t.gone
 	if len(files) == 0 {
@@ -147,9 +156,9 @@ type Omissions struct {
 	ReadError string
 	// SetAside counts the sound bundles that wait for a blob.
 	SetAside int
-	// Awaited names a file that is missing or has lost bundles, if there is one.
+	// Awaited names a file that is missing or has lost items, if there is one.
 	Awaited string
-	// Unaccounted names the files, if any, for want of which the store cannot tell what it has held. No shard can then be dropped.
+	// Unaccounted names the files, if any, for want of which the store cannot tell what it has held. It cannot then retire.
 	Unaccounted string
 }
 
@@ -158,7 +167,12 @@ func (s *Store) omissions() (n Omissions) {
 	if n.Unread = len(strays.unread); strays.readErr != nil {
 		n.ReadError = strays.readErr.Error()
 	}
-	n.Unaccounted = strings.Join(s.unaccounted(), ", ")
+	unaccounted := s.unaccounted()
+	if !s.manifest.emptied.Load() { // which works like a new store
+		unaccounted = append(unaccounted, s.lostRecords()...)
+	}
+	slices.Sort(unaccounted)
+	n.Unaccounted = strings.Join(slices.Compact(unaccounted), ", ")
 	for _, t := range s.troubledTables() {
 		aside, unread := map[uint64]bool{}, 0 // by block
 		for _, o := range t.omitted {

@@ -71,11 +71,11 @@ func byFile(a, b fileID) int { return cmp.Or(cmp.Compare(a.table, b.table), cmp.
 // A folder names a store's files. The format's version, the network and the
 // salt are in every name, where no damaged byte can reach them.
 type folder struct {
-	fs       disk.FS
+	fs       *patchedFS
 	tag      string // the network and the salt
 	salt     salt
 	sharding item.Sharding
-	// journalFile is a name, which is of an earlier version until such a journal has been emptied.
+	// journalFile is a name, which is of an earlier version, or an interim one, until such a journal has been emptied.
 	journalFile string
 }
 
@@ -109,7 +109,7 @@ func (f *folder) isNamed(name, prefix string) bool {
 
 // findFolder takes its tag from the files in fsys. If there are none, the tag is empty.
 func findFolder(fsys disk.FS) (folder, error) {
-	f, journals := folder{fs: fsys}, map[string]int64{}
+	f, journals := folder{fs: &patchedFS{FS: fsys}}, map[string]int64{}
 	var refusal error
 	err := fsys.Walk(func(name string, size int64) {
 		switch m := filePattern.FindStringSubmatch(name); {
@@ -132,6 +132,11 @@ func findFolder(fsys disk.FS) (folder, error) {
 		if _, ok := journals[f.journalOf(version)]; ok && journals[f.journalFile] == 0 {
 			f.journalFile = f.journalOf(version)
 		}
+	}
+	if _, err := fsys.Size(f.interimJournal()); err == nil {
+		f.journalFile = f.interimJournal()
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return folder{}, err
 	}
 	return f, nil
 }

@@ -282,7 +282,7 @@ func (j *journal) syncAndEmpty() error {
 	j.beginLap()
 	j.length.Store(0)
 	err := errors.Join(disk.IgnoreMissing(j.fs.Truncate(j.journalFile, 0)), disk.IgnoreMissing(j.fs.Sync(j.journalFile)))
-	if current := j.journalOf(folderVersion); err == nil && j.journalFile != current {
+	if current := j.journalOf(folderVersion); err == nil && j.journalFile != current && !j.manifest.journalAway.Load() {
 		// Earlier programs then refuse the folder, whose history they would overwrite.
 		if err = disk.IgnoreMissing(j.fs.Rename(j.journalFile, current)); err == nil {
 			j.journalFile = current

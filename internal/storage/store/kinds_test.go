@@ -58,3 +58,55 @@ func TestSalvageTellsEveryKind(t *testing.T) {
 	must(t, disk.Replace(mem, s.salvageFile("test"), frames))
 	holdsExactly(t, open(t, mem, roomy), items)
 }
+
+func TestMissingPagesAndTilesHoldBackADrop(t *testing.T) {
+	const shard = 3
+	m := newMaker(2)
+	items := m.everyKind()
+	for level := range chainindex.Level(3) {
+		for n := range min(level.Pages(), 40) {
+			page := chainindex.PageID{Table: chainindex.Table{Level: level, Number: level.Tables(testBlocks) - 1}, Page: n}
+			items = append(items, verified(page.Key(), page.Last(), item.Part{Data: m.data(300)}))
+		}
+	}
+	for _, kind := range []item.Kind{item.Page, item.Tile} {
+		var held []Missing
+		for _, v := range items {
+			if it := v.Item(); it.Key.Kind == kind && shardOf(v) == shard {
+				held = append(held, Missing{kind, it.Block, Digest(it.Key)})
+			}
+		}
+		for _, harm := range []string{"away", "away after an upgrade", "damaged"} {
+			mem := disktest.NewMem()
+			s, id, lost := open(t, mem, roomy), tableOf(kind, shard), len(held)
+			if must(t, s.Put(items)); harm == "away after an upgrade" {
+				s.manifest.set(id, holding{files: s.manifest.holding(id).files})
+				must(t, s.Close())
+				s = open(t, mem, roomy)
+			}
+			if must(t, s.Close()); harm == "damaged" {
+				flip(t, mem, s.table(id).dataFile, 100)
+				lost = 1
+			} else {
+				takeOut(t, mem, s.stem(id))
+			}
+			s = open(t, mem, roomy)
+			doubts := s.Doubts()
+			if len(doubts) != 1 || len(doubts[0].Items) != lost || !doubts[0].ShownBy(held) {
+				t.Fatalf("%s %s: the doubts are %v, and it held %v", kindNames[kind], harm, doubts, held)
+			}
+			proof := listed(t, s, shard)
+			proof.Pages, _ = s.Summary(shard, item.Page, All)
+			proof.Tiles, _ = s.Summary(shard, item.Tile, All)
+			if err := s.DropProved(proof); !errors.Is(err, ErrUnproved) {
+				t.Errorf("%s %s: a proof of the rest gives %v", kindNames[kind], harm, err)
+			}
+			refilled := open(t, mem.Clone(), roomy)
+			if must(t, refilled.Put(items)); len(refilled.Doubts()) > 0 {
+				t.Errorf("%s %s: once they are stored again, the doubts are %v", kindNames[kind], harm, refilled.Doubts())
+			}
+			proof.Shown = held
+			must(t, s.DropProved(proof))
+		}
+	}
+}

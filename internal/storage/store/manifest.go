@@ -16,8 +16,8 @@ import (
 type holding struct {
 	// files are those that the store has written, oldest first, with the sizes that it gave them.
 	files []segment
-	// bundles has the position of each among the shard's blocks.
-	bundles blockset.Set
+	// items has their positions.
+	items blockset.Set
 }
 
 // and returns all that either holding has.
@@ -29,7 +29,7 @@ func (h holding) and(o holding) holding {
 			h.files[i].size = max(h.files[i].size, f.size)
 		}
 	}
-	return holding{h.files, h.bundles.Union(o.bundles)}
+	return holding{h.files, h.items.Union(o.items)}
 }
 
 func (h holding) append(b []byte) []byte {
@@ -37,9 +37,9 @@ func (h holding) append(b []byte) []byte {
 	for _, f := range h.files {
 		b = appendUvarints(b, uint64(f.gen), uint64(f.size))
 	}
-	b = appendUvarints(b, uint64(len(h.bundles)))
+	b = appendUvarints(b, uint64(len(h.items)))
 	var last uint64
-	for _, run := range h.bundles {
+	for _, run := range h.items {
 		b, last = appendUvarints(b, run.From-last, run.To-run.From), run.To
 	}
 	return b
@@ -49,7 +49,7 @@ func readHolding(r *codec.Reader) (h holding) {
 	for range r.Count(2) {
 		h.files = append(h.files, segment{generation(r.Uvarint()), int64(r.Uvarint())})
 	}
-	h.bundles = readRuns(r)
+	h.items = readRuns(r)
 	return h
 }
 
@@ -66,8 +66,8 @@ func readRuns(r *codec.Reader) (set blockset.Set) {
 // A manifest has the holding of every table, so that the store can tell what it lacks, whatever has
 // become of the bytes. Only a drop takes anything from it.
 //
-// It is saved before the journal forgets a write, so the two together name every confirmed bundle.
-// Only the store's writer uses it, but for lost and emptied.
+// It is saved before the journal forgets a write, so the two together name every confirmed item that has a position.
+// Only the store's writer uses it, but for lost, emptied and journalAway.
 type manifest struct {
 	*folder
 	// pages has, under id/pageTables, a record for each table: id%pageTables and the bytes of its holding.
@@ -75,10 +75,12 @@ type manifest struct {
 	// size bounds that of the pages in a file.
 	size  int
 	dirty bool
-	// lost says that an earlier manifest is missing or unreadable, or its journal was missing, so the store may have held anything.
+	// lost says that an earlier manifest is missing or unreadable, so the store may have held anything.
 	lost atomic.Bool
 	// emptied says that it was lost along with every other file. So this one is complete for the files that it names.
 	emptied atomic.Bool
+	// journalAway says that the journal was missing after a crash, and is not back. It may have any items.
+	journalAway atomic.Bool
 	// journaled says that a journal may have writes that the files lack. It is false once a store is closed.
 	journaled bool
 
@@ -99,7 +101,7 @@ func (m *manifest) holding(id tableID) holding {
 
 func (m *manifest) set(id tableID, h holding) {
 	var record []byte
-	if len(h.files)+len(h.bundles) > 0 {
+	if len(h.files)+len(h.items) > 0 {
 		record = codec.AppendBytes([]byte{byte(id % pageTables)}, h.append(nil))
 	}
 	old := m.pages[id/pageTables]
@@ -114,30 +116,33 @@ func (m *manifest) set(id tableID, h holding) {
 
 func (m *manifest) add(id tableID, h holding) { m.set(id, m.holding(id).and(h)) }
 
+// incomplete reports whether the store may have been given items that it does not name.
+func (m *manifest) incomplete() bool { return m.lost.Load() || m.journalAway.Load() }
+
 // names reports whether it has all of a table's files.
 func (m *manifest) names(t *table) bool {
 	own := m.holding(t.id).files
 	return !slices.ContainsFunc(t.files(), func(f segment) bool { return indexOf(own, f.gen) < 0 && indexOf(own, f.gen&^standIn) < 0 })
 }
 
-// maxGrowth bounds what a new file or bundle adds to a manifest.
+// maxGrowth bounds what a new file or item adds to a manifest.
 const maxGrowth = 32
 
 // note adds a write of the journal.
 func (m *manifest) note(w write) {
-	var positions []Range
+	var entries []entry
 	end := w.off
 	for rest := w.data; len(rest) >= headSize; {
 		h, ok := m.salt.parseHead(rest)
 		if !ok {
 			break
 		}
-		if w.table.kind() == item.Bundle {
-			positions = append(positions, m.position(h.block))
+		if w.table.hasPositions() {
+			entries = append(entries, entry{id: idOf(h.name), block: h.block})
 		}
 		end, rest = end+int64(h.size), rest[min(h.size, len(rest)):]
 	}
-	m.add(w.table, holding{[]segment{{w.gen, end}}, blockset.Of(positions...)})
+	m.add(w.table, holding{[]segment{{w.gen, end}}, m.positions(w.table, entries)})
 }
 
 // tables yields the ids that have a holding, in no particular order.
@@ -156,7 +161,7 @@ func (m *manifest) tables() iter.Seq[tableID] {
 const manifestHeadSize = sumSize + 4 + 1
 
 // The bits of the last byte of that head.
-const lostBit, journaledBit, emptiedBit = 1, 2, 4
+const lostBit, journaledBit, emptiedBit, journalAwayBit = 1, 2, 4, 8
 
 // encode returns a checksum, the length that it covers, those bits, and the pages.
 func (m *manifest) encode() []byte {
@@ -167,7 +172,10 @@ func (m *manifest) encode() []byte {
 			b[manifestHeadSize-1] |= emptiedBit
 		}
 	}
-	if m.journaled {
+	if m.journalAway.Load() {
+		b[manifestHeadSize-1] |= journalAwayBit
+	}
+	if m.journaled || m.journalAway.Load() {
 		b[manifestHeadSize-1] |= journaledBit
 	}
 	for _, page := range slices.Sorted(maps.Keys(m.pages)) {
@@ -216,28 +224,4 @@ func (m *manifest) mergeVersion4(b []byte) (sound bool) {
 		m.add(tableOf(item.Bundle, shard), holding{[]segment{{0, size}}, readRuns(r)})
 	}
 	return sound
-}
-
-// position returns that of a block among its shard's.
-func (f *folder) position(block uint64) Range {
-	return blockset.One(block >> f.sharding)
-}
-
-func (f *folder) positions(bundles []entry) blockset.Set {
-	ranges := make([]Range, len(bundles))
-	for i, e := range bundles {
-		ranges[i] = f.position(e.block)
-	}
-	return blockset.Of(ranges...)
-}
-
-// blocksAt yields a shard's blocks at some positions.
-func (f *folder) blocksAt(shard item.Shard, positions blockset.Set) iter.Seq[uint64] {
-	return func(yield func(uint64) bool) {
-		for at := range positions.Values() {
-			if !yield(at<<f.sharding | f.sharding.FirstBlock(shard)) {
-				return
-			}
-		}
-	}
 }

@@ -227,10 +227,13 @@ func TestAGoodCopyOfAFileBringsEveryBlockBack(t *testing.T) {
 				mem.SetFault(nil)
 				scrubAll(t, s)
 				must(t, s.Tidy())
+				lost := c.manifest == "damaged" || c.manifest == "away"
+				if lost {
+					s.Retire()
+				}
 				if err := s.DropProved(listed(t, s, awayShard)); !errors.Is(err, ErrUnproved) || len(s.Doubts()) == 0 {
 					t.Errorf("it lists %d of %d blocks, drops them with %v, and doubts %v", len(served(t, s, mine)), len(mine), err, s.Doubts())
 				}
-				lost := c.manifest == "damaged" || c.manifest == "away"
 				if err := s.Drop(allButAway...); lost != errors.Is(err, ErrUnproved) || !lost && err != nil {
 					t.Errorf("dropping the other shards gives %v", err)
 				}
@@ -239,7 +242,7 @@ func TestAGoodCopyOfAFileBringsEveryBlockBack(t *testing.T) {
 				if lost {
 					want = items
 				}
-				if len(open(t, mem, roomy).Doubts()) == 0 {
+				if s = open(t, mem, roomy); len(s.Doubts()) == 0 && (!lost || len(doubtsOfRetiring(s)) == 0) {
 					t.Error("a restart ends the doubt")
 				}
 				must(t, disk.Replace(mem, name, good))
@@ -249,7 +252,7 @@ func TestAGoodCopyOfAFileBringsEveryBlockBack(t *testing.T) {
 	}
 }
 
-func TestALostManifestStopsEveryDropUntilItIsBack(t *testing.T) {
+func TestALostManifestStopsARetirementUntilItIsBack(t *testing.T) {
 	m := newMaker(73)
 	old, fresh := m.blocks(0, 32, 500, 1), m.blocks(32, 40, 500, 1)
 	for _, restart := range []bool{false, true} {
@@ -262,6 +265,7 @@ func TestALostManifestStopsEveryDropUntilItIsBack(t *testing.T) {
 		must(t, open(t, mem, roomy).Put(fresh))
 		mem = mem.PowerLoss(nil)
 		s := open(t, mem, roomy)
+		s.Retire()
 		if err := s.DropProved(listed(t, s, 1)); !errors.Is(err, ErrUnproved) || len(s.Doubts()) != 8 || s.Stats().Unaccounted != "roll.*" {
 			t.Fatalf("the drop gives %v, with the doubts %v", err, s.Doubts())
 		}
@@ -283,10 +287,10 @@ func TestANewFolderHasAManifest(t *testing.T) {
 		reached = failAt(mem, n, forever, disktest.ErrPowerLost)
 		_, _ = tryOpen(mem, roomy, testConfig)
 		mem = mem.PowerLoss(rand.New(rand.NewPCG(uint64(n), 6)))
-		if d := open(t, mem, roomy).Doubts(); len(d) > 0 {
+		if d := doubtsOfRetiring(open(t, mem, roomy)); len(d) > 0 {
 			t.Fatalf("after a power loss at change %d of its first start, a store doubts %v", n, d)
 		}
-		if takeOut(t, mem, "roll"); len(open(t, mem, roomy).Doubts()) == 0 {
+		if takeOut(t, mem, "roll"); len(doubtsOfRetiring(open(t, mem, roomy))) == 0 {
 			t.Fatal("its absence is no fault")
 		}
 	}

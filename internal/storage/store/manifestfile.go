@@ -23,6 +23,8 @@ type manifestCopy struct {
 
 func (c manifestCopy) emptied() bool { return c.bits&emptiedBit != 0 }
 
+func (c manifestCopy) journalAway() bool { return c.bits&journalAwayBit != 0 }
+
 // crashed reports whether the copy is complete only together with the journal of its time.
 func (c manifestCopy) crashed() bool { return c.bits&(lostBit|journaledBit) == journaledBit }
 
@@ -35,9 +37,12 @@ func openManifest(f *folder, found listing, openedBefore bool) *manifest {
 	blank := len(sound) == 0 && !found.current && !slices.Contains(found.manifests, f.manifestOfVersion4())
 	first, emptied := blank && !openedBefore, slices.ContainsFunc(sound, manifestCopy.emptied)
 	// A journal that cannot be read becomes a file of salvage. In a folder that was emptied, the journal may be a new one.
-	noJournal := m.journaled && !found.hasJournal && len(found.salvage) == 0 || emptied && slices.ContainsFunc(sound, manifestCopy.crashed)
-	m.lost.Store(!whole && !first || noJournal)
-	m.emptied.Store(!noJournal && (emptied || blank && openedBefore && len(found.data) == 0))
+	noJournal := m.journaled && !found.hasJournal && len(found.salvage) == 0
+	wasAway := slices.ContainsFunc(sound, manifestCopy.journalAway)
+	beyondReturn := wasAway && f.journalFile != f.interimJournal() || emptied && (noJournal || slices.ContainsFunc(sound, manifestCopy.crashed))
+	m.lost.Store(!whole && !first || beyondReturn)
+	m.emptied.Store(!beyondReturn && (emptied || blank && openedBefore && len(found.data) == 0))
+	m.journalAway.Store((noJournal || wasAway) && !beyondReturn)
 	if !found.current {
 		for _, file := range found.data {
 			if file.gen == 0 {
@@ -92,7 +97,7 @@ func (m *manifest) regain(names []string) bool {
 	return whole && (!m.emptied.Load() || !slices.ContainsFunc(sound, manifestCopy.crashed))
 }
 
-// reserve makes room in the files for so many more files and bundles, so that the journal can be emptied on a full disk.
+// reserve makes room in the files for so many more files and items, so that the journal can be emptied on a full disk.
 func (m *manifest) reserve(more int) error {
 	need := manifestHeadSize + m.size + more*maxGrowth
 	if need <= min(m.copies[0].size, m.copies[1].size) {

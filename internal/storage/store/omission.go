@@ -30,7 +30,8 @@ type omission struct {
 	cause cause
 	// missing is a blob that a bundle was set aside for, or nil until a start has found out.
 	missing *item.BlobHash
-	// accounted says that the manifest names every item that a gap may have.
+	// accounted says that the manifest names every item that a gap may have, or that those are locators in a
+	// sector that has stayed bad. They are then as good as missing, and peers rebuild them.
 	accounted bool
 }
 

@@ -136,7 +136,7 @@ func damageAndRecover(t *testing.T, m *maker, prefix, suffix string, harm harm) 
 		clear(hit) // The data, the second manifest and the parity make these good.
 	}
 	if prefix != "journal" { // The journal makes good what it holds.
-		_, err = (&folder{fs: whole, salt: s.salt}).eachWrite(s.journalFile, sizes[s.journalFile], func(w write) error {
+		_, err = (&folder{fs: &patchedFS{FS: whole}, salt: s.salt}).eachWrite(s.journalFile, sizes[s.journalFile], func(w write) error {
 			for name := range s.salt.framesIn(w.data, 0, int64(len(w.data))) {
 				delete(hit, name)
 			}

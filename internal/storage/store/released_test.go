@@ -34,7 +34,7 @@ func TestWhatAFolderOfVersion4LacksStaysInDoubt(t *testing.T) {
 		}
 		takeOut(t, mem, "bundles-000000")
 		for range 2 {
-			if d := open(t, mem, roomy).Doubts(); len(d) == 0 || d[0].Unknown != damaged || !damaged && (len(d) > 1 || d[0].Items[0].Block != 0) {
+			if d := doubtsOfRetiring(open(t, mem, roomy)); len(d) == 0 || d[0].Unknown != damaged || !damaged && (len(d) > 1 || d[0].Items[0].Block != 0) {
 				t.Errorf("with its list damaged (%v), the doubts are %+v", damaged, d)
 			}
 		}

@@ -23,15 +23,7 @@ func openJournal(f *folder, m *manifest, found listing) *journal {
 	}
 	if err := j.checkpoint(); err != nil {
 		// A disk that cannot be written can still be served from. Nothing is confirmed until it works.
-		_, _ = j.eachWrite(j.journalFile, j.size, func(w write) error {
-			m.note(w)
-			if w, err := j.redirect(w); err == nil {
-				if ok, _ := j.inPlace(w); !ok {
-					_ = j.reapply(w)
-				}
-			}
-			return nil
-		}, nil)
+		j.serveUnreplayed()
 		j.late = map[fileID]bool{}
 		j.unfinished.Store(new(fmt.Errorf("replaying the journal: %w", err)))
 	} else {
@@ -82,15 +74,16 @@ func (j *journal) replay() error {
 			}
 			return j.eachFrameOf(w, save)
 		}, save)
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case again:
-		case unread > 1, unread > 0 && j.journalFile == j.journalOf(tableVersion): // which had no parity
-			return j.salvageWhole()
-		default:
-			return j.salvage(frames)
+		} else if again {
+			continue
 		}
+		j.fs.files.Store(nil)
+		if unread > 1 || unread > 0 && j.journalFile == j.journalOf(tableVersion) { // which had no parity
+			return j.salvageWhole()
+		}
+		return j.salvage(frames)
 	}
 }
 
@@ -122,7 +115,7 @@ func (j *journal) rewrite() error {
 
 // redirect sends frames for a file that is missing to a stand-in, since the file may come back under its name.
 func (j *journal) redirect(w write) (write, error) {
-	_, err := j.fs.Size(j.name(w.fileID))
+	_, err := j.fs.FS.Size(j.name(w.fileID))
 	if errors.Is(err, fs.ErrNotExist) && !w.isHead() {
 		w.gen |= standIn
 	}
@@ -133,7 +126,7 @@ func (j *journal) redirect(w write) (write, error) {
 func (j *journal) inPlace(w write) (bool, error) {
 	have := borrow(len(w.data))
 	defer have.release()
-	err := j.readAt(j.name(w.fileID), have.b, w.off)
+	err := j.unpatched().readAt(j.name(w.fileID), have.b, w.off)
 	return err == nil && bytes.Equal(have.b, w.data), ignoreCorrupt(err)
 }
 
@@ -141,7 +134,7 @@ func (j *journal) inPlace(w write) (bool, error) {
 // which can be neither written nor read.
 func (j *journal) reapply(w write) error {
 	if w.isHead() { // A replay salvages one that has no file.
-		if size, err := j.sizeOf(j.name(w.fileID)); err != nil || size == 0 {
+		if size, err := j.unpatched().sizeOf(j.name(w.fileID)); err != nil || size == 0 {
 			return err
 		}
 	} else if w.gen&standIn != 0 {
@@ -154,7 +147,7 @@ func (j *journal) reapply(w write) error {
 	}
 	for len(w.data) > 0 {
 		n := min(int(sectorEnd(w.off)-w.off), len(w.data))
-		if err := j.apply(write{w.fileID, w.off, w.data[:n]}); err != nil && !j.unreadable(j.name(w.fileID), w.off) {
+		if err := j.apply(write{w.fileID, w.off, w.data[:n]}); err != nil && !j.unpatched().unreadable(j.name(w.fileID), w.off) {
 			return err
 		}
 		w.off, w.data = w.off+int64(n), w.data[n:]
@@ -170,6 +163,11 @@ func (j *journal) reapply(w write) error {
 // Frames of writes have no name, and their lap in place of a block. After the last
 // lap come what is left of earlier ones, and of the frames inside those.
 func (f *folder) eachWrite(name string, size int64, visit func(write) error, loose *finder) (unread int, err error) {
+	return f.eachWriteAt(name, size, func(w write, _ int64) error { return visit(w) }, loose)
+}
+
+// eachWriteAt also gives the offset of each write's data in the journal, or -1 if that was mended from the parity.
+func (f *folder) eachWriteAt(name string, size int64, visit func(w write, at int64) error, loose *finder) (unread int, err error) {
 	var lap uint64
 	sound := int64(-1) // the offset of the last frame of writes that was
 	return f.scan(name, 0, size, func(off int64, h head, body []byte) error {
@@ -192,8 +190,13 @@ func (f *folder) eachWrite(name string, size int64, visit func(write) error, loo
 		default:
 			lap, sound = h.block, off
 		}
+		next := off + bodyStart
 		for _, w := range writes {
-			if err := visit(w); err != nil {
+			at := next + writeHeadSize
+			if next = at + int64(len(w.data)); isParity {
+				at = -1
+			}
+			if err := visit(w, at); err != nil {
 				return err
 			}
 		}

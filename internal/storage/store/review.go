@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -97,7 +98,7 @@ func (s *Store) publishReviewed(t *table) error {
 	return nil
 }
 
-// account works out what an unpublished table lacks, given all its entries, and adds its bundles to the manifest, with some corrupt ones.
+// account works out what an unpublished table lacks, given all its entries, and adds its items to the manifest, with some corrupt ones.
 func (s *Store) account(t *table, listed, corrupt []entry) {
 	held := s.manifest.holding(t.id)
 	known, sound := slices.Concat(listed, corrupt), int64(0) // in the last segment
@@ -116,14 +117,15 @@ func (s *Store) account(t *table, listed, corrupt []entry) {
 		// The manifest has seen every write to a file that has a generation.
 		gen, at := t.locate(o.off)
 		written := indexOf(held.files, gen)
-		t.omitted[i].accounted = t.id.kind() == item.Bundle && gen != 0 && written >= 0 && at+int64(o.size) <= held.files[written].size
+		t.omitted[i].accounted = t.id.kind() == item.Bundle && gen != 0 && written >= 0 && at+int64(o.size) <= held.files[written].size ||
+			t.id.kind() == item.Locator && o.cause == gap && t.spotty && time.Since(t.unreadSince) >= passingError
 	}
-	if t.harmed = sound < t.last().size; t.id.kind() != item.Bundle {
+	if t.harmed = sound < t.last().size; !t.id.hasPositions() {
 		return
 	}
-	held.bundles = held.bundles.Union(t.positions(known))
+	held.items = held.items.Union(t.positions(t.id, known))
 	s.manifest.set(t.id, held)
-	t.missing = held.bundles.Minus(t.positions(listed))
+	t.missing = held.items.Minus(t.positions(t.id, listed))
 	t.gone = slices.DeleteFunc(held.files, func(f segment) bool { return len(t.missing) == 0 || !t.lacksPartOf(f) })
 }
 
@@ -135,7 +137,7 @@ func (t *table) lacksPartOf(f segment) bool {
 }
 
 func sameOmission(a, b omission) bool {
-	return a.entry == b.entry && a.cause == b.cause
+	return a.entry == b.entry && a.cause == b.cause && a.mayHideItems() == b.mayHideItems()
 }
 
 func (r *review) run() error {

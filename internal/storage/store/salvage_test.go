@@ -92,7 +92,7 @@ func TestTwoBadSectorsOfTheJournalCostNothing(t *testing.T) {
 func TestAnyTwoSectorsOfAFrameAreRestored(t *testing.T) {
 	m := newMaker(47)
 	for range 300 {
-		f, off := folder{fs: disktest.NewMem(), salt: salt(m.Uint32())}, m.Int64N(2*sectorSize)
+		f, off := folder{fs: &patchedFS{FS: disktest.NewMem()}, salt: salt(m.Uint32())}, m.Int64N(2*sectorSize)
 		data := m.data(1 + m.IntN(1<<(6+m.IntN(9))))
 		frame := f.salt.appendFrame(nil, [32]byte{}, 0, func(b []byte) []byte {
 			return appendWrite(b, fileID{}, 0, func(b []byte) []byte { return append(b, data...) })

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
-	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
@@ -45,7 +44,7 @@ type table struct {
 
 	// omitted holds what the file has, or may have, beyond the entries.
 	omitted []omission
-	// missing has the bundles that the manifest has and the table does not list, and gone its files that are away or cut.
+	// missing has the items that the manifest has and the table does not list, and gone its files that are away or cut.
 	missing blockset.Set
 	gone    []segment
 	// readErr is why some of that is unread. The disk last refused new bytes at unreadSince, and reviewAt is when to try again.
@@ -68,7 +67,7 @@ func (t table) with(entries []entry, end int64) *table {
 		t.tags = append(t.tags, tagOf(e.id))
 	}
 	if len(t.missing) > 0 {
-		t.missing = t.missing.Minus(t.positions(entries))
+		t.missing = t.missing.Minus(t.positions(t.id, entries))
 	}
 	t.recent, t.end = append(t.recent, entries...), end
 	return &t
@@ -85,10 +84,8 @@ func (t table) without(e entry) *table {
 		i, _ := slices.BinarySearch(t.forgotten, e.off)
 		t.forgotten = slices.Insert(slices.Clip(t.forgotten), i, e.off)
 	}
-	if t.total.remove(e); t.id.kind() == item.Bundle {
-		t.missing = t.missing.Union(blockset.Set{t.position(e.block)})
-	}
-	t.stale = true
+	t.total.remove(e)
+	t.missing, t.stale = t.missing.Union(t.positions(t.id, []entry{e})), true
 	return &t
 }
 
@@ -239,7 +236,7 @@ func (t *table) readEntry(e entry, b []byte) (head, []byte, error) {
 // reindex writes the table's index afresh.
 func (t *table) reindex() (*table, error) {
 	x := &index{covered: t.end, total: t.total, blocks: t.blocks}
-	fsys := t.fs
+	var fsys disk.FS = t.fs
 	if !t.stale && len(t.omitted) == 0 && x.pages() == 1 {
 		// A scan finds all that it says, and as quickly. With many shards, every few items need such an index.
 		fsys = disk.Hasty(fsys)

@@ -12,6 +12,11 @@ import (
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
+func doubtsOfRetiring(s *Store) []Doubt {
+	s.Retire()
+	return s.Doubts()
+}
+
 // Whenever the power goes, a journal that is then removed takes no confirmed bundle along unnoticed.
 func TestAJournalThatIsGoneAfterACrashIsMissed(t *testing.T) {
 	for n, reached := 0, new(true); *reached; n++ {
@@ -26,7 +31,7 @@ func TestAJournalThatIsGoneAfterACrashIsMissed(t *testing.T) {
 		takeOut(t, mem, "journal")
 		must(t, open(t, mem, roomy).Close())
 		s = open(t, mem, roomy)
-		if len(served(t, s, l.confirmed)) < len(l.confirmed) && !errors.Is(s.Drop(0), ErrUnproved) {
+		if s.Retire(); len(served(t, s, l.confirmed)) < len(l.confirmed) && !errors.Is(s.Drop(0), ErrUnproved) {
 			t.Fatalf("after change %d, confirmed items are gone, and the doubts are %v", n, s.Doubts())
 		}
 	}
@@ -37,7 +42,7 @@ func TestAClosedStoreDoesWithoutItsJournal(t *testing.T) {
 	mem := filled(t, items, false)
 	takeOut(t, mem, "journal")
 	s := open(t, mem, roomy)
-	if holdsExactly(t, s, items); len(s.Doubts()) > 0 {
+	if holdsExactly(t, s, items); len(doubtsOfRetiring(s)) > 0 {
 		t.Errorf("the doubts are %v", s.Doubts())
 	}
 }
@@ -180,4 +185,63 @@ func TestAnEmptiedFolderDoesNotPassForNew(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAStoreThatHasLostItsManifestCanFreeRoom(t *testing.T) {
+	mem := filled(t, newMaker(85).blocks(0, 32, 5000, 4), true)
+	takeOut(t, mem, manifestPrefix)
+	s := open(t, mem, roomy)
+	scrubAll(t, s)
+	must(t, s.DropProved(listed(t, s, 1)))
+	if s.Retire(); !slices.ContainsFunc(s.Doubts(), func(d Doubt) bool { return d.Unknown }) {
+		t.Error("it could retire")
+	}
+}
+
+// Meanwhile the store drops what it can, takes more items, and loses its power again.
+func TestAJournalThatIsBackEndsTheWait(t *testing.T) {
+	c, more := newCrash(t), newMaker(46).blocks(16, 32, 700, 5)
+	putBack := takeOut(t, c.mem, "journal")
+	s := open(t, c.mem, roomy)
+	for shard := range item.Shard(testConfig.Sharding.Count()) {
+		if err := s.Drop(shard); err != nil && !errors.Is(err, ErrUnproved) {
+			t.Fatal(err)
+		}
+	}
+	must(t, s.Close())
+	s = open(t, c.mem, roomy)
+	must(t, s.Put(more))
+	if s.Retire(); len(s.Doubts()) == 0 {
+		t.Fatal("it could retire without its journal")
+	}
+	putBack(1)
+	must(t, errors.Join(c.mem.Sync(c.folder.journalFile), c.mem.SyncDir()))
+	mem := c.mem
+	for range 2 {
+		mem = mem.PowerLoss(nil)
+		s = open(t, mem, roomy)
+		if s.Retire(); len(s.Doubts()) > 0 {
+			t.Errorf("the doubts are %v", s.Doubts())
+		}
+		servesAll(t, s, slices.Concat(c.journaled, more))
+	}
+}
+
+func TestABadSectorInLocatorsHoldsItsShardOnlyWhileItMayPass(t *testing.T) {
+	mem := filled(t, newMaker(86).blocks(0, 32, 500, 100), false)
+	s := open(t, mem, roomy)
+	name := s.table(tableOf(item.Locator, 1)).dataFile
+	must(t, s.Close())
+	s = open(t, &badSector{mem, name, sectorSize}, roomy)
+	proof := listed(t, s, 1)
+	proof.Shown = s.Doubts()[0].Items
+	if err := s.DropProved(proof); !errors.Is(err, ErrUnproved) {
+		t.Errorf("at first, Drop = %v", err)
+	}
+	version := s.Version()
+	age(s, passingError)
+	if must(t, s.Tidy()); s.Version() == version {
+		t.Error("the version has not changed")
+	}
+	must(t, s.DropProved(proof))
 }
