@@ -27,4 +27,16 @@ turned it away from 250 ms of queue, while other reads kept the queue at 400.
 
 **Cost.** In a lasting overload, an eighth of a line goes to reads that find up to 2 s of queue. In the first test the others' reads took 1.2 s in the median, with turns and without.
 
-**Left.** Holders of an earlier release give no turns. Nor does one that is short of processor time, or that turns away over a thousand hosts between two tries of a proof.
+## Holders that give no turns
+
+Those of an earlier release give none. Nor does one that is short of processor time, which serves a few clients by chance.
+
+**Cause.** A proof tried each sample once, and needed luck with every kind of item in the same try, once in 45 s.
+
+**Fix.** A holder that has not served its samples is next asked up to 20 more times for each, 0.4 s apart. A refusal costs it one packet.
+
+**Test.** `TestAPeerRetiresAmongHoldersThatServeOneClientInSixteen`.
+
+**Cost.** A repeated proof can take 8 s longer for each kind of item.
+
+**Left on purpose.** A holder that serves no client at all is no copy, so a retirement that needs it waits.

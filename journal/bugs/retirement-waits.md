@@ -17,3 +17,30 @@ All that it shows before it goes is that it owns nothing and has no room. So doe
 The one peer that never retired in `blackbox routers -seed 852664183` was not traced. The last row would explain it, but that is a guess.
 One rerun with these fixes failed: none of the 30 had retired after 8 minutes. Its 200 peers shared five cores with other tests, and 74% of all requests were refused.
 The code before the fixes was not run that way, so the rerun neither shows a new fault nor rules one out.
+
+## Amid steady faults
+
+Testers, which were models, recorded loads in which 8 of 12 retirements had not ended after 6 to 10 minutes. In [the soak](../outside-check.md), none of 11 did, and 21 of 24 peers stayed over a lowered capacity.
+I ran such a load with throwaway counters in the planner, and up to three peers retiring at once. One ended after 512 s, and three had not after 548 to 600.
+They had passes from eight hosts or more for nearly every shard, and still fell back from 70 shards left to 115 with each fault.
+
+| cause | fix |
+| --- | --- |
+| No proof began until every place had the shard, and some newcomer nearly always lacked it | 8 hosts that have it, or have passed, are enough |
+| Only a plan starts a proof, four ran at once, and a plan came once a second | up to 32 run, while each is quick |
+| A silent holder kept its place for 45 s, and somebody was nearly always silent | a copy that must go waits for nobody |
+| All shards need their eight at one moment, and each replacement had to copy a hundred before the next fault | after one setback, each shard gets two spare hosts, which prove it too |
+| A holder that had passed gave way to a newcomer, or went unwatched | it keeps the shard while the retiring peer says farewell, and is watched |
+| A peer in the core never noticed that its nudger was retiring, and copied at leisure | it copies those shards next after the ones that are short of copies |
+| One holder's failure made the whole shard rest for up to 45 s | only those who have been tried rest |
+| A release that found a holder without one shard cancelled its passes for all | it names the shards |
+| Each newcomer to the core that a proof had asked could hold the shard for 135 s. One whose count new blocks made whole now and then could do so for ever | only the core of the first proof must pass, and a lack of items costs the place after 135 s |
+
+A pass is now also cancelled if the holder's positions lack a bundle, where new items could make up its count.
+
+**Tests.** `TestAPeerRetiresAmidConstantFaults` and `TestAPeerShrinksAmidConstantFaults`. Without the fix, 3 retirements of 5 seeds had not ended after 5 minutes. With it they took 25 to 95 s.
+
+**What failed.** With a fault each 12 s and a plan each second, the simulation took minutes to run, and retired in time without the fix. Its restarts are cleaner than real ones.
+With all but the last row, the real load's retirements took 64 to 259 s, but one had not ended after 320: a bridge was filling the network, and newcomers kept arriving in its cores.
+
+**Cost.** Up to two more copies of a retiring peer's shards, which are surplus once it has gone. A peer that joins a core after the first proof may lack the shard when the copy goes; eight others have shown it.

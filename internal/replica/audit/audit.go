@@ -154,8 +154,8 @@ func (a Audit) read(ctx context.Context, g *guise, f *fetch.Fetcher, remote hold
 }
 
 // Read returns nil if a peer delivers the whole of an item that this one has, in time, as [Audit.Run] asks. Its size should be [WithCode].
-func Read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, ours store.Entry) error {
-	var g guise
+func (a Asker) Read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, ours store.Entry) error {
+	g := guise{Asker: a}
 	_, err := g.read(ctx, f, peer, ours, true, 0)
 	return g.verdict(err)
 }
@@ -186,7 +186,7 @@ func (g *guise) read(ctx context.Context, f *fetch.Fetcher, peer transport.Conta
 	defer cancel()
 	for {
 		var result fetch.Result
-		err := g.try(func(upkeep bool) (err error) {
+		err := g.try(ctx, func(upkeep bool) (err error) {
 			result, err = f.From(ctx, peer, fetch.Want{Key: entry.Key, Parts: parts, Upkeep: upkeep, Disguised: !upkeep, Allowance: allowance})
 			return err
 		})

@@ -67,7 +67,7 @@ func TestAuditsGiveWayOnASharedLine(t *testing.T) {
 					for first := range atOnce {
 						repeat(first, func(holder transport.Contact) {
 							if whole {
-								_ = audit.Read(t.Context(), f, holder, entry)
+								_ = audit.Asker{}.Read(t.Context(), f, holder, entry)
 							} else {
 								_ = spot.Check(t.Context(), e, holder)
 							}

@@ -1,8 +1,11 @@
 package audit
 
 import (
+	"context"
 	"errors"
+	"time"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 )
@@ -13,11 +16,23 @@ var ErrShed = errors.New("the peer has the item, and turns clients away")
 
 // A guise is how the reads of one check look to the peer: like a client's, until it has turned one away.
 // A peer that could tell them from the start might serve only those who check it.
-type guise struct{ upkeep bool }
+type guise struct {
+	upkeep bool
+	Asker
+}
+
+// An Asker checks a peer as a client would that is turned away so many more times before it gives up.
+type Asker struct{ Retries int }
+
+// retryPause is the time between those tries.
+const retryPause = 400 * time.Millisecond
 
 // try makes a read, and again as upkeep if it is turned away.
-func (g *guise) try(read func(upkeep bool) error) error {
+func (g *guise) try(ctx context.Context, read func(upkeep bool) error) error {
 	err := read(g.upkeep)
+	for ; g.Retries > 0 && turnedAway(err) && beat.Sleep(ctx, retryPause) == nil; g.Retries-- {
+		err = read(g.upkeep)
+	}
 	if !g.upkeep && turnedAway(err) {
 		g.upkeep = true
 		return read(true)

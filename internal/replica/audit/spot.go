@@ -74,8 +74,13 @@ func DrawSpot(log *history.Log, rec *item.Record) (s Spot, err error) {
 // Check returns nil if a peer sends the right reply in time. An error other than
 // [ErrShed], [ErrTooSlow] and [ErrRefuted] means that it gave no answer about the item.
 func (s Spot) Check(ctx context.Context, e *transport.Endpoint, peer transport.Contact) error {
-	var g guise
-	return g.verdict(g.try(func(upkeep bool) error {
+	return Asker{}.Check(ctx, s, e, peer)
+}
+
+// Check is [Spot.Check] with retries.
+func (a Asker) Check(ctx context.Context, s Spot, e *transport.Endpoint, peer transport.Contact) error {
+	g := guise{Asker: a}
+	return g.verdict(g.try(ctx, func(upkeep bool) error {
 		ctx, cancel := context.WithTimeout(ctx, Allowance(int64(len(s.newest.want))))
 		defer cancel()
 		err := s.ask(ctx, e, peer, s.newest, upkeep)

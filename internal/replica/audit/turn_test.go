@@ -23,7 +23,7 @@ func TestAnAuditWaitsForTheAuditorsOwnLargeItem(t *testing.T) {
 		f := fetch.New(fetch.Config{Root: n.Root, Endpoint: e, Verifier: n.Chain, Large: other.Of})
 		defer f.Close()
 		read := func() error {
-			return audit.Read(t.Context(), f, n.Nodes[0].Contact, store.Entry{Key: item.BundleKey(1), Size: size})
+			return audit.Asker{}.Read(t.Context(), f, n.Nodes[0].Contact, store.Entry{Key: item.BundleKey(1), Size: size})
 		}
 		other.Try()
 		began := time.Now()

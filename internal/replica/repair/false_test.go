@@ -164,3 +164,18 @@ func TestAPeerRetiresAmongHoldersThatTurnMostClientsAway(t *testing.T) {
 		t.Log(time.Since(start))
 	})
 }
+
+func TestAPeerRetiresAmongHoldersThatServeOneClientInSixteen(t *testing.T) {
+	var reads [9]atomic.Int64
+	var loaded atomic.Bool
+	starved := intercepting(func(_ context.Context, node *peertest.Node, req transport.Request) []byte {
+		if q, err := wire.DecodeRead(req.Body); err != nil || q.Upkeep || !loaded.Load() || reads[node.Index].Add(1)%16 == 0 {
+			return nil
+		}
+		return wire.Answer{Status: wire.StatusBusy}.Encode()
+	})
+	simulate(t, peertest.Options{Seed: 75, Peers: len(reads), ShardBits: 1, Blocks: 4, Configure: starved}, func(t *testing.T, n *peertest.Network) {
+		loaded.Store(true)
+		mustRetire(t, n, n.Nodes[0], 3*time.Minute, keysOf(n, n.Nodes[0]), item.Copies)
+	})
+}

@@ -31,11 +31,14 @@ func (r worker) release(ctx context.Context, j *planner.Release) ([]planner.Verd
 	}
 	p, q := newPanel(holders), j.Request
 	q.Below = everything
-	p.ask(func(h *planner.Holder) error {
+	p.ask(func(h *planner.Verdict) error {
 		summary, err := r.remote(h.Contact).Summary(ctx, q)
+		if err != nil {
+			return err
+		}
 		for _, ours := range proved[h.Contact] {
-			if err == nil {
-				err = checkOwned(summary, ours)
+			if lack := checkOwned(summary, ours); lack != nil {
+				h.Lacks, err = append(h.Lacks, ours.Shard), lack
 			}
 		}
 		return err

@@ -39,7 +39,7 @@ type Holder struct {
 	Place, Core bool
 	// Owner says that it answers pings, passes audits, and claims the shard as its own.
 	Owner bool
-	// Asked says that a proof has asked it. Shown is what it then showed, Age ago, or is empty.
+	// Asked says that it was among those of whom the copy's first proof was wanted. Shown is what it showed, Age ago, or is empty.
 	Asked bool
 	Shown holdings.Contents
 	Age   time.Duration
@@ -72,7 +72,7 @@ type Case struct {
 // MayGo returns the holders whose proofs let a copy go, or else what stands in the way.
 //
 // Eight hosts must have shown all that the copy could contain, and still own it. One operator may
-// have any eight, so they do not stand in for a place in the core that a proof has asked. Only a
+// have any eight, so they do not stand in for a place in the core that was asked from the start. Only a
 // retiring peer makes do with fewer, and only it can abandon data.
 func MayGo(c Case) (provers []transport.Contact, o Obstacle) {
 	switch {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -12,8 +13,21 @@ import (
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
-// maxProofs bounds those that run at once, with the releases. Each asks about eight holders.
-const maxProofs = 4
+// From fewestProofs to mostProofs may run at once, with the releases. Each asks about eight holders.
+const fewestProofs, mostProofs = 4, 32
+
+// A proofWindow is how many may run beyond the fewest. Only a plan starts one, and a small
+// shard's is over long before the next plan. So it grows while they are quick, and halves when one is not.
+type proofWindow int
+
+func (w proofWindow) size() int { return fewestProofs + int(w) }
+
+func (w proofWindow) after(took time.Duration) proofWindow {
+	if took > step {
+		return w / 2
+	}
+	return min(w+1, mostProofs-fewestProofs)
+}
 
 // A Proof has each holder show that it owns a shard, that it can read and prove
 // every item of Held, and that it serves items which this peer draws from those.
@@ -39,6 +53,8 @@ type Holder struct {
 type Verdict struct {
 	Holder
 	Outcome Outcome
+	// Lacks are the shards for which a [Release] has found it [Lacking].
+	Lacks []item.Shard
 }
 
 // A handover is how far a shard is on its way out, of this peer or of another.
@@ -60,24 +76,6 @@ type handover struct {
 
 func (h *handover) handingOver() bool { return h.proof != nil || h.release != nil }
 
-// A testimony is how a partner has done in the proofs of a shard.
-type testimony struct {
-	// shown is what it has passed with, in a proof that began at shownAt, or is empty.
-	shown   holdings.Contents
-	shownAt Time
-	owed    []store.Entry
-	// It has failed every proof since failingSince, or that is zero. For that it has no place until barredUntil.
-	failingSince, barredUntil Time
-}
-
-func (t *candidate) hasPass() bool { return t.testimony != nil && t.shown.Count() > 0 }
-
-func (t *testimony) revoke() { t.shown = holdings.Contents{} }
-
-func (t *candidate) failsProofs() bool { return t.testimony != nil && t.failingSince != 0 }
-
-func (p *Planner) bars(t *candidate) bool { return t.testimony != nil && p.before(t.barredUntil) }
-
 // redundant reports whether all places are held by whole, audited copies. They are eight at least, unless this peer is retiring.
 func (p *Planner) redundant(s *shard) bool {
 	return (len(s.places) >= item.Copies || p.local.Retiring) && !slices.ContainsFunc(s.places, func(t *candidate) bool { return !t.counts() })
@@ -85,24 +83,9 @@ func (p *Planner) redundant(s *shard) bool {
 
 func (p *Planner) copyOf(s *shard) custody.Copy { return s.held.Copy(p.local.Abandon) }
 
-// vouches reports whether a partner's proof of a shard would count.
-func (s *shard) vouches(t *candidate) bool {
-	return t.liveness == live && t.owns() && t.record.Sound() && !s.near.crowds.Has(s.distance(t.partner))
-}
-
-// revokePasses cancels the proofs of the holders that have claimed less since.
-func (p *Planner) revokePasses(s *shard) {
-	for _, t := range s.candidates {
-		if t.hasPass() && t.polledAt > t.shownAt && t.poll == nil && p.believed(t.partner) && (!t.owns() || t.current && t.claim.Contents.Fewer(s.held.Settled)) {
-			t.revoke()
-		}
-	}
-}
-
-// unshown returns the witnesses that have yet to show a shard.
-func (p *Planner) unshown(s *shard) []*candidate {
-	owed := p.copyOf(s).Owed()
-	return slices.DeleteFunc(slices.Clone(s.witnesses), func(t *candidate) bool { return t.hasPass() && t.shown.Same(owed) })
+// mustGo reports whether this peer cannot keep its copy of a shard, since it is retiring or over its capacity.
+func (p *Planner) mustGo(s *shard) bool {
+	return p.local.Retiring || p.local.Free < 0 && !s.state.Owns()
 }
 
 // planProofs hands over the farthest surplus while room is short, and all of it if this peer is retiring.
@@ -126,17 +109,17 @@ func (p *Planner) planProofs() {
 		if shortBy <= 0 && !p.local.Retiring {
 			break
 		}
-		p.revokePasses(s)
+		p.reviewPasses(s)
 		s.witnesses = p.findWitnesses(s)
 		// Old proofs are made again only for a release, or a retirement that waits would repeat them all for ever.
 		_, s.obstacle = custody.MayGo(p.caseOf(s, math.MaxInt64))
 		p.wakeAt(s.restUntil)
 		switch {
-		case p.proofs >= maxProofs, !p.copyOf(s).Provable(), p.before(s.restUntil):
+		case p.proofs >= p.proofWindow.size(), !p.copyOf(s).Provable():
 			continue
-		case s.obstacle != 0 && len(p.unshown(s)) > 0 && (p.local.isPressed(shortBy) || p.atLeisure()):
+		case s.obstacle != 0 && len(p.due(s)) > 0 && (p.local.isPressed(shortBy) || p.atLeisure()):
 			p.prove(s)
-		case s.obstacle == 0 && !p.local.Retiring:
+		case s.obstacle == 0 && !p.local.Retiring && !p.before(s.restUntil):
 			p.release([]*shard{s})
 		default:
 			continue
@@ -148,9 +131,12 @@ func (p *Planner) planProofs() {
 
 func (p *Planner) prove(s *shard) {
 	s.proof = &Proof{Held: holdings.Claim{Shard: s.id, Contents: p.copyOf(s).Owed()}, Abandon: p.local.Abandon, shard: s, began: p.now}
-	for _, t := range p.unshown(s) {
+	for _, t := range p.due(s) {
 		t.testimony = cmp.Or(t.testimony, &testimony{})
-		s.proof.Holders = append(s.proof.Holders, Holder{t.Contact, t.owed})
+		t.tried, s.proof.Holders = true, append(s.proof.Holders, Holder{t.Contact, t.owed})
+	}
+	if !slices.ContainsFunc(s.candidates, (*candidate).hasPass) {
+		s.summonCore()
 	}
 	p.proofs++
 	p.start(s.proof)
@@ -167,8 +153,9 @@ func (j *Proof) finish(p *Planner, r Result) bool {
 		return true
 	}
 	s.proof, s.provingTime = nil, max(s.provingTime, p.now.Add(step/2)-j.began)
+	p.proofWindow = p.proofWindow.after(p.now.Sub(j.began))
 	p.restAfter(j.began)
-	var failed []*candidate
+	var failed, copying []*candidate
 	for _, v := range r.Verdicts {
 		q := p.byID[v.ID]
 		if q == nil || s.candidate(q).testimony == nil { // it has been forgotten meanwhile
@@ -179,15 +166,25 @@ func (j *Proof) finish(p *Planner, r Result) bool {
 		}
 		// A busy holder turns some clients away, and need not be lucky once for each shard.
 		if t := s.candidate(q); v.Outcome == Done || v.Outcome == Shed && q.servedAt != 0 && p.now.Sub(q.servedAt) < proofLife {
-			t.testimony = &testimony{shown: j.Held.Contents, shownAt: j.began}
+			t.testimony = &testimony{shown: j.Held.Contents, shownAt: j.began, summoned: t.summoned}
 		} else if t.owed = v.Owed; p.blame(t, v.Outcome) {
-			if failed = append(failed, t); v.Outcome == Lacking && (!s.redundant || !t.whole || p.loading) {
-				t.failingSince = p.now // tallies only suggest that it has a part's items, and it may still be copying
+			// Tallies only suggest that it has this peer's items.
+			if t.failingSince = cmp.Or(t.failingSince, p.now); v.Outcome == Lacking && (!s.redundant || !t.whole || p.loading) {
+				copying = append(copying, t)
+			} else {
+				failed = append(failed, t)
 			}
 		}
 	}
 	for _, t := range failed {
-		p.barIfAlone(s, t)
+		p.barIfAlone(s, t, usualPatience)
+	}
+	for _, t := range copying {
+		if p.mustGo(s) { // new items can make its count look whole again and again, which stops the walk's clock
+			p.barIfAlone(s, t, (1+copyPatiences)*usualPatience)
+		} else {
+			t.failingSince = p.now
+		}
 	}
 	p.pace(s, r.Outcome)
 	return true
@@ -211,11 +208,8 @@ func (p *Planner) blame(t *candidate, outcome Outcome) bool {
 
 // barIfAlone gives a holder's place to another for a time, if it goes on failing where most pass.
 // Where most fail, the fault is this peer's line's, or nobody has the item.
-func (p *Planner) barIfAlone(s *shard, t *candidate) {
-	if t.failingSince == 0 {
-		t.failingSince = p.now
-	}
-	if p.now.Sub(t.failingSince) >= usualPatience && 2*len(p.unshown(s)) < len(s.witnesses) {
+func (p *Planner) barIfAlone(s *shard, t *candidate, patience time.Duration) {
+	if p.now.Sub(t.failingSince) >= patience && 2*len(p.unshown(s)) < len(s.witnesses) {
 		t.barredUntil = p.now.Add(proofLife)
 	}
 }

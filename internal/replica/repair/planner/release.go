@@ -40,9 +40,9 @@ func (p *Planner) caseOf(s *shard, maxAge time.Duration) custody.Case {
 			Owner: s.vouches(t), Failing: t.failsProofs(), Slow: s.mayYetCopy(t),
 		}
 		if t.testimony != nil {
-			h.Asked, h.Shown, h.Age = true, t.shown, p.now.Sub(t.shownAt)
+			h.Asked, h.Shown, h.Age = t.summoned, t.shown, p.now.Sub(t.shownAt)
 		}
-		if h.Place || h.Asked || h.Slow {
+		if h.Place || t.testimony != nil || h.Slow {
 			c.Holders = append(c.Holders, h)
 		}
 	}
@@ -53,7 +53,7 @@ func (p *Planner) caseOf(s *shard, maxAge time.Duration) custody.Case {
 func (p *Planner) release(shards []*shard) {
 	maxAge := proofLife
 	for _, s := range shards {
-		maxAge += 2 * s.provingTime.Sub(0) / maxProofs
+		maxAge += 2 * s.provingTime.Sub(0) / fewestProofs
 	}
 	j := &Release{Request: p.summaryRequest(), Retire: p.local.Retiring, shards: shards}
 	for _, s := range shards {
@@ -94,7 +94,7 @@ func (j *Release) finish(p *Planner, r Result) bool {
 				continue
 			}
 			// A holder that has not answered keeps its proofs, in case the fault is this peer's line's.
-			if t.stale = true; r.Verdicts[i].Outcome == Lacking && t.hasPass() {
+			if t.stale = true; slices.Contains(r.Verdicts[i].Lacks, s.id) && t.hasPass() {
 				t.revoke()
 			}
 		}

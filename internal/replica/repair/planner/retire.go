@@ -4,16 +4,23 @@ import (
 	"slices"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
 // heirRadii bounds how far off a peer takes a shard on a retiring holder's word, which anyone can give.
 const heirRadii = 4
 
+// A retirement ends when every shard has eight hosts at once, but among peers that often restart, some holder
+// of some shard is always away. So once one has been lost, each shard is given to spareHosts more.
+const spareHosts = 2
+
 // A retirement is how far a peer is with leaving.
 type retirement struct {
 	// since is when it began, or zero.
 	since Time
+	// setBack says that a holder has fallen silent, or given a shard up, after it had shown it.
+	setBack bool
 	// release is the one that would end it, while that runs. The next waits for restUntil.
 	release   *Release
 	restUntil Time
@@ -57,16 +64,37 @@ func (p *Planner) planRetirement() {
 	case left && r.release != nil:
 		p.stop(r.release)
 		r.release = nil
+	case left && r.setBack:
+		p.proveSpares()
 	case !left && r.release == nil && !p.before(r.restUntil):
 		p.release(slices.DeleteFunc(slices.Clone(p.shards), func(s *shard) bool { return !s.held.any() }))
 	}
 }
 
-// succeeds reports whether this peer holds a shard, which is at a distance, because a retiring holder has
-// asked it to. That one needs eight proofs, and may have found wanting an owner that passes for sound here.
+// proveSpares uses the proofs that no shard needs on the further holders of those that could go already.
+func (p *Planner) proveSpares() {
+	for _, s := range p.shards {
+		if p.proofs < p.proofWindow.size() && s.obstacle == 0 && !s.handingOver() && p.copyOf(s).Owed().Count() > 0 && len(p.due(s)) > 0 {
+			p.prove(s)
+		}
+	}
+}
+
+// hostsFor returns how many live hosts are to have a shard now. A copy that must go waits for no silent holder.
+func (p *Planner) hostsFor(s *shard) int {
+	if want := p.want(s); !p.mustGo(s) || p.partition.cutOff() {
+		return want
+	}
+	return item.Copies + spareHosts*int(bit(p.retirement.setBack))
+}
+
+// succeeds reports whether this peer holds a shard, which is at a distance, for a retiring holder that has asked it to, or
+// may count on its copy. That one needs eight proofs at once, and may have found wanting an owner that passes for sound here.
 func (p *Planner) succeeds(s *shard, distance uint64) bool {
-	if q := s.inviter; s.invitedUntil > p.now && q.leavingUntil > p.now && q.record.Sound() && s.candidate(q).claim != nil {
-		s.leaver = q
+	for _, t := range s.candidates {
+		if t.leavingUntil > p.now && t.record.Sound() && t.claim != nil && (s.taken() || p.before(t.nudgedUsAt.Add(lease))) {
+			s.leaver = t.partner
+		}
 	}
 	if s.leaver == nil || distance/heirRadii > p.radius || !p.before(s.leaver.leavingUntil) {
 		s.leaver = nil
@@ -75,6 +103,9 @@ func (p *Planner) succeeds(s *shard, distance uint64) bool {
 	p.watch(s.leaver)
 	return true
 }
+
+// isAwaited reports whether a shard is short of copies, or a retiring peer waits for this one's.
+func (s *shard) isAwaited() bool { return s.rank() < item.Copies || s.leaver != nil && s.taken() }
 
 // left reports whether a retiring peer has yet to hand a shard over.
 func (s *shard) left() bool { return s.held.any() && s.obstacle != 0 }

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -69,33 +68,4 @@ func (p *Planner) mustStandIn(s *shard) bool {
 	return !p.isOutlasted(s, ours) && slices.ContainsFunc(s.candidates, func(t *candidate) bool {
 		return p.hasPart(s, t) && !t.owns() && !s.fits(t) && ours.outlasts(s.partOf(t)) && p.isOutlasted(s, s.partOf(t))
 	})
-}
-
-// findWitnesses returns the owners that are to prove this peer's copy, or nil if too few could. They are
-// all who have places. Where those are under eight, owners that are stuck with a part make up the number.
-func (p *Planner) findWitnesses(s *shard) []*candidate {
-	witnesses := slices.Clone(s.places)
-	if s.redundant {
-		return witnesses
-	}
-	able := func(t *candidate) bool { return p.hasPart(s, t) && t.owns() && s.partOf(t).outlasts(p.ownPart(s)) }
-	var hosts hostSet
-	for _, t := range witnesses {
-		if hosts.add(t.host); !able(t) {
-			return nil
-		}
-	}
-	likelier := func(a, b *candidate) int {
-		return cmp.Or(trueFirst(!a.failsProofs(), !b.failsProofs()), cmp.Compare(b.has.Count(), a.has.Count()))
-	}
-	for _, t := range slices.SortedStableFunc(slices.Values(s.candidates), likelier) {
-		if hosts.len < item.Copies && !hosts.has(t.host) && able(t) {
-			hosts.add(t.host)
-			witnesses = append(witnesses, t)
-		}
-	}
-	if hosts.len < item.Copies {
-		return nil
-	}
-	return witnesses
 }

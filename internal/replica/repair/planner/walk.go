@@ -37,11 +37,11 @@ type walker struct {
 }
 
 // wants reports whether the next place is to be filled now.
-func (w *walker) wants() bool { return w.hosts.len < w.want || w.want == item.Copies }
+func (w *walker) wants() bool { return w.hosts.len < w.want || w.want >= item.Copies }
 
 // walk finds the peers on which a shard belongs, which are eight hosts and all in its core, and this peer's own duty.
 func (p *Planner) walk(s *shard) {
-	w, placed, pastBound := walker{want: p.want(s)}, false, p.pastBound()
+	w, placed, pastBound := walker{want: p.hostsFor(s)}, false, p.pastBound()
 	s.places = s.places[:0]
 	i := 0
 	for ; ; i++ {
@@ -50,7 +50,7 @@ func (p *Planner) walk(s *shard) {
 		if !ok || w.hosts.len >= max(w.want, item.Quorum) && s.point^uint64(c.ID) > s.near.core && (w.hosts.len >= item.Copies || i >= s.walked) {
 			break
 		}
-		if w.hosts.len >= item.Copies && !p.hasCorePlace(s, c) || c == p.Self && pastBound {
+		if w.hosts.len >= max(w.want, item.Copies) && !p.hasCorePlace(s, c) || c == p.Self && pastBound {
 			continue
 		}
 		if c == p.Self {
@@ -71,8 +71,9 @@ func (p *Planner) walk(s *shard) {
 	} else if s.bridgePlaces { // a bridge gives these what the owners are slow to take, so their deaths matter
 		p.lookAhead(s, max(i, min(len(inCore)+1, placement.MaxInRadius)), item.Quorum-1)
 	}
-	ranOut := w.hosts.len < w.want
-	s.homeless = ranOut && p.hostsWithRoom(s, w.hosts) < w.want
+	needed := min(w.want, item.Copies)
+	ranOut := w.hosts.len < needed
+	s.homeless = ranOut && p.hostsWithRoom(s, w.hosts) < needed
 	if p.ask(s, inCore, placement.MaxInCore, 0); ranOut {
 		p.ask(s, s.near.crowded, placement.MaxInRadius, maxPassed)
 	}
@@ -265,10 +266,10 @@ func (p *Planner) lookAhead(s *shard, from, count int) {
 func (p *Planner) judgeDuty(s *shard, placed bool) {
 	distance := s.point ^ uint64(p.Self.ID)
 	committed := s.state.Owns() && !p.isSubstitute(s) || s.invitedUntil > p.now && !p.before(s.since.Add(checkTime))
-	switch {
+	switch heir := p.succeeds(s, distance); {
 	case placed, p.before(s.joinedUntil), committed && !p.displaced(s, distance):
 		s.duty = placement.Chosen
-	case distance <= placement.Core(p.radius), p.succeeds(s, distance):
+	case distance <= placement.Core(p.radius), heir:
 		s.duty = placement.InCore
 	default:
 		s.duty = placement.None

@@ -331,14 +331,18 @@ func (j *job) release(release *planner.Release) {
 		}
 		holders = append(holders, slices.DeleteFunc(slices.Clone(s.Provers), func(c transport.Contact) bool { return slices.Contains(holders, c) })...)
 	}
-	j.ask(holders, func(other *node) (planner.Outcome, time.Duration) {
+	lacks := map[transport.ID][]item.Shard{}
+	j.ask(holders, func(other *node) (outcome planner.Outcome, _ time.Duration) {
 		for _, s := range release.Shards {
 			if slices.Contains(s.Provers, other.Contact) && j.owned(other, s.Shard).Fewer(s.Case.Owed()) {
-				return planner.Lacking, 0
+				outcome, lacks[other.ID] = planner.Lacking, append(lacks[other.ID], s.Shard)
 			}
 		}
-		return planner.Done, 0
+		return outcome, 0
 	}, func(result planner.Result) {
+		for i, v := range result.Verdicts {
+			result.Verdicts[i].Lacks = lacks[v.ID]
+		}
 		changed := func(s planner.Proved) bool { return n.has(j.shard(s.Shard)) != itemsOf(s.Case.Owed()) }
 		if result.Outcome == planner.Done && (slices.ContainsFunc(release.Shards, changed) || release.Retire && len(release.Shards) != len(n.shards)) {
 			result.Outcome = planner.Failed

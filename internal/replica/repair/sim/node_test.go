@@ -283,7 +283,7 @@ func (n *node) rewatch(watch []transport.Contact) {
 }
 
 func (n *node) planSoon(wait time.Duration) {
-	at := n.w.now + wait
+	at := n.w.now + max(wait, n.w.planPause)
 	if !n.up || n.planAt >= 0 && n.planAt <= at {
 		return
 	}

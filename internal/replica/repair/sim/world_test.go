@@ -46,6 +46,8 @@ type options struct {
 	capacity int64
 	// loss is the share of calls that go unanswered.
 	loss float64
+	// planPause is the least that a plan waits, as on a real peer whose plans take long.
+	planPause time.Duration
 	// spread puts the peers at sites that are far apart, so that they keep mirrors.
 	spread bool
 	// index makes pages and tiles of half of the locators.
