@@ -21,3 +21,7 @@ Such a peer gets a new tag, so its old files must be retired from a folder of th
 The test is `TestAnEmptiedFolderOfAnEarlierReleaseDoesNotPassForNew`.
 
 **What cannot be told.** An earlier folder that keeps its journal, and has no `roll.*`, records nothing of the data files that were taken from it. It is the same in every byte as one that had dropped those shards.
+
+**A first start that failed.** A tester, which is a model, found that the last release leaves an identity with no tag if its first start fails. So does its `notary` command. Such a folder now retires only with `--abandon`, which loses nothing there.
+It is the same in every byte as an emptied folder of the third release. I tried the times: an untouched folder was last changed when its identity was written. But in 5 tries of 6 the two were equal, as they are when an identity is copied to an empty folder.
+Taking it for new would bring back the loss above, so the wait stays. The advice no longer says that such a peer drops nothing, and names this case.
