@@ -4,7 +4,7 @@
 
 **Cause.** A question of 46 bytes can have an answer of 2 MB. Every handler built its own, with copies, before any limit on replies saw it.
 
-**Fix.** Rows are built one answer at a time, in the queue of the replays. So is a hint that copies a page of over 128 KiB. The same load now peaks at 63 MB, which is still a little over the 60 that is aimed at.
+**Fix.** Rows are built one answer at a time, in the queue of the replays. So is a hint that copies a page of over 128 KiB. That gave 63 MB. Joining the rows once, in place of growing one slice, gave 53. To claim the reply's memory before copying it gained nothing more, and was dropped.
 
 **Test.** `TestRowsAndLongPagesTakeTurns`.
 

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"hash/maphash"
 	"iter"
 	"maps"
 	"math"
@@ -27,6 +28,9 @@ type sortedSet struct {
 	file *os.File
 	runs []*run
 	end  int64 // of the file
+	// filed has the place of each record in the file, under the first free number from its hash on. So none is written twice.
+	filed map[uint32]uint32
+	seed  maphash.Seed
 }
 
 // A run is a sorted stretch of the file. Each record in it follows its length.
@@ -38,15 +42,15 @@ type run struct {
 	prefix []byte
 }
 
-const lengthSize, prefixSize = 4, 256
+const lengthSize, prefixSize, filedSize = 4, 256, 16
 
 // newSortedSet returns a set, which its caller must close.
 func newSortedSet(w *writer) *sortedSet {
-	return &sortedSet{w: w, limit: setMemory, held: map[string]struct{}{}}
+	return &sortedSet{w: w, limit: setMemory, held: map[string]struct{}{}, filed: map[uint32]uint32{}, seed: maphash.MakeSeed()}
 }
 
 func (s *sortedSet) close() {
-	s.w.kept -= s.size
+	s.w.kept -= s.size + filedSize*len(s.filed)
 	if s.file != nil {
 		_ = s.file.Close()           // nothing in it is wanted
 		_ = os.Remove(s.file.Name()) // where that could not be done while it was open
@@ -56,7 +60,7 @@ func (s *sortedSet) close() {
 func (s *sortedSet) isEmpty() bool { return len(s.held) == 0 && s.file == nil }
 
 func (s *sortedSet) add(record []byte) error {
-	if _, seen := s.held[string(record)]; !seen {
+	if _, seen := s.held[string(record)]; !seen && !s.isFiled(record) {
 		s.held[string(record)] = struct{}{}
 		s.size, s.w.kept = s.size+entrySize+len(record), s.w.kept+entrySize+len(record)
 	}
@@ -64,6 +68,29 @@ func (s *sortedSet) add(record []byte) error {
 		s.check(s.writeRun())
 	}
 	return s.w.err
+}
+
+func (s *sortedSet) isFiled(record []byte) bool {
+	for key := uint32(maphash.Bytes(s.seed, record)); ; key++ {
+		at, taken := s.filed[key]
+		if !taken {
+			return false
+		}
+		other := make([]byte, min(int64(lengthSize+len(record)), s.end-int64(at)))
+		if s.read(other, int64(at)); int(binary.BigEndian.Uint32(other)) == len(record) && bytes.Equal(other[lengthSize:], record) {
+			return true
+		}
+	}
+}
+
+// noteFiled notes that a record is the next in the file.
+func (s *sortedSet) noteFiled(record string) {
+	for key := uint32(maphash.String(s.seed, record)); s.end <= math.MaxUint32; key++ {
+		if _, taken := s.filed[key]; !taken {
+			s.filed[key], s.w.kept = uint32(s.end), s.w.kept+filedSize
+			return
+		}
+	}
 }
 
 func (s *sortedSet) check(err error) {
@@ -93,6 +120,7 @@ func (s *sortedSet) writeRun() error {
 		// Flush reports a failure.
 		_, _ = out.Write(binary.BigEndian.AppendUint32(out.AvailableBuffer(), uint32(len(record))))
 		_, _ = out.WriteString(record)
+		s.noteFiled(record)
 		s.end += int64(lengthSize + len(record))
 	}
 	clear(s.held)

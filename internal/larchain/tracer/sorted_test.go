@@ -92,3 +92,19 @@ func TestATraceIsTheSameWithNoTemporaryFolder(t *testing.T) {
 		}
 	}
 }
+
+func TestNoRecordIsFiledTwice(t *testing.T) {
+	t.Setenv("TMPDIR", t.TempDir())
+	set := newSortedSet(newWriter(t.Context(), io.Discard))
+	defer set.close()
+	set.limit = 1000
+	const distinct, size = 50, 100
+	for i := range 20 * distinct {
+		if err := set.add(bytes.Repeat([]byte{byte(i % distinct)}, size)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if set.end == 0 || set.end > distinct*(lengthSize+size) {
+		t.Errorf("the file has %d bytes", set.end)
+	}
+}

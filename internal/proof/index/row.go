@@ -84,13 +84,14 @@ type Shelf func(PageID) *Page
 // ProveRows is a holder's answer to a column: the row of each table that it has, with its proof.
 func (c Column) ProveRows(shelf Shelf) []byte {
 	var held uint64
-	var rows []byte
+	rows := [][]byte{nil} // after the mask. To grow one slice would leave five times its size as garbage
 	for t := range c.Tables() {
 		if p := shelf(c.Page(t)); p != nil {
-			held, rows = held|t.bit(), p.appendRow(rows, c.Term)
+			held, rows = held|t.bit(), append(rows, p.appendRow(nil, c.Term))
 		}
 	}
-	return append(appendUvarints(nil, held), rows...)
+	rows[0] = appendUvarints(nil, held)
+	return slices.Concat(rows...)
 }
 
 // VerifyRows checks an answer from [Column.ProveRows]. It returns the rows that the holder has, newest first.
