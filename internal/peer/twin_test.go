@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -57,11 +58,13 @@ func TestAPeerFindsAnotherWithItsIdentity(t *testing.T) {
 // A holder starts again with another's identity, and then with a new one, as the command does after ErrDuplicate.
 func TestADuplicateRetires(t *testing.T) {
 	for seed := range uint64(4) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { retireDuplicate(t, seed) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { retireDuplicate(t, seed, false) })
 	}
 }
 
-func retireDuplicate(t *testing.T, seed uint64) {
+func TestADuplicateBehindARouterRetires(t *testing.T) { retireDuplicate(t, 1, true) }
+
+func retireDuplicate(t *testing.T, seed uint64, hidden bool) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const peers = 12
@@ -69,7 +72,9 @@ func retireDuplicate(t *testing.T, seed uint64) {
 		var clone *peertest.Node
 		n := peertest.New(t, peertest.Options{Seed: seed, Peers: peers, ShardBits: 5, Blocks: 32, Configure: func(node *peertest.Node, cfg *peer.Config) {
 			if peertest.WithoutMirrors(node, cfg); node == clone {
-				cfg.Key = key
+				if cfg.Key = key; hidden {
+					cfg.Conn.(*netsim.Conn).BehindRouter()
+				}
 			} else if node.Index == peers-1 {
 				key = cfg.Key
 			}
@@ -78,7 +83,7 @@ func retireDuplicate(t *testing.T, seed uint64) {
 		n.Kill(clone)
 		n.Start(clone)
 		time.Sleep(5 * time.Minute)
-		if !clone.Peer.Stats().Twin.IsValid() { // Tables have come to list it, and so the other is the duplicate.
+		if !hidden && !clone.Peer.Stats().Twin.IsValid() { // Tables have come to list it, and so the other is the duplicate.
 			clone = n.Nodes[peers-1]
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)

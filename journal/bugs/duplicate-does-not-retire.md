@@ -11,3 +11,8 @@ A retiring peer also reports the copies of what it has left. To heed a second ad
 **Tests.** `TestADuplicateRetires` took at most 27 simulated seconds in 80 runs. Before, 3 seeds of 4 had not ended in 5 minutes.
 In about one run of twelve the tables list the copy, so the test retires whichever peer has noticed.
 `TestARetiringPeerCountsTheCopiesOfWhatItHasLeft` has the alert.
+
+## Behind a router
+
+Another tester copied a folder to a new machine, pointed the router's port there, and retired the old one. That took 405 s, against 13 with an identity of its own.
+A peer that strangers cannot reach never looked for a twin, so that its router might forget. One that is retiring now does. The test is `TestADuplicateBehindARouterRetires`.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/membership"
 	"github.com/larchain/tracewell/internal/overlay/routing"
@@ -43,15 +44,18 @@ type inventory struct {
 	// version is the store's when held was read, and complete says that all of it could be.
 	version  uint64
 	complete bool
+	// lost has the blocks that it leaves out.
+	lost blockset.Set
 }
 
 // local returns how this peer stands, and when that will change by itself.
 func (r *Repairer) local() (planner.Local, time.Time) {
 	in, st := &r.inventory, r.cfg.Store
 	grain := r.planner.Grain(r.cfg.Log.Size())
-	if moved := r.moveHorizon(); moved || !in.complete || in.version != st.Version() || in.grain != grain {
-		in.version, in.grain = st.Version(), grain
-		in.held, in.complete = takeStock(st.At(grain), in.held[:0], in.below)
+	groups := r.service.provable(grain)
+	if moved := r.moveHorizon(); moved || !in.complete || in.version != st.Version() || in.grain != grain || !slices.Equal(in.lost, groups.lost) {
+		in.version, in.grain, in.lost = st.Version(), grain, groups.lost
+		in.held, in.complete = takeStock(groups, in.held[:0], in.below)
 	}
 	stats := st.Stats()
 	local := planner.Local{
@@ -62,11 +66,11 @@ func (r *Repairer) local() (planner.Local, time.Time) {
 	}
 	stale := r.service.describe(&local, r.overlay.clock)
 	for i, h := range local.Held {
-		if local.Held[i].Positions = (holdings.Positions{}); !local.Filling {
+		if local.Held[i].Positions = (holdings.Positions{}); !local.Filling && len(in.lost) == 0 {
 			local.Held[i].Positions = r.service.positions.of(st, grain, h.Shard, in.below, h.Settled)
 		}
 	}
-	r.service.stock.Store(&stock{in.version, in.complete, planner.Local{Below: in.below, Grain: grain, Held: slices.Clone(in.held)}})
+	r.service.stock.Store(&stock{in.version, in.complete && len(in.lost) == 0, planner.Local{Below: in.below, Grain: grain, Held: slices.Clone(in.held)}})
 	if in.next > in.below && in.at.Before(stale) {
 		stale = in.at
 	}
@@ -74,7 +78,7 @@ func (r *Repairer) local() (planner.Local, time.Time) {
 }
 
 // takeStock appends what a store has or may have, in order of shard, and reports whether all its tallies could be read.
-func takeStock(st store.Groups, held []planner.Holding, below uint64) (_ []planner.Holding, complete bool) {
+func takeStock(st provable, held []planner.Holding, below uint64) (_ []planner.Holding, complete bool) {
 	shards, doubts := st.Shards(), st.Doubts()
 	_, err := holdings.ContentsOf(st, 0, 0)
 	if complete = err == nil; !complete { // a folder that cannot be read lists no shards, and may have any
@@ -92,7 +96,7 @@ func takeStock(st store.Groups, held []planner.Holding, below uint64) (_ []plann
 }
 
 // holdingOf returns what a store has or may have of a shard. With an error, that is unknown.
-func holdingOf(st store.Groups, doubts []store.Doubt, shard item.Shard, below uint64) (planner.Holding, error) {
+func holdingOf(st holdings.Stock, doubts []store.Doubt, shard item.Shard, below uint64) (planner.Holding, error) {
 	all, err := holdings.ContentsOf(st, shard, everything)
 	settled, err2 := holdings.ContentsOf(st, shard, below)
 	doubt, err := holdings.DoubtOf(doubts, shard), cmp.Or(err, err2)

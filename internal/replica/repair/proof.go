@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -78,10 +79,11 @@ func (r worker) prove(ctx context.Context, j *planner.Proof) ([]planner.Verdict,
 	}
 	var shown holdings.Contents
 	var missing []store.Missing
+	ours := r.service.provable(r.grain)
 	if !j.Abandon {
-		missing = holdings.DoubtOf(r.stock().Doubts(), j.Held.Shard).Items
+		missing = holdings.DoubtOf(ours.Doubts(), j.Held.Shard).Items
 	}
-	for page, err := range holdings.Pages(r.stock(), j.Held.Shard, missing, showing) {
+	for page, err := range holdings.Pages(ours, j.Held.Shard, missing, showing) {
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errUnwritten, err)
 		}
@@ -92,7 +94,7 @@ func (r worker) prove(ctx context.Context, j *planner.Proof) ([]planner.Verdict,
 	if !shown.Same(j.Held.Contents) {
 		return nil, store.ErrChanged
 	}
-	p.ask(func(h *planner.Verdict) error { return r.serves(ctx, &h.Holder, j.Held) })
+	p.ask(func(h *planner.Verdict) error { return r.serves(ctx, &h.Holder, ours, j.Held) })
 	return p.result()
 }
 
@@ -128,8 +130,8 @@ func (r worker) covers(ctx context.Context, remote holdings.Remote, ours holding
 // serves checks that a holder sends an item of each kind as it would to a client. It
 // leaves those in h.Owed until it has, so that no later draw can be luckier.
 // No other step gives [audit.ErrShed], so a holder with that verdict has shown and sent everything.
-func (r worker) serves(ctx context.Context, h *planner.Holder, ours holdings.Claim) error {
-	h.Owed = slices.DeleteFunc(slices.Clone(h.Owed), func(e store.Entry) bool { return !r.cfg.Store.Has(e.Key) })
+func (r worker) serves(ctx context.Context, h *planner.Holder, from provable, ours holdings.Claim) error {
+	h.Owed = slices.DeleteFunc(slices.Clone(h.Owed), func(e store.Entry) bool { return !r.cfg.Store.Has(e.Key) || from.lost.Has(e.Block) })
 	var asker audit.Asker
 	if len(h.Owed) > 0 {
 		asker.Retries = sampleRetries
@@ -138,7 +140,7 @@ func (r worker) serves(ctx context.Context, h *planner.Holder, ours holdings.Cla
 		if slices.ContainsFunc(h.Owed, func(e store.Entry) bool { return e.Key.Kind == kind }) {
 			continue
 		}
-		entry, err := r.draw(holdings.Section{Shard: ours.Shard, Kind: kind, Blocks: store.All})
+		entry, err := from.Random(ours.Shard, kind, store.All, rand.Uint64())
 		if err == nil {
 			h.Owed = append(h.Owed, entry)
 		} else if !errors.Is(err, store.ErrNotFound) {

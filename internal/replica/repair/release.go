@@ -98,14 +98,17 @@ func (sv *Service) retire(grain item.Grain, proved []planner.Proved) error {
 	writers, abandon := len(sv.writers), sv.abandon // no more can begin
 	sv.mu.Unlock()
 	if err := sv.store.Recount(); err != nil && abandon { // Otherwise others must have shown what is unread.
-		return err
+		return fmt.Errorf("%w: %w", errUnwritten, err)
 	}
-	version := sv.store.Version()
-	held, complete := takeStock(sv.store.At(grain), nil, everything)
+	version, ours := sv.store.Version(), sv.provable(grain)
+	if abandon && len(ours.lost) > 0 && sv.mayYetProve() {
+		return errUnwritten
+	}
+	held, complete := takeStock(ours, nil, everything)
 	held = slices.DeleteFunc(held, func(h planner.Holding) bool { return h.Copy(false) == custody.Copy{} }) // as with block 0's bundle alone
 	var abandoned []string
 	if abandon {
-		abandoned = sv.unreadable()
+		abandoned = unreadable(provable{sv.store.At(0), ours.lost})
 	}
 	same := func(h planner.Holding, p planner.Proved) bool {
 		return h.Shard == p.Shard && mayGo(p.Case, h.Copy(abandon))
@@ -124,8 +127,8 @@ func (sv *Service) retire(grain item.Grain, proved []planner.Proved) error {
 }
 
 // unreadable describes all that the folder should have and cannot serve, with a line for each kind.
-func (sv *Service) unreadable() (lines []string) {
-	held, _ := takeStock(sv.store.At(0), nil, everything)
+func unreadable(ours provable) (lines []string) {
+	held, _ := takeStock(ours, nil, everything)
 	var shards blockset.Set
 	var blocks [len(holdings.Kinds)]blockset.Set
 	for _, h := range held {
@@ -134,7 +137,7 @@ func (sv *Service) unreadable() (lines []string) {
 		}
 	}
 	var files []string
-	for _, d := range sv.store.Doubts() {
+	for _, d := range ours.Doubts() {
 		files = append(files, d.Files...)
 		for _, m := range d.Items {
 			blocks[slices.Index(holdings.Kinds[:], m.Kind)].Add(blockset.One(m.Block))

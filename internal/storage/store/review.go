@@ -118,7 +118,7 @@ func (s *Store) account(t *table, listed, corrupt []entry) {
 		gen, at := t.locate(o.off)
 		written := indexOf(held.files, gen)
 		t.omitted[i].accounted = t.id.kind() == item.Bundle && gen != 0 && written >= 0 && at+int64(o.size) <= held.files[written].size ||
-			t.id.kind() == item.Locator && o.cause == gap && t.spotty && time.Since(t.unreadSince) >= passingError
+			t.id.kind() == item.Locator && o.cause == gap && t.spotty && time.Since(t.unreadSince) >= PassingError
 	}
 	if t.harmed = sound < t.last().size; !t.id.hasPositions() {
 		return

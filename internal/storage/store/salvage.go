@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -65,6 +66,8 @@ type strays struct {
 	// unread names those that have unread bytes, which may be any items, and readErr says that one gives none at all.
 	unread  []string
 	readErr error
+	// unreadSince is since when the disk has refused such bytes, or the body of an item, or is zero.
+	unreadSince time.Time
 }
 
 // add notes a frame of a file, unless it is a blob's.
@@ -145,12 +148,12 @@ func (s *Store) adoptFile(name string, left *strays) (done bool) {
 		}
 		return nil
 	}
-	bodiless := false
+	bodiless, unreadSince := false, cmp.Or(s.strays().unreadSince, time.Now())
 	adopter := &finder{frame: stage, unread: func(w write, h head) error {
 		n := frameName{w.table, h.name}
 		lacking, err := s.lacks(&b, n)
 		if lacking && !disowned(n) {
-			bodiless = true
+			bodiless, left.unreadSince = true, unreadSince
 			left.add(name, n, h.block)
 		}
 		return err
@@ -167,7 +170,7 @@ func (s *Store) adoptFile(name string, left *strays) (done bool) {
 	if err == nil && unread == 0 {
 		return stored && !bodiless
 	}
-	left.unread = append(left.unread, name)
+	left.unread, left.unreadSince = append(left.unread, name), unreadSince
 	if err == nil && int64(unread) >= (size-headSize)/sectorSize+1 {
 		err = errUnreadable
 	}

@@ -115,7 +115,7 @@ func TestABadSectorBlocksNoBatch(t *testing.T) {
 			if len(doubts) > 1 || len(doubts[0].Items) > 0 || s.Stats().ReadError != "" {
 				t.Fatalf("with all stored again, the doubts are %+v, and the stats %+v", doubts, s.Stats())
 			}
-			age(s, passingError-time.Minute)
+			age(s, PassingError-time.Minute)
 			must(t, s.Tidy())
 			if refusesToDrop(t, s, doubts[0].Shard); !strings.HasPrefix(doubts[0].Files[0], "locators") {
 				t.Errorf("the manifest does not account for %v", doubts[0].Files)

@@ -239,7 +239,7 @@ func TestABadSectorInLocatorsHoldsItsShardOnlyWhileItMayPass(t *testing.T) {
 		t.Errorf("at first, Drop = %v", err)
 	}
 	version := s.Version()
-	age(s, passingError)
+	age(s, PassingError)
 	if must(t, s.Tidy()); s.Version() == version {
 		t.Error("the version has not changed")
 	}

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
@@ -40,4 +42,23 @@ func TestAReadOnlyDiskServesAllAfterAnyPowerLoss(t *testing.T) {
 		servesAll(t, s, l.confirmed)
 		servesAll(t, open(t, mem.PowerLoss(nil), roomy), l.confirmed)
 	}
+}
+
+func TestAnUnreadableJournalIsNotGivenUpAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrash(t)
+		c.mem.SetFault(func(op disktest.Op, name string) error {
+			if name == c.folder.journalFile && op != disktest.Stat {
+				return syscall.EACCES
+			}
+			return nil
+		})
+		s := open(t, c.mem, roomy)
+		time.Sleep(PassingError - time.Second)
+		if err := s.Recount(); !errors.Is(err, ErrUnproved) {
+			t.Errorf("Recount = %v", err)
+		}
+		time.Sleep(time.Second)
+		must(t, s.Recount())
+	})
 }

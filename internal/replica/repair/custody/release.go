@@ -148,6 +148,7 @@ type Obstacle uint8
 const (
 	Copying Obstacle = iota + 1
 	Unshown
+	Rereading
 	TooFewHosts
 	Silence
 	Unread
@@ -158,6 +159,7 @@ func (o Obstacle) String() string {
 	return [...]string{
 		Copying:     "other peers are still copying this one's shards, or showing their copies",
 		Unshown:     "some holders cannot show all that this peer has, and are being asked again",
+		Rereading:   "some data cannot be read. That may pass, so it is given up only once it has lasted 5 minutes",
 		TooFewHosts: "too few other hosts can take this peer's data. More peers with room must join, on other hosts",
 		Silence: "too few of the network's hosts answer, so a line may be down. Check the network, or have more peers join. " +
 			"Hosts that have gone for good are forgotten after a day",

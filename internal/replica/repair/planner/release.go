@@ -102,6 +102,7 @@ func (j *Release) finish(p *Planner, r Result) bool {
 	if j.Retire {
 		if p.retirement.release == j {
 			p.retirement.release, p.retirement.restUntil = nil, p.now.Add(2*step)
+			p.retirement.rereading = r.Outcome == Unwritten
 		}
 		return true
 	}

@@ -21,6 +21,8 @@ type retirement struct {
 	since Time
 	// setBack says that a holder has fallen silent, or given a shard up, after it had shown it.
 	setBack bool
+	// rereading says that the last release met a read error that may yet pass.
+	rereading bool
 	// release is the one that would end it, while that runs. The next waits for restUntil.
 	release   *Release
 	restUntil Time
@@ -128,6 +130,9 @@ func (p *Planner) terms(s *shard) *custody.Terms {
 func (p *Planner) obstacle() (worst custody.Obstacle) {
 	if !p.local.Retiring || p.before(p.retirement.since.Add(urgentPatience)) {
 		return 0
+	}
+	if p.retirement.rereading && p.local.Abandon {
+		worst = custody.Rereading
 	}
 	for _, s := range p.shards {
 		if worst = max(worst, custody.Copying); s.left() {
