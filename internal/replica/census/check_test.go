@@ -250,12 +250,17 @@ func TestTheRoomOfPeersPastTheirHostsBoundHidesNoFullNetwork(t *testing.T) {
 	})
 }
 
+// fullButForLiars returns a network in which five of twelve hosts claim room.
+func fullButForLiars(t *testing.T) *peertest.Network {
+	return peertest.New(t, peertest.Options{Seed: 1, Peers: 12, ShardBits: 2, Blocks: 4, Configure: claimingRoom(func(node *peertest.Node) int64 {
+		return int64(max(item.Quorum-node.Index, 0)) << 30
+	})})
+}
+
 func TestFalseRoomHidesNoFullNetworkOnceABlockIsMissing(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 12, ShardBits: 2, Blocks: 4, Configure: claimingRoom(func(node *peertest.Node) int64 {
-			return int64(max(item.Quorum-node.Index, 0)) << 30
-		})})
+		n := fullButForLiars(t)
 		n.Chain.Grow(2)
 		if err := n.Publish(t.Context(), 5, 5); err != nil {
 			t.Fatal(err)
