@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -37,8 +36,10 @@ func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 		p.keep(ctx, o, result)
 	}
 	loaded := time.Since(o.began) > minPatience
-	if rec := sample(o, result.Held); rec != nil && beat.Send(ctx, p.answered, o) {
-		readBack := func(extra time.Duration) { beat.Send(ctx, p.readBack, step{o, extra}) }
+	if rec := sample(o, result.Held); rec != nil && p.tell(ctx, func(pl *planner, now time.Time) { pl.answered(o, now) }) {
+		readBack := func(extra time.Duration) {
+			p.tell(ctx, func(pl *planner, now time.Time) { pl.readBack(step{o, extra}, now) })
+		}
 		out.verdict, out.shown = p.check(ctx, o.peer.Contact, rec, readBack), proofFor(rec.Key)
 		if out.verdict == withheld && loaded { // it may have been as slow over everything
 			out.verdict = p.check(ctx, o.peer.Contact, rec, readBack)

@@ -1,6 +1,9 @@
 package bridge
 
 import (
+	"context"
+	"time"
+
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -36,3 +39,19 @@ const (
 
 // What it may answer to a referral.
 const Fails, WorksWell = byte(fails), byte(worksWell)
+
+// InRound has the placer call a function, and returns how many such calls it has taken since it last looked for actions.
+func (b *Bridge) InRound(ctx context.Context, f func()) (calls int, err error) {
+	err = b.placer.do(ctx, func(pl *planner) {
+		f()
+		pl.out.news = append(pl.out.news, &delivery{news: make(chan struct{}, 1)})
+		pl.ready[backfill], calls = append(pl.ready[backfill], &peer{}), len(pl.out.news)
+	})
+	return calls, err
+}
+
+// Patience returns how long the placer now gives an offer.
+func (b *Bridge) Patience(ctx context.Context) (timeout time.Duration, err error) {
+	err = b.placer.do(ctx, func(pl *planner) { timeout = pl.patience() })
+	return timeout, err
+}

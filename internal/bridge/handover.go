@@ -13,9 +13,6 @@ import (
 )
 
 const (
-	// maxUnfetched bounds the bytes of parcels that their owners have been told of and have yet to fetch, each for up to
-	// [grace]. Otherwise all owners would come to wait at the slowest bridge, and give up. A small parcel counts for leastParcel.
-	maxUnfetched, leastParcel = 16 * admit.BatchBytes, admit.BatchBytes / 4
 	// partnerPatience is how long a parcel is waited for while nothing else is
 	// stored. Machines start apart and differ in speed, so no partner is late while some work.
 	partnerPatience = 3 * time.Minute
@@ -44,6 +41,8 @@ type handover struct {
 	inHand, reported, final bool
 	// fresh says that its last answer had a new receipt for some item.
 	fresh bool
+	// dragged says that a fetch has shrunk the [outbox]. One owner that keeps failing does so only once for a parcel.
+	dragged bool
 	// silent and deputySilent are since when those have failed to answer, or zero.
 	silent, deputySilent time.Time
 	// advanced is when a lot was last stored or settled.
@@ -174,7 +173,11 @@ func (h *handover) poll(ctx context.Context) (answered bool, err error) {
 	case h.final:
 		return true, nil
 	}
-	receipts, final, err := h.call(ctx)
+	call := h.announce
+	if h.inHand { // it waits for no turn, since an answer is not kept for long
+		call = h.ask
+	}
+	receipts, final, err := call(ctx)
 	switch h.fresh = false; {
 	case err == nil:
 		if !h.reported {
@@ -187,7 +190,7 @@ func (h *handover) poll(ctx context.Context) (answered bool, err error) {
 	case errors.Is(err, admit.ErrUnreachable): // it may do better with a new ticket
 		h.out.Close()
 		h.wrap()
-	case errors.Is(err, admit.ErrRejected), errors.Is(err, admit.ErrFull):
+	case errors.Is(err, admit.ErrRejected), errors.Is(err, admit.ErrFull), errors.Is(err, errUnusable):
 		return true, err
 	case h.silent.IsZero():
 		h.silent = time.Now()
@@ -201,26 +204,13 @@ func (h *handover) poll(ctx context.Context) (answered bool, err error) {
 	return true, nil
 }
 
-// call asks the owner once. Only a parcel that it has yet to take in hand waits its turn: an answer is not kept for long.
-func (h *handover) call(ctx context.Context) (receipts []admit.Receipt, final bool, err error) {
-	if size := int64(max(h.size, leastParcel)); !h.inHand {
-		if err := h.unfetched.Acquire(ctx, size); err != nil {
-			return nil, false, err
-		}
-		defer h.unfetched.Release(size)
-	}
+// ask calls the owner once.
+func (h *handover) ask(ctx context.Context) (receipts []admit.Receipt, final bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, maxPatience)
 	defer cancel()
 	for range partnerTries {
 		if receipts, final, err = h.out.HandOver(ctx); !errors.Is(err, transport.ErrTimeout) {
 			break
-		}
-	}
-	if !h.inHand && errors.Is(err, admit.ErrBusy) {
-		select {
-		case <-h.out.Fetched:
-		case <-time.After(grace):
-		case <-ctx.Done():
 		}
 	}
 	return receipts, final, err

@@ -101,7 +101,7 @@ func (p *modelPartner) build(ctx context.Context) {
 	if beat.Sleep(ctx, modelFirstParcel+time.Duration(random.Int64N(int64(p.scaled(modelLastParcel-modelFirstParcel))))) != nil {
 		return
 	}
-	for block := uint64(p.index*p.blocks + 1); block <= uint64((p.index+1)*p.blocks); block++ {
+	for block := uint64(p.index*p.blocks + 1); block <= uint64((p.index+1)*p.blocks) && p.uplink == 0; block++ {
 		if _, own := slices.BinarySearch(p.owned, p.sharding.Of(item.BundleKey(block))); own {
 			add(p.record(item.BundleKey(block), block))
 		}

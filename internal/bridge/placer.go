@@ -3,6 +3,7 @@ package bridge
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,41 +11,62 @@ import (
 	"github.com/larchain/tracewell/internal/base/beat"
 )
 
+// roundEvents is how many may wait for a round: one of every open offer, and as many of partners.
+const roundEvents = 4 * maxOffers
+
 // A placer runs a [planner]: it feeds it events, and carries out its actions.
 type placer struct {
 	*Bridge
 	directory atomic.Pointer[directory]
 	surveyed  chan struct{}
 	arrivals  chan []*lot
-	answered  chan *offer // have their receipts, and wait for a spot check
-	readBack  chan step   // have been read back, and begin a further step of it
-	outcomes  chan outcome
-	errands   chan func(*planner)
+	events    chan event
+	ended     chan struct{} // is closed once no more events are taken
+}
+
+// An event is something that the planner is told or asked.
+type event struct {
+	// at is when it happened. A peer is not late because its answer has waited here.
+	at    time.Time
+	apply func(pl *planner, at time.Time)
 }
 
 func newPlacer(b *Bridge) *placer {
-	p := &placer{
-		Bridge: b, surveyed: make(chan struct{}, 1), arrivals: make(chan []*lot),
-		answered: make(chan *offer), readBack: make(chan step), outcomes: make(chan outcome, maxOffers), errands: make(chan func(*planner)),
-	}
+	p := &placer{Bridge: b, surveyed: make(chan struct{}, 1), arrivals: make(chan []*lot), events: make(chan event, roundEvents), ended: make(chan struct{})}
 	p.directory.Store(newDirectory(nil, 0))
 	return p
 }
 
 // meet has the placer use the peers that are in the table now.
 func (p *placer) meet() {
-	p.directory.Store(newDirectory(p.table.Counted(), p.table.Size()))
-	beat.Signal(p.surveyed)
+	d, old := newDirectory(p.table.Counted(), p.table.Size()), p.directory.Load()
+	if d.radius != old.radius || !slices.Equal(d.contacts, old.contacts) { // a new one has every lot's region worked out again
+		p.directory.Store(d)
+		beat.Signal(p.surveyed)
+	}
+}
+
+// tell queues an event. It reports false if ctx has ended.
+func (p *placer) tell(ctx context.Context, apply func(pl *planner, now time.Time)) bool {
+	return beat.Send(ctx, p.events, event{time.Now(), apply})
 }
 
 // do returns once the placer has run a function, which may read the planner and its lots.
 func (p *placer) do(ctx context.Context, errand func(*planner)) error {
 	done := make(chan struct{})
-	if !beat.Send(ctx, p.errands, func(pl *planner) { errand(pl); close(done) }) {
+	if !p.tell(ctx, func(pl *planner, now time.Time) {
+		pl.now = now
+		errand(pl)
+		close(done)
+	}) {
 		return ctx.Err()
 	}
-	<-done
-	return nil
+	select {
+	case <-done:
+		return nil
+	case <-p.ended:
+		return context.Canceled
+	}
 }
 
 func (o *offer) eachSpooled(do func(*spooled)) {
@@ -53,6 +75,8 @@ func (o *offer) eachSpooled(do func(*spooled)) {
 	}
 }
 
+// run works in rounds: the events that wait, a tick if one is due, and then the actions. Finding those takes a pass over
+// the peers' queues. With one for each event, a bridge that is short of processor time would fall ever further behind.
 func (p *placer) run(ctx context.Context) error {
 	var (
 		deliveries sync.WaitGroup
@@ -61,54 +85,45 @@ func (p *placer) run(ctx context.Context) error {
 		pl         = newPlanner(p.cfg.Root.Hosts, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	)
 	defer deliveries.Wait()
+	defer close(p.ended)
 	meet := func() {
 		if d := p.directory.Load(); d != pl.directory {
 			pl.meet(d, time.Now())
 		}
 	}
 	for {
+		ticked := false
 		select {
 		case <-p.surveyed:
 			meet()
 		case lots := <-p.arrivals:
 			meet()
 			pl.add(lots, time.Now())
-		case o := <-p.answered:
-			pl.answered(o, time.Now())
-		case s := <-p.readBack:
-			pl.readBack(s, time.Now())
-		case o := <-p.outcomes:
-			pl.conclude(o, time.Now())
-		case errand := <-p.errands:
-			pl.now = time.Now()
-			if errand(pl); len(pl.out.stored)+len(pl.out.settled)+len(pl.ready[backfill]) == 0 {
-				continue
-			}
+		case e := <-p.events:
+			e.apply(pl, e.at)
 		case <-tick:
-			tick = nil
-			waiting := p.endpoint.Waiting()
-			line.observe(len(waiting) > 0, p.endpoint.Stats().Sent, time.Now())
-			line.adjust(len(waiting) > 0, len(pl.awaitingUplink[backfill]) > 0, p.endpoint.Stats().Sent)
-			pl.excuse(waiting, p.endpoint.Congested())
-			for pr := range priorities {
-				pl.press(pr, p.cramped[pr].Load() > 0)
-			}
-			if p.shuffler != nil {
-				_, unstored := p.journal.durable.Load().count(&p.cfg)
-				pl.yields = (unstored > 0 || pl.unstored[backfill] > 0) && !pl.pressed[backfill]
-			}
-			pl.tick(time.Now())
-			p.report(pl.shortage())
+			tick, ticked = nil, true
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+		began := time.Now()
+		for range len(p.events) {
+			e := <-p.events
+			e.apply(pl, e.at)
+		}
+		if ticked { // only now, since a peer whose answer was waiting here is not late
+			p.tick(pl, &line, began)
+		}
 		speed, _ := p.endpoint.Load()
-		do := pl.take(line.budget(speed, p.endpoint.Stats().Sent, time.Now()))
+		pl.now = time.Now()
+		do := pl.take(line.budget(speed, p.endpoint.Stats().Sent, pl.now))
+		pl.lag(time.Since(began), do.offers, time.Now())
 		for _, o := range do.offers {
 			o.eachSpooled((*spooled).retain) // an offer may outlast its lots
 			deliveries.Go(func() {
 				defer o.eachSpooled((*spooled).release)
-				beat.Send(ctx, p.outcomes, p.deliver(ctx, o))
+				out := p.deliver(ctx, o)
+				p.tell(ctx, func(pl *planner, now time.Time) { pl.conclude(out, now) })
 			})
 		}
 		if len(do.stored) > 0 && p.shuffler != nil {
@@ -129,6 +144,23 @@ func (p *placer) run(ctx context.Context) error {
 			tick = time.After(firstRest) // the shortest time that the planner waits
 		}
 	}
+}
+
+// tick tells the planner of the line, the room, and the time up to which it has had all events.
+func (p *placer) tick(pl *planner, line *uplink, now time.Time) {
+	waiting := p.endpoint.Waiting()
+	line.observe(len(waiting) > 0, p.endpoint.Stats().Sent, time.Now())
+	line.adjust(len(waiting) > 0, len(pl.awaitingUplink[backfill]) > 0, p.endpoint.Stats().Sent)
+	pl.excuse(waiting, p.endpoint.Congested())
+	for pr := range priorities {
+		pl.press(pr, p.cramped[pr].Load() > 0)
+	}
+	if p.shuffler != nil {
+		_, unstored := p.journal.durable.Load().count(&p.cfg)
+		pl.yields = (unstored > 0 || pl.unstored[backfill] > 0) && !pl.pressed[backfill]
+	}
+	pl.tick(now)
+	p.report(pl.shortage())
 }
 
 // report says why storing has stopped, if it has.

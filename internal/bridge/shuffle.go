@@ -28,11 +28,11 @@ const maxStrays = 256
 // then is placed by the bridge that read it, its builder. That replays only the bundles which it owns, or which come back.
 type shuffler struct {
 	*Bridge
-	started   time.Time
-	unfetched *semaphore.Weighted
-	partners  []partner
-	parcels   atomic.Int64 // that are out
-	overdue   atomic.Int64 // those of them whose receipts have left some lot unstored
+	started  time.Time
+	outbox   *outbox
+	partners []partner
+	parcels  atomic.Int64 // that are out
+	overdue  atomic.Int64 // those of them whose receipts have left some lot unstored
 	// answered is when partners were last excused, and placed when this bridge last stored anything itself, as times since started.
 	answered, placed atomic.Int64
 	replays          chan struct{}       // has a value for each bundle that is being replayed here
@@ -65,7 +65,7 @@ func (p *partner) usable() bool { return !p.dropped.Load() && !p.absent.Load() }
 
 func newShuffler(b *Bridge) *shuffler {
 	s := &shuffler{
-		Bridge: b, started: time.Now(), unfetched: semaphore.NewWeighted(maxUnfetched), partners: make([]partner, len(b.cfg.Partners)),
+		Bridge: b, started: time.Now(), outbox: newOutbox(), partners: make([]partner, len(b.cfg.Partners)),
 		replays: make(chan struct{}, runtime.GOMAXPROCS(0)), strays: semaphore.NewWeighted(maxStrays), checks: make(chan struct{}, maxOffers),
 		supplies: make(chan struct{}, parallelSupplies), timings: make(chan struct{}, parallelTimings),
 	}

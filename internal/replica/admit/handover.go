@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"net/netip"
+	"sync/atomic"
 
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -55,8 +56,10 @@ type Parcel struct {
 	endpoint *transport.Endpoint
 	to       netip.AddrPort
 	handover handover
-	// Fetched is signalled when the other bridge has asked for the records, and Ready when it says that it has news.
+	// Fetched is signalled when the other bridge says that it has the records, and Ready when it says that it has news.
 	Fetched, Ready <-chan struct{}
+	// Asked says that it has begun to fetch them.
+	Asked atomic.Bool
 	// Close ends the serving of the records.
 	Close func()
 }
@@ -68,7 +71,9 @@ func (s *Sender) Wrap(e *transport.Endpoint, to netip.AddrPort, lots []Lot) *Par
 	for _, lot := range lots {
 		h.keys += len(lot.Records)
 	}
-	return &Parcel{s, e, to, h, b.fetched, b.recalled, done}
+	p := &Parcel{sender: s, endpoint: e, to: to, handover: h, Fetched: b.fetched, Ready: b.recalled, Close: done}
+	b.heard.Store(new(func() { p.Asked.Store(true) }))
+	return p
 }
 
 // Want has further handovers name some shards whose receipts so far do not store their items.

@@ -213,8 +213,7 @@ func (in *intake) reassure(ctx context.Context) (stop func()) {
 		for seen := in.headway.Load(); beat.Sleep(ctx, reassureEvery) == nil; {
 			if now := in.headway.Load(); now != seen {
 				seen = now
-				ask := transport.Ask{Body: append(in.ticket.request(TypeCollect), byte(TypePull)), Class: transport.Urgent, Limit: 1}
-				if _, err := in.endpoint.Do(ctx, in.sources[0], ask); errors.Is(err, transport.ErrReset) {
+				if err := in.pullNothing(ctx); errors.Is(err, transport.ErrReset) {
 					return
 				}
 			}
@@ -224,6 +223,12 @@ func (in *intake) reassure(ctx context.Context) (stop func()) {
 		cancel()
 		calls.Wait()
 	}
+}
+
+func (in *intake) pullNothing(ctx context.Context) error {
+	ask := transport.Ask{Body: append(in.ticket.request(TypeCollect), byte(TypePull)), Class: transport.Urgent, Limit: 1}
+	_, err := in.endpoint.Do(ctx, in.sources[0], ask)
+	return err
 }
 
 // fetch gets items from a named peer for as long as that goes well, and the

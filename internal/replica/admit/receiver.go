@@ -247,5 +247,13 @@ func (c *Consignment) Fetch(ctx context.Context, keep func(item.Verified) error)
 	} else if len(entries) > c.Keys {
 		return ErrRejected
 	}
-	return in.run(ctx, entries)
+	if err := in.run(ctx, entries); err != nil {
+		return err
+	}
+	c.receiver.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(c.receiver.ctx, prefaceTimeout)
+		defer cancel()
+		_ = in.pullNothing(ctx) // or the first report tells the sender
+	})
+	return nil
 }

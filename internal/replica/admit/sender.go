@@ -122,9 +122,8 @@ type openBatch struct {
 	class    transport.Class
 	heard    atomic.Pointer[func()] // once it is on offer
 	long     longSlot
-	// These are signalled by a recall, and once as many records as the batch has have been asked for.
+	// These are signalled by a recall, and by a pull of nothing.
 	recalled, fetched chan struct{}
-	served            atomic.Int64
 	credit            atomic.Int64 // the bytes that may still be sent
 }
 
@@ -205,7 +204,6 @@ func (s *Sender) preface(b *openBatch) []byte {
 	for _, rec := range b.records {
 		if rec.source == 0 && rec.Key.Kind == item.Locator && b.lots[rec.lot].Spooled == nil && enclosed.Size()+Size(rec.Record) <= maxEnclosed {
 			enclosed.Add(rec.Record, s.stub(rec.Record))
-			b.serve(1)
 		}
 	}
 	return enclosed.Append(codec.AppendBytes(nil, b.manifest.encode()))
@@ -316,7 +314,8 @@ func (s *Sender) collect(req transport.Request, b *openBatch, body []byte) trans
 	picked := bitmap(r.Take(r.Len()))
 	if r.Err() != nil {
 		return transport.Response{}
-	} else if len(picked) == 0 {
+	} else if len(picked) == 0 { // from a peer, a sign of life; from a bridge, the end of its fetch
+		beat.Signal(b.fetched)
 		return transport.Response{Body: []byte{}}
 	}
 	var records []listed
@@ -355,18 +354,11 @@ func (s *Sender) write(b *openBatch, records []listed) *wire.ItemWriter {
 			break
 		}
 		w.Add(whole, s.stub(whole))
-		b.serve(1)
 	}
 	return w
 }
 
 func (b *openBatch) size(rec listed) int { return b.lots[rec.lot].size(rec.Record) }
-
-func (b *openBatch) serve(records int) {
-	if b.served.Add(int64(records)) >= int64(len(b.records)) {
-		beat.Signal(b.fetched)
-	}
-}
 
 func (b *openBatch) load(rec listed, scratch []byte) (*item.Record, error) {
 	if spooled := b.lots[rec.lot].Spooled; spooled != nil {
