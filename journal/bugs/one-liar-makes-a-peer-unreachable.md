@@ -45,4 +45,4 @@ With each round logged, 2 of 4,651 runs with 5 peers failed. In both, two peers 
 - An honest relay named only the liar as a stranger. The next rounds used the other strangers up as relays.
 
 A peer rests again only if no stranger has missed, so it called itself unreachable. To rest again whenever one liar explains the misses would make the verdict right, but five minutes late, which the test also refuses.
-The cure is for a peer to name the strangers that it has waited for as dialers itself. That is not built.
+I tried having a rested peer name its earlier relays as dialers itself. That failed 1 of 6,643 runs, against 0 of 6,509 without it, so it is not kept.

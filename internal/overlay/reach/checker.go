@@ -393,7 +393,7 @@ func (k *Checker) round(ctx context.Context, c routing.Caller, drawn draw) (next
 	return next, answered
 }
 
-// try asks one relay for a dial. It reports false if none was sent.
+// try asks one relay for a dial. It reports false if none was sent that could have arrived.
 func (k *Checker) try(ctx context.Context, c routing.Caller, relay transport.Contact, seen wire.Observation, d *dial) (result, bool) {
 	number := wire.Dial(rand.Uint64())
 	k.mu.Lock()
@@ -424,6 +424,7 @@ func (k *Checker) try(ctx context.Context, c routing.Caller, relay transport.Con
 		case <-d.arrived:
 			r.arrived = true
 		case <-time.After(routing.ShortWait):
+			sent = !k.hasNoRoute(ctx, c, r)
 		case <-ctx.Done():
 		}
 	}
@@ -433,6 +434,19 @@ func (k *Checker) try(ctx context.Context, c routing.Caller, relay transport.Con
 		k.passedOver.Put(r.dialer.Addr, time.Now())
 	}
 	return r, sent
+}
+
+// hasNoRoute reports whether a stranger's miss says nothing of this peer's router: the relay reaches the dialer, and
+// this peer cannot. To find out uses the stranger up. So it takes a peer with no verdict that has been in the network before, or has found an entry silent.
+func (k *Checker) hasNoRoute(ctx context.Context, c routing.Caller, missed result) bool {
+	entries := routing.Resolved(k.cfg.Bootstrap)
+	k.mu.Lock()
+	inDoubt := k.verdict.reach == wire.Unchecked && (len(k.cfg.Known) > 0 || slices.ContainsFunc(entries, func(entry transport.Contact) bool {
+		_, silent := k.passedOver.Get(entry.Addr)
+		return silent && !slices.ContainsFunc(k.verdict.votes, func(v vote) bool { return v.by == hostOf(entry) })
+	}))
+	k.mu.Unlock()
+	return missed.stranger && inDoubt && askDialer(ctx, c, missed.relay, missed.dialer) > 0 && !responds(ctx, c, missed.dialer)
 }
 
 // observe asks a relay where this peer's packets come from. It returns the relay with its identity.
