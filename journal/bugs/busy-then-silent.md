@@ -19,5 +19,18 @@
 In `internal/overlay/fetch`: `TestARushForALastCopyOnASlowLine`, `TestANewClientOutlastsARushAtTheRootFilesPeers` and `TestANewClientsFetchDoesNotWaitForAHopelessOne`.
 
 **Left.** With one holder of 3 Mbit/s, 80 new clients a second and 50 real peers on four saturated cores, clients are still refused: 13 of 4,800 in one run, against 147 before. Earlier versions of these fixes refused up to 41% of a crowd.
-`TestARushForALastCopyWhereEveryLineIsThin` is expected to fail: in simulation, with every uplink at 3 Mbit/s and hints that say more, 299 of 300 clients are refused. That is not traced, and a like trial failed as badly before the rota.
+`TestARushForALastCopyWhereEveryLineIsThin` is expected to fail: in simulation, with every uplink at 3 Mbit/s and hints that say more, 299 of 300 clients are refused. A like trial failed as badly before the rota.
 Clients no longer fall silent, but those that wait make about 150 calls each, which the silent ones spared the peers. `aimed/hot-last-copy` has passed five runs of five, with one request of 6,000 refused.
+
+## A second attempt at the last copy
+
+A log of every cache's fetch in the thin test showed three causes.
+
+1. A rush reaches the locator's holders first, and they recruit caches that cannot find a copy beyond the region. When its holder recruited the same peers, they only waited for that hopeless search, and declined for 15 s. Each recruiter is now asked as it comes, or gets a new search.
+   The tests for that showed that a cache also gave up a silent or busy holder after 1 s.
+2. A cache waited most of its 4 s for the holder's line, and was cut off with the copy part sent. One that is coming now has 8 s.
+3. A peer that has never measured its line takes it for 40 Mbit/s. In a crowd no transfer has the line to itself, so none reports a speed. The holder sent 2.3 MB in one second into a line of 0.37, and still believed in 0.53 after 12 s. **This is open.**
+
+With every peer told its speed, the first cache was full after 2.6 s, and without that after 13. The thin test wants 81 MB from lines that carry 60 MB a second together, after seven doublings of about 1.1 s each. So it also leaves almost no slack.
+
+**Tests.** `TestACacheFillsFromAHolderThatAsksItSecond` and `TestACacheFinishesACopyThatIsComingSlowly`, in `internal/overlay/fetch`.

@@ -12,6 +12,9 @@ import (
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // wanHint returns about the hint that a peer would settle on.
@@ -84,4 +87,41 @@ func (w *world) hintAll(model netsim.WAN) {
 			other.table.SetHint(p.Contact, p.hint)
 		}
 	}
+}
+
+// recruits reports whether another peer agrees to be a cache of block 0.
+func (p *testPeer) recruits(ctx context.Context, cache *testPeer) bool {
+	keep := wire.Keep{Key: item.BundleKey(0), Parts: passedParts}
+	reply, err := p.ep.Do(ctx, cache.Contact, transport.Ask{Body: keep.Encode(), Class: transport.Urgent, Limit: 1})
+	return err == nil && slices.Equal(reply.Body, []byte{byte(wire.StatusOffer)})
+}
+
+// A rush reaches the holders of a locator first, and they recruit caches of a block that they lack.
+func TestACacheFillsFromAHolderThatAsksItSecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, delayed(10*time.Millisecond), 80, listItem(0, 1000, someBlobs(30)...))
+		ranked := w.ranked(0)
+		holder, first, cache := w.place(0, ranked[50:51])[0], ranked[51], ranked[52]
+		w.root.Bootstrap = []string{first.Addr.String()}
+		cache.table.Remove(holder.Contact) // or it may be drawn as a guide
+		cache.table.Add(transport.Contact{ID: holder.ID, Addr: netip.AddrPortFrom(holder.Addr.Addr(), inventedPort)})
+		var asking sync.WaitGroup
+		defer asking.Wait()
+		asking.Go(func() { first.recruits(t.Context(), cache) })
+		if time.Sleep(200 * time.Millisecond); !holder.recruits(t.Context(), cache) {
+			t.Error("the cache has declined")
+		}
+	})
+}
+
+func TestACacheFinishesACopyThatIsComingSlowly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, netsim.Uniform{Access: netsim.Access{Up: 2 * netsim.Mbit, Queue: 2 * time.Second}}, 20, listItem(0, 25_000, someBlobs(30)...))
+		holder := w.place(0, w.ranked(0)[:1])[0]
+		began := time.Now()
+		busy := func(wire.Read, bool) bool { return time.Since(began) < 2500*time.Millisecond }
+		if holder.sheds.Store(&busy); !holder.recruits(t.Context(), w.ranked(0)[15]) {
+			t.Errorf("the cache has declined after %v", time.Since(began))
+		}
+	})
 }

@@ -311,9 +311,13 @@ func (o watcher) Fetched(_ context.Context, _ item.Key, t fetch.Timing, _ error)
 }
 
 func (w *world) client() *client {
+	return w.clientBehind(func(conn *netsim.Conn) transport.Conn { return conn })
+}
+
+func (w *world) clientBehind(wrap func(*netsim.Conn) transport.Conn) *client {
 	w.clients++
 	addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 2, byte(w.clients >> 8), byte(w.clients)}), 1)
-	c := &client{ep: transport.New(w.listen(addr, netsim.Client), transport.Config{}), banned: map[netip.AddrPort]bool{}}
+	c := &client{ep: transport.New(wrap(w.listen(addr, netsim.Client).(*netsim.Conn)), transport.Config{}), banned: map[netip.AddrPort]bool{}}
 	c.Fetcher = fetch.New(fetch.Config{Root: w.root, Endpoint: c.ep, Verifier: listVerifier{}, Observer: watcher{c: c}})
 	w.t.Cleanup(func() {
 		c.Close()

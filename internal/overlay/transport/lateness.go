@@ -19,3 +19,26 @@ func (l *lateness) add(late time.Duration) {
 // Lateness returns a running mean of how much longer than a round trip replies
 // take to begin. That is the queue on a busy line or machine, here or there.
 func (e *Endpoint) Lateness() time.Duration { return time.Duration(e.late.mean.Load()) }
+
+// A backlog is the longest recent wait of a reply in the endpoint's own socket. It falls
+// by a second in each backlogFade seconds. Only the goroutine that receives packets changes it.
+type backlog struct{ fadesAt atomic.Pointer[time.Time] }
+
+const backlogFade = 2
+
+func (b *backlog) add(waited time.Duration, now time.Time) {
+	if waited = min(waited, maxBackoff); waited > timerSlack/4 && waited > b.at(now) {
+		b.fadesAt.Store(new(now.Add(backlogFade * waited)))
+	}
+}
+
+func (b *backlog) at(now time.Time) time.Duration {
+	if end := b.fadesAt.Load(); end != nil {
+		return max(end.Sub(now), 0) / backlogFade
+	}
+	return 0
+}
+
+// Backlog returns how long replies have lately waited in the socket for this process to read them, up to a second.
+// No peer is to blame for that part of a call's time.
+func (e *Endpoint) Backlog() time.Duration { return e.backlog.at(time.Now()) }

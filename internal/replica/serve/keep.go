@@ -15,9 +15,11 @@ import (
 )
 
 const (
-	// Any peer can ask a peer to be a cache. So it fetches one copy at a time, within fillTimeout, and then rests for fillPause.
+	// Any peer can ask a peer to be a cache. So it fetches one copy at a time, within twice fillTimeout, and then rests for fillPause.
 	fillTimeout = 4 * time.Second
 	fillPause   = 250 * time.Millisecond
+	// searchBytes is more than the answers of a search that finds nothing.
+	searchBytes = 16 << 10
 )
 
 var errTooLargeToKeep = errors.New("the copy would take more memory than the whole cache")
@@ -26,6 +28,8 @@ var errTooLargeToKeep = errors.New("the copy would take more memory than the who
 type filling struct {
 	wire.Keep
 	done, rested chan struct{}
+	// askers brings the search those who want the copy. Any may have the last one, where no search would look.
+	askers chan netip.AddrPort
 }
 
 // keep has the peer be a cache, if it can. It fetches only for a host that it knows to have a peer.
@@ -34,11 +38,20 @@ func (s *Server) keep(ctx context.Context, want wire.Keep, asker netip.AddrPort)
 		if tried || ctx.Err() != nil || !s.cfg.Table.HasHost(asker.Addr()) {
 			return wire.StatusNotHere
 		}
-		f := s.startFilling(want, asker)
+		f, own := s.startFilling(want)
 		if f.Key != want.Key {
 			return wire.StatusBusy
 		}
-		tried = f.Parts >= want.Parts
+		select {
+		case f.askers <- asker:
+		default: // it has plenty
+		}
+		select {
+		case <-f.done: // it ended before this asker came
+		default:
+			tried = f.Parts >= want.Parts
+		}
+		tried = tried || own
 		next := f.done
 		if !tried {
 			next = f.rested
@@ -56,14 +69,14 @@ func (s *Server) has(want wire.Keep) bool {
 }
 
 // startFilling returns the filling that is under way or resting, or else a new one.
-func (s *Server) startFilling(want wire.Keep, asker netip.AddrPort) *filling {
+func (s *Server) startFilling(want wire.Keep) (_ *filling, isNew bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.filling == nil {
-		f := &filling{want, make(chan struct{}), make(chan struct{})}
+	if isNew = s.filling == nil; isNew {
+		f := &filling{want, make(chan struct{}), make(chan struct{}), make(chan netip.AddrPort, item.Copies)}
 		s.filling = f
 		s.tasks.Go(func() {
-			s.fill(want, asker)
+			s.fill(want, f.askers)
 			close(f.done)
 			_ = beat.Sleep(s.ctx, fillPause) // it ends early only as the server closes
 			s.mu.Lock()
@@ -72,17 +85,21 @@ func (s *Server) startFilling(want wire.Keep, asker netip.AddrPort) *filling {
 			close(f.rested)
 		})
 	}
-	return s.filling
+	return s.filling, isNew
 }
 
-// fill fetches a copy. The peer that has asked for it may have the last one, where no search would look.
-func (s *Server) fill(want wire.Keep, asker netip.AddrPort) {
-	ctx, cancel := context.WithTimeout(s.ctx, fillTimeout)
+// fill fetches a copy. The wait for a holder's line and the transfer each have fillTimeout: a copy that is cut off has taken that line for nothing.
+func (s *Server) fill(want wire.Keep, askers <-chan netip.AddrPort) {
+	ctx, cancel := context.WithTimeout(s.ctx, 2*fillTimeout)
 	defer cancel()
+	unbegun := time.AfterFunc(fillTimeout, cancel)
+	defer unbegun.Stop()
 	var size atomic.Int64
-	result, err := s.cfg.Fetcher.Get(ctx, fetch.Want{Key: want.Key, Parts: want.Parts, ForCache: true, Source: asker, Room: func(bytes int) error {
-		if size.Add(int64(bytes)) > cacheBytes {
+	result, err := s.cfg.Fetcher.Get(ctx, fetch.Want{Key: want.Key, Parts: want.Parts, ForCache: true, Sources: askers, Room: func(bytes int) error {
+		if total := size.Add(int64(bytes)); total > cacheBytes {
 			return errTooLargeToKeep
+		} else if total > searchBytes {
+			unbegun.Stop()
 		}
 		return nil
 	}})

@@ -89,7 +89,7 @@ func (s *Server) spread(want wire.Keep, wanted int) []transport.Contact {
 }
 
 func (s *Server) recruit(r *recruit, keep wire.Keep) {
-	ctx, cancel := context.WithTimeout(s.ctx, fillTimeout)
+	ctx, cancel := context.WithTimeout(s.ctx, 2*fillTimeout)
 	defer cancel()
 	reply, err := s.cfg.Fetcher.Do(ctx, r.Contact, transport.Ask{Body: keep.Encode(), Class: transport.Urgent, Limit: 1})
 	s.mu.Lock()

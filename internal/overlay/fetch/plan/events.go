@@ -163,7 +163,7 @@ func (p *Planner) Failed(id CallID, err error, now time.Time) {
 	case errors.Is(err, transport.ErrBusy):
 		p.rest(q, busy, now)
 		p.noteStrain(c, true)
-		p.hedgeShed = p.hedgeShed || c.Hedge
+		p.hedgeShed = p.hedgeShed || c.Hedge && !q.entry // every new client loads those few
 		q.denied = false
 		q.trouble.begin(c.sent)
 	case errors.Is(err, transport.ErrTimeout) && c.Mode == Probe && c.ID != q.latest: // the later call will tell

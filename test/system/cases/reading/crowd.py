@@ -48,7 +48,7 @@ func main() {
 need_go()
 setting = lambda name, usual: type(usual)(os.environ.get(name, usual))
 PEERS, BLOCKS, CROWD = setting("PEERS", 500), setting("BLOCKS", 512), setting("CROWD", 1800)
-TRACES, RATE, HOSTS = setting("TRACES", CROWD), setting("RATE", 20 if CONTROL else 0), min(100, CROWD)
+TRACES, RATE, HOSTS = setting("TRACES", CROWD), setting("RATE", 20 if CONTROL else 0), min(100, -(-CROWD // 18))
 
 
 def host(i):
@@ -60,6 +60,12 @@ def host(i):
     sh(f"ip link add h{i} type veth peer name line netns {p.pid}; ip addr add 10.2.{i}.1/24 dev h{i}; ip link set h{i} up; "
        f"nsenter -t {p.pid} -n sh -c 'ip addr add 10.2.{i}.2/24 dev line; ip link set line up; ip route add 10.1.0.0/16 via 10.2.{i}.1'")
     return p
+
+
+def processor_time():
+    """Returns the seconds that the peers have used, and those of the programs that have ended."""
+    ticks = sum(int(n) for name, p in procs.items() if name.startswith("peer") for n in open("/proc/%d/stat" % p.pid).read().split()[13:15])
+    return ticks / os.sysconf("SC_CLK_TCK"), sum(os.times()[2:4])
 
 
 def body():
@@ -80,7 +86,12 @@ def body():
     say("%d blocks are stored" % BLOCKS)
     began = int(1000 * (time.time() + setting("PAUSE", 20)))
     lines = ["%d clients/%d %s\n" % (began + (RATE and 1000 * i // RATE), i % CROWD, draw.choice(hashes)) for i in range(TRACES)]
-    each(lambda h: hosts[h].communicate("".join(l for i, l in enumerate(lines) if i % CROWD % HOSTS == h)), range(HOSTS), HOSTS)
+    with ThreadPoolExecutor(HOSTS) as pool:
+        for h, p in enumerate(hosts):
+            pool.submit(p.communicate, "".join(l for i, l in enumerate(lines) if i % CROWD % HOSTS == h))
+        time.sleep(max(began / 1000 - time.time() - 0.5, 0))
+        before = processor_time()
+    say("in %.0f s the peers used %.0f s of processor time, and the clients %.0f" % (time.time() - began / 1000, *(b - a for a, b in zip(before, processor_time()))))
     results = [l.strip().split(" ", 2) for h in range(HOSTS) for l in open("host%d.log" % h)]
     if len(results) != TRACES:
         raise Setup("the clients failed")
