@@ -26,7 +26,7 @@ Clients no longer fall silent, but those that wait make about 150 calls each, wh
 
 A log of every cache's fetch in the thin test showed three causes.
 
-1. A rush reaches the locator's holders first, and they recruit caches that cannot find a copy beyond the region. When its holder recruited the same peers, they only waited for that hopeless search, and declined for 15 s. Each recruiter is now asked as it comes, or gets a new search.
+1. A rush reaches the locator's holders first, and they recruit caches that cannot find a copy beyond the region. When its holder recruited the same peers, they only waited for that hopeless search, and declined for 15 s. Each recruiter is now asked as it comes. A new search for one that comes too late made 471 calls of 64 false requests, where 384 are allowed, and is not kept.
    The tests for that showed that a cache also gave up a silent or busy holder after 1 s.
 2. A cache waited most of its 4 s for the holder's line, and was cut off with the copy part sent. One that is coming now has 8 s.
 3. A peer that has never measured its line takes it for 40 Mbit/s. In a crowd no transfer has the line to itself, so none reports a speed. The holder sent 2.3 MB in one second into a line of 0.37, and still believed in 0.53 after 12 s. **This is open.**

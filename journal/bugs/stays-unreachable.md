@@ -10,3 +10,4 @@ My first version gave up at any stranger's miss, which liars report at will, and
 **Not fixed.** Behind a router that filters by address alone, called hosts always get through, so only a stranger can show the change. Keeping quiet toward one host would not make one, since that host's own pings can keep the router's entry alive.
 
 **Test.** `TestAPeerThatCallsEveryoneNoticesItsOpenedPort`.
+`TestAPeerThatCallsEveryoneNoticesTheEndOfAFilterByAddress` shows what is not fixed, and is expected to fail.

@@ -105,6 +105,7 @@ func TestACacheFillsFromAHolderThatAsksItSecond(t *testing.T) {
 		w.root.Bootstrap = []string{first.Addr.String()}
 		cache.table.Remove(holder.Contact) // or it may be drawn as a guide
 		cache.table.Add(transport.Contact{ID: holder.ID, Addr: netip.AddrPortFrom(holder.Addr.Addr(), inventedPort)})
+		ranked[0].ep.Close() // an owner that has just died
 		var asking sync.WaitGroup
 		defer asking.Wait()
 		asking.Go(func() { first.recruits(t.Context(), cache) })

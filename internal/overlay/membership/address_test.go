@@ -20,22 +20,24 @@ import (
 func TestAPeerThatCallsEveryoneNoticesItsOpenedPort(t *testing.T) {
 	t.Parallel()
 	for _, liars := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			n, r := netsim.New(netsim.WAN{Seed: 2}, 2), newRouter(byPort)
-			openNetwork(t, n, 11, liars)
-			time.Sleep(3 * time.Minute)
-			p := joinBehind(t, n, 20, r, workload.Honest)
-			await(t, 5*time.Minute, wire.Unreachable, p)
-			var everyone []transport.Contact
-			for i := range 11 {
-				everyone = append(everyone, contactOf(i))
-			}
-			p.member.Watch(everyone)
-			during(t, 8*time.Minute, []*node{p}, "unreachable", func(p *node) bool { return p.member.Reach() == wire.Unreachable })
-			r.set(open)
-			t.Log("reachable after", await(t, 8*time.Minute, wire.Reachable, p))
-		})
+		synctest.Test(t, func(t *testing.T) { openThePortOfAPeerThatCallsEveryone(t, byPort, liars) })
 	}
+}
+
+func openThePortOfAPeerThatCallsEveryone(t *testing.T, closed filter, liars bool) {
+	n, r := netsim.New(netsim.WAN{Seed: 2}, 2), newRouter(closed)
+	openNetwork(t, n, 11, liars)
+	time.Sleep(3 * time.Minute)
+	p := joinBehind(t, n, 20, r, workload.Honest)
+	await(t, 5*time.Minute, wire.Unreachable, p)
+	var everyone []transport.Contact
+	for i := range 11 {
+		everyone = append(everyone, contactOf(i))
+	}
+	p.member.Watch(everyone)
+	during(t, 8*time.Minute, []*node{p}, "unreachable", func(p *node) bool { return p.member.Reach() == wire.Unreachable })
+	r.set(open)
+	t.Log("reachable after", await(t, 8*time.Minute, wire.Reachable, p))
 }
 
 // bothFamilies is a socket with an address in each family.

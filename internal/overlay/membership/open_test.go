@@ -25,3 +25,8 @@ func TestLiarsDelayNoPeersReachPastHalfAMinute(t *testing.T) {
 		}
 	}
 }
+
+// See journal/bugs/stays-unreachable.md.
+func TestAPeerThatCallsEveryoneNoticesTheEndOfAFilterByAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { openThePortOfAPeerThatCallsEveryone(t, byAddress, false) })
+}

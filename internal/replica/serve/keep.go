@@ -38,7 +38,7 @@ func (s *Server) keep(ctx context.Context, want wire.Keep, asker netip.AddrPort)
 		if tried || ctx.Err() != nil || !s.cfg.Table.HasHost(asker.Addr()) {
 			return wire.StatusNotHere
 		}
-		f, own := s.startFilling(want)
+		f := s.startFilling(want)
 		if f.Key != want.Key {
 			return wire.StatusBusy
 		}
@@ -46,12 +46,7 @@ func (s *Server) keep(ctx context.Context, want wire.Keep, asker netip.AddrPort)
 		case f.askers <- asker:
 		default: // it has plenty
 		}
-		select {
-		case <-f.done: // it ended before this asker came
-		default:
-			tried = f.Parts >= want.Parts
-		}
-		tried = tried || own
+		tried = f.Parts >= want.Parts
 		next := f.done
 		if !tried {
 			next = f.rested
@@ -69,10 +64,10 @@ func (s *Server) has(want wire.Keep) bool {
 }
 
 // startFilling returns the filling that is under way or resting, or else a new one.
-func (s *Server) startFilling(want wire.Keep) (_ *filling, isNew bool) {
+func (s *Server) startFilling(want wire.Keep) *filling {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if isNew = s.filling == nil; isNew {
+	if s.filling == nil {
 		f := &filling{want, make(chan struct{}), make(chan struct{}), make(chan netip.AddrPort, item.Copies)}
 		s.filling = f
 		s.tasks.Go(func() {
@@ -85,7 +80,7 @@ func (s *Server) startFilling(want wire.Keep) (_ *filling, isNew bool) {
 			close(f.rested)
 		})
 	}
-	return s.filling, isNew
+	return s.filling
 }
 
 // fill fetches a copy. The wait for a holder's line and the transfer each have fillTimeout: a copy that is cut off has taken that line for nothing.
