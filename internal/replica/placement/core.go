@@ -43,3 +43,12 @@ func (c Crowds) InnerCore(radius uint64) (edge uint64) {
 	}
 	return edge
 }
+
+// InnerCore returns the distance that lies in the inner core by every view.
+func (views PlainCrowds) InnerCore(radius uint64) uint64 {
+	edge := uint64(math.MaxUint64)
+	for _, c := range views {
+		edge = min(edge, c.InnerCore(radius))
+	}
+	return edge
+}

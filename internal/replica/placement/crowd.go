@@ -149,8 +149,12 @@ type PlainCrowds []Crowds
 // FindPlainCrowds is [FindCrowds] for an outsider that has found so many peers alive. Holders
 // may look no further than [SmallNetwork] others, and their tables still have some that have left.
 func FindPlainCrowds(distances []uint64, peers int) PlainCrowds {
-	views := PlainCrowds{FindCrowds(distances[:min(len(distances), SmallNetwork+1)], routing.Radius(peers, item.Copies))}
-	// The edges of shells move with the size, so it is tried in steps, up to an eighth more.
+	return append(FindAgreedCrowds(distances, peers), FindCrowds(distances[:min(len(distances), SmallNetwork+1)], routing.Radius(peers, item.Copies)))
+}
+
+// FindAgreedCrowds returns the crowds that are seen with any estimate of the size from peers to an eighth more.
+func FindAgreedCrowds(distances []uint64, peers int) (views PlainCrowds) {
+	// The edges of shells move with the size, so it is tried in steps.
 	for step := range 5 {
 		views = append(views, FindCrowds(distances, routing.Radius(peers+step*peers/32, item.Copies)))
 	}
@@ -159,5 +163,5 @@ func FindPlainCrowds(distances []uint64, peers int) PlainCrowds {
 
 // Has reports whether a distance lies in a crowd by every view.
 func (views PlainCrowds) Has(distance uint64) bool {
-	return !slices.ContainsFunc(views, func(c Crowds) bool { return !c.Has(distance) })
+	return len(views) > 0 && !slices.ContainsFunc(views, func(c Crowds) bool { return !c.Has(distance) })
 }

@@ -20,7 +20,9 @@ type neighbourhood struct {
 	// look is how many peers were asked for, and complete says that there are no more.
 	look     int
 	complete bool
-	crowds   placement.Crowds
+	// crowds are those of this peer's own view, until it is outvoted. They are then those that others must see too.
+	crowds   placement.PlainCrowds
+	outvoted bool
 	// core is the farthest that a peer holds the shard for its distance alone.
 	core uint64
 	// inner is the inner core by the table, and steadyInner by the size that is remembered. Between
@@ -68,7 +70,10 @@ func (p *Planner) look(s *shard, count int) {
 	}
 	// A crowd is dense beside the table as it is now. Beside a larger one that is only remembered, it could pass for chance.
 	shell := routing.Radius(p.peers, item.Copies)
-	n.crowds = placement.FindCrowds(distances, shell)
+	n.crowds = append(n.crowds[:0], placement.FindCrowds(distances, shell))
+	if n.outvoted = n.outvoted && slices.ContainsFunc(distances, n.crowds.Has); n.outvoted {
+		n.crowds = placement.FindAgreedCrowds(distances, p.peers)
+	}
 	n.inner, n.steadyInner = n.crowds.InnerCore(shell), n.crowds.InnerCore(p.radius)
 	n.core = max(n.inner, placement.Core(p.radius))
 	n.candidates, n.inCore, n.crowded = n.candidates[:0], n.inCore[:0], n.crowded[:0]
@@ -85,6 +90,15 @@ func (p *Planner) look(s *shard, count int) {
 		if distances[i] <= placement.Core(p.radius) && c != p.Self {
 			n.inCore = append(n.inCore, c)
 		}
+	}
+}
+
+// concedeCrowds gives up borderline crowds, once eight peers outside them have declined places. Those count copies
+// that this peer does not, and so would all farther ones. Liars can only raise the bar by about two identities.
+func (p *Planner) concedeCrowds(s *shard, declined int) {
+	if declined >= item.Copies && len(s.near.crowded) > 0 && !s.near.outvoted {
+		s.near.outvoted, s.near.look = true, 0
+		p.planAgain()
 	}
 }
 

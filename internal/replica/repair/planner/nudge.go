@@ -36,6 +36,21 @@ type nudging struct {
 	toldAt Time
 	// nudgedUsAt is when it last nudged this peer.
 	nudgedUsAt Time
+	// declined is set once it has twice been nudged for lying in the core, and has not taken the shard.
+	declined *refusal
+}
+
+// A refusal has the partner's status, and this peer's radius. The partner lacked ample room, or lay outside the core by its
+// own estimate. It is left alone until one of those changes, since each nudge has it watch and audit all the owners.
+type refusal struct{ status, radius uint64 }
+
+func (p *Planner) stillDeclines(s *shard, t *candidate) bool {
+	return s.isOptionalFor(t) && t.declined != nil && !isAlarming(t.declined.status, t.polledStatus) && p.radius <= t.declined.radius
+}
+
+// isOptionalFor reports whether a partner lacks a shard that has its eight owners without it.
+func (s *shard) isOptionalFor(t *candidate) bool {
+	return !t.placed && !t.owns() && s.kept >= item.Copies
 }
 
 // Nudged tells the planner of a nudge that has come from a proved address.
@@ -108,7 +123,10 @@ func (p *Planner) planNudges() {
 				p.beginNudge(t.partner)
 			}
 			if t.asked != p.round || !p.believed(t.partner) || !p.needsNudge(s, t) {
-				t.nudges, t.nextNudge = 0, 0
+				t.nudges, t.nextNudge, t.declined = 0, 0, nil
+				continue
+			}
+			if p.stillDeclines(s, t) || t.declined != nil && !t.placed && s.awaited > 0 && !s.homeless { // it would take a nudge as a call to replace an absent owner
 				continue
 			}
 			if t.nextNudge == 0 {
@@ -196,6 +214,9 @@ func (j *Nudge) finish(p *Planner, r Result) bool {
 	for i, t := range j.candidates {
 		if s, _ := p.find(j.Shards[i]); s != nil && r.Outcome == Done {
 			t.told, t.toldAt = s.held.Settled.Total(), p.now
+			if s.isOptionalFor(t) && t.nudges > 1 {
+				t.declined = &refusal{t.polledStatus, p.radius}
+			}
 		}
 	}
 	return false

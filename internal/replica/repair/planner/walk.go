@@ -32,6 +32,8 @@ type walker struct {
 	// passed counts the peers that got no place, laggards those of them that ran
 	// out of time, and reserves those that were not needed.
 	passed, laggards, reserves int
+	// declined counts the laggards that have not begun.
+	declined int
 	// unsure says that a place has gone to a peer of which nothing is known yet.
 	unsure bool
 }
@@ -89,6 +91,7 @@ func (p *Planner) walk(s *shard) {
 	if p.judgeDuty(s, placed); pastBound {
 		s.duty = placement.None
 	}
+	p.concedeCrowds(s, w.declined)
 }
 
 // hasCorePlace reports whether a peer has a place however many are nearer. Past the inner core a peer may decline
@@ -204,6 +207,8 @@ func (p *Planner) judgePlace(s *shard, t *candidate, w *walker) bool {
 	case t.owns() && t.whole:
 		t.waitingSince = 0
 		return true
+	case t.waitingSince == 0 && t.declined != nil: // that was only the core
+		t.waitingSince, t.nudges, t.nextNudge, t.declined = p.now, 0, 0, nil
 	case t.waitingSince == 0, known && !t.owns() && t.nudges == 0: // its time runs from the first nudge
 		t.waitingSince = p.now
 	}
@@ -213,6 +218,7 @@ func (p *Planner) judgePlace(s *shard, t *candidate, w *walker) bool {
 		return true
 	}
 	w.laggards++
+	w.declined += int(bit(!t.owns()))
 	return false
 }
 

@@ -53,12 +53,15 @@ func (n *node) begin(started planner.Job) {
 		peer = job.Peer
 		j.call(peer, func(other *node) { j.end(planner.Result{Summary: other.summary(job.Request, n)}) })
 	case *planner.Nudge:
+		w.nudges++
 		peer = job.Peer
 		j.call(peer, func(other *node) {
 			for _, shard := range job.Shards {
 				w.trace(j.shard(shard), "%v nudges %v", n, other)
 			}
-			other.planner.Nudged(w.clock(), n.Contact, other.planner.Regroup(w.clock(), holdings.Nudge{Shards: job.Shards, Grain: j.grain}))
+			if !other.deaf {
+				other.planner.Nudged(w.clock(), n.Contact, other.planner.Regroup(w.clock(), holdings.Nudge{Shards: job.Shards, Grain: j.grain}))
+			}
 			other.planSoon(newsPause)
 			j.end(planner.Result{})
 		})

@@ -73,6 +73,10 @@ type node struct {
 	hosts []transport.Contact // that it knows the network to have
 	// rivals are what its table says of its own host.
 	rivals []transport.Contact
+	// sizeError is how far its estimate of the network's size is off.
+	sizeError int
+	// deaf says that it answers nudges, and ignores them.
+	deaf bool
 	// up is false while it is stopped, and gone true once it will not be back.
 	up, gone, apart, paused          bool
 	faulty, full, retiring, strained bool

@@ -83,11 +83,11 @@ type world struct {
 
 	checker
 	// digest sums up every job that was started, and when.
-	digest         uint64
-	plans, watches int
-	polls, audits  int
-	pulled         int64
-	traced         int // a shard, or -1
+	digest                uint64
+	plans, watches        int
+	polls, audits, nudges int
+	pulled                int64
+	traced                int // a shard, or -1
 }
 
 type event struct {
@@ -300,7 +300,7 @@ func (w *world) reshuffle() {
 }
 
 func (n *node) Version() uint64 { return n.w.version }
-func (n *node) Size() int       { return n.w.size }
+func (n *node) Size() int       { return n.w.size + n.sizeError }
 
 func (n *node) Rivals() []transport.Contact { return n.rivals }
 
