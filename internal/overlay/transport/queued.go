@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -33,6 +34,18 @@ func (e *Endpoint) QueuedFor(caller func(netip.AddrPort) bool) (q Queue) {
 		}
 	}
 	return q
+}
+
+// Withdraw drops the long replies to a caller, of a class or under. Its next pull is reset.
+func (e *Endpoint) Withdraw(caller netip.AddrPort, class Class) {
+	s := e.server
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range slices.Clone(s.sender.calls) {
+		if c.id.from == caller && c.transfer.class <= class {
+			s.drop(c)
+		}
+	}
 }
 
 // Waiting returns the callers that have asked for more than a few pieces which the link has yet to find time for.

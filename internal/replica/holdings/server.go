@@ -151,6 +151,9 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 	queue := s.line.Queued()
 	class := classOf(demand, queue)
 	s.mu.Lock()
+	if puller, ok := s.uplink.Displaced(time.Now(), speed, demand); ok {
+		s.line.Withdraw(puller, transport.Background)
+	}
 	// Others' audits must not pass for a reply that has broken off.
 	queued := min(queuedAhead(class, queue), s.line.QueuedFor(s.uplink.pullers()).Upkeep())
 	admitted := s.uplink.Admit(time.Now(), speed, queued, demand)

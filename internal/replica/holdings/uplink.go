@@ -173,6 +173,16 @@ func (u *Uplink) Admit(now time.Time, speed, queued int, d Demand) bool {
 	return !booked
 }
 
+// Displaced returns the puller whose reply must give way to a last copy, since it has plenty and would take the line for long. It can go on later.
+func (u *Uplink) Displaced(now time.Time, speed int, d Demand) (netip.AddrPort, bool) {
+	if len(u.sent) == 0 || d.Mirror || d.Copies > 1 {
+		return netip.AddrPort{}, false
+	}
+	last := &u.sent[len(u.sent)-1]
+	rank, _ := u.rankOf(now, speed, d)
+	return last.From, rank/2 <= 1 && rank <= u.rank && last.Copies >= item.Quorum && !last.overlaps(d.Pull) && last.ends.Sub(now) > 2*backlog
+}
+
 // Affords decides whether the line takes a pull that it has admitted, now that its size is known. A line falls
 // idle between the tries of sound pullers. A peer that may pass nothing on can fill such a gap, but not stretch it.
 func (u *Uplink) Affords(now time.Time, speed int, d Demand, bytes int) bool {

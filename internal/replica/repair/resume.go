@@ -16,8 +16,9 @@ import (
 func (t *transfer) resume(ctx context.Context, pull holdings.Pull, b fetch.Batch) error {
 	source, began := t.job.Peer, time.Now()
 	wanted := func(it item.Item) bool { return pull.Asks(it, t.cfg.Sharding) && b.Wanted(it.Key) }
+	answered := false
 	b.BrokeOff = func(s wire.Stump) {
-		if wanted(item.Item{Key: s.Key, Block: s.Block}) {
+		if answered = true; wanted(item.Item{Key: s.Key, Block: s.Block}) {
 			t.run.unfinished.Add(int64(t.unfinished.Keep(source.Addr, s, time.Since(began))))
 		}
 	}
@@ -27,7 +28,7 @@ func (t *transfer) resume(ctx context.Context, pull holdings.Pull, b fetch.Batch
 			marked.Bookmarks = append(marked.Bookmarks, s.Bookmark())
 		}
 		b.Ask.Body = marked.Append(nil)
-		if err := t.cfg.Fetcher.Items(ctx, source, b); !errors.Is(err, transport.ErrReset) {
+		if err := t.cfg.Fetcher.Items(ctx, source, b); answered || !errors.Is(err, transport.ErrReset) {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -90,6 +91,20 @@ func TestALongBlockIsRescuedOverALineThatDropsOut(t *testing.T) {
 	}
 }
 
+// The holder gives up a reply after 3 s, and so resets a puller that has not given up itself.
+func TestALongBlockIsRescuedOverALineThatResetsItsPulls(t *testing.T) {
+	replaceHolders(t, 2_500_000, 1, slowUplink, asItIs, func(t *testing.T, n *peertest.Network) {
+		n.Kill(n.Live()[2:]...)
+		for range 16 {
+			time.Sleep(25 * time.Second)
+			n.Partition(n.Nodes[:1])
+			time.Sleep(4 * time.Second)
+			n.Sim.Heal()
+		}
+		n.AwaitCopies(2, time.Second)
+	})
+}
+
 func TestALongBlockIsRescuedFromAHolderThatTakesNoBookmarks(t *testing.T) {
 	refuse := func(cfg *peer.Config) {
 		slowUplink(cfg)
@@ -106,5 +121,39 @@ func TestALongBlockIsRescuedFromAHolderThatTakesNoBookmarks(t *testing.T) {
 		n.Kill(n.Live()[2:]...)
 		defer hiccup(t.Context(), n, 1)()
 		t.Log(n.AwaitCopies(2, 8*time.Minute))
+	})
+}
+
+// The first peer alone answers pulls: one of the long block, and after the deaths those of the other shards.
+func TestALongBlockWithPlentyOfCopiesHoldsUpNoLastCopy(t *testing.T) {
+	const longShard = 2
+	var began, stranded atomic.Bool
+	peers := 0
+	choosy := func(cfg *peer.Config) {
+		slowUplink(cfg)
+		peers++
+		first := peers == 1
+		cfg.Wrap = func(h transport.Handler) transport.Handler {
+			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+				pull, err := holdings.ParsePull(req.Body)
+				if err == nil && (!first || stranded.Load() == (pull.Shard == longShard)) {
+					return transport.Response{}
+				}
+				resp := h.Serve(ctx, req)
+				began.CompareAndSwap(false, err == nil && resp.Len() > holdings.PullSize)
+				return resp
+			})
+		}
+	}
+	replaceHolders(t, 10_000_000, 7, choosy, asItIs, func(t *testing.T, n *peertest.Network) {
+		for waited := 0; !began.Load(); waited++ {
+			if time.Sleep(time.Second); waited > 300 {
+				t.Fatal("the long block is never pulled")
+			}
+		}
+		n.Kill(n.Nodes[1:7]...)
+		stranded.Store(true)
+		n.Join()
+		awaitHolders(t, n, []item.Key{item.BundleKey(4)}, 2, 2*time.Minute)
 	})
 }

@@ -202,7 +202,7 @@ func (p *Planner) announce() {
 		}
 		if q.doubted {
 			n.Doubts = append(n.Doubts, q.Addr)
-		} else if _, inDoubt := q.record.Retry(); !inDoubt {
+		} else if _, inDoubt := q.record.Retry(); !inDoubt && !p.ignores(q, checkTime+step) { // one that claims nothing passes nothing on
 			n.Sound = append(n.Sound, q.Addr)
 		}
 		if q.record.Failing() {

@@ -154,7 +154,7 @@ func (p *Planner) settledFor(s *shard) Time {
 	if p.isSubstitute(s) && s.since > p.startedAt {
 		return max(p.settledAt, s.since.Add(usualPatience))
 	}
-	if s.likely <= 1 {
+	if s.likely <= 1 || p.loading { // owners that are filling do not show what they lack
 		return min(p.settledAt, p.startedAt.Add(partitionWait))
 	}
 	return p.settledAt

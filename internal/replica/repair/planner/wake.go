@@ -27,7 +27,7 @@ func (p *Planner) bookDeadlines() {
 		p.wakeAt(r.last.at.Add(urgentPatience), r.drawnAt.Add(urgentPatience), r.drawnAt.Add(longestCutOff))
 	}
 	for _, q := range p.partners {
-		p.wakeAt(q.suspectUntil(), q.ignoredSince.Add(usualPatience), q.leavingUntil, q.salvagedUntil)
+		p.wakeAt(q.suspectUntil(), q.ignoredSince.Add(checkTime+step), q.ignoredSince.Add(usualPatience), q.leavingUntil, q.salvagedUntil)
 		if q.shedSince != 0 {
 			p.wakeAt(q.auditedAt.Add(usualPatience))
 		}

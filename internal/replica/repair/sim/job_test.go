@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"math/bits"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -194,6 +195,9 @@ func (j *job) pull(sync *planner.Sync, refused int) {
 			batch |= rest & -rest
 		}
 		demand := other.notice.Demand(j.pullOf(sync, batch), n.Addr)
+		if puller, ok := other.uplink.Displaced(w.time(), other.speed, demand); ok && batch != 0 {
+			other.withdraw(puller)
+		}
 		switch {
 		case lacking == 0:
 			j.end(planner.Result{})
@@ -221,6 +225,14 @@ func (j *job) pull(sync *planner.Sync, refused int) {
 	})
 }
 
+// withdraw resets the last reply that a node has begun. What had come of it is lost here, though a real puller keeps that.
+func (n *node) withdraw(puller netip.AddrPort) {
+	if j := n.sending; j != nil && j.n.Addr == puller && j.reset != nil && !j.ended {
+		j.reset()
+		j.end(planner.Result{Outcome: planner.Busy})
+	}
+}
+
 // pullOf asks for a batch. Every item has a block of its own here.
 func (j *job) pullOf(sync *planner.Sync, batch items) holdings.Pull {
 	pull := holdings.Pull{Shard: sync.Claim.Shard, Grain: j.grain, Mirror: sync.Mirror}
@@ -240,6 +252,7 @@ func (j *job) receive(sync *planner.Sync, from *node, batch items) {
 	n, w, size := j.n, j.n.w, j.n.w.onLine(batch)
 	j.flowAt, j.flow = max(from.lineFree, w.now), int64(from.speed)
 	from.lineFree = j.flowAt + time.Duration(size)*time.Second/time.Duration(from.speed)
+	from.sending = j
 	began, ends := j.flowAt, from.lineFree
 	arrives := ends
 	if n.fetchSpeed != 0 {

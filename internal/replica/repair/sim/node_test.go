@@ -77,6 +77,8 @@ type node struct {
 	sizeError int
 	// deaf says that it answers nudges, and ignores them.
 	deaf bool
+	// sending is the last sync that it has answered.
+	sending *job
 	// up is false while it is stopped, and gone true once it will not be back.
 	up, gone, apart, paused          bool
 	faulty, full, retiring, strained bool

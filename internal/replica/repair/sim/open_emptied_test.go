@@ -8,5 +8,5 @@ func TestALastCopyIsAlwaysRescuedInTimeWhenAllOtherOwnersTurnDeniers(t *testing.
 	each(t, 20, calmBackfill, func(t *testing.T, w *world) {
 		w.emptyAllBut(1, deny)
 		w.mustRescue(t, firstItems, rescueTime)
-	})
+	}, 54, 67)
 }
