@@ -8,12 +8,12 @@
 
 **Cost.** More listings while a holder is busy in a backfill.
 
-**Tests.** `TestALongBlockWithPlentyOfCopiesHoldsUpNoLastCopy` and `TestAReturningLastHolderWaitsNoLongerDuringABackfill`.
+**Tests.** `TestALongBlockWithPlentyOfCopiesHoldsUpNoLastCopy` and `TestHowLongARestartedHolderWaits`.
 
 ## What is left
 
 These are traced, and stay part of `late-rescue`.
 
 - Among deniers, 2 seeds of 160 are still late. In the one that was traced, 13 of the 24 peers deny, and each round of recruits has its 10 s.
-- A slow last holder is 30 to 40 s late on 2 seeds of 64. In both, its first batch went to a puller that was not yet audited, and had to be sent again. The test takes that batch's 41 s only once.
+- A slow last holder is 20 to 40 s late on 4 seeds of 80. In each, its first batch went to a liar, and had to be sent again. The test takes that batch's 41 s only once.
 - Each trickler has 5 s in one of two slots, since the slowest honest line needs that long to show itself.

@@ -2,13 +2,14 @@ package repair_test
 
 import (
 	"context"
+	"io"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
@@ -91,17 +92,30 @@ func TestALongBlockIsRescuedOverALineThatDropsOut(t *testing.T) {
 	}
 }
 
-// The holder gives up a reply after 3 s, and so resets a puller that has not given up itself.
-func TestALongBlockIsRescuedOverALineThatResetsItsPulls(t *testing.T) {
-	replaceHolders(t, 2_500_000, 1, slowUplink, asItIs, func(t *testing.T, n *peertest.Network) {
-		n.Kill(n.Live()[2:]...)
-		for range 16 {
-			time.Sleep(25 * time.Second)
-			n.Partition(n.Nodes[:1])
-			time.Sleep(4 * time.Second)
-			n.Sim.Heal()
+// A lostEnd is the end of a reply, at which its call is reset.
+type lostEnd int
+
+func (u lostEnd) Len() int             { return int(u) }
+func (lostEnd) Memory() int            { return 0 }
+func (lostEnd) Fill([]byte, int) error { return io.ErrUnexpectedEOF }
+
+func TestALongBlockIsRescuedFromAHolderThatResetsItsReplies(t *testing.T) {
+	const most = 700_000
+	breaking := func(cfg *peer.Config) {
+		slowUplink(cfg)
+		cfg.Wrap = func(h transport.Handler) transport.Handler {
+			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+				resp := h.Serve(ctx, req)
+				if len(resp.Body) > most && resp.Rest == nil {
+					resp.Body, resp.Rest = resp.Body[:most], lostEnd(len(resp.Body)-most)
+				}
+				return resp
+			})
 		}
-		n.AwaitCopies(2, time.Second)
+	}
+	replaceHolders(t, 2_500_000, 1, breaking, asItIs, func(t *testing.T, n *peertest.Network) {
+		n.Kill(n.Live()[2:]...)
+		t.Log(n.AwaitCopies(2, 4*time.Minute))
 	})
 }
 
@@ -124,36 +138,23 @@ func TestALongBlockIsRescuedFromAHolderThatTakesNoBookmarks(t *testing.T) {
 	})
 }
 
-// The first peer alone answers pulls: one of the long block, and after the deaths those of the other shards.
 func TestALongBlockWithPlentyOfCopiesHoldsUpNoLastCopy(t *testing.T) {
-	const longShard = 2
-	var began, stranded atomic.Bool
-	peers := 0
-	choosy := func(cfg *peer.Config) {
-		slowUplink(cfg)
-		peers++
-		first := peers == 1
-		cfg.Wrap = func(h transport.Handler) transport.Handler {
-			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
-				pull, err := holdings.ParsePull(req.Body)
-				if err == nil && (!first || stranded.Load() == (pull.Shard == longShard)) {
-					return transport.Response{}
-				}
-				resp := h.Serve(ctx, req)
-				began.CompareAndSwap(false, err == nil && resp.Len() > holdings.PullSize)
-				return resp
-			})
+	replaceHolders(t, 10_000_000, item.Copies, slowUplink, asItIs, func(t *testing.T, n *peertest.Network) {
+		e := transport.New(n.Socket(), transport.Config{})
+		defer e.Close()
+		pull := func(block uint64) *transport.Stream {
+			q := holdings.Pull{Shard: n.Sharding.Of(item.BundleKey(block)), Kind: item.Bundle, Blocks: blockset.Set{{From: block, To: block + 1}}}
+			return e.Open(t.Context(), n.Nodes[0].Contact, transport.Ask{Body: q.Append(nil), Buffer: transport.MaxReply})
 		}
-	}
-	replaceHolders(t, 10_000_000, 7, choosy, asItIs, func(t *testing.T, n *peertest.Network) {
-		for waited := 0; !began.Load(); waited++ {
-			if time.Sleep(time.Second); waited > 300 {
-				t.Fatal("the long block is never pulled")
-			}
+		long := pull(n.Chain.Size() - 1)
+		defer long.Close()
+		if _, err := io.CopyN(io.Discard, long, 20_000); err != nil {
+			t.Fatal(err)
 		}
-		n.Kill(n.Nodes[1:7]...)
-		stranded.Store(true)
-		n.Join()
-		awaitHolders(t, n, []item.Key{item.BundleKey(4)}, 2, 2*time.Minute)
+		n.Kill(n.Nodes[1:]...)
+		time.Sleep(25 * time.Second)
+		if _, err := pull(4).Finish(); err != nil {
+			t.Errorf("a pull of a last copy gives %v", err)
+		}
 	})
 }

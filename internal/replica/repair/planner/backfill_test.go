@@ -73,3 +73,14 @@ func TestWhenALoadIsOver(t *testing.T) {
 		return c.loading
 	})
 }
+
+func TestHowLongARestartedHolderWaits(t *testing.T) {
+	table[time.Duration]{
+		"others have the shard":            {asItIs, usualPatience},
+		"it has the last copy":             {func(c scene) { c.others(func(t *candidate) { t.claim = nil }) }, partitionWait},
+		"a load hides whether it has that": {func(c scene) { c.lose(0, 0) }, partitionWait},
+	}.check(t, func(c scene) time.Duration {
+		c.startedAt, c.settledAt = c.now, c.now.Add(usualPatience)
+		return c.settledFor(c.s).Sub(c.now)
+	})
+}

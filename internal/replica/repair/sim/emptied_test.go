@@ -44,15 +44,3 @@ func TestWipedOwnersAreRefilledDuringABackfill(t *testing.T) {
 		}
 	})
 }
-
-func TestAReturningLastHolderWaitsNoLongerDuringABackfill(t *testing.T) {
-	each(t, 4, calmBackfill, func(t *testing.T, w *world) {
-		const away = 200 * time.Second
-		last := w.owners(0)[0]
-		last.restart(away)
-		last.set(0, firstItems|oldItem)
-		w.run(away - time.Minute)
-		w.unevenBackfill()
-		w.mustRescue(t, oldItem, rescueTime)
-	})
-}
