@@ -90,14 +90,14 @@ func (w *world) strand(shard item.Shard) (survivor *node, killed int) {
 	return nil, 0
 }
 
-func (w *world) survives(victims []*node) bool {
+func (w *world) survives(victims []*node, except ...item.Shard) bool {
 	for shard, r := range w.shards {
 		for _, n := range r.holders {
 			if n.counts(item.Shard(shard)) && !slices.Contains(victims, n) {
 				r.published &^= n.has(item.Shard(shard))
 			}
 		}
-		if r.published != 0 {
+		if r.published != 0 && !slices.Contains(except, item.Shard(shard)) {
 			return false
 		}
 	}

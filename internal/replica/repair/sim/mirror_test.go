@@ -208,6 +208,9 @@ func TestAMirrorThatIsTheLastCopyIsRescued(t *testing.T) {
 	o.liars = 0.2
 	each(t, 2, o, func(t *testing.T, w *world) {
 		shard := w.anyShard()
+		for !w.survives(w.shards[shard].holders, shard) { // those deaths would destroy another shard
+			shard = w.anyShard()
+		}
 		honestOnes := slices.DeleteFunc(w.expected(shard), func(n *node) bool { return n.behaviour != honest })
 		last := honestOnes[len(honestOnes)-1]
 		for _, n := range slices.Clone(w.shards[shard].holders) {
