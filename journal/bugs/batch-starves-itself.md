@@ -9,3 +9,5 @@
 **Test.** `TestABatchLosesNothingWhenItsLineSlows`. Without the fix it lost over 50 blocks of 190. A first form counted slots and not fetches, and so retried a missing block on an idle line; an older test showed that.
 
 **Cost.** In a wide run, a block that no peer has takes two timeouts, and costs one slot.
+
+**Later.** A new tester (a model) found that unknown hashes near a dead peer passed for a full line: a list took 85 s, and not 33. They now move no slot. The test is `TestUnknownHashesTakeNoSlotsAndNoSecondTry`, which failed before.

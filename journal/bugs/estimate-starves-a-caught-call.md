@@ -14,3 +14,4 @@
 
 A tester (a model) found that a record of the gas left was still estimated at 5 million there, since the probe took its 64 gas from the ample amount, which such a call never sees.
 The probe now adds gas to the amount on trial, twice. The test is `TestARecordOfTheGasLeftBehindAFixedLimitNeedsLittleGas`, which failed before.
+A further tester found that a rounded record escaped steps of 64, so each step now doubles the gas. A slot that is named after the gas left, or a record after a call that burns all, still gets the ample amount.

@@ -14,3 +14,6 @@ Its size is the least that its senders give, so a liar beside an honest sender c
 **Cost.** Large fetches have one share of a full line between them, and not one each.
 
 **Left.** Such a refusal still names the peers, and is not counted as `overloaded`. A lasting flood of ordinary blocks is not shed.
+
+**Later.** A new tester (a model) found that a steady flow still got almost nothing, since the oldest fetch is always about to run out of time. One that would need over a third of its time left, at the best speed seen, now goes last.
+In the test's steady case, 28 to 32 of 80 are answered, and 4 were before.

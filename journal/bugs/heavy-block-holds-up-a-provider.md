@@ -11,3 +11,5 @@
 **Cost.** The pauses take 2% of a long replay, or 8% where timers last 4 ms, by arithmetic. A block that takes longer than `timeout` to replay is now refused in time, where it was answered late.
 
 **Left.** Replays inside evidence of state pause too, but are outside the budget. An answer of 128 MiB still takes Node to 760 MB, since the caller holds it whole.
+
+**Later.** A new tester (a model) still had 150 balances refused beside four estimates. By reading, the pause was a Go timer, which any reply that entered Go would fire, so only one came in each 50 ms. JavaScript's own timer now ends the pause.

@@ -12,3 +12,5 @@
 The test is `TestASlowEntryFailsNoLargeResultBehindIt`.
 
 **Cost.** If that second run fails, its refusal comes up to one timeout late.
+
+A new tester (a model) found that a long revert passed for such a failure, and ended the second timeouts. Now only refusals count, by the time that they took.

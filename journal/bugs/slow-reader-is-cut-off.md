@@ -12,3 +12,6 @@
 **Cost.** Such a reader costs a replay for each pause, while memory is short. An answer that holds 1 MiB is hashed and copied once more.
 
 **Left.** The archive node's methods have effects, so it still cuts such a reader off. So does a gateway under about 4 KB/s, where a pause seems to last 30 s, and for `latest` if a block comes meanwhile.
+
+**Later.** A new tester (a model) was still cut off in a long revert, which was taken for a failed second run, and in a batch, where the last 64 KB found no room. A revert is now an answer, and those bytes are counted without asking.
+The first has a case in the test, which failed before.

@@ -17,10 +17,13 @@ import (
 	"github.com/larchain/tracewell/internal/node/archive/heavy"
 )
 
-// The line has time for 11 of the 24 blocks.
+// In one timeout, the line has time for 11 of the blocks.
 func TestOfLargeBlocksThatShareALineSomeCome(t *testing.T) {
-	const callers = 24
-	for seed := range uint64(3) {
+	for seed := range uint64(5) {
+		callers, apart, least := 24, time.Duration(0), int32(2)
+		if seed >= 3 {
+			callers, apart, least = 80, 300*time.Millisecond, 18
+		}
 		synctest.Test(t, func(t *testing.T) {
 			sim := netsim.New(netsim.Uniform{
 				Access: netsim.Access{Up: 100 * netsim.Mbit, Down: 10 * netsim.Mbit, Queue: 200 * time.Millisecond}, Path: netsim.Path{Delay: 10 * time.Millisecond},
@@ -53,13 +56,14 @@ func TestOfLargeBlocksThatShareALineSomeCome(t *testing.T) {
 						answered.Add(1)
 					}
 				})
+				time.Sleep(apart)
 			}
 			time.Sleep(3 * time.Second)
 			start := time.Now()
 			light, took := ask(t, h, `eth_getBlockReceipts "0x5"`), time.Since(start)
 			all.Wait()
-			if t.Logf("%d were answered, and a light request took %v", answered.Load(), took); answered.Load() < 2 || light.Error != nil || took > 1500*time.Millisecond {
-				t.Errorf("want 2, and 1.5 s; its error is %v", light.Error)
+			if t.Logf("%d were answered, and a light request took %v", answered.Load(), took); answered.Load() < least || light.Error != nil || took > 1500*time.Millisecond {
+				t.Errorf("want %d, and 1.5 s; its error is %v", least, light.Error)
 			}
 		})
 	}

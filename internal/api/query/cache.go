@@ -98,7 +98,7 @@ func (c *cache) locate(hash larchain.Hash) (Position, bool) {
 func (c *cache) Replay(ctx context.Context, number uint64, txs int) (*Block, error) {
 	_, task := budget.Fork(ctx)
 	defer task.End()
-	w := &waiter{ctx: ctx, deadline: deadlineOf(ctx), txs: txs, task: task}
+	w := &waiter{ctx: ctx, deadline: Deadline(ctx), txs: txs, task: task}
 	overdue := time.NewTimer(Patience(ctx))
 	defer overdue.Stop()
 	var back func()
@@ -326,7 +326,7 @@ func (c *cache) trim() {
 
 // blame is [budget.Task.Blame] for a task that was refused or has run out of time. Any other has failed for a reason of its own.
 func blame(ctx context.Context, task *budget.Task) error {
-	if budget.Refusal(task.Err()) != nil || !time.Now().Before(deadlineOf(ctx)) {
+	if budget.Refusal(task.Err()) != nil || !time.Now().Before(Deadline(ctx)) {
 		return task.Blame()
 	}
 	return nil

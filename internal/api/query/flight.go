@@ -67,7 +67,8 @@ var never = time.Unix(1<<40, 0)
 // closesKey finds a flight's closes in its context, which has no deadline, since later callers prolong it.
 type closesKey struct{}
 
-func deadlineOf(ctx context.Context) time.Time {
+// Deadline returns when the request that has begun some work gives up, which may be never.
+func Deadline(ctx context.Context) time.Time {
 	if deadline, ok := ctx.Deadline(); ok {
 		return deadline
 	} else if closes, ok := ctx.Value(closesKey{}).(time.Time); ok {
@@ -79,7 +80,7 @@ func deadlineOf(ctx context.Context) time.Time {
 const patienceShare = 5
 
 // Patience returns how long a request may wait for what it can do without: a fifth of the time that it has left.
-func Patience(ctx context.Context) time.Duration { return time.Until(deadlineOf(ctx)) / patienceShare }
+func Patience(ctx context.Context) time.Duration { return time.Until(Deadline(ctx)) / patienceShare }
 
 func newFlight(w *waiter, txs int) *flight {
 	f := &flight{txs: txs, aside: w.overdue, closes: w.deadline, abandoned: make(chan struct{}), landed: make(chan struct{})}

@@ -93,7 +93,7 @@ func newRunner(ctx context.Context, b Backend, q Question) (r *runner, err error
 	if c, ok := b.(*cache); ok {
 		shared = &c.calls
 	}
-	r.pace = shared.join(deadlineOf(ctx))
+	r.pace = shared.join(Deadline(ctx))
 	r.ctx, r.stop = context.WithCancel(ctx)
 	return r, nil
 }

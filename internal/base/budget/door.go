@@ -112,7 +112,7 @@ func (d *door) recentLag() time.Duration {
 
 func (t *Task) shortOfTime(now time.Time) bool {
 	request := t
-	for request.parent != nil {
+	for request.parent != nil && request.parent.deadline.Equal(request.deadline) {
 		request = request.parent
 	}
 	return t.lateAt(now.Add(t.deadline.Sub(request.started) / leastTime))

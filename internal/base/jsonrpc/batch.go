@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -72,8 +73,8 @@ func (r *runner) runBatch(ctx context.Context, calls []call, out *response) {
 			})
 		}
 	})
-	crowded := false // by other requests
-	spent := false   // a second timeout has gone in vain
+	crowded := false       // by other requests
+	var vain time.Duration // of second timeouts
 	for i, c := range calls {
 		b.turn.Store(int64(i))
 		close(places[i].due)
@@ -84,9 +85,10 @@ func (r *runner) runBatch(ctx context.Context, calls []call, out *response) {
 		held := e.held // so that e does not keep a result that has given up its memory
 		if !out.full() && (e.dropped || errors.Is(e.err, budget.ErrBusy) && len(calls) > 1 && !crowded && ctx.Err() == nil) {
 			_ = b.running.Acquire(writing, int64(r.Window)) // writing ends only after this loop
-			if e.long && !spent {
-				e.outcome = r.callAgain(out.ctx, c)
-				spent = e.err != nil
+			if began := time.Now(); e.long && vain < r.Timeout/2 {
+				if e.outcome = r.callAgain(out.ctx, c); e.err != nil && !isAnswer(e.err) {
+					vain += time.Since(began)
+				}
 			} else {
 				e.outcome = r.call(ctx, c, nil)
 			}
@@ -105,10 +107,16 @@ func (r *runner) runBatch(ctx context.Context, calls []call, out *response) {
 	}
 }
 
+// isAnswer reports whether a method's error has data, which can be as long as any result.
+func isAnswer(err error) bool {
+	failure, ok := errors.AsType[*Error](err)
+	return ok && failure.Data != nil
+}
+
 // park makes an outcome as small as it can be until its turn.
 func (b *batch) park(ctx context.Context, index int, p *place, o outcome) entry {
 	body, weighs := o.result, o.err == nil
-	if failure, ok := errors.AsType[*Error](o.err); ok && failure.Data != nil { // which can be as long as any result
+	if failure, ok := errors.AsType[*Error](o.err); ok && isAnswer(failure) {
 		body, weighs = failure, true
 	}
 	if weighs = weighs && o.id != nil; weighs && b.turn.Load() == int64(index) {

@@ -148,7 +148,7 @@ func (r *response) write(o outcome) error {
 	}
 	if o.err != nil {
 		text, err := json.Marshal(r.describe(o.err))
-		if r.sent > sent || r.resumption != nil || err != nil {
+		if r.sent > sent || r.resumption != nil && !isAnswer(o.err) || err != nil {
 			return o.err
 		}
 		r.held = append(append(r.held[:mark], `,"error":`...), text...)

@@ -92,10 +92,7 @@ func (r *resumption) rewind() {
 
 // await returns once the caller has read on.
 func (r *resumption) await() error {
-	if !r.out.request.TryTake(len(r.piece)) {
-		return budget.ErrBusy
-	}
-	defer r.out.request.Give(len(r.piece))
+	r.out.request.Pin(r.out, len(r.piece))
 	return r.out.request.AwaitCaller(r.out.hangUp, r.finishWrite)
 }
 

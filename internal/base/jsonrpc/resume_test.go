@@ -2,8 +2,10 @@ package jsonrpc
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -33,7 +35,7 @@ type largeServer struct {
 func newLargeServer(length int) *largeServer {
 	s := &largeServer{Server: testServer()}
 	s.Budget = budget.New(2, 208<<20)
-	s.Methods["large"] = func(ctx context.Context, _ Params) (any, error) {
+	s.Methods["large"] = func(ctx context.Context, p Params) (any, error) {
 		s.runs.Add(1)
 		text, random := make([]byte, length), rand.NewPCG(s.seed.Load(), 0)
 		for i := range text {
@@ -42,6 +44,9 @@ func newLargeServer(length int) *largeServer {
 		s.result.Store(new(weak.Make(&text[0])))
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
+		}
+		if len(p) > 0 {
+			return nil, cmp.Or[error](budget.From(ctx).Take(largeHeld), &Error{Code: 3, Data: json.RawMessage(text)})
 		}
 		return Stream(func(_ context.Context, w io.Writer) error {
 			_, err := io.CopyBuffer(w, struct{ io.Reader }{bytes.NewReader(text)}, make([]byte, 50_000))
@@ -88,7 +93,7 @@ func TestACallerThatPausesGetsItsWholeAnswerAndHoldsNoMemory(t *testing.T) {
 	for seed := range uint64(16) {
 		synctest.Test(t, func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
-			s, body := newLargeServer(300_000+random.IntN(3_000_000)), request("large", "[]")
+			s, body := newLargeServer(300_000+random.IntN(3_000_000)), request("large", []string{"[]", `["revert"]`}[seed/4%2])
 			if seed%2 == 1 {
 				body = fmt.Sprintf("[%s,%s,%[1]s]", request("none", "[]"), body)
 			}
@@ -130,7 +135,7 @@ func TestAnAnswerThatChangesInAPauseIsNotSpliced(t *testing.T) {
 func TestASlowEntryFailsNoLargeResultBehindIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newLargeServer(2 << 20)
-		got, _ := s.read(fmt.Sprintf("[%s,%s,%[2]s]", request("wait", "[]"), request("large", "[]")), "", func() {})
+		got, _ := s.read(fmt.Sprintf("[%s,%s,%s,%[3]s]", request("wait", "[]"), request("large", `["revert"]`), request("large", "[]")), "", func() {})
 		if strings.Count(got, `"result"`) != 2 || len(got) < 4<<20 {
 			t.Errorf("got %.400s", got)
 		}

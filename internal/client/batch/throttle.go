@@ -105,6 +105,10 @@ func (t *throttle) do(ctx context.Context, place turn, fetch func() error) error
 	for again := false; ; again = true {
 		crowding, slots := t.crowding.Load(), t.width()
 		sharers, err := t.try(fetch)
+		if errors.Is(err, query.ErrUnknownHash) { // It has waited for a silent peer, and not for the line.
+			t.free <- struct{}{}
+			return err
+		}
 		slow, unavailable := sharers > 0, errors.Is(err, query.Unavailable)
 		// The batch's own traffic may be why time ran out: if many shared the line, or others that came meanwhile were slow.
 		shared := unavailable && sharers > leastSlots

@@ -110,3 +110,26 @@ func TestTheLogsOfAWaitingBlockCount(t *testing.T) {
 		}
 	})
 }
+
+func TestUnknownHashesTakeNoSlotsAndNoSecondTry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const targets = 200
+		slots := newThrottle(64)
+		var tries atomic.Int64
+		var wg sync.WaitGroup
+		for i, place := range slices.Collect(inTurn(slices.Values(make([]query.Target, targets)), nil)) {
+			wg.Go(func() {
+				_ = slots.do(t.Context(), place, func() error {
+					if tries.Add(1); i < targets/2 {
+						return nil
+					}
+					time.Sleep(4 * patience)
+					return query.RefuseHash("a peer is silent")
+				})
+			})
+		}
+		if wg.Wait(); tries.Load() != targets || slots.width() != 64 {
+			t.Errorf("%d tries leave %d slots", tries.Load(), slots.width())
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -14,13 +15,25 @@ const longFetch = 2 * transport.FirstFlight
 // A due orders long fetches on a full line, by when each would end if it were alone on a usual one. It is safe for concurrent use.
 type due struct{ at atomic.Pointer[time.Time] }
 
-// set takes the fetch's start and its size, which is zero while that is unknown.
-func (d *due) set(start time.Time, size int) {
-	if size > longFetch {
-		d.at.Store(new(start.Add(time.Duration(min(size, transport.MaxReply)) * time.Second / hint.UsualSpeed)))
-	} else if size > 0 {
-		d.at.Store(nil)
+func (r *run) setDue() {
+	size := min(r.planner.Size(), transport.MaxReply)
+	if size <= longFetch {
+		if size > 0 {
+			r.due.at.Store(nil)
+		}
+		return
 	}
+	at, left := r.start.Add(time.Duration(size)*time.Second/hint.UsualSpeed), size-r.timing.Bytes
+	for _, c := range r.calls {
+		left -= c.stream.Progress().Received
+	}
+	// In a queue that lasts, the oldest is always about to run out of time. The speed is the best seen, so it needs a margin.
+	const margin = 3
+	needs := margin * time.Duration(left) * time.Second / time.Duration(cmp.Or(r.f.cfg.Endpoint.Downlink(), hint.UsualSpeed))
+	if !r.want.Deadline.IsZero() && time.Now().Add(needs).After(r.want.Deadline) {
+		at = at.Add(time.Hour)
+	}
+	r.due.at.Store(&at)
 }
 
 // get is a [transport.Ask.Due].
