@@ -22,9 +22,7 @@ func TestABackfillFindsEveryPeerTenSecondsAfterAStartAmongMisrouters(t *testing.
 	})
 }
 
-// Nearly half of its runs fail. See journal/bugs/settled-without-slow-peers.md.
-func TestNothingIsSettledWithoutAPeerWhoseLineOverflows(t *testing.T) {
-	simulate(t, thinLines(eightHosts(), 1, 3*netsim.Mbit/10), func(_ *testing.T, n *network) {
-		n.storeAndThenSettle(90*time.Second, func() { n.sim.SetModel(netsim.Uniform{Path: netsim.Path{Delay: 2 * time.Millisecond}}) })
-	})
+// See journal/bugs/settled-without-slow-peers.md.
+func TestNothingIsSettledWithoutAPeerWhoseQueueHoldsOnePacket(t *testing.T) {
+	settleWith(t, netsim.Mbit/10, 4*time.Minute)
 }

@@ -184,6 +184,9 @@ func (p *peer) idleAt(pr priority) bool { return p.open[pr]+len(p.queues[pr]) ==
 // mayRecover reports whether a peer that has failed is worth a short wait, if there is no other.
 func (p *peer) mayRecover() bool { return p.standing != working && p.strikes <= 2 }
 
+// stallsAgain reports whether a peer that has never signed is late with its trial too. That may stay open for minutes.
+func (p *peer) stallsAgain() bool { return p.standing == down && p.late > 0 && !p.signs }
+
 func (p *peer) rest(now time.Time, failures int, longest time.Duration) {
 	p.restUntil = now.Add(min(firstRest<<min(failures, 16), longest))
 }

@@ -16,5 +16,17 @@ The script's load took 903 to 988 s in three runs, and over 1,000 in two that we
 **Tests.** `TestALotIsNotSettledWithoutSlowPeersThatNobodyCanStandInFor` and `TestSlowPeersKeepNoNewBlockWaitingForMemory`, in `internal/bridge`, and `blackbox/cases/operator/settled_on_five.py`.
 That script waited 420 s for the bridge, which is about what the bare bytes need. So a bridge that did right got no verdict. It now waits 1,800 s, and judges as before.
 
-**Open.** On 0.3 Mbit/s with a queue of 100 ms and no download limit, a peer often says that it could not fetch a batch. After two such answers it is down, and blocks are settled without it: 19 simulated runs of 42.
-Each of three that were traced had two batches in hand at once. The test is `TestNothingIsSettledWithoutAPeerWhoseLineOverflows`.
+## A line that overflows
+
+On 0.3 Mbit/s with a queue of 100 ms and no download limit, a peer often said that it could not fetch a batch. Blocks were settled without it in 19 simulated runs of 42, and after later work on the transport in 1 of 12.
+
+**Cause.** The bridge took that answer for a silence, and offered the same 2 MiB again. After two such, the peer was down.
+
+**Fix.** The answer shows that the peer is there, so it counts as *busy*, and the peer's batches shrink. All of 20 runs then passed, as did one on 0.18 Mbit/s.
+A first form asked that the peer had begun to fetch, but the slowest fail before that.
+
+**Cost.** A peer that can never fetch delays the settling of its shards by 3 minutes, as a busy one does.
+
+**Tests.** `TestNothingIsSettledWithoutAPeerThatBreaksBatchesOff` and `TestNothingIsSettledWithoutAPeerWhoseLineOverflows`.
+
+**Open.** On 0.1 Mbit/s that queue holds one packet. The peer then stalls, or is too slow for its spot check, and a bridge cannot tell it from one that drips on purpose: `TestNothingIsSettledWithoutAPeerWhoseQueueHoldsOnePacket`.

@@ -30,4 +30,7 @@ A new bit of an opinion says that the peer is short of room, so that they are no
 
 **Cost.** A few more referrals. No large load has run on real machines since.
 
-**What is left.** Bridges end only once the slowest machine has its last copies, which can be minutes after the last block is stored. Repair would make the same copies at a higher price.
+**A third wait** showed in the model of 75 machines. An owner kept 181 lots for over a minute, while peers that had stalled once stalled over their trials too.
+It no longer waits for a late trial of a peer that has never signed: `TestAnOwnerDoesNotWaitOutAStallersTrial`.
+
+**What is left.** In the model of 1,000 machines, all is stored at 545 s, but the slowest tenth of the hosts have 917 s of work. Bridges end only once the slowest machine has its last copies, which can be minutes after the last block is stored. Repair would make the same copies at a higher price.
