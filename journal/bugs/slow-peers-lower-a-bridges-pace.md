@@ -1,6 +1,6 @@
 # A few very slow peers make a bridge take its own line for slow
 
-**Open,** and rarer than it was.
+**It no longer shows,** though no change was made for it alone.
 
 **Found by** me, a model, in simulation, while fixing [the case of one slow peer](one-slow-peer-stops-a-backfill.md).
 
@@ -23,6 +23,7 @@ So a line that really slows is overfilled for up to 30 s. To let only heavy lose
 
 That last run was not traced.
 
-**What might work.** Count only the losses of pieces that were sent since the last cut, as the slow lane does. That changes how every peer meets an overload, so it needs those measurements again.
+**Since then** an endpoint counts only the losses of pieces that were sent after its last cut. In 28 runs, all 700 blocks were stored in 29 to 45 s. That this change is the cure was not shown by itself.
+The longest pause was 9 to 18 s. That is too near the test's bound of 20 for it to run with the others.
 
     go test -tags open ./internal/bridge -run TestAFewSlowPeersDoNotStopABackfill
