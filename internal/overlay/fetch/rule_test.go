@@ -50,7 +50,11 @@ func (w *world) each(do func(*testPeer)) {
 // a speed, a locator before each bundle, searches side by side, and all that a client remembers from one to the next.
 func TestATraceEndsWithinFiveSecondsOfASpell(t *testing.T) {
 	t.Parallel()
+	seeds := []uint64{982, 1031, 1162} // a stall just too short to swamp a client
 	for seed := range *ruleSeeds {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) { traceThroughASpell(t, rand.New(rand.NewPCG(seed, 43))) })
 		})

@@ -126,7 +126,7 @@ func (s *Strain) Load(sharers int, now time.Time) Load {
 // spent reports whether a client has used up its budget, in an overload that has lasted.
 // One that is being sent many bundles may be the load itself, and slows down as they wait.
 func (s *Strain) spent(sharers int, now time.Time) bool {
-	lasting := s.level >= swampedAt && s.rising && now.Sub(s.since) >= swampedAfter && now.Sub(s.last) <= 2*swampedFor
+	lasting := s.level >= swampedAt && s.rising && s.last.Sub(s.since) >= swampedAfter && now.Sub(s.last) <= 2*swampedFor
 	return lasting && s.debt == mostDebt && (sharers <= usualSharers || now.Sub(s.fed) > swampedFor)
 }
 
