@@ -202,3 +202,15 @@ func TestABridgeThatFollowsFromALaterBlockGivesTheEarlierOnesTheirIndex(t *testi
 		n.wantIndex("copies", n.copies())
 	})
 }
+
+func TestBlocksBeforeALateStartThatNobodyStoredNeedNoIndex(t *testing.T) {
+	simulate(t, layout{peers: 9, blocks: 70, index: true}, func(t *testing.T, n *network) {
+		n.runAll([]bridge.Config{{To: 5}, {From: 66, Index: n.archive}}, 90*time.Second)
+		if page := (index.PageID{Table: index.Table{Number: 30}}); len(n.copies()[page.Key()]) > 0 {
+			t.Errorf("%v was placed", page)
+		}
+		if found := n.problems(census.Limits{From: 66}); len(found) > 0 {
+			t.Error(found)
+		}
+	})
+}

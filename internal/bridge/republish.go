@@ -183,13 +183,13 @@ func (w *watch) look(ctx context.Context, placed Progress, again ...uint64) (l l
 }
 
 // indexDue returns the blocks whose pages and tiles the bridge looks for in a census. State at one block is read through those of all
-// before it. So beside the ones that it has placed, a bridge that follows the chain answers for the earlier ones, unless a backfill is at work.
+// before it. So beside the ones that it has placed, a bridge that follows the chain answers for the earlier ones that are stored, unless a backfill is at work.
 func (w *watch) indexDue(c *census.Census, indexed blockset.Set) blockset.Set {
 	if w.cfg.Index == nil {
 		return nil
 	}
 	if below := min(w.cfg.From, w.signed.Load()); w.cfg.To == 0 && !c.Loading && c.First() > 0 && c.First() < below {
-		indexed = indexed.Union(blockset.Of(expected.Indexed(c.First(), below-1)))
+		indexed = indexed.Union(blockset.Of(expected.Indexed(c.First(), min(below, c.Stored.To)-1)).Minus(c.Lost))
 	}
 	return indexed.Within(blockset.Through(0, c.Newest))
 }

@@ -8,4 +8,4 @@
 
 **Tests.** `TestHoldersAreFoundFromASlowLine`, and `test/system/cases/repairs/slow_replay_fails_audits.py`.
 
-**Cost.** Reads begin once the search for peers has ended, so dead peers and stallers together cost about 3 s more.
+**Cost.** Reads begin once the search for peers has ended, so dead peers and stallers together cost about 7 s more. Of those, 5 are for a second try: without it, the test missed one holder in one run of five.

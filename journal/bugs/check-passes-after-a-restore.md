@@ -14,3 +14,7 @@ While most do, the check cannot tell. The checkpoint's time is now also saved ev
 **Cost.** One more small file, and a small write every 5 minutes. After most peers have moved to other disks, the check exits with 1 until a bridge has taken a census.
 
 **Left.** Snapshots of whole disks that are younger than `--max-age` pass until they reach it. Anybody can speak as a bridge, which only brings the old answer back.
+
+**A tester of the fix,** which is a model, found two faults. Five restored peers beside five that began empty still passed, so five hosts now suffice while no new checkpoint comes (`TestPeersThatBeganEmptyVouchForNoRestoredOnes`).
+And a released peer's saved time, which may be days behind, was taken to be within 5 minutes, so an upgrade aged the checkpoint. The file now says which kind it is (`TestAReleasedFileOfAnEarlierPauseAgesNoCheckpoint`).
+Up to four restored hosts among more empty ones still pass, and so do copies that were made before the upgrade.

@@ -18,3 +18,6 @@ One peer's word no longer makes a census say that a backfill is at work, since t
 
 **Left.** An index that is wholly lost looks like one that was never placed, though a bridge that has placed it knows better. Locators have no list, so a census still samples them. Damage that no holder has read yet is not seen.
 A bridge with `--to` takes its census at its start, so it misses what is lost after that.
+
+**The fix's own fault,** found by a tester: after a trial of five blocks, a follower from block 1,490 placed the pages of the whole gap, and the check called it lost in spite of `--from`.
+Both now leave it out (`TestBlocksBeforeALateStartThatNobodyStoredNeedNoIndex`).

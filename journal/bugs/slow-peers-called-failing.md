@@ -10,3 +10,6 @@ A check that lacks only those copies cannot tell, and says why.
 **Test.** `TestASlowPeerIsNeitherFailingNorACopy`.
 
 **Cost.** A peer that stalls or drips holds a census up for about 5 s more, and one that sends junk at just that speed for up to 2 minutes.
+
+**Left.** While repair or other peers' audits fill its line, such a peer still fails, and if it is a last holder its blocks are called lost. The message then says that some peers did not answer in time.
+To call that "cannot tell" would let one staller blur every true loss.

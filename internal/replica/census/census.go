@@ -109,6 +109,10 @@ type Census struct {
 
 	// doubtful counts those of Scarce that would not be, if the copies of the Unconfirmed and the Slow counted.
 	doubtful int
+	// late counts those of Failing that ran out of time or were busy, and so may have what seems lost.
+	late int
+	// manyRestored says that the Restored are too many to be made up.
+	manyRestored bool
 	// fullHosts counts those that say that they have no room.
 	fullHosts int
 	found     inventory
@@ -119,13 +123,13 @@ type Census struct {
 
 // A member is a peer that answered.
 type member struct {
-	remote  holdings.Remote
-	claims  []holdings.Claim
-	fresh   blockset.Set
-	filling bool
-	spare   int64
-	sound   bool
-	unheard bool
+	remote        holdings.Remote
+	claims        []holdings.Claim
+	fresh         blockset.Set
+	filling       bool
+	spare         int64
+	sound         bool
+	unheard, late bool
 	// sheds says that it is sound, but has served only upkeep. It shows that blocks exist, and is no copy of them.
 	sheds bool
 	// hidden says that dialers could not reach it, and unconfirmed that no stranger is known to have. Neither is a copy.
@@ -139,21 +143,28 @@ type member struct {
 type inquiry struct {
 	*Taker
 	line *line
+	scope
+}
+
+// A scope is what the taker of a census knows beforehand.
+type scope struct {
+	// from is the first block that the network is meant to have, or zero.
+	from uint64
 	// final is the size of the history at the taker's archive node, or zero if it has none.
 	final uint64
 }
 
 // Take questions and audits every peer that it can find. Its sample of heads begins with some blocks: an earlier census's Incomplete.
 func (t *Taker) Take(ctx context.Context, again ...uint64) (*Census, error) {
-	return t.take(ctx, 0, again, t.confirmReach)
+	return t.take(ctx, scope{}, again, t.confirmReach)
 }
 
 // TakeForLosses is [Taker.Take] for a bridge, whose source has a history of some size. It counts no copies, and so spares the test of who can reach them.
 func (t *Taker) TakeForLosses(ctx context.Context, final uint64, again ...uint64) (*Census, error) {
-	return t.take(ctx, final, again, func(context.Context, []member, []transport.Contact) {})
+	return t.take(ctx, scope{final: final}, again, func(context.Context, []member, []transport.Contact) {})
 }
 
-func (t *Taker) take(ctx context.Context, final uint64, again []uint64, confirm func(context.Context, []member, []transport.Contact)) (*Census, error) {
+func (t *Taker) take(ctx context.Context, s scope, again []uint64, confirm func(context.Context, []member, []transport.Contact)) (*Census, error) {
 	if err := t.orient(ctx); err != nil {
 		return nil, err
 	}
@@ -167,7 +178,7 @@ func (t *Taker) take(ctx context.Context, final uint64, again []uint64, confirm 
 	}
 	q, ctx, end := t.inquire(ctx, live)
 	defer end()
-	q.final = final
+	q.scope = s
 	members := make([]member, len(live))
 	each(len(live), func(i int) { members[i] = q.question(ctx, live[i], size) })
 	q.weighShedding(ctx, members, size)
@@ -264,6 +275,7 @@ func (t inquiry) question(ctx context.Context, c transport.Contact, size uint64)
 		if errors.Is(err, context.DeadlineExceeded) && summary != nil && t.isOnlySlow(ctx, m.remote, summary.Audited(), size) {
 			m.slow, m.claims, err = true, summary.Audited(), nil
 		}
+		m.late = m.unheard || audit.IsLate(err)
 		if m.sound = err == nil; m.sound || audit.IsLie(err) || errors.Is(err, context.DeadlineExceeded) {
 			break
 		}

@@ -34,7 +34,7 @@ type Limits struct {
 // Check takes a census, and fills in its Problems. If it finds any, it takes
 // another after the grace, and returns that one with those that have lasted.
 func (t *Taker) Check(ctx context.Context, l Limits) (*Census, error) {
-	first, err := t.Take(ctx)
+	first, err := t.take(ctx, scope{from: l.From}, nil, t.confirmReach)
 	if err != nil {
 		return nil, err
 	}
@@ -44,10 +44,11 @@ func (t *Taker) Check(ctx context.Context, l Limits) (*Census, error) {
 	if err := beat.Sleep(ctx, l.Grace); err != nil {
 		return nil, err
 	}
-	second, err := t.Take(ctx, first.Incomplete...)
+	second, err := t.take(ctx, scope{from: l.From}, first.Incomplete, t.confirmReach)
 	if err != nil {
 		return nil, err
 	}
+	second.manyRestored = second.manyRestored && second.Newest == first.Newest // or a bridge is at work
 	second.Problems = problems(first, second, l)
 	return second.verdict()
 }
@@ -76,8 +77,12 @@ func problems(before, now *Census, l Limits) []Problem {
 	missed := before.Lost.Union(before.unstored(l.From))
 	lasted := func(missing blockset.Set) blockset.Set { return missing.Minus(missing.Minus(missed)) }
 	lost, late := lasted(now.Lost), lasted(now.unstored(l.From))
+	var doubt string
+	if now.late > 0 {
+		doubt = fmt.Sprintf("; they may be on %s that did not answer in time", plural(uint64(now.late), "peer"))
+	}
 	if len(lost) > 0 {
-		add("lost", "blocks of which no copy was found: %s", some(lost.Len(), lost))
+		add("lost", "blocks of which no copy was found: %s%s", some(lost.Len(), lost), doubt)
 	}
 	if shards := common(before.LostLocators, now.LostLocators); len(shards) > 0 {
 		add("lost", "shards that lost locators: %s", some(uint64(len(shards)), shards))
@@ -88,10 +93,11 @@ func problems(before, now *Census, l Limits) []Problem {
 	if shards := common(before.Scarce, now.Scarce); len(shards) > 0 {
 		add("scarce", "shards on fewer than %d hosts: %s", item.Quorum, some(uint64(len(shards)), shards))
 	}
-	if len(late) > 0 && late[0].From < now.First() {
-		add("stale", "final blocks that are not stored: %s; only for a network that is meant to begin later, name its first block with --from", some(late.Len(), late))
-	} else if len(late) > 0 {
-		add("stale", "final blocks that are not stored: %s", some(late.Len(), late))
+	if len(late) > 0 {
+		if doubt == "" && late[0].From < now.First() {
+			doubt = "; only for a network that is meant to begin later, name its first block with --from"
+		}
+		add("stale", "final blocks that are not stored: %s%s", some(late.Len(), late), doubt)
 	}
 	if late := blockset.Of(before.unindexed).Within(now.unindexed); len(late) > 0 && !l.NoIndex {
 		add("stale", "stored blocks that are not in the index: %s", some(late.Len(), late))
@@ -120,8 +126,8 @@ func (c *Census) unstored(from uint64) blockset.Set {
 	return blockset.Of(blockset.Range{From: 1, To: c.First()}, c.behind()).Within(blockset.Through(from, c.Newest))
 }
 
-// rolledBack reports whether the newest block is mostly the word of restored peers.
-func (c *Census) rolledBack() bool { return 2*c.Restored > c.Peers-c.Failing }
+// rolledBack reports whether the newest block may be only the word of restored peers. Those that began empty beside them know no better.
+func (c *Census) rolledBack() bool { return c.manyRestored || 2*c.Restored > c.Peers-c.Failing }
 
 func (c *Census) quiet() time.Duration { return time.Duration(c.QuietSeconds) * time.Second }
 

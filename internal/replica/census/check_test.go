@@ -3,6 +3,7 @@ package census_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -285,14 +287,19 @@ func backUp(n *peertest.Network) (restore func()) {
 	}
 }
 
+// bornAs gives a peer's files the birth that a variable has when the peer starts.
+func bornAs(files *string) func(*peertest.Node, *peer.Config) {
+	return func(_ *peertest.Node, cfg *peer.Config) {
+		birth := *files
+		cfg.Birth = func(string) string { return birth }
+	}
+}
+
 func TestACheckOfRestoredPeersCannotTellUntilABridgeHasRun(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		files := "the first"
-		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 8, ShardBits: 2, Blocks: 8, Configure: func(_ *peertest.Node, cfg *peer.Config) {
-			birth := files
-			cfg.Birth = func(string) string { return birth }
-		}})
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 8, ShardBits: 2, Blocks: 8, Configure: bornAs(&files)})
 		expect := func(when string, want error) {
 			t.Helper()
 			n.Kill(n.Nodes...)
@@ -329,5 +336,39 @@ func TestAnOldSnapshotOfAGrowingChainIsStaleAtOnce(t *testing.T) {
 		kill()
 		restore()
 		expectProblems(t, newTaker(t, n), "ten minutes back", "stale")
+	})
+}
+
+func TestPeersThatBeganEmptyVouchForNoRestoredOnes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		files := "the first"
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: item.Quorum, ShardBits: 2, Blocks: 8, Configure: bornAs(&files)})
+		files = "copies"
+		backUp(n)()
+		for range item.Copies {
+			n.Join()
+		}
+		time.Sleep(time.Minute)
+		if c, err := newTaker(t, n).Check(t.Context(), census.Limits{Grace: time.Second}); !errors.Is(err, census.ErrUnclear) {
+			t.Errorf("%+v, %v", c, err)
+		}
+	})
+}
+
+func TestAReleasedFileOfAnEarlierPauseAgesNoCheckpoint(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 8, ShardBits: 2, Blocks: 8})
+		n.Kill(n.Nodes...)
+		released := codec.Seal(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, 3), uint64(time.Now().Add(-time.Hour).Unix())))
+		for _, node := range n.Nodes {
+			if err := disk.Replace(node.Disk, "quiet", released); err != nil {
+				t.Fatal(err)
+			}
+		}
+		n.Start(n.Nodes...)
+		time.Sleep(20 * time.Second)
+		expectProblems(t, newTaker(t, n), "after an upgrade")
 	})
 }

@@ -47,6 +47,9 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 			if c.Failing++; m.unheard {
 				c.Unheard++
 			}
+			if m.late {
+				c.late++
+			}
 			continue
 		}
 		switch {
@@ -77,8 +80,9 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 	found := c.found.blocks(size)
 	if c.Stored = found.Span(); len(found) > 0 {
 		c.Lost = blockset.Set{{From: t.firstLocated(ctx, members, t.firstUnprovable(members, c.Stored.From)), To: c.Stored.To}}.Minus(found)
+		c.Lost = c.Lost.Within(blockset.Through(t.from, c.Newest))
 	}
-	c.countIndex(t.manySay(members, member.keepsIndex))
+	c.countIndex(t.from, t.manySay(members, member.keepsIndex))
 
 	holed := map[item.Shard]bool{}
 	for _, lost := range t.lostLocators(ctx, shards, found, again) {
@@ -164,5 +168,6 @@ func (t *Taker) sumVitals(c *Census, members []member) {
 			}
 		}
 	}
+	c.manyRestored = t.manySay(members, func(m member) bool { return m.vitals != nil && m.vitals.Restored })
 	c.HostsWithRoom, c.fullHosts, c.QuietSeconds = len(roomy), len(hosts)-len(roomy), placement.Median(seconds)
 }

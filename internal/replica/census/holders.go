@@ -26,6 +26,11 @@ func (t *Taker) Holders(ctx context.Context, key item.Key) (holders, unheard []t
 	defer end()
 	errs := make([]error, len(live))
 	each(len(live), func(i int) { errs[i] = q.readFrom(ctx, live[i], key, 0) })
+	each(len(live), func(i int) { // The others may have taken its share of the line.
+		if unfinished(errs[i]) {
+			errs[i] = q.readFrom(ctx, live[i], key, 0)
+		}
+	})
 	holders = []transport.Contact{}
 	for i, err := range errs {
 		if err == nil {

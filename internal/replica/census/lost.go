@@ -64,13 +64,13 @@ func (c *Census) MissingIndex(blocks blockset.Set) expected.Set {
 // First returns the lowest block that the network is known to have been given, or 0 if it has none.
 func (c *Census) First() uint64 { return c.Lost.Union(blockset.Of(c.Stored)).Span().From }
 
-// countIndex counts the pages and tiles. A network that keeps an index has lost those that it lacks below its newest.
-func (c *Census) countIndex(kept bool) {
+// countIndex counts the pages and tiles. A network that keeps an index has lost those that it lacks from some block to its newest.
+func (c *Census) countIndex(from uint64, kept bool) {
 	var below uint64
 	if c.IndexItems, below = c.found.index(); !kept || c.Stored.Len() == 0 {
 		return
 	}
-	due := expected.Indexed(c.First(), c.Stored.To-1)
+	due := expected.Indexed(max(c.First(), from), c.Stored.To-1)
 	c.unindexed = blockset.Range{From: min(max(below, due.From), due.To), To: due.To}
 	c.lostIndex = c.MissingIndex(blockset.Of(blockset.Range{From: due.From, To: c.unindexed.From}))
 	c.LostIndexItems = c.lostIndex.Len()

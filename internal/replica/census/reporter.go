@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	// quietFile has the size of the history, the Unix time at which it was reached, and the CRC-32 of both.
+	// quietFile has the size of the history, the Unix time at which it was reached, a byte of 1, and the CRC-32 of those.
+	// A file without that byte may be any time behind.
 	quietFile = "quiet"
 	// saveQuietAfter spares a growing chain a write for each block.
 	saveQuietAfter = 30 * time.Second
@@ -40,7 +41,7 @@ type growth struct {
 }
 
 func (g growth) encode() []byte {
-	return codec.Seal(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, g.size), uint64(g.at.Unix())))
+	return codec.Seal(append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, g.size), uint64(g.at.Unix())), 1))
 }
 
 // NewReporter returns a reporter that goes on from what the folder has. If birth is not nil, it gives the [disk.Birth] of a file there.
@@ -48,13 +49,12 @@ func NewReporter(log *history.Log, folder disk.FS, birth func(name string) strin
 	r := &Reporter{log: log, folder: folder, free: free, visited: visited, origin: newProvenance(folder, birth)}
 	last := growth{log.Size(), time.Now()}
 	if saved, err := disk.ReadFile(folder, quietFile); err == nil {
-		in := codec.NewReader(saved)
+		in := codec.Unseal(saved)
 		g := growth{in.Uint64(), time.Unix(int64(in.Uint64()), 0)}
-		sound := string(g.encode()) == string(saved)
-		if g.size < last.size {
+		if g.size < last.size && in.Len() > 0 {
 			g = growth{last.size, g.at.Add(saveGrowthAfter)}
 		}
-		if sound && g.at.Before(last.at) {
+		if in.Err() == nil && g.size >= last.size && g.at.Before(last.at) {
 			last = g
 		}
 	}
