@@ -183,22 +183,31 @@ func (w *world) everyHostHas(shard item.Shard) bool {
 			held[n.host] |= n.has(shard)
 		}
 	}
-	serving := map[netip.Addr]bool{}
-	for _, n := range w.nodes {
-		if n.up && !n.apart && n.behaviour.serves() && n.behaviour != squat {
-			serving[n.host] = true
-		}
-	}
 	return !slices.ContainsFunc(w.nodes, func(n *node) bool {
 		lacking := r.published &^ r.unreachable &^ held[n.host]
-		// It keeps 4% free, or 6% to take a shard, and needs eight others that copy to drop anything but a mirror.
-		usable := n.capacity * 94 / 100
-		if n.standing(shard).State.Owns() {
-			usable = n.capacity * 96 / 100
-		}
-		stuck := w.bytes(lacking) > usable-n.used+n.notice.Counts.MirrorBytes && len(serving) <= item.Copies
-		return n.counts(shard) && n.behaviour != squat && lacking != 0 && !stuck
+		return n.counts(shard) && n.behaviour != squat && lacking != 0 && (n.hasRoomFor(shard, lacking) || slices.ContainsFunc(n.stored(), n.couldHandOver))
 	})
+}
+
+// hasRoomFor allows for the 4% that a node keeps free, or 6% to take a shard.
+func (n *node) hasRoomFor(shard item.Shard, lacking items) bool {
+	usable := n.capacity * 94 / 100
+	if n.standing(shard).State.Owns() {
+		usable = n.capacity * 96 / 100
+	}
+	return n.w.bytes(lacking) <= usable-n.used+n.notice.Counts.MirrorBytes
+}
+
+// couldHandOver reports whether eight other hosts in reach have a node's items of a shard, or room for them.
+func (n *node) couldHandOver(shard item.Shard) bool {
+	hosts := map[netip.Addr]bool{}
+	for _, other := range n.w.nodes {
+		lacking := n.has(shard) &^ other.has(shard)
+		if other.host != n.host && other.counts(shard) && other.behaviour != squat && (lacking == 0 || other.hasRoomFor(shard, lacking)) {
+			hosts[other.host] = true
+		}
+	}
+	return len(hosts) >= item.Copies
 }
 
 // checkRelease is called when a node lets go of its copy.
