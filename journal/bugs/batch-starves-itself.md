@@ -11,3 +11,4 @@
 **Cost.** In a wide run, a block that no peer has takes two timeouts, and costs one slot.
 
 **Later.** A new tester (a model) found that unknown hashes near a dead peer passed for a full line: a list took 85 s, and not 33. They now move no slot. The test is `TestUnknownHashesTakeNoSlotsAndNoSecondTry`, which failed before.
+That list still takes 80 s, since such a hash is now searched for until its deadline.

@@ -15,5 +15,7 @@ Its size is the least that its senders give, so a liar beside an honest sender c
 
 **Left.** Such a refusal still names the peers, and is not counted as `overloaded`. A lasting flood of ordinary blocks is not shed.
 
-**Later.** A new tester (a model) found that a steady flow still got almost nothing, since the oldest fetch is always about to run out of time. One that would need over a third of its time left, at the best speed seen, now goes last.
-In the test's steady case, 28 to 32 of 80 are answered, and 4 were before.
+**Later.** A new tester (a model) found that a steady flow still got almost nothing, since the oldest fetch is always about to run out of time. One that has fallen behind the pace that would bring it in the second half of its time now goes last.
+A first try went by the best speed seen. It passed in simulation, but on a real shaped line that speed was twice the true one, and 41 to 47 of 50 were still refused.
+In the test's steady case, 25 to 32 of 80 are answered, and 4 were before.
+On real processes 43 of 50 are still refused, though the line is full throughout. That is open, and not traced: `batches/steady_large_fetches_all_refused.py`.

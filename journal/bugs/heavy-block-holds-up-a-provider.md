@@ -13,3 +13,4 @@
 **Left.** Replays inside evidence of state pause too, but are outside the budget. An answer of 128 MiB still takes Node to 760 MB, since the caller holds it whole.
 
 **Later.** A new tester (a model) still had 150 balances refused beside four estimates. By reading, the pause was a Go timer, which any reply that entered Go would fire, so only one came in each 50 ms. JavaScript's own timer now ends the pause.
+On two busy cores, 19 balances of 450 were then refused, and all the estimates.

@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -27,10 +26,9 @@ func (r *run) setDue() {
 	for _, c := range r.calls {
 		left -= c.stream.Progress().Received
 	}
-	// In a queue that lasts, the oldest is always about to run out of time. The speed is the best seen, so it needs a margin.
-	const margin = 3
-	needs := margin * time.Duration(left) * time.Second / time.Duration(cmp.Or(r.f.cfg.Endpoint.Downlink(), hint.UsualSpeed))
-	if !r.want.Deadline.IsZero() && time.Now().Add(needs).After(r.want.Deadline) {
+	// In a queue that lasts, the oldest is always about to run out of time. So one goes last
+	// once the rest would have to come faster than the whole would in half of its time.
+	if end := r.want.Deadline; !end.IsZero() && float64(left)/float64(size) > 2*time.Until(end).Seconds()/end.Sub(r.start).Seconds() {
 		at = at.Add(time.Hour)
 	}
 	r.due.at.Store(&at)
