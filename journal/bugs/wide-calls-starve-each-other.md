@@ -12,6 +12,9 @@ Other such calls then drop their reads and wait, unless they lack under a quarte
 **Designs that were dropped on paper.** A fixed limit on all reads would slow a gateway among many peers, where round trips are the bound. Oldest first serves, in a steady stream, only calls that are about to be refused.
 To stop the others without dropping their reads leaves 4 s of work ahead of the leader.
 
+**The fix caused a bug,** which a second tester found. Of three calls of 800 slots with idle peers 150 ms away, two waited for nothing and were refused. A count of keys that come in bunches was too low, and a quarter of slack was demanded.
+The pace now also uses the time that each key takes, no slack is demanded, and a lead that makes its holder no faster is given up (`TestALeadThatGainsNothingIsGivenUp`). Measuring up to the last key was tried first, and failed at 300 ms.
+
 **Tests.** `TestOfManyWideCallsSomeAreAnswered` and `TestAHopelessCallDoesNotGetOthersRefused`.
 
 **Measured** with eight peers on one core, and 24 callers for 22 s. With 240 slots, which take 4.6 s alone, 3 were answered; the release answered none. With 400, which take 5.9 s of the 7.5 allowed, still none was.

@@ -3,9 +3,11 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/jsonrpc"
@@ -108,7 +110,23 @@ func (a api) call(estimate bool) jsonrpc.Method {
 		if reverted, ok := errors.AsType[*query.Failure](err); ok && errors.Is(err, vm.ErrReverted) {
 			err = &jsonrpc.Error{Code: codeReverted, Message: err.Error(), Data: larchain.Bytes(reverted.Output)}
 		}
-		return larchain.Bytes(output), err
+		return hexOf(output), err
+	}
+}
+
+// hexOf returns the JSON of some bytes, of which little is in memory at a time.
+func hexOf(data []byte) jsonrpc.Stream {
+	return func(_ context.Context, w io.Writer) error {
+		text := []byte(`"0x`)
+		for chunk := range slices.Chunk(data, 32<<10) {
+			text = hex.AppendEncode(text, chunk)
+			if _, err := w.Write(text); err != nil {
+				return err
+			}
+			text = text[:0]
+		}
+		_, err := w.Write(append(text, '"'))
+		return err
 	}
 }
 

@@ -175,7 +175,10 @@ func (a *Answer) Output(ctx context.Context) (output []byte, err error) {
 		if output, err = a.Execution.Output(vm.Hooks{Tick: task.Tick}); err != nil {
 			return err
 		}
-		// A server keeps it, and two copies of its JSON: in hex, and with a revert's reason, in which a byte may take six.
+		if a.Execution.Err == nil {
+			return task.Take(len(output))
+		}
+		// A server cannot stream an error. It keeps two copies of the JSON: hex, and a reason in which a byte may take six.
 		return task.Take(len(output) + 2*(2*len(output)+6*len(tracer.RevertReason(output))))
 	})
 	if err == nil && a.Execution.Err != nil {

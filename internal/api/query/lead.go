@@ -10,6 +10,8 @@ const (
 	paceChecks = 10
 	// A call does not wait for a leader that lacks smallShare times as many keys.
 	smallShare = 4
+	// The lead is worth others' waiting only if it makes a call leastGain times as fast. It does not where round trips are the bound.
+	leastGain = 1.3
 )
 
 // A lead lets one of many wide calls finish: those that lack as many keys as can be fetched at once. If they shared
@@ -21,21 +23,39 @@ type lead struct {
 	lacks int
 	firm  bool
 	over  chan struct{} // closed when it no longer leads
+	// The last leader that gained nothing fetched so many keys a second. Until its deadline, no call that is about as fast tries again.
+	alone      float64
+	aloneUntil time.Time
 }
 
 // A pace is one call's part in a [lead].
 type pace struct {
 	lead            *lead
 	began, deadline time.Time
-	// The call has fetched so many keys since then, without waiting for another.
+	// The call has fetched so many keys since then, without waiting for another. Their fetches have lasted so long in all.
 	since   time.Time
 	fetched int
+	lasted  time.Duration
+	// shared is the keys a second that it last fetched without the lead, if it has measured that.
+	shared   float64
+	measured bool
 	// spent says that the lead has not helped it.
 	spent bool
 }
 
 func (l *lead) join(deadline time.Time) *pace {
 	return &pace{lead: l, began: time.Now(), deadline: deadline}
+}
+
+func (p *pace) note(lasted time.Duration) { p.fetched, p.lasted = p.fetched+1, p.lasted+lasted }
+
+// rate returns the keys a second. They come in bunches, so a count can be off by a whole one, and the time that each takes says more.
+func (p *pace) rate(took time.Duration) float64 {
+	keys := float64(p.fetched)
+	if p.fetched >= maxFetching/2 {
+		keys = min(max(keys*maxFetching*took.Seconds()/p.lasted.Seconds(), keys-maxFetching), keys+maxFetching)
+	}
+	return keys / took.Seconds()
 }
 
 // interval is the time over which the pace is measured.
@@ -45,7 +65,7 @@ func (p *pace) interval() time.Duration { return p.deadline.Sub(p.began) / paceC
 func (p *pace) check(lacks func() int) <-chan struct{} {
 	l, now := p.lead, time.Now()
 	if p.since.IsZero() {
-		p.since, p.fetched = now, 0
+		p.since, p.fetched, p.lasted = now, 0, 0
 	}
 	l.mu.Lock()
 	holder, leaderLacks, firm, over := l.holder, l.lacks, l.firm, l.over
@@ -57,19 +77,22 @@ func (p *pace) check(lacks func() int) <-chan struct{} {
 		return over
 	}
 	took := now.Sub(p.since)
-	switch {
-	case took < p.interval():
+	if took < p.interval() {
 		return nil
-	case holder == p && p.fetched == 0:
-		p.spent = true
-		p.leave()
+	}
+	rate := p.rate(took)
+	if !p.measured { // the first keys must also find their peers
+		left *= 2
+	}
+	switch {
+	case holder == p && rate <= leastGain*p.shared:
+		p.resign(rate)
 	case holder != p && !p.spent:
-		// A quarter of the time that is left is slack.
-		if keys := lacks(); 0.75*float64(p.fetched)*left.Seconds() < float64(keys)*took.Seconds() {
-			p.claim(keys, hopeful)
+		if p.shared, p.measured = rate, true; rate*left.Seconds() < float64(lacks()) {
+			p.claim(lacks(), hopeful)
 		}
 	}
-	p.since, p.fetched = now, 0
+	p.since, p.fetched, p.lasted = now, 0, 0
 	return nil
 }
 
@@ -78,6 +101,9 @@ func (p *pace) claim(lacks int, firm bool) {
 	l := p.lead
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if leastGain*p.shared > l.alone && time.Now().Before(l.aloneUntil) {
+		return
+	}
 	if l.holder != nil {
 		if l.firm || !firm {
 			return
@@ -85,6 +111,17 @@ func (p *pace) claim(lacks int, firm bool) {
 		close(l.over)
 	}
 	l.holder, l.lacks, l.firm, l.over = p, lacks, firm, make(chan struct{})
+}
+
+// resign gives up a lead that has not helped.
+func (p *pace) resign(rate float64) {
+	p.spent = true
+	defer p.leave()
+	p.lead.mu.Lock()
+	defer p.lead.mu.Unlock()
+	if rate > 0 && leastGain*rate > p.shared { // or else something of its own holds it up
+		p.lead.alone, p.lead.aloneUntil = rate, p.deadline
+	}
 }
 
 // leave gives up the lead, if the call has it.

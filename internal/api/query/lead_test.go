@@ -81,6 +81,7 @@ func TestOfManyWideCallsSomeAreAnswered(t *testing.T) {
 		"a burst at full peers":       {4, 24, 1, 16 * time.Millisecond, 0},
 		"a stream at full peers":      {4, 100, 5, 16 * time.Millisecond, 400 * time.Millisecond},
 		"far peers with room for all": {10_000, 24, 24, 200 * time.Millisecond, 100 * time.Millisecond},
+		"far peers, and little slack": {10_000, 3, 3, 340 * time.Millisecond, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			b := Cached(keyPeers{places: make(chan struct{}, c.places), perKey: c.perKey})
@@ -121,4 +122,18 @@ func TestASearchForAFarSlotIsNotTakenForEndless(t *testing.T) {
 	if err := callWithin(t, keyPeers{places: make(chan struct{}, maxFetching)}, 1, search); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestALeadThatGainsNothingIsGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := Cached(keyPeers{places: make(chan struct{}, 1000), perKey: 400 * time.Millisecond})
+		var hopeless sync.WaitGroup
+		defer hopeless.Wait()
+		for range 4 {
+			hopeless.Go(func() { _ = callWithin(t, b, 1, readsSlots(1020)) })
+		}
+		if err := callWithin(t, b, 1, readsSlots(500)); err != nil {
+			t.Error(err)
+		}
+	})
 }

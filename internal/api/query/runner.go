@@ -58,8 +58,9 @@ type runner struct {
 }
 
 type fetchedKey struct {
-	key larchain.Key
-	err error
+	key   larchain.Key
+	began time.Time
+	err   error
 }
 
 // errGuessedEnough ends a dry run that has found as many keys as can be fetched at once.
@@ -253,7 +254,7 @@ func (r *runner) start(key larchain.Key) error {
 	r.asked[key], r.fetching[key] = nil, cancel
 	r.fetches.Go(func() {
 		defer cancel()
-		r.fetched <- fetchedKey{key, panics.Catch(func() error { return r.state.Prove(ctx, key, !key.IsSlot, r.wake) })}
+		r.fetched <- fetchedKey{key, time.Now(), panics.Catch(func() error { return r.state.Prove(ctx, key, !key.IsSlot, r.wake) })}
 	})
 	return nil
 }
@@ -270,7 +271,7 @@ func (r *runner) land(f fetchedKey) {
 		return
 	}
 	r.asked[f.key] = f.err
-	r.pace.fetched++
+	r.pace.note(time.Since(f.began))
 	_, code, _ := r.state.Peek(f.key, !f.key.IsSlot)
 	budget.From(r.ctx).Give(max(keyBytes-proofBytes-len(code.Bytes()), 0))
 }
