@@ -14,9 +14,10 @@ To stop the others without dropping their reads leaves 4 s of work ahead of the 
 
 **The fix caused a bug,** which a second tester found. Of three calls of 800 slots with idle peers 150 ms away, two waited for nothing and were refused. A count of keys that come in bunches was too low, and a quarter of slack was demanded.
 The pace now also uses the time that each key takes, no slack is demanded, and a lead that makes its holder no faster is given up (`TestALeadThatGainsNothingIsGivenUp`). Measuring up to the last key was tried first, and failed at 300 ms.
+So did judging a call before its first keys could have come. It now gets twice the time if few have. Where a key takes over a fifth of the timeout, calls may still wait needlessly.
 
 **Tests.** `TestOfManyWideCallsSomeAreAnswered` and `TestAHopelessCallDoesNotGetOthersRefused`.
 
-**Measured** with eight peers on one core, and 24 callers for 22 s. With 240 slots, which take 4.6 s alone, 3 were answered; the release answered none. With 400, which take 5.9 s of the 7.5 allowed, still none was.
+**Measured** with eight peers on one core, and 24 callers for 22 s. With 240 slots, which take 4.6 s alone, 3 were answered, and 1 with the final rule (5 of 13 with four callers); the release answered none. With 400, which take 5.9 s of the 7.5 allowed, still none was.
 
-**Cost.** A leader loses the first tenth of its time, and what is queued at the peers by then. A slow wide call is run once more for each measurement.
+**Cost.** A leader loses up to the first fifth of its time, and what is queued at the peers by then. A slow wide call is run once more for each measurement.

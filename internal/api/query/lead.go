@@ -77,7 +77,7 @@ func (p *pace) check(lacks func() int) <-chan struct{} {
 		return over
 	}
 	took := now.Sub(p.since)
-	if took < p.interval() {
+	if took < p.interval() || took < 2*p.interval() && p.fetched < maxFetching/2 { // far peers' first keys may be yet to come
 		return nil
 	}
 	rate := p.rate(took)
