@@ -26,6 +26,7 @@ On 0.3 Mbit/s with a queue of 100 ms and no download limit, a peer often said th
 A first form asked that the peer had begun to fetch, but the slowest fail before that.
 
 **Cost.** A peer that can never fetch delays the settling of its shards by 3 minutes, as a busy one does.
+A tester, which was a model, showed that with one peer of 12 that lost all packets over 1,000 bytes: blocks were stored at once, and settled after 185 s, against 12 to 25 before.
 
 **Tests.** `TestNothingIsSettledWithoutAPeerThatBreaksBatchesOff` and `TestNothingIsSettledWithoutAPeerWhoseLineOverflows`.
 
