@@ -208,12 +208,39 @@ func TestStoringWaitsForNoSlowEighthHostAndSettlingDoes(t *testing.T) {
 	simulate(t, l, func(_ *testing.T, n *network) { n.storeAndThenSettle(time.Minute, func() { fast.Store(true) }) })
 }
 
-// For a minute, one peer says of each batch that it could not fetch it.
+// unfetching has a last peer that says of each batch that it could not fetch it, until that is mended.
+func unfetching(peers int, mended *atomic.Bool) layout {
+	return layout{peers: peers, blocks: 20, onOffer: func(_ context.Context, peer int) (transport.Response, bool) {
+		return transport.Response{Body: []byte{3}}, peer == peers-1 && !mended.Load()
+	}}
+}
+
 func TestNothingIsSettledWithoutAPeerThatBreaksBatchesOff(t *testing.T) {
 	var fast atomic.Bool
-	simulate(t, layout{peers: item.Copies, blocks: 20, onOffer: func(_ context.Context, peer int) (transport.Response, bool) {
-		return transport.Response{Body: []byte{3}}, peer == item.Copies-1 && !fast.Load()
-	}}, func(_ *testing.T, n *network) { n.storeAndThenSettle(time.Minute, func() { fast.Store(true) }) })
+	simulate(t, unfetching(item.Copies, &fast), func(_ *testing.T, n *network) { n.storeAndThenSettle(time.Minute, func() { fast.Store(true) }) })
+}
+
+func TestAPeerThatNeverFetchesIsWaitedForOnlyIfNoneCanStandIn(t *testing.T) {
+	for peers, within := range map[int]time.Duration{item.Copies: 6 * time.Minute, 12: 30 * time.Second} {
+		t.Run(fmt.Sprint(peers), func(t *testing.T) {
+			simulate(t, unfetching(peers, new(atomic.Bool)), func(_ *testing.T, n *network) {
+				n.wantHosts("receipts", n.load(within).receipts, n.all(), min(peers-1, item.Copies))
+			})
+		})
+	}
+}
+
+func TestAPeerThatFetchesAgainGetsNewBlocks(t *testing.T) {
+	var mended atomic.Bool
+	simulate(t, unfetching(item.Copies+1, &mended), func(t *testing.T, n *network) {
+		r, began := n.bridge(bridge.Config{}), time.Now()
+		time.AfterFunc(time.Minute, func() { mended.Store(true) })
+		n.mineEvery(r, 10*time.Second, func() bool { return time.Since(began) > 2*time.Minute })
+		r.stop()
+		if !r.receipts[item.BundleKey(n.archive.Final())][n.addr(item.Copies).Addr()] {
+			t.Error("it has not signed for the last")
+		}
+	})
 }
 
 // eightHosts has more blocks than a lane has room for, and no host that could stand in for another.

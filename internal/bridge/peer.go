@@ -9,6 +9,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/admit"
+	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
 const (
@@ -36,7 +37,7 @@ type standing uint8
 const (
 	// working takes what it is offered, though perhaps not at once.
 	working standing = iota
-	// slow has an offer open that has overrun, and is working again once that ends. Only a lot that no other host will take waits for it.
+	// slow has an offer open that has overrun, or has broken off its last ones. Only a lot that no other host will take waits for it.
 	slow
 	// full had no room for some of it. It is still offered the shards of its radius, for which it may have kept some.
 	full
@@ -183,6 +184,17 @@ func (p *peer) idleAt(pr priority) bool { return p.open[pr]+len(p.queues[pr]) ==
 
 // mayRecover reports whether a peer that has failed is worth a short wait, if there is no other.
 func (p *peer) mayRecover() bool { return p.standing != working && p.strikes <= 2 }
+
+// afterBreak returns the standing of a peer that has just broken a batch off. With its rests, it has about as long as a busy one.
+func (p *peer) afterBreak() standing {
+	switch {
+	case p.standing != working, p.strikes == 0:
+		return p.standing
+	case p.strikes <= int(placement.BridgeWait/longestPause):
+		return slow
+	}
+	return down
+}
 
 // stallsAgain reports whether a peer that has never signed is late with its trial too. That may stay open for minutes.
 func (p *peer) stallsAgain() bool { return p.standing == down && p.late > 0 && !p.signs }

@@ -22,11 +22,13 @@ On 0.3 Mbit/s with a queue of 100 ms and no download limit, a peer often said th
 
 **Cause.** The bridge took that answer for a silence, and offered the same 2 MiB again. After two such, the peer was down.
 
-**Fix.** The answer shows that the peer is there, so it counts as *busy*, and the peer's batches shrink. All of 20 runs then passed, as did one on 0.18 Mbit/s.
+**Fix.** The answer shows that the peer is there, so it is *slow* and not down, and its batches shrink. All of 20 runs then passed, as did one on 0.18 Mbit/s.
 A first form asked that the peer had begun to fetch, but the slowest fail before that.
 
-**Cost.** A peer that can never fetch delays the settling of its shards by 3 minutes, as a busy one does.
-A tester, which was a model, showed that with one peer of 12 that lost all packets over 1,000 bytes: blocks were stored at once, and settled after 185 s, against 12 to 25 before.
+**A new bug.** At first such a peer counted as busy, so nobody stood in for it. A tester, which was a model, had one peer of 12 lose all packets over 1,000 bytes. Blocks settled after 185 s, against 12 to 25 before.
+`TestAPeerThatNeverFetchesIsWaitedForOnlyIfNoneCanStandIn` shows that.
+
+**Cost.** Where no other host can stand in, a peer that can never fetch delays settling by about 3 minutes.
 
 **Tests.** `TestNothingIsSettledWithoutAPeerThatBreaksBatchesOff` and `TestNothingIsSettledWithoutAPeerWhoseLineOverflows`.
 
