@@ -23,4 +23,4 @@ That alone left the last copy unrescued in 5 simulated runs of 6. Logs showed wh
 **Cost.** Up to 16 MiB of memory for 10 minutes after pulls break off. A restart loses the start. A holder of an earlier release resets the new pull, and then sends from the beginning.
 A line that has sent a reply of over a minute sends the same items to no other for 12 s.
 
-**Tests.** The four `TestALongBlockIs…` in `internal/replica/repair`, and `repairs/long_block_starts_over.py`.
+**Tests.** The `TestALongBlockIs…` in `internal/replica/repair`, and `repairs/long_block_starts_over.py`.

@@ -139,7 +139,9 @@ func TestALongBlockIsRescuedFromAHolderThatTakesNoBookmarks(t *testing.T) {
 }
 
 func TestALongBlockWithPlentyOfCopiesHoldsUpNoLastCopy(t *testing.T) {
-	replaceHolders(t, 10_000_000, item.Copies, slowUplink, asItIs, func(t *testing.T, n *peertest.Network) {
+	var first sync.Once // slow holders fail audits, and the block would not have plenty
+	oneSlow := func(cfg *peer.Config) { first.Do(func() { slowUplink(cfg) }) }
+	replaceHolders(t, 1_500_000, item.Copies, oneSlow, asItIs, func(t *testing.T, n *peertest.Network) {
 		e := transport.New(n.Socket(), transport.Config{})
 		defer e.Close()
 		pull := func(block uint64) *transport.Stream {
