@@ -26,3 +26,15 @@ func TestABackfillFindsEveryPeerTenSecondsAfterAStartAmongMisrouters(t *testing.
 func TestNothingIsSettledWithoutAPeerWhoseQueueHoldsOnePacket(t *testing.T) {
 	settleWith(t, netsim.Mbit/10, 4*time.Minute)
 }
+
+// One run in some dozens fails.
+func TestNothingIsSettledWithoutAPeerWhoseLineOverflows(t *testing.T) {
+	settleWith(t, 3*netsim.Mbit/10, 90*time.Second)
+}
+
+// settleWith is storeAndThenSettle for one of eight hosts on a thin line.
+func settleWith(t *testing.T, rate netsim.Rate, slowFor time.Duration) {
+	simulate(t, thinLines(eightHosts(), 1, rate), func(_ *testing.T, n *network) {
+		n.storeAndThenSettle(slowFor, func() { n.sim.SetModel(netsim.Uniform{Path: netsim.Path{Delay: 2 * time.Millisecond}}) })
+	})
+}
