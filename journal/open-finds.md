@@ -6,7 +6,6 @@ The scripts are in `test/system/cases`.
 | script | how it showed | cause |
 | --- | --- | --- |
 | `writes/released_peer_retires_first.py` | In a small network, a retiring peer waited for a peer of the release that had retired | It says no farewell |
-| `operator/old_backup_not_noticed.py` | A node started on a backup that the release had written, with no peer up, and signed a second history | Such a journal does not name its file, so it is the same in every bit as one that is being upgraded. No fix is possible without refusing the upgrade |
 
 ## Leads that were not followed
 
@@ -30,7 +29,7 @@ The scripts are in `test/system/cases`.
 - A chunked request of over 32 KB reserves 50 MB of a gateway's budget.
 - `blackbox faults -mode backfill -seed 930293269` failed once on a machine at a load of 600: three peers were slow to exit, and a refusal took 3.9 s.
 - At that load `blackbox crowds -seed 948994101` refused 1 request of 7,067, and in `upgrade -seed 445374904` a bridge stored 2 of 900 new blocks in 4 minutes. The upgrade passed on that seed with more cores.
-- Of 400 batches of 1,000 entries at once, none was answered in whole, once, on busy cores.
+- Of 400 batches of 1,000 entries at once, none was answered in whole, once, on busy cores. In a later try, 64 were.
 - The last step of `blackbox faults` counts a mirror as a copy.
 - `blackbox faults -seed 461907468`, on 3 shared cores, had one refusal after 8.6 s.
 - With no attesters, a stored hash past the pin is `too_recent` only when the time runs out.
@@ -45,6 +44,10 @@ The scripts are in `test/system/cases`.
 - An audit that the auditor's own congestion delays strikes an honest holder after four excuses.
 - Ten overlapping retirements among other faults did not end in 412 s. There may have been too few hosts with room.
 - `TestSmallPeersComeToRestSoonAfterTheLastWrite` drops one shard late on seed 41, which CI does not run.
+- In recorded loads on saturated cores, a bridge once took 686 MB, and three shards of locators had under 8 honest copies for 304 to 347 s.
+- A call that reads 20 keys in turn is refused at a round trip of 590 ms.
+- A block with 0.8 MB of input can cost 2.1 MB on a slow line.
+- Under constant faults, a locator has four times been seen on 7 copies just after a drop. A kill or a full disk came just before each.
 
 ## Tests that fail now and then
 
@@ -56,4 +59,5 @@ The scripts are in `test/system/cases`.
 | `blackbox faults -mode short` | 1 run of 7, at a load of over 400 | a refusal took 3.4 s, against 3 |
 | `TestAPullGoesOnInsideABlock` | once or twice, at a load of over 100 | did not repeat in 72 runs |
 | `TestLiarsCannotTalkAPeerOutOfBeingReachable` | 2 of 4,651 runs | [six causes are fixed, and two more traced](bugs/one-liar-makes-a-peer-unreachable.md) |
+| `TestAPeerBehindARouterTakesNothingEvenAfterARestart` | about 1 run in 400 | the peer has no verdict after a minute. Not traced |
 | `TestMachines` | whenever it gets under half a core | [traced](bugs/machines-test-under-load.md). It now has [cores of its own](steady-ci.md) |

@@ -437,14 +437,10 @@ func (k *Checker) try(ctx context.Context, c routing.Caller, relay transport.Con
 }
 
 // hasNoRoute reports whether a stranger's miss says nothing of this peer's router: the relay reaches the dialer, and
-// this peer cannot. To find out uses the stranger up. So it takes a peer with no verdict that has been in the network before, or has found an entry silent.
+// this peer cannot. To find out uses the stranger up. So it takes a peer with no verdict that has been in the network before.
 func (k *Checker) hasNoRoute(ctx context.Context, c routing.Caller, missed result) bool {
-	entries := routing.Resolved(k.cfg.Bootstrap)
 	k.mu.Lock()
-	inDoubt := k.verdict.reach == wire.Unchecked && (len(k.cfg.Known) > 0 || slices.ContainsFunc(entries, func(entry transport.Contact) bool {
-		_, silent := k.passedOver.Get(entry.Addr)
-		return silent && !slices.ContainsFunc(k.verdict.votes, func(v vote) bool { return v.by == hostOf(entry) })
-	}))
+	inDoubt := k.verdict.reach == wire.Unchecked && len(k.cfg.Known) > 0
 	k.mu.Unlock()
 	return missed.stranger && inDoubt && askDialer(ctx, c, missed.relay, missed.dialer) > 0 && !responds(ctx, c, missed.dialer)
 }
