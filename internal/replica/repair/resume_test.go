@@ -141,7 +141,7 @@ func TestALongBlockIsRescuedFromAHolderThatTakesNoBookmarks(t *testing.T) {
 func TestALongBlockWithPlentyOfCopiesHoldsUpNoLastCopy(t *testing.T) {
 	var first sync.Once // slow holders fail audits, and the block would not have plenty
 	oneSlow := func(cfg *peer.Config) { first.Do(func() { slowUplink(cfg) }) }
-	replaceHolders(t, 1_500_000, item.Copies, oneSlow, asItIs, func(t *testing.T, n *peertest.Network) {
+	replaceHolders(t, 3_000_000, item.Copies, oneSlow, asItIs, func(t *testing.T, n *peertest.Network) {
 		e := transport.New(n.Socket(), transport.Config{})
 		defer e.Close()
 		pull := func(block uint64) *transport.Stream {
@@ -154,7 +154,7 @@ func TestALongBlockWithPlentyOfCopiesHoldsUpNoLastCopy(t *testing.T) {
 			t.Fatal(err)
 		}
 		n.Kill(n.Nodes[1:]...)
-		time.Sleep(25 * time.Second)
+		time.Sleep(rescueTime)
 		if _, err := pull(4).Finish(); err != nil {
 			t.Errorf("a pull of a last copy gives %v", err)
 		}
