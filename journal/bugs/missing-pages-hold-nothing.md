@@ -7,7 +7,7 @@
 **Cause.** The manifest named only bundles.
 
 **Fix.** Pages and tiles have positions in their shard too, and the manifest keeps runs of them. The rest was there: others show a missing item by its name, and `--abandon` lists it.
-A folder of an earlier release gains the positions at its first start. What it had lost before that is not missed.
+A folder of an earlier release gains the positions at its first start. What it had lost before that is not missed, as a tester has shown.
 
 **Rejected.** A list of their ids is simpler, but a full peer has hundreds of thousands of pages, and the manifest is in memory and saved whole.
 

@@ -39,6 +39,7 @@ They had passes from eight hosts or more for nearly every shard, and still fell 
 A pass is now also cancelled if the holder's positions lack a bundle, where new items could make up its count.
 
 **Tests.** `TestAPeerRetiresAmidConstantFaults` and `TestAPeerShrinksAmidConstantFaults`. Without the fix, 3 retirements of 5 seeds had not ended after 5 minutes. With it they took 25 to 95 s.
+The shrinks took over 2 minutes in 3 seeds of 5, and now in none. That test allows 3, and passes without the fix; the tests of `planner/witness_test.go` pin its rules.
 
 **What failed.** With a fault each 12 s and a plan each second, the simulation took minutes to run, and retired in time without the fix. Its restarts are cleaner than real ones.
 With all but the last row, the real load's retirements took 64 to 259 s, but one had not ended after 320: a bridge was filling the network, and newcomers kept arriving in its cores.

@@ -81,8 +81,16 @@ func (s *Store) checkFolder() error {
 		return err
 	}
 	if s.manifest.regain(found.manifests) {
+		// It names what has been dropped meanwhile, and no drop can free room until it is saved.
+		end := s.quota.Waive()
+		_ = s.manifest.save() // The quota keeps the fault.
+		end()
 		for _, id := range slices.Sorted(s.manifest.tables()) {
-			err = cmp.Or(err, s.relist(id, found.filesOf(id)))
+			if files := found.filesOf(id); len(files) > 1 { // whose order it gives
+				err = cmp.Or(err, s.relist(id, files))
+			} else {
+				err = cmp.Or(err, s.review(id))
+			}
 		}
 		if err == nil {
 			s.manifest.lost.Store(false)

@@ -61,6 +61,8 @@ type journal struct {
 	size     int64
 	lap      uint64
 	unsynced map[fileID]bool
+	// overtaken has the files that a replay must leave alone.
+	overtaken map[fileID]bool
 	// unnamed says that a data file may have been made since the folder was synced.
 	unnamed bool
 	// refused holds the writes of a batch that failed, and may yet be in the files.
@@ -265,6 +267,7 @@ func (j *journal) syncUnsynced() error {
 // beginLap is for when the frames so far are needless.
 func (j *journal) beginLap() {
 	clear(j.unsynced)
+	clear(j.overtaken)
 	j.size, j.lap = 0, j.lap+1
 }
 

@@ -37,7 +37,8 @@ func openManifest(f *folder, found listing, openedBefore bool) *manifest {
 	blank := len(sound) == 0 && !found.current && !slices.Contains(found.manifests, f.manifestOfVersion4())
 	first, emptied := blank && !openedBefore, slices.ContainsFunc(sound, manifestCopy.emptied)
 	// A journal that cannot be read becomes a file of salvage. In a folder that was emptied, the journal may be a new one.
-	noJournal := m.journaled && !found.hasJournal && len(found.salvage) == 0
+	// Without a manifest, nothing says that the last stop was clean.
+	noJournal := (m.journaled || len(sound) == 0 && found.current) && !found.hasJournal && len(found.salvage) == 0
 	wasAway := slices.ContainsFunc(sound, manifestCopy.journalAway)
 	beyondReturn := wasAway && f.journalFile != f.interimJournal() || emptied && (noJournal || slices.ContainsFunc(sound, manifestCopy.crashed))
 	m.lost.Store(!whole && !first || beyondReturn)

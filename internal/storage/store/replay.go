@@ -14,12 +14,13 @@ import (
 // that the last process left to be durable, whatever reads show: that process
 // may have ended before an fsync, or after one that failed.
 func openJournal(f *folder, m *manifest, found listing) *journal {
-	j := &journal{folder: f, manifest: m, size: found.journalSize, salvaged: found.salvage, unsynced: map[fileID]bool{}, doubtful: true}
+	j := &journal{folder: f, manifest: m, size: found.journalSize, salvaged: found.salvage, unsynced: map[fileID]bool{}, overtaken: map[fileID]bool{}, doubtful: true}
 	if j.length.Store(j.size); j.size > 0 {
 		// Which files a damaged frame named is unknown, so all are synced.
 		for _, id := range found.data {
 			j.unsynced[id.fileID] = true
 		}
+		j.findOvertaken()
 	}
 	if err := j.checkpoint(); err != nil {
 		// A disk that cannot be written can still be served from. Nothing is confirmed until it works.
@@ -114,9 +115,10 @@ func (j *journal) rewrite() error {
 }
 
 // redirect sends frames for a file that is missing to a stand-in, since the file may come back under its name.
+// It does the same for a file that has other frames in their place.
 func (j *journal) redirect(w write) (write, error) {
 	_, err := j.fs.FS.Size(j.name(w.fileID))
-	if errors.Is(err, fs.ErrNotExist) && !w.isHead() {
+	if !w.isHead() && (errors.Is(err, fs.ErrNotExist) || j.overtaken[w.fileID]) {
 		w.gen |= standIn
 	}
 	return w, disk.IgnoreMissing(err)
