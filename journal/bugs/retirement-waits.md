@@ -44,4 +44,8 @@ The shrinks took over 2 minutes in 3 seeds of 5, and now in none. That test allo
 **What failed.** With a fault each 12 s and a plan each second, the simulation took minutes to run, and retired in time without the fix. Its restarts are cleaner than real ones.
 With all but the last row, the real load's retirements took 64 to 259 s, but one had not ended after 320: a bridge was filling the network, and newcomers kept arriving in its cores.
 
+**Still open: starved cores.** The recorded load asks for six cores, and I ran it twice on four, which my other tests shared. While they had a little time to spare, retirements ended in 54, 98 and 208 s.
+Once they were 93 to 100% busy, four had not ended after 600 s, three peers stayed over a lowered capacity, and repair itself left shards short of eight copies. I stopped both runs early, after 20 and 25 minutes.
+One of those peers handed over about a shard a second. My guess is that slow proofs keep the window at four, and that a busy peer copies one shard for each plan. That was not traced.
+
 **Cost.** Up to two more copies of a retiring peer's shards, which are surplus once it has gone. A peer that joins a core after the first proof may lack the shard when the copy goes; eight others have shown it.
