@@ -22,7 +22,7 @@ On 0.3 Mbit/s with a queue of 100 ms and no download limit, a peer often said th
 
 **Cause.** The bridge took that answer for a silence, and offered the same 2 MiB again. After two such, the peer was down.
 
-**Fix.** The answer shows that the peer is there, so it is *slow* and not down, and its batches shrink. Its first form passed 41 runs of 41, and one on 0.18 Mbit/s. Its present form failed 1 of 20, which was not traced, so that test is still among the open ones.
+**Fix.** The answer shows that the peer is there, so it is *slow* and not down, and its batches shrink. Its first form passed 41 runs of 41, and one on 0.18 Mbit/s. Its present form failed 1 of 56, which was not traced, so that test is still among the open ones.
 A first form asked that the peer had begun to fetch, but the slowest fail before that.
 
 **A new bug.** At first such a peer counted as busy, so nobody stood in for it. A tester, which was a model, had one peer of 12 lose all packets over 1,000 bytes. Blocks settled after 185 s, against 12 to 25 before.
