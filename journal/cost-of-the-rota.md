@@ -17,3 +17,12 @@ A later build ran in turns with `1290f329` in the same way. `aimed/hot-last-copy
 
 At ten times capacity, `go run ./overload -limits uplinks -step 3s -clients 400` gave 208 and 223 traces a second, against 228 and 189. A third run of each was cut off.
 Steps of 3 s may be too short: even the lightest load had a p99 of over 8 s, in both builds.
+
+## With the later fixes to reads
+
+`1290f329` and `4ed1dc35` ran in turns as above. The first run of the former was cut off.
+
+| p50 / p99 in simulated ms | before | after |
+| --- | --- | --- |
+| warm | 103 / 237, 103 / 242 | 103 / 236, 103 / 238, 103 / 238 |
+| a first trace | 215 / 406, 220 / 412 | 215 / 417, 214 / 412, 215 / 406 |

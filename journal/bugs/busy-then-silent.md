@@ -34,3 +34,5 @@ A log of every cache's fetch in the thin test showed three causes.
 With every peer told its speed, the first cache was full after 2.6 s, and without that after 13. The thin test wants 81 MB from lines that carry 60 MB a second together, after seven doublings of about 1.1 s each. So it also leaves almost no slack.
 
 **Tests.** `TestACacheFillsFromAHolderThatAsksItSecond` and `TestACacheFinishesACopyThatIsComingSlowly`, in `internal/overlay/fetch`.
+
+`KILL=1 reading/hot_block.py` still fails on four cores, which other tests shared. It refused 146 of 1,200 before these changes, and 344 and 21 of 2,400 with parts of them.

@@ -15,4 +15,6 @@ An unreleased change shortened the wait for silent peers after one late answer. 
 
 **Cost.** Where a listed peer near the key is dead, an unknown hash takes its whole timeout, and not about 1.5 s. Block 0 by hash takes 2 s less than that.
 
-**Left.** Searches for pages and tiles keep the short wait, since a read of state needs time for its other ways.
+**Left.** A tester (a model) found that 20 unknown hashes then held all 16 places of a batch to its end, and failed its other entries. So a search that begins beside eight others keeps the two fifths:
+`TestUnknownHashesLeaveABatchHalfOfItsPlaces`. A batch that frees the place of an entry which only waits would be the better cure.
+Searches for pages and tiles keep the short wait, since a read of state needs time for its other ways.

@@ -28,3 +28,6 @@ A new client's first trace and its table cost about 60 ms in all. So 500 of them
 With the same load and deaths, and a rate that fits, none was refused. So I put the tester's refusals down to the newcomers, and not to copying in the background. That was not shown with copying switched off.
 
 **Left.** Nothing sheds new clients, and one that has been served copies its table while others still wait.
+
+On 32 cores that ran nothing else, none of the 1,800 was refused in three runs, and the longest waits were 3.6, 3.2 and 2.8 s. `1290f329` ran in turns and refused none either, with 7.2, 5.2 and 3.7 s.
+So this script does not show the fault of the large run, which had real round trips and liars.

@@ -50,7 +50,7 @@ func (c *Client) newest(ctx context.Context) (uint64, error) {
 
 // askNewest asks more peers after each [transport.RetryTime], until one answers or
 // ctx ends. The earlier calls go on meanwhile, since a far peer's answer takes longer.
-// Then it waits for all whom it has asked: the quickest may be stale, and must not set the others' time.
+// Then it waits for all but the absentees: the quickest may be stale, and must not set the others' time.
 func (c *Client) askNewest(ctx context.Context, heard func()) error {
 	var calls panics.Group
 	defer calls.Wait()
@@ -68,32 +68,36 @@ func (c *Client) askNewest(ctx context.Context, heard func()) error {
 	choose(false)
 	rounds := time.NewTicker(transport.RetryTime)
 	defer rounds.Stop()
-	answered, silent := false, map[transport.Contact]bool{}
+	answered, awaited := false, map[transport.Contact]time.Time{} // since when
 	defer func() {
-		for peer := range silent {
+		for peer, since := range awaited {
 			if answered { // or it may be the client's own line
-				c.fetcher.Missed(peer)
+				c.absentees.note(peer.Addr, since)
 			}
 		}
 	}()
-	for waiting := 0; waiting > 0 || !answered; {
+	for len(awaited) > 0 || !answered {
 		select {
 		case <-rounds.C:
 			choose(true)
 		case peers := <-chosen:
 			for _, peer := range peers {
-				waiting, silent[peer] = waiting+1, true
+				if !c.absentees.has(peer.Addr) {
+					awaited[peer] = time.Now()
+				}
 				calls.Go(func() { send(ctx, answers, answer{peer, c.learnFrom(ctx, peer)}) })
 			}
 		case a := <-answers:
-			if waiting--; errors.Is(a.err, history.ErrConflict) {
+			if errors.Is(a.err, history.ErrConflict) {
 				return a.err
 			} else if a.err == nil {
 				answered = true
-				delete(silent, a.from)
 				heard()
 				rounds.Stop()
+			} else if since, ok := awaited[a.from]; ok && answered {
+				c.absentees.note(a.from.Addr, since)
 			}
+			delete(awaited, a.from)
 		case <-ctx.Done():
 			return ctx.Err()
 		}

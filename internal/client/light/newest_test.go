@@ -160,3 +160,26 @@ func TestADeadPeerDelaysTheNewestBlockOnceAndHoldsUpNoOtherCaller(t *testing.T) 
 		asking.Wait()
 	})
 }
+
+func TestAPeerThatMissedAPollDelaysNoBatchAndIsSoonHeardAgain(t *testing.T) {
+	onWAN(t, func(t *testing.T, w world) {
+		old := history.NewLog(w.Root)
+		must(t, old.Pull(t.Context(), w.Archive))
+		w.Root.Bootstrap = w.Root.Bootstrap[:2]
+		w.Peers[0].Stale.Store(old)
+		must(t, errors.Join(w.Archive.Mine(1), w.Publish()))
+		w.sim.SetModel(oneFar{peer: w.Peers[1].Addr, delay: 100 * time.Millisecond})
+		w.sim.Partition(func(addr netip.AddrPort) bool { return addr == w.Peers[1].Addr })
+		start := time.Now()
+		for range 50 {
+			if _, err := w.newestWithin(t, timeout); err != nil || time.Since(start) > timeout/4 {
+				t.Fatalf("got %v after %v", err, time.Since(start))
+			}
+		}
+		w.sim.Heal()
+		time.Sleep(11 * time.Second)
+		if newest, err := w.newestWithin(t, timeout); err != nil || newest != w.Archive.Final() {
+			t.Errorf("got %d, %v; want %d", newest, err, w.Archive.Final())
+		}
+	})
+}

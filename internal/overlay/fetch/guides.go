@@ -57,13 +57,13 @@ func (r *run) addEntries(spares []transport.Contact) {
 	}
 }
 
-// Peers returns 2n peers for a question that any can answer: up to n that are near, and others from the table,
-// of which those that have lately failed come last. It adds bootstrap entries if those are too few, or
+// Peers returns 2n peers for a question that any can answer: up to n that are near, and others from the table.
+// It adds bootstrap entries if those are too few, or
 // if the caller has already tried them in vain. In that case those who are barred get appeals.
 func (f *Fetcher) Peers(ctx context.Context, n int, again bool) []transport.Contact {
 	peers := byPosition(f.experience.guides(), n)
 	others := slices.Concat(f.table.Sample(4*n), f.table.Nearest(rand.Uint64(), 2*n)) // a sample of a small table leaves some out
-	for _, c := range slices.Concat(slices.DeleteFunc(slices.Clone(others), f.experience.distrusts), others) {
+	for _, c := range others {
 		if len(peers) < 2*n && !slices.Contains(peers, c) {
 			peers = append(peers, c)
 		}
@@ -111,9 +111,6 @@ func (f *Fetcher) Met(c transport.Contact) {
 		f.table.Add(c)
 	}
 }
-
-// Missed notes that a peer has not answered a question that others have, so that [Fetcher.Peers] prefers those.
-func (f *Fetcher) Missed(c transport.Contact) { f.experience.letDown(c) }
 
 // maxSpares is as many peers as a search with a whole table tries on a silent line.
 const maxSpares = 32
