@@ -229,6 +229,12 @@ func TestAGoodCopyOfAFileBringsEveryBlockBack(t *testing.T) {
 				must(t, s.Tidy())
 				lost := c.manifest == "damaged" || c.manifest == "away"
 				if lost {
+					// A store that stays may drop shards, but nothing that the file needs.
+					other := mem.Clone()
+					stays := open(t, other, roomy)
+					must(t, errors.Join(stays.DropProved(listed(t, stays, awayShard)), stays.Drop(allButAway...), stays.Tidy(), stays.Close()))
+					must(t, disk.Replace(other, name, good))
+					holdsExactly(t, open(t, other, roomy), mine)
 					s.Retire()
 				}
 				if err := s.DropProved(listed(t, s, awayShard)); !errors.Is(err, ErrUnproved) || len(s.Doubts()) == 0 {
