@@ -47,3 +47,44 @@ No test failed in the form that is kept.
 | 1 | the gap, the panic |
 
 I only read `package.test.mjs` and the two tests of partners. The test of scarce shards passed once; I stopped two earlier runs for time.
+
+## A second check: the changes after 57e77c56
+
+I am a model too, and wrote none of these changes. I read each Go and JavaScript test that lost or changed a line, and the four replaced scripts.
+
+### Looser than before
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestAnUnknownHashIsRefusedBeforeItsDeadlineAfterPeersHaveGone` | 4 s became under 8 | The old limit was [the fault](bugs/hash-given-up-after-a-second.md) only near a silent peer. The new one let every search take all its time. **Restored:** in two of the three cases, 6 of 16 refusals must come within 4 s. In 20 runs, 12 or more did. The third case has 2 or 3, too few for a steady bound |
+| `TestAGoodCopyOfAFileBringsEveryBlockBack`, and four more tests of a lost manifest or journal | only a retirement must wait, and not every drop | The old rule kept a full peer full for good. **Restored:** with both manifests damaged or away, a store drops all that it can, and the file's return must still bring every block back. 20 runs passed |
+| `TestABadSectorBlocksNoBatch` | a bad sector among locators holds its shard after 4 minutes, where it was 100 hours | The same fault. A new test covers the drop at 5 minutes. Unread locators can now be dropped without proof, which is a cost |
+| `everyHostHas`, in repair's simulation | in a partition, a full host may be excused among more than 8 hosts | The old check was wrong: a host may free room only if 8 others can hold one of its shards, and the new one asks just that. The old form fails seed 1 of the hours of faults, so it is not restored |
+| `TestAMirrorThatIsTheLastCopyIsRescued` | it draws again if the deaths would destroy another shard | The old draw was wrong: on seed 2 it fails for shard 141, which keeps no holder that counts. Seeds and limits are the same |
+| `TestAProgramThatReadsSlowlyFromAFastLineGetsItsWholeAnswer` | its server's window is 16, and not 1 | 16 is a gateway's, and the test is no longer expected to fail. A server with further methods has 1: it does not get the fix, and no test shows that now |
+
+`guards/many_keys_none_answered.py` was deleted as fixed while it still showed its bug. It is back, unchanged, as an expected failure. I did not run the other deleted scripts.
+
+### As strict
+
+| test | verdict |
+| --- | --- |
+| `TestEvidenceOfStateHasOneSpelling`, `TestCheckFailsOnBlocksLostAtTheLowEndButNotOnALateStart` | Each asserted the fault, and now checks both answers |
+| `TestTicksComeOftenAndCanEndARun` | 10 MB became 3, since transient storage takes less. A new test compares the meter with the heap |
+| `TestLostPagesCostCallsAndNoIndexIsRefused` | The bound is the same. It now rests on a model in which a search ends after 8 lacking holders |
+| `TestEachPageAndTileIsDueInTheShardOfItsKey` | Two tests share its checks. Shards are checked for two later ranges, in place of the first 70,000 blocks |
+| `dashboard.test.mjs` | As exact about the new words |
+| `gateway/late_refusals.py` | The expected failure has twice the load, since the old load passes |
+| the rest | Helpers, names or arguments changed, checks were added, or an expected failure must now pass |
+
+### The replaced scripts
+
+Their old set-ups no longer worked. I ran the new ones against the program of 6f055cd, which has their bugs, without `--no-index`, which it lacks.
+
+| script | verdict | with the old program |
+| --- | --- | --- |
+| `tools/restored_node_reorgs_signed_blocks.py` | Stricter: it also compares with the block that was signed | showed the bug in its one run |
+| `tools/attester_on_stalled_disk.py` | Stricter: both attesters must report | the same |
+| `FILE=code writes/drop_frees_used_code.py` | The same checks. The drop may come after the errors, but must come | the same: 92 of 183 blocks were lost |
+| `FAULT=damage tools/unprovable_copies_count.py` | The same checks | showed the bug in 2 runs of 3 |
+| `tools/unprovable_copies_count.py` | The same checks, but **weaker in effect:** its author saw the seven fetch their hashes before the retirement, so it no longer tries the proof | no verdict in 2 runs: the pin was not renewed |
