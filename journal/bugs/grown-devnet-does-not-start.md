@@ -11,3 +11,6 @@
 **Test.** `TestADevnetThatHasOutgrownItsPeersStartsAgain`.
 
 **Cost.** Such a start runs a bridge twice.
+
+**Later.** The script showed it again, also on the build with that fix: peers that are full through and through sign no receipt, even for what they hold.
+If that bridge stores nothing for 20 s, the devnet now traces its first blocks, and goes on if all come. Only `operating/grown_devnet_does_not_restart.py` tests this, since the Go test stops before its peers are that full.
