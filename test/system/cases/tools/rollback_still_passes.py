@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""All ten peers lose their disks at block 60. Five have a copy from block 20, and five start empty. `status --check` exits with 0.
+"""All ten peers lose their disks at block 60. Five have a copy from block 20, and five start empty. `status --check` must not exit with 0.
 
-HOW=old: all ten have a copy, made under the release ($TRACEWELL_OLD) just before the upgrade. CONTROL=1: all have a copy, made under this program."""
+HOW=old: all ten have a copy, made under an earlier release ($TRACEWELL_OLD) just before the upgrade. CONTROL=1: all have a copy, made under this program."""
 from lib import *
 
 PEERS = list(range(11, 21))
@@ -9,7 +9,7 @@ OLD = os.environ.get("HOW") == "old" and not CONTROL
 
 
 def body():
-    node(*network(PEERS, 2), blocks=20, scale=TINY)
+    node(*network(PEERS, 2), "--no-index", blocks=20, scale=TINY)
     for i in PEERS:
         peer(i, "--no-port-mapping", program=os.environ["TRACEWELL_OLD"] if OLD else TW)
     up(PEERS)
