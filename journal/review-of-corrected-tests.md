@@ -62,6 +62,7 @@ I am a model too, and wrote none of these changes. I read each Go and JavaScript
 | `everyHostHas`, in repair's simulation | in a partition, a full host may be excused among more than 8 hosts | The old check was wrong: a host may free room only if 8 others can hold one of its shards, and the new one asks just that. The old form fails seed 1 of the hours of faults, so it is not restored |
 | `TestAMirrorThatIsTheLastCopyIsRescued` | it draws again if the deaths would destroy another shard | The old draw was wrong: on seed 2 it fails for shard 141, which keeps no holder that counts. Seeds and limits are the same |
 | `TestAProgramThatReadsSlowlyFromAFastLineGetsItsWholeAnswer` | its server's window is 16, and not 1 | 16 is a gateway's, and the test is no longer expected to fail. A server with further methods has 1: it does not get the fix, and no test shows that now |
+| `TestALongBlockWithPlentyOfCopiesHoldsUpNoLastCopy`, itself new | the pull comes after 45 s, and not 25. One holder is slow, and the block has 3 MB for 10 | The old set-up did not always give the block plenty of copies. The new one fails without displacement, but allows a whole rescue's time. With 25 s it passed the 15 runs that I had time for. Its author says that deaths can take longer to notice, so it is not restored |
 
 `guards/many_keys_none_answered.py` was deleted as fixed while it still showed its bug. It is back, unchanged, as an expected failure. I did not run the other deleted scripts.
 
@@ -75,6 +76,7 @@ I am a model too, and wrote none of these changes. I read each Go and JavaScript
 | `TestEachPageAndTileIsDueInTheShardOfItsKey` | Two tests share its checks. Shards are checked for two later ranges, in place of the first 70,000 blocks |
 | `dashboard.test.mjs` | As exact about the new words |
 | `gateway/late_refusals.py` | The expected failure has twice the load, since the old load passes |
+| `TestNothingIsSettledWithoutAPeerWhoseLineOverflows` | It was made an ordinary test, and is an expected failure again, with the same checks |
 | the rest | Helpers, names or arguments changed, checks were added, or an expected failure must now pass |
 
 ### The replaced scripts
