@@ -12,4 +12,5 @@ Asking for `--restored` was weighed, but it would break every script that copies
 
 **Cost.** Two devnets that an earlier release made from one seed have the same keys, and no longer run at once.
 
-**Left.** A copy and its original that run in turn still grow apart under one root file. A client that has seen both refuses with `conflicting_checkpoints`.
+**Left.** The second check misses the very case that it was for, which I had not run again: a backup also overwrites the peers' histories, and leaves only their newer data. That is open: `attesters/devnet_restore.py`.
+A copy and its original that run in turn still grow apart under one root file. A client that has seen both refuses with `conflicting_checkpoints`.

@@ -14,4 +14,5 @@
 
 A tester (a model) found that a record of the gas left was still estimated at 5 million there, since the probe took its 64 gas from the ample amount, which such a call never sees.
 The probe now adds gas to the amount on trial, twice. The test is `TestARecordOfTheGasLeftBehindAFixedLimitNeedsLittleGas`, which failed before.
-A further tester found that a rounded record escaped steps of 64, so each step now doubles the gas. A slot that is named after the gas left, or a record after a call that burns all, still gets the ample amount.
+A further tester found that a rounded record escaped steps of 64. Doubling the gas at each step cured that, but a third found that two thresholds then passed for a record, and gave another outcome. So that is undone, with its test case: too high an estimate does less harm.
+Open: `batches/estimates_of_30_million.py`. And a record of the gas left excuses any other value that differs at the same cost.

@@ -15,4 +15,6 @@
 
 **Tests.** The last three of `test/clients/page.test.mjs`, two of `package.test.mjs`, and the dashboard's.
 
+A new tester (a model) found that a reload then kept the last file's address. It now counts as a second file.
+
 **Cost.** None known.

@@ -31,8 +31,8 @@ async function options() {
 }
 
 let newest;
-/** Whether an evidence file has been verified, so that the address names something of that. */
-let hadSubject = false;
+/** Whether an evidence file may have been verified in this tab, so that the address names something of that. */
+let hadSubject = performance.getEntriesByType("navigation")[0]?.type !== "navigate";
 
 async function restart({ target }) {
   history.replaceState(null, "", typedFragment() ?? (target === evidence && hadSubject ? "#" : location.href));

@@ -385,13 +385,19 @@ test("the page keeps what was typed or linked to before its files were chosen", 
   }
 });
 
-test("the page shows a contract whose evidence lacks its code", async (t) => {
+test("the page shows a contract whose evidence lacks its code, and another file after a reload", async (t) => {
   const { to: address } = await rpc(devnet.archive_rpc, "eth_getTransactionByHash", devnet.sample_tx), file = join(scratch, "bare.evidence");
   writeFileSync(file, await rpc(devnet.rpc, "tracewell_getEvidence", { block: "0x7", address }), "base64");
   const { page, choose } = await openFilePage(t, { offline: true });
   await choose("Root file", devnet.root);
   await choose("Evidence file", file);
   assert.equal(await page.getByText(/not in this evidence|Refused:/).innerText(), "not in this evidence");
+
+  await page.reload();
+  writeFileSync(file, await rpc(devnet.rpc, "tracewell_getEvidence", "5"), "base64");
+  await choose("Root file", devnet.root);
+  await choose("Evidence file", file);
+  assert.equal(await page.getByRole("heading", { name: /^(Block 5|Refused)/ }).innerText(), "Block 5");
 });
 
 test("the page verifies what a gateway sends", async (t) => {

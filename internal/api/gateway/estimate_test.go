@@ -31,7 +31,6 @@ func TestWithItsEstimateACallDoesWhatItDoesWithAmpleGas(t *testing.T) {
 			"a read after a failure":     {outer: asm(try, vm.SLOAD), inner: asm(store, hash, 400_000, vm.MLOAD)},
 			"a test of the gas left":     {outer: asm(100_000, vm.GAS, vm.GT, 1, vm.ADD, 0, vm.SSTORE)},
 			"a record of the gas left":   {outer: asm(vm.GAS, 0, vm.SSTORE), most: 44_000},
-			"a rounded record of it":     {outer: asm(1000, vm.GAS, vm.DIV, 0, vm.SSTORE), most: 44_000},
 		} {
 			overrides := fmt.Sprintf(`{"%v":{"code":"%v"},"%v":{"code":"%v"}}`, outer, larchain.Bytes(c.outer), inner, larchain.Bytes(c.inner))
 			conduct := func(gas int) string {

@@ -24,11 +24,11 @@ func (r *runner) estimate(x *vm.Execution) (uint64, error) {
 		if same := c.hasEffectsOf(ample); err != nil || same || c.calls != ample.calls || c.used != ample.used {
 			return same, err
 		}
-		// It has gone the same way to other values. If twice the gas changes those, and twice that again, they are a record of the gas itself.
-		// One step could cross a limit that it tests.
+		// It has gone the same way to other values. If a little more gas changes those, and more again, they are a record of the gas itself.
+		// One step could cross a limit that it tests, and each inner call can round one gas away.
 		for range 2 {
 			before := c
-			gas += min(gas, (x.Tx.Gas-gas)/2)
+			gas += 64
 			if c, err = r.conductWith(x, gas); err != nil || c.used != ample.used || c.hasEffectsOf(before) {
 				return false, err
 			}

@@ -51,7 +51,7 @@ func (n *Net) checkAges(keys []ed25519.PublicKey) error {
 	}
 	for _, peer := range peers {
 		if known := historySize(root, n.path("peers", peer.Name())); known > signed {
-			return fmt.Errorf("the peers know of block %d, and the attesters only of block %d, as when a backup is unpacked over a newer folder; restore it into an empty one", known-1, signed-1)
+			return fmt.Errorf("the peers know of block %d, and the attesters only of block %d; restore a backup whole, into an empty folder", known-1, signed-1)
 		}
 	}
 	return nil

@@ -131,7 +131,7 @@ func (m *Mapping) ask(ctx context.Context, secret []byte) (grant, error) {
 	if pmpErr == nil {
 		return g, nil
 	}
-	if g, err = mapByUPnP(ctx, r, secret, m.Port, m.Outside()); err != nil {
+	if g, err = mapByUPnP(ctx, r, secret, m.Port, wanted); err != nil {
 		return grant{}, fmt.Errorf("PCP: %w; NAT-PMP: %w; UPnP: %w", pcpErr, pmpErr, err)
 	}
 	return g, nil

@@ -1,7 +1,6 @@
 package portmap
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -25,14 +24,14 @@ var (
 	permanentFaults = []int{402, 501, 725}
 )
 
-// mapByUPnP has a router forward an outside port: the one that it has granted, or if that is zero the inside one, if it is free.
-func mapByUPnP(ctx context.Context, r Router, secret []byte, inside, held uint16) (grant, error) {
+// mapByUPnP has a router forward an outside port: the wanted one, if it is free.
+func mapByUPnP(ctx context.Context, r Router, secret []byte, inside, wanted uint16) (grant, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*answerTime)
 	defer cancel()
 	services, err := findServices(ctx, r)
 	// A router may list a connection for each kind of line that it could have, and use one.
 	for _, s := range services {
-		g, refusal := s.forward(ctx, r, secret, inside, held)
+		g, refusal := s.forward(ctx, r, secret, inside, wanted)
 		if refusal == nil {
 			return g, nil
 		}
@@ -42,8 +41,8 @@ func mapByUPnP(ctx context.Context, r Router, secret []byte, inside, held uint16
 }
 
 // forward is [mapByUPnP] for one service.
-func (s service) forward(ctx context.Context, r Router, secret []byte, inside, held uint16) (_ grant, err error) {
-	seconds, wanted, freed := uint32(lease.Seconds()), cmp.Or(held, inside), false
+func (s service) forward(ctx context.Context, r Router, secret []byte, inside, wanted uint16) (_ grant, err error) {
+	seconds, freed := uint32(lease.Seconds()), false
 	// A restarted peer tries the same other ports, and so finds the mapping that a kill left behind.
 	others := rand.New(rand.NewChaCha8(sha256.Sum256(slices.Concat([]byte("tracewell UPnP ports"), secret))))
 	for range 5 {
@@ -54,7 +53,7 @@ func (s service) forward(ctx context.Context, r Router, secret []byte, inside, h
 			return grant{outside: wanted, release: func() error { return s.remove(wanted) }}, nil
 		case refused && slices.Contains(otherPortFaults, fault.Detail.UPnPError.Errorcode):
 			// Some routers call a renewal a conflict.
-			if own, told := s.isOwn(ctx, r, inside, wanted); !freed && (own || !told && wanted == held) && s.remove(wanted) == nil {
+			if !freed && s.isOwn(ctx, r, inside, wanted) && s.remove(wanted) == nil {
 				freed = true
 				continue
 			}
@@ -80,11 +79,11 @@ func (s service) add(ctx context.Context, inside, outside uint16, r Router, seco
 	}{"", text(outside), "UDP", text(inside), r.Local.String(), "1", "Tracewell", text(seconds)}, nil)
 }
 
-// isOwn reports whether an outside port is forwarded to this machine's inside one, if the router tells.
-func (s service) isOwn(ctx context.Context, r Router, inside, outside uint16) (own, told bool) {
+// isOwn reports whether the router says that an outside port is forwarded to this machine's inside one.
+func (s service) isOwn(ctx context.Context, r Router, inside, outside uint16) bool {
 	var entry struct{ NewInternalPort, NewInternalClient string }
 	err := s.soap.PerformActionCtx(ctx, s.kind, "GetSpecificPortMappingEntry", entryOf(outside), &entry)
-	return entry.NewInternalClient == r.Local.String() && entry.NewInternalPort == text(inside), err == nil && entry.NewInternalClient != ""
+	return entry.NewInternalClient == r.Local.String() && entry.NewInternalPort == text(inside) && err == nil
 }
 
 type entryName struct{ NewRemoteHost, NewExternalPort, NewProtocol string }
