@@ -26,3 +26,16 @@ Steps of 3 s may be too short: even the lightest load had a p99 of over 8 s, in 
 | --- | --- | --- |
 | warm | 103 / 237, 103 / 242 | 103 / 236, 103 / 238, 103 / 238 |
 | a first trace | 215 / 406, 220 / 412 | 215 / 417, 214 / 412, 215 / 406 |
+
+**Goodput in the worst overload has fallen.** These ran side by side in simulated time, on seeds 8107 and 8108. A third run of each was cut off.
+
+    go run ./overload -limits uplinks -uplinks-capacity 300 -step 10s -clients 500 -seed 8107
+
+| | before | after |
+| --- | --- | --- |
+| traces a second at 11 to 12 times capacity | 227, 220 | 162, 200 |
+| share of the peak | 93, 79% | 63, 75% |
+| p50 there, in s | 2.7, 2.6 | 4.2, 4.0 |
+| back to normal after, in s | 7, 7 | 8, 7 |
+
+The cause is not traced. Suspects are [the later start of refusals](bugs/stall-refuses-after-its-end.md), [the root peers' hedges](bugs/newcomer-rush.md), and the read of block 1 beside a late search for a hash.
