@@ -155,9 +155,9 @@ func (p *Planner) mayBeBack(s *shard) bool {
 }
 
 // isAway reports whether a peer is silent, or is an owner that may be restarting. Such a one can
-// miss polls before it has missed pings, and is hidden until it has found that it can be reached.
+// miss polls and audits before it has missed pings, and is hidden until it has found that it can be reached.
 func (p *Planner) isAway(t *candidate) bool {
-	restarting := t.placed && (t.owned || t.hidden && t.claim != nil) && t.failing() && !t.record.Failing()
+	restarting := t.placed && (t.owned || t.hidden && t.claim != nil) && t.failing() && (!t.record.Failing() || t.timeouts.since != 0 && t.misses > 0)
 	return t.liveness == silent || restarting && p.before(t.missedAt().Add(usualPatience))
 }
 
