@@ -11,9 +11,6 @@ def body():
     tx=lambda **t: rpc("eth_getTransactionReceipt",rpc("eth_sendTransaction",{"from":me,**t}))
     dep=lambda c: tx(data=deployer(c))["contractAddress"]
     G="33" if CONTROL else "5a"; LOG="5f5260205fa0"
-    callf=lambda a,g: "5f5f5f5f5f73"+a[2:]+("62%06x"%g if g else "5a")+"f150"
-    stores=lambda n:"".join("600160%02x55"%(i+1) for i in range(n))
-    rec=dep(G+LOG+"00")
     cs={"emit(gasleft()); flag = 1 + (gasleft() > 100000)":dep(G+LOG+"620186a05a116001015f55"),
      "tier = 1 + (gasleft() > 50000) + (gasleft() > 100000)":dep("61c350"+G+"11620186a05a11016001015f55")}
     t=tip(); rpc("larchain_mine",128); settled(1,t); indexed(t)
