@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"math"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
+	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -81,6 +83,57 @@ func sameAgain(t *testing.T, in []byte, err error, encode func([]byte) []byte) {
 	}
 }
 
+// plainRequest returns a request for a summary with none of the blocks that the protocol ignores. Every other byte stays.
+func plainRequest(in []byte) []byte {
+	r := wire.OpenRequest(in, TypeSummary)
+	for range 3 {
+		r.Uvarint()
+	}
+	start := in[:len(in)-r.Len()]
+	ReadBlocks(r, maxFresh)
+	return slices.Concat(start, AppendBlocks(nil, nil), r.Rest())
+}
+
+// plainSummary returns a summary without the tallies that the protocol ignores, and with the
+// flag for filling on every claim if it is on any. Every other byte stays.
+func plainSummary(in []byte) []byte {
+	const filling, ignored, positions, index = 2, 8, 16, 32
+	r := codec.NewReader(in)
+	var plain []byte
+	keep := func(read func()) {
+		rest := in[len(in)-r.Len():]
+		read()
+		plain = append(plain, rest[:len(rest)-r.Len()]...)
+	}
+	var flagsAt []int
+	keep(func() {
+		_, _, _ = r.Uvarint(), r.Uvarint(), r.Byte()
+		for range r.Int(MaxSuspects) {
+			r.Uint64()
+		}
+		ReadBlocks(r, maxFresh)
+		flagsAt = make([]int, r.Count(1))
+	})
+	var onAny byte
+	for i := range flagsAt {
+		keep(func() { r.Uvarint() })
+		set := r.Byte()
+		flagsAt[i], plain, onAny = len(plain), append(plain, set&^ignored), onAny|set
+		var contents Contents
+		keep(func() { contents = readContents(r, set&index != 0) })
+		if set&ignored != 0 {
+			readContents(r, false)
+		}
+		if set&positions != 0 {
+			keep(func() { readPositions(r, contents) })
+		}
+	}
+	for _, at := range flagsAt {
+		plain[at] |= onAny & filling
+	}
+	return append(plain, r.Rest()...)
+}
+
 func FuzzRequests(f *testing.F) {
 	f.Add(SummaryRequest{Below: 500, Limit: 9, Near: 3}.Append(nil))
 	f.Add(SummaryRequest{Below: 500, Near: 3, Grain: 2, Positions: true}.Append(nil))
@@ -94,7 +147,7 @@ func FuzzRequests(f *testing.F) {
 	f.Add(appendList(nil, Section{Shard: 1, Kind: item.Bundle, Blocks: store.All}, 8))
 	f.Fuzz(func(t *testing.T, in []byte) {
 		q, err := ParseSummaryRequest(in)
-		sameAgain(t, in, err, q.Append)
+		sameAgain(t, plainRequest(in), err, q.Append)
 		nudge, err := ParseNudge(in)
 		sameAgain(t, in, err, nudge.Append)
 		pull, err := ParsePull(in)
@@ -116,7 +169,7 @@ func FuzzSummary(f *testing.F) {
 	f.Add(sampleSummary.Append(nil))
 	f.Fuzz(func(t *testing.T, in []byte) {
 		s, err := ParseSummary(in, 8)
-		sameAgain(t, in, err, s.Append)
+		sameAgain(t, plainSummary(in), err, s.Append)
 	})
 }
 
