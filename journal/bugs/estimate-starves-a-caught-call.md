@@ -3,16 +3,27 @@
 - **Found by:** two testers (models). The second got 30 million for a call that needs 23,743.
 - **Causes:** the search asked only that the outermost call succeed, so an inner call whose failure is caught was starved. And it began at the gas used, though an inner call that fails hard uses whatever it is given.
 - **Fix:** a run must have the same calls, changes, logs and output as with ample gas. The search begins at the gas used, less what such calls have burnt.
-  A contract that stores the gas left never has the same values, so those may differ if 64 gas less changes them too and the gas used is the same.
   Trial runs read only what the first run read, so an estimate fetches nothing more, and a provider's gateway no longer estimates too.
 - **Test:** `TestWithItsEstimateACallDoesWhatItDoesWithAmpleGas`.
 - **Cost:** a contract that works until its gas is gone gets nearly all of it. Estimates can be above geth's.
-- **What the fix broke:** it first tried one gas less, which a proxy rounds away for one input in 64. A new tester (a model) then got 30 million. `TestARecordOfTheGasLeftBehindAProxyNeedsLittleGas` has that.
-  Such a record behind a call with a fixed gas limit, or after a call that burns its gas, still gets an estimate that is too high.
 
-## Behind a call with a fixed limit
+## Records of the gas left
 
-A tester (a model) found that a record of the gas left was still estimated at 5 million there, since the probe took its 64 gas from the ample amount, which such a call never sees.
-The probe now adds gas to the amount on trial, twice. The test is `TestARecordOfTheGasLeftBehindAFixedLimitNeedsLittleGas`, which failed before.
-A further tester found that a rounded record escaped steps of 64. Doubling the gas at each step cured that, but a third found that two thresholds then passed for a record, and gave another outcome. So that is undone, with its test case: too high an estimate does less harm.
-Open: `batches/estimates_of_30_million.py`. And a record of the gas left excuses any other value that differs at the same cost.
+A contract that stores the gas left never has the same values, so some differences must be excused. Four testers (models) broke one probe after another:
+
+| a difference was excused if | what broke it |
+| --- | --- |
+| one gas less changed the effects too | a proxy rounds that away for one input in 64: 30 million |
+| 64 less than the ample amount did | a call with a fixed limit never sees that: 5 million |
+| 64 more than the amount on trial did, twice | a rounded record: 30 million. And any record excused a flag beside it, so the transaction did something else |
+| twice the gas did, twice | two thresholds passed for one record |
+
+**Cause.** Each probe judged a run's effects as a whole, where records and tests are already mixed.
+
+**Fix.** Three runs are compared instruction by instruction: with the gas on trial, twice that, and ample gas. They must take one path, and each computed word must be the same in all three or in no two.
+A test has two outcomes, so it cannot pass for a record, even if it is a sign bit and not a comparison. Tracking which words derive from `GAS` was weighed, but needs a shadow of the stack, memory and storage, and misses such a bit.
+
+**Tests.** `TestARecordOfTheGasLeftExcusesNoTestOfIt`, and four new rows of the first test. All failed before.
+
+**Cost.** Only a call whose values differ pays: three traced runs, and up to 24 MB. Past a million computed words nothing is excused, so the estimate is high. It is also high if the gas left chooses a slot that is loaded.
+A quotient such as `gasleft() / 1000000` counts as a record once it has three values.

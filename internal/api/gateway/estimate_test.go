@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"regexp"
 	"sort"
 	"testing"
@@ -22,15 +23,20 @@ func TestWithItsEstimateACallDoesWhatItDoesWithAmpleGas(t *testing.T) {
 			outer, inner []byte
 			most         int // if the call's own values differ with any other gas
 		}{
-			"a caught write":             {outer: try, inner: store},
-			"a caught log":               {outer: try, inner: asm(4000, 0, vm.LOG0)},
-			"a caught call that is pure": {outer: try, inner: hash},
-			"a caught revert":            {outer: try, inner: asm(hash, 0, 0, vm.REVERT)},
-			"a call that burns its gas":  {outer: try, inner: asm(vm.INVALID)},
-			"a write after such a call":  {outer: asm(try, store), inner: asm(vm.INVALID)},
-			"a read after a failure":     {outer: asm(try, vm.SLOAD), inner: asm(store, hash, 400_000, vm.MLOAD)},
-			"a test of the gas left":     {outer: asm(100_000, vm.GAS, vm.GT, 1, vm.ADD, 0, vm.SSTORE)},
-			"a record of the gas left":   {outer: asm(vm.GAS, 0, vm.SSTORE), most: 44_000},
+			"a caught write":                           {outer: try, inner: store},
+			"a caught log":                             {outer: try, inner: asm(4000, 0, vm.LOG0)},
+			"a caught call that is pure":               {outer: try, inner: hash},
+			"a caught revert":                          {outer: try, inner: asm(hash, 0, 0, vm.REVERT)},
+			"a call that burns its gas":                {outer: try, inner: asm(vm.INVALID)},
+			"a write after such a call":                {outer: asm(try, store), inner: asm(vm.INVALID)},
+			"a read after a failure":                   {outer: asm(try, vm.SLOAD), inner: asm(store, hash, 400_000, vm.MLOAD)},
+			"a test of the gas left":                   {outer: asm(100_000, vm.GAS, vm.GT, 1, vm.ADD, 0, vm.SSTORE)},
+			"a record of the gas left":                 {outer: asm(vm.GAS, 0, vm.SSTORE), most: 44_000},
+			"a rounded record":                         {outer: asm(1000, vm.GAS, vm.DIV, 0, vm.MSTORE, 32, 0, vm.LOG0), most: 22_000},
+			"a record after a call that burns its gas": {outer: asm(try, vm.GAS, 0, 0, vm.LOG1), inner: asm(vm.INVALID), most: 74_000},
+			"a record after an endless loop":           {outer: asm(try, vm.GAS, 0, 0, vm.LOG1), inner: asm(vm.JUMPDEST, hash, vm.POP, 0, vm.JUMP), most: 74_000},
+			"a slot named after the gas left":          {outer: asm(1, vm.GAS, vm.SSTORE), most: 44_000},
+			"a load that the gas left chooses":         {outer: asm(7, 1, vm.SSTORE, 20_000_000, vm.GAS, vm.DIV, vm.SLOAD, 0, 0, vm.LOG1)},
 		} {
 			overrides := fmt.Sprintf(`{"%v":{"code":"%v"},"%v":{"code":"%v"}}`, outer, larchain.Bytes(c.outer), inner, larchain.Bytes(c.inner))
 			conduct := func(gas int) string {
@@ -78,6 +84,39 @@ func TestARecordOfTheGasLeftBehindAFixedLimitNeedsLittleGas(t *testing.T) {
 		var estimate larchain.Quantity
 		if must(t, json.Unmarshal([]byte(answer.String()), &estimate)); estimate > 50_000 {
 			t.Errorf("the estimate is %d", estimate)
+		}
+	})
+}
+
+// Each contract logs its gas, and returns how many of its tests of it have passed, alone or packed beside a record.
+func TestARecordOfTheGasLeftExcusesNoTestOfIt(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		asm, random := vmtest.Asm, rand.New(rand.NewPCG(1, 2))
+		for range 60 {
+			code, highest := asm(vm.GAS, 0, 0, vm.LOG1, 0), 0
+			for range 1 + random.IntN(3) {
+				limit := 1000 << random.IntN(14)
+				highest = max(highest, limit)
+				code = asm(code, [][]byte{
+					asm(limit, vm.GAS, vm.GT),
+					asm(vm.GAS, limit, vm.SUB, 255, vm.SHR),
+					asm(limit, vm.GAS, vm.DIV, 0, vm.EXP, 1, vm.XOR),
+				}[random.IntN(3)], vm.ADD)
+			}
+			if random.IntN(2) == 0 {
+				code = asm(code, vm.GAS, 8, vm.SHL, vm.OR)
+			}
+			call := fmt.Sprintf(`"to":"%v"},"0x3",{"%[1]v":{"code":"%v"}}`, larchain.Address{0xa1}, larchain.Bytes(asm(code, 0, vm.MSTORE, 32, 0, vm.RETURN)))
+			outcome := func(gas larchain.Quantity) byte {
+				var word larchain.Hash
+				must(t, json.Unmarshal([]byte(ask(t, p.full, fmt.Sprintf(`eth_call {"gas":"%#x",%s`, uint64(gas), call)).String()), &word))
+				return word[31]
+			}
+			var estimate larchain.Quantity
+			must(t, json.Unmarshal([]byte(ask(t, p.full, `eth_estimateGas {`+call).String()), &estimate))
+			if got, want := outcome(estimate), outcome(larchain.MaxTransactionGas); got != want || int(estimate) > (highest+23_000)*65/64 {
+				t.Errorf("%x tests up to %d gas. Its estimate is %d, and gives %d, where ample gas gives %d", code, highest, estimate, got, want)
+			}
 		}
 	})
 }

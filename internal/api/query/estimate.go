@@ -19,21 +19,13 @@ func (r *runner) estimate(x *vm.Execution) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	records := gasRecords{runner: r, ample: x}
 	suffices := func(gas uint64) (bool, error) {
 		c, err := r.conductWith(x, gas)
-		if same := c.hasEffectsOf(ample); err != nil || same || c.calls != ample.calls || c.used != ample.used {
+		if same := c.hasEffectsOf(ample); err != nil || same || c.calls != ample.calls && !c.strayed {
 			return same, err
 		}
-		// It has gone the same way to other values. If a little more gas changes those, and more again, they are a record of the gas itself.
-		// One step could cross a limit that it tests, and each inner call can round one gas away.
-		for range 2 {
-			before := c
-			gas += 64
-			if c, err = r.conductWith(x, gas); err != nil || c.used != ample.used || c.hasEffectsOf(before) {
-				return false, err
-			}
-		}
-		return true, nil
+		return records.aloneDiffer(gas)
 	}
 	needed := ample.used - ample.burnt
 	short, enough := needed-1, x.Tx.Gas
@@ -54,6 +46,8 @@ func (r *runner) estimate(x *vm.Execution) (uint64, error) {
 
 // A conduct is what a transaction has done with some gas.
 type conduct struct {
+	// strayed says that it has asked for other state than with ample gas. The rest is then zero.
+	strayed bool
 	// calls is a digest of whom each call was to, and how it ended. It leaves out those below one that has lost all its gas.
 	calls [sha256.Size]byte
 	// burnt is the part of used that such calls have lost. They would have lost any amount.
@@ -66,11 +60,29 @@ func (c conduct) hasEffectsOf(other conduct) bool {
 	return c.calls == other.calls && c.output == other.output && c.logs == other.logs && maps.Equal(c.changes, other.changes)
 }
 
-// conductWith runs a transaction again with some gas. One that then reads other state has the zero conduct.
+// An ending is how a call has ended.
+type ending byte
+
+const (
+	returned ending = iota
+	reverted
+	burnt // it has lost all its gas
+)
+
+func endingOf(result *vm.Result) ending {
+	switch {
+	case result.Err == nil:
+		return returned
+	case errors.Is(result.Err, vm.ErrReverted):
+		return reverted
+	}
+	return burnt
+}
+
+// conductWith runs a transaction again with some gas.
 func (r *runner) conductWith(ample *vm.Execution, gas uint64) (c conduct, err error) {
 	var open []conduct // as it was when each call began
 	note := func(event ...byte) { c.calls = sha256.Sum256(append(c.calls[:], event...)) }
-	const returned, reverted, burnt = 0, 1, 2
 	hooks := vm.Hooks{
 		Tick: r.tick,
 		Enter: func(call *vm.Call) error {
@@ -79,33 +91,22 @@ func (r *runner) conductWith(ample *vm.Execution, gas uint64) (c conduct, err er
 			return nil
 		},
 		Exit: func(result *vm.Result) error {
-			switch {
-			case result.Err == nil:
-				note(returned)
-			case errors.Is(result.Err, vm.ErrReverted):
-				note(reverted)
-			default:
+			end := endingOf(result)
+			if end == burnt {
 				c = open[len(open)-1]
 				c.burnt += result.GasUsed
-				note(burnt)
 			}
+			note(byte(end))
 			if open = open[:len(open)-1]; len(open) == 0 {
 				c.output = sha256.Sum256(result.Output)
 			}
 			return nil
 		},
 	}
-	var x *vm.Execution
-	err = budget.From(r.ctx).Run(0, func() (err error) {
-		x, err = ample.WithGas(gas, hooks)
-		return err
-	})
-	switch {
-	case errors.Is(err, vm.ErrStrayed), errors.Is(err, vm.ErrBlockFull):
-		return conduct{}, nil
-	case errors.Is(err, context.DeadlineExceeded):
-		return conduct{}, r.late()
-	case err != nil:
+	x, err := r.withGas(ample, gas, hooks)
+	if errors.Is(err, vm.ErrStrayed) {
+		return conduct{strayed: true}, nil
+	} else if err != nil {
 		return conduct{}, err
 	}
 	c.used, c.logs, c.changes = x.Receipt.GasUsed, (&larchain.Receipt{Logs: x.Receipt.Logs}).Hash(), map[larchain.Key]string{}
@@ -120,4 +121,19 @@ func (r *runner) conductWith(ample *vm.Execution, gas uint64) (c conduct, err er
 		}
 	}
 	return c, nil
+}
+
+// withGas is [vm.Execution.WithGas] within the request's budget.
+func (r *runner) withGas(ample *vm.Execution, gas uint64, hooks vm.Hooks) (x *vm.Execution, err error) {
+	err = budget.From(r.ctx).Run(0, func() (err error) {
+		x, err = ample.WithGas(gas, hooks)
+		return err
+	})
+	switch {
+	case errors.Is(err, vm.ErrBlockFull):
+		return nil, vm.ErrStrayed
+	case errors.Is(err, context.DeadlineExceeded):
+		return nil, r.late()
+	}
+	return x, err
 }

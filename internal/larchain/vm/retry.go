@@ -11,8 +11,19 @@ var ErrStrayed = errors.New("the transaction reads other state with that gas")
 
 // WithGas runs the transaction again with another gas limit, on the state that it has read.
 // It fails as [Block.Apply] does, or with [ErrStrayed].
+//
+// A run with [Hooks.Step] may also fill another slot without loading it. That slot counts as empty, which costs the most gas.
 func (x *Execution) WithGas(gas uint64, hooks Hooks) (*Execution, error) {
-	read := stateRead{map[larchain.Key][]byte{}, map[larchain.Hash]*Code{}}
+	read := &stateRead{values: map[larchain.Key][]byte{}, codes: map[larchain.Hash]*Code{}}
+	if step := hooks.Step; step != nil {
+		read.guesses, hooks.Step = true, func(s *Step) error {
+			if read.guessed && (s.Op != SSTORE || s.Word == larchain.Hash{}) {
+				return ErrStrayed
+			}
+			read.guessed = false
+			return step(s)
+		}
+	}
 	for _, a := range x.Accounts {
 		read.values[larchain.AccountKey(a.Address)], read.codes[a.Before.CodeHash] = a.Before.Value(), a.CodeBefore
 	}
@@ -29,13 +40,17 @@ func (x *Execution) WithGas(gas uint64, hooks Hooks) (*Execution, error) {
 type stateRead struct {
 	values map[larchain.Key][]byte
 	codes  map[larchain.Hash]*Code
+	// If guesses is set, other slots are empty, and guessed says that the present step has asked for one.
+	guesses, guessed bool
 }
 
-func (r stateRead) Value(key larchain.Key) ([]byte, error) {
+func (r *stateRead) Value(key larchain.Key) ([]byte, error) {
 	if value, ok := r.values[key]; ok {
 		return value, nil
+	} else if r.guessed = r.guesses && key.IsSlot; r.guessed {
+		return nil, nil
 	}
 	return nil, ErrStrayed
 }
 
-func (r stateRead) Code(hash larchain.Hash) (*Code, error) { return r.codes[hash], nil }
+func (r *stateRead) Code(hash larchain.Hash) (*Code, error) { return r.codes[hash], nil }
