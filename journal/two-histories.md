@@ -17,6 +17,8 @@ two histories with no malice, and `verify` printed "Verified against root.json (
 | --- | --- |
 | accept signatures where there is no link | the wrong answer above. It stays as `verify --signed-only`, whose verdict names no pin |
 | put every epoch's root in the root file | 1.1 MB for 18 million blocks, against 4 KB, and a checkpoint's last, partial epoch still has no link |
+| keep the earlier pins in a renewed root file | evidence of a block that was newer than the pin of its day still ends short of the next one |
+| put a short digest of each header in the root file | it works. But a forger can try headers until one fits, so each needs 16 bytes: 288 MB. No root file can be smaller and tell every header from its rivals, since the evidence was written before it and cannot help |
 | refuse, and nothing more | 20 lines. But all evidence soon needs its own root file, and one unlinked locator ends the search |
 | refuse, and make the link easy to get | chosen |
 

@@ -4,9 +4,11 @@ Found by a tester (a model). After a payment of 42 wei to the zero address, `eth
 
 **Cause.** Foundry runs no transaction without loading the miner's account. Blocks named the zero address as their miner, which few witnesses prove, so that path declared it empty.
 
-**Fix.** A block's `miner` is its first sender, whose account its witness always proves. The special path is gone: every path is the same gateway, so the old URL still works.
-Showing that miner only at `/foundry` would have left one path whose blocks differ from the node's.
+**First fix.** The special path went, and a block's `miner` became its first sender, whose account its witness always proves.
+That made another wrong answer: in Foundry's own runs `COINBASE` gave that sender, where Larchain gives zero, and the sender's account started warm.
 
-**Tests.** `TestEveryPathProvesTheMinerAndNothingElse`, and `cast run` at both URLs in `test/clients/foundry.test.mjs`.
+**Fix.** The index now proves any account, so `miner` is zero again. To name the sender only in blocks that never run `COINBASE` would have mended `cast run`, and not a fork's own transactions.
 
-**Cost.** In Foundry's own run `COINBASE` gives that sender, where Larchain gives zero, and the sender's account starts warm.
+**Tests.** `TestABlocksMinerIsWhatCoinbaseGives`, forge's test in `test/clients/forks.test.mjs`, and `cast run` in `foundry.test.mjs`.
+
+**Cost.** On a network without an index, `cast run` is refused. The gateway's own traces need none.

@@ -1,4 +1,4 @@
-// Foundry's cast reads blocks through the gateway, and runs transactions again on the state that witnesses prove.
+// Foundry's cast reads blocks through the gateway, and runs transactions again on proved state.
 
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";

@@ -11,6 +11,8 @@ import (
 	"github.com/larchain/tracewell/internal/api/gateway"
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -72,9 +74,6 @@ func TestWithoutAnIndexStateIsAnsweredWhereAWitnessProvesIt(t *testing.T) {
 				p.same(t, fmt.Sprintf(read, touched))
 			}
 		}
-		var block struct{ Miner string }
-		must(t, json.Unmarshal(ask(t, p.light, `eth_getBlockByNumber "0x9",false`).Result, &block))
-		p.same(t, fmt.Sprintf(`eth_getBalance "%s","0x8"`, block.Miner))
 		refused := 0
 		for i, read := range slices.Concat(p.reads(t, 14), p.reads(t, 15), p.reads(t, 16)) {
 			call := fmt.Sprintf(read, i%4)
@@ -168,6 +167,20 @@ func TestStateDoesNotWaitForANextBlockThatNeverComes(t *testing.T) {
 			if got, want := ask(t, h, call), ask(t, p.Archive.Handler(), call); got.Error != nil || got.String() != want.String() || time.Since(start) > within {
 				t.Errorf("%s: got %v after %v, want %v", call, got, time.Since(start), want)
 			}
+		}
+	})
+}
+
+// Tools that run a block themselves take COINBASE from its miner.
+func TestABlocksMinerIsWhatCoinbaseGives(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		var block struct{ Miner larchain.Address }
+		var word larchain.Hash
+		code := larchain.Bytes(vmtest.Asm(vm.COINBASE, 0, vm.MSTORE, 32, 0, vm.RETURN))
+		must(t, json.Unmarshal(p.same(t, `eth_getBlockByNumber "0x9",false`).Result, &block))
+		must(t, json.Unmarshal(p.same(t, fmt.Sprintf(`eth_call {"data":"%v"},"0x9"`, code)).Result, &word))
+		if block.Miner != larchain.Address(word[12:]) {
+			t.Errorf("the miner is %v, and COINBASE gives %v", block.Miner, word)
 		}
 	})
 }

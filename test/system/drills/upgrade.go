@@ -173,11 +173,11 @@ func awaitIndexed(ctx context.Context, dir string, last uint64) error {
 func (n *network) readsState(ctx context.Context, blocks ...uint64) error {
 	var accounts []string
 	for _, block := range []string{"0x3", "0x9", "0x15"} {
-		var header struct{ Miner string } // the block's first sender
-		if err := archive.Do(ctx, drive.NewCall("eth_getBlockByNumber", block, false), &header); err != nil {
+		var first struct{ From string }
+		if err := archive.Do(ctx, drive.NewCall("eth_getTransactionByBlockNumberAndIndex", block, "0x0"), &first); err != nil {
 			return err
 		}
-		accounts = append(accounts, header.Miner)
+		accounts = append(accounts, first.From)
 	}
 	for _, block := range blocks {
 		for _, account := range accounts {

@@ -17,6 +17,7 @@ contract ForkTest {
         Token token = Token(cheats.envAddress("TOKEN"));
         address friend = cheats.envAddress("FRIEND");
         require(token.balanceOf(friend) == 250, "the fork has another block's state");
+        require(block.coinbase == address(0), "the fork has a miner");
         cheats.prank(cheats.envAddress("OWNER"));
         token.transfer(friend, 7);
         require(token.balanceOf(friend) == 257, "the transfer did not run");
