@@ -1,7 +1,9 @@
 # Three legs for every warm client
 
 **Decision.** Every client sends a warrant. A notary's certificate lets the pusher send at once, and a challenge is the fallback. One signature is enough.
-Enlisting is deleted. [transport.md](../docs/protocol/transport.md#certificates) has the rules.
+Enlisting is deleted.
+
+**Reversed.** [Certificates are deleted too](bugs/stolen-notary-key.md). Warrants and the challenge stay.
 
 ## The problem
 
@@ -41,7 +43,7 @@ The model, with seed 9101 and 300 clients that trace nine times. Packets and byt
 | no notaries | 152 / 293 | 258 / 423 | 199; 86 | |
 | [paced greeting](../experiments/variants/greeting.patch) | 100 / 274 | 254 / 421 | 5,499; 362 | each greets about 2,650 peers, and opens as many flows in its router. That is 106 million calls, or 5,300 for the mean peer, again every 8 hours and for every new address |
 | **one notary's signature** | 99 / 249 | 223 / 408 | 214; 95 | three calls in 20 minutes each, so 100 a second for all notaries. Two signature checks for a read, and 69 bytes |
-| [two notaries' signatures](../experiments/variants/notary-quorum.patch) | 99 / 247 | 241 / 419 | 199; 94 | three checks, 138 bytes, and 211 named blobs in place of 228. This run had no late echoes |
+| two notaries' signatures | 99 / 247 | 241 / 419 | 199; 94 | three checks, 138 bytes, and 211 named blobs in place of 228. This run had no late echoes |
 
 Greeting needs no trusted party, but it reaches only near, fast peers, does nothing for a first request, and sends 25 times the packets.
 

@@ -17,7 +17,7 @@ type rootFlags struct {
 	Hosts        history.HostRule `default:"subnet" help:"The root file's rule for what counts as one host: subnet or address."`
 	PeersPerHost uint8            `default:"4" help:"The root file's number of peers on one host that are given data."`
 	Bootstrap    []string         `placeholder:"HOST:PORT" help:"The root file's addresses of peers."`
-	Notary       []string         `placeholder:"KEY@HOST:PORT" help:"The root file's notaries, each as \"tracewell notary\" prints it."`
+	Notary       []string         `hidden:""` // the fourth release's units pass it
 }
 
 func (f rootFlags) hostRule() history.HostRule { return f.Hosts.WithPeersPerHost(int(f.PeersPerHost)) }
@@ -29,9 +29,6 @@ func (f rootFlags) validate() error {
 	root := trial.Root(f.ShardBits)
 	root.Hosts, root.Bootstrap = f.hostRule(), f.Bootstrap
 	_, err := history.ParseRoot(root.Marshal())
-	if _, bad := history.ParseNotaries(f.Notary); bad != nil {
-		return fmt.Errorf("--notary: %w", bad)
-	}
 	return err
 }
 
@@ -66,16 +63,13 @@ func (f rootFlags) checkRules(old *history.Root) error {
 }
 
 // write saves a root file, durably. Of the old one, which may be nil, it keeps
-// the pin, the addresses unless there is --bootstrap, and the notaries unless there is --notary.
+// the pin, and the addresses unless there is --bootstrap.
 func (f rootFlags) write(root history.Root, old *history.Root) error {
 	if old != nil {
 		root = *old
 	}
 	if root.Bootstrap = f.Bootstrap; old != nil && len(f.Bootstrap) == 0 {
 		root.Bootstrap = old.Bootstrap
-	}
-	if len(f.Notary) > 0 {
-		root.Notaries, _ = history.ParseNotaries(f.Notary) // validate has tried them
 	}
 	if there, found, _ := f.published(); f.RootOut == "" || found && bytes.Equal(there.Marshal(), root.Marshal()) {
 		return nil

@@ -2,13 +2,13 @@ package main
 
 import (
 	"fmt"
+	"net"
 
 	"github.com/larchain/tracewell/internal/peer"
-	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 func init() {
-	register("notary", "Print the entry by which a root file names a peer as a notary.", &notaryCmd{})
+	register("notary", "Print a peer's key and address, for older set-up scripts. A network needs no notaries.", &notaryCmd{})
 }
 
 type notaryCmd struct {
@@ -17,16 +17,16 @@ type notaryCmd struct {
 }
 
 func (c *notaryCmd) Validate() error {
-	if _, err := history.ParseNotaries([]string{history.Notary{Addr: c.Address}.String()}); err != nil {
+	if _, _, err := net.SplitHostPort(c.Address); err != nil {
 		return fmt.Errorf("%q is not HOST:PORT", c.Address)
 	}
 	return nil
 }
 
 func (c *notaryCmd) Run() error {
-	n, err := peer.AsNotary(c.Data, c.Address)
+	key, err := peer.PublicKey(c.Data)
 	if err == nil {
-		_, err = fmt.Println(n)
+		_, err = fmt.Printf("%#x@%s\n", []byte(key), c.Address)
 	}
 	return err
 }

@@ -180,7 +180,7 @@ func (f *folder) network() dir {
 
 const keyVersion = 1
 
-// loadKey takes the key that the client's certificates name and under which peers keep its tokens, or else makes one.
+// loadKey takes the key under which peers keep the client's tokens, or else makes one.
 // Once those have expired, the old key would only let peers recognise the client.
 func (f *folder) loadKey() ed25519.PrivateKey {
 	d := f.routesDir()

@@ -9,7 +9,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/progress"
 	"github.com/larchain/tracewell/internal/lab/workload"
-	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/monitor"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -18,27 +17,10 @@ import (
 // before the devnet goes on anyway: those that misroute may never let them finish.
 const joinLimit = 15 * time.Second
 
-// notaryPeers are enough that killing one or two costs clients no time.
-const notaryPeers = 4
-
 func peerName(i int) string { return fmt.Sprintf("peer-%03d", i) }
 
 func (n *Net) behaviours(l layout) []workload.Behaviour {
 	return n.config.Dishonest.Assign(len(l.Peers), rand.New(rand.NewPCG(l.Seed, 0)))
-}
-
-// notaries returns the root file's entries for the first honest peers.
-func (n *Net) notaries(l layout) (entries []string, err error) {
-	for i, b := range n.behaviours(l) {
-		if b == workload.Honest && len(entries) < notaryPeers {
-			notary, err := peer.AsNotary(n.path("peers", peerName(i)), l.Peers[i].String())
-			if err != nil {
-				return nil, fmt.Errorf("the key of %s: %w", peerName(i), err)
-			}
-			entries = append(entries, notary.String())
-		}
-	}
-	return entries, nil
 }
 
 func (n *Net) startPeers(ctx context.Context, l layout) error {

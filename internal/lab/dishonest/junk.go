@@ -15,13 +15,10 @@ import (
 // boastedSpeed, in bytes a second, is that of the fastest honest line.
 const boastedSpeed = 100e6 / 8
 
-// junk makes every offer the best that it can be, and spoils all data, links and certificates. Asked
+// junk makes every offer the best that it can be, and spoils all data and links. Asked
 // for an item that it lacks, it sends another. Asked a question, it mostly gives a well-formed lie.
 func (a *Actor) junk(ctx context.Context, x exchange) []byte {
 	reply := x.resp.Body
-	if x.kind() == wire.TypeCertify {
-		return a.forge(reply)
-	}
 	read, err := wire.DecodeRead(x.req.Body)
 	if err != nil {
 		if x.hasData() || x.kind() == logsync.TypeLink {

@@ -12,7 +12,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/wire"
 )
 
-// A replayConn is a misrouter's socket. It shows clients' warrants and certificates to peers that they were not meant for.
+// A replayConn is a misrouter's socket. It shows clients' warrants to peers that they were not meant for.
 type replayConn struct {
 	transport.Conn
 	actor *Actor
@@ -20,17 +20,6 @@ type replayConn struct {
 	mu     sync.Mutex
 	pass   []byte // the last that the peer has sent
 	pusher netip.AddrPort
-}
-
-// ReadFromUDPAddrPort sends each ask that has a certificate on to another peer.
-func (c *replayConn) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
-	n, from, err := c.Conn.ReadFromUDPAddrPort(b)
-	if err == nil && c.actor.lying.Load() && packet.IsCertified(b[:n]) {
-		if _, pusher := c.last(); pusher.IsValid() {
-			_, _ = c.Conn.WriteToUDPAddrPort(b[:n], pusher)
-		}
-	}
-	return n, from, err
 }
 
 // WriteToUDPAddrPort notes each warrant that the peer passes on.
@@ -67,11 +56,4 @@ func (c *replayConn) replay(ctx context.Context, x exchange, read wire.Read) {
 	for i := 0; i < others && len(answer.Shortlist) > 0; i++ {
 		_, _ = c.Conn.WriteToUDPAddrPort(datagram, answer.Shortlist[c.actor.intN(len(answer.Shortlist))].Addr)
 	}
-}
-
-// forge changes one byte of a certificate: its notary, its time or its signature.
-func (a *Actor) forge(certificate []byte) []byte {
-	forged := slices.Clone(certificate)
-	forged[[...]int{0, 1 + a.intN(4), len(forged) - 2}[a.intN(3)]] ^= byte(1 + a.intN(255))
-	return forged
 }

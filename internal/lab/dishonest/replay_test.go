@@ -18,7 +18,7 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-func TestAMisrouterReplaysWarrantsAndCertificates(t *testing.T) {
+func TestAMisrouterReplaysWarrants(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := netsim.New(netsim.Uniform{Path: netsim.Path{Delay: 10 * time.Millisecond}}, 1)
 		listen := func(addr netip.AddrPort) *netsim.Conn {
@@ -42,14 +42,11 @@ func TestAMisrouterReplaysWarrantsAndCertificates(t *testing.T) {
 		defer liar.Close()
 		client := transport.New(listen(plan.ClientAddr(0)), transport.Config{})
 		defer client.Close()
-		client.Hold(transport.IPv4, client.Certify(plan.ClientAddr(0).Addr(), client.Key()), time.Now())
 		to := transport.Contact{ID: liar.ID(), Addr: plan.BridgeAddr()}
-		q := wire.Read{Key: item.LocatorKey([32]byte{1}), To: 1, Warrant: client.Warrant(nil, transport.IPv4)}
+		q := wire.Read{Key: item.LocatorKey([32]byte{1}), To: 1, Warrant: client.Warrant(nil)}
 		defer client.Open(t.Context(), to, transport.Ask{Class: transport.Client, Body: q.Encode(), Expect: 1000}).Close()
-		time.Sleep(15 * time.Millisecond) // so that it has no token yet
-		defer client.Open(t.Context(), to, transport.Ask{Class: transport.Client, Body: read.Encode(), Expect: partSize}).Close()
-		// The pusher gets the true pass, two for other addresses, and the certified ask.
-		if time.Sleep(100 * time.Millisecond); pusher.Stats().ArrivedPackets != 4 || other.Stats().ArrivedPackets == 0 {
+		// The pusher gets the true pass, and two for other addresses.
+		if time.Sleep(100 * time.Millisecond); pusher.Stats().ArrivedPackets != 3 || other.Stats().ArrivedPackets == 0 {
 			t.Errorf("the pusher got %d packets, and another holder %d", pusher.Stats().ArrivedPackets, other.Stats().ArrivedPackets)
 		}
 	})

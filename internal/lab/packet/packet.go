@@ -57,22 +57,8 @@ func WithBody(b, body []byte) []byte {
 	return b
 }
 
-// afterBody returns what follows the request in a datagram: padding, or a warrant with a certificate.
-func afterBody(b []byte) []byte {
-	if body := Body(b); body != nil {
-		return b[requestOffset+len(body):]
-	}
-	return nil
-}
-
-// IsCertified reports whether a datagram is an ask with a certificate.
-func IsCertified(b []byte) bool { return len(afterBody(b)) > 0 && afterBody(b)[0] != 0 }
-
-// ClearProof takes the token and any certificate out of a datagram that has a request.
-func ClearProof(b []byte) {
-	clear(b[tokenOffset:][:8])
-	clear(afterBody(b))
-}
+// ClearProof takes the token out of a datagram that has a request.
+func ClearProof(b []byte) { clear(b[tokenOffset:][:8]) }
 
 // Piece returns which of how many pieces of a reply a datagram is. The total is 0 if it holds none.
 func Piece(b []byte) (number, total uint16) {

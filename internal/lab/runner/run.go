@@ -106,14 +106,12 @@ func (r *run) stopWatching() {
 
 // makeRoots makes every root file now, so that all pin the chain as it is at the start.
 func (r *run) makeRoots(root rootMaker) {
-	notaries := r.plan.Notaries()
 	for _, edition := range r.plan.Bootstrap {
 		var bootstrap []string
 		for _, addr := range edition {
 			bootstrap = append(bootstrap, addr.String())
 		}
-		made := root(r.plan.Sharding(), history.ByAddress.WithPeersPerHost(r.plan.PeersPerHost), bootstrap)
-		made.Notaries, r.roots = notaries, append(r.roots, made)
+		r.roots = append(r.roots, root(r.plan.Sharding(), history.ByAddress.WithPeersPerHost(r.plan.PeersPerHost), bootstrap))
 	}
 }
 

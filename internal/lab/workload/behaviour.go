@@ -97,16 +97,3 @@ const (
 	// MirrorsFalse has it offer them, and never send them.
 	MirrorsFalse MirrorFault = "false"
 )
-
-// A NotaryFault is what is wrong with the root file's notaries.
-type NotaryFault string
-
-// The faults.
-const (
-	// NotariesUnnamed has the root file name none.
-	NotariesUnnamed NotaryFault = "unnamed"
-	// NotariesDead has it name them at addresses where nobody listens.
-	NotariesDead NotaryFault = "dead"
-	// NotariesLying has it name peers that send junk, and so false certificates.
-	NotariesLying NotaryFault = "lying"
-)

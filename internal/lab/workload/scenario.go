@@ -58,7 +58,7 @@ type Scenario struct {
 	ReturnAfter     Seconds     `json:"return_after_s"`
 	NoMirrors       bool        `json:"no_mirrors,omitempty"`
 	MirrorFault     MirrorFault `json:"mirror_fault,omitempty"`
-	NotaryFault     NotaryFault `json:"notary_fault,omitempty"`
+	NotaryFault     string      `json:"notary_fault,omitempty"` // of the fourth release, and ignored
 	HeadStart       bool        `json:"head_start,omitempty"`
 	LoadSettle      Seconds     `json:"load_settle_s,omitempty"` // 0: no limit
 	ClientAge       Seconds     `json:"client_age_s,omitempty"`
@@ -127,9 +127,6 @@ func (s *Scenario) Validate() error {
 	spell(&p, "network", &s.Network, LAN, WAN, Cities)
 	if s.MirrorFault != "" {
 		spell(&p, "mirror_fault", &s.MirrorFault, MirrorsDeleted, MirrorsFalse)
-	}
-	if s.NotaryFault != "" {
-		spell(&p, "notary_fault", &s.NotaryFault, NotariesUnnamed, NotariesDead, NotariesLying)
 	}
 	p.add(s.Dishonest.Validate())
 	for i := range s.Events {

@@ -43,9 +43,6 @@ type directory struct {
 	ctx   context.Context
 	stop  context.CancelFunc
 	tasks panics.Group
-	// open ends as soon as closing begins, so that no notary is waited for.
-	open context.Context
-	shut context.CancelFunc
 
 	mu       sync.Mutex
 	closing  bool
@@ -56,14 +53,12 @@ type directory struct {
 	// seconded has the peers of each slice that are in its latest copy, and that two sources of that or an earlier one have named.
 	seconded [sliceCount]map[transport.ID]bool
 	// heardOf are the peers that the latest searches were told of, while the table is not complete.
-	heardOf  []transport.Contact
-	renewals [transport.Families]renewal
+	heardOf []transport.Contact
 }
 
 func newDirectory(f *Fetcher) *directory {
 	d := &directory{f: f}
 	d.ctx, d.stop = context.WithCancel(context.Background())
-	d.open, d.shut = context.WithCancel(d.ctx)
 	return d
 }
 
@@ -99,7 +94,6 @@ func (d *directory) complete() bool {
 func (d *directory) sparse() bool { return d.f.table.Len() < item.Copies }
 
 func (d *directory) close() {
-	d.shut()
 	d.mu.Lock()
 	d.closing = true
 	wait := lastCopies
@@ -117,12 +111,11 @@ func (d *directory) close() {
 	d.tasks.Wait()
 }
 
-// beforeFetch has near peers send a little of the table, if any needs it, and notaries a certificate.
+// beforeFetch has near peers send a little of the table, if any needs it.
 func (d *directory) beforeFetch(ctx context.Context) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.deadline, _ = ctx.Deadline()
-	d.renewCertificates()
 	stale := func(copied time.Time) bool { return time.Since(copied) > staleAfter }
 	if d.failed || !stale(slices.MinFunc(d.copied[:], time.Time.Compare)) {
 		return

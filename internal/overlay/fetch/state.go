@@ -19,10 +19,10 @@ import (
 // None is trusted: a false one costs time, and never changes an answer.
 
 // The versions of the formats. Bans of version 1 have no keys, those of 2 an address for each, and those of 3 no counts of lies.
-// Routes of version 3 have no certificates. All still load.
+// Routes of versions 3 and 4 have more after their tokens. All still load.
 const (
 	bansVersion   = 4
-	routesVersion = 4
+	routesVersion = 5
 	blobsVersion  = 1
 )
 
@@ -138,7 +138,7 @@ func (f *Fetcher) LoadBans(scope Scope, saved []byte) error {
 	return r.Finish()
 }
 
-// SaveRoutes returns a light client's table, its tokens and certificates, and the round trips that it has measured.
+// SaveRoutes returns a light client's table, its tokens, and the round trips that it has measured.
 func (f *Fetcher) SaveRoutes() []byte {
 	b := f.table.Append(nil)
 	f.directory.mu.Lock()
@@ -146,7 +146,7 @@ func (f *Fetcher) SaveRoutes() []byte {
 		b = appendTime(b, at)
 	}
 	f.directory.mu.Unlock()
-	b = f.appendCertificates(codec.AppendBytes(b, f.cfg.Endpoint.Tokens()))
+	b = codec.AppendBytes(b, f.cfg.Endpoint.Tokens())
 	f.experience.mu.Lock()
 	defer f.experience.mu.Unlock()
 	for _, t := range f.experience.timed {
@@ -159,7 +159,7 @@ func (f *Fetcher) SaveRoutes() []byte {
 
 // LoadRoutes adds saved routes to a light client's.
 func (f *Fetcher) LoadRoutes(saved []byte) error {
-	r := unseal(saved, 3, routesVersion)
+	r := unseal(saved, 3, 4, routesVersion)
 	f.table.Load(r)
 	f.directory.mu.Lock()
 	for i := range f.directory.copied {
@@ -167,10 +167,8 @@ func (f *Fetcher) LoadRoutes(saved []byte) error {
 	}
 	f.directory.mu.Unlock()
 	tokens := r.Bytes()
-	if r.Err() == nil && saved[0] == 3 { // 12 bytes and two times, which nothing needs
-		_, _, _ = r.Take(12), r.Uvarint(), r.Uvarint()
-	} else {
-		f.loadCertificates(r)
+	if r.Err() == nil {
+		skipRetiredRoutes(r, saved[0])
 	}
 	for r.Len() > 0 {
 		if e, rtt := wire.ReadEntries(r, nil), r.Int(math.MaxInt32); r.Err() == nil && len(e) == 1 {
@@ -181,6 +179,21 @@ func (f *Fetcher) LoadRoutes(saved []byte) error {
 		return err
 	}
 	return f.cfg.Endpoint.AddTokens(tokens)
+}
+
+// skipRetiredRoutes reads past what an earlier version kept after its tokens.
+func skipRetiredRoutes(r *codec.Reader, version byte) {
+	switch version {
+	case 3: // 12 bytes and two times
+		_, _, _ = r.Take(12), r.Uvarint(), r.Uvarint()
+	case 4: // a key, and for IPv4 and IPv6 a time, which has a certificate unless it is 0
+		r.Hash()
+		for range 2 {
+			if r.Uvarint() != 0 {
+				r.Take(wire.CertificateSize)
+			}
+		}
+	}
 }
 
 // SaveBlobs returns the cached blobs.

@@ -196,7 +196,7 @@ func TestNoPeerChallengesAnAddressThatItsCarrierMayNotName(t *testing.T) {
 		for addr, want := range map[string]uint64{"44.0.1.1:1": 1, "127.4.0.1:1": 0, "10.0.0.1:1": 0, "169.254.0.1:1": 0, "100.64.0.1:1": 0, "[fd00::1]:1": 0} {
 			p := wire.Pass{Client: netip.MustParseAddrPort(addr), Block: 1, Read: wire.Read{Key: w.locator(1), To: 1}}
 			named := w.listen(p.Client, netsim.Peer).(*netsim.Conn)
-			p.Read.Warrant = carrier.Warrant(p.Read.Terms(), transport.IPv4)
+			p.Read.Warrant = carrier.Warrant(p.Read.Terms())
 			carrier.Tell(w.ranked(1)[0].Addr, p.Encode())
 			if time.Sleep(time.Second); named.Stats().ArrivedPackets != want {
 				t.Errorf("%s was sent %d packets", addr, named.Stats().ArrivedPackets)
@@ -232,10 +232,9 @@ func TestAnotherPeersChallengeDoesNotEndAPush(t *testing.T) {
 func TestACommandThatEndsWithEachTraceComesToThreeLegs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newPassingWorld(t)
-		w.notarize(truthful)
 		c := w.tracer()
-		for range 50 {
-			c.trace(0)
+		for i := range uint64(50) {
+			c.trace(i % 2)
 			c.restart()
 			time.Sleep(20 * time.Second)
 		}
@@ -282,48 +281,40 @@ func TestAWarrantDrawsOnlyItsOwnBlockToItsOwnHostOnce(t *testing.T) {
 		"much later":          func(*world, *wire.Pass) { time.Sleep(3 * time.Minute) },
 		"with a later time":   func(_ *world, p *wire.Pass) { p.Read.Warrant.Made++ },
 		"signed by its carrier": func(w *world, p *wire.Pass) {
-			certificate := p.Read.Warrant.Certificate
-			p.Read.Warrant = w.peers[0].ep.Warrant(p.Read.Terms(), transport.IPv4)
-			p.Read.Warrant.Certificate = certificate
+			p.Read.Warrant = w.peers[0].ep.Warrant(p.Read.Terms())
 		},
 	} {
-		for _, proof := range []string{"a kept token", "a certificate"} {
-			synctest.Test(t, func(t *testing.T) {
-				w := newPassingWorld(t)
-				if proof == "a certificate" {
-					w.notarize(truthful)
+		synctest.Test(t, func(t *testing.T) {
+			w := newPassingWorld(t)
+			c := w.tracer()
+			c.trace(0)
+			c.age()
+			time.Sleep(time.Minute)
+			p := wire.Pass{Client: c.addr(), Block: 1, Read: wire.Read{Key: w.locator(1), Known: 2, To: 1, Have: []wire.ShortHash{7}, Place: w.peers[0].hint.Place}}
+			p.Read.Warrant = c.ep.Warrant(p.Read.Terms())
+			if change != nil {
+				change(w, &p)
+			}
+			other := w.listen(victim, netsim.Peer).(*netsim.Conn)
+			defer other.Close()
+			port := w.listen(netip.AddrPortFrom(c.addr().Addr(), 99), netsim.Peer).(*netsim.Conn)
+			defer port.Close()
+			before, carrier := c.conn.Stats().ArrivedBytes, w.client()
+			for range 10 {
+				for _, peer := range w.peers {
+					carrier.ep.Tell(peer.Addr, p.Encode())
 				}
-				c := w.tracer()
-				if c.trace(0); proof == "a kept token" {
-					c.age()
+				if time.Sleep(5 * time.Second); p.Client != victim {
+					p.Client = netip.AddrPortFrom(p.Client.Addr(), 99)
 				}
-				time.Sleep(time.Minute)
-				p := wire.Pass{Client: c.addr(), Block: 1, Read: wire.Read{Key: w.locator(1), Known: 2, To: 1, Have: []wire.ShortHash{7}, Place: w.peers[0].hint.Place}}
-				p.Read.Warrant = c.ep.Warrant(p.Read.Terms(), transport.IPv4)
-				if change != nil {
-					change(w, &p)
-				}
-				other := w.listen(victim, netsim.Peer).(*netsim.Conn)
-				defer other.Close()
-				port := w.listen(netip.AddrPortFrom(c.addr().Addr(), 99), netsim.Peer).(*netsim.Conn)
-				defer port.Close()
-				before, carrier := c.conn.Stats().ArrivedBytes, w.client()
-				for range 10 {
-					for _, peer := range w.peers {
-						carrier.ep.Tell(peer.Addr, p.Encode())
-					}
-					if time.Sleep(5 * time.Second); p.Client != victim {
-						p.Client = netip.AddrPortFrom(p.Client.Addr(), 99)
-					}
-				}
-				drawn, sent := int(c.conn.Stats().ArrivedBytes-before+other.Stats().ArrivedBytes+port.Stats().ArrivedBytes), int(carrier.ep.Stats().Sent)
-				t.Logf("%s, with %s: %d passes of %d bytes drew %d, and %d packets at a third address", name, proof, 10*len(w.peers), sent, drawn, other.Stats().ArrivedPackets)
-				// Each pass that starts no call draws a challenge.
-				challenges := 10 * len(w.peers) * challengeSize
-				if 3*challenges > sent || change != nil && drawn > challenges || change == nil && (drawn < prefixSize || drawn-challenges > 2*prefixSize*9/8) {
-					t.Fail()
-				}
-			})
-		}
+			}
+			drawn, sent := int(c.conn.Stats().ArrivedBytes-before+other.Stats().ArrivedBytes+port.Stats().ArrivedBytes), int(carrier.ep.Stats().Sent)
+			t.Logf("%s: %d passes of %d bytes drew %d, and %d packets at a third address", name, 10*len(w.peers), sent, drawn, other.Stats().ArrivedPackets)
+			// Each pass that starts no call draws a challenge.
+			challenges := 10 * len(w.peers) * challengeSize
+			if 3*challenges > sent || change != nil && drawn > challenges || change == nil && (drawn < prefixSize || drawn-challenges > 2*prefixSize*9/8) {
+				t.Fail()
+			}
+		})
 	}
 }

@@ -207,7 +207,7 @@ func (w *world) startPeer(c transport.Contact, key ed25519.PrivateKey, all []tra
 	p := &testPeer{Contact: c, table: table, held: map[item.Key]*item.Record{}}
 	table.Merge(wire.Slice{}, all)
 	mux := &wire.Mux{}
-	p.ep = transport.New(loadedConn{w.listen(c.Addr, netsim.Peer).(*netsim.Conn), p}, transport.Config{Key: key, Handler: mux, Notaries: notaryKeys()})
+	p.ep = transport.New(loadedConn{w.listen(c.Addr, netsim.Peer).(*netsim.Conn), p}, transport.Config{Key: key, Handler: mux})
 	f := fetch.New(fetch.Config{Root: w.root, Endpoint: p.ep, Verifier: listVerifier{}, Table: table, Log: w.log})
 	p.keeper = pointer.NewKeeper(item.Sharding(w.root.ShardBits), w.root.Hosts)
 	mux.Handle(p.keeper, pointer.Types...)

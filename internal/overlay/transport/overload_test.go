@@ -44,11 +44,7 @@ func serveClass(_ context.Context, req transport.Request) transport.Response {
 }
 
 // Every caller is a stranger that expects a third of its reply at once, and gives up after two seconds.
-func TestGoodputStaysFlatWhenTheUplinkIsTheLimit(t *testing.T) { goodputStaysFlat(t, false) }
-
-func TestGoodputStaysFlatWhenCallersHaveCertificates(t *testing.T) { goodputStaysFlat(t, true) }
-
-func goodputStaysFlat(t *testing.T, certified bool) {
+func TestGoodputStaysFlatWhenTheUplinkIsTheLimit(t *testing.T) {
 	const size, replies = 130_000, 100
 	for _, c := range []struct {
 		up   netsim.Rate
@@ -58,8 +54,7 @@ func goodputStaysFlat(t *testing.T, certified bool) {
 			up, load := c.up*netsim.Mbit, c.load
 			n := netsim.New(slowPeer{link(100, netsim.Path{Delay: 30 * time.Millisecond, Loss: 0.003}), up}, 1)
 			var handled atomic.Int64
-			notary := start(t, n, clientAddr, transport.Config{}, nil)
-			server := start(t, n, serverAddr, transport.Config{Notaries: [][32]byte{notary.Key()}, Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+			server := start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 				handled.Add(1)
 				return serveClass(ctx, req)
 			})}, nil)
@@ -69,9 +64,6 @@ func goodputStaysFlat(t *testing.T, certified bool) {
 				ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 				defer cancel()
 				caller, began := start(t, n, crowdAddr(i), transport.Config{}, nil), time.Now()
-				if certified {
-					caller.Hold(transport.IPv4, notary.Certify(crowdAddr(i).Addr(), caller.Key()), began)
-				}
 				if _, err := caller.Do(ctx, transport.Contact{ID: server.ID(), Addr: serverAddr}, transport.Ask{Body: sized(size), Expect: size / 3, Class: transport.Client}); err == nil {
 					mu.Lock()
 					defer mu.Unlock()

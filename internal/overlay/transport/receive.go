@@ -154,12 +154,8 @@ func (s *Stream) startReply(p piece, o opened, now time.Time) bool {
 		s.end(ErrTooLong)
 		return false
 	}
-	taken := p.salt&proofTaken != 0
-	if s.retries == 0 && (s.shown == nil || s.trusted) { // otherwise what was taken may be the certificate
-		s.e.judgeTokens(s.trusted, taken, now)
-	}
-	if total > shortPieces { // a peer looks at a certificate for no other
-		s.judgeCertificate(taken)
+	if s.retries == 0 {
+		s.e.judgeTokens(s.trusted, p.salt&proofTaken != 0, now)
 	}
 	s.window, s.pieces, s.spares = newWindow(total, s.request.window), make([][]byte, total), nil
 	s.flow = Progress{Total: p.length, First: now, Last: now}

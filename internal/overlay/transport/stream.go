@@ -40,11 +40,10 @@ type Stream struct {
 
 	// These concern the ask.
 	request  askPacket
-	size     int          // to which it is padded
-	trusted  bool         // its token is thought to be good
-	shown    *Certificate // in the ask or in its carried warrant, until the peer has judged it
-	unpaid   int          // copies that have yet to go as padding
-	bought   int          // pieces that the padding so far has paid for
+	size     int  // to which it is padded
+	trusted  bool // its token is thought to be good
+	unpaid   int  // copies that have yet to go as padding
+	bought   int  // pieces that the padding so far has paid for
 	retries  int
 	admitted time.Time // when a token came that the ask had to wait for
 	early    [][]byte  // pieces that have come before the key that opens them

@@ -22,7 +22,6 @@ const (
 	TypePass    Type = 0x06
 	TypeKeep    Type = 0x07
 	TypeChanges Type = 0x09
-	TypeCertify Type = 0x10
 )
 
 // A Mux is a handler that routes requests by their first byte, which it leaves

@@ -10,15 +10,15 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// MaxPassedHave is the most blobs that a read with a warrant can name. That many fit a [Pass], and any read beside a certificate.
+// MaxPassedHave is the most blobs that a read with a warrant can name. That many fit a [Pass].
 const MaxPassedHave = 228
+
+// CertificateSize bytes may follow the warrant of a client of the fourth release. They are a third party's word for its address, and are ignored.
+const CertificateSize = 69
 
 func appendWarrant(b []byte, t *transport.Warrant, place hint.Place) []byte {
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(append(b, t.Key[:]...), t.Call), t.Made)
-	if b = (hint.Hint{Place: place}).Append(append(b, t.Signature[:]...)); t.Certificate != nil {
-		b = t.Certificate.Append(b)
-	}
-	return b
+	return hint.Hint{Place: place}.Append(append(b, t.Signature[:]...))
 }
 
 func readWarrant(r *codec.Reader) (*transport.Warrant, hint.Place) {
@@ -31,7 +31,7 @@ func readWarrant(r *codec.Reader) (*transport.Warrant, hint.Place) {
 		r.Fail("more than a place")
 	}
 	if r.Len() > 0 {
-		t.Certificate = transport.ReadCertificate(r)
+		r.Take(CertificateSize)
 	}
 	return t, h.Place
 }

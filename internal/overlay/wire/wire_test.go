@@ -177,13 +177,12 @@ func TestStubsDoNotGrowThroughABatch(t *testing.T) {
 }
 
 func FuzzMessages(f *testing.F) {
-	withWarrant := wire.Read{Key: item.LocatorKey([32]byte{1}), To: 1, Have: make([]wire.ShortHash, wire.MaxPassedHave), Warrant: &transport.Warrant{Call: 1, Certificate: &transport.Certificate{Made: 2}}}
+	withWarrant := wire.Read{Key: item.LocatorKey([32]byte{1}), To: 1, Have: make([]wire.ShortHash, wire.MaxPassedHave), Warrant: &transport.Warrant{Call: 1}}
 	pass := wire.Pass{Client: contacts[0].Addr, Block: 1 << 40, Read: withWarrant}.Encode()
 	if _, err := wire.DecodePass(pass); err != nil || len(pass)+8 > transport.MaxRequest {
 		f.Errorf("the longest pass has %d bytes (%v)", len(pass), err)
 	}
 	f.Add(pass)
-	f.Add(wire.Certify{Key: transport.PublicKey{1}}.Encode())
 	f.Add(withWarrant.Encode())
 	f.Add(wire.Answer{Pusher: 1, BlockCaches: contacts}.Encode())
 	f.Add(wire.Answer{Status: wire.StatusNotHere, Network: 2, Unsure: true}.Encode())
@@ -195,7 +194,6 @@ func FuzzMessages(f *testing.F) {
 		roundTrip(t, wire.DecodeRead, b)
 		roundTrip(t, wire.DecodePass, b)
 		roundTrip(t, wire.DecodeKeep, b)
-		roundTrip(t, wire.DecodeCertify, b)
 		roundTrip(t, decodeAnswer, b)
 		roundTrip(t, wire.DecodePing, b)
 		roundTrip(t, wire.DecodePong, b)

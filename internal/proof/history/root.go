@@ -31,7 +31,6 @@ type Root struct {
 	Hosts     HostRule
 	// Bootstrap holds untrusted addresses of peers, as HOST:PORT.
 	Bootstrap []string
-	Notaries  []Notary
 
 	given     int // how many of Bootstrap, from the first, are not from the file
 	attesters []ed25519.PublicKey
@@ -68,7 +67,7 @@ type rootFile struct {
 	// The default is left out, so that releases which lack the field can read the file.
 	PeersPerHost *int     `json:"peers_per_host,omitempty"`
 	Bootstrap    []string `json:"bootstrap"`
-	Notaries     []string `json:"notaries,omitempty"`
+	Notaries     []string `json:"notaries,omitempty"` // of the fourth release, and ignored
 	Attesters    []string `json:"attesters"`
 	Quorum       int      `json:"quorum"`
 	Pin          struct {
@@ -86,9 +85,6 @@ func (r *Root) Marshal() []byte {
 	}
 	if r.Hosts.peers != 0 {
 		f.PeersPerHost = &r.Hosts.peers
-	}
-	for _, n := range r.Notaries {
-		f.Notaries = append(f.Notaries, n.String())
 	}
 	for _, key := range r.attesters {
 		f.Attesters = append(f.Attesters, fmt.Sprintf("%#x", []byte(key)))
@@ -176,9 +172,6 @@ func (r *Root) readNetwork(f rootFile) (err error) {
 			return fmt.Errorf(`"peers_per_host" is %d, but must be from 1 to %d`, *n, maxPeersPerHost)
 		}
 		r.Hosts = r.Hosts.WithPeersPerHost(*n)
-	}
-	if r.Notaries, err = ParseNotaries(f.Notaries); err != nil {
-		return err
 	}
 	return r.addBootstrap(f.Bootstrap)
 }

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
@@ -79,23 +78,10 @@ func TestDamagedRootFileNamesTheCause(t *testing.T) {
 	}
 }
 
-func TestNotariesAreReadAsTheyWereWritten(t *testing.T) {
-	r := must(history.ParseRoot([]byte(rootText())))
-	network := r.Network()
-	r.Notaries = []history.Notary{{Key: [32]byte{0xab}, Addr: "seed.example:7000"}, {Key: [32]byte{1}, Addr: "[2001:db8::1]:1"}}
-	text := string(r.Marshal())
-	if again := must(load(t, replace(text, `0xab0`, ` 0XAB0`))); !slices.Equal(again.Notaries, r.Notaries) || again.Network() != network || strings.Contains(rootText(), "notaries") {
-		t.Errorf("read %v, in the network %s", again.Notaries, again.Network())
-	}
-	for want, damaged := range map[string]string{
-		"its key is not 64":        replace(text, `0xab0`, `0xab`),
-		`its address is "example"`: replace(text, `@seed.example:7000`, `@example`),
-		"notary 2 is listed twice": replace(text, `0xab00`, `0x0100`),
-		"the limit is 8":           replace(text, `"notaries": \[`, `"notaries": ["","","","","","","",`),
-	} {
-		if _, err := load(t, damaged); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("error is %v, want it to say %s", err, want)
-		}
+func TestARootFileThatNamesNotariesIsReadWithoutThem(t *testing.T) {
+	text := replace(rootText(), `"attesters"`, `"notaries": ["0x`+strings.Repeat("ab", 32)+`@seed.example:7000"], "attesters"`)
+	if got := string(must(load(t, text)).Marshal()); text == rootText() || got != rootText() {
+		t.Errorf("read %s", got)
 	}
 }
 

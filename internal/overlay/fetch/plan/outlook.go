@@ -65,7 +65,7 @@ func sum(sizes []int, s Span) (bytes int) {
 // intake is the most bytes a second that the asker can take from a peer: what its
 // line carries, or at first what its padding pays for.
 func (p *Planner) intake(q *peer) int {
-	if q.Proved || q.Certified {
+	if q.Proved {
 		return p.line.Down
 	}
 	return min(p.line.Down, amplification*p.line.Up)

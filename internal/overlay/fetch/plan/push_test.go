@@ -14,7 +14,7 @@ const nearRTT, farRTT = 70 * time.Millisecond, 180 * time.Millisecond
 func (w *world) owners(n int, does behaviour, rtt time.Duration) []*node {
 	owners := w.add(n, does)
 	for _, o := range owners {
-		o.rtt, o.RTT, o.speed, o.Owner, o.Certified = rtt, rtt, lineSpeed, true, true
+		o.rtt, o.RTT, o.speed, o.Owner, o.Proved = rtt, rtt, lineSpeed, true, true
 	}
 	return owners
 }
