@@ -9,6 +9,9 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/larchain/tracewell/internal/node/attester"
@@ -29,6 +32,37 @@ func (n *Net) claimKeys(ctx context.Context, keys []ed25519.PublicKey) (err erro
 		return errors.New("a devnet with the same keys is running, from this folder's original or a copy; stop it, or choose a new --dir")
 	}
 	return err
+}
+
+// startPrefix, and then the layout's count of starts, names an empty file.
+const startPrefix = "start-"
+
+// markStart leaves a name that no earlier backup has. One that is unpacked over the folder puts back
+// all that the attesters and peers remember, and leaves only files with new names, such as the peers' later blocks.
+func markStart(fsys disk.FS, starts int) error {
+	earlier, err := startMarks(fsys)
+	for _, n := range earlier {
+		err = errors.Join(err, fsys.Remove(fmt.Sprint(startPrefix, n)))
+	}
+	return errors.Join(err, disk.Replace(fsys, fmt.Sprint(startPrefix, starts), nil))
+}
+
+// checkStarts fails if the folder has seen a start that its layout does not count.
+func checkStarts(fsys disk.FS, starts int) error {
+	marks, err := startMarks(fsys)
+	if len(marks) > 0 && slices.Max(marks) > starts {
+		return errors.New("a backup has been unpacked over newer files of this devnet; restore it whole, into an empty folder")
+	}
+	return err
+}
+
+func startMarks(fsys disk.FS) (marks []int, err error) {
+	err = fsys.Walk(func(name string, _ int64) {
+		if n, _ := strconv.Atoi(strings.TrimPrefix(name, startPrefix)); name == fmt.Sprint(startPrefix, n) {
+			marks = append(marks, n)
+		}
+	})
+	return marks, err
 }
 
 // checkAges fails if a peer has a checkpoint that the attesters do not remember.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -69,4 +70,18 @@ func TestACopySignsNoSecondHistory(t *testing.T) {
 	peers := filepath.Join(backup, "peers")
 	must(t, errors.Join(os.RemoveAll(peers), os.Rename(filepath.Join(dir, "peers"), peers)))
 	refuses(backup, "the peers know of block 6")
+}
+
+func TestABackupThatIsUnpackedOverItsFolderDoesNotStart(t *testing.T) {
+	dir, backup := t.TempDir(), t.TempDir()
+	once(t, dir)
+	must(t, os.CopyFS(backup, os.DirFS(dir)))
+	once(t, dir)
+	must(t, exec.CommandContext(t.Context(), "cp", "-r", backup+"/.", dir).Run())
+	for range 2 {
+		if _, log := run(t, 1, "devnet", "--once", "--dir", dir, "--peers", "5", "--blocks", "3"); !strings.Contains(log, "into an empty folder") {
+			t.Errorf("it says: %s", log)
+		}
+	}
+	once(t, backup)
 }

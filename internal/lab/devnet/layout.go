@@ -24,6 +24,8 @@ type layout struct {
 	// random, which keeps two devnets on one machine apart.
 	Subnet byte             `json:"subnet"`
 	Peers  []netip.AddrPort `json:"peers"`
+	// Starts is how often the devnet has been started. See [markStart].
+	Starts int `json:"starts"`
 }
 
 // MaxPeers keeps a devnet well within the ports that it draws from.
@@ -47,6 +49,9 @@ func loadLayout(fsys disk.FS, config Config) (layout, error) {
 	case l.Seed != config.Seed:
 		return l, fmt.Errorf("%s holds a devnet with seed %d: pass --seed %[2]d, or choose another --dir", config.Dir, l.Seed)
 	}
+	if err := checkStarts(fsys, l.Starts); text != nil && err != nil {
+		return l, err
+	}
 	for i := range config.Peers {
 		if i == len(l.Peers) {
 			host := netip.AddrFrom4([4]byte{127, l.Subnet, byte(i / 250), byte(1 + i%250)})
@@ -56,9 +61,12 @@ func loadLayout(fsys disk.FS, config Config) (layout, error) {
 			return l, err
 		}
 	}
-	err = writeJSON(fsys, layoutFile, l)
+	l.Starts++
+	if err := writeJSON(fsys, layoutFile, l); err != nil {
+		return l, err
+	}
 	l.Peers = l.Peers[:config.Peers]
-	return l, err
+	return l, markStart(fsys, l.Starts)
 }
 
 // randomPort stays below the ports that the system hands out, so that none of

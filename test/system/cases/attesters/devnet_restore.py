@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""A stopped devnet is backed up, used further, and restored by unpacking the backup over its folder. It is then used again.
+"""A stopped devnet is backed up, used further, and restored by unpacking the backup over its folder. It is then used again,
+after following its advice if it does not start.
 CONTROL=1 removes the folder before unpacking."""
 from lib import *
 FLAGS = ["--peers", 8, "--blocks", 10, "--block-interval", 0]
@@ -20,6 +21,12 @@ def body():
     m, a, g = up(); first = use(a, 1); stop("devnet")
     if CONTROL: sh("rm -r net")
     sh("tar xf backup.tar")
+    if devnet(*FLAGS, seconds=200):
+        stop("devnet")
+    elif CONTROL or "into an empty folder" not in log("devnet"):
+        return True, "it does not start: " + log("devnet")[-200:]
+    else:
+        sh("rm -r net; tar xf backup.tar")
     m, a, g = up(); say("restored; gateway's latest", call("eth_blockNumber", port=g))
     h, last, who = use(a, 2)
     say("the first use's transaction:", str(trace(first[0], root="net/root.json"))[:300]); time.sleep(int(os.environ.get("LATER", 0)))
