@@ -187,7 +187,7 @@ func (s *Store) omissions() (n Omissions) {
 			}
 		}
 		n.SetAside, n.Unread = n.SetAside+len(aside), n.Unread+unread
-		if n.Awaited == "" && int(t.missing.Len()) > len(aside) && (unread == 0 || len(t.gone) > 0) {
+		if n.Awaited == "" && int(t.missing.Len()) > len(aside) && (unread == 0 || len(t.gone) > 0) && !slices.Equal(t.gone, []segment{presumedFile}) {
 			n.Awaited = t.awaited()[0]
 		}
 	}

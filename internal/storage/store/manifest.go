@@ -75,6 +75,8 @@ type manifest struct {
 	// size bounds that of the pages in a file.
 	size  int
 	dirty bool
+	// first says that the folder has had no manifest before.
+	first bool
 	// lost says that an earlier manifest is missing or unreadable, so the store may have held anything.
 	lost atomic.Bool
 	// emptied says that it was lost along with every other file. So this one is complete for the files that it names.

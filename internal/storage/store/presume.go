@@ -1,0 +1,96 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/larchain/tracewell/internal/base/blockset"
+	"github.com/larchain/tracewell/internal/proof/expected"
+	chainindex "github.com/larchain/tracewell/internal/proof/index"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// Earlier releases recorded no positions for pages and tiles, and the first two none for bundles. If such a table has lost
+// bytes, nothing says which items they were. So the manifest is given all that the table could have had, and
+// the doubt ends like any other: when the file is back, the items are fetched, or others show them.
+
+// unnamed returns the tables whose items the manifest does not name, as an earlier release has left it.
+func (m *manifest) unnamed() (ids []tableID) {
+	for id := range m.tables() {
+		if id.kind() == item.Locator && m.first { // the only trace of a file of bundles that is gone
+			id = tableOf(item.Bundle, id.shard())
+		}
+		if id.hasPositions() && len(m.holding(id).items) == 0 {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// presume adds to the manifest what some unnamed tables may have lost. All tables must have been reviewed.
+func (s *Store) presume(unnamed []tableID) error {
+	unnamed = slices.DeleteFunc(unnamed, func(id tableID) bool {
+		t := s.lookIn(id)
+		return t.total.Count > 0 && t.accountsForItsFiles() && !slices.ContainsFunc(s.manifest.holding(id).files, t.lacksPartOf)
+	})
+	if len(unnamed) == 0 {
+		return nil
+	}
+	all := s.blockSpan()
+	for _, id := range unnamed {
+		list := expected.List{Kind: id.kind(), Sharding: s.sharding, Shard: id.shard()}
+		var positions []Range
+		switch id.kind() {
+		case item.Bundle:
+			positions = append(positions, list.Of(all))
+		case item.Tile:
+			positions = append(positions, list.Of(blockset.One(0)))
+		case item.Page:
+			for _, key := range list.Items(list.OfAll(blockset.Of(expected.Indexed(all.From, max(all.To, 1)-1)))) {
+				page, _ := chainindex.PageOfKey(key)
+				positions = append(positions, blockset.One(page.Position(s.sharding)))
+			}
+		}
+		presumed := holding{items: blockset.Of(positions...)}
+		if len(presumed.items) == 0 {
+			continue
+		} else if len(s.manifest.holding(id).files) == 0 {
+			presumed.files = []segment{presumedFile}
+		}
+		s.manifest.add(id, presumed)
+		if err := s.review(id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// presumedFile stands in a manifest for a file that the folder may never have had, so its absence is no fault.
+var presumedFile = segment{}
+
+// blockSpan spans the blocks of the bundles, locators and pages that the store lists or misses.
+func (s *Store) blockSpan() (blocks Range) {
+	for _, id := range slices.Collect(s.tableIDs) {
+		if t := s.lookIn(id); !id.isCode() && id.kind() != item.Tile {
+			if t.total.Count > 0 {
+				blocks = spanning(blocks, t.blocks)
+			}
+			for it := range s.itemsAt(id, t.missing) {
+				blocks = spanning(blocks, blockset.One(it.Block))
+			}
+		}
+	}
+	return blocks
+}
+
+// accountsForItsFiles reports whether every byte of the table's files is listed or omitted.
+func (t *table) accountsForItsFiles() bool {
+	rest := -t.total.Bytes
+	for _, f := range t.files() {
+		rest += f.size
+	}
+	for _, o := range t.omitted {
+		rest -= int64(o.size)
+	}
+	return rest <= 0
+}

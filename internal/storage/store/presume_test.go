@@ -1,0 +1,77 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/larchain/tracewell/internal/base/blockset"
+	"github.com/larchain/tracewell/internal/proof/expected"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
+)
+
+// losses are what may befall a table's files before an upgrade.
+var losses = map[string]func(*testing.T, *disktest.Mem, *table){
+	"away":     func(t *testing.T, mem *disktest.Mem, of *table) { takeOut(t, mem, of.stem(of.id)) },
+	"cut":      func(t *testing.T, mem *disktest.Mem, of *table) { must(t, mem.Truncate(of.dataFile, 20)) },
+	"emptied":  func(t *testing.T, mem *disktest.Mem, of *table) { must(t, mem.Truncate(of.dataFile, 0)) },
+	"headless": func(t *testing.T, mem *disktest.Mem, of *table) { flip(t, mem, of.dataFile, 5) },
+}
+
+func TestWhatWasLostBeforeAnUpgradeIsInDoubt(t *testing.T) {
+	const shard, blocks = 3, 200
+	m := newMaker(2)
+	items := m.blocks(1, blocks, 100, 40)
+	for _, kind := range []item.Kind{item.Page, item.Tile} {
+		list := expected.List{Kind: kind, Sharding: testConfig.Sharding, Shard: shard}
+		for block, key := range list.Items(blockset.Of(list.Of(Range{To: blocks}))) {
+			items = append(items, verified(key, block, item.Part{Data: m.data(30)}))
+		}
+	}
+	whole := disktest.NewMem()
+	s := open(t, whole, roomy)
+	must(t, s.Put(items))
+	must(t, s.change(s.settle))
+	for _, id := range slices.Collect(s.manifest.tables()) {
+		s.manifest.set(id, holding{files: s.manifest.holding(id).files})
+	}
+	if must(t, s.Close()); len(open(t, whole.Clone(), roomy).Doubts()) > 0 {
+		t.Error("a whole folder has doubts")
+	}
+	for _, kind := range []item.Kind{item.Bundle, item.Page, item.Tile} {
+		for name, harm := range losses {
+			t.Run(kindNames[kind]+" "+name, func(t *testing.T) {
+				mem := whole.Clone()
+				harm(t, mem, s.table(tableOf(kind, shard)))
+				must(t, open(t, mem, roomy).Close())
+				upgraded := open(t, mem, roomy)
+				var lost []Missing
+				for _, v := range items {
+					if it := v.Item(); !upgraded.Has(it.Key) {
+						lost = append(lost, Missing{kind, it.Block, Digest(it.Key)})
+					}
+				}
+				if d := upgraded.Doubts(); len(d) != 1 || len(d[0].Items) != len(lost) || !d[0].ShownBy(lost) {
+					t.Fatalf("it has lost %d items, and its doubts are %v", len(lost), d)
+				}
+				if must(t, upgraded.Put(items)); len(upgraded.Doubts()) > 0 {
+					t.Errorf("once they are stored again, the doubts are %v", upgraded.Doubts())
+				}
+			})
+		}
+	}
+}
+
+func TestLocatorsOfTheFirstReleaseStandForTheBundlesOfTheirShard(t *testing.T) {
+	mem := releasedFolder(t, "v2")
+	takeOut(t, mem, "bundles-000002")
+	for range 2 {
+		s := open(t, mem, roomy)
+		if d := s.Doubts(); len(d) != 1 || len(d[0].Items) != 1 || d[0].Items[0].Block != 2 {
+			t.Errorf("the doubts are %+v", d)
+		}
+		if awaited := s.omissions().Awaited; awaited != "" {
+			t.Errorf("it misses %s, which it may never have had", awaited)
+		}
+	}
+}
