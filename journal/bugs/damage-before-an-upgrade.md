@@ -15,11 +15,11 @@
 **Cause.** Nothing names the items of such a file. The fourth release's manifest has only its name and size, and the first two have no manifest.
 
 **Fix.** The first start takes a table that has lost bytes to have had every item that its shard can have, among the blocks that the folder spans. That doubt ends like any other: the file comes back, or others supply or show the items.
-With no manifest, a shard's locators are the sign that it may have had bundles. A peer can rightly have only locators, so that case raises no alarm.
+With no manifest, a shard's index or its locators are the sign that it may have had bundles. A peer can rightly have only locators, so that case raises no alarm.
 
 **Rejected.** Marking the shard as unknown. A folder that repair had long since refilled could then never drop it.
 
-**Tests.** `TestWhatWasLostBeforeAnUpgradeIsInDoubt`, `TestLocatorsOfTheFirstReleaseStandForTheBundlesOfTheirShard`, and `returns/upgraded_without_tiles.py`.
+**Tests.** `TestWhatWasLostBeforeAnUpgradeIsInDoubt`, `TestBundlesThatAFolderOfTheFirstReleaseHasLostAreInDoubt`, and `returns/upgraded_without_tiles.py`.
 
 **Cost.** Such a folder may wait for items that it never had, if no peer has them either. `--abandon` then lists those too.
 

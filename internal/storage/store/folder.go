@@ -189,6 +189,8 @@ type listing struct {
 	foreign string
 	// litter is what a crash left half made or half removed.
 	litter []string
+	// orphans are the tables that have an index and no data file.
+	orphans []tableID
 	// current says that a file was made by this version, after its manifest.
 	current bool
 	// digest is the sum of [digestOfFile].
@@ -246,7 +248,7 @@ func (f *folder) list() (l listing, err error) {
 	slices.SortFunc(l.data, func(a, b sizedFile) int { return byFile(a.fileID, b.fileID) })
 	for _, id := range indexed {
 		if len(l.filesOf(id)) == 0 {
-			l.litter = append(l.litter, f.indexOf(id))
+			l.litter, l.orphans = append(l.litter, f.indexOf(id)), append(l.orphans, id)
 		}
 	}
 	return l, err

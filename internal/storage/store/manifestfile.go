@@ -52,6 +52,11 @@ func openManifest(f *folder, found listing, openedBefore bool) *manifest {
 			}
 		}
 	}
+	for _, id := range found.orphans {
+		if m.first && id.hasPositions() {
+			m.add(id, holding{files: []segment{{0, bodyStart}}})
+		}
+	}
 	// A damaged copy is kept until the manifest is whole, since its operator may have a good one to put in its place.
 	if len(sound) == 1 && whole && len(damaged) > 0 {
 		m.copies = [2]manifestCopy{damaged[0], sound[0]}

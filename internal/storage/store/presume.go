@@ -16,7 +16,7 @@ import (
 // unnamed returns the tables whose items the manifest does not name, as an earlier release has left it.
 func (m *manifest) unnamed() (ids []tableID) {
 	for id := range m.tables() {
-		if id.kind() == item.Locator && m.first { // the only trace of a file of bundles that is gone
+		if id.kind() == item.Locator && m.first { // which may be the only trace of a file of bundles
 			id = tableOf(item.Bundle, id.shard())
 		}
 		if id.hasPositions() && len(m.holding(id).items) == 0 {

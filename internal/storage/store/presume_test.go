@@ -62,16 +62,22 @@ func TestWhatWasLostBeforeAnUpgradeIsInDoubt(t *testing.T) {
 	}
 }
 
-func TestLocatorsOfTheFirstReleaseStandForTheBundlesOfTheirShard(t *testing.T) {
-	mem := releasedFolder(t, "v2")
-	takeOut(t, mem, "bundles-000002")
-	for range 2 {
-		s := open(t, mem, roomy)
-		if d := s.Doubts(); len(d) != 1 || len(d[0].Items) != 1 || d[0].Items[0].Block != 2 {
-			t.Errorf("the doubts are %+v", d)
-		}
-		if awaited := s.omissions().Awaited; awaited != "" {
-			t.Errorf("it misses %s, which it may never have had", awaited)
+func TestBundlesThatAFolderOfTheFirstReleaseHasLostAreInDoubt(t *testing.T) {
+	for _, c := range []struct {
+		gone  string
+		block uint64
+		sure  bool // an index is left, and not only locators
+	}{{"bundles-000001", 4, false}, {"bundles-000002.v2-3e3302c8-0c609e71.data", 2, true}} {
+		mem := releasedFolder(t, "v2")
+		takeOut(t, mem, c.gone)
+		for range 2 {
+			s := open(t, mem, roomy)
+			if d := s.Doubts(); len(d) != 1 || len(d[0].Items) != 1 || d[0].Items[0].Block != c.block {
+				t.Errorf("without %s, the doubts are %+v", c.gone, d)
+			}
+			if awaited := s.omissions().Awaited; (awaited != "") != c.sure {
+				t.Errorf("without %s, it misses %q", c.gone, awaited)
+			}
 		}
 	}
 }
