@@ -57,8 +57,8 @@ type Config struct {
 
 // A Forward is a router's forwarding of the peer's port.
 type Forward interface {
-	// Keep asks for it, and gives it back when ctx ends.
-	Keep(ctx context.Context)
+	// Keep asks for it, and gives it back when ctx ends. reached returns the port at which strangers reach the peer, or zero.
+	Keep(ctx context.Context, reached func() uint16)
 	// Outside returns the port on the router, or zero.
 	Outside() uint16
 }

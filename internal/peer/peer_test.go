@@ -83,7 +83,7 @@ type asked struct{ atomic.Bool }
 
 func (a *asked) Outside() uint16 { return 0 }
 
-func (a *asked) Keep(ctx context.Context) {
+func (a *asked) Keep(ctx context.Context, _ func() uint16) {
 	a.Store(true)
 	<-ctx.Done()
 }

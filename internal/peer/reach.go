@@ -89,7 +89,7 @@ func (p *Peer) forward(ctx context.Context, f Forward) {
 	for beat.Sleep(ctx, beat.Align(time.Second)) == nil {
 		ip := p.member.Addr().Addr()
 		if ip.Is4() && transport.IsPublic(ip) && !p.mayBeAt(ip) {
-			f.Keep(ctx)
+			f.Keep(ctx, func() uint16 { return p.reachableAddr().Port() })
 		} else if ip.IsValid() && beat.Sleep(ctx, beat.Align(time.Minute)) != nil {
 			return
 		}

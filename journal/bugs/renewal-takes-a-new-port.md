@@ -5,8 +5,10 @@
 **Cause.** A conflict was always taken for another machine's mapping.
 
 **Fix.** The peer asks whose the port is. If it is its own, it deletes the mapping and makes it again.
-At first it also did so if the router did not say. A new tester (a model) found two peers deleting each other's mapping after that router's restart, so that part is undone. With such a router the fault is open: `older/router_renewal_conflict.py`.
+At first it also did so if the router did not say. A new tester (a model) found two peers deleting each other's mapping after that router's restart, so that part is undone.
+With such a router, the peer now keeps a port that it was granted for as long as strangers reach it there, and deletes nothing. Once they do not, it takes another, and leaves the first to whoever has it.
 
-**Test.** `TestARouterThatRefusesARepeatKeepsOnePort`.
+**Tests.** `TestARouterThatRefusesARepeatKeepsOnePort`, `TestWhereARouterNamesNoOwnerStrangersTellWhoseAPortIs` and `older/router_renewal_conflict.py`.
 
-**Cost.** On such a router, the port is closed for a moment at each renewal.
+**Cost.** On a router that names owners, the port is closed for a moment at each renewal. On one that does not, a port that a neighbour has taken is replaced only at the renewal after the peer has found itself unreachable.
+A peer that is unreachable for another reason, or is killed, can still leave up to four further ports mapped there: nothing tells it whose they are.

@@ -68,7 +68,8 @@ type Mapping struct {
 func (m *Mapping) Outside() uint16 { return uint16(m.outside.Load()) }
 
 // Keep has the port forwarded until ctx ends, and then gives it back. It logs each change.
-func (m *Mapping) Keep(ctx context.Context) {
+// reached returns the outside port at which strangers reach this machine, or zero.
+func (m *Mapping) Keep(ctx context.Context, reached func() uint16) {
 	var release func() error
 	secret := []byte(rand.Text())
 	if m.Secret != nil {
@@ -79,7 +80,7 @@ func (m *Mapping) Keep(ctx context.Context) {
 	var ends time.Time // when the router drops the mapping
 	for first := true; ; first = false {
 		asked := time.Now()
-		g, err := m.ask(ctx, secret)
+		g, err := m.ask(ctx, secret, reached)
 		switch was := m.Outside(); {
 		case err == nil:
 			release, ends = g.release, asked.Add(cmp.Or(g.lifetime, lease))
@@ -114,7 +115,7 @@ type grant struct {
 }
 
 // ask makes or renews the mapping, by the first protocol that the router takes.
-func (m *Mapping) ask(ctx context.Context, secret []byte) (grant, error) {
+func (m *Mapping) ask(ctx context.Context, secret []byte, reached func() uint16) (grant, error) {
 	r, err := m.Router()
 	if err != nil {
 		return grant{}, fmt.Errorf("finding the router: %w", err)
@@ -131,7 +132,9 @@ func (m *Mapping) ask(ctx context.Context, secret []byte) (grant, error) {
 	if pmpErr == nil {
 		return g, nil
 	}
-	if g, err = mapByUPnP(ctx, r, secret, m.Port, wanted); err != nil {
+	granted := m.Outside()
+	works := func(port uint16) bool { return port == granted && port == reached() }
+	if g, err = mapByUPnP(ctx, r, secret, m.Port, wanted, works); err != nil {
 		return grant{}, fmt.Errorf("PCP: %w; NAT-PMP: %w; UPnP: %w", pcpErr, pmpErr, err)
 	}
 	return g, nil

@@ -30,8 +30,8 @@ type mock struct {
 	fetched  bool
 	requests atomic.Int32 // by PCP
 	// taken and permanent, if set, replace the usual codes of its two UPnP faults.
-	taken, permanent atomic.Int32
-	noRepeats        atomic.Bool
+	taken, permanent        atomic.Int32
+	noRepeats, namesNoOwner atomic.Bool
 	// ignore is how many of the next PCP requests get no answer.
 	ignore atomic.Int32
 	nonce  string // of the first of those
@@ -160,6 +160,8 @@ func (m *mock) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	client := m.client
 	m.mu.Unlock()
 	switch name := r.Header.Get("SOAPAction"); {
+	case strings.Contains(name, "GetSpecificPortMappingEntry") && m.namesNoOwner.Load():
+		fault = 401
 	case strings.Contains(name, "GetSpecificPortMappingEntry"):
 		body = fmt.Sprintf("<Entry><NewInternalPort>%s</NewInternalPort><NewInternalClient>%s</NewInternalClient></Entry>", inside, client)
 	case mapped && m.noRepeats.Load() && strings.Contains(name, "AddPortMapping"):
@@ -196,7 +198,7 @@ func keepAt(t *testing.T, m *mock, listening netip.Addr) (mapping *portmap.Mappi
 	mapping.Secret = func() ([]byte, error) { return []byte("the peer's key"), nil }
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
-	running.Go(func() { mapping.Keep(ctx) })
+	running.Go(func() { mapping.Keep(ctx, mapping.Outside) })
 	stop = func() {
 		cancel()
 		running.Wait()
@@ -334,5 +336,31 @@ func TestARouterThatRefusesARepeatKeepsOnePort(t *testing.T) {
 	defer m.mu.Unlock()
 	if len(m.forwards) != 1 || again.Outside() != first.Outside() {
 		t.Errorf("port %d became %d, and the router has %v", first.Outside(), again.Outside(), m.forwards)
+	}
+}
+
+func TestWhereARouterNamesNoOwnerStrangersTellWhoseAPortIs(t *testing.T) {
+	for _, reached := range []bool{true, false} {
+		t.Run(fmt.Sprint(reached), func(t *testing.T) {
+			t.Parallel()
+			m := newMock(t, "UPnP", netip.Addr.String)
+			m.noRepeats.Store(true)
+			m.namesNoOwner.Store(true)
+			mapping, _, _ := keep(t, m)
+			first, at := mapping.Outside(), mapping.Outside
+			if !reached {
+				m.set(first, "a neighbour's", true)
+				at = func() uint16 { return 0 }
+			}
+			renewed, release, err := mapping.Renew(t.Context(), at)
+			if err != nil || release() != nil {
+				t.Fatal(err)
+			}
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			if _, left := m.forwards[first]; (renewed == first) != reached || left == reached {
+				t.Errorf("port %d became %d, and after a stop the router has %v", first, renewed, m.forwards)
+			}
+		})
 	}
 }

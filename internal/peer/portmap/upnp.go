@@ -25,13 +25,14 @@ var (
 )
 
 // mapByUPnP has a router forward an outside port: the wanted one, if it is free.
-func mapByUPnP(ctx context.Context, r Router, secret []byte, inside, wanted uint16) (grant, error) {
+// works reports whether a port was granted before, and still leads here.
+func mapByUPnP(ctx context.Context, r Router, secret []byte, inside, wanted uint16, works func(uint16) bool) (grant, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*answerTime)
 	defer cancel()
 	services, err := findServices(ctx, r)
 	// A router may list a connection for each kind of line that it could have, and use one.
 	for _, s := range services {
-		g, refusal := s.forward(ctx, r, secret, inside, wanted)
+		g, refusal := s.forward(ctx, r, secret, inside, wanted, works)
 		if refusal == nil {
 			return g, nil
 		}
@@ -41,7 +42,7 @@ func mapByUPnP(ctx context.Context, r Router, secret []byte, inside, wanted uint
 }
 
 // forward is [mapByUPnP] for one service.
-func (s service) forward(ctx context.Context, r Router, secret []byte, inside, wanted uint16) (_ grant, err error) {
+func (s service) forward(ctx context.Context, r Router, secret []byte, inside, wanted uint16, works func(uint16) bool) (_ grant, err error) {
 	seconds, freed := uint32(lease.Seconds()), false
 	// A restarted peer tries the same other ports, and so finds the mapping that a kill left behind.
 	others := rand.New(rand.NewChaCha8(sha256.Sum256(slices.Concat([]byte("tracewell UPnP ports"), secret))))
@@ -53,7 +54,16 @@ func (s service) forward(ctx context.Context, r Router, secret []byte, inside, w
 			return grant{outside: wanted, release: func() error { return s.remove(wanted) }}, nil
 		case refused && slices.Contains(otherPortFaults, fault.Detail.UPnPError.Errorcode):
 			// Some routers call a renewal a conflict.
-			if !freed && s.isOwn(ctx, r, inside, wanted) && s.remove(wanted) == nil {
+			own, untold := s.isOwn(ctx, r, inside, wanted)
+			if untold != nil && works(wanted) {
+				return grant{outside: wanted, release: func() error {
+					if !works(wanted) { // It may be another machine's by now.
+						return nil
+					}
+					return s.remove(wanted)
+				}}, nil
+			}
+			if !freed && own && s.remove(wanted) == nil {
 				freed = true
 				continue
 			}
@@ -80,10 +90,10 @@ func (s service) add(ctx context.Context, inside, outside uint16, r Router, seco
 }
 
 // isOwn reports whether the router says that an outside port is forwarded to this machine's inside one.
-func (s service) isOwn(ctx context.Context, r Router, inside, outside uint16) bool {
+func (s service) isOwn(ctx context.Context, r Router, inside, outside uint16) (bool, error) {
 	var entry struct{ NewInternalPort, NewInternalClient string }
 	err := s.soap.PerformActionCtx(ctx, s.kind, "GetSpecificPortMappingEntry", entryOf(outside), &entry)
-	return entry.NewInternalClient == r.Local.String() && entry.NewInternalPort == text(inside) && err == nil
+	return entry.NewInternalClient == r.Local.String() && entry.NewInternalPort == text(inside) && err == nil, err
 }
 
 type entryName struct{ NewRemoteHost, NewExternalPort, NewProtocol string }
