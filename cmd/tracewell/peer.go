@@ -133,7 +133,7 @@ func (c *peerCmd) run(ctx context.Context, root *history.Root, dir disk.FS, logg
 	}
 	logger.Info("started", "id", p.Contact().ID, "listen", conn.LocalAddr(), "data", c.Data, "capacity", c.Capacity)
 	if usable := disk.Bytes(p.Stats().Store.Capacity); usable < c.Capacity {
-		logger.Warn("the disk has less room than --capacity, so the peer takes only what fits", "room", usable)
+		logger.Warn("the disk has less room than --capacity, in bytes or in inodes, so the peer takes only what fits", "room", usable)
 	}
 	return errors.Join(attend(ctx, p, dir, config.Advertise, web, logger), p.Close())
 }

@@ -25,6 +25,7 @@ func (d *Dir) available() (int64, error) {
 	if err := syscall.Fstatfs(int(d.dir.Fd()), &device); err != nil {
 		return 0, &fs.PathError{Op: "statfs", Path: d.path, Err: err}
 	}
+	d.spareFiles.Store(spareInodes(&device))
 	room, err := roomOn(&device, d.unit)
 	if err != nil {
 		return 0, &fs.PathError{Op: "write", Path: d.path, Err: err}
@@ -46,18 +47,24 @@ func roomOn(device *syscall.Statfs_t, unit int64) (int64, error) {
 	if bytes(device.Bavail) < max(least, unit) {
 		return 0, syscall.ENOSPC
 	}
-	return min(max(bytes(device.Bavail)-min(bytes(device.Blocks)/50, 1e9), 0), roomInInodes(float64(device.Files), float64(device.Ffree), unit)), nil
+	if spareInodes(device) == 0 {
+		return 0, nil
+	}
+	return max(bytes(device.Bavail)-min(bytes(device.Blocks)/50, 1e9), 0), nil
 }
 
-// roomInInodes returns room that cannot use up a device's last inodes, since a [Quota]
-// charges a unit for each file. Many free ones are no limit, nor is a device that does not count them.
-func roomInInodes(all, free float64, unit int64) int64 {
-	const plenty, kept = 1 << 15, 1 << 10
-	if all == 0 || free >= plenty {
+// spareInodes returns how many files a program may make on a device. It leaves the last to the machine's own work.
+func spareInodes(device *syscall.Statfs_t) int64 {
+	const mostKept = 1 << 10
+	all, free := float64(device.Files), float64(device.Ffree)
+	if all == 0 { // It does not count them.
 		return Unlimited
 	}
-	return int64(free-min(free, all/50, kept)) * unit
+	return int64(min(free-min(free, all/50, mostKept), Unlimited))
 }
+
+// SpareFiles returns how many more files the device had room for at the last probe.
+func (d *Dir) SpareFiles() int64 { return d.spareFiles.Load() }
 
 // measureUnit returns the largest power of two that divides the room of a folder, and of its first files.
 // statfs does not tell it: ext4 gives its block and not its cluster, and NFS the size of a transfer.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -23,6 +24,8 @@ const maxCalls = 32
 // A Dir is an [FS] on a folder of the operating system. It stays with the
 // folder that it opened, whatever comes to be at its path.
 type Dir struct {
+	spareFiles atomic.Int64
+
 	path  string
 	root  *os.Root
 	dir   *os.File // holds the lock

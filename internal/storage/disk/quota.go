@@ -33,13 +33,20 @@ type Quota struct {
 	waived  bool
 	// device is the size at which the folder would fill its device, as of the last Probe.
 	device int64
-	fault  error
+	// spareFiles is how many more files the device has inodes for, and countSpare how many it had at the last Probe.
+	spareFiles int64
+	countSpare func() int64
+	fault      error
 }
 
 // NewQuota caps fsys, which may be over the capacity already.
 func NewQuota(fsys FS, capacity int64) (*Quota, error) {
 	timed := NewTimed(fsys)
 	q := &Quota{FS: timed, timed: timed, capacity: capacity, files: ledger{seed: maphash.MakeSeed()}, used: fsys.Unit(), device: Unlimited}
+	q.spareFiles, q.countSpare = Unlimited, func() int64 { return Unlimited }
+	if counting, ok := fsys.(interface{ SpareFiles() int64 }); ok {
+		q.countSpare = counting.SpareFiles
+	}
 	if err := fsys.Walk(func(name string, size int64) { q.charge(name, q.Cost(size)) }); err != nil {
 		return nil, err
 	}
@@ -60,7 +67,17 @@ func (q *Quota) Capacity() int64 { return q.capacity }
 func (q *Quota) Usable() int64 {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if q.spareFiles <= 0 {
+		return min(q.capacity, q.device, q.used)
+	}
 	return min(q.capacity, q.device)
+}
+
+// SpareFiles returns how many more files the device has room for.
+func (q *Quota) SpareFiles() int64 {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return max(q.spareFiles, 0)
 }
 
 // Fault returns the disk's last failure to change or probe the folder, until
@@ -94,7 +111,7 @@ func (q *Quota) Probe() (available int64, err error) {
 	if q.watch(err) == nil || errors.Is(err, ErrFull) {
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		q.device = q.used + available
+		q.device, q.spareFiles = q.used+available, q.countSpare()
 	}
 	return available, err
 }
@@ -205,6 +222,7 @@ func (q *Quota) Remove(name string) error {
 
 // charge sets the [Quota.Cost] of a file, which is zero if there is none.
 func (q *Quota) charge(name string, cost int64) {
-	q.used += cost - q.files.cost(name)
+	old := q.files.cost(name)
+	q.used, q.spareFiles = q.used+cost-old, q.spareFiles+min(old, 1)-min(cost, 1)
 	q.files.set(name, cost)
 }

@@ -12,8 +12,8 @@ func TestRoomIsCountedInTheDevicesOwnUnit(t *testing.T) {
 	}
 }
 
-func TestRoomCannotUseUpTheInodes(t *testing.T) {
-	for free, want := range map[uint64]int64{10: 0, 1124: 100 * blockSize, 60_000: 196_000 * blockSize} {
+func TestADeviceHasRoomUntilItsInodesAreNearlyGone(t *testing.T) {
+	for free, want := range map[uint64]int64{10: 0, 1024: 0, 1124: 196_000 * blockSize, 60_000: 196_000 * blockSize} {
 		device := syscall.Statfs_t{Frsize: 4096, Blocks: 200_000, Bavail: 200_000, Files: 65_536, Ffree: free}
 		if room, err := roomOn(&device, blockSize); err != nil || room != want {
 			t.Errorf("with %d free inodes the room is %d, %v; want %d", free, room, err, want)

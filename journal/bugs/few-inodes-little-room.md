@@ -1,0 +1,11 @@
+# On a disk with few inodes, a peer offered a fiftieth of its capacity
+
+**Found by** a tester, which is a model, on ext4 made with `-T largefile4`.
+
+**Cause.** Free inodes were turned into bytes, at one block each, so that even the smallest files could not use them up. A peer's files are mostly far larger.
+
+**Fix.** The quota counts files beside bytes. A batch that needs more new files than there are spare inodes is refused before it is written, and with none left the store is full.
+
+**Tests.** `TestInodesLimitAStoresFilesAndNotItsBytes` and `older/few_inodes.py`. `TestRoomCannotUseUpTheInodes` asked for the old conversion, so the first replaces it.
+
+**Cost.** Such a peer offers all of its capacity until the inodes run out, and is then full at once.
