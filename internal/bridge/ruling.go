@@ -56,7 +56,7 @@ func (s *shuffler) blocksNear(id transport.ID) []uint64 {
 func (s *shuffler) loadBundles(ctx context.Context, blocks []uint64, size int) (lots []*lot, release func()) {
 	w := s.newWave(backfill)
 	for _, block := range blocks {
-		bundle, err := newLane(s.Bridge, backfill, 0).load(ctx, block, func(key item.Key) bool { return key.Kind == item.Bundle })
+		bundle, err := newLane(s.Bridge, backfill, 0).load(ctx, block, anySize, func(key item.Key) bool { return key.Kind == item.Bundle })
 		if err != nil {
 			break
 		}

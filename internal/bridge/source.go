@@ -18,3 +18,9 @@ type Source interface {
 	// makes for itself. It asks mostly for rising numbers, several at a time, and may ask again.
 	Items(ctx context.Context, block uint64) ([]item.Item, error)
 }
+
+// A SizingSource is a [Source] that learns the size of a block before it takes the memory for it.
+type SizingSource interface {
+	// ItemsWithin is Items, or gives [item.ErrTooLarge] if they take more than some bytes.
+	ItemsWithin(ctx context.Context, block uint64, bytes int) ([]item.Item, error)
+}

@@ -91,11 +91,21 @@ var itemBodies = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // Items returns a final block's bundle, and then its locators.
 func (r *Remote) Items(ctx context.Context, block uint64) ([]item.Item, error) {
+	return r.ItemsWithin(ctx, block, maxAnswer)
+}
+
+// ItemsWithin is [Remote.Items], or gives [item.ErrTooLarge] if they take more than some bytes.
+func (r *Remote) ItemsWithin(ctx context.Context, block uint64, size int) ([]item.Item, error) {
+	const mostKept = 2 << 20
 	room := itemBodies.Get().(*bytes.Buffer)
-	defer itemBodies.Put(room)
+	defer func() {
+		if room.Cap() <= mostKept {
+			itemBodies.Put(room)
+		}
+	}()
 	room.Reset()
 	path := fmt.Sprintf("items/%d", block)
-	body, err := r.call(ctx, http.MethodGet, path, nil, room)
+	body, err := r.call(ctx, http.MethodGet, path, nil, room, min(size, maxAnswer))
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +127,7 @@ func (r *Remote) Cast(ctx context.Context, v history.Vote) (proposed uint64, err
 
 // number makes a call whose answer is one.
 func (r *Remote) number(ctx context.Context, method, path string, content []byte) (n uint64, err error) {
-	body, err := r.call(ctx, method, path, content, new(bytes.Buffer))
+	body, err := r.call(ctx, method, path, content, new(bytes.Buffer), maxAnswer)
 	if err != nil {
 		return 0, err
 	}
@@ -142,11 +152,11 @@ func (r *Remote) getHashes(ctx context.Context, path string, count int) ([][32]b
 func isBinary(r rune) bool { return r == utf8.RuneError || unicode.IsControl(r) && !unicode.IsSpace(r) }
 
 func (r *Remote) get(ctx context.Context, path string) ([]byte, error) {
-	return r.call(ctx, http.MethodGet, path, nil, new(bytes.Buffer))
+	return r.call(ctx, http.MethodGet, path, nil, new(bytes.Buffer), maxAnswer)
 }
 
-// call reads the answer into body.
-func (r *Remote) call(ctx context.Context, method, path string, content []byte, body *bytes.Buffer) ([]byte, error) {
+// call reads the answer into body. Past some bytes that are fewer than any answer may have, it gives [item.ErrTooLarge].
+func (r *Remote) call(ctx context.Context, method, path string, content []byte, body *bytes.Buffer, most int) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	silence := time.AfterFunc(longestSilence, func() { cancel(errSilent) })
@@ -173,8 +183,11 @@ func (r *Remote) call(ctx context.Context, method, path string, content []byte, 
 	if path == checkpointPath && (response.StatusCode == http.StatusOK || response.StatusCode == statusBehind) {
 		r.keepsIndex.Store(response.Header.Get(indexHeader) != "")
 	}
+	if most < maxAnswer && response.ContentLength > int64(most) {
+		return nil, item.ErrTooLarge
+	}
 	body.Grow(int(min(max(response.ContentLength, 0), maxAnswer)) + bytes.MinRead)
-	_, err = body.ReadFrom(io.LimitReader(watched{response.Body, silence}, maxAnswer+1))
+	_, err = body.ReadFrom(io.LimitReader(watched{response.Body, silence}, int64(most)+1))
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("reading %s: %w", shown, err)
@@ -193,6 +206,8 @@ func (r *Remote) call(ctx context.Context, method, path string, content []byte, 
 		return nil, err
 	case body.Len() > maxAnswer:
 		return nil, fmt.Errorf("%s answered with more than %d bytes", shown, maxAnswer)
+	case body.Len() > most:
+		return nil, item.ErrTooLarge
 	}
 	return body.Bytes(), nil
 }
