@@ -41,6 +41,7 @@ const usage = `usage:
   blackbox oneway  [flags]                         among 200 peers: split, but one side still hears the other
   blackbox crowds  [flags]                         among 240 peers: crowds of ground keys deny, or sign and vanish
   blackbox largest [flags]                         leave a last copy of one of the largest legal blocks, on slow lines
+  blackbox extremes [flags]                        store, repair, retire, trace and call the most extreme legal blocks
   blackbox locators [flags]                        delete every copy of some locators, and kill a peer that rebuilds them
   blackbox alone   [flags]                         kill every peer but one, and ask for what it has
   blackbox upgrade -older PROGRAM [flags]          run on the files of a network that an older program loaded
@@ -124,6 +125,8 @@ func main() {
 		err = o.isolated(ctx, o.drill(drills.Crowds, judge.Waits))
 	case "largest":
 		err = o.isolated(ctx, o.drill(drills.Largest, judge.Waits, judge.Rescues))
+	case "extremes":
+		err = o.isolated(ctx, o.drill(drills.Extremes, judge.Waits))
 	case "locators":
 		err = o.isolated(ctx, o.drill(drills.Locators, judge.Waits))
 	case "alone":

@@ -34,15 +34,23 @@ func (n *network) learn(ctx context.Context, from, to uint64) error {
 		for _, i := range n.random.Perm(len(block.Transactions))[:min(len(block.Transactions), 3)] {
 			questions = append(questions, question{drive.NewCall("debug_traceTransaction", block.Transactions[i], tracer), block.Transactions[i], number})
 		}
-		for _, q := range questions {
-			digest, err := archive.Reference(ctx, q.call)
-			if err != nil {
-				return err
-			}
-			n.Log.Add(record.Event{Reference: &record.Reference{Call: string(q.call), Digest: digest}})
+		if err := n.add(ctx, questions...); err != nil {
+			return err
 		}
-		n.stored = append(n.stored, questions...)
 	}
+	return nil
+}
+
+// add adds questions, and records the archive's answers.
+func (n *network) add(ctx context.Context, questions ...question) error {
+	for _, q := range questions {
+		digest, err := archive.Reference(ctx, q.call)
+		if err != nil {
+			return err
+		}
+		n.Log.Add(record.Event{Reference: &record.Reference{Call: string(q.call), Digest: digest}})
+	}
+	n.stored = append(n.stored, questions...)
 	return nil
 }
 

@@ -3,10 +3,7 @@ package drills
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/larchain/tracewell/test/system/drive"
@@ -63,53 +60,10 @@ func Largest(ctx context.Context, c drive.Setup) error {
 
 // mineHeavy makes some final blocks that each call 12 MB of code which does not compress, and returns the last one's number.
 func (n *network) mineHeavy(ctx context.Context, count int) (last uint64, err error) {
-	const contracts, atOnce, longestCode = 500, 25, 24_576
-	const deploy, call = "0x61600080600a5f395ff3" + "00%x", "5f5f5f5f73%s5afa50" // The code stops at once.
-	var accounts []string
-	if err := archive.Do(ctx, drive.NewCall("eth_accounts"), &accounts); err != nil {
-		return 0, err
+	const contracts = 500
+	m := n.newMiner(ctx)
+	for some := range slices.Chunk(m.deploy(m.inert(count*contracts, longestCode)...), contracts) {
+		m.fill(contracts, func(size int) []transaction { return []transaction{m.create(callEach(some[contracts-size:]))} })
 	}
-	send := func(inputs ...string) (hashes []string, err error) {
-		var transactions []map[string]string
-		for _, input := range inputs {
-			transactions = append(transactions, map[string]string{"from": accounts[0], "data": input})
-		}
-		err = archive.Do(ctx, drive.NewCall("larchain_sendBlock", transactions), &hashes)
-		return hashes, err
-	}
-	noise := rand.NewChaCha8([32]byte{byte(n.Seed)})
-	var calls []string
-	for len(calls) < count*contracts {
-		inputs, code := make([]string, atOnce), make([]byte, longestCode-1)
-		for i := range inputs {
-			_, _ = noise.Read(code) // It never fails.
-			inputs[i] = fmt.Sprintf(deploy, code)
-		}
-		hashes, err := send(inputs...)
-		if err != nil {
-			return 0, err
-		}
-		for _, hash := range hashes {
-			var receipt struct{ ContractAddress string }
-			if err := archive.Do(ctx, drive.NewCall("eth_getTransactionReceipt", hash), &receipt); err != nil {
-				return 0, err
-			}
-			calls = append(calls, fmt.Sprintf(call, strings.TrimPrefix(receipt.ContractAddress, "0x")))
-		}
-	}
-	for some := range slices.Chunk(calls, contracts) {
-		// The ledger's own transactions take a share of the weight.
-		for _, err = send("0x" + strings.Join(some, "")); err != nil && len(some) > contracts/2; _, err = send("0x" + strings.Join(some, "")) {
-			some = some[10:]
-		}
-		if err != nil {
-			return 0, err
-		}
-	}
-	var tip string
-	if err := archive.Do(ctx, drive.NewCall("eth_blockNumber"), &tip); err != nil {
-		return 0, err
-	}
-	_, err = fmt.Sscan(tip, &last)
-	return last, errors.Join(err, archive.Do(ctx, drive.NewCall("larchain_mine", 128), new(any)))
+	return m.finalise()
 }

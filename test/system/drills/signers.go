@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -52,8 +53,12 @@ func Signers(ctx context.Context, c drive.Setup) (err error) {
 		drive.Sleep(ctx, watch)
 		progress, err := folder.ReadProgress("bridge")
 		var short []string
-		for item, holders := range n.holders(blockShards) {
-			if slices.Contains(progress.Stored, item.Block) && left(holders, flattered) < 5 {
+		for item, holders := range n.holders(everyShard) {
+			counted := progress.HasIndexed(item.Block)
+			if ofBlock, _ := filepath.Match(blockShards, item.Shard); ofBlock {
+				counted = slices.Contains(progress.Stored, item.Block)
+			}
+			if counted && left(holders, flattered) < 5 {
 				short = append(short, fmt.Sprintf("block %d in %s on %d", item.Block, item.Shard, left(holders, flattered)))
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 // Progress is how far a bridge says that it has come.
@@ -32,4 +33,9 @@ func ReadProgress(dir string) (Progress, error) {
 		}
 	}
 	return p, nil
+}
+
+// HasIndexed reports whether a block's pages or tiles are said to be settled.
+func (p Progress) HasIndexed(block uint64) bool {
+	return slices.ContainsFunc(p.Indexed, func(run [2]uint64) bool { return run[0] <= block && block <= run[1] })
 }

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -19,6 +20,7 @@ import (
 type Process struct {
 	cmd   *exec.Cmd
 	ended chan struct{}
+	peak  atomic.Int64
 }
 
 // Start starts a process as the user.
@@ -92,6 +94,22 @@ func (p *Process) Stop() error {
 	_ = p.Kill() // In case it has not ended.
 	return err
 }
+
+// WatchMemory notes the process's peak until it ends. The kernel's own figure after that would
+// include this program's memory, which a child shares until it has started.
+func (p *Process) WatchMemory() {
+	for {
+		p.peak.Store(p.PeakResident())
+		select {
+		case <-p.ended:
+			return
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+}
+
+// PeakResident is the most memory that the process has had, in bytes, if it runs or was watched.
+func (p *Process) PeakResident() int64 { return max(p.peak.Load(), PeakResident(p.PID())) }
 
 // PeakResident is the most memory that a running process has had, in bytes, or 0 if it has ended.
 func PeakResident(pid int) int64 {

@@ -40,6 +40,7 @@ func (s *source) recordReceipts(ctx context.Context, stored []uint64) error {
 		signed.addFile(file, root.ChainID)
 	}
 	s.log.Probe(`"tracewell receipts" lists what the files hold`, s.checkListing(ctx, signed))
+	s.log.Probe("each page and tile that was counted has five signers", s.checkIndex(signed))
 	for _, number := range stored {
 		block, err := s.archive.Block(ctx, number)
 		if err != nil {
@@ -64,6 +65,45 @@ func (s *source) recordReceipts(ctx context.Context, stored []uint64) error {
 			least.Signers, least.Survivors = min(least.Signers, len(signed[key])), min(least.Survivors, survivors)
 		}
 		s.log.Add(record.Event{Stored: &least})
+	}
+	return nil
+}
+
+// checkIndex counts the signers of the pages and tiles that docs/protocol/index.md gives each indexed block.
+func (s *source) checkIndex(signed signers) error {
+	const page, tile, tiles = 3, 4, 1024
+	levels := []struct {
+		blocks uint64
+		pages  int
+	}{{1, 1}, {64, 16}, {2048, 256}, {65_536, 8192}}
+	enough := map[uint64]int{} // by the block that proves them
+	for key, addrs := range signed {
+		switch {
+		case len(addrs) < 5:
+		case key[0] == tile:
+			enough[0]++
+		case key[0] == page:
+			enough[(binary.BigEndian.Uint64([]byte(key[6:]))+1)*levels[key[5]].blocks-1]++
+		}
+	}
+	s.bridgeDisk.Lock()
+	defer s.bridgeDisk.Unlock()
+	if len(s.indexed) == 0 {
+		return errors.New("no block was indexed")
+	}
+	for block := range s.indexed {
+		want := 0
+		if block == 0 {
+			want = tiles
+		}
+		for _, level := range levels {
+			if (block+1)%level.blocks == 0 {
+				want += level.pages
+			}
+		}
+		if enough[block] != want {
+			return fmt.Errorf("block %d has %d with five signers, and not %d", block, enough[block], want)
+		}
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -25,11 +26,13 @@ type source struct {
 	board        board
 	node, bridge *machine.Process
 	bridgeDisk   sync.Mutex // held while the disk is read, or without power
+	// indexed has every block whose pages or tiles the bridge has ever counted. bridgeDisk guards it.
+	indexed map[uint64]bool
 }
 
 func (s *source) run(ctx context.Context) error {
 	s.log.Add(record.Event{Plan: &s.Plan})
-	s.board.reports = map[int]report{}
+	s.board.reports, s.indexed = map[int]report{}, map[uint64]bool{}
 	var listener net.Listener
 	if err := drive.Await(ctx, time.Minute, func() (err error) {
 		listener, err = net.Listen("tcp", s.addr(s.Index, boardPort))
@@ -98,6 +101,11 @@ func (s *source) startBridge() (err error) {
 func (s *source) readProgress() {
 	s.bridgeDisk.Lock()
 	progress, err := folder.ReadProgress(s.data())
+	for _, run := range progress.Indexed {
+		for block := run[0]; block <= run[1]; block++ {
+			s.indexed[block] = true
+		}
+	}
 	s.bridgeDisk.Unlock()
 	if err != nil {
 		s.log.Probe("progress.json is always whole", err)
@@ -237,6 +245,7 @@ func (s *source) blackout(ctx context.Context) error {
 
 // repair waits until the hosts have shown enough copies of every block. The judge says whether that was in time.
 func (s *source) repair(ctx context.Context) error {
+	deadline := time.Now().Add(plan.RepairLimit)
 	_ = drive.Await(ctx, plan.RepairLimit, func() (err error) {
 		s.board.update(func(n *notice) {
 			copies := map[uint64]int{}
@@ -251,6 +260,19 @@ func (s *source) repair(ctx context.Context) error {
 		})
 		return err
 	})
+	s.log.Probe("the copies are enough without mirrors", drive.Await(ctx, time.Until(deadline), func() error { return s.checkDurable(ctx) }))
 	s.board.update(func(n *notice) { n.Repaired = true })
 	return ctx.Err()
+}
+
+// checkDurable has "tracewell status" count the copies too. A client cannot tell a mirror from a durable copy, and that does.
+func (s *source) checkDurable(ctx context.Context) error {
+	var status struct {
+		Shards []int `json:"shards_by_copies"`
+	}
+	r := s.Program.Run(ctx, "status", "--root", s.root(), "--json")
+	if json.Unmarshal([]byte(r.Stdout), &status) != nil || slices.IndexFunc(status.Shards, func(n int) bool { return n > 0 }) < s.Plan.Copies() {
+		return fmt.Errorf("exit code %d: %.1500s%s", r.Code, r.Stdout, r.Stderr)
+	}
+	return nil
 }

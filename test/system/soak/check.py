@@ -30,6 +30,15 @@ def spread(values):
     return "n %d, p50 %.3f s, p99 %.3f s, most %.2f s" % (len(values), values[len(values) // 2], values[len(values) * 99 // 100], values[-1])
 
 
+TILES, LEVELS = 1024, [(1, 1), (64, 16), (2048, 256), (65536, 8192)]  # each level's blocks and pages
+
+
+def last_block(kind, name):
+    """Returns the block that proves a page or a tile."""
+    name = bytes.fromhex(name.removeprefix("0x"))
+    return 0 if kind == "tile" else (int.from_bytes(name[5:13], "big") + 1) * LEVELS[name[4]][0] - 1
+
+
 class Check:
     def __init__(self, events, receipts, logs):
         self.events, self.broken, self.counts = defaultdict(list), defaultdict(list), defaultdict(Counter)
@@ -108,6 +117,10 @@ class Check:
                 self.counts["blocks"]["items whose receipts were counted"] += 1
                 if min(len({signer[i] for signer in signers[item]}) for i in (0, 1)) < 5:
                     self.broken["stored means five receipts"].append(item)
+        enough = Counter(last_block(*item.split()) for item, some in signers.items()
+                         if item.startswith(("page", "tile")) and min(len({signer[i] for signer in some}) for i in (0, 1)) >= 5)
+        self.broken["stored means five receipts"] += [f"the pages and tiles of block {n}" for n in self.indexed
+                                                      if enough[n] != TILES * (n == 0) + sum(pages for blocks, pages in LEVELS if (n + 1) % blocks == 0)]
         walk = [q for q in self.events["request"] if q["who"] == "gateway3"]
         self.broken["no confirmed block is lost"] = [q for q in walk if q["out"] != "ok"] + sorted(self.stored.keys() - {q["block"] for q in walk})
         self.broken["new blocks arrive"] = [n for n, e in self.final.items() if self.readable[n] == math.inf and e["t"] < self.phases.get("calm", 0)]
