@@ -15,3 +15,5 @@
 
 Profiles showed that 12.3 MB of code took 13.6. The decoder allocates 16 bytes to spare, which puts the longest code into the next size of object. A blob is now unpacked into a scratch buffer and copied,
 at the cost of that copy (`TestTheLongestCodeUnpacksToNoMoreMemoryThanItsLength`). **That is not enough.** In three runs of the drill the worst peer took 58.0, 60.5 and 59.4 MB, and the second worst 54.7, 57.5 and 56.0. One run before had 60.1.
+
+These blocks are not the worst, and [no peer can check every legal block in 60 MB](extreme-blocks.md).

@@ -31,8 +31,8 @@ import (
 type Verifier struct {
 	// NoTraces makes the same checks, but keeps no executions, which are most of the garbage that a check leaves.
 	NoTraces bool
-	// noStateRoot leaves out the state root after the block.
-	noStateRoot bool
+	// forHolder leaves out the state root after the block, and has transactions that take much memory run one at a time.
+	forHolder bool
 	// KeepOutcome leaves the state after a whole block for [OutcomeOf].
 	KeepOutcome bool
 	// TraceFrom is the first transaction whose execution is kept.
@@ -49,7 +49,7 @@ type Verifier struct {
 // ForHolder returns the verifier of a peer or a bridge. It proves every byte of an item, as
 // any other does. But it does not work out the state root after a block, which is a fifth of
 // a replay: no byte of a bundle could change that, so it would only check the attesters' work.
-func ForHolder() Verifier { return Verifier{NoTraces: true, noStateRoot: true} }
+func ForHolder() Verifier { return Verifier{NoTraces: true, forHolder: true} }
 
 // Open implements [item.Verifier].
 func (v Verifier) Open(key item.Key, header history.Proven, head item.Part) (item.Check, error) {

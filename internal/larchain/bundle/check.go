@@ -129,7 +129,12 @@ func (c *bundleCheck) run(index int, part item.Part) (*vm.Execution, error) {
 		// Wrong parts are rare and get their sender banned, so it is cheaper to
 		// start again after one than to keep a way back after every part.
 		r = newReplay(c.head)
-		r.block.Tick = c.tick
+		r.block.Tick = func(work, bytes int) error {
+			if c.forHolder {
+				r.turn.await(bytes)
+			}
+			return c.tick(work, bytes)
+		}
 		for i, good := range c.verified.parts[1:] {
 			if _, err := r.run(i, good, false); err != nil {
 				return nil, err

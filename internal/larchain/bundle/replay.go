@@ -21,6 +21,7 @@ type replay struct {
 	blobs  []item.Blob // of the part being run
 	used   int         // of those blobs
 	passed body        // for the transactions whose executions are not kept
+	turn   turn        // is for the part being run
 }
 
 func newReplay(h *head) *replay {
@@ -38,6 +39,7 @@ func (r *replay) release() {
 // run runs the part of transaction index, which must use all of its tape and blobs.
 // It returns the execution only if that is to be kept.
 func (r *replay) run(index int, part item.Part, keep bool) (*vm.Execution, error) {
+	defer r.turn.end()
 	data := codec.NewReader(part.Data)
 	memory := &r.passed
 	if keep {
@@ -82,7 +84,7 @@ func (r *replay) finish(v Verifier) error {
 	if r.block.GasUsed() != r.head.header.GasUsed {
 		return errors.New("replay uses another amount of gas")
 	}
-	if v.noStateRoot {
+	if v.forHolder {
 		return nil
 	}
 	root, err := r.tape.Root(TreeWrites(r.block.Writes()))

@@ -21,7 +21,7 @@ func ReplayUnproved(parts []item.Part) (Block, error) {
 	if len(parts) != 1+len(h.txHashes) {
 		return Block{}, blame(errors.New("the bundle is not whole"))
 	}
-	c := &bundleCheck{head: h, Verifier: Verifier{noStateRoot: true}}
+	c := &bundleCheck{head: h, Verifier: Verifier{forHolder: true}}
 	c.verified = Block{header: h.header, parent: h.parent, txHashes: h.txHashes, parts: parts[:1:1]}
 	for _, part := range parts[1:] {
 		if err := c.Feed(part); err != nil {

@@ -71,6 +71,7 @@ func (b *Block) Release() {
 // An error wraps the Reader's or a hook's, [ErrInvalidTransaction] or [ErrBlockFull]. The
 // block is then as it was before the call, and will ask again for what it read.
 func (b *Block) Apply(tx *larchain.Transaction) (*Execution, error) {
+	defer b.state.shed()
 	x := &Execution{Env: b.env, Index: b.count, Tx: tx, FirstLog: b.logs}
 	result, err := b.run(tx)
 	if err != nil {
@@ -85,6 +86,7 @@ func (b *Block) Apply(tx *larchain.Transaction) (*Execution, error) {
 // Pass is [Block.Apply] for a caller that will not trace the transaction. It
 // returns only the hash of the receipt, and so leaves almost no garbage.
 func (b *Block) Pass(tx *larchain.Transaction) (larchain.Hash, error) {
+	defer b.state.shed()
 	result, err := b.run(tx)
 	if err != nil {
 		return larchain.Hash{}, err

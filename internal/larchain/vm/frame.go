@@ -1,14 +1,10 @@
 package vm
 
 import (
-	"slices"
-
 	"github.com/holiman/uint256"
 
 	"github.com/larchain/tracewell/internal/larchain"
 )
-
-const maxStack = 1024
 
 // A context is what stays the same throughout a call.
 type context struct {
@@ -28,8 +24,9 @@ type frame struct {
 	memory     []byte // whole words
 	returnData []byte
 	step       Step
-	height     int
-	stack      [maxStack]uint256.Int
+	// The stack begins at word base of the machine's, and has height words.
+	base, height int
+	stack        *[maxStack]uint256.Int
 }
 
 // peek returns the nth word from the top of the stack, counting from 0.
@@ -63,9 +60,12 @@ func (f *frame) slice(offset, size *uint256.Int) []byte {
 
 // grow extends memory with zeros to at least size bytes.
 func (f *frame) grow(size uint64) {
-	if old := len(f.memory); size > uint64(old) {
-		f.memory = slices.Grow(f.memory, int(size)-old)[:size]
-		clear(f.memory[old:])
+	if old := f.memory; size > uint64(cap(old)) { // with less to spare than append leaves, since 200 calls may each have theirs
+		f.memory = make([]byte, size, max(int(size), cap(old)+cap(old)/8+smallMemory))
+		copy(f.memory, old)
+	} else if size > uint64(len(old)) {
+		f.memory = old[:size]
+		clear(f.memory[len(old):])
 	}
 }
 

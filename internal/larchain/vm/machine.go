@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/larchain/tracewell/internal/larchain"
@@ -18,6 +19,7 @@ type machine struct {
 	hasher *slotHasher
 	// frames has one reusable frame for each depth reached so far.
 	frames []*frame
+	stacks []*stackChunk
 	depth  int
 	meter
 	// What hooks are shown lives here, so that showing it allocates nothing.
@@ -34,19 +36,20 @@ func newMachine(env Env, s *state, hooks Hooks) *machine {
 	return m
 }
 
-const keptFrames, keptMemory = 8, 64 << 10
+// The first keptFrames keep up to keptMemory bytes for their next calls, and deeper ones smallMemory.
+const keptFrames, keptMemory, smallMemory = 8, 64 << 10, 1 << 10
 
 // release returns m to the pool, less what only an unusual transaction needs.
 func (m *machine) release() {
 	kept := m.frames[:min(len(m.frames), keptFrames)]
 	clear(m.frames[len(kept):])
 	for _, f := range kept {
-		f.context, f.returnData, f.step = context{}, nil, Step{}
+		f.context, f.returnData, f.step, f.stack = context{}, nil, Step{}, nil
 		if cap(f.memory) > keptMemory {
 			f.memory = nil
 		}
 	}
-	*m = machine{hasher: m.hasher, frames: kept}
+	*m = machine{hasher: m.hasher, frames: kept, stacks: slices.Delete(m.stacks, min(len(m.stacks), 1), len(m.stacks))}
 	machines.Put(m)
 }
 

@@ -1,6 +1,10 @@
 package vm
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"github.com/holiman/uint256"
+)
 
 // Work measures the time that a run takes, in gas, since that is what hashing,
 // copying and arithmetic cost. But the price of an instruction that touches the
@@ -9,7 +13,7 @@ const (
 	stateWork = 100
 	// tickWork is about a millisecond of hashing, the slowest use of gas.
 	tickWork = 1 << 17
-	// frameWork is for the first use of a depth past keptFrames, which takes a new stack.
+	// frameWork is for the first use of a depth past keptFrames, which takes a new frame.
 	frameWork = tickWork / 16
 )
 
@@ -30,8 +34,9 @@ type Cost struct {
 // A meter counts a run's cost.
 type meter struct {
 	Cost
-	ticked  int // Work, at the last tick
-	deepest int
+	ticked int // Work, at the last tick
+	// deepest counts the frames that it has used, and highest the words of stack.
+	deepest, highest int
 }
 
 // count adds an instruction that is paid for, and has yet to grow the frame's memory.
@@ -56,7 +61,7 @@ func (m *machine) footprint() int {
 	const mapEntry = 128 // a key and a pointer, in a map that has just doubled
 	s := m.state
 	bytes := (len(s.touchedAccounts)+len(s.touchedSlots))*(sizeOf[slot]()+mapEntry) + s.transient.size() + s.logData.size() +
-		room(s.logs) + s.topics.size() + room(s.journal.accounts) + room(s.journal.slots)
+		room(s.logs) + s.topics.size() + room(s.journal.accounts) + room(s.journal.slots) + m.highest*sizeOf[uint256.Int]()
 	for _, f := range m.frames[:m.deepest] {
 		bytes += sizeOf[frame]() + cap(f.memory)
 	}

@@ -99,7 +99,8 @@ func (f *frame) runPlain(code []byte) bool {
 	aside := max(int64(f.gas)-tickWork, 0)
 	pc, gas, height := uint(f.pc), int64(f.gas)-aside, uint(f.height)
 	// An index below the stack wraps round, so one test covers both of its ends.
-	stack := &f.stack
+	stack := f.stack
+	_ = stack[0] // so that the loop need not check for nil
 	// This is for an index that is checked already, or not used.
 	at := func(i uint) *uint256.Int { return &stack[i%maxStack] }
 loop:

@@ -23,7 +23,7 @@ func TestInnerLoopRunsWhatTheSpecAllows(t *testing.T) {
 		code = append(code, make([]byte, op.operandSize()+1)...)
 		code[target+1] = byte(STOP)
 		for _, height := range []int{0, 1, spec.pops - 1, spec.pops, maxStack - 1, maxStack} {
-			f := &frame{context: context{self: new(account), code: NewCode(larchain.Hash{}, code)}, pc: pc, gas: gas, height: max(height, 0), memory: make([]byte, 64)}
+			f := &frame{stack: new([maxStack]uint256.Int), context: context{self: new(account), code: NewCode(larchain.Hash{}, code)}, pc: pc, gas: gas, height: max(height, 0), memory: make([]byte, 64)}
 			for i := range f.stack {
 				f.stack[i] = uint256.Int{target}
 			}
@@ -45,7 +45,7 @@ func TestInnerLoopRunsWhatTheSpecAllows(t *testing.T) {
 func TestInnerLoopStopsWhenItsGasIsSpent(t *testing.T) {
 	const gas = 10
 	code := bytes.Repeat([]byte{byte(JUMPDEST)}, larchain.MaxCodeSize)
-	f := &frame{context: context{code: NewCode(larchain.Hash{}, code)}, gas: gas}
+	f := &frame{stack: new([maxStack]uint256.Int), context: context{code: NewCode(larchain.Hash{}, code)}, gas: gas}
 	if f.runPlain(code) || f.pc > gas+1 {
 		t.Errorf("with %d gas, the loop ran %d instructions and left %d", gas, f.pc, f.gas)
 	}
@@ -61,7 +61,7 @@ func TestAPushedJumpEqualsItsSteps(t *testing.T) {
 			for _, height := range []int{0, 1, maxStack - 1, maxStack} {
 				for run := range uint64(40) {
 					outcome := func(hooks Hooks) string {
-						m, f := newMachine(Env{}, newState(nil), hooks), &frame{context: context{self: new(account), code: code}, gas: run / 2, height: height}
+						m, f := newMachine(Env{}, newState(nil), hooks), &frame{stack: new([maxStack]uint256.Int), context: context{self: new(account), code: code}, gas: run / 2, height: height}
 						f.stack[max(height-1, 0)][3] = run % 2
 						var err error
 						for err == nil {

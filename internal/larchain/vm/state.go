@@ -114,13 +114,23 @@ func newState(r Reader) *state {
 	return s
 }
 
+// mostEntries bounds each list and table that is kept for reuse.
+const mostEntries = 2048
+
+// shed lets go of what only an unusual transaction needs, once that has ended. Otherwise a block would hold the most of each kind at once.
+func (s *state) shed() {
+	const mostBytes = 64 << 10
+	if max(cap(s.journal.accounts), cap(s.journal.slots), cap(s.logs)) > mostEntries || max(s.topics.size(), s.logData.size(), s.transient.size()) > mostBytes {
+		s.journal, s.logs, s.topics, s.logData, s.transient = journal{}, nil, arena[larchain.Hash]{}, arena[byte]{}, transient{}
+	}
+}
+
 // release returns s to the pool, unless an unusual block has made it large.
 func (s *state) release() {
-	const mostEntries, mostBytes = 2048, 64 << 10
-	if max(len(s.accounts.chains), len(s.slots.chains), cap(s.journal.accounts), cap(s.journal.slots), cap(s.logs)) > mostEntries ||
-		max(s.topics.size(), s.logData.size(), s.transient.size()) > mostBytes {
+	if max(len(s.accounts.chains), len(s.slots.chains)) > mostEntries {
 		return
 	}
+	s.shed()
 	s.accounts.reset()
 	s.slots.reset()
 	clear(s.codes)

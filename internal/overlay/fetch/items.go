@@ -34,7 +34,7 @@ type Batch struct {
 	Received *atomic.Int64
 	// Stored has the blobs that need not be asked for.
 	Stored BlobSource
-	// Swell, if not nil, is called before the blobs take more memory than a usual batch's. It may wait.
+	// Swell, if not nil, is called before the reply or its blobs take more memory than a usual batch's. It may wait.
 	Swell func(context.Context) error
 	// Large keeps the blobs of a batch that breaks off, and shares those of a large one. It may be nil.
 	Large *Large
@@ -99,7 +99,7 @@ type Source func(context.Context, transport.Ask) (*transport.Stream, error)
 func (p *Puller) Items(ctx context.Context, source Source, b Batch) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	b.Ask.Buffer = transport.MaxReply // it goes on arriving while the blobs are asked for
+	b.Ask.Buffer = 2 * usualBlobs // it goes on arriving while the blobs are asked for
 	stream, err := source(ctx, b.Ask)
 	if err != nil {
 		return err
@@ -125,7 +125,7 @@ func (p *Puller) Items(ctx context.Context, source Source, b Batch) (err error) 
 	return err
 }
 
-func (p *Puller) read(ctx context.Context, pull *pull, stream io.Reader) error {
+func (p *Puller) read(ctx context.Context, pull *pull, stream *transport.Stream) error {
 	b := &pull.Batch
 	reply := bufio.NewReaderSize(stream, 0) // so that frames are read straight into their places
 	names, err := wire.ReadNames(reply)
@@ -133,6 +133,15 @@ func (p *Puller) read(ctx context.Context, pull *pull, stream io.Reader) error {
 		return nil
 	} else if err != nil {
 		return err
+	}
+	if stream.Progress().Total > usualBlobs {
+		if pull.working.Store(true); b.Swell != nil {
+			if err := b.Swell(ctx); err != nil {
+				return err
+			}
+		}
+		stream.Unbound()
+		reply = bufio.NewReaderSize(countingReader{reply, &pull.Large.overlap.added}, 0)
 	}
 	// If some blobs do not come, the items before them are still taken, so the next pull needs fewer.
 	short := pull.named(ctx, names)
@@ -179,6 +188,18 @@ func (p *Puller) read(ctx context.Context, pull *pull, stream io.Reader) error {
 			return err
 		}
 	}
+}
+
+// A countingReader adds up the bytes that are read.
+type countingReader struct {
+	io.Reader
+	count *atomic.Int64
+}
+
+func (r countingReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	r.count.Add(int64(n))
+	return n, err
 }
 
 // A pull is a batch that is being read.

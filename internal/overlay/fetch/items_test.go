@@ -51,6 +51,8 @@ type batchSource struct {
 	asked atomic.Int32 // blobs
 	// places caps the requests that it answers at once, unless it is zero.
 	places int
+	// reader has any further settings of the pull.
+	reader fetch.Batch
 }
 
 func (s *batchSource) Serve(_ context.Context, req transport.Request) transport.Response {
@@ -84,10 +86,12 @@ func (w *world) pullBatch(source *batchSource, stored shelf, sent ...item.Item) 
 	f := fetch.New(fetch.Config{Root: w.root, Endpoint: ours, Verifier: listVerifier{}, Table: w.peers[0].table, Log: w.log})
 	ctx, cancel := context.WithTimeout(w.t.Context(), 30*time.Second)
 	defer cancel()
-	err = f.Items(ctx, from, fetch.Batch{Ask: transport.Ask{Body: []byte{0xff}}, Stored: stored.get, Each: func(v item.Verified) error {
+	b := source.reader
+	b.Ask, b.Stored, b.Each = transport.Ask{Body: []byte{0xff}}, stored.get, func(v item.Verified) error {
 		got = append(got, v.Item())
 		return nil
-	}})
+	}
+	err = f.Items(ctx, from, b)
 	return got, f.Banned(from), err
 }
 
@@ -164,6 +168,23 @@ func TestABatchWhoseBlobsRunOutOfTimeKeepsItsFirstItems(t *testing.T) {
 		got, banned, err := newWorld(t, slow, 4, items...).pullBatch(&batchSource{blobs: shelve(blobs...)}, nil, items...)
 		if !errors.Is(err, context.DeadlineExceeded) || banned || len(got) < len(items)/4 || !reflect.DeepEqual(got, items[:len(got)]) {
 			t.Errorf("took %d items, banned: %v, error: %v", len(got), banned, err)
+		}
+	})
+}
+
+func TestALongReplyIsNotTakenInBeforeItsTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		blobs := someBlobs(10)
+		it := listItem(0, 1<<20, blobs...)
+		var received atomic.Int64
+		early := int64(-1)
+		source := &batchSource{blobs: shelve(blobs...), places: 1, reader: fetch.Batch{Received: &received, Swell: func(context.Context) error {
+			time.Sleep(10 * time.Second)
+			early = received.Load()
+			return nil
+		}}}
+		if got, _, err := newWorld(t, steady, 4, it).pullBatch(source, nil, it); err != nil || len(got) != 1 || early < 0 || early > 5<<20 {
+			t.Errorf("%d bytes came before the turn, and then %d items: %v", early, len(got), err)
 		}
 	})
 }

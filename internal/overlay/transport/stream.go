@@ -119,6 +119,15 @@ func (s *Stream) Progress() Progress {
 	return p
 }
 
+// Unbound lets all of the reply come ahead of its reader, whatever [Ask.Buffer] says.
+func (s *Stream) Unbound() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ask.Buffer = MaxReply; s.window != nil {
+		s.pull(time.Now(), false)
+	}
+}
+
 // Peer returns who is answering, once the reply has begun.
 func (s *Stream) Peer() (Contact, PublicKey) {
 	s.mu.Lock()

@@ -69,13 +69,17 @@ func (w *ItemWriter) Add(rec *item.Record, stub history.Stub) {
 	head = binary.AppendUvarint(appendStub(head, stub, w.last), uint64(len(rec.Parts)))
 	w.last = append(w.last[:0], stub...)
 	b := codec.AppendBytes(*w.body, head)
-	first := len(b)
+	first, size := len(b), 0
 	for _, p := range rec.Parts {
 		for _, blob := range p.Blobs {
 			if named := len(w.places); w.place(blob.Hash) == named {
 				w.namedSize += len(blob.Packed)
 			}
 		}
+		size += binary.MaxVarintLen32 + partSize(p, w.place)
+	}
+	b = slices.Grow(b, size)
+	for _, p := range rec.Parts {
 		b = appendPart(binary.AppendUvarint(b, uint64(partSize(p, w.place))), p, w.place)
 	}
 	if parts := b[first:]; w.Bookmarks != nil && w.Resumed == nil {

@@ -48,12 +48,12 @@ func (q question) matches(parts []byte) bool {
 	return bytes.Equal(parts, q.want) || q.page != nil && bytes.HasSuffix(parts, q.page)
 }
 
-// DrawSpot returns a spot check of a record. It fails if the log cannot prove the record.
+// DrawSpot returns a spot check, which keeps nothing of the record. It fails if the log cannot prove the record.
 func DrawSpot(log *history.Log, rec *item.Record) (s Spot, err error) {
 	q := drawRead(rec)
 	var page []byte
 	if rec.Key.Kind == item.Page {
-		page = index.Unsigned(rec.Key, rec.Parts[0].Data)
+		page = bytes.Clone(index.Unsigned(rec.Key, rec.Parts[0].Data))
 	}
 	at := func(known uint64) (question, error) {
 		q.Known = known

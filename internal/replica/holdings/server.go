@@ -203,11 +203,9 @@ func (s *Server) items(groups store.Groups, p Pull) *wire.ItemWriter {
 }
 
 func (s *Server) add(w *wire.ItemWriter, key item.Key) {
-	rec, err := s.store.Get(key)
-	if err != nil {
-		return
-	}
-	if stub, err := s.log.Complete(rec.Block, rec.Stub); err == nil {
-		w.Add(rec, stub)
-	}
+	_ = s.store.View(key, store.Want{To: item.MaxParts}, func(rec *item.Record, _ []int) {
+		if stub, err := s.log.Complete(rec.Block, rec.Stub); err == nil {
+			w.Add(rec, stub)
+		}
+	})
 }

@@ -152,10 +152,7 @@ func (r worker) draw(ours holdings.Section) (store.Entry, error) {
 	return r.stock().Random(ours.Shard, ours.Kind, ours.Blocks, rand.Uint64())
 }
 
-func (r worker) spotOf(key item.Key) (audit.Spot, error) {
-	rec, err := r.cfg.Store.Get(key)
-	if err != nil {
-		return audit.Spot{}, err
-	}
-	return audit.DrawSpot(r.cfg.Log, rec)
+func (r worker) spotOf(key item.Key) (spot audit.Spot, err error) {
+	unread := r.cfg.Store.View(key, store.Want{To: item.MaxParts}, func(rec *item.Record, _ []int) { spot, err = audit.DrawSpot(r.cfg.Log, rec) })
+	return spot, errors.Join(unread, err)
 }

@@ -155,16 +155,30 @@ func (b *rebuilder) step(ctx context.Context) {
 	}
 }
 
+// locatorsAtOnce is how many are made before they are stored. That is more than a round of usual blocks has, but one block may have half as many.
+const locatorsAtOnce = 8000
+
 // settle stores the locators of the next blocks, and returns how many of those it is done with. The rest are missed.
 func (b *rebuilder) settle(ctx context.Context, count int) (done int) {
 	var blocks []uint64
 	b.update(func() { blocks = b.debt.take(count) })
-	made, errs := make([][]item.Verified, len(blocks)), make([]error, len(blocks))
-	atOnce(len(blocks), func(i int) { made[i], errs[i] = b.remake(ctx, blocks[i]) })
-	all := slices.Concat(made...)
-	refused := len(all) > 0 && errors.Join(b.cfg.Log.Sync(), b.service.put(all, false)) != nil
-	if refused {
-		b.leaveToOthers(ctx, made, errs)
+	heads, errs := make([]fetch.Result, len(blocks)), make([]error, len(blocks))
+	atOnce(len(blocks), func(i int) { heads[i], errs[i] = b.head(ctx, blocks[i]) })
+	refused := false
+	for from, to := 0, 0; from < len(blocks); from = to {
+		var made [][]item.Verified
+		var all []item.Verified
+		for ; to < len(blocks) && len(all) < locatorsAtOnce; to++ {
+			var locators []item.Verified
+			if errs[to] == nil {
+				locators, errs[to] = b.remake(heads[to])
+			}
+			made, all, heads[to] = append(made, locators), append(all, locators...), fetch.Result{}
+		}
+		if len(all) > 0 && errors.Join(b.cfg.Log.Sync(), b.service.put(all, false)) != nil {
+			refused = true
+			b.leaveToOthers(ctx, made, errs[from:to])
+		}
 	}
 	b.update(func() {
 		for i, block := range blocks {
@@ -208,11 +222,7 @@ func atOnce(n int, do func(i int)) {
 }
 
 // remake returns the locators of a block that the peer lacks.
-func (b *rebuilder) remake(ctx context.Context, block uint64) (locators []item.Verified, err error) {
-	head, err := b.head(ctx, block)
-	if err != nil {
-		return nil, err
-	}
+func (b *rebuilder) remake(head fetch.Result) (locators []item.Verified, err error) {
 	for _, it := range b.lacking(head) {
 		v, err := item.Verify(b.maker, it.Key, head.Header, it.Parts)
 		if err != nil {

@@ -48,11 +48,17 @@ func (s *Store) Get(key item.Key) (*item.Record, error) {
 // use returns. It reads little else from the disk, and allocates nothing. The
 // record has all its parts and its blobs' hashes, but what was not wanted may be empty.
 // A part's size is that of its data, and of its packed blobs that are not skipped.
+// Views of over longView bytes take turns, so use must not wait for another.
 func (s *Store) View(key item.Key, want Want, use func(rec *item.Record, sizes []int)) error {
 	r := readings.Get().(*reading)
+	r.turns = s.longViews
 	err := s.readItem(r, key, want)
 	if err == nil {
 		use(&r.Record, r.sizes)
+	}
+	if r.hasTurn {
+		<-s.longViews
+		r.hasTurn = false
 	}
 	if r.taken <= batchSize/2 { // A rare large item gives its memory back.
 		if r.taken > len(r.memory) {
@@ -69,13 +75,22 @@ type reading struct {
 	sizes  []int
 	memory []byte
 	taken  int // may pass the length of memory
+	// turns, if not nil, must be given a value before more than longView bytes are taken.
+	turns   chan struct{}
+	hasTurn bool
 }
+
+const longView = 2 << 20
 
 var readings = sync.Pool{New: func() any { return new(reading) }}
 
 // take returns size bytes, which may hold anything.
 func (r *reading) take(size int) []byte {
-	if r.taken += size; r.taken > len(r.memory) {
+	if r.taken += size; r.taken > longView && r.turns != nil {
+		r.turns <- struct{}{}
+		r.turns, r.hasTurn = nil, true
+	}
+	if r.taken > len(r.memory) {
 		return make([]byte, size)
 	}
 	return r.memory[r.taken-size : r.taken : r.taken]
@@ -83,6 +98,7 @@ func (r *reading) take(size int) []byte {
 
 func (s *Store) readItem(r *reading, key item.Key, want Want) error {
 	_, err := view(s, func() (entry, error) {
+		defer func() { r.turns = nil }() // Any further try is the writer's, for which the view that has the turn may be waiting.
 		t := s.tableFor(key)
 		e, err := r.find(t, key, want)
 		if err != nil {

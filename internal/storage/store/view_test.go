@@ -5,7 +5,9 @@ import (
 	"errors"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
@@ -86,4 +88,28 @@ func TestViewServesNoDamagedByte(t *testing.T) {
 			t.Fatalf("byte %d: %v", off, err)
 		}
 	}
+}
+
+func TestLongViewsTakeTurnsAndHoldUpNoShortOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, m := open(t, disktest.NewMem(), roomy), newMaker(1)
+		must(t, s.Put([]item.Verified{m.bundle(1, 3<<20), m.bundle(2, 1000)}))
+		var shown [3]atomic.Int32
+		done := make(chan struct{})
+		for _, block := range []uint64{1, 1, 1, 2, 2} {
+			go func() {
+				_ = s.View(item.BundleKey(block), Want{To: item.MaxParts}, func(*item.Record, []int) {
+					shown[block].Add(1)
+					<-done
+				})
+			}()
+		}
+		if synctest.Wait(); shown[1].Load() != 1 || shown[2].Load() != 2 {
+			t.Errorf("%d long views and %d short ones are open at once", shown[1].Load(), shown[2].Load())
+		}
+		close(done)
+		if synctest.Wait(); shown[1].Load() != 3 {
+			t.Errorf("only %d long views had their turn", shown[1].Load())
+		}
+	})
 }
