@@ -8,6 +8,7 @@
 | A block kept the room of its transactions' logs, journals and transient storage, so it held the most of each at once | They go with the transaction, if they are large | `TestABlockKeepsNothingOfAGreedyTransaction` |
 | Audits and fetches for the cache replayed beside each other, and beside a write | A holder runs one transaction of over 2 MiB at a time | `TestAHolderRunsOneGreedyTransactionAtATime` |
 | Strangers' pulls, offers and requests to show items each read a whole bundle, several at once | Reads of over 2 MiB take turns | `TestLongViewsTakeTurnsAndHoldUpNoShortOne` |
+| A retiring peer read a bundle with all its code for each spot check of each holder, and took 289 MB. A holder could also answer with as much | It reads no code, and takes a reply of little more than the right one | the drill |
 | Repair took turns over much code, but any source could send 16 MiB of data with no turn | A long reply waits for the turn too | `TestALongReplyIsNotTakenInBeforeItsTurn` |
 | A rebuild made the locators of 64 blocks at once, which can be 256,000 | It stores them every 8,000 | none: it was found by reading |
 

@@ -67,7 +67,7 @@ func DrawSpot(log *history.Log, rec *item.Record) (s Spot, err error) {
 		s.newest = s.least
 	}
 	_, size := wire.Read{}.Sizes(rec.Parts)
-	s.limit = size + 2*len(rec.Parts) + binary.MaxVarintLen32*q.To + replySlack
+	s.limit = min(size, len(s.newest.want)+transport.UsualReply) + 2*len(rec.Parts) + binary.MaxVarintLen32*q.To + replySlack
 	return s, nil
 }
 

@@ -153,6 +153,7 @@ func (r worker) draw(ours holdings.Section) (store.Entry, error) {
 }
 
 func (r worker) spotOf(key item.Key) (spot audit.Spot, err error) {
-	unread := r.cfg.Store.View(key, store.Want{To: item.MaxParts}, func(rec *item.Record, _ []int) { spot, err = audit.DrawSpot(r.cfg.Log, rec) })
+	want := store.Want{To: item.MaxParts, Skip: func(item.BlobHash) bool { return key.Kind == item.Bundle }} // whose blobs it only names
+	unread := r.cfg.Store.View(key, want, func(rec *item.Record, _ []int) { spot, err = audit.DrawSpot(r.cfg.Log, rec) })
 	return spot, errors.Join(unread, err)
 }
