@@ -27,5 +27,3 @@ The tester is a model, and used real processes.
 | A manifest that came back after drops filled the folder, and no drop could be saved | Every index was written anew, before the longer manifest had its room | The manifest is saved first, and only tables of several files are listed afresh | `TestAManifestThatIsBackTakesNoRoomForIndexes` |
 
 **Cost.** A start after a crash reads the journal and the places of its writes once more. Doing that within the replay took too many open files.
-
-**Open, and not tried.** Pages or tiles that a folder of the last release lacks at its first upgraded start are not missed (`returns/upgraded_without_tiles.py`). On a full disk, the list of `--abandon` can be cut short.

@@ -73,7 +73,7 @@ func read(dir, name string) ([]string, error) {
 	case padded && len(text) == doneSize:
 		return []string{done}, err
 	case padded && len(text) == abandonedSize:
-		return []string{done, "what the peer's log lists, since the disk had no room for the list"}, err
+		return append([]string{done}, readList(dir)...), err
 	}
 	return strings.Split(strings.TrimSpace(string(text)), "\n"), err
 }
@@ -145,6 +145,7 @@ func ask(dir string) error {
 func awaitRequest(ctx context.Context, fsys disk.FS) error {
 	// Only a full disk has need of the blank, so nothing waits for it.
 	for {
+		reserveList(fsys)
 		if _, err := fsys.Size(blankFile); err != nil {
 			_ = disk.Replace(fsys, blankFile, nil)
 		}
@@ -196,6 +197,7 @@ func markDone(fsys disk.FS, abandoned []string) error {
 	size := int64(doneSize)
 	if len(abandoned) > 0 {
 		size = abandonedSize
+		writeList(fsys, abandoned)
 	}
 	if err := fsys.Truncate(File, size); err != nil {
 		return fmt.Errorf("others hold the peer's data, but that cannot be noted in its folder: %w", err)
