@@ -61,8 +61,8 @@ type journal struct {
 	size     int64
 	lap      uint64
 	unsynced map[fileID]bool
-	// overtaken has the files that a replay must leave alone.
-	overtaken map[fileID]bool
+	// routes is nil once the frames that the start found are gone.
+	routes map[fileID]route
 	// unnamed says that a data file may have been made since the folder was synced.
 	unnamed bool
 	// refused holds the writes of a batch that failed, and may yet be in the files.
@@ -267,8 +267,7 @@ func (j *journal) syncUnsynced() error {
 // beginLap is for when the frames so far are needless.
 func (j *journal) beginLap() {
 	clear(j.unsynced)
-	clear(j.overtaken)
-	j.size, j.lap = 0, j.lap+1
+	j.size, j.lap, j.routes = 0, j.lap+1, nil
 }
 
 func (j *journal) syncAndEmpty() error {

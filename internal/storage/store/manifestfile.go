@@ -39,7 +39,7 @@ func openManifest(f *folder, found listing, openedBefore bool) *manifest {
 	emptied := slices.ContainsFunc(sound, manifestCopy.emptied)
 	// A journal that cannot be read becomes a file of salvage. In a folder that was emptied, the journal may be a new one.
 	// Without a manifest, nothing says that the last stop was clean.
-	noJournal := (m.journaled || len(sound) == 0 && found.current) && !found.hasJournal && len(found.salvage) == 0
+	noJournal := (m.journaled || len(sound) == 0 && (found.current || len(found.data) > 0)) && !found.hasJournal && len(found.salvage) == 0
 	wasAway := slices.ContainsFunc(sound, manifestCopy.journalAway)
 	beyondReturn := wasAway && f.journalFile != f.interimJournal() || emptied && (noJournal || slices.ContainsFunc(sound, manifestCopy.crashed))
 	m.lost.Store(!whole && !m.first || beyondReturn)

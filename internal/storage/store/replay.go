@@ -14,13 +14,12 @@ import (
 // that the last process left to be durable, whatever reads show: that process
 // may have ended before an fsync, or after one that failed.
 func openJournal(f *folder, m *manifest, found listing) *journal {
-	j := &journal{folder: f, manifest: m, size: found.journalSize, salvaged: found.salvage, unsynced: map[fileID]bool{}, overtaken: map[fileID]bool{}, doubtful: true}
+	j := &journal{folder: f, manifest: m, size: found.journalSize, salvaged: found.salvage, unsynced: map[fileID]bool{}, routes: map[fileID]route{}, doubtful: true}
 	if j.length.Store(j.size); j.size > 0 {
 		// Which files a damaged frame named is unknown, so all are synced.
 		for _, id := range found.data {
 			j.unsynced[id.fileID] = true
 		}
-		j.findOvertaken()
 	}
 	if err := j.checkpoint(); err != nil {
 		// A disk that cannot be written can still be served from. Nothing is confirmed until it works.
@@ -44,6 +43,11 @@ func (j *journal) create() {
 // replay puts the journal's writes on the medium, and reads them back from there.
 // What it cannot put in place it salvages.
 func (j *journal) replay() error {
+	if j.routes != nil {
+		if err := j.findRoutes(); err != nil {
+			return err
+		}
+	}
 	// A write to pages that have once failed may be lost with no error, so the
 	// first round may only serve to get those out of the cache.
 	for round := 1; ; round++ {
@@ -118,8 +122,15 @@ func (j *journal) rewrite() error {
 // It does the same for a file that has other frames in their place.
 func (j *journal) redirect(w write) (write, error) {
 	_, err := j.fs.FS.Size(j.name(w.fileID))
-	if !w.isHead() && (errors.Is(err, fs.ErrNotExist) || j.overtaken[w.fileID]) {
+	if r, ok := j.routes[w.fileID]; j.routes != nil && !w.isHead() && (!ok || w.off < r.from) {
+		j.examine(w)
+	}
+	switch r := j.routes[w.fileID]; {
+	case w.isHead():
+	case errors.Is(err, fs.ErrNotExist):
 		w.gen |= standIn
+	case r.overtaken:
+		w.gen, w.off = r.gen, w.off-r.from
 	}
 	return w, disk.IgnoreMissing(err)
 }
