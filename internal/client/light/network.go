@@ -20,7 +20,9 @@ import (
 type network struct{ fetcher *fetch.Fetcher }
 
 func (n network) Ask(ctx context.Context, q chainindex.Question, attempt lookup.Attempt) (lookup.Reply, error) {
-	question := fetch.Question{Key: q.Key(), Text: q.Append(nil), Attempt: attempt.Number, Answered: senders(attempt.Answered), Lacking: senders(attempt.Lacking)}
+	question := fetch.Question{
+		Key: q.Key(), Text: q.Append(nil), Attempt: attempt.Number, Answered: senders(attempt.Answered), Lacking: senders(attempt.Lacking), Deserted: attempt.Deserted,
+	}
 	if piece, ok := q.(chainindex.PieceQuestion); ok {
 		question.Proved, question.Blobs = piece.Whole(), piece.Code
 	}

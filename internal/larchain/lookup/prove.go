@@ -49,6 +49,14 @@ func (s *State) Prove(ctx context.Context, key larchain.Key, withCode bool, gues
 	r := s.newRead(own.path, withCode)
 	_, foreseen := s.guess(r.path)
 	r.guessed, r.wantsGuesses = guessed, guessed != nil && !foreseen
+	var detour panics.Group
+	r.call = s.waiting(sync.OnceFunc(func() {
+		detour.Go(func() {
+			if s.detour(reading, r) {
+				finish()
+			}
+		})
+	}))
 	if err = r.run(reading); mayPass(err) && reading.Err() == nil {
 		askOwn()
 		if err = r.insist(reading, sync.OnceFunc(func() { close(stuck) })); mayPass(err) {
@@ -57,6 +65,7 @@ func (s *State) Prove(ctx context.Context, key larchain.Key, withCode bool, gues
 	}
 	finish()
 	beside.Wait()
+	detour.Wait()
 	if _, lacking := own.next(); !lacking {
 		return nil
 	} else if errors.Is(ctx.Err(), context.Canceled) {
@@ -75,7 +84,7 @@ func (r *read) insist(ctx context.Context, failed func()) error {
 	var refusal error
 	for {
 		again := r.state.newRead(r.path, r.withCode)
-		again.guessed, again.thorough = r.guessed, true
+		again.call, again.guessed, again.thorough = r.call, r.guessed, true
 		err := again.run(ctx)
 		if ctx.Err() != nil {
 			return cmp.Or(refusal, err) // which says more

@@ -19,7 +19,8 @@ type State struct {
 	block  uint64
 
 	// hinted says that the index has answered the last read that waited for it.
-	hinted atomic.Bool
+	hinted  atomic.Bool
+	deserts deserts
 
 	Facts // whose mutex guards the rest too
 	// reading has a channel for each key that is being read, which is closed when that read ends.

@@ -34,6 +34,8 @@ type Question struct {
 	Answered []*Sender
 	// Lacking has the holders whose answers are of no more use. They count as "not here".
 	Lacking []*Sender
+	// Deserted, unless it is nil, is called while the likely holders seem to be gone.
+	Deserted func()
 }
 
 // ErrUnheard is an [ErrNotFound] in which a likely holder has been silent, or has not caught up.

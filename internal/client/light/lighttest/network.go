@@ -163,8 +163,8 @@ func (n *Network) contacts() []transport.Contact {
 	return contacts
 }
 
-// holds reports whether a peer is among those nearest to an item.
-func (n *Network) holds(p *Peer, key item.Key) bool {
+// Holds reports whether a peer is among those nearest to an item.
+func (n *Network) Holds(p *Peer, key item.Key) bool {
 	const sharding = item.Sharding(shardBits)
 	nearest := n.contacts()
 	routing.SortByDistance(nearest, sharding.Point(sharding.Of(key)))

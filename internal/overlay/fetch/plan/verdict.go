@@ -118,6 +118,18 @@ func (p *Planner) absent() bool {
 	return p.denied()
 }
 
+// deserted reports whether nobody offers the item, and some likely holders have all stayed silent while later calls were answered.
+func (p *Planner) deserted() bool {
+	if p.goal.Exists || !p.search.wentWide || !p.calm() || p.count(claims) > 0 || p.count(isBusy) > 1 {
+		return false
+	}
+	unheard := slices.DeleteFunc(p.likelyHolders(), func(q *peer) bool { return q.answered || q.wasBusy })
+	wait := max(transport.RetryTime/2, 2*p.search.slowest)
+	return len(unheard) > 0 && !p.denied() && !slices.ContainsFunc(unheard, func(q *peer) bool {
+		return q.tries == 0 || q.firstAsked.After(p.silence.clear) || !p.reached(q.firstAsked.Add(wait))
+	})
+}
+
 // owesAnswer reports whether a peer could be a holder, and has yet to say that it lacks the item.
 func (p *Planner) owesAnswer(q *peer) bool {
 	return mayDeliver(q) && !q.unsure && (q.pointedTo || p.believed(q, q.asMember))
