@@ -16,7 +16,10 @@ To stop the others without dropping their reads leaves 4 s of work ahead of the 
 The pace now also uses the time that each key takes, no slack is demanded, and a lead that makes its holder no faster is given up (`TestALeadThatGainsNothingIsGivenUp`). Measuring up to the last key was tried first, and failed at 300 ms.
 So did judging a call before its first keys could have come. It now gets twice the time if few have. Where a key takes over a fifth of the timeout, calls may still wait needlessly.
 
-**Tests.** `TestOfManyWideCallsSomeAreAnswered` and `TestAHopelessCallDoesNotGetOthersRefused`.
+**Calls that need most of the timeout alone** were still all refused. Measuring cost the leader a fifth of its time, and it gave up the lead with 47 keys to go, which then queued behind a thousand others.
+It now keeps the lead for those. And after a leader that had no time to spare, the next fresh call leads at once. The first round of such a crowd can still be refused: to hold calls back unmeasured would fail those whose bound is round trips.
+
+**Tests.** `TestOfCallsThatEachNeedMostOfTheirTimeSomeAreAnswered`, `TestOfManyWideCallsSomeAreAnswered` and `TestAHopelessCallDoesNotGetOthersRefused`.
 
 **Measured** with eight peers on one core, and 24 callers for 22 s. With 240 slots, which take 4.6 s alone, 3 were answered, and 1 with the final rule (5 of 13 with four callers); the release answered none. With 400, which take 5.9 s of the 7.5 allowed, still none was.
 

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"sync"
 	"time"
 )
@@ -12,6 +13,8 @@ const (
 	smallShare = 4
 	// The lead is worth others' waiting only if it makes a call leastGain times as fast. It does not where round trips are the bound.
 	leastGain = 1.3
+	// To find out that it needs the lead costs a call up to lostChecks intervals: two of measuring, and one for the others' reads to end.
+	lostChecks = 3
 )
 
 // A lead lets one of many wide calls finish: those that lack as many keys as can be fetched at once. If they shared
@@ -26,6 +29,9 @@ type lead struct {
 	// The last leader that gained nothing fetched so many keys a second. Until its deadline, no call that is about as fast tries again.
 	alone      float64
 	aloneUntil time.Time
+	// awaited says that another call has waited for the holder. If that then has no time to spare, calls until tightUntil have none to measure in.
+	awaited    bool
+	tightUntil time.Time
 }
 
 // A pace is one call's part in a [lead].
@@ -41,6 +47,8 @@ type pace struct {
 	measured bool
 	// spent says that the lead has not helped it.
 	spent bool
+	// narrowed is when it ceased to be wide, or zero.
+	narrowed time.Time
 }
 
 func (l *lead) join(deadline time.Time) *pace {
@@ -64,17 +72,24 @@ func (p *pace) interval() time.Duration { return p.deadline.Sub(p.began) / paceC
 // check returns what a wide call must wait for before it fetches more, or nil. It calls lacks, which costs a run of the call, only if that matters.
 func (p *pace) check(lacks func() int) <-chan struct{} {
 	l, now := p.lead, time.Now()
-	if p.since.IsZero() {
+	if p.narrowed = (time.Time{}); p.since.IsZero() {
 		p.since, p.fetched, p.lasted = now, 0, 0
 	}
 	l.mu.Lock()
-	holder, leaderLacks, firm, over := l.holder, l.lacks, l.firm, l.over
+	holder, leaderLacks, firm, over, tight := l.holder, l.lacks, l.firm, l.over, now.Before(l.tightUntil)
 	l.mu.Unlock()
-	left := p.deadline.Sub(now)
-	hopeful := left > now.Sub(p.began)
+	left, age := p.deadline.Sub(now), now.Sub(p.began)
+	hopeful := left > age && (!tight || age < p.interval())
 	if holder != nil && holder != p && (firm || !hopeful) && smallShare*lacks() > leaderLacks {
-		p.since = time.Time{}
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		p.since, l.awaited = time.Time{}, true
 		return over
+	}
+	if tight && hopeful && !p.spent && (holder == nil || !firm) && 2*lacks() > leaderLacks {
+		if p.claim(lacks(), true); l.leader() != holder { // this call, or one that came with it
+			return p.check(lacks)
+		}
 	}
 	took := now.Sub(p.since)
 	if took < p.interval() || took < 2*p.interval() && p.fetched < maxFetching/2 { // far peers' first keys may be yet to come
@@ -110,7 +125,24 @@ func (p *pace) claim(lacks int, firm bool) {
 		}
 		close(l.over)
 	}
-	l.holder, l.lacks, l.firm, l.over = p, lacks, firm, make(chan struct{})
+	l.holder, l.lacks, l.firm, l.over, l.awaited = p, lacks, firm, make(chan struct{}), false
+}
+
+// linger is for a call that is no longer wide. It keeps any lead for one more interval, so that its last keys do not queue
+// behind all the others' first. It returns when to call it again, or nil.
+func (p *pace) linger() <-chan time.Time {
+	p.narrowed = cmp.Or(p.narrowed, time.Now())
+	if left := p.interval() - time.Since(p.narrowed); left > 0 && p.lead.leader() == p {
+		return time.After(left)
+	}
+	p.leave()
+	return nil
+}
+
+func (l *lead) leader() *pace {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.holder
 }
 
 // resign gives up a lead that has not helped.
@@ -132,5 +164,8 @@ func (p *pace) leave() {
 	if l.holder == p {
 		l.holder = nil
 		close(l.over)
+		if l.awaited && !p.spent && time.Until(p.deadline) < lostChecks*p.interval() {
+			l.tightUntil = p.deadline.Add(p.deadline.Sub(p.began))
+		}
 	}
 }

@@ -102,6 +102,32 @@ func TestOfManyWideCallsSomeAreAnswered(t *testing.T) {
 	}
 }
 
+// Alone, a call takes seven or nine tenths of its time. Each caller asks four times.
+func TestOfCallsThatEachNeedMostOfTheirTimeSomeAreAnswered(t *testing.T) {
+	for _, perKey := range []time.Duration{24 * time.Millisecond, 30 * time.Millisecond} {
+		for _, gap := range []time.Duration{time.Millisecond, 300 * time.Millisecond} {
+			synctest.Test(t, func(t *testing.T) {
+				b := Cached(keyPeers{places: make(chan struct{}, 4), perKey: perKey})
+				var callers sync.WaitGroup
+				var answered atomic.Int32
+				for range 24 {
+					callers.Go(func() {
+						for range 4 {
+							if callWithin(t, b, 1, readsSlots(900)) == nil {
+								answered.Add(1)
+							}
+						}
+					})
+					time.Sleep(gap)
+				}
+				if callers.Wait(); answered.Load() < 2 {
+					t.Errorf("with %v for a key and %v between callers, %d were answered", perKey, gap, answered.Load())
+				}
+			})
+		}
+	}
+}
+
 func TestAHopelessCallDoesNotGetOthersRefused(t *testing.T) {
 	for block, slots := range map[larchain.Quantity]int{1: 150, stuckBlock: 400} {
 		synctest.Test(t, func(t *testing.T) {

@@ -204,7 +204,7 @@ func (r *runner) fetch(lacks func() int) error {
 		}
 		due = time.After(r.pace.interval())
 	} else {
-		r.pace.leave()
+		due = r.pace.linger()
 	}
 	for i, key := range r.unproved {
 		if _, asked := r.asked[key]; !asked && len(r.fetching) < maxFetching && (i == 0 || len(r.asked) < 2*MaxCallKeys) {
