@@ -53,19 +53,17 @@ func (s *State) waiting(deserted func()) caller {
 
 // detour reads a key without the holders who seem to be gone, and reports whether that has proved it.
 func (s *State) detour(ctx context.Context, like *read) bool {
-	var givenUp sync.Map // of item.Key
 	r := s.newRead(like.path, like.withCode)
 	r.guessed, r.thorough = like.guessed, true
 	r.call = func(ctx context.Context, q chainindex.Question, attempt Attempt) (Reply, error) {
-		if _, gone := givenUp.Load(q.Key()); gone || s.deserts.has(q.Key()) {
+		if s.bringsHeader(q) {
+			return s.client.Network.Ask(ctx, q, attempt)
+		} else if s.deserts.has(q.Key()) {
 			return Reply{}, ErrUnheard
 		}
 		ctx, giveUp := context.WithCancel(ctx)
 		defer giveUp()
-		attempt.Deserted = func() {
-			givenUp.Store(q.Key(), true)
-			giveUp()
-		}
+		attempt.Deserted = giveUp
 		return s.client.Network.Ask(ctx, q, attempt)
 	}
 	return r.run(ctx) == nil

@@ -114,8 +114,8 @@ func (r *read) askHolders(ctx context.Context, q chainindex.PieceQuestion) (head
 		}
 		return err
 	})
-	// A short piece may be needless, because its hint was false.
-	if errors.Is(err, ErrUnavailable) && !q.Whole() {
+	// Any other piece may be needless, because it is blind or its hint was false.
+	if errors.Is(err, ErrUnavailable) && !r.state.bringsHeader(q) {
 		return header, ctx.Err()
 	}
 	return header, err

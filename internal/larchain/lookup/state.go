@@ -144,11 +144,17 @@ func (s *State) addCode(blob item.Blob) {
 	}
 }
 
+// bringsHeader reports whether a question's answer has the state's header, which no read can do without.
+func (s *State) bringsHeader(q chainindex.Question) bool {
+	piece, ok := q.(chainindex.PieceQuestion)
+	return ok && piece.Whole() && piece.Block == s.block
+}
+
 // add files a piece and its code, and returns its top. The header must be proved, if the piece is whole.
 func (s *State) add(q chainindex.PieceQuestion, piece smt.Piece, header larchain.Header, reply Reply) smt.Hash {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if q.Whole() && q.Block == s.block {
+	if s.bringsHeader(q) {
 		s.header, s.proven = &header, reply.Header
 	}
 	for _, blob := range reply.Blobs {

@@ -118,15 +118,16 @@ func (p *Planner) absent() bool {
 	return p.denied()
 }
 
-// deserted reports whether nobody offers the item, and some likely holders have all stayed silent while later calls were answered.
+// deserted reports whether nobody offers the item, and each likely holder has denied it, or has stayed silent while later calls were answered.
 func (p *Planner) deserted() bool {
-	if p.goal.Exists || !p.search.wentWide || !p.calm() || p.count(claims) > 0 || p.count(isBusy) > 1 {
+	if !p.goal.Dispensable || !p.search.wentWide || !p.calm() || p.count(claims) > 0 || p.count(isBusy) > 1 {
 		return false
+	} else if p.denied() { // then only a search for what must exist goes on for long
+		return p.goal.Exists && p.reached(p.rota.began.Add(transport.RetryTime))
 	}
-	unheard := slices.DeleteFunc(p.likelyHolders(), func(q *peer) bool { return q.answered || q.wasBusy })
-	wait := max(transport.RetryTime/2, 2*p.search.slowest)
-	return len(unheard) > 0 && !p.denied() && !slices.ContainsFunc(unheard, func(q *peer) bool {
-		return q.tries == 0 || q.firstAsked.After(p.silence.clear) || !p.reached(q.firstAsked.Add(wait))
+	unheard := slices.DeleteFunc(p.likelyHolders(), func(q *peer) bool { return q.answered && !q.unsure || q.wasBusy })
+	return len(unheard) > 0 && !slices.ContainsFunc(unheard, func(q *peer) bool {
+		return q.tries == 0 || q.firstAsked.After(p.silence.clear) || !p.reached(q.firstAsked.Add(max(transport.RetryTime/2, 3*p.rtt(q))))
 	})
 }
 
