@@ -38,20 +38,23 @@ func readPastTheDead(t *testing.T, seed uint64) {
 	columns := index.Columns(index.Prefix(71), index.TermOf(larchain.AccountKey(address).Path()))
 	page := chainindex.HintQuestion(columns[seed%2]).Key()
 	holders := slices.DeleteFunc(slices.Clone(n.Peers), func(p *lighttest.Peer) bool { return !n.Holds(p, page) })
+	set := func(to mood) {
+		for _, p := range holders {
+			m.set(p, to)
+		}
+	}
 	for i := range larchain.Quantity(6) {
 		q := query.Question{Block: 70 + 10*i, Address: address}
 		read := func(holdersAre mood) error {
 			client, conn := n.NewClient(sim)
 			defer client.Close()
+			set(wiped) // and never serving, which would leave blocks in their caches
 			if lasting := i%2 == 0; lasting {
 				_, err := client.Replay(t.Context(), 1, 0)
 				must(t, err)
 				time.Sleep(timeout)
 			}
-			for _, p := range holders {
-				m.set(p, holdersAre)
-				defer m.set(p, serving)
-			}
+			set(holdersAre)
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			defer cancel()
 			answer, err := query.Prove(ctx, client, q)
