@@ -50,8 +50,7 @@ func readPastTheDead(t *testing.T, seed uint64) {
 			defer client.Close()
 			set(wiped) // and never serving, which would leave blocks in their caches
 			if lasting := i%2 == 0; lasting {
-				_, err := client.Replay(t.Context(), 1, 0)
-				must(t, err)
+				_, _ = query.FindWithin(t.Context(), timeout, client, query.ByBlock(1)) // which brings it a table, even if that block is lost
 				time.Sleep(timeout)
 			}
 			set(holdersAre)
