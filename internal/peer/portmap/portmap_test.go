@@ -161,7 +161,7 @@ func (m *mock) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	m.mu.Unlock()
 	switch name := r.Header.Get("SOAPAction"); {
 	case strings.Contains(name, "GetSpecificPortMappingEntry") && m.namesNoOwner.Load():
-		fault = 401
+		body = "<Entry></Entry>"
 	case strings.Contains(name, "GetSpecificPortMappingEntry"):
 		body = fmt.Sprintf("<Entry><NewInternalPort>%s</NewInternalPort><NewInternalClient>%s</NewInternalClient></Entry>", inside, client)
 	case mapped && m.noRepeats.Load() && strings.Contains(name, "AddPortMapping"):

@@ -54,8 +54,8 @@ func (s service) forward(ctx context.Context, r Router, secret []byte, inside, w
 			return grant{outside: wanted, release: func() error { return s.remove(wanted) }}, nil
 		case refused && slices.Contains(otherPortFaults, fault.Detail.UPnPError.Errorcode):
 			// Some routers call a renewal a conflict.
-			own, untold := s.isOwn(ctx, r, inside, wanted)
-			if untold != nil && works(wanted) {
+			own, named := s.isOwn(ctx, r, inside, wanted)
+			if !named && works(wanted) {
 				return grant{outside: wanted, release: func() error {
 					if !works(wanted) { // It may be another machine's by now.
 						return nil
@@ -89,11 +89,12 @@ func (s service) add(ctx context.Context, inside, outside uint16, r Router, seco
 	}{"", text(outside), "UDP", text(inside), r.Local.String(), "1", "Tracewell", text(seconds)}, nil)
 }
 
-// isOwn reports whether the router says that an outside port is forwarded to this machine's inside one.
-func (s service) isOwn(ctx context.Context, r Router, inside, outside uint16) (bool, error) {
+// isOwn reports whether the router says that an outside port is forwarded to this machine's inside one, and whether it names any.
+func (s service) isOwn(ctx context.Context, r Router, inside, outside uint16) (own, named bool) {
 	var entry struct{ NewInternalPort, NewInternalClient string }
 	err := s.soap.PerformActionCtx(ctx, s.kind, "GetSpecificPortMappingEntry", entryOf(outside), &entry)
-	return entry.NewInternalClient == r.Local.String() && entry.NewInternalPort == text(inside) && err == nil, err
+	named = err == nil && entry.NewInternalClient != ""
+	return named && entry.NewInternalClient == r.Local.String() && entry.NewInternalPort == text(inside), named
 }
 
 type entryName struct{ NewRemoteHost, NewExternalPort, NewProtocol string }
