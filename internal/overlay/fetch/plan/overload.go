@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 )
@@ -22,7 +23,7 @@ const (
 	// The count stops at mostStrain, so that the few who get through an overload do not end it.
 	overloadedAt, swampedAt, mostStrain = 3, 5, 8
 	// A network is swamped only after swampedAfter, which outlasts a stall, and
-	// only within twice swampedFor of a canary's answer, so that recovery is seen as soon.
+	// only within swampedFor of a canary's answer, so that recovery is seen as soon. New fetches are rationed for twice as long.
 	swampedAfter, swampedFor = 2 * time.Second, time.Second
 	// OverloadLife is how long a sign of overload counts. Overload seldom passes sooner.
 	OverloadLife = 5 * time.Second
@@ -42,8 +43,16 @@ type Strain struct {
 	rising      bool      // at that time
 	debt        int
 	tried       time.Time // when a fetch last began
-	fed         time.Time // when parts of a bundle were last coming
+	confirmed   time.Time // when the latest call was sent that a canary met with a queue
+	senders     []sender  // the latest few, oldest first
+	fed         time.Time // when they last were many
 	shunned     bool
+}
+
+// A sender is a peer from which parts of a bundle were coming at some time.
+type sender struct {
+	addr netip.AddrPort
+	at   time.Time
 }
 
 // Shunned reports whether the root file's peers have turned away a client that has no table, and so no canaries, since it was last served or shown the way.
@@ -52,8 +61,9 @@ func (s *Strain) Shunned() bool { return s.shunned }
 
 // Add takes what a fetch has heard since it last did.
 func (s *Strain) Add(p *Planner, now time.Time) {
-	if len(p.goal.Sizes) > 1 && slices.ContainsFunc(p.calls, func(c *call) bool { return c.begun }) {
-		s.fed = now
+	s.noteSenders(p, now)
+	if p.rota.overloaded.After(s.confirmed) {
+		s.confirmed = p.rota.overloaded
 	}
 	s.shunned = p.search.ways == 0 && (s.shunned || p.search.hasEntries && len(p.search.canaries) == 0 && p.turnedAway())
 	s.debt = min(s.debt+p.debt, mostDebt)
@@ -61,6 +71,21 @@ func (s *Strain) Add(p *Planner, now time.Time) {
 		s.count(p.strain, now)
 	}
 	p.strain, p.debt = 0, 0
+}
+
+// noteSenders records whether so many peers are sending bundles to the client that the canaries' queues
+// may be its own doing: more than usualSharers, or than a fifth of a small network.
+func (s *Strain) noteSenders(p *Planner, now time.Time) {
+	for _, c := range p.calls {
+		if !c.begun || len(p.goal.Sizes) <= 1 {
+			continue
+		}
+		s.senders = slices.DeleteFunc(s.senders, func(old sender) bool { return old.addr == c.To.Addr || now.Sub(old.at) > swampedFor })
+		s.senders = append(s.senders[max(len(s.senders)-usualSharers, 0):], sender{c.To.Addr, now})
+		if len(s.senders) > min(usualSharers, len(p.peers)/5) {
+			s.fed = now
+		}
+	}
 }
 
 func (s *Strain) count(net int, now time.Time) {
@@ -95,6 +120,12 @@ func (s *Strain) Readmit(sharers int, now time.Time) bool {
 	return s.Admit(sharers, now)
 }
 
+// Refuses reports whether a fetch that has waited for its turn since asked should wait no longer: a canary that was asked
+// later has shown that the overload goes on. Fetches that waited on would keep the network full for seconds after the load had ended.
+func (s *Strain) Refuses(asked time.Time, sharers int, now time.Time) bool {
+	return s.spent(sharers, now) && s.confirmed.After(asked)
+}
+
 // Served takes a fetch that has got its item. A canary that has not answered by then counts as calm:
 // otherwise near ones that are busy would always be heard, and far ones that are idle seldom.
 func (s *Strain) Served(p *Planner, now time.Time) {
@@ -109,7 +140,8 @@ func (s *Strain) Served(p *Planner, now time.Time) {
 		s.count(2, now)
 		s.level = min(s.level, swampedAt-1)
 	}
-	s.debt, s.shunned = max(s.debt-2, 0), false
+	// A locator passes the queue at a full uplink. If it paid off more than its own start, each would let in two more fetches.
+	s.debt, s.shunned = max(s.debt-2+rank(p.goal.Onward), 0), false
 }
 
 // Load returns what the canaries have shown, to a client that is fetching so many bundles.
@@ -117,7 +149,7 @@ func (s *Strain) Load(sharers int, now time.Time) Load {
 	switch {
 	case s.level < overloadedAt || now.Sub(s.last) > OverloadLife:
 		return Normal
-	case !s.spent(sharers, now):
+	case !s.spent(sharers, now), now.Sub(s.last) > swampedFor:
 		return Overloaded
 	}
 	return Swamped
