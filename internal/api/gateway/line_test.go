@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,15 +12,33 @@ import (
 
 	"github.com/larchain/tracewell/internal/api/gateway"
 	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/client/light"
 	"github.com/larchain/tracewell/internal/client/light/lighttest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/node/archive/heavy"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 )
+
+// A burstyConn hands over what has come at gaps of up to 30 ms, as radio links and shapers do.
+type burstyConn struct {
+	transport.Conn
+	opened time.Time
+	random *rand.Rand
+}
+
+func (c *burstyConn) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
+	n, from, err := c.Conn.ReadFromUDPAddrPort(b)
+	if time.Now().After(c.opened) {
+		time.Sleep(time.Duration(c.random.IntN(30)) * time.Millisecond)
+		c.opened = time.Now()
+	}
+	return n, from, err
+}
 
 // In one timeout, the line has time for 11 of the blocks.
 func TestOfLargeBlocksThatShareALineSomeCome(t *testing.T) {
-	for seed := range uint64(5) {
+	for seed := range uint64(7) {
 		callers, apart, least := 24, time.Duration(0), int32(2)
 		if seed >= 3 {
 			callers, apart, least = 80, 300*time.Millisecond, 18
@@ -45,7 +64,13 @@ func TestOfLargeBlocksThatShareALineSomeCome(t *testing.T) {
 			}
 			must(t, n.Archive.Mine(archive.Depth))
 			must(t, n.Publish())
-			client, _ := n.NewClient(sim)
+			socket, err := sim.Listen(netip.MustParseAddrPort("127.9.0.1:1"), netsim.Client)
+			must(t, err)
+			var conn transport.Conn = socket
+			if seed >= 5 {
+				conn = &burstyConn{Conn: socket, random: rand.New(random)}
+			}
+			client := light.New(light.Config{Root: n.Root, Conn: conn})
 			defer client.Close()
 			h := gateway.New(gateway.Config{Backend: query.Cached(client)})
 			var answered atomic.Int32

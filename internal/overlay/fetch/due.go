@@ -27,8 +27,8 @@ func (r *run) setDue() {
 		left -= c.stream.Progress().Received
 	}
 	// In a queue that lasts, the oldest is always about to run out of time. So one goes last
-	// once the rest would have to come faster than the whole would in half of its time.
-	if end := r.want.Deadline; !end.IsZero() && float64(left)/float64(size) > 2*time.Until(end).Seconds()/end.Sub(r.start).Seconds() {
+	// once the rest would have to come faster than the whole would in three quarters of its time.
+	if end := r.want.Deadline; !end.IsZero() && float64(left)/float64(size) > 4./3*time.Until(end).Seconds()/end.Sub(r.start).Seconds() {
 		at = at.Add(time.Hour)
 	}
 	r.due.at.Store(&at)

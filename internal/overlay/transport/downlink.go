@@ -275,8 +275,8 @@ func (d *downlink) close(b *booking, w *window) {
 	d.schedule()
 }
 
-// arrived counts a packet of a reply. What was not booked is paid for now.
-func (d *downlink) arrived(b *booking, size int, now time.Time) {
+// arrived counts a packet of a reply, which has waited so long in the socket. What was not booked is paid for now.
+func (d *downlink) arrived(b *booking, size int, waited time.Duration, now time.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if b.bytes -= size; b.bytes < 0 {
@@ -284,7 +284,7 @@ func (d *downlink) arrived(b *booking, size int, now time.Time) {
 		d.settle(b, 0)
 	}
 	if size == MaxDatagram {
-		d.measure(now)
+		d.measure(now.Add(-waited)) // or packets that were read in one go would pass for a fast line
 		if b.stream != nil {
 			d.hosts.sent(HostOf(b.stream.to.Addr.Addr()).Addr())
 		}
@@ -297,7 +297,11 @@ func (d *downlink) measure(now time.Time) {
 		d.tally = tally{start: now}
 		clear(d.hosts)
 	}
-	if d.meter.add(now); d.meter.best > d.cutAt+d.cutAt/2 {
+	span := sampleTime
+	if d.cutAt > 0 && len(d.waiting) > 0 { // many lines deliver in bursts, each of which would undo the cut
+		span = lineQueue
+	}
+	if d.meter.add(now, span); d.meter.best > d.cutAt+d.cutAt/2 {
 		d.cutAt, d.losers = 0, [2]netip.Addr{} // those losses were not the line's
 	}
 }

@@ -56,7 +56,7 @@ func (p *payer) pace(downlink int) int {
 func (p *payer) arrived(now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.bought.add(now)
+	p.bought.add(now, sampleTime)
 }
 
 // Uplink returns the best speed at which padding has lately reached peers, in bytes a

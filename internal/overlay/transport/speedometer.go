@@ -21,8 +21,9 @@ type speedometer struct {
 	samples      int
 }
 
-func (m *speedometer) add(now time.Time) {
-	if m.sample.add(dataPayload, now); m.sample.Received <= speedSample*dataPayload || now.Sub(m.sample.First) < sampleTime {
+// add takes a piece into a sample that spans some time at least.
+func (m *speedometer) add(now time.Time, span time.Duration) {
+	if m.sample.add(dataPayload, now); m.sample.Received <= speedSample*dataPayload || now.Sub(m.sample.First) < span {
 		return
 	}
 	m.latest, m.sample = m.sample.Speed(), Progress{}
