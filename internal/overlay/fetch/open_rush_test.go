@@ -11,5 +11,5 @@ import (
 
 // See journal/bugs/busy-then-silent.md.
 func TestARushForALastCopyWhereEveryLineIsThin(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { rushForALastCopy(t, thinPeers{rushWAN, 3 * netsim.Mbit}) })
+	synctest.Test(t, func(t *testing.T) { rushForALastCopy(t, thinPeers{rushWAN, 3 * netsim.Mbit}, 300, 14_000) })
 }

@@ -29,16 +29,21 @@ func wanHint(model netsim.WAN, addr netip.AddrPort) hint.Hint {
 
 // New clients want 180 Mbit/s of a block whose only holder has 10, and nobody repairs it. Tables still list the other owners.
 func TestARushForALastCopyOnASlowLine(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { rushForALastCopy(t, rushWAN) })
+	synctest.Test(t, func(t *testing.T) { rushForALastCopy(t, rushWAN, 300, 14_000) })
+}
+
+// No peer has measured its line, and each guesses at over ten times its speed.
+func TestARushForAUsualLastCopyOnThinLines(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) { rushForALastCopy(t, thinPeers{rushWAN, 3 * netsim.Mbit}, 150, 4000) })
 }
 
 var rushWAN = netsim.WAN{Seed: 3}
 
 // rushForALastCopy runs on some lines, with the hints of [rushWAN].
-func rushForALastCopy(t *testing.T, lines netsim.Model) {
-	const crowd = 300
+func rushForALastCopy(t *testing.T, lines netsim.Model, crowd, partSize int) {
 	model, rank := rushWAN, 40 // the holder is a mirror beyond the region
-	w := newWorld(t, lines, 160, listItem(0, 14_000, someBlobs(30)...))
+	w := newWorld(t, lines, 160, listItem(0, partSize, someBlobs(30)...))
 	w.hintAll(model)
 	w.placeWithLocator(0)
 	ranked := w.ranked(0)

@@ -171,9 +171,13 @@ func (s *Stream) add(seq int, payload []byte, now time.Time) {
 	if s.window.front <= s.request.window && seq >= s.request.window {
 		s.speed, s.run = s.runSpeed(), Progress{} // the peer may have waited for a pull
 	}
-	came := now.Add(-s.e.waited())                               // or a wait for the processor would pass for a slow line
-	if came.Sub(s.run.Last) > max(s.session.rtt/2, timerSlack) { // a wait for lost pieces is not the line's speed
+	came := now.Add(-s.e.waited()) // or a wait for the processor would pass for a slow line
+	paused := came.Sub(s.run.Last) > max(s.session.rtt/2, timerSlack)
+	if paused { // a wait for lost pieces is not the line's speed
 		s.speed = max(s.speed, s.runSpeed())
+	}
+	if unbroken := s.opening.Received == s.flow.Received && !paused; s.flow.Received == 0 || unbroken && seq < speedSample {
+		s.opening.add(len(payload), came)
 	}
 	s.window.arrived(seq, now.Add(-s.session.rtt/2))
 	if s.pieces[seq] = payload; seq < s.bought {

@@ -73,6 +73,8 @@ type Stream struct {
 	// run is the flow since the peer was last told a speed, or since the first flight ended.
 	run   Progress
 	speed int // of the first flight
+	// opening is the flow of the first speedSample pieces, until any pause. It is emptied once the peer has been told its speed.
+	opening Progress
 }
 
 // Progress says how a reply is coming along.

@@ -83,11 +83,11 @@ func (s *server) take(c *call, seqs []int, now time.Time) []int {
 		trainPace = out.lane.limit(pace)
 	}
 	perBurst := int(int64(trainPace) * int64(burst) / int64(time.Second) / MaxDatagram)
-	turn := t.fresh / turnPieces
+	fresh := t.fresh
 	for range min(s.ready(c), max(perBurst, 1), MaxTrain) {
 		seqs = append(seqs, t.pop(now.Sub(out.began)))
 	}
-	if t.fresh/turnPieces > turn {
+	if t.fresh/turnPieces > fresh/turnPieces {
 		t.rank = s.linkRank(t.rank, c.asker.host, now)
 		out.beginTurn(t, now)
 	}
@@ -123,7 +123,9 @@ func (s *server) take(c *call, seqs []int, now time.Time) []int {
 		t.sentBefore = out.sent
 	}
 	t.sent += len(seqs)
-	out.sent += len(seqs)
+	if out.sent += len(seqs); fresh < speedSample && t.fresh >= speedSample && out.sent-t.sentBefore == t.fresh {
+		t.opening = int(float64(t.fresh*dataPayload) / out.free.Sub(out.began.Add(t.sentAt[0])).Seconds())
+	}
 	t.active, t.served = now, now
 	return seqs
 }

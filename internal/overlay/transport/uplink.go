@@ -29,6 +29,8 @@ type uplink struct {
 	speed   int
 	reports [6]int
 	count   int
+	// shown is the best speed that any caller has seen.
+	shown int
 	// arriving is like speed, but has no floor, and follows a steep fall at once.
 	arriving int
 	// probe is the pace to try while replies arrive as fast as they are sent.
@@ -53,6 +55,7 @@ func newUplink(limit, measured int) uplink {
 	limit = max(limit-limit/8, 1) // the rest is for requests and short replies
 	u := uplink{limit: limit, speed: min(limit, assumedSpeed), tally: tally{start: time.Now()}}
 	if measured > 0 {
+		u.shown = measured
 		u.report(measured, false)
 		u.report(measured, false)
 	}
@@ -83,15 +86,32 @@ func (u *uplink) report(arrived int, keptUp bool) {
 	}
 	u.reports[u.count%len(u.reports)] = speed
 	u.count++
+	u.arriving = min(u.settle()/2, arrived) * 2
+}
+
+// overflowed precedes the report of a flight that has lost much. A link that nobody has ever seen
+// to reach leastSpeed gets no benefit of the doubt: in a crowd, a second caller's losses are told only after seconds.
+func (u *uplink) overflowed() {
+	if u.shown >= leastSpeed {
+		return
+	}
+	for i := range u.reports {
+		u.reports[i] = min(u.reports[i], u.shown)
+	}
+	u.speed = min(u.speed, max(u.shown, leastCeiling))
+}
+
+// settle sets the speed by the reports, of which there must be one. It returns the one that it went by.
+func (u *uplink) settle() (best int) {
 	sorted := u.reports
 	slices.Sort(sorted[:])
-	best := sorted[len(sorted)-min(2, u.count)]
+	best = sorted[len(sorted)-min(2, u.count)]
 	floor := leastSpeed
 	if u.losers[1].IsValid() && best < leastSpeed/2 || u.speed < leastSpeed {
 		floor = leastCeiling
 	}
 	u.speed = min(max(best, floor), u.limit)
-	u.arriving = min(best/2, arrived) * 2
+	return best
 }
 
 // expected returns the speed at which replies will go. A passing cut is not the link's speed.
@@ -147,6 +167,9 @@ func (u *uplink) repeated(caller netip.Addr, n int, sent time.Time) {
 	}
 	if n == heavyLoss && caller != u.losers[0] {
 		u.losers = [2]netip.Addr{caller, u.losers[0]}
+		if u.count > 0 && u.speed == leastSpeed { // it may only be held there by the floor
+			u.settle()
+		}
 	}
 }
 

@@ -162,8 +162,18 @@ func (w *window) silence() []int {
 	return nil
 }
 
-// repair returns the holes to pull now, and the room that the window has left after them.
-func (w *window) repair(now time.Time) (lost []int, room int) {
+// unpulled returns how many holes have yet to be pulled again.
+func (w *window) unpulled() (n int) {
+	for _, h := range w.holes {
+		if h.asked.IsZero() {
+			n++
+		}
+	}
+	return n
+}
+
+// repair returns the holes to pull now, and the room that the window has left after them. With heavy, the first [heavyLoss] need no room.
+func (w *window) repair(now time.Time, heavy bool) (lost []int, room int) {
 	inFlight := w.limit - w.front
 	for i := range w.holes {
 		if h := &w.holes[i]; w.judged > h.limit {
@@ -174,7 +184,7 @@ func (w *window) repair(now time.Time) (lost []int, room int) {
 	}
 	room = w.size - inFlight
 	for i := range w.holes {
-		if h := &w.holes[i]; h.asked.IsZero() && room > 0 && len(lost) < maxRuns-1 {
+		if h := &w.holes[i]; h.asked.IsZero() && (room > 0 || heavy && len(lost) < heavyLoss) && len(lost) < maxRuns-1 {
 			h.asked, h.limit, lost = now, w.limit, append(lost, h.seq)
 			room--
 		}
