@@ -64,12 +64,16 @@ func (c *cache) Locate(ctx context.Context, hash larchain.Hash) (Position, error
 	if at, ok := c.locate(hash); ok {
 		return at, nil
 	}
+	request, back := budget.From(ctx), func() {}
 	ctx, task := budget.Fork(ctx)
 	defer task.End()
 	if err := beginSearch(task, fetchBytes/4); err != nil { // a locator has no flights
 		return Position{}, err
 	}
-	at, err := c.Backend.Locate(ctx, hash)
+	at, err := c.Backend.Locate(OnLingering(ctx, func() { back = request.StepAside() }), hash)
+	if err == nil { // a refusal needs no place, and has no time to wait for one
+		back()
+	}
 	return at, trueCause(err, blame(ctx, task))
 }
 

@@ -30,14 +30,19 @@ type Result struct {
 
 // Find replays all that a target needs.
 func Find(ctx context.Context, b Backend, t Target) (*Result, error) {
-	at := t.position
-	if t.byHash {
-		var err error
-		if at, err = Locate(ctx, b, t.hash); err != nil {
-			return nil, err
-		}
+	at, err := PositionOf(ctx, b, t)
+	if err != nil {
+		return nil, err
 	}
 	return At(ctx, b, at)
+}
+
+// PositionOf returns where a target is, which takes a search if it is a hash.
+func PositionOf(ctx context.Context, b Backend, t Target) (Position, error) {
+	if t.byHash {
+		return Locate(ctx, b, t.hash)
+	}
+	return t.position, nil
 }
 
 // genesisWait bounds what block 1 adds to the refusal of an unknown hash, on a network that lacks that block.

@@ -6,12 +6,13 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/base/pipeline"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 )
@@ -45,53 +46,76 @@ type fetched struct {
 	target query.Target
 	result *query.Result
 	err    error
+	// late, if not nil, will bring the outcome of a search that lingers. That has found in place of a result.
+	late  <-chan fetched
+	found *query.Position
 }
 
 // Run writes a line for each target that is not refused, in the list's order.
 // It stops at a refusal that the targets after it would get too.
 func (j Job) Run(ctx context.Context, list List, w io.Writer) error {
+	var searches panics.Group
+	defer searches.Wait()
+	lasting, stop := context.WithCancel(ctx)
+	defer stop()
 	slots := newThrottle(j.Parallel)
-	fetch := func(ctx context.Context, place turn) fetched {
-		t := place.Target
-		f := fetched{target: t}
-		if j.Done[t] {
+	fetch := func(ctx context.Context, place turn) (f fetched) {
+		if f.target = place.Target; j.Done[f.target] {
 			return f
 		}
-		f.err = slots.do(ctx, place, func() (err error) {
-			if f.result, err = query.FindWithin(ctx, j.Timeout, j.Backend, t); f.result != nil {
-				slots.hold(f.result.Block)
+		err := slots.do(ctx, place, func() error {
+			if f = j.find(lasting, &searches, slots, f.target); f.late != nil {
+				return query.ErrUnknownHash
 			}
-			return err
+			return f.err
 		})
+		f.err = err
 		return f
 	}
-	out, unavailable := bufio.NewWriterSize(w, 64<<10), 0
+	out := &output{job: j, rising: list.rising, slots: slots, w: bufio.NewWriterSize(w, 64<<10)}
 	for f := range pipeline.Map(ctx, inTurn(list.Targets, j.Done), j.Parallel*lookAhead, fetch) {
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
+		if err := out.add(ctx, f); err != nil {
+			stop() // the loop's end waits for its fetches
+			return err
 		}
-		if f.result != nil {
-			f.err = j.writeLine(ctx, out, f)
-			slots.release(f.result.Block)
-		}
-		_, refused := errors.AsType[*query.Refusal](f.err)
-		if errors.Is(f.err, query.Unavailable) {
-			unavailable++
-		} else {
-			unavailable = 0
-		}
-		if unavailable == doubtAfter {
-			if unavailable = 0; !j.peersAnswer(ctx) {
-				return fmt.Errorf("%w; the run ends here, since no peer answers", f.err)
-			}
-		}
-		hopeless := errors.Is(f.err, query.ConflictingCheckpoints) || list.rising && errors.Is(f.err, query.TooRecent)
-		if f.err != nil && !refused && !errors.Is(f.err, tracer.ErrTimeout) || hopeless {
-			return f.err
-		}
-		j.Report(f.target, f.err)
 	}
-	return nil
+	return out.drain(ctx, 0)
+}
+
+// find fetches a target. It returns early if the search lingers, which then goes on in the group.
+func (j Job) find(ctx context.Context, searches *panics.Group, slots *throttle, t query.Target) fetched {
+	first := make(chan fetched, 1)
+	searches.Go(func() {
+		ended := first
+		f := fetched{target: t, err: context.Canceled} // as it stays after a panic, which the group passes on
+		defer func() { ended <- f }()
+		ctx := query.OnLingering(ctx, sync.OnceFunc(func() {
+			ended = make(chan fetched, 1)
+			first <- fetched{target: t, late: ended}
+		}))
+		ctx, cancel := context.WithTimeout(ctx, j.Timeout)
+		defer cancel()
+		switch at, err := query.PositionOf(ctx, j.Backend, t); {
+		case err != nil:
+			f.err = err
+		case ended != first: // it has no slot any more, so its block is fetched in its turn
+			f.found, f.err = &at, nil
+		default:
+			f.result, f.err = j.replay(ctx, slots, at)
+		}
+	})
+	return <-first
+}
+
+// replay fetches the block of a position, and counts it as waiting for its line.
+func (j Job) replay(ctx context.Context, slots *throttle, at query.Position) (*query.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
+	defer cancel()
+	result, err := query.At(ctx, j.Backend, at)
+	if err == nil {
+		slots.hold(result.Block)
+	}
+	return result, err
 }
 
 func (j Job) peersAnswer(ctx context.Context) bool {

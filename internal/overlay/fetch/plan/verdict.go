@@ -91,13 +91,18 @@ func (p *Planner) Tally() (asked, answered int) {
 	return p.count(func(q *peer) bool { return q.tries > 0 }), p.count(func(q *peer) bool { return q.answered })
 }
 
-// absent reports whether to give up before the deadline.
-func (p *Planner) absent() bool {
+// judgeAbsence gives up before the deadline, unless the search has patience left for a likely holder that is silent.
+func (p *Planner) judgeAbsence() {
+	if p.searchedOut() {
+		p.out.Lingers = slices.ContainsFunc(p.peers, p.owesAnswer) && !p.reached(p.rota.began.Add(p.goal.Patience))
+		p.out.Absent = !p.out.Lingers
+	}
+}
+
+// searchedOut reports whether all who might have the item have had their chance, and most deny it.
+func (p *Planner) searchedOut() bool {
 	s := &p.search
 	if p.goal.Exists || !s.wentFar || !s.hasEntries || p.count(claims)+p.count(isBusy) > 0 {
-		return false
-	}
-	if slices.ContainsFunc(p.peers, p.owesAnswer) && !p.reached(p.rota.began.Add(p.goal.Patience)) {
 		return false
 	}
 	var last time.Time

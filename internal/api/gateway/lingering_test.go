@@ -1,0 +1,34 @@
+package gateway_test
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+
+	"github.com/larchain/tracewell/internal/api/gateway"
+	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/client/light/lighttest"
+	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/node/archive"
+)
+
+func TestUnknownHashesNearADeadPeerFailNoOtherEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sim := netsim.New(netsim.LAN(), 1)
+		n, err := lighttest.Start(archive.Config{Seed: 1, Blocks: 10, BlockScale: 0.01, StateScale: 0.01}, lighttest.Simulated(sim, 12))
+		must(t, err)
+		defer n.Close()
+		client, _ := n.NewClient(sim)
+		defer client.Close()
+		n.Peers[7].Stop()
+		var calls []string
+		for i := range byte(70) {
+			calls = append(calls, fmt.Sprintf(`eth_getTransactionReceipt "%v"`, larchain.Hash{i, 1}))
+		}
+		calls = append(calls, `eth_getBlockReceipts "0x5"`)
+		if last := askBatch(t, gateway.New(gateway.Config{Backend: query.Cached(client)}), calls)[len(calls)-1]; last.Error != nil {
+			t.Error(last.Error)
+		}
+	})
+}
