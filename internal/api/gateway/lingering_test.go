@@ -24,9 +24,9 @@ func TestUnknownHashesNearADeadPeerFailNoOtherEntry(t *testing.T) {
 		n.Peers[7].Stop()
 		var calls []string
 		for i := range byte(70) {
-			calls = append(calls, fmt.Sprintf(`eth_getTransactionReceipt "%v"`, larchain.Hash{i, 1}))
+			calls = append(calls, fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":"eth_getTransactionReceipt","params":["%v"]}`, larchain.Hash{i, 1}))
 		}
-		calls = append(calls, `eth_getBlockReceipts "0x5"`)
+		calls = append(calls, blockCall(5))
 		if last := askBatch(t, gateway.New(gateway.Config{Backend: query.Cached(client)}), calls)[len(calls)-1]; last.Error != nil {
 			t.Error(last.Error)
 		}

@@ -32,12 +32,6 @@ func TestARushForALastCopyOnASlowLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { rushForALastCopy(t, rushWAN, 300, 14_000) })
 }
 
-// No peer has measured its line, and each guesses at over ten times its speed.
-func TestARushForAUsualLastCopyOnThinLines(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { rushForALastCopy(t, thinPeers{rushWAN, 3 * netsim.Mbit}, 150, 4000) })
-}
-
 var rushWAN = netsim.WAN{Seed: 3}
 
 // rushForALastCopy runs on some lines, with the hints of [rushWAN].

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -308,8 +309,15 @@ func TestAHashIsFoundThoughItsOnlyHolderIsAwayForMostOfTheTime(t *testing.T) {
 			holder := w.place(0, w.rankedFor(locator.Key)[9:10])[0]
 			w.net.Partition(func(addr netip.AddrPort) bool { return addr == holder.Addr })
 			time.AfterFunc(timeout-4*time.Second, w.net.Heal)
-			if err := refusalAfter(t, w.client(), locator.Key, timeout); err != nil {
-				t.Errorf("within %v: %v", timeout, err)
+			c := w.client()
+			var searches sync.WaitGroup
+			defer searches.Wait()
+			for range 20 {
+				searches.Go(func() {
+					if err := refusalAfter(t, c, locator.Key, timeout); err != nil {
+						t.Errorf("within %v: %v", timeout, err)
+					}
+				})
 			}
 		})
 	}

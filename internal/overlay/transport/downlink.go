@@ -41,10 +41,13 @@ type downlink struct {
 	breaker breaker
 
 	meter  speedometer
+	steady speedometer   // of longer samples, while calls wait
 	tally  tally         // of pieces that came, and were lost
 	losers [2]netip.Addr // the last two hosts whose replies overflowed the line
 	hosts  lossByHost    // in that tally
 	cutAt  int           // the speed when they did, or zero
+	// uncutAt is the speed of a burst that would show a faster line. The more uneven the line, the more its bursts vary.
+	uncutAt int
 	// losses is the most pieces that a reply has lately lost to noise. It fades with each reply.
 	losses float64
 }
@@ -297,13 +300,21 @@ func (d *downlink) measure(now time.Time) {
 		d.tally = tally{start: now}
 		clear(d.hosts)
 	}
-	span := sampleTime
-	if d.cutAt > 0 && len(d.waiting) > 0 { // many lines deliver in bursts, each of which would undo the cut
-		span = lineQueue
+	if d.steady.add(now, lineQueue); len(d.waiting) == 0 {
+		d.steady.pause()
 	}
-	if d.meter.add(now, span); d.meter.best > d.cutAt+d.cutAt/2 {
-		d.cutAt, d.losers = 0, [2]netip.Addr{} // those losses were not the line's
+	if d.meter.add(now, sampleTime); d.meter.best > d.uncutAt {
+		d.cutAt, d.uncutAt, d.losers = 0, 0, [2]netip.Addr{} // those losses were not the line's
 	}
+}
+
+// carried returns the speed that the line keeps up. Many deliver in bursts, which are up to burstiness times as fast.
+func (d *downlink) carried() int {
+	const burstiness = 3
+	if len(d.waiting) == 0 || d.steady.best == 0 {
+		return d.meter.best
+	}
+	return min(max(d.steady.best, d.meter.best/burstiness), d.meter.best)
 }
 
 // lost counts pieces from a host that did not come. If over 3% are lost while replies arrive at
@@ -316,7 +327,8 @@ func (d *downlink) lost(host netip.Addr, pieces int, now time.Time) {
 	t := &d.tally
 	t.repeats += pieces
 	d.hosts.lost(host)
-	if t.settling || t.repeats*100 <= max(t.sent, 2*tallyPieces)*3 || d.meter.latest <= d.meter.best/2 {
+	speed := max(d.carried(), 1)
+	if t.settling || t.repeats*100 <= max(t.sent, 2*tallyPieces)*3 || d.meter.latest <= speed/2 {
 		return
 	}
 	// A full line loses pieces of every reply, and a bad path only its own.
@@ -324,9 +336,10 @@ func (d *downlink) lost(host netip.Addr, pieces int, now time.Time) {
 		return
 	}
 	d.fill(now)
-	d.pace = min(max(min(d.pace, d.meter.best)/8*7, d.meter.best/2, leastCeiling), d.pace)
+	d.pace = min(max(min(d.pace, speed)/8*7, speed/2, leastCeiling), d.pace)
 	d.level = min(d.level, 0) // the router's queue is full
-	if d.cutAt, d.tally = d.meter.best, (tally{start: now, settling: true}); host != d.losers[0] {
+	d.uncutAt = int(min(1.5*float64(d.meter.best)*float64(d.meter.best)/float64(speed), math.MaxInt32))
+	if d.cutAt, d.tally = speed, (tally{start: now, settling: true}); host != d.losers[0] {
 		d.losers = [2]netip.Addr{host, d.losers[0]}
 	}
 }

@@ -89,16 +89,19 @@ func (u *uplink) report(arrived int, keptUp bool) {
 	u.arriving = min(u.settle()/2, arrived) * 2
 }
 
-// overflowed precedes the report of a flight that has lost much. A link that nobody has ever seen
-// to reach leastSpeed gets no benefit of the doubt: in a crowd, a second caller's losses are told only after seconds.
-func (u *uplink) overflowed() {
-	if u.shown >= leastSpeed {
-		return
+// overflowed takes the speed of a flight that has lost much. In a crowd, a second caller's losses are told only
+// after seconds. So a link that nobody has ever seen to reach leastSpeed then gets no benefit of the doubt.
+func (u *uplink) overflowed(arrived int, crowded bool, now time.Time) {
+	before := u.pace()
+	if crowded && u.shown < leastSpeed {
+		for i := range u.reports {
+			u.reports[i] = min(u.reports[i], u.shown)
+		}
+		u.speed = min(u.speed, max(u.shown, leastCeiling))
 	}
-	for i := range u.reports {
-		u.reports[i] = min(u.reports[i], u.shown)
+	if u.report(arrived, false); u.pace() < before/4*3 { // that is a cut, and the losses so far must not cause another
+		u.cutAt, u.tally = now, tally{start: now}
 	}
-	u.speed = min(u.speed, max(u.shown, leastCeiling))
 }
 
 // settle sets the speed by the reports, of which there must be one. It returns the one that it went by.

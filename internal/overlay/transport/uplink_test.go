@@ -165,3 +165,40 @@ func TestCallersAreCongestedOnlyWhileThePaceFalls(t *testing.T) {
 		})
 	}
 }
+
+// crowdOf starts a server that has not measured its link, and has twelve clients ask it for a usual reply 5 ms apart. It returns the wait for those.
+func crowdOf(t *testing.T, own map[netip.AddrPort]netsim.Access) (server *transport.Endpoint, callers []*transport.Endpoint, wait func()) {
+	n := netsim.New(ownLines{link(100, netsim.Path{Delay: 40 * time.Millisecond}), own}, 1)
+	server = start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(serveClass)}, nil)
+	var reads sync.WaitGroup
+	for i := range 12 {
+		caller := start(t, n, callerAddr(i), transport.Config{}, nil)
+		callers = append(callers, caller)
+		reads.Go(func() { // most are turned away
+			_, _ = caller.Do(t.Context(), transport.Contact{Addr: serverAddr}, transport.Ask{Body: sized(80_000), Expect: 80_000, Class: transport.Client})
+		})
+		time.Sleep(5 * time.Millisecond)
+	}
+	return server, callers, reads.Wait
+}
+
+func TestACrowdSoonShowsAThinUplink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, _, wait := crowdOf(t, uplinkOf(3000, 100*time.Millisecond))
+		defer wait()
+		time.Sleep(600 * time.Millisecond)
+		if speed, _ := server.Load(); speed < 2_000_000/8 || speed > 4_000_000/8 {
+			t.Errorf("a line of 3,000 kbit/s is taken for %d", speed/125)
+		}
+	})
+}
+
+func TestASlowCallerAtTheHeadOfACrowdDoesNotKeepAPeerSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, callers, wait := crowdOf(t, map[netip.AddrPort]netsim.Access{callerAddr(0): {Down: 2 * netsim.Mbit, Queue: 100 * time.Millisecond}})
+		wait()
+		if _, kbit := keepReading(t, callers[1:], 200_000, 2*time.Second); kbit < 8000 {
+			t.Errorf("the others then got %.0f kbit/s", kbit)
+		}
+	})
+}
