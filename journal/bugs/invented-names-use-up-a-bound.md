@@ -19,4 +19,4 @@ A first fix had bridges remove silent names. That left peers' tables without a g
 **Cost.** About four pings, once, from each peer to each host that is past its bound. While invented names are in a table, up to 16 a host every 30 s. None in a network that keeps the bound.
 
 **Left.** A peer that is new to a table, on a host whose bound invented names have filled, counts only once it has answered. A client pings nobody for this: it reads from peers past the bound too.
-Liars who are the sources of a slice can still leave honest peers out of that sixteenth until its next copy.
+[Liars who are the sources of a slice](liars-fill-a-slice.md) are another matter.

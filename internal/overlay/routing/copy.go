@@ -63,6 +63,8 @@ type evidence struct {
 	// copies and samples have come, in this order.
 	copies  [][]hint.Entry
 	samples []opinion
+	// outside are those of the copies whose sources lie outside the slice.
+	outside [][]hint.Entry
 	// asked counts what has been asked for, in so many rounds.
 	asked  demand
 	rounds int
@@ -79,8 +81,8 @@ func (k Copier) Copy(ctx context.Context, s wire.Slice) ([]hint.Entry, Proof) {
 	defer cancel()
 	type answer struct {
 		opinion
-		sample bool
-		err    error
+		sample, outside bool
+		err             error
 	}
 	var (
 		e       = evidence{slice: s, believed: k.Table.EntriesIn(s)}
@@ -95,7 +97,7 @@ func (k Copier) Copy(ctx context.Context, s wire.Slice) ([]hint.Entry, Proof) {
 			if used[source] || n == want.copies+want.samples {
 				continue
 			}
-			a := answer{sample: n >= want.copies}
+			a := answer{sample: n >= want.copies, outside: !s.Contains(source.ID)}
 			if used[source], n = true, n+1; a.sample {
 				e.asked.samples++
 			} else {
@@ -147,6 +149,9 @@ func (k Copier) Copy(ctx context.Context, s wire.Slice) ([]hint.Entry, Proof) {
 				e.samples = append(e.samples, a.opinion)
 			} else if a.err == nil && (k.Vet == nil || k.Vet(a.entries)) {
 				e.copies, e.believed = append(e.copies, a.entries), k.Table.EntriesIn(s)
+				if a.outside {
+					e.outside = append(e.outside, a.entries)
+				}
 			}
 		}
 	}

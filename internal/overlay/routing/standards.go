@@ -156,6 +156,7 @@ func (e *evidence) outvote(entries []hint.Entry) []hint.Entry {
 
 // judgeForSurvey is the most exact: it takes the contacts that two peers have named, and no hints.
 // A bridge gives a peer that it misses nothing, and waits in vain for one that is invented.
+// One owner may have most of a slice, so peers outside it must be among the sources: two, if the copies differ.
 func judgeForSurvey(e *evidence) (r ruling) {
 	named, longest := map[transport.Contact]int{}, len(e.believed)
 	for _, copied := range e.copies {
@@ -166,10 +167,11 @@ func judgeForSurvey(e *evidence) (r ruling) {
 			}
 		}
 	}
-	credible := count(e.copies, func(copied []hint.Entry) bool {
+	credible := func(copied []hint.Entry) bool {
 		return 2*count(copied, func(c hint.Entry) bool { return named[c.Contact] > 1 }) > len(copied)
-	})
-	r.enough = credible >= surveyCredible || len(e.copies) > 1 && 100*len(r.entries) >= 99*longest
+	}
+	agreed := len(e.copies) > 1 && len(e.outside) > 0 && 100*len(r.entries) >= 99*longest
+	r.enough = agreed || count(e.copies, credible) >= surveyCredible && count(e.outside, credible) > 1
 	r.next.copies = min(surveyRound, surveyCopies-e.asked.copies)
 	return r
 }

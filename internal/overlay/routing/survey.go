@@ -115,7 +115,8 @@ func (d *drawing) next(int) []transport.Contact {
 // draw reports whether a pool had a source left. Those around the slice go first, since others may not have heard of a newcomer.
 func (d *drawing) draw(pool int) bool {
 	candidates := d.pools[pool].Sample(surveyCopies)
-	if len(d.drawn) < surveyCopies/2 { // they may all be one owner's
+	inside := func(c transport.Contact) bool { return d.slice.Contains(c.ID) }
+	if len(d.drawn) < surveyCopies/2 && 2*count(d.drawn, inside) < len(d.drawn)+surveyRound { // they may all be one owner's
 		around := wire.SliceOf(d.slice.Prefix, min(d.slice.Bits, bits.Len(uint(d.pools[pool].Size()/(2*witnesses)))))
 		candidates = append(d.pools[pool].Sources(around, len(d.drawn)+1), candidates...)
 	}

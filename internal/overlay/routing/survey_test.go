@@ -70,6 +70,48 @@ func TestInventedPeersMakeASurveyNeitherSlowNorShort(t *testing.T) {
 	})
 }
 
+// In a heldNetwork, the liars name only each other in the first sixteenth.
+type heldNetwork struct{ liars, honest []transport.Contact }
+
+func (n heldNetwork) Do(_ context.Context, to transport.Contact, ask transport.Ask) (transport.Reply, error) {
+	named := slices.Concat(n.liars, n.honest)
+	i := slices.IndexFunc(named, func(c transport.Contact) bool { return c.Addr == to.Addr })
+	from := named[i]
+	if time.Sleep(4 * time.Millisecond); i < len(n.liars) {
+		named = slices.Concat(n.liars, slices.DeleteFunc(named, func(c transport.Contact) bool { return c.ID>>(64-routing.SurveyBits) == 0 }))
+	} else {
+		time.Sleep(4 * time.Millisecond)
+	}
+	if s, err := wire.DecodeSlice(ask.Body); err == nil {
+		named = slices.DeleteFunc(named, func(c transport.Contact) bool { return !s.Contains(c.ID) })
+	} else if q, err := wire.DecodeNearest(ask.Body); err == nil {
+		routing.SortByDistance(named, q.Point)
+		named = named[:q.Count]
+	}
+	return transport.Reply{From: from, Body: wire.AppendContacts(nil, named)}, nil
+}
+
+func TestLiarsThatFillASliceHideNobodyFromASurvey(t *testing.T) {
+	t.Parallel()
+	for _, honest := range []int{200, 800} {
+		synctest.Test(t, func(t *testing.T) {
+			random := rand.New(rand.NewPCG(6, 6))
+			n := heldNetwork{scatter(random, honest/5, 0, math.MaxUint64>>routing.SurveyBits, honest), scatter(random, honest, 0, math.MaxUint64, 0)}
+			short := 0
+			for range 32_000 / honest {
+				table := tableOf()
+				table.Survey(t.Context(), n, []string{n.honest[0].Addr.String()}, nil)
+				if table.Survey(t.Context(), n, nil, nil); slices.ContainsFunc(n.honest, func(c transport.Contact) bool { return !table.Has(c) }) {
+					short++
+				}
+			}
+			if short > 0 {
+				t.Errorf("among %d, %d tables lack an honest peer", honest, short)
+			}
+		})
+	}
+}
+
 func TestALookupTriesEveryEntryAndEveryKnownPeer(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
