@@ -66,7 +66,7 @@ The open test also asks the inner core for the limit of 5 among 20,000, which th
 | the four lowest IDs | with 20 peers a host, those that count would all lie in the first part of the space. So the bits are reversed |
 | a core that is measured outside crowds, as the inner core is | 8 close IDs make a crowd, and move the core a shell and a half. With 400 IDs an owner could choose among some 50 stretches for an empty one. By reasoning, not run |
 | wait for every peer in the core before a drop | one with under a quarter of its room free declines, and would hold each drop up for a patience. So it has a place once it owns the shard |
-| ask only the 24 farthest in the core, as the radius did | 24 IDs at its edge would keep every honest newcomer from being asked. It is now 128, and an owner of more hosts than that can still do it |
+| ask only the 24 farthest in the core, as the radius did | 24 IDs at its edge would keep every honest newcomer from being asked. It is now 128, [in turns](bugs/crowd-at-the-cores-edge.md) |
 | leave peers past the bound out of a client's search | names that a liar invents on an honest host would hide that holder. So a flood lengthens the search for a hash that nobody has: about 1,100 peers, computed for 16,384 IDs among 200 |
 
 Invented names can also rank before an honest peer on its own host. So [only names that have answered are ranked](bugs/invented-names-use-up-a-bound.md).

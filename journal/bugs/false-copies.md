@@ -29,7 +29,12 @@ My first try, the second row, passed the overload test in which every read is re
 
 **Cost.** Honest peers that refuse every client for 5 minutes send what these liars send, and are replaced too: 14 of 24 cause 226 further copies, where they caused 25. An overload of many machines was not run.
 
-**Open.** With under five hosts that serve, liars still pass. `status` and bridges still go by the majority. They judge within seconds, and in a large overload five hosts always serve one read, so this rule would condemn the rest. That is by reasoning.
+Late pongs [got round that rule](feigned-overload.md), and no longer do.
+
+**`status`** went by the majority too. If most turn clients away, it now looks three more times at those that serve as well. It is an overload only if under an eighth serve at every look, which chance rarely gives while most reads are refused.
+That costs three more audits of each peer in an overload, and an alarm if an eighth of the peers are spared by it.
+
+**Open.** Liars still pass in repair while under five hosts serve, in `status` while under an eighth do, and with a bridge while they are the most. A bridge has one look at most peers, so it cannot tell who serves steadily; repair later replaces them.
 
 ## Relays: open
 
@@ -38,6 +43,7 @@ The median went from 120 to 173 ms. A deadline that fails 1% of honest reads fai
 A deadline that goes by the peer's pings is no better, since it can delay its pongs.
 
 So no audit of identical copies can find a relay. Each holder would have to keep its own encoding, too slow to make within a deadline. That means a new store, and decoding for every read. It was not built.
+Nor would it end the loss: the same liar can keep true copies, pass any audit, and delete them when the last honest holder dies. Only [placement](captured-shards.md) bounds what liars can take with them.
 A relay does serve clients for as long as one honest copy lasts. What it takes away is the margin against deaths.
 
 ## Serving only peers: open
@@ -45,6 +51,6 @@ A relay does serve clients for as long as one honest copy lasts. What it takes a
 To every host that has a peer, this liar sends just what an honest holder sends. No rule that goes by what peers see can tell them apart, whatever socket or key they use.
 A reader elsewhere sees it, but cannot prove silence. If holders took its word, any stranger could have honest holders replaced. A fix needs trusted readers at secret addresses, which the network does not have.
 
-**Tests.** `TestAMajorityThatFeignsBusyIsReplaced` in `internal/replica/repair`, with `TestPeersThatDenyEveryReadAreReplaced` as its control.
-Expected to fail: `TestPeersThatRelayEveryReadAreReplaced` and `TestPeersThatServeOnlyPeersAreReplaced` there, and `TestAMajorityThatFeignsBusyIsNoCopy` in `internal/replica/census`.
+**Tests.** `TestAMajorityThatFeignsBusyIsReplaced` in `internal/replica/repair`, with `TestPeersThatDenyEveryReadAreReplaced` as its control. `TestAPeerThatTurnsEveryClientAwayIsNoCopy` in `internal/replica/census`.
+Expected to fail: `TestPeersThatRelayEveryReadAreReplaced` and `TestPeersThatServeOnlyPeersAreReplaced` in `internal/replica/repair`.
 The test's relays answer no read from their disks, but still use them for listings and pulls.

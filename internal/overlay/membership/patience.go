@@ -83,6 +83,20 @@ func (m *Member) Overloaded() bool {
 	return patienceFactor*m.lateness > routing.PingTimeout
 }
 
+// PromptHosts counts the hosts whose latest answers have all been less late than a limit.
+// Others can be late on purpose, but cannot make these so.
+func (m *Member) PromptHosts(limit time.Duration) int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	hosts := map[netip.Prefix]bool{}
+	for _, p := range m.peers {
+		if p.state == live && p.delay.worst < limit && time.Since(p.delay.lastAt) < latenessLife {
+			hosts[m.table.Host(p.Contact)] = true
+		}
+	}
+	return len(hosts)
+}
+
 // Ping gives a peer as long to answer as a neighbour has, and tells it nothing.
 func (m *Member) Ping(ctx context.Context, c routing.Caller, to transport.Contact) error {
 	_, err := m.pingOnce(ctx, c, to)

@@ -2,7 +2,6 @@ package census
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
@@ -15,29 +14,48 @@ const (
 	lookPause    = time.Second
 )
 
-// weighShedding clears the members that turn clients away only for a moment, or along with most
+// It is an overload only if under one peer in overloadOdds serves at every look. So liars gain nothing by being the most.
+const overloadOdds = 8
+
+// weighShedding clears the members that turn clients away only for a moment, or along with nearly all
 // others, which is an overload. The rest may be liars, and their copies are of no use meanwhile.
 func (t inquiry) weighShedding(ctx context.Context, members []member, size uint64) {
-	var shedding []*member
-	serving := 0
+	var shedding, serving []*member
 	for i, m := range members {
 		if m.sheds {
 			shedding = append(shedding, &members[i])
 		} else if m.sound && len(m.claims) > 0 {
-			serving++
+			serving = append(serving, &members[i])
 		}
 	}
-	if len(shedding) > serving {
-		for _, m := range shedding {
-			m.sheds = false
+	all, mostShed := len(shedding)+len(serving), len(shedding) > len(serving)
+	overload := func() bool { return overloadOdds*len(serving) < all }
+	for look := 0; look < furtherLooks && len(shedding) > 0 && !overload() && beat.Sleep(ctx, lookPause) == nil; look++ {
+		if _, shedding = t.lookAgain(ctx, shedding, size); mostShed {
+			serving, _ = t.lookAgain(ctx, serving, size)
 		}
-		return
 	}
-	for look := 0; look < furtherLooks && len(shedding) > 0 && beat.Sleep(ctx, lookPause) == nil; look++ {
-		each(len(shedding), func(i int) {
-			m, summary := shedding[i], holdings.Summary{Claims: shedding[i].claims}
-			m.sheds = t.audit(ctx, m.remote, summary.Audited(), size) != nil
-		})
-		shedding = slices.DeleteFunc(shedding, func(m *member) bool { return !m.sheds })
+	for i := range members {
+		members[i].sheds = false
 	}
+	for _, m := range shedding {
+		m.sheds = !overload()
+	}
+}
+
+// lookAgain parts some members by whether they serve a client now.
+func (t inquiry) lookAgain(ctx context.Context, members []*member, size uint64) (serving, others []*member) {
+	errs := make([]error, len(members))
+	each(len(members), func(i int) {
+		summary := holdings.Summary{Claims: members[i].claims}
+		errs[i] = t.audit(ctx, members[i].remote, summary.Audited(), size)
+	})
+	for i, m := range members {
+		if errs[i] == nil {
+			serving = append(serving, m)
+		} else {
+			others = append(others, m)
+		}
+	}
+	return serving, others
 }

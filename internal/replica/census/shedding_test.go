@@ -24,6 +24,9 @@ func TestAPeerThatTurnsEveryClientAwayIsNoCopy(t *testing.T) {
 	}{
 		"some do":              {4, 4, time.Hour, []string{"scarce"}},
 		"some do for a moment": {4, 8, 2 * time.Second, nil},
+		"most do":              {6, 2, time.Hour, []string{"scarce"}},
+		"all but one do":       {7, 1, time.Hour, []string{"scarce"}},
+		"most do for a moment": {6, 8, 2 * time.Second, nil},
 		"all are overloaded":   {8, 8, time.Hour, nil},
 	} {
 		t.Run(name, func(t *testing.T) {

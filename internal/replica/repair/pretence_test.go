@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer/peertest"
@@ -18,10 +19,21 @@ type pretence func(context.Context, wire.Read, transport.Request) []byte
 // mustReplace has some of 24 peers begin a pretence. It fails unless every item comes to have 8 honest copies.
 func mustReplace(t *testing.T, liars int, prepare func(*testing.T, *peertest.Network) pretence) {
 	t.Helper()
+	mustReplaceLate(t, liars, 0, prepare)
+}
+
+// mustReplaceLate is mustReplace for liars that also delay their pongs.
+func mustReplaceLate(t *testing.T, liars int, pongDelay time.Duration, prepare func(*testing.T, *peertest.Network) pretence) {
+	t.Helper()
 	var begun atomic.Pointer[pretence]
 	lying := intercepting(func(ctx context.Context, node *peertest.Node, req transport.Request) []byte {
-		if q, err := wire.DecodeRead(req.Body); err == nil && node.Index < liars && begun.Load() != nil {
+		if node.Index >= liars || begun.Load() == nil {
+			return nil
+		}
+		if q, err := wire.DecodeRead(req.Body); err == nil {
 			return (*begun.Load())(ctx, q, req)
+		} else if _, err := wire.DecodePing(req.Body); err == nil {
+			_ = beat.Sleep(ctx, pongDelay)
 		}
 		return nil
 	})
@@ -54,4 +66,23 @@ func TestAMajorityThatFeignsBusyIsReplaced(t *testing.T) {
 			return wire.Answer{Status: wire.StatusBusy}.Encode()
 		}
 	})
+}
+
+// Late pongs make their auditors think that the network is overloaded.
+func TestLiarsThatFeignAnOverloadAreReplaced(t *testing.T) {
+	for name, c := range map[string]struct {
+		liars int
+		stall time.Duration
+	}{"a third turn clients away": {8, 0}, "most leave reads unanswered": {14, time.Hour}} {
+		t.Run(name, func(t *testing.T) {
+			mustReplaceLate(t, c.liars, 2*time.Second, func(*testing.T, *peertest.Network) pretence {
+				return func(ctx context.Context, q wire.Read, _ transport.Request) []byte {
+					if beat.Sleep(ctx, c.stall) == nil && q.Upkeep {
+						return nil
+					}
+					return wire.Answer{Status: wire.StatusBusy}.Encode()
+				}
+			})
+		})
+	}
 }

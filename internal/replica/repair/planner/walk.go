@@ -76,7 +76,7 @@ func (p *Planner) walk(s *shard) {
 	needed := min(w.want, item.Copies)
 	ranOut := w.hosts.len < needed
 	s.homeless = ranOut && p.hostsWithRoom(s, w.hosts) < needed
-	if p.ask(s, inCore, placement.MaxInCore, 0); ranOut {
+	if p.ask(s, p.inTurn(inCore), placement.MaxInCore, 0); ranOut {
 		p.ask(s, s.near.crowded, placement.MaxInRadius, maxPassed)
 	}
 	for _, t := range s.candidates {
@@ -127,6 +127,12 @@ func (p *Planner) watchDisplaced(s *shard) {
 			p.watch(t.partner)
 		}
 	}
+}
+
+// inTurn leaves out the farthest of a core's peers that have had their turn to be asked. So a crowd at its edge keeps no nearer peer out for good.
+func (p *Planner) inTurn(inCore []transport.Contact) []transport.Contact {
+	turns := max((len(inCore)+placement.MaxInCore-1)/placement.MaxInCore, 1)
+	return inCore[:len(inCore)-int(p.now.Sub(p.startedAt)/recordLife)%turns*placement.MaxInCore]
 }
 
 // ask has the farthest so many of some peers nudged to hold a shard, without a place.

@@ -117,6 +117,21 @@ func TestANewcomerAnywhereInTheCoreGetsTheShard(t *testing.T) {
 	}
 }
 
+func TestACrowdAtTheCoresEdgeOnlyDelaysANewcomer(t *testing.T) {
+	each(t, 1, options{peers: 200, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		const shard = 5
+		for i := range item.Copies {
+			w.joinAt(shard, 0.5*float64(1+i))
+		}
+		w.surround(shard, placement.MaxInCore*5/4, 1, honest)
+		w.run(repairTime)
+		newcomer := w.joinAt(shard, 0.01)
+		if w.run(20 * time.Minute); newcomer.has(shard) != firstItems {
+			t.Errorf("%v lacks it", newcomer)
+		}
+	})
+}
+
 // Any liar can list names on an honest peer's host that rank before it.
 func TestOnlyRivalsThatAnswerTakeAPeersPlaces(t *testing.T) {
 	each(t, 2, options{peers: 40, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
