@@ -63,7 +63,7 @@ type evidence struct {
 	// copies and samples have come, in this order.
 	copies  [][]hint.Entry
 	samples []opinion
-	// outside are those of the copies whose sources lie outside the slice.
+	// outside are those of the copies whose sources lie outside the slice, or all if that is the whole space.
 	outside [][]hint.Entry
 	// asked counts what has been asked for, in so many rounds.
 	asked  demand
@@ -97,7 +97,7 @@ func (k Copier) Copy(ctx context.Context, s wire.Slice) ([]hint.Entry, Proof) {
 			if used[source] || n == want.copies+want.samples {
 				continue
 			}
-			a := answer{sample: n >= want.copies, outside: !s.Contains(source.ID)}
+			a := answer{sample: n >= want.copies, outside: s.Bits == 0 || !s.Contains(source.ID)}
 			if used[source], n = true, n+1; a.sample {
 				e.asked.samples++
 			} else {
