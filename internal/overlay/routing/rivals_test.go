@@ -55,11 +55,12 @@ func TestInventedNamesKeepNoTruePeerFromCounting(t *testing.T) {
 			return len(slices.DeleteFunc(slices.Clone(n.honest), func(c transport.Contact) bool { return !table.Has(c) || table.Counts(c) }))
 		}
 		table, surveys := tableOf(), 0
+		fooled := invaded{liars: slices.Concat(n.honest, n.liars), invented: n.invented} // a survey takes the names only if outsiders repeat them
 		for ; uncounted(table) < len(n.honest); surveys++ {
 			if table = tableOf(); surveys == 2000 {
 				t.Fatal("no survey takes the invented names, so this tests nothing")
 			}
-			table.Survey(t.Context(), n, []string{n.honest[0].Addr.String()}, nil)
+			table.Survey(t.Context(), fooled, []string{n.honest[0].Addr.String()}, nil)
 		}
 		t.Logf("after survey %d, no honest peer counts", surveys)
 		began := time.Now()
