@@ -103,6 +103,16 @@ func (b *Budget) Start(ctx context.Context, host string, deadline time.Time) (co
 	return With(ctx, t), t
 }
 
+// Detach is [Budget.Start] for work that outlasts the request of ctx's task, and lasts until ctx ends.
+func Detach(ctx context.Context) (context.Context, *Task) {
+	request := From(ctx)
+	if request == nil {
+		return ctx, nil
+	}
+	deadline, _ := ctx.Deadline()
+	return request.budget.Start(ctx, "", deadline)
+}
+
 // A sender is a host that has requests in progress. Each of those is in a later round than its last,
 // and rounds are served in order. So a host's first request does not wait behind another's hundredth.
 type sender struct {

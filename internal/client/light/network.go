@@ -21,10 +21,16 @@ type network struct{ fetcher *fetch.Fetcher }
 
 func (n network) Ask(ctx context.Context, q chainindex.Question, attempt lookup.Attempt) (lookup.Reply, error) {
 	question := fetch.Question{
-		Key: q.Key(), Text: q.Append(nil), Attempt: attempt.Number, Answered: senders(attempt.Answered), Lacking: senders(attempt.Lacking), Deserted: attempt.Deserted,
+		Key: q.Key(), Text: q.Append(nil), Longest: chainindex.LongestAnswer(q),
+		Attempt: attempt.Number, Answered: senders(attempt.Answered), Lacking: senders(attempt.Lacking), Deserted: attempt.Deserted,
 	}
-	if piece, ok := q.(chainindex.PieceQuestion); ok {
-		question.Proved, question.Blobs = piece.Whole(), piece.Code
+	switch q := q.(type) {
+	case chainindex.PieceQuestion:
+		question.Proved, question.Blobs = q.Whole(), q.Code
+	case chainindex.RowsQuestion: // the one answer that can be long
+		_, task := budget.Fork(ctx)
+		defer task.End()
+		question.Room = task.Reserve
 	}
 	for {
 		answer, err := n.fetcher.Ask(ctx, question)
@@ -70,9 +76,4 @@ func (n network) Source(ctx context.Context, key item.Key) (chainindex.Source, h
 	result, err := n.fetcher.Get(ctx, want)
 	source, _ := chainindex.SourceOf(result.Check)
 	return source, result.Header, unheard(err)
-}
-
-// detached returns a context for work that outlasts a request.
-func detached(ctx context.Context) context.Context {
-	return budget.With(context.WithoutCancel(ctx), nil)
 }

@@ -77,8 +77,10 @@ func (s *states) audit(ctx context.Context, state *lookup.State) {
 	}
 	s.auditing++
 	s.audits.Go(func() {
-		ctx, cancel := context.WithTimeout(detached(ctx), auditTime)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), auditTime)
 		defer cancel()
+		ctx, task := budget.Detach(ctx)
+		defer task.End()
 		defer context.AfterFunc(s.ctx, cancel)()
 		_ = doubts.Settle(ctx) // who cannot be judged is not blamed
 		s.mu.Lock()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/fetch/plan"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -27,8 +28,11 @@ const (
 type Question struct {
 	Key  item.Key
 	Text []byte
-	// Proved is set if the answer must come with a history proof, and Blobs if it may come with blobs.
+	// Proved is set if the answer must come with a history proof, and Blobs if it may come with a blob.
 	Proved, Blobs bool
+	// Longest bounds the answer's data. Room is as in [Want].
+	Longest int
+	Room    func(bytes int) error
 	// Attempt counts the times that it has been asked before, and Answered has the holders that have answered those. Others are asked first.
 	Attempt  int
 	Answered []*Sender
@@ -57,7 +61,7 @@ type Sender struct {
 
 // Ask finds a holder as [Fetcher.Get] does, and returns the first answer that comes.
 func (f *Fetcher) Ask(ctx context.Context, q Question) (Answer, error) {
-	result, err := f.Get(ctx, Want{Key: q.Key, Parts: 1, Verifier: unchecked{}, question: &q})
+	result, err := f.Get(ctx, Want{Key: q.Key, Parts: 1, Verifier: unchecked{}, Room: q.Room, question: &q})
 	if err != nil {
 		return Answer{}, err
 	}
@@ -88,6 +92,21 @@ func (q *Question) text() []byte {
 	}
 	return q.Text
 }
+
+// frameLimit bounds each frame of a reply. Reads go by the thousand, so no holder may choose their size. A nil question takes any.
+func (q *Question) frameLimit() int {
+	const framing = 8 << 10 // which is also room for any history proof
+	switch {
+	case q == nil:
+		return transport.MaxReply
+	case q.Blobs:
+		return q.Longest + item.MaxBlobSize + framing
+	}
+	return q.Longest + framing
+}
+
+// allows reports whether an answer may have so many blobs.
+func (q *Question) allows(blobs int) bool { return q == nil || q.Blobs && blobs == 1 }
 
 // remnantFor returns what an earlier fetch has left of the item, which is of no use to a question.
 func (f *Fetcher) remnantFor(want Want) (left remnant, ok bool) {

@@ -46,6 +46,8 @@ type reply struct {
 	stream *transport.Stream
 	q      wire.Read
 	have   []item.Blob
+	// question is nil unless the reply answers one.
+	question *Question
 	// room, if not nil, is asked before more bytes are kept.
 	room func(bytes int) error
 	// unpacked, if not nil, has the parts after the head decoded as they come, and is asked before their blobs are kept.
@@ -115,13 +117,13 @@ func (r *reply) parts(deliver func(delivery)) error {
 		d := delivery{origin: shared, index: i}
 		var err error
 		if i == 0 {
-			d.proof, err = wire.ReadFrame(r.in)
+			d.proof, err = wire.ReadFrameWithin(r.in, r.question.frameLimit())
 		}
 		if i > 0 && r.unpacked != nil {
 			d.part = new(item.Part)
 			*d.part, err = wire.ReadPart(r.in, r.unpacked)
 		} else if err == nil {
-			if d.frame, err = wire.ReadFrame(r.in); i == r.q.From && r.skipped != nil {
+			if d.frame, err = wire.ReadFrameWithin(r.in, r.question.frameLimit()); i == r.q.From && r.skipped != nil {
 				d.frame = slices.Concat(r.skipped, d.frame)
 			}
 		}

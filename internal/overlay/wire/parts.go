@@ -194,6 +194,9 @@ func (q Read) AppendParts(b, proof []byte, parts []item.PackedPart) []byte {
 // ends inside one. With an error it returns what it had of the frame. Memory grows only with the bytes that have come.
 func ReadFrame(r *bufio.Reader) ([]byte, error) { return readFrame(r, transport.MaxReply, nil) }
 
+// ReadFrameWithin is [ReadFrame] for a frame that is malformed if it has over limit bytes.
+func ReadFrameWithin(r *bufio.Reader, limit int) ([]byte, error) { return readFrame(r, limit, nil) }
+
 // readFrame reads a frame of up to limit bytes, into memory from take, unless that is nil or the frame is long.
 func readFrame(r *bufio.Reader, limit int, take func(int) []byte) ([]byte, error) {
 	size, err := readLength(r, limit)

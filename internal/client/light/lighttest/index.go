@@ -53,5 +53,8 @@ func (p *Peer) Answer(key item.Key, question []byte, shelf item.Shelf) (item.Ans
 	if err == nil && p.Misleads.Load() && len(answer.Data) > 0 {
 		answer.Part = indexsim.Liars(uint64(p.ID), 1)(q, 0, answer.Part)
 	}
+	if pad := p.Pads.Load(); pad != nil {
+		answer.Data, answer.Blobs = append(answer.Data, pad.Data...), append(answer.Blobs, pad.Blobs...)
+	}
 	return answer, err
 }
