@@ -18,7 +18,8 @@ My first fix still passed the tester's check. The blocks were the network's firs
 **Rejected.** To call a sampled block lost when its read fails: a sample misses most, and an overload would look like a loss.
 To unlist the items: repair would then take sound data for damage, though only 16 KB of hashes are wanting.
 
-**Test.** `TestBlocksThatNoHolderCanProveAreReportedUntilABridgeHasRun`.
+**Test.** `TestBlocksThatNoHolderCanProveAreReportedUntilABridgeHasRun`, and `tools/unprovable_blocks_pass.py` on real processes.
+The tester's script came to pass for the wrong reason, since the check now fails on that network without `--from`. This copy gives it, and its control needs the check to pass. It shows the bug on the fourth release.
 
 **Cost.** A scrub reads each epoch's file once more. An earlier `status` cannot read the vitals of a peer that has such blocks.
 
