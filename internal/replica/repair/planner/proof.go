@@ -13,21 +13,8 @@ import (
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
-// From fewestProofs to mostProofs may run at once, with the releases. Each asks about eight holders.
-const fewestProofs, mostProofs = 4, 32
-
-// A proofWindow is how many may run beyond the fewest. Only a plan starts one, and a small
-// shard's is over long before the next plan. So it grows while they are quick, and halves when one is not.
-type proofWindow int
-
-func (w proofWindow) size() int { return fewestProofs + int(w) }
-
-func (w proofWindow) after(took time.Duration) proofWindow {
-	if took > step {
-		return w / 2
-	}
-	return min(w+1, mostProofs-fewestProofs)
-}
+// fewestProofs may always run at once, with the releases. Each asks about eight holders.
+const fewestProofs = 4
 
 // A Proof has each holder show that it owns a shard, that it can read and prove
 // every item of Held, and that it serves items which this peer draws from those.
@@ -115,7 +102,7 @@ func (p *Planner) planProofs() {
 		_, s.obstacle = custody.MayGo(p.caseOf(s, math.MaxInt64))
 		p.wakeAt(s.restUntil)
 		switch {
-		case p.proofs >= p.proofWindow.size(), !p.copyOf(s).Provable():
+		case p.proofs >= p.proofBurst.size(fewestProofs), !p.copyOf(s).Provable():
 			continue
 		case s.obstacle != 0 && len(p.due(s)) > 0 && (p.local.isPressed(shortBy) || p.atLeisure()):
 			p.prove(s)
@@ -153,7 +140,8 @@ func (j *Proof) finish(p *Planner, r Result) bool {
 		return true
 	}
 	s.proof, s.provingTime = nil, max(s.provingTime, p.now.Add(step/2)-j.began)
-	p.proofWindow = p.proofWindow.after(p.now.Sub(j.began))
+	// It is a dozen round trips to the slowest of its holders, so on busy machines a few seconds are no sign of too many.
+	p.proofBurst = p.proofBurst.after(p.now.Sub(j.began) <= urgentPatience && r.Outcome != Late && r.Outcome != Unanswered)
 	p.restAfter(j.began)
 	var failed, copying []*candidate
 	for _, v := range r.Verdicts {

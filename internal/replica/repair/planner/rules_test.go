@@ -263,3 +263,23 @@ func TestAnOwnerBecomesAMirrorOnlyAfterARoundOfPings(t *testing.T) {
 		}
 	}
 }
+
+func TestAShardThatHasWaitedGoesBeforeAllButScarceOnes(t *testing.T) {
+	for name, row := range map[string]struct {
+		waited time.Duration
+		rival  int
+		first  bool
+	}{
+		"at first":                     {0, 6, false},
+		"after two patiences":          {2 * usualPatience, 6, true},
+		"after three, and five copies": {3 * usualPatience, 5, true},
+		"after an hour, and four":      {time.Hour, 4, false},
+	} {
+		c := newScene()
+		empty, rival := &shard{queuedAt: c.ago(row.waited)}, c.s
+		empty.likely, rival.likely, rival.queuedAt = 7, row.rival, c.now
+		if got := c.compareNeeds(empty, rival) < 0; got != row.first {
+			t.Errorf("%s: it goes first: %v", name, got)
+		}
+	}
+}

@@ -294,7 +294,7 @@ func (n *node) planSoon(wait time.Duration) {
 		return
 	}
 	n.planAt = at
-	n.later(wait, func() {
+	n.later(at-n.w.now, func() {
 		if n.planAt == at {
 			n.plan()
 		}

@@ -8,7 +8,7 @@ import (
 )
 
 // In so small a network, nearly every peer holds one of any other's shards.
-var restless = options{peers: 24, shardBits: 7, bundleSize: 20_000, liars: 0.15, loss: 0.002, planPause: 4 * time.Second}
+var restless = options{peers: 24, shardBits: 7, bundleSize: 20_000, liars: 0.15, loss: 0.002, planPause: time.Second}
 
 // harass has a fault strike some other peer every 6 s, so that a few are away at all times. Every machine has a queue.
 func (w *world) harass(spared *node) {
@@ -76,4 +76,19 @@ func TestAPeerShrinksAmidConstantFaults(t *testing.T) {
 			t.Errorf("it uses %d bytes, and offers %d", n.used, n.capacity)
 		}
 	}, 3)
+}
+
+// On a growing chain every shard gains items each 20 s, so a peer that took a plan for each would never catch up.
+func TestABusyPeerCatchesUpOnManySmallShardsAtOnce(t *testing.T) {
+	t.Parallel()
+	each(t, 2, options{peers: 12, shardBits: 7, bundleSize: 20_000, planPause: time.Second}, func(t *testing.T, w *world) {
+		n := w.any()
+		had := n.used
+		for _, shard := range n.stored() {
+			n.damage(shard, 1)
+		}
+		if n.strained = true; !w.within(t, 40*time.Second, func() bool { return n.used >= had }) {
+			t.Errorf("it is behind on %d of %d shards", n.notice.Counts.Behind, len(n.shards))
+		}
+	})
 }
