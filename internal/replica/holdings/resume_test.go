@@ -16,7 +16,7 @@ const slowLine, longItem = 25_000, 10_000_000
 // pullLong asks an idle line for a last copy, of which the puller has so many bytes, and books it if it is admitted.
 func pullLong(u *Uplink, at time.Duration, puller uint16, has int) bool {
 	now := time.Unix(1e9, 0).Add(at)
-	d := Demand{Pull{Kind: item.Bundle, Blocks: blockset.Set{{From: 1, To: 2}}}, netip.AddrPortFrom(netip.IPv6Loopback(), puller), 1, true}
+	d := Demand{Pull{Kind: item.Bundle, Blocks: blockset.Set{{From: 1, To: 2}}}, netip.AddrPortFrom(netip.IPv6Loopback(), puller), 1, true, nil}
 	if has > 0 {
 		d.Bookmarks = wire.Bookmarks{{Length: has}}
 	}

@@ -3,6 +3,7 @@ package holdings
 import (
 	"context"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -151,7 +152,9 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 	queue := s.line.Queued()
 	class := classOf(demand, queue)
 	s.mu.Lock()
-	if puller, ok := s.uplink.Displaced(time.Now(), speed, demand); ok {
+	if puller, ok := s.uplink.Displaced(time.Now(), speed, demand); ok && slices.Contains(demand.Unsound, puller) {
+		s.line.Withdraw(puller, transport.LastCopy)
+	} else if ok {
 		s.line.Withdraw(puller, transport.Background)
 	}
 	// Others' audits must not pass for a reply that has broken off.

@@ -1,14 +1,19 @@
 package holdings
 
 import (
+	"context"
 	"net/netip"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/history/historytest"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/store"
 )
@@ -39,6 +44,48 @@ func TestALastCopysListingAndCodeGoAheadOfClients(t *testing.T) {
 			if got := s.code(wire.Blobs{{1}}, transport.Request{From: from}).Class; got != want {
 				t.Errorf("with %d copies code has class %d, want %d", count, got, want)
 			}
+		}
+	})
+}
+
+// distrusting is the planner of a last holder, for which one puller does not pass audits.
+type distrusting struct{ liar netip.AddrPort }
+
+func (d distrusting) Demand(p Pull, from netip.AddrPort) Demand {
+	return Demand{Pull: p, From: from, Copies: 1, Sound: from != d.liar, Unsound: []netip.AddrPort{d.liar}}
+}
+func (distrusting) Rescuing(Rescues) {}
+
+func TestASlowLastHolderTakesItsLineBackForASoundPuller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const speed = 100_000 / 8
+		network, at, liar := netsim.New(netsim.LAN(), 1), netip.MustParseAddrPort("10.0.0.1:1"), netip.MustParseAddrPort("10.0.0.2:1")
+		var s *Server
+		line := transport.New(must(network.Listen(at, netsim.Peer)), transport.Config{
+			UploadLimit: speed,
+			Handler:     transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response { return s.Serve(ctx, req) }),
+		})
+		defer line.Close()
+		s = NewServer(filled(t, func(n int) bool { return n > 1000 }), history.NewLog(historytest.NewBuilder(make([][32]byte, blocks)...).Root(1)), line, distrusting{liar})
+		pull := func(from netip.AddrPort) (bytes int) {
+			caller := transport.New(must(network.Listen(from, netsim.Peer)), transport.Config{})
+			defer caller.Close()
+			ask := transport.Ask{Body: Pull{Kind: item.Locator, Blocks: blockset.Set{{To: blocks}}}.Append(nil), Limit: 2 * PullSize}
+			for range 100 {
+				if reply, err := caller.Do(t.Context(), transport.Contact{ID: line.ID(), Addr: at}, ask); err == nil {
+					return len(reply.Body)
+				}
+				time.Sleep(time.Second)
+			}
+			return 0
+		}
+		var first sync.WaitGroup
+		defer first.Wait()
+		first.Go(func() { pull(liar) })
+		time.Sleep(3 * time.Second)
+		began, bytes := time.Now(), pull(netip.MustParseAddrPort("10.0.0.3:1"))
+		if took, needed := time.Since(began), timeFor(float64(bytes), speed); took > needed+needed/4 {
+			t.Errorf("it has waited %v for what the line sends in %v", took, needed)
 		}
 	})
 }

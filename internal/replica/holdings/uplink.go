@@ -33,6 +33,8 @@ type Demand struct {
 	// Copies is how many hosts seem to have the shard, and Sound says that the puller passes this peer's audits.
 	Copies int
 	Sound  bool
+	// Unsound are the partners that do not pass now. What any of them has been sent is no copy.
+	Unsound []netip.AddrPort
 }
 
 // An Uplink decides which pulls a holder's line is spent on. It does no I/O.
@@ -114,7 +116,7 @@ func (u *Uplink) rankOf(now time.Time, speed int, d Demand) (rank int, begun boo
 			return plentiful + 1, false
 		case u.mayBeCounted(now, s, d):
 			begun = begun || d.Sound
-		case s.Sound || !d.Sound:
+		case s.Sound && !slices.Contains(d.Unsound, s.From) || !d.Sound:
 			if sendings++; s.Copies+sendings > copies { // or it has been counted since
 				copies++
 			}
@@ -173,14 +175,18 @@ func (u *Uplink) Admit(now time.Time, speed, queued int, d Demand) bool {
 	return !booked
 }
 
-// Displaced returns the puller whose reply must give way to a last copy, since it has plenty and would take the line for long. It can go on later.
+// Displaced returns the puller whose reply would take the line for long, and must give way. It can go on later.
+// One that has plenty gives way to a last copy. One that may pass nothing on gives way to a sound puller, until it is half done.
 func (u *Uplink) Displaced(now time.Time, speed int, d Demand) (netip.AddrPort, bool) {
-	if len(u.sent) == 0 || d.Mirror || d.Copies > 1 {
+	if len(u.sent) == 0 || d.Mirror {
 		return netip.AddrPort{}, false
 	}
 	last := &u.sent[len(u.sent)-1]
 	rank, _ := u.rankOf(now, speed, d)
-	return last.From, rank/2 <= 1 && rank <= u.rank && last.Copies >= item.Quorum && !last.overlaps(d.Pull) && last.ends.Sub(now) > 2*backlog
+	left := last.ends.Sub(now)
+	hasPlenty := d.Copies <= 1 && rank/2 <= 1 && last.Copies >= item.Quorum && !last.overlaps(d.Pull) && left > 2*backlog
+	mayWaste := d.Sound && rank < plentiful && slices.Contains(d.Unsound, last.From) && left > max(askingGap, now.Sub(last.began))
+	return last.From, rank <= u.rank && (hasPlenty || mayWaste)
 }
 
 // Affords decides whether the line takes a pull that it has admitted, now that its size is known. A line falls
@@ -289,7 +295,7 @@ func (u *Uplink) recount(now time.Time, speed int, d Demand) {
 	if !last.overlaps(d.Pull) || d.Copies >= last.Copies || !now.Before(last.keptUntil) {
 		return
 	}
-	rest := Demand{Pull{Shard: d.Shard, Grain: d.Grain}, last.From, d.Copies, last.Sound}
+	rest := Demand{Pull{Shard: d.Shard, Grain: d.Grain}, last.From, d.Copies, last.Sound, d.Unsound}
 	if rank, _ := u.rankOf(now, speed, rest); rank < u.rank {
 		u.keep(rank, d.Copies)
 	}

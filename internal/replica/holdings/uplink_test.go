@@ -36,7 +36,7 @@ func share(pullers []*puller) {
 		for i, p := range pullers {
 			now := time.Unix(1e9, 0).Add(at)
 			batch := p.had % (testShard / PullSize)
-			d := Demand{Pull{Shard: p.shard, Kind: item.Bundle, Blocks: blockset.Set{{From: batch, To: batch + 1}}, Mirror: p.mirror}, netip.AddrPortFrom(netip.IPv6Loopback(), uint16(i)), p.copies, !p.unproved}
+			d := Demand{Pull{Shard: p.shard, Kind: item.Bundle, Blocks: blockset.Set{{From: batch, To: batch + 1}}, Mirror: p.mirror}, netip.AddrPortFrom(netip.IPv6Loopback(), uint16(i)), p.copies, !p.unproved, nil}
 			if p.wants > 0 && at%p.gap == 0 && u.Admit(now, estimate, int(max(free-at, 0).Seconds()*testSpeed), d) {
 				u.Book(now, estimate, d, PullSize)
 				free = max(free, at) + PullSize*time.Second/testSpeed
@@ -63,7 +63,7 @@ func TestALastHolderSendsEachShardOnceBeforeAnyTwice(t *testing.T) {
 // A shard is sent while its dead holders still count. It then has two copies, of which the puller's is one.
 func TestACopyThatWasSentBeforeDeathsWereKnownCountsOnce(t *testing.T) {
 	demand := func(shard item.Shard, from uint16, copies int) Demand {
-		return Demand{Pull{Shard: shard, Kind: item.Bundle, Blocks: blockset.Set{{To: 1}}}, netip.AddrPortFrom(netip.IPv6Loopback(), from), copies, true}
+		return Demand{Pull{Shard: shard, Kind: item.Bundle, Blocks: blockset.Set{{To: 1}}}, netip.AddrPortFrom(netip.IPv6Loopback(), from), copies, true, nil}
 	}
 	for wait, want := range map[time.Duration]bool{2 * time.Second: false, 20 * time.Second: true} {
 		var u Uplink
@@ -115,7 +115,7 @@ func TestALastCopyGoesToASoundPeerFirst(t *testing.T) {
 func TestABatchIsNotSentTwiceForHavingBeenRankedBeforeALoss(t *testing.T) {
 	const speed = 100_000 / 8
 	pull := func(port uint16, batch uint64, copies int) Demand {
-		return Demand{Pull{Kind: item.Bundle, Blocks: blockset.Set{{From: batch, To: batch + 1}}}, netip.AddrPortFrom(netip.IPv6Loopback(), port), copies, true}
+		return Demand{Pull{Kind: item.Bundle, Blocks: blockset.Set{{From: batch, To: batch + 1}}}, netip.AddrPortFrom(netip.IPv6Loopback(), port), copies, true, nil}
 	}
 	for before := 1; before <= item.Copies; before++ {
 		for after := 1; after <= min(before, item.Quorum-1); after++ {
@@ -134,7 +134,7 @@ func TestABatchIsNotSentTwiceForHavingBeenRankedBeforeALoss(t *testing.T) {
 func TestCodeThatIsStillToBeAskedForTakesTheLine(t *testing.T) {
 	const speed, reply, replies = 100_000 / 8, 128 << 10, 8
 	pull := func(port uint16, kind item.Kind) Demand {
-		return Demand{Pull{Kind: kind, Blocks: blockset.Set{{To: 1}}}, netip.AddrPortFrom(netip.IPv6Loopback(), port), 1, true}
+		return Demand{Pull{Kind: kind, Blocks: blockset.Set{{To: 1}}}, netip.AddrPortFrom(netip.IPv6Loopback(), port), 1, true, nil}
 	}
 	for name, c := range map[string]struct {
 		asks, bytes int
@@ -170,7 +170,7 @@ func TestCodeThatIsStillToBeAskedForTakesTheLine(t *testing.T) {
 func TestAnUnauditedPeerTakesNoLongTurnFromSoundOnes(t *testing.T) {
 	const largest = 12 << 20
 	pull := func(shard item.Shard, sound bool) Demand {
-		return Demand{Pull{Shard: shard, Kind: item.Bundle, Blocks: blockset.Set{{To: 1}}}, netip.AddrPortFrom(netip.IPv6Loopback(), uint16(shard)), 1, sound}
+		return Demand{Pull{Shard: shard, Kind: item.Bundle, Blocks: blockset.Set{{To: 1}}}, netip.AddrPortFrom(netip.IPv6Loopback(), uint16(shard)), 1, sound, nil}
 	}
 	for name, c := range map[string]struct {
 		idle        time.Duration
@@ -190,5 +190,20 @@ func TestAnUnauditedPeerTakesNoLongTurnFromSoundOnes(t *testing.T) {
 		if sent := u.Admit(now, testSpeed, 0, d) && u.Affords(now, testSpeed, d, c.bytes); sent != c.sent {
 			t.Errorf("%s: sent is %v", name, sent)
 		}
+	}
+}
+
+func TestWhatALiarHasBeenSentIsNoCopyOnceItIsFoundOut(t *testing.T) {
+	demand := func(port uint16) Demand {
+		return Demand{Pull: Pull{Kind: item.Bundle, Blocks: blockset.Set{{To: 1}}}, From: netip.AddrPortFrom(netip.IPv6Loopback(), port), Copies: 1, Sound: true}
+	}
+	var u Uplink
+	now, liar, next := time.Unix(1e9, 0), demand(1), demand(2)
+	first, _ := u.rankOf(now, testSpeed, next)
+	u.Book(now, testSpeed, liar, PullSize)
+	second, _ := u.rankOf(now, testSpeed, next)
+	next.Unsound = []netip.AddrPort{liar.From}
+	if third, _ := u.rankOf(now, testSpeed, next); second <= first || third != first {
+		t.Errorf("the rank is %d at first, %d after a sending, and %d once that has proved vain", first, second, third)
 	}
 }

@@ -31,9 +31,9 @@ type Notice struct {
 	// Hosts has a peer of each other host that the network is known to have, up to [MaxHosts].
 	// Retired has one of each host that has lately said farewell. Both are to be kept across restarts.
 	Hosts, Retired []transport.Contact
-	// Sound holds the addresses of the partners that pass audits, and have no strike.
-	Sound  []netip.AddrPort
-	Counts Counts
+	// Sound holds the addresses of the partners that pass audits, and have no strike. Unsound holds the others'.
+	Sound, Unsound []netip.AddrPort
+	Counts         Counts
 	// Settled says that it has most of three quarters of the shards that it owns, so clients may count on it.
 	// One that owns none is settled if it has room, as all are before a network is loaded.
 	Settled bool
@@ -50,7 +50,7 @@ func (n *Notice) Standing(id item.Shard) Standing { return n.StandingAt(n.Grain,
 
 // Demand adds to a pull what is known of its shard and its sender.
 func (n *Notice) Demand(pull holdings.Pull, from netip.AddrPort) holdings.Demand {
-	return holdings.Demand{Pull: pull, From: from, Copies: n.StandingAt(pull.Grain, pull.Shard).Likely, Sound: slices.Contains(n.Sound, from)}
+	return holdings.Demand{Pull: pull, From: from, Copies: n.StandingAt(pull.Grain, pull.Shard).Likely, Sound: slices.Contains(n.Sound, from), Unsound: n.Unsound}
 }
 
 // Summary answers a request, for a peer that now has items of the shards in held, which are in order and of the request's grain.
@@ -202,7 +202,10 @@ func (p *Planner) announce() {
 		}
 		if q.doubted {
 			n.Doubts = append(n.Doubts, q.Addr)
-		} else if _, inDoubt := q.record.Retry(); !inDoubt && !p.ignores(q, checkTime+step) { // one that claims nothing passes nothing on
+		}
+		if _, inDoubt := q.record.Retry(); q.doubted || inDoubt || p.ignores(q, checkTime+step) { // one that claims nothing passes nothing on
+			n.Unsound = append(n.Unsound, q.Addr)
+		} else {
 			n.Sound = append(n.Sound, q.Addr)
 		}
 		if q.record.Failing() {

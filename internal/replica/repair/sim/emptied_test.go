@@ -36,6 +36,13 @@ func TestALastCopyIsRescuedDuringABackfillWhenOwnersClaimNothing(t *testing.T) {
 	}
 }
 
+func TestALastCopyIsAlwaysRescuedInTimeWhenAllOtherOwnersTurnDeniers(t *testing.T) {
+	each(t, 20, calmBackfill, func(t *testing.T, w *world) {
+		w.emptyAllBut(1, deny)
+		w.mustRescue(t, firstItems, rescueTime)
+	}, 54)
+}
+
 func TestWipedOwnersAreRefilledDuringABackfill(t *testing.T) {
 	each(t, 4, calmBackfill, func(t *testing.T, w *world) {
 		w.emptyAllBut(item.Quorum, honest)
