@@ -12,7 +12,6 @@ import (
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
-	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/history/historytest"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/store"
@@ -66,7 +65,8 @@ func TestASlowLastHolderTakesItsLineBackForASoundPuller(t *testing.T) {
 			Handler:     transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response { return s.Serve(ctx, req) }),
 		})
 		defer line.Close()
-		s = NewServer(filled(t, func(n int) bool { return n > 1000 }), history.NewLog(historytest.NewBuilder(make([][32]byte, blocks)...).Root(1)), line, distrusting{liar})
+		chain := historytest.NewBuilder(make([][32]byte, blocks)...)
+		s = NewServer(filled(t, func(n int) bool { return n > 1000 }), historytest.NewLog(chain.Root(1), chain), line, distrusting{liar})
 		pull := func(from netip.AddrPort) (bytes int) {
 			caller := transport.New(must(network.Listen(from, netsim.Peer)), transport.Config{})
 			defer caller.Close()

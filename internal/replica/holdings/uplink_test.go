@@ -200,7 +200,9 @@ func TestWhatALiarHasBeenSentIsNoCopyOnceItIsFoundOut(t *testing.T) {
 	var u Uplink
 	now, liar, next := time.Unix(1e9, 0), demand(1), demand(2)
 	first, _ := u.rankOf(now, testSpeed, next)
-	u.Book(now, testSpeed, liar, PullSize)
+	if u.Admit(now, testSpeed, 0, liar) {
+		u.Book(now, testSpeed, liar, PullSize)
+	}
 	second, _ := u.rankOf(now, testSpeed, next)
 	next.Unsound = []netip.AddrPort{liar.From}
 	if third, _ := u.rankOf(now, testSpeed, next); second <= first || third != first {

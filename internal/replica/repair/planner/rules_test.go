@@ -283,3 +283,21 @@ func TestAShardThatHasWaitedGoesBeforeAllButScarceOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestAKnownLackGoesBeforeTheCheckOfASmallerCopy(t *testing.T) {
+	c := newScene()
+	awaited := &shard{state: custody.Owned, queuedAt: c.now, short: true}
+	awaited.likely, awaited.leaver, c.s.likely, c.s.queuedAt = 9, c.t.partner, 6, c.now
+	if c.compareNeeds(awaited, c.s) >= 0 {
+		t.Error("the check goes first")
+	}
+}
+
+func TestInALoadTheFullerSourceGoesFirst(t *testing.T) {
+	c := newScene()
+	recruit := c.add(3)
+	c.loading, c.t.whole, recruit.whole, c.t.speed = true, true, true, usualSpeed/2
+	if c.compareSources(c.s, c.t, recruit) >= 0 {
+		t.Error("another recruit is asked before an owner")
+	}
+}
