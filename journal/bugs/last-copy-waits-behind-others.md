@@ -12,8 +12,5 @@
 
 ## What is left
 
-These are traced, and stay part of `late-rescue`.
-
-- Among deniers, 2 seeds of 160 are still late. In the one that was traced, 13 of the 24 peers deny, and each round of recruits has its 10 s.
-- A slow last holder is 20 to 40 s late on 4 seeds of 80. In each, its first batch went to a liar, and had to be sent again. The test takes that batch's 41 s only once.
-- Each trickler has 5 s in one of two slots, since the slowest honest line needs that long to show itself.
+Each trickler has 5 s in one of two slots, since the slowest honest line needs that long to show itself. That stays part of `late-rescue`.
+Rescues [among deniers](emptied-owners-in-a-load.md) and [from a slow holder](slow-last-holder-dies.md) have been mended since.

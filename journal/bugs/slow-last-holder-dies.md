@@ -4,9 +4,18 @@
 
 **Cause.** Seven hosts die together, and then the eighth, whose line carries 100 kbit/s. No repair can save what that line has not had time to send. So the question is only whether repair wastes any of it.
 
-**Attempt.** `TestASlowLastHolderNeedsOnlyItsLinesTime` compares the time to a second copy of everything with the least that is possible: 14.5 s to notice the deaths, and each byte once. A fifth of the peers lie.
-Of 96 seeds, 93 were within a tenth of that. Three took 32 to 38 s more than their 123 s. That is nearly one batch, so most likely one went twice, or to a liar that had yet to fail an audit. They were not traced.
+**Measure.** `TestASlowLastHolderNeedsOnlyItsLinesTime` compares the time to a second copy of everything with the least that is possible: 14.5 s to notice the deaths, and each byte once. A fifth of the peers lie.
+On 3 or 4 seeds of 96, repair took about 30 s more than those 123 s.
 
-One waste was found beside this, and [fixed](recruit-gives-up-on-a-busy-holder.md).
+**The waste.** The first puller to ask got the line for a batch of 41 s, though it had passed no audit. It was a liar, and sound pullers that asked 2 s later were refused until it was done.
 
-**This is open,** and that test is expected to fail on those three seeds. A holder cannot know that a puller will serve what it takes.
+**Fix.** The holder breaks such a reply off for a sound puller, unless it is half done or nearly over. To make the first puller wait instead would leave the line idle whenever all recruits are new.
+[Another waste](recruit-gives-up-on-a-busy-holder.md) was fixed earlier.
+
+**Wrong guess.** The trace showed the puller giving up after 31 s, and I first made it go on. It was the liar, so the rescue took 10 s longer.
+
+**Tests.** That one, and `TestASlowLastHolderTakesItsLineBackForASoundPuller` on the real transport.
+
+**Cost.** An honest newcomer, which has nothing to be audited on, can lose up to half a batch.
+
+**Left.** One seed of the 96 is still a batch late: the holder sent its first batch to two pullers, each of which was sound when it began. No fix can save the rest if a holder dies before its line has sent each byte once.
