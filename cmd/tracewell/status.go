@@ -33,7 +33,7 @@ type statusCmd struct {
 	Grace  time.Duration `group:"Checking" default:"30s" help:"Look again after this long, and fail only on what has lasted (default: ${default})."`
 
 	From    uint64 `group:"Checking" default:"1" placeholder:"N" help:"The first block that the network is meant to have (default: ${default})."`
-	NoIndex bool   `group:"Checking" help:"Pass though pages and tiles are missing, as in a network whose bridges have stopped placing the index."`
+	NoIndex bool   `group:"Checking" help:"Pass though pages and tiles are missing, as in a network that is meant to give only traces."`
 }
 
 func (c *statusCmd) Validate() error {

@@ -3,6 +3,7 @@ package bridge_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -211,6 +212,26 @@ func TestBlocksBeforeALateStartThatNobodyStoredNeedNoIndex(t *testing.T) {
 		}
 		if found := n.problems(census.Limits{From: 66}); len(found) > 0 {
 			t.Error(found)
+		}
+	})
+}
+
+func TestAnIndexThatIsWhollyLostFailsTheCheck(t *testing.T) {
+	simulate(t, layout{peers: 8, blocks: 5, index: true}, func(t *testing.T, n *network) {
+		n.runAll([]bridge.Config{{To: 5, Index: n.archive}}, 0)
+		n.harmAll(func(d disk.FS, name string) error {
+			return errors.Join(removal("pages-")(d, name), removal("tiles-")(d, name))
+		})
+		time.Sleep(20 * time.Second)
+		if len(n.problems(census.Limits{})) == 0 {
+			t.Error("the check passes")
+		}
+		if found := n.problems(census.Limits{NoIndex: true}); len(found) > 0 {
+			t.Errorf("with no index expected, the check finds %v", found)
+		}
+		n.runAll([]bridge.Config{{To: 5, Index: n.archive}}, 0)
+		if found := n.problems(census.Limits{}); len(found) > 0 {
+			t.Errorf("after a bridge has run, the check finds %v", found)
 		}
 	})
 }

@@ -13,3 +13,7 @@ A check that lacks only those copies cannot tell, and says why.
 
 **Left.** While repair or other peers' audits fill its line, such a peer still fails, and if it is a last holder its blocks are called lost. The message then says that some peers did not answer in time.
 To call that "cannot tell" would let one staller blur every true loss.
+
+**A second attempt failed.** Both cases now show among simulated peers, in `TestSlowPeersThatOthersAreAuditingAreNotFailing` and `TestASlowLastHolderWhoseLineARescueFillsHasLostNothing`, under the build tag `open`.
+By the classes' weights, a census gets about 2 KB/s beside six auditors and 0.7 KB/s beside a rescue. So no allowance can tell these peers from one that drips on purpose.
+A read of one packet would get through, but drippers answer that too, and could then hide a loss from a bridge.

@@ -119,6 +119,8 @@ type Census struct {
 	// lostIndex has the LostIndexItems, and unindexed the stored blocks after the last that has a page. Both are empty in a network with no index.
 	lostIndex expected.Set
 	unindexed blockset.Range
+	// lacksIndex says that the network has blocks, and attesters who could sign an index, but too few hosts keep any.
+	lacksIndex bool
 }
 
 // A member is a peer that answered.

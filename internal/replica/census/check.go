@@ -102,6 +102,9 @@ func problems(before, now *Census, l Limits) []Problem {
 	if late := blockset.Of(before.unindexed).Within(now.unindexed); len(late) > 0 && !l.NoIndex {
 		add("stale", "stored blocks that are not in the index: %s", some(late.Len(), late))
 	}
+	if before.lacksIndex && now.lacksIndex && !l.NoIndex {
+		add("lost", "no index was found, so clients are refused most state; run a bridge over all blocks, or add --no-index if the network is meant to give only traces")
+	}
 	if l.MaxAge > 0 && now.quiet() > l.MaxAge {
 		add("stale", "no new checkpoint for %v; check the bridge and its archive node", now.quiet())
 	}

@@ -29,6 +29,7 @@ var limits = census.Limits{MaxAge: 2 * time.Minute, Grace: 30 * time.Second}
 // kinds checks a network, and returns the kinds of its problems.
 func kinds(t *testing.T, taker *census.Taker, l census.Limits) (found []string) {
 	t.Helper()
+	l.NoIndex = true // these networks have none
 	c, err := taker.Check(t.Context(), l)
 	if err != nil {
 		t.Fatal(err)
@@ -305,7 +306,7 @@ func TestACheckOfRestoredPeersCannotTellUntilABridgeHasRun(t *testing.T) {
 			n.Kill(n.Nodes...)
 			n.Start(n.Nodes...)
 			time.Sleep(20 * time.Second)
-			if c, err := newTaker(t, n).Check(t.Context(), census.Limits{Grace: time.Second}); !errors.Is(err, want) || err == nil && len(c.Problems) > 0 {
+			if c, err := newTaker(t, n).Check(t.Context(), census.Limits{NoIndex: true, Grace: time.Second}); !errors.Is(err, want) || err == nil && len(c.Problems) > 0 {
 				t.Errorf("%s: %+v, %v", when, c, err)
 			}
 		}
@@ -350,7 +351,7 @@ func TestPeersThatBeganEmptyVouchForNoRestoredOnes(t *testing.T) {
 			n.Join()
 		}
 		time.Sleep(time.Minute)
-		if c, err := newTaker(t, n).Check(t.Context(), census.Limits{Grace: time.Second}); !errors.Is(err, census.ErrUnclear) {
+		if c, err := newTaker(t, n).Check(t.Context(), census.Limits{NoIndex: true, Grace: time.Second}); !errors.Is(err, census.ErrUnclear) {
 			t.Errorf("%+v, %v", c, err)
 		}
 	})

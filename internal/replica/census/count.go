@@ -82,7 +82,9 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 		c.Lost = blockset.Set{{From: t.firstLocated(ctx, members, t.firstUnprovable(members, c.Stored.From)), To: c.Stored.To}}.Minus(found)
 		c.Lost = c.Lost.Within(blockset.Through(t.from, c.Newest))
 	}
-	c.countIndex(t.from, t.manySay(members, member.keepsIndex))
+	kept := t.manySay(members, member.keepsIndex)
+	c.countIndex(t.from, kept)
+	c.lacksIndex = !kept && len(found) > 0 && t.root.Anchor().Advances()
 
 	holed := map[item.Shard]bool{}
 	for _, lost := range t.lostLocators(ctx, shards, found, again) {

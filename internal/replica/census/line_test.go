@@ -53,7 +53,7 @@ func takerBehind(t *testing.T, n *peertest.Network, down netsim.Rate, queue time
 func expectWhole(t *testing.T, taker *census.Taker, when string, failing int, limit time.Duration) {
 	t.Helper()
 	began := time.Now()
-	c, err := taker.Check(t.Context(), census.Limits{})
+	c, err := taker.Check(t.Context(), census.Limits{NoIndex: true})
 	t.Log(when, time.Since(began))
 	if err != nil {
 		t.Errorf("%s: %v", when, err)
@@ -123,7 +123,7 @@ func TestACheckThatMostPeersLeaveUnansweredFindsNoProblem(t *testing.T) {
 			}
 		}})
 		deaf.Store(true)
-		if c, err := newTaker(t, n).Check(t.Context(), census.Limits{}); !errors.Is(err, census.ErrUnclear) {
+		if c, err := newTaker(t, n).Check(t.Context(), census.Limits{NoIndex: true}); !errors.Is(err, census.ErrUnclear) {
 			t.Errorf("%+v, %v", c, err)
 		}
 	})
@@ -222,7 +222,7 @@ func TestASlowPeerIsNeitherFailingNorACopy(t *testing.T) {
 		if c, text := take(t, taker); c.Failing != 0 || c.Slow != 1 {
 			t.Error(text)
 		}
-		if _, err := taker.Check(t.Context(), census.Limits{}); !errors.Is(err, census.ErrUnclear) {
+		if _, err := taker.Check(t.Context(), census.Limits{NoIndex: true}); !errors.Is(err, census.ErrUnclear) {
 			t.Errorf("the check gives %v", err)
 		}
 	})

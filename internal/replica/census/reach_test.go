@@ -83,7 +83,7 @@ func TestACheckFromBesideAPeerPassesOnlyOnCopiesThatStrangersHaveReached(t *test
 				if time.Sleep(5 * time.Minute); last.Peer.Stats().Reach != wire.Reachable {
 					t.Fatal("the fifth peer does not take itself for reachable")
 				}
-				c, err := takerBeside(t, n).Check(t.Context(), census.Limits{Grace: 30 * time.Second})
+				c, err := takerBeside(t, n).Check(t.Context(), census.Limits{NoIndex: true, Grace: 30 * time.Second})
 				if hides && (!errors.Is(err, census.ErrUnclear) || !strings.Contains(err.Error(), "1 peer that no stranger")) ||
 					!hides && (err != nil || len(c.Problems) > 0) {
 					t.Errorf("got %+v, %v", c, err)
@@ -103,7 +103,7 @@ func checkAfterAPortCloses(t *testing.T, wait time.Duration) {
 			}
 		}})
 		time.Sleep(5 * time.Minute)
-		beside, limits := takerBeside(t, n), census.Limits{Grace: 30 * time.Second}
+		beside, limits := takerBeside(t, n), census.Limits{NoIndex: true, Grace: 30 * time.Second}
 		if c, err := beside.Check(t.Context(), limits); err != nil || len(c.Problems) > 0 {
 			t.Fatalf("while the port is open: %+v, %v", c, err)
 		}

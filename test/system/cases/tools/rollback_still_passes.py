@@ -29,7 +29,7 @@ def body():
         peer(i)
     up(PEERS)
     time.sleep(20)
-    code, found = check()
+    code, found = check("--no-index")
     say(code, found)
     refused = trace(50)
     if refused[0] != 3:
