@@ -27,6 +27,8 @@ type Proof struct {
 
 	shard *shard
 	began Time
+	// among counts the proofs that were running then, with this one.
+	among int
 }
 
 // A Holder is one of those that a [Proof] asks.
@@ -56,7 +58,7 @@ type handover struct {
 	// obstacle is why the copy must stay, as of the present plan.
 	obstacle custody.Obstacle
 	// provingTime is how long its longest proof has taken, with the wait for the plan that starts the next.
-	provingTime Time
+	provingTime time.Duration
 	// leaver is the retiring partner that is handing it to this peer, or nil.
 	leaver *partner
 }
@@ -99,7 +101,9 @@ func (p *Planner) planProofs() {
 		p.reviewPasses(s)
 		s.witnesses = p.findWitnesses(s)
 		// Old proofs are made again only for a release, or a retirement that waits would repeat them all for ever.
-		_, s.obstacle = custody.MayGo(p.caseOf(s, math.MaxInt64))
+		if _, s.obstacle = custody.MayGo(p.caseOf(s, math.MaxInt64)); s.obstacle == 0 {
+			s.excuseUnplaced()
+		}
 		p.wakeAt(s.restUntil)
 		switch {
 		case p.proofs >= p.proofBurst.size(fewestProofs), !p.copyOf(s).Provable():
@@ -117,7 +121,10 @@ func (p *Planner) planProofs() {
 }
 
 func (p *Planner) prove(s *shard) {
-	s.proof = &Proof{Held: holdings.Claim{Shard: s.id, Contents: p.copyOf(s).Owed()}, Abandon: p.local.Abandon, shard: s, began: p.now}
+	s.proof = &Proof{
+		Held: holdings.Claim{Shard: s.id, Contents: p.copyOf(s).Owed()}, Abandon: p.local.Abandon,
+		shard: s, began: p.now, among: p.proofs + 1,
+	}
 	for _, t := range p.due(s) {
 		t.testimony = cmp.Or(t.testimony, &testimony{})
 		t.tried, s.proof.Holders = true, append(s.proof.Holders, Holder{t.Contact, t.owed})
@@ -139,9 +146,12 @@ func (j *Proof) finish(p *Planner, r Result) bool {
 	if p.proofs--; s.proof != j { // the shard was taken again meanwhile
 		return true
 	}
-	s.proof, s.provingTime = nil, max(s.provingTime, p.now.Add(step/2)-j.began)
+	// A large burst slows each of its proofs, which must not let them all grow older.
+	took := p.now.Sub(j.began)
+	alone := max(min(took, step), took*fewestProofs/time.Duration(max(j.among, fewestProofs)))
+	s.proof, s.provingTime = nil, max(s.provingTime, alone+step/2)
 	// It is a dozen round trips to the slowest of its holders, so on busy machines a few seconds are no sign of too many.
-	p.proofBurst = p.proofBurst.after(p.now.Sub(j.began) <= urgentPatience && r.Outcome != Late && r.Outcome != Unanswered)
+	p.proofBurst = p.proofBurst.after(took <= urgentPatience && r.Outcome != Late && r.Outcome != Unanswered)
 	p.restAfter(j.began)
 	var failed, copying []*candidate
 	for _, v := range r.Verdicts {

@@ -53,7 +53,7 @@ func (p *Planner) caseOf(s *shard, maxAge time.Duration) custody.Case {
 func (p *Planner) release(shards []*shard) {
 	maxAge := proofLife
 	for _, s := range shards {
-		maxAge += 2 * s.provingTime.Sub(0) / fewestProofs
+		maxAge += 2 * s.provingTime / fewestProofs
 	}
 	j := &Release{Request: p.summaryRequest(), Retire: p.local.Retiring, shards: shards}
 	for _, s := range shards {

@@ -106,6 +106,16 @@ func (s *shard) summonCore() {
 	}
 }
 
+// excuseUnplaced is for a copy that could go now, without those of the summoned who have no place. A retirement still has to wait for
+// its other shards. If it then waited for each of those who came back empty, it would never end among steady faults.
+func (s *shard) excuseUnplaced() {
+	for _, t := range s.candidates {
+		if t.testimony != nil && !slices.Contains(s.places, t) {
+			t.summoned = false
+		}
+	}
+}
+
 // unshown returns the witnesses that have yet to show a shard.
 func (p *Planner) unshown(s *shard) []*candidate {
 	return slices.DeleteFunc(slices.Clone(s.witnesses), func(t *candidate) bool { return p.hasShown(s, t) })

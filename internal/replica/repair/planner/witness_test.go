@@ -40,3 +40,23 @@ func TestNewItemsDoNotKeepAPassForLostOnes(t *testing.T) {
 		return c.t.hasPass()
 	})
 }
+
+func TestARetirementDoesNotWaitAgainForAHolderThatItCouldDoWithout(t *testing.T) {
+	for away, want := range map[bool]custody.Obstacle{false: custody.Copying, true: 0} {
+		c := newScene()
+		c.add(200)
+		c.add(200)
+		c.local.Retiring, c.s.state, c.s.near.core = true, custody.Counted, 100
+		c.others(func(t *candidate) { t.testimony = &testimony{shown: c.s.held.All, shownAt: c.now, summoned: true} })
+		if places := c.s.places; away {
+			c.t.liveness, c.s.places = silent, places[1:]
+			c.planProofs()
+			c.t.liveness, c.s.places = live, places
+		}
+		c.t.claims(0, 0)
+		c.t.revoke()
+		if c.planProofs(); c.s.obstacle != want {
+			t.Errorf("a holder in the core is emptied (first away: %v), and the obstacle is %d, want %d", away, c.s.obstacle, want)
+		}
+	}
+}
