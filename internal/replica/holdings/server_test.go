@@ -51,7 +51,7 @@ func TestALastCopysListingAndCodeGoAheadOfClients(t *testing.T) {
 type distrusting struct{ liar netip.AddrPort }
 
 func (d distrusting) Demand(p Pull, from netip.AddrPort) Demand {
-	return Demand{Pull: p, From: from, Copies: 1, Sound: from != d.liar, Unsound: []netip.AddrPort{d.liar}}
+	return Demand{Pull: p, From: from, Copies: 1, Sound: from != d.liar, Partners: map[netip.AddrPort]bool{d.liar: false}}
 }
 func (distrusting) Rescuing(Rescues) {}
 

@@ -33,8 +33,14 @@ type Demand struct {
 	// Copies is how many hosts seem to have the shard, and Sound says that the puller passes this peer's audits.
 	Copies int
 	Sound  bool
-	// Unsound are the partners that do not pass now. What any of them has been sent is no copy.
-	Unsound []netip.AddrPort
+	// Partners says the same of each partner, as it stands now.
+	Partners map[netip.AddrPort]bool
+}
+
+// distrusts reports whether a peer is known not to be sound now.
+func (d Demand) distrusts(peer netip.AddrPort) bool {
+	sound, known := d.Partners[peer]
+	return known && !sound
 }
 
 // An Uplink decides which pulls a holder's line is spent on. It does no I/O.
@@ -116,7 +122,7 @@ func (u *Uplink) rankOf(now time.Time, speed int, d Demand) (rank int, begun boo
 			return plentiful + 1, false
 		case u.mayBeCounted(now, s, d):
 			begun = begun || d.Sound
-		case s.Sound && !slices.Contains(d.Unsound, s.From) || !d.Sound:
+		case d.Partners[s.From], s.Sound && !d.distrusts(s.From), !d.Sound:
 			if sendings++; s.Copies+sendings > copies { // or it has been counted since
 				copies++
 			}
@@ -185,7 +191,7 @@ func (u *Uplink) Displaced(now time.Time, speed int, d Demand) (netip.AddrPort, 
 	rank, _ := u.rankOf(now, speed, d)
 	left := last.ends.Sub(now)
 	hasPlenty := d.Copies <= 1 && rank/2 <= 1 && last.Copies >= item.Quorum && !last.overlaps(d.Pull) && left > 2*backlog
-	mayWaste := d.Sound && rank < plentiful && slices.Contains(d.Unsound, last.From) && left > max(askingGap, now.Sub(last.began))
+	mayWaste := d.Sound && rank < plentiful && d.distrusts(last.From) && left > max(askingGap, now.Sub(last.began))
 	return last.From, rank <= u.rank && (hasPlenty || mayWaste)
 }
 
@@ -295,7 +301,7 @@ func (u *Uplink) recount(now time.Time, speed int, d Demand) {
 	if !last.overlaps(d.Pull) || d.Copies >= last.Copies || !now.Before(last.keptUntil) {
 		return
 	}
-	rest := Demand{Pull{Shard: d.Shard, Grain: d.Grain}, last.From, d.Copies, last.Sound, d.Unsound}
+	rest := Demand{Pull{Shard: d.Shard, Grain: d.Grain}, last.From, d.Copies, last.Sound, d.Partners}
 	if rank, _ := u.rankOf(now, speed, rest); rank < u.rank {
 		u.keep(rank, d.Copies)
 	}

@@ -204,7 +204,7 @@ func TestWhatALiarHasBeenSentIsNoCopyOnceItIsFoundOut(t *testing.T) {
 		u.Book(now, testSpeed, liar, PullSize)
 	}
 	second, _ := u.rankOf(now, testSpeed, next)
-	next.Unsound = []netip.AddrPort{liar.From}
+	next.Partners = map[netip.AddrPort]bool{liar.From: false}
 	if third, _ := u.rankOf(now, testSpeed, next); second <= first || third != first {
 		t.Errorf("the rank is %d at first, %d after a sending, and %d once that has proved vain", first, second, third)
 	}

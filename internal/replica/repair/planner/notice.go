@@ -31,9 +31,9 @@ type Notice struct {
 	// Hosts has a peer of each other host that the network is known to have, up to [MaxHosts].
 	// Retired has one of each host that has lately said farewell. Both are to be kept across restarts.
 	Hosts, Retired []transport.Contact
-	// Sound holds the addresses of the partners that pass audits, and have no strike. Unsound holds the others'.
-	Sound, Unsound []netip.AddrPort
-	Counts         Counts
+	// Sound says, for each partner's address, whether it passes audits and has no strike.
+	Sound  map[netip.AddrPort]bool
+	Counts Counts
 	// Settled says that it has most of three quarters of the shards that it owns, so clients may count on it.
 	// One that owns none is settled if it has room, as all are before a network is loaded.
 	Settled bool
@@ -50,7 +50,7 @@ func (n *Notice) Standing(id item.Shard) Standing { return n.StandingAt(n.Grain,
 
 // Demand adds to a pull what is known of its shard and its sender.
 func (n *Notice) Demand(pull holdings.Pull, from netip.AddrPort) holdings.Demand {
-	return holdings.Demand{Pull: pull, From: from, Copies: n.StandingAt(pull.Grain, pull.Shard).Likely, Sound: slices.Contains(n.Sound, from), Unsound: n.Unsound}
+	return holdings.Demand{Pull: pull, From: from, Copies: n.StandingAt(pull.Grain, pull.Shard).Likely, Sound: n.Sound[from], Partners: n.Sound}
 }
 
 // Summary answers a request, for a peer that now has items of the shards in held, which are in order and of the request's grain.
@@ -189,6 +189,7 @@ func (p *Planner) announce() {
 	if far >= maxFarSurplus {
 		n.Accepts = farRadii * p.radius
 	}
+	n.Sound = make(map[netip.AddrPort]bool, len(p.ready.Watch))
 	for _, q := range p.partners {
 		if len(n.Suspects) < holdings.MaxSuspects && p.before(q.suspectUntil()) {
 			n.Suspects = append(n.Suspects, q.ID)
@@ -203,11 +204,9 @@ func (p *Planner) announce() {
 		if q.doubted {
 			n.Doubts = append(n.Doubts, q.Addr)
 		}
-		if _, inDoubt := q.record.Retry(); q.doubted || inDoubt || p.ignores(q, checkTime+step) { // one that claims nothing passes nothing on
-			n.Unsound = append(n.Unsound, q.Addr)
-		} else {
-			n.Sound = append(n.Sound, q.Addr)
-		}
+		_, inDoubt := q.record.Retry()
+		sound := !q.doubted && !inDoubt && !p.ignores(q, checkTime+step) // one that claims nothing passes nothing on
+		n.Sound[q.Addr] = n.Sound[q.Addr] || sound
 		if q.record.Failing() {
 			c.Failing++
 		}
