@@ -10,12 +10,13 @@ On 3 or 4 seeds of 96, repair took about 30 s more than those 123 s.
 **The waste.** The first puller to ask got the line for a batch of 41 s, though it had passed no audit. It was a liar, and sound pullers that asked 2 s later were refused until it was done.
 
 **Fix.** The holder breaks such a reply off for a sound puller, unless it is half done or nearly over. To make the first puller wait instead would leave the line idle whenever all recruits are new.
-[Another waste](recruit-gives-up-on-a-busy-holder.md) was fixed earlier.
+What went to an unproved puller also counts as a copy once that puller passes, so it is not sent again. [Another waste](recruit-gives-up-on-a-busy-holder.md) was fixed earlier.
 
 **Wrong guess.** The trace showed the puller giving up after 31 s, and I first made it go on. It was the liar, so the rescue took 10 s longer.
 
-**Tests.** That one, and `TestASlowLastHolderTakesItsLineBackForASoundPuller` on the real transport.
+**Test.** `TestASlowLastHolderTakesItsLineBackForASoundPuller` on the real transport.
 
 **Cost.** An honest newcomer, which has nothing to be audited on, can lose up to half a batch.
 
-**Left.** One seed of the 96 is still a batch late: the holder sent its first batch to two pullers, each of which was sound when it began. No fix can save the rest if a holder dies before its line has sent each byte once.
+**Still open.** Three versions of the fix were each late on one seed, of 96, 19 and 49, so the first test stays under the build tag `open`. With the last it is seed 4, where the holder waits 27 s in case the deaths are a partition.
+And no fix can save the rest if a holder dies before its line has sent each byte once.
