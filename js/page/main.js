@@ -52,6 +52,7 @@ async function restart({ target }) {
 
 // A browser reports no change if the same path is chosen again, though the file may be another by then.
 for (const picker of [root, evidence]) picker.addEventListener("click", () => (picker.value = ""));
+addEventListener("hashchange", () => (problem.hidden ||= Boolean(location.hash)));
 form.addEventListener("cancel", restart);
 form.addEventListener("change", restart);
 form.addEventListener("submit", (event) => event.preventDefault());

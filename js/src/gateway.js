@@ -1,7 +1,10 @@
 // JSON-RPC calls to an untrusted gateway. Only the decoded bytes enter Go's memory, which never shrinks.
 // No message has a gateway's words, since ethers and viem search errors for phrases such as "execution reverted".
 
+import { Connections, ranks } from "./connections.js";
+
 /**
+ * @typedef {{ method: string, params: string[], timeout: number }} Call
  * @typedef {{ kind: "result", bytes: Uint8Array }
  *   | { kind: "refused", reason: string }
  *   | { kind: "invalid" | "failed", message: string }} Reply
@@ -12,25 +15,39 @@ const maxEnvelope = 1 << 16, maxMarks = 1000;
 /** One gateway's replies are read one at a time once they have this many bytes, so that its junk costs no more with many requests open. */
 const longReply = 1 << 20;
 
+/** @type {Map<string, Connections>} by origin */
+const hosts = new Map();
+
 /**
- * Makes a call whose result is in base64.
+ * Makes a call whose result is in base64. It may reject once signal is aborted.
  * @param {string} url
- * @param {{ method: string, params: string[] }} call
+ * @param {Call} call
  * @param {number} limit the most bytes that are read
  * @param {AbortSignal} signal
  * @returns {Promise<Reply>}
  */
-export async function callGateway(url, call, limit, signal) {
+export function callGateway(url, call, limit, signal) {
+  if (!globalThis.location) return post(url, call, limit, signal); // Only browsers limit their connections.
+  const { origin } = new URL(url), host = hosts.get(origin) ?? new Connections();
+  hosts.set(origin, host);
+  const rank = call.method === "tracewell_getCheckpoint" ? ranks.checkpoint : /^0x\w{64}$/.test(call.params[0]) ? ranks.lookup : ranks.read;
+  return host.run(rank, signal, (attempt, replying) => post(url, call, limit, attempt, replying));
+}
+
+/** @type {(url: string, call: Call, limit: number, signal: AbortSignal, replying?: () => void) => Promise<Reply>} */
+async function post(url, { timeout, ...call }, limit, signal, replying) {
   let result, error;
   try {
     const response = await fetch(url, {
       method: "POST",
-      headers: { "Content-Type": "application/json" },
+      // Without the timeout, a gateway might wait longer for a dead peer than the provider waits for its checkpoint.
+      headers: { "Content-Type": "application/json", Accept: `application/json;timeout=${Math.ceil(timeout)}` },
       body: JSON.stringify({ jsonrpc: "2.0", id: 1, ...call }),
       credentials: "omit",
       redirect: "error", // a gateway must not choose whom its caller calls
       signal,
     });
+    replying?.();
     if (!response.ok) {
       await response.body?.cancel();
       return { kind: "failed", message: `HTTP ${response.status}${response.status === 403 ? " (do its --allow-host and --allow-origin admit this caller?)" : ""}` };

@@ -421,6 +421,53 @@ test("the page verifies what a gateway sends", async (t) => {
   assert.equal(await verdict.count(), 0);
 });
 
+test("the page tries again after its verifier could not start", async (t) => {
+  const file = join(scratch, "again.evidence");
+  writeFileSync(file, await rpc(devnet.rpc, "tracewell_getEvidence", "5"), "base64");
+  const { page, choose, verdict } = await openFilePage(t, { offline: true });
+  await page.goto(`${page.url()}#5`);
+  await page.evaluate(() => {
+    const { postMessage } = Worker.prototype;
+    Worker.prototype.postMessage = function () {
+      Worker.prototype.postMessage = postMessage;
+      setTimeout(() => this.dispatchEvent(new MessageEvent("message", { data: { type: "failed", message: "out of memory" } })));
+    };
+  });
+  await choose("Root file", devnet.root);
+  await choose("Evidence file", file);
+  await page.getByText("out of memory").waitFor();
+  await page.getByText("Try again").click();
+  await verdict.waitFor();
+});
+
+test("an evidence file takes as long as it needs", async (t) => {
+  const evidence = Buffer.from(await rpc(devnet.rpc, "tracewell_getEvidence", "5"), "base64");
+  assert.equal((await open(t, [], { evidence, timeout: 0.001 })).provider.subject, "5");
+});
+
+test("in a browser, hashes that a gateway does not find hold up no other request", async (t) => {
+  const accepted = new Set(), unknown = unknownHash.slice(0, -1);
+  const site = await serve(t, async (request, response) => {
+    if (request.method !== "POST") return response.writeHead(200, { "Content-Type": "text/html" }).end();
+    const { method, params } = await json(request);
+    accepted.add(request.headers.accept);
+    if (!params[0]?.startsWith(unknown)) response.end(reply(await rpc(devnet.rpc, method, ...params)));
+  });
+  const page = await openPage(t, site);
+  await page.addScriptTag({ content: buildSync({ stdin: { contents: `export * from "tracewell"`, resolveDir: app }, bundle: true, globalName: "verifying", write: false }).outputFiles[0].text });
+  const others = [["eth_blockNumber"], ["eth_getBlockTransactionCountByNumber", "0x5"], ["eth_getTransactionByHash", devnet.sample_tx]];
+  const seen = await page.evaluate(async (given) => {
+    const provider = await verifying.createProvider(given.options), outcomes = [];
+    const ask = ([method, ...params]) => provider.request({ method, params }).catch(String).then((outcome) => outcomes.push(outcome));
+    for (const digit of "01234567") ask(["eth_getTransactionReceipt", given.unknown + digit]);
+    await new Promise((resolve) => setTimeout(resolve, given.options.timeout / 10)); // until all have been sent
+    for (const call of given.others) await ask(call);
+    return outcomes;
+  }, { options: { root, gateways: [site], timeout: 30_000 }, unknown, others });
+  assert.deepEqual(seen, await Promise.all(others.map((call) => rpc(devnet.rpc, ...call))));
+  assert.deepEqual([...accepted], ["application/json;timeout=30000"]);
+});
+
 test("a verifier that dies fails its requests, and the next request starts another", async (t) => {
   const workers = [];
   const note = (worker) => workers.push(worker);

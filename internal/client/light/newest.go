@@ -21,7 +21,7 @@ const checkpointPeers = 3
 // Newest implements [query.Backend]. It asks several peers for their checkpoint.
 func (c *Client) Newest(ctx context.Context) (uint64, error) {
 	defer c.serve(ctx)()
-	return c.newest(ctx)
+	return c.newestAfter(ctx, query.Poll(ctx, c.poll))
 }
 
 // Checkpoint returns the newest signed checkpoint, for [history.Anchor.Restore].
@@ -35,8 +35,10 @@ func (c *Client) Checkpoint(ctx context.Context) ([]byte, error) {
 	return c.fetcher.Anchor().Marshal(), nil
 }
 
-func (c *Client) newest(ctx context.Context) (uint64, error) {
-	err := c.polls.await(ctx, c.askNewest)
+func (c *Client) poll(ctx context.Context) error { return c.polls.await(ctx, c.askNewest) }
+
+// newestAfter returns the newest block, or the refusal for a poll's error.
+func (c *Client) newestAfter(ctx context.Context, err error) (uint64, error) {
 	if bug, ok := errors.AsType[*panics.Error](err); ok {
 		panic(bug)
 	} else if err != nil {

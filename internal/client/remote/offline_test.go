@@ -1,7 +1,9 @@
 package remote_test
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"testing"
 
@@ -46,6 +48,17 @@ func TestAProvidersEvidenceVerifiesUnderItsOwnRootFile(t *testing.T) {
 					must(t, err)
 				}
 			}
+		}
+	})
+}
+
+func TestEvidenceThatTimeRunsOutOnIsNotCalledInvalid(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		file := w.gateway(w.Root).evidence(t, "3")
+		ctx, cancel := context.WithTimeout(t.Context(), 0)
+		defer cancel()
+		if _, err := remote.New(remote.Config{Root: w.Root}).Use(ctx, file); !errors.Is(err, query.Unavailable) {
+			t.Errorf("got %v", err)
 		}
 	})
 }
