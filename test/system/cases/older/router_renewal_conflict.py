@@ -188,12 +188,13 @@ def upnp(router, add, delete=lambda port: 0):
 
 def body():
     router, home = home_network()
-    table, asks = {}, []
+    table, asks, refused = {}, [], []
 
     def add(outside, inside, lease):
         if lease:
             return 725
         if outside in table and not CONTROL:
+            refused.append(outside)
             return 718
         table[outside] = inside
         forward(router, table)
@@ -203,12 +204,13 @@ def body():
     p = peer("home", ":7847", WEB, on=home)
     assert wait(lambda: asks and status(WEB).get("state") == "serving", 200)
     say("peer: serving at", status(WEB)["addr"])
-    assert wait(lambda: len(asks) > 1, 330)
+    assert wait(lambda: len(asks + refused) > 1, 330)
     time.sleep(20)
     say("peer:", status(WEB)["state"], "at", status(WEB)["addr"])
+    serves = status(WEB)["state"] == "serving" and bool(table)
     p.terminate()
     p.wait()
-    return bool(table), "ports taken: %s; left in the router after a clean stop: %d" % (sorted(set(asks)), len(table))
+    return bool(table) or len(set(asks)) > 1 or not serves, "ports taken: %s; left in the router after a clean stop: %d" % (sorted(set(asks)), len(table))
 
 
 main(body)
