@@ -29,7 +29,7 @@ func (t *Taker) rarestCopies(members []member, copies []copyOf, items holdings.P
 	}
 	for _, c := range withRarest(items, copies, owner).copies {
 		hosts[t.table.Host(c.remote.Peer)], owners[owner(c)] = true, true
-		sizes, crowded = append(sizes, c.contents.Bytes()), crowded || !owner(c).IsValid()
+		sizes, crowded = append(sizes, c.Contents.Bytes()), crowded || !owner(c).IsValid()
 	}
 	if !crowded || len(owners) > item.Copies || !placement.Faint(distances, radius) {
 		return len(owners), crowded
@@ -49,17 +49,17 @@ func counted(copies []copyOf) []copyOf {
 	locators := usualLocators(copies)
 	if !isOwned(copies) {
 		for _, c := range copies {
-			locators = max(locators, c.contents[1].Count)
+			locators = max(locators, c.Contents[1].Count)
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(copies), func(c copyOf) bool {
-		has := c.contents[1].Count
-		return c.unserved || c.mirror || !placement.Whole(has, locators) || c.surplus && has < locators // which will not catch up
+		has := c.Contents[1].Count
+		return c.sheds || c.hidden || c.Mirror || !placement.Whole(has, locators) || c.Surplus && has < locators // which will not catch up
 	})
 }
 
 func isOwned(copies []copyOf) bool {
-	return slices.ContainsFunc(copies, func(c copyOf) bool { return !c.surplus })
+	return slices.ContainsFunc(copies, func(c copyOf) bool { return !c.Surplus })
 }
 
 // wouldTake reports whether holders give the member a place for a shard of some size.

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
 // count returns the copies of a shard, each of which is on a host of its own.
 func count(copies []copyOf) int {
 	for i := range copies {
+		copies[i].member = new(member)
 		copies[i].remote.Peer.Addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(i)}), 1)
 	}
 	host := func(c copyOf) netip.Prefix { return netip.PrefixFrom(c.remote.Peer.Addr.Addr(), 32) }
@@ -29,7 +29,7 @@ func TestStalePartsHideNoLastCopyWhereNobodyOwnsAShard(t *testing.T) {
 	} {
 		var copies []copyOf
 		for i, locators := range slices.Concat(c.owned, c.surplus) {
-			copies = append(copies, copyOf{contents: holdings.Contents{1: {Count: locators}}, surplus: i >= len(c.owned)})
+			copies = append(copies, copyOf{Claim: &holdings.Claim{Contents: holdings.Contents{1: {Count: locators}}, Surplus: i >= len(c.owned)}})
 		}
 		if got := count(copies); got != c.want {
 			t.Errorf("%s: %d copies, want %d", name, got, c.want)
@@ -39,11 +39,11 @@ func TestStalePartsHideNoLastCopyWhereNobodyOwnsAShard(t *testing.T) {
 
 func TestAShardHasAsManyCopiesAsItsRarestBundle(t *testing.T) {
 	having := func(hosts int, from, to uint64) []copyOf {
-		return slices.Repeat([]copyOf{{has: holdings.Positions{{{From: from, To: to}}}}}, hosts)
+		return slices.Repeat([]copyOf{{Claim: &holdings.Claim{Positions: holdings.Positions{{{From: from, To: to}}}}}}, hosts)
 	}
 	fresh := func(copies []copyOf, from uint64) []copyOf {
 		for i := range copies {
-			copies[i].fresh[0] = blockset.Set{{From: from, To: 1 << 20}}
+			copies[i].placing = &holdings.Positions{{{From: from, To: 1 << 20}}}
 		}
 		return copies
 	}

@@ -1,7 +1,6 @@
 package census
 
 import (
-	"cmp"
 	"context"
 	"net/netip"
 	"slices"
@@ -13,23 +12,12 @@ import (
 	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
-// A copyOf is one sound peer's claim to one shard.
+// A copyOf is one sound peer's claim to one shard. A network has half a million, so it repeats nothing of either.
 type copyOf struct {
-	remote   holdings.Remote
-	contents holdings.Contents
-	// has are the positions of its items, and fresh those of freshBlocks, which a bridge may still be placing.
-	has, fresh  holdings.Positions
-	freshBlocks blockset.Set
-	// unprovable has the blocks that the peer says it cannot prove. Its word against itself needs no check.
-	unprovable blockset.Set
-	// mirror says that it shows that the blocks exist, and counts as no copy.
-	mirror bool
-	// surplus says that it is not kept current.
-	surplus bool
-	// unserved says that clients cannot get it.
-	unserved bool
-	// unconfirmed says that they may not be able to.
-	unconfirmed bool
+	*member
+	*holdings.Claim
+	// placing, if not nil, has the positions of the member's fresh blocks, which a bridge may still be placing.
+	placing *holdings.Positions
 }
 
 // count works out a census from what the members have proved.
@@ -42,7 +30,7 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 	c.Loading = t.manySay(members, func(m member) bool { return m.filling })
 	hosts := map[netip.Prefix]bool{}
 	shards := map[item.Shard][]copyOf{}
-	for _, m := range members {
+	for i, m := range members {
 		if hosts[t.table.Host(m.remote.Peer)] = true; !m.sound {
 			if c.Failing++; m.unheard {
 				c.Unheard++
@@ -60,19 +48,15 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 		case m.slow:
 			c.Slow++
 		}
-		unprovable := cmp.Or(m.vitals, &Vitals{}).Unprovable
-		for _, claim := range m.claims {
+		for j, claim := range m.claims {
 			if claim.Contents.Count() > 0 {
-				shards[claim.Shard] = append(shards[claim.Shard], copyOf{
-					remote: m.remote, contents: claim.Contents, has: claim.Positions, freshBlocks: m.fresh, unprovable: unprovable,
-					mirror: claim.Mirror, surplus: claim.Surplus, unserved: m.sheds || m.hidden, unconfirmed: m.unconfirmed || m.slow,
-				})
+				shards[claim.Shard] = append(shards[claim.Shard], copyOf{member: &members[i], Claim: &m.claims[j]})
 			}
 		}
 	}
 	for shard, copies := range shards {
-		if slices.ContainsFunc(copies, func(c copyOf) bool { return !c.mirror }) {
-			shards[shard] = slices.DeleteFunc(copies, func(c copyOf) bool { return c.mirror })
+		if slices.ContainsFunc(copies, func(c copyOf) bool { return !c.Mirror }) {
+			shards[shard] = slices.DeleteFunc(copies, func(c copyOf) bool { return c.Mirror })
 		}
 	}
 	c.Hosts = len(hosts)
@@ -109,7 +93,7 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 		if thin || len(shards[shard]) > 0 {
 			whole, items := counted(shards[shard]), stored(shards[shard])
 			atMost, _ := t.rarestCopies(members, whole, items, t.sharding.Point(shard))
-			whole = slices.DeleteFunc(whole, func(c copyOf) bool { return c.unconfirmed })
+			whole = slices.DeleteFunc(whole, func(c copyOf) bool { return c.unconfirmed || c.slow })
 			n, crowded := t.rarestCopies(members, whole, items, t.sharding.Point(shard))
 			if crowded {
 				c.Crowded = append(c.Crowded, shard)
@@ -132,8 +116,8 @@ func usualLocators(copies []copyOf) int {
 	owned := isOwned(copies)
 	var counts []int
 	for _, c := range copies {
-		if !c.surplus || !owned {
-			counts = append(counts, c.contents[1].Count)
+		if !c.Surplus || !owned {
+			counts = append(counts, c.Contents[1].Count)
 		}
 	}
 	return placement.Median(counts)

@@ -1,6 +1,7 @@
 package census
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/netip"
@@ -29,7 +30,7 @@ func (t inquiry) itemsFound(ctx context.Context, shards map[item.Shard][]copyOf,
 	found := inventory{t.sharding, make([]holdings.Positions, t.sharding.Count())}
 	for i, shard := range ids {
 		for _, c := range checked[i] {
-			for k, has := range c.has {
+			for k, has := range c.Positions {
 				if all := &found.shards[shard][k]; !all.Covers(has) {
 					*all = all.Union(has)
 				}
@@ -47,24 +48,27 @@ func (t inquiry) fillPositions(ctx context.Context, list expected.List, k int, c
 	all := list.Of(section.Blocks)
 	for i := range copies {
 		switch c := &copies[i]; {
-		case c.has[k] != nil, c.contents[k].Count == 0:
-		case uint64(c.contents[k].Count) == all.Len():
-			c.has[k] = blockset.Set{all}
+		case c.Positions[k] != nil, c.Contents[k].Count == 0:
+		case uint64(c.Contents[k].Count) == all.Len():
+			c.Positions[k] = blockset.Set{all}
 		default:
 			// Others with the same tally have the same, whichever of them answers.
 			listed := t.list(ctx, c.remote, section)
 			for j, other := range copies {
-				if other.has[k] == nil && other.contents[k].Same(c.contents[k]) && listed.Len() >= uint64(c.contents[k].Count) {
-					copies[j].has[k] = listed
+				if other.Positions[k] == nil && other.Contents[k].Same(c.Contents[k]) && listed.Len() >= uint64(c.Contents[k].Count) {
+					copies[j].Positions[k] = listed
 				}
 			}
 		}
 	}
 	for i, c := range copies {
-		if len(c.unprovable) > 0 {
-			copies[i].has[k] = c.has[k].Minus(list.OfAll(c.unprovable))
+		if c.vitals != nil && len(c.vitals.Unprovable) > 0 {
+			copies[i].Positions[k] = c.Positions[k].Minus(list.OfAll(c.vitals.Unprovable))
 		}
-		copies[i].fresh[k] = list.OfAll(c.freshBlocks)
+		if fresh := list.OfAll(c.fresh); len(fresh) > 0 {
+			copies[i].placing = cmp.Or(c.placing, new(holdings.Positions))
+			copies[i].placing[k] = fresh
+		}
 	}
 }
 
@@ -92,13 +96,13 @@ func (t inquiry) withoutFalse(ctx context.Context, list expected.List, k int, co
 		}) {
 			return copies
 		}
-		claims := func(c copyOf) bool { return c.has[k].Has(few.position) }
+		claims := func(c copyOf) bool { return c.Positions[k].Has(few.position) }
 		if list.Kind == item.Bundle {
 			copies = slices.DeleteFunc(copies, claims)
 		}
 		for i, c := range copies {
 			if claims(c) {
-				copies[i].has[k] = nil
+				copies[i].Positions[k] = nil
 			}
 		}
 	}
@@ -114,8 +118,8 @@ func stored(copies []copyOf) (all holdings.Positions) {
 
 func storedOf(k int, copies []copyOf) (all blockset.Set) {
 	for _, c := range copies {
-		if !all.Covers(c.has[k]) {
-			all = all.Union(c.has[k].Minus(c.fresh[k]))
+		if !all.Covers(c.Positions[k]) {
+			all = all.Union(c.Positions[k].Minus(cmp.Or(c.placing, &holdings.Positions{})[k]))
 		}
 	}
 	return all
@@ -136,11 +140,11 @@ func withRarest(of holdings.Positions, copies []copyOf, owner func(copyOf) netip
 		}
 		parts := make([]holdings.Part, len(copies))
 		for i, c := range copies {
-			parts[i] = holdings.Part{Host: owner(c), Has: c.has[k]}
+			parts[i] = holdings.Part{Host: owner(c), Has: c.Positions[k]}
 		}
 		if position, owners := holdings.Rarest(positions, parts); owners < fewest {
 			fewest = owners
-			rarest = rarity{position, slices.DeleteFunc(slices.Clone(copies), func(c copyOf) bool { return !c.has[k].Has(position) })}
+			rarest = rarity{position, slices.DeleteFunc(slices.Clone(copies), func(c copyOf) bool { return !c.Positions[k].Has(position) })}
 		}
 	}
 	return rarest

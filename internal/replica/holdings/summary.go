@@ -135,8 +135,13 @@ func (s *Summary) Claim(shard item.Shard) (Claim, bool) {
 }
 
 // Mirrors returns the claims of mirrors.
-func (s *Summary) Mirrors() []Claim {
-	return slices.DeleteFunc(slices.Clone(s.Claims), func(c Claim) bool { return !c.IsMirror() })
+func (s *Summary) Mirrors() (mirrors []Claim) {
+	for _, c := range s.Claims {
+		if c.IsMirror() {
+			mirrors = append(mirrors, c)
+		}
+	}
+	return mirrors
 }
 
 // Audited returns the claims by which a peer's copies are judged. Mirrors could
