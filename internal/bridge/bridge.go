@@ -139,7 +139,10 @@ func Open(cfg Config) (*Bridge, error) {
 	b := &Bridge{cfg: cfg, sharding: item.Sharding(cfg.Root.ShardBits), backlog: newBacklog(), unsettled: newBacklog(), packer: newPacker(), warner: warner{logger: cfg.Logger}}
 	b.lostIndex, b.indexers.known = make(chan expected.Set), recent.New[transport.Contact, struct{}](maxIndexers)
 	now := time.Now()
-	b.vitals = &vitals{folder: folder, finalAt: now, storedAt: now, waitingSince: now, indexedAt: now, failing: map[*sourceFailure]struct{}{}}
+	b.vitals = &vitals{
+		folder: folder, finalAt: now, storedAt: now, waitingSince: now, indexedAt: now,
+		failing: map[*sourceFailure]struct{}{}, reading: map[*time.Time]struct{}{},
+	}
 	b.log = historydisk.Open(cfg.Root, cfg.FS)
 	b.faults, b.spool = make(chan error, 1), &spool{fsys: cfg.FS, fail: b.fail}
 	var err error
@@ -256,7 +259,10 @@ func (b *Bridge) Run(ctx context.Context) error {
 			b.backlog.add(lacking(earlier.Settled, b.cfg.From, min(tip-1, b.cfg.To)))
 		} else {
 			tip = 0
-			start(b.republish) // the many bridges of a backfill would each audit every peer
+			// The many bridges of a backfill would each audit every peer.
+			rescans := make(rescanQueue, 1)
+			start(func(ctx context.Context) error { return b.republish(ctx, rescans) })
+			start(func(ctx context.Context) error { return rescans.run(ctx, newLane(b, backfill, againShare/2)) })
 		}
 		start(b.followSource)
 		formed := make(chan struct{})

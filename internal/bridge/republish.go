@@ -53,8 +53,8 @@ func newWatch(b *Bridge) *watch { return &watch{Bridge: b, rescanned: map[item.S
 // republish looks now and then for blocks, locator shards, pages and tiles with no copy left,
 // and publishes them again. A census is not one moment, and writes and repairs go on
 // during it. So only what two in a row have missed counts as lost.
-func (b *Bridge) republish(ctx context.Context) error {
-	for w, l := newWatch(b), newLane(b, backfill, againShare); ; {
+func (b *Bridge) republish(ctx context.Context, rescans rescanQueue) error {
+	for w, l := newWatch(b), newLane(b, backfill, againShare/2); ; {
 		w.expected = max(w.expected, b.table.Len())
 		if err := beat.Sleep(ctx, censusEvery+time.Duration(w.expected)*censusPerPeer); err != nil {
 			return err
@@ -67,9 +67,11 @@ func (b *Bridge) republish(ctx context.Context) error {
 		second, _ := w.look(ctx, placed, first.incomplete...)
 		b.restoreIndex(first.index.Common(second.index))
 		lost := loss{blocks: common(first.blocks, second.blocks), shards: common(first.shards, second.shards), incomplete: common(first.incomplete, second.incomplete)}
-		if err := w.restore(ctx, l, lost, placed.Settled); err != nil {
+		locators, err := w.restore(ctx, l, lost)
+		if err != nil {
 			return err
 		}
+		rescans.add(locators)
 	}
 }
 
@@ -83,7 +85,11 @@ func (b *Bridge) recheck(ctx context.Context, earlier Progress) error {
 	w, l := newWatch(b), newLane(b, backfill, againShare)
 	for w.expected = b.table.Len(); ; {
 		if lost, whole := w.look(ctx, earlier); whole {
-			if err := w.restore(ctx, l, lost, earlier.Settled); err != nil {
+			locators, err := w.restore(ctx, l, lost)
+			if err != nil {
+				return err
+			}
+			if err := locators.run(ctx, l, earlier.Settled); err != nil {
 				return err
 			}
 			if err := l.drain(ctx); err != nil || len(lost.index) == 0 {
@@ -102,10 +108,10 @@ func (b *Bridge) recheck(ctx context.Context, earlier Progress) error {
 	}
 }
 
-// restore publishes what is lost of some settled blocks.
-func (w *watch) restore(ctx context.Context, l *lane, lost loss, settled blockset.Set) error {
+// restore publishes the lost blocks, and returns the rescan that the lost locators call for.
+func (w *watch) restore(ctx context.Context, l *lane, lost loss) (rescan, error) {
 	if lost.empty() {
-		return nil
+		return rescan{}, nil
 	}
 	// Holders that have lost blocks have lost locators too, and a census may not see which.
 	anyShard := len(lost.blocks)+len(lost.incomplete) > 0 && time.Since(w.rescannedAll) > rescanAfter
@@ -114,16 +120,10 @@ func (w *watch) restore(ctx context.Context, l *lane, lost loss, settled blockse
 	}
 	w.cfg.Logger.Warn("publishing lost data again", "blocks", len(lost.blocks), "locator_shards", len(lost.shards))
 	w.vitals.update(func(v *vitals) { v.lost += uint64(len(lost.blocks)) })
-	if err := l.publish(ctx, slices.Values(lost.blocks), everything); err != nil || len(lost.shards) == 0 && !anyShard {
-		return err
-	}
 	for _, shard := range lost.shards {
 		w.rescanned[shard] = time.Now()
 	}
-	return l.publish(ctx, settled.Values(), func(key item.Key) bool {
-		_, found := slices.BinarySearch(lost.shards, w.sharding.Of(key))
-		return key.Kind == item.Locator && (found || anyShard)
-	})
+	return rescan{lost.shards, anyShard}, l.publish(ctx, slices.Values(lost.blocks), everything)
 }
 
 // common returns what two rising lists share.

@@ -39,7 +39,7 @@ const (
 	NoRoom State = "no_room"
 	// NoPeers has found too few hosts that answer.
 	NoPeers State = "no_peers"
-	// Slow has peers for its items, but has stored none of them for a minute.
+	// Slow has peers for its items, but has stored none of them for a minute, or has waited as long for a block.
 	Slow State = "slow"
 	// Stale has seen no new block, or has stored or indexed none of those that wait, for half an hour.
 	Stale State = "stale"
@@ -91,6 +91,8 @@ type vitals struct {
 	receipts, lost, returned uint64
 	// failing holds the last error of each call to the source that is being repeated.
 	failing map[*sourceFailure]struct{}
+	// reading holds the start of each read of a block that is under way.
+	reading map[*time.Time]struct{}
 	stuck   shortage
 }
 
@@ -103,6 +105,21 @@ func (v *vitals) update(change func(*vitals)) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	change(v)
+}
+
+// beginRead notes a read of a block, until it is ended.
+func (v *vitals) beginRead() (end func()) {
+	began := time.Now()
+	v.update(func(v *vitals) { v.reading[&began] = struct{}{} })
+	return func() { v.update(func(v *vitals) { delete(v.reading, &began) }) }
+}
+
+// longestRead runs with v.mu held.
+func (v *vitals) longestRead() (longest time.Duration) {
+	for began := range v.reading {
+		longest = max(longest, time.Since(*began))
+	}
+	return longest
 }
 
 // Status returns how the bridge stands. It is safe at any time.
@@ -135,6 +152,8 @@ func (b *Bridge) Status() Status {
 		s.State, s.Advice = Stale, fmt.Sprintf("the archive node has had no new final block in %v; check it and the attesters", staleAfter)
 	case b.awaitsIndex(p) && time.Since(v.indexedAt) >= staleAfter:
 		s.State, s.Advice = Stale, fmt.Sprintf("%d blocks wait for the index, and none was indexed in %v; check that the node and the attesters keep one", p.unindexed(&b.cfg), staleAfter)
+	case s.Waiting > 0 && v.longestRead() >= slowAfter:
+		s.State, s.Advice = Slow, fmt.Sprintf("a block has not come from the archive node in %v; the node or the line to it is slow", v.longestRead().Round(time.Second))
 	case s.Waiting == 0 && p.Final > 0:
 		s.State = UpToDate
 	}

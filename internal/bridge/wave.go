@@ -3,6 +3,7 @@ package bridge
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/admit"
@@ -13,6 +14,8 @@ const (
 	// A wave has wavePerPeer bytes for each peer, within these bounds.
 	wavePerPeer      = 320 << 10
 	minWave, maxWave = 16 << 20, 640 << 20
+	// longestGathering is how long a wave waits for its source in all, before it goes out as it is.
+	longestGathering = slowAfter / 2
 	// maxLot bounds the locators in one lot.
 	maxLot = admit.MaxKeys / 8
 )
@@ -63,6 +66,8 @@ type wave struct {
 	filling        map[item.Shard]*lot
 	size           int
 	weight         weight
+	// waited leaves out the waits for room, or a bridge that is ahead of its peers would send small waves.
+	waited time.Duration
 }
 
 func (b *Bridge) newWave(p priority) *wave {
