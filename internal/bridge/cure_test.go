@@ -159,7 +159,7 @@ func TestEachLostItemFailsTheCheckUntilABridgeHasRun(t *testing.T) {
 		for name, m := range modes {
 			t.Run(kind+"/"+name, func(t *testing.T) {
 				simulate(t, loss.layout, func(t *testing.T, n *network) {
-					configs, limits := m.bridges(loss.first, uint64(n.blocks)), census.Limits{From: loss.first, Grace: 2 * time.Second}
+					configs, limits := m.bridges(loss.first, uint64(n.blocks)), census.Limits{From: loss.first, Grace: 2 * time.Second, NoIndex: !loss.index}
 					for i := range configs {
 						if configs[i].Index = n.archive; !m.emptyFolder {
 							configs[i].FS = disktest.NewMem()
