@@ -102,7 +102,7 @@ type Checker struct {
 	turn    int // among the ports to try
 	dials   map[wire.Dial]*dial
 	// heard are peers that relays have named, and passedOver the relays that
-	// did not answer and the dialers that could not be asked.
+	// did not answer and the dialers that could not be asked, with when each may be tried again.
 	heard      []transport.Contact
 	passedOver *recent.Map[netip.AddrPort, time.Time]
 	// misled is how many more of the silent relays were heard of than known first hand.
@@ -413,6 +413,7 @@ func (k *Checker) try(ctx context.Context, c routing.Caller, relay transport.Con
 		r.dialer, r.stranger = d.dialer, true
 	}
 	q := wire.DialBack{Dial: number, Addr: d.addr, Dialer: d.dialer}
+	began := time.Now()
 	sent := askDialBack(ctx, c, relay, q, 2*routing.PingTimeout)
 	if sent {
 		// A dial is one datagram, and comes before the reply unless it is lost. Before the first verdict
@@ -431,7 +432,11 @@ func (k *Checker) try(ctx context.Context, c routing.Caller, relay transport.Con
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if delete(k.dials, number); !sent && ctx.Err() == nil {
-		k.passedOver.Put(r.dialer.Addr, time.Now())
+		pause := recheckEvery
+		if k.verdict.reach == wire.Unchecked && r.stranger && time.Since(began) < routing.ShortWait {
+			pause = routing.ShortWait // it has declined, as one does until its own verdict, and strangers may be few
+		}
+		k.passedOver.Put(r.dialer.Addr, time.Now().Add(pause))
 	}
 	return r, sent
 }
@@ -462,7 +467,7 @@ func (k *Checker) observe(ctx context.Context, c routing.Caller, relay transport
 	if err != nil || malformed != nil || reply.From.ID == self {
 		k.mu.Lock()
 		defer k.mu.Unlock()
-		k.passedOver.Put(relay.Addr, time.Now())
+		k.passedOver.Put(relay.Addr, time.Now().Add(recheckEvery))
 		if slices.Contains(k.heard, relay) {
 			k.misled++
 		} else {

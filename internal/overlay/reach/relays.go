@@ -116,8 +116,8 @@ func (k *Checker) isUntried(c transport.Contact) bool {
 
 // isPassedOver runs with k.mu held.
 func (k *Checker) isPassedOver(c transport.Contact) bool {
-	at, _ := k.passedOver.Get(c.Addr)
-	return c.ID == k.cfg.Table.Self() || c.Addr.Port() == k.cfg.Port && slices.Contains(k.cfg.Local, c.Addr.Addr()) || time.Since(at) < recheckEvery
+	until, _ := k.passedOver.Get(c.Addr)
+	return c.ID == k.cfg.Table.Self() || c.Addr.Port() == k.cfg.Port && slices.Contains(k.cfg.Local, c.Addr.Addr()) || time.Now().Before(until)
 }
 
 // plan takes in what a relay has seen. It picks a dial's address, if that has none and one
