@@ -59,5 +59,5 @@ The scripts are in `test/system/cases`.
 | `blackbox faults -mode short` | 1 run of 7, at a load of over 400 | a refusal took 3.4 s, against 3 |
 | `TestAPullGoesOnInsideABlock` | once or twice, at a load of over 100 | did not repeat in 72 runs |
 | `TestLiarsCannotTalkAPeerOutOfBeingReachable` | 2 of 4,651 runs | [six causes are fixed, and two more traced](bugs/one-liar-makes-a-peer-unreachable.md) |
-| `TestAPeerBehindARouterTakesNothingEvenAfterARestart` | about 1 run in 400 | the peer has no verdict after a minute. Not traced |
+| `TestAPeerBehindARouterTakesNothingEvenAfterARestart` | about 1 run in 400 | the peer has no verdict after a minute. [Traced since](bugs/hidden-peer-stays-unchecked.md#one-run-in-400-still-failed) |
 | `TestMachines` | whenever it gets under half a core | [traced](bugs/machines-test-under-load.md). It now has [cores of its own](steady-ci.md) |

@@ -25,3 +25,5 @@ And an excused partner that had never passed was audited again at once, so on a 
 **Cost.** An honest peer that finishes no audit for 5 minutes is replaced by holders that are not overloaded themselves, even if most peers are. An overload of many machines was not run.
 
 **Test.** `TestLiarsThatFeignAnOverloadAreReplaced`, in `internal/replica/repair`. Both cases fail without the fix.
+
+**Left, by reading.** An auditor whose own queue is under 750 ms strikes an honest holder from its fifth late audit in a row. Excusing it for good would cost the opposite: a busy auditor would never replace a staller. A false strike costs one more copy.

@@ -16,3 +16,14 @@ And while the network started it dialed for others, so that it had only two stra
 **Cost.** In a small network that starts all at once, some dials are refused and asked of another peer.
 
 **Tests.** `TestMissesThatTakeThreeLiarsNeedNoRest`, in `internal/overlay/reach`, and the test above, which then passed 500 runs of 500.
+
+## One run in 400 still failed
+
+With each round logged, 2 runs of 844 failed. In both, the peer rested with three or four strangers that had never dialed it.
+A stranger declines to dial until it has its own verdict, by the fix above, and was then passed over for 45 s. The check was over in 13.
+
+**Fix.** Before its first verdict, a peer asks a stranger that has declined again after 2 s. One that was silent still waits 45 s, so invented names gain nothing.
+
+Five strangers or fewer were tried in 16 runs of 212 before, and in 3 of 424 now, of which none failed. So few runs cannot show by themselves that the failure is gone.
+
+**Test.** `TestAStrangerThatDeclinesIsSoonAskedAgainAndASilentOneIsNot`, in `internal/overlay/reach`.

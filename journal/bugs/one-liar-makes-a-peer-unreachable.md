@@ -46,3 +46,4 @@ With each round logged, 2 of 4,651 runs with 5 peers failed. In both, two peers 
 
 A peer rests again only if no stranger has missed, so it called itself unreachable. To rest again whenever one liar explains the misses would make the verdict right, but five minutes late, which the test also refuses.
 I tried having a rested peer name its earlier relays as dialers itself. That failed 1 of 6,643 runs, against 0 of 6,509 without it, so it is not kept.
+Since [strangers that decline are asked again](hidden-peer-stays-unchecked.md#one-run-in-400-still-failed), 0 of 6,617 runs failed. That is within chance of the above, and mends neither cause.
