@@ -34,31 +34,32 @@ func (n *Net) claimKeys(ctx context.Context, keys []ed25519.PublicKey) (err erro
 	return err
 }
 
-// startPrefix, and then the layout's count of starts, names an empty file.
-const startPrefix = "start-"
+// eraPrefix, and then the layout's era, names an empty file.
+const eraPrefix = "era-"
 
-// markStart leaves a name that no earlier backup has. One that is unpacked over the folder puts back
+// markEra leaves a name that no earlier backup has. One that is unpacked over the folder puts back
 // all that the attesters and peers remember, and leaves only files with new names, such as the peers' later blocks.
-func markStart(fsys disk.FS, starts int) error {
-	earlier, err := startMarks(fsys)
+func markEra(fsys disk.FS, era int) error {
+	earlier, err := eraMarks(fsys)
 	for _, n := range earlier {
-		err = errors.Join(err, fsys.Remove(fmt.Sprint(startPrefix, n)))
+		err = errors.Join(err, fsys.Remove(fmt.Sprint(eraPrefix, n)))
 	}
-	return errors.Join(err, disk.Replace(fsys, fmt.Sprint(startPrefix, starts), nil))
+	return errors.Join(err, disk.Replace(fsys, fmt.Sprint(eraPrefix, era), nil))
 }
 
-// checkStarts fails if the folder has seen a start that its layout does not count.
-func checkStarts(fsys disk.FS, starts int) error {
-	marks, err := startMarks(fsys)
-	if len(marks) > 0 && slices.Max(marks) > starts {
-		return errors.New("a backup has been unpacked over newer files of this devnet; restore it whole, into an empty folder")
+// checkEra fails if the folder has seen an era that its layout does not count.
+func checkEra(fsys disk.FS, era int) error {
+	marks, err := eraMarks(fsys)
+	if len(marks) > 0 && slices.Max(marks) > era {
+		return fmt.Errorf("a backup has been unpacked over newer files of this devnet; restore it whole, into an empty folder. "+
+			"If instead an earlier release has run here, remove the folder's file %s%d", eraPrefix, slices.Max(marks))
 	}
 	return err
 }
 
-func startMarks(fsys disk.FS) (marks []int, err error) {
+func eraMarks(fsys disk.FS) (marks []int, err error) {
 	err = fsys.Walk(func(name string, _ int64) {
-		if n, _ := strconv.Atoi(strings.TrimPrefix(name, startPrefix)); name == fmt.Sprint(startPrefix, n) {
+		if n, _ := strconv.Atoi(strings.TrimPrefix(name, eraPrefix)); name == fmt.Sprint(eraPrefix, n) {
 			marks = append(marks, n)
 		}
 	})

@@ -74,14 +74,21 @@ func TestACopySignsNoSecondHistory(t *testing.T) {
 
 func TestABackupThatIsUnpackedOverItsFolderDoesNotStart(t *testing.T) {
 	dir, backup := t.TempDir(), t.TempDir()
-	once(t, dir)
+	d, _ := startDevnet(t, dir, "--peers", "5", "--blocks", "3")
+	running := t.TempDir()
+	must(t, exec.CommandContext(t.Context(), "cp", filepath.Join(dir, "layout.json"), running).Run())
+	proc.Stop(time.Minute, d.Process)
 	must(t, os.CopyFS(backup, os.DirFS(dir)))
-	once(t, dir)
-	must(t, exec.CommandContext(t.Context(), "cp", "-r", backup+"/.", dir).Run())
-	for range 2 {
+	unpack := func(from string) { must(t, exec.CommandContext(t.Context(), "cp", "-r", from+"/.", dir).Run()) }
+	refuses := func(from string) {
+		unpack(from)
 		if _, log := run(t, 1, "devnet", "--once", "--dir", dir, "--peers", "5", "--blocks", "3"); !strings.Contains(log, "into an empty folder") {
 			t.Errorf("it says: %s", log)
 		}
 	}
-	once(t, backup)
+	refuses(running)
+	unpack(backup)
+	once(t, dir)
+	refuses(backup)
+	refuses(t.TempDir())
 }

@@ -24,8 +24,8 @@ type layout struct {
 	// random, which keeps two devnets on one machine apart.
 	Subnet byte             `json:"subnet"`
 	Peers  []netip.AddrPort `json:"peers"`
-	// Starts is how often the devnet has been started. See [markStart].
-	Starts int `json:"starts"`
+	// Era counts the devnet's starts and stops. See [markEra].
+	Era int `json:"era"`
 }
 
 // MaxPeers keeps a devnet well within the ports that it draws from.
@@ -49,7 +49,7 @@ func loadLayout(fsys disk.FS, config Config) (layout, error) {
 	case l.Seed != config.Seed:
 		return l, fmt.Errorf("%s holds a devnet with seed %d: pass --seed %[2]d, or choose another --dir", config.Dir, l.Seed)
 	}
-	if err := checkStarts(fsys, l.Starts); text != nil && err != nil {
+	if err := checkEra(fsys, l.Era); text != nil && err != nil {
 		return l, err
 	}
 	for i := range config.Peers {
@@ -61,12 +61,16 @@ func loadLayout(fsys disk.FS, config Config) (layout, error) {
 			return l, err
 		}
 	}
-	l.Starts++
+	return l, nil
+}
+
+// save writes the layout as that of a new era.
+func (l *layout) save(fsys disk.FS) error {
+	l.Era++
 	if err := writeJSON(fsys, layoutFile, l); err != nil {
-		return l, err
+		return err
 	}
-	l.Peers = l.Peers[:config.Peers]
-	return l, markStart(fsys, l.Starts)
+	return markEra(fsys, l.Era)
 }
 
 // randomPort stays below the ports that the system hands out, so that none of
