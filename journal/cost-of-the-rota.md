@@ -38,4 +38,22 @@ Steps of 3 s may be too short: even the lightest load had a p99 of over 8 s, in 
 | p50 there, in s | 2.7, 2.6 | 4.2, 4.0 |
 | back to normal after, in s | 7, 7 | 8, 7 |
 
-The cause is not traced. Suspects are [the later start of refusals](bugs/stall-refuses-after-its-end.md), [the root peers' hedges](bugs/newcomer-rush.md), and the read of block 1 beside a late search for a hash.
+[The cause](bugs/overload-outlasts-its-load.md) was older. The suspects were [the later start of refusals](bugs/stall-refuses-after-its-end.md), [the root peers' hedges](bugs/newcomer-rush.md), and the read of block 1 beside a late search for a hash.
+
+## With whole traces rationed, and no certificates
+
+`1290f329` and `f39cbfca` ran in turns on 32 cores, with the commands above. The three overloads of a build, on seeds 8107 to 8109, ran side by side in simulated time.
+
+| | before | after |
+| --- | --- | --- |
+| warm p50 / p99, in simulated ms | 103 / 238, 103 / 242, 103 / 238 | **157 / 314, 157 / 319, 157 / 309** |
+| a first trace | 214 / 417, 219 / 409, 215 / 415 | **263** / 426, **265** / 420, **260** / 418 |
+| traces a second at 3 times capacity | 254, 260, 311 | 239, 254, 294 |
+| at 10 to 13 times | 211, 260, 238 | 227, 265, 307 |
+| share of the peak there | 83, 100, 76% | 95, 100, 100% |
+| useful share of the uplinks there | 71, 76, 65% | 83, 85, 85% |
+| p50 there, in s | 3.4, 2.8, 3.4 | 1.3, 1.2, 1.1 |
+| back to normal after, in s | 8, 8, 7 | **4**, 3, 3 |
+
+The slower traces are put down to [the end of certificates](bugs/stolen-notary-key.md): they are about what a client with none waited before. That was not bisected.
+One build on one seed varies by a tenth: other runs of seed 8107 gave 197 and 227 before, and 255 after.

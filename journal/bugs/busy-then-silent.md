@@ -36,3 +36,24 @@ With every peer told its speed, the first cache was full after 2.6 s, and withou
 **Tests.** `TestACacheFillsFromAHolderThatAsksItSecond` and `TestACacheFinishesACopyThatIsComingSlowly`, in `internal/overlay/fetch`.
 
 `KILL=1 reading/hot_block.py` still fails on four cores, which other tests shared. It refused 146 of 1,200 before these changes, and 344 and 21 of 2,400 with parts of them.
+
+## A third attempt: measuring a thin line in a crowd
+
+A caller told its speed only after 128 pieces, and a peer believed it only of a transfer that had been alone. But a reply's first 24 pieces go out together even in a crowd.
+A caller now tells their speed with its first heavy losses. If no caller has ever seen the link reach 8 Mbit/s and several are waiting, the peer takes that one word.
+
+| every uplink has 3 Mbit/s, unmeasured; 300 clients | before | after |
+| --- | --- | --- |
+| the holder knows its line after | 7 s, or over 12 | 1 to 2 s |
+| refused, for 76 KB | 214 | 0 |
+| refused, for 266 KB | 300 | 244 |
+
+**Tests.** `TestACrowdSoonShowsAThinUplink`, and for the cost `TestASlowCallerAtTheHeadOfACrowdDoesNotKeepAPeerSlow`.
+
+**What failed.** Believing any transfer that had been sent in one piece took in speeds that pauses had lowered, and the estimate fell to its floor. Believing a lone caller let one slow client hold a fast peer down.
+Four changes to the spreading gained too little to tell from chance, in one run each: more caches than the hints ask for, no races for a hot item, three replies at a time on an unmeasured line, and caches that recruit in random order.
+
+`KILL=1 reading/hot_block.py` refused 0 of 4,800 on 16 idle cores, where `1290f329` refused 59 of its first 1,200. Each is one run. On three cores it refused 6 of 2,400, and the first of those named the clients' own machine as overloaded.
+
+**Left.** `TestARushForAUsualLastCopyOnThinLines` has waits of up to 10 s, and refused one client in one run of nine. The test with 266 KB is out of reach for caches that serve only whole copies: doubling with no waste at all would end after about 9.2 s of its 10.
+With every peer told its speed, 182 are refused. It needs caches that pass parts on as they come.

@@ -15,6 +15,13 @@ An unreleased change shortened the wait for silent peers after one late answer. 
 
 **Cost.** Where a listed peer near the key is dead, an unknown hash takes its whole timeout, and not about 1.5 s. Block 0 by hash takes 2 s less than that.
 
-**Left.** A tester (a model) found that 20 unknown hashes then held all 16 places of a batch to its end, and failed its other entries. So a search that begins beside eight others keeps the two fifths:
-`TestUnknownHashesLeaveABatchHalfOfItsPlaces`. A batch that frees the place of an entry which only waits would be the better cure.
+**Later.** A tester (a model) found that 20 unknown hashes then held all 16 places of a batch to its end, and failed its other entries. For a while, a search beside eight others kept the two fifths.
+That gave up holders again, and a list with 200 unknown hashes still took 80 s, where the fourth release takes 9.
+
+A search now says when it *lingers*: it would have ended, but for silent peers. A batch then gives its place to the next entry. A list goes on too, and keeps up to 32 MB of later lines, so that their order holds.
+That list takes 17 s, which is one timeout more than before.
+
+`TestUnknownHashesLeaveABatchHalfOfItsPlaces` demanded the early end. In its place are `TestUnknownHashesNearADeadPeerFailNoOtherEntry`, `TestUnknownHashesNearADeadPeerDelayAListOnce` and `TestAHashThatIsFoundLateKeepsItsPlace`.
+
+**Left.** A list of very long lines fills those 32 MB, and then waits. A list that is read through gateways does not hear of lingering.
 Searches for pages and tiles keep the short wait, since a read of state needs time for its other ways.

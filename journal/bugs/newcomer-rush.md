@@ -31,3 +31,5 @@ With the same load and deaths, and a rate that fits, none was refused. So I put 
 
 On 32 cores that ran nothing else, none of the 1,800 was refused in three runs, and the longest waits were 3.6, 3.2 and 2.8 s. `1290f329` ran in turns and refused none either, with 7.2, 5.2 and 3.7 s.
 So this script does not show the fault of the large run, which had real round trips and liars.
+
+On such cores, 500 traces a second by 4,000 new clients began 1 s after the load and the deaths. None of 12,500 was refused, in three runs of `f39cbfca` and three of `1290f329`. They used 16 to 22 cores.
