@@ -20,7 +20,7 @@ and a search gives up only on a canary's word of the last second, which was two.
 | the fresher word, three | 123 to 130 | 4 |
 | the third, three | 117 to 126 | 2 to 3 |
 
-**Wrong guesses.** Turning off the rota, the later start of refusals, or the moving of parts from silent readers each changed nothing. The model shows no gap between the release and the code after it, and the lab's gap of 23 to 65 traces a second was not traced to a commit.
+**Wrong guesses.** Turning off the rota, the later start of refusals, or the moving of parts from silent readers each changed nothing. The model shows no gap between the release and the code after it, and the lab's gap of 20 to 65 traces a second was not traced to a commit.
 These gained nothing either: giving up only after two holders were busy, or only at a longer queue; ignoring one calm canary; ending every search after 2 s.
 
 **Test.** `TestTenfoldLoadKeepsLinesUsefulAndLeavesLittleBehind`, in `internal/overlay/fetch`. Without the fix, about 410 traces are answered over 3 s after the load, and with it 13 to 37.
