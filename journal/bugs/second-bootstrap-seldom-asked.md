@@ -12,7 +12,7 @@
 
 A peer with 32 saved addresses also took itself for joined, and left the entries out of three lookups in four. It now needs a live neighbour for that.
 
-**Tests.** `TestALookupTriesEveryEntryAndEveryKnownPeer` in `internal/overlay/routing`, `TestOneLiveAddressAmongManyIsEnoughToJoin` in `internal/overlay/membership`, and `joining/second_bootstrap_seldom_asked.py`.
+**Tests.** `TestALookupTriesEveryEntryAndEveryKnownPeer` in `internal/overlay/routing`, `TestOneLiveAddressAmongManyIsEnoughToJoin` in `internal/overlay/membership`, and `reading/second_bootstrap_seldom_asked.py`.
 
 **Cost.** A node whose line is dead calls every address that it knows in each round. One whose first answer takes over 1 s calls up to 32 more peers in a lookup.
 

@@ -15,7 +15,7 @@ const (
 )
 
 // regulars keeps the latest token that each client has shown. A busy client's
-// warrants then need no notary, and half of the signatures. It is not safe for concurrent use.
+// warrants then need half of the signatures. It is not safe for concurrent use.
 type regulars struct {
 	seed  maphash.Seed
 	slots *recent.Map[uint64, regular]

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Three honest partner bridges, 12 peers, one of which receives at RATE (default 1mbit). The fault: blocks take over 45 s to count as stored,
 though 11 fast peers have them. CONTROL=1 leaves the line fast. N is the blocks of each bridge. It needs tc with htb."""
-from wlib import *
+from lib import *
 N, RATE = int(os.environ.get("N", 100)), os.environ.get("RATE", "1mbit")
 
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """One of 12 peers is dead. A list of 2,000 hashes, a tenth of them unknown, is traced with default settings. CONTROL=1 kills no peer."""
-from lib2 import *
+from lib import *
 def body():
     network(12, [0, 1], node_flags=["--no-index"], blocks=300, bits=4)
     hashes = [h for b in range(1, 301) for h in txs(b)][:2000]

@@ -2,7 +2,7 @@
 """All holders of one shard die. Balances that the survivors can prove are refused, until the dead come back with empty disks.
 
 CONTROL=1 brings them back empty before the first reads too. It depends on which shards the random identities lose."""
-from tlib import *
+from lib import *
 import random
 
 PEERS = list(range(11, 39))
