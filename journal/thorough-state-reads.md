@@ -22,7 +22,14 @@ Clients are new or lasting, ask 1 or 12 keys, and some share a line of 2 Mbit/s.
 | --- | --- | --- | --- |
 | at first, two runs | 0 | at least 10; 9 | 8.0 s; 5.9 s |
 | with one pass over the deniers for hints and rows together, and a hasty read that gives up before it asks 256 children | 0 | 3 | 5.5 s |
+| after other changes to searches, of 600 | 0 | 10 | 6.4 s |
+| of 600, with the survivor asked first | 0 | 1 | 5.8 s |
+| and with stuck searches told of it | 0 | 2, and no other over 4.3 s | 5.3 s |
+| as built | 0 | 2 | 6.0 s |
 
-So the bound of 5 s is not held yet. `TestStateIsReadWithinFiveSecondsOfOneHolderServing` asks for it, and is expected to fail.
-Each question is a search of its own, which must find the one live holder again, and the first may already take a lap of 3.5 s.
-To ask all holders each question would hide that, but makes each of them replay a block, just when they may be overloaded.
+Each question is a search of its own, which had to find the one live holder again. Now a holder that answers after over three calls and half a second is a *survivor*: for 3 s, new questions go to it first, and each of its answers sends two stuck searches to it.
+Without that half second, mere hedges made survivors, and a call of 400 slots took a tenth longer, in six noisy runs.
+To ask all holders each question, or to wake every search at each answer, would add the most work just when peers are overloaded.
+
+The bound of 5 s is still not held. In the one late seed that was traced, deniers had sent twelve reads down to single blocks before the holder served.
+`TestStateIsReadWithinFiveSecondsOfOneHolderServing` asks for it, and is expected to fail.

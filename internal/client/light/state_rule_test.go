@@ -46,8 +46,15 @@ func (m *moods) cuts(from, to netip.AddrPort) bool {
 	return sender == true || receiver == true
 }
 
-// A read is a chain of searches, so one in a hundred misses the five seconds that a single search is held to: see the open test.
+// Deniers can make a read a long chain of searches, which then misses the five seconds that a single one is held to: see the open test.
 func TestStateIsReadOnceOneHolderServes(t *testing.T) { testStateRule(t, 24, 15*time.Second) }
+
+// In these seeds a burst of reads takes over five seconds, if each of its searches must find the holder for itself.
+func TestSearchesShareTheOneHolderThatServes(t *testing.T) {
+	for _, seed := range []uint64{54, 146, 275, 432, 578} {
+		synctest.Test(t, func(t *testing.T) { readThroughFaults(t, seed, 5*time.Second) })
+	}
+}
 
 // In each seed, every peer has every item. All go through spells of faults, together or each in its own way, until one of them serves.
 func testStateRule(t *testing.T, seeds uint64, within time.Duration) {

@@ -127,12 +127,16 @@ func (q *Question) have(c *BlobCache) []item.Blob {
 }
 
 // narrow puts last the holders that have answered, and those that attempts under way have likely gone to.
-func (q *Question) narrow(list plan.Shortlist) plan.Shortlist {
+// The survivor comes first.
+func (q *Question) narrow(list plan.Shortlist, survivor netip.AddrPort) plan.Shortlist {
 	var fresh, answered []plan.Peer
 	for _, p := range list.Peers {
-		if p.Banned || includes(q.Answered, p.Addr) {
+		switch {
+		case p.Banned || includes(q.Answered, p.Addr):
 			answered = append(answered, p)
-		} else {
+		case p.Addr == survivor:
+			fresh = slices.Insert(fresh, 0, p)
+		default:
 			fresh = append(fresh, p)
 		}
 	}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -24,6 +25,7 @@ const (
 // A rota asks peers whatever the window.
 type rota struct {
 	began      time.Time // the search
+	next       *peer     // to be asked out of turn
 	likely     int       // how many likely holders it goes round
 	askedBusy  time.Time // when a busy peer was last asked again, by any rule
 	overloaded time.Time // when the latest call was sent that a canary met with a queue
@@ -49,14 +51,31 @@ func (p *Planner) likelyHolders() []*peer {
 // The window has the first [transport.RetryTime] to itself, and all the time in which canaries go on showing an overload.
 func (p *Planner) goRound() bool {
 	start, before := p.rota.began.Add(transport.RetryTime), p.lastID
+	if q := p.rota.next; q != nil {
+		if p.rota.next = nil; mayDeliver(q) && !slices.ContainsFunc(p.calls, func(c *call) bool { return c.peer == q && !p.overdue(c) }) {
+			p.takeTurn(q)
+		}
+	}
 	if !p.reached(start) || p.bottleneck.full || p.line.Gathering || slices.ContainsFunc(p.peers, p.flowing) ||
 		p.line.Load != Normal && !p.reached(p.rota.overloaded.Add(2*swampedFor)) {
-		return false
+		return p.lastID != before
 	}
 	p.loadRegion()
 	p.askLikely(start)
 	p.askBusy()
 	return p.lastID != before
+}
+
+// Stuck reports whether the search has lasted a while, and every call that it has open is in trouble.
+func (p *Planner) Stuck() bool {
+	return p.now.Sub(p.rota.began) >= transport.RetryTime/2 && !slices.ContainsFunc(p.calls, func(c *call) bool { return c.begun || !c.guiding && !p.overdue(c) && c.peer.tries == 1 })
+}
+
+// Serves says that a peer has just answered another search. If it is a likely holder, the next step asks it out of turn.
+func (p *Planner) Serves(addr netip.AddrPort) {
+	if q := p.byAddr[addr]; q != nil && q.named > 0 && mayDeliver(q) {
+		p.rota.next = q
+	}
 }
 
 // askLikely asks those that have been left for a lap. It spreads those that were never asked over the first one.
