@@ -25,5 +25,8 @@ A test has two outcomes, so it cannot pass for a record, even if it is a sign bi
 
 **Tests.** `TestARecordOfTheGasLeftExcusesNoTestOfIt`, and four new rows of the first test. All failed before.
 
-**Cost.** Only a call whose values differ pays: three traced runs, and up to 24 MB. Past a million computed words nothing is excused, so the estimate is high. It is also high if the gas left chooses a slot that is loaded.
-A quotient such as `gasleft() / 1000000` counts as a record once it has three values.
+**Cost.** Only a call whose values differ pays: three traced runs, and up to 24 MB. Past a million computed words nothing is excused, so the estimate is high.
+
+**Later.** A fifth tester got another outcome from `gasleft() / 20000 % 4`, which had three values. A record must now differ above its last byte (`TestAChoiceByTheGasLeftIsNoRecord`). So `gasleft() / 1000000` is a choice too, and gets a high estimate.
+
+**Left.** `seen[gasleft()] = true` gets 30 million, since solc loads that slot first: `outside/gas_left_chooses.py`. To guess it empty would be wrong just where an earlier transaction had the same estimate. To fetch it would change what an estimate's evidence holds.

@@ -88,6 +88,19 @@ func TestARecordOfTheGasLeftBehindAFixedLimitNeedsLittleGas(t *testing.T) {
 	})
 }
 
+func TestAChoiceByTheGasLeftIsNoRecord(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		for outcomes, unit := range map[int]int{3: 20_000, 4: 20_000, 10: 20_000, 100: 20_000, 256: 20_000, 1000: 1_000_000} {
+			code := vmtest.Asm(outcomes, unit, vm.GAS, vm.DIV, vm.MOD, 0, vm.MSTORE, 32, 0, vm.RETURN)
+			call := fmt.Sprintf(`"to":"%v"},"0x3",{"%[1]v":{"code":"%v"}}`, larchain.Address{0xa1}, larchain.Bytes(code))
+			estimate := ask(t, p.full, `eth_estimateGas {`+call)
+			if got, want := ask(t, p.full, fmt.Sprintf(`eth_call {"gas":%v,%s`, estimate, call)), ask(t, p.full, `eth_call {`+call); got.String() != want.String() {
+				t.Errorf("of %d outcomes, the estimate %v gives %v, and ample gas %v", outcomes, estimate, got, want)
+			}
+		}
+	})
+}
+
 // Each contract logs its gas, and returns how many of its tests of it have passed, alone or packed beside a record.
 func TestARecordOfTheGasLeftExcusesNoTestOfIt(t *testing.T) {
 	withPair(t, func(t *testing.T, p pair) {
@@ -100,7 +113,7 @@ func TestARecordOfTheGasLeftExcusesNoTestOfIt(t *testing.T) {
 				code = asm(code, [][]byte{
 					asm(limit, vm.GAS, vm.GT),
 					asm(vm.GAS, limit, vm.SUB, 255, vm.SHR),
-					asm(limit, vm.GAS, vm.DIV, 0, vm.EXP, 1, vm.XOR),
+					asm(vm.GAS, limit, vm.SUB, 0, vm.BYTE, 1, vm.AND),
 				}[random.IntN(3)], vm.ADD)
 			}
 			if random.IntN(2) == 0 {

@@ -19,6 +19,7 @@ var courseSeed = maphash.MakeSeed()
 //
 // A record has another value for each amount of gas, if the amounts are far apart. A test has two outcomes, however it is
 // computed. So of three runs, a word that is the same in just two is a test that has come out in both ways.
+// One that differs only in its last byte is a choice among a few outcomes.
 type gasRecords struct {
 	runner *runner
 	ample  *vm.Execution
@@ -47,7 +48,8 @@ func (g *gasRecords) aloneDiffer(gas uint64) (alone bool, err error) {
 		return false, err
 	}
 	for i, high := range g.course.words {
-		if low, middle := trial.words[i], between.words[i]; (low == middle) != (middle == high) || (low == middle) != (low == high) {
+		low, middle := trial.words[i], between.words[i]
+		if same, record := low == middle && middle == high, low != middle && middle != high && low>>8 != high>>8; !same && !record {
 			return false, nil
 		}
 	}
@@ -61,6 +63,7 @@ type course struct {
 	// path is a digest of the instructions and calls.
 	path uint64
 	// words has a digest of each word that was computed, logged or returned, from the first look at the gas on.
+	// A computed word keeps its last byte.
 	words []uint64
 }
 
@@ -122,7 +125,10 @@ func (w *courseWriter) exit(result *vm.Result) error {
 
 func (w *courseWriter) step(s *vm.Step) error {
 	if w.computed {
-		w.note(maphash.Comparable(courseSeed, s.Stack[len(s.Stack)-1]))
+		word := s.Stack[len(s.Stack)-1]
+		last := word[0] & 0xff
+		word[0] -= last
+		w.note(maphash.Comparable(courseSeed, word)<<8 | last)
 	}
 	w.pass(uint64(s.PC))
 	w.looked, w.computed = w.looked || s.Op == vm.GAS, s.Op.Computes()
