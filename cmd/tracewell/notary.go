@@ -2,9 +2,9 @@ package main
 
 import (
 	"fmt"
-	"net"
 
 	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 func init() {
@@ -17,7 +17,7 @@ type notaryCmd struct {
 }
 
 func (c *notaryCmd) Validate() error {
-	if _, _, err := net.SplitHostPort(c.Address); err != nil {
+	if !history.IsHostPort(c.Address) {
 		return fmt.Errorf("%q is not HOST:PORT", c.Address)
 	}
 	return nil

@@ -8,7 +8,9 @@
 
 **Fix.** One source must lie outside the slice, and two if the copies differ.
 
-**Cost.** From about 500 peers on, a survey asks for four copies of each slice in place of two, and stops once the one from outside has come.
+**Cost.** From about 500 peers on, a survey asks for three copies of each slice in place of two.
+
+**What failed.** The first fix asked for four, which broke the bound of `TestABridgesWorkDoesNotGrowWithTheNetwork`. I had not run that test.
 
 **Left.** Liars that are spread over the whole space are all of a slice's sources by chance; the next survey draws others. A peer's own copy of a far slice can drop a thirty-second of it untested, until its next copy.
 Its home slice, from which it picks its shards' holders, changes only by its own pings.

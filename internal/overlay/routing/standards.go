@@ -170,9 +170,11 @@ func judgeForSurvey(e *evidence) (r ruling) {
 	credible := func(copied []hint.Entry) bool {
 		return 2*count(copied, func(c hint.Entry) bool { return named[c.Contact] > 1 }) > len(copied)
 	}
-	agreed := len(e.copies) > 1 && len(e.outside) > 0 && 100*len(r.entries) >= 99*longest
-	r.enough = agreed || count(e.copies, credible) >= surveyCredible && count(e.outside, credible) > 1
-	r.next.copies = min(surveyRound, surveyCopies-e.asked.copies)
+	agreed := len(e.copies) > 1 && 100*len(r.entries) >= 99*longest
+	r.enough = agreed && len(e.outside) > 0 || count(e.copies, credible) >= surveyCredible && count(e.outside, credible) > 1
+	if r.next.copies = min(surveyRound, surveyCopies-e.asked.copies); agreed && e.asked.copies == surveyRound {
+		r.next.copies = 1 // only the one from outside is missing
+	}
 	return r
 }
 
