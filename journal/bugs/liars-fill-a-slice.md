@@ -8,7 +8,7 @@
 
 **Fix.** One source must lie outside the slice, and two if the copies differ.
 
-**Cost.** From about 500 peers on, a survey asks for three copies of each slice in place of two.
+**Cost.** From about 500 peers on, a survey asks for three copies of each slice in place of two. To keep its traffic the same, a bridge pauses 6 ms for each peer between surveys, in place of 4.
 
 **What failed.** The first fix asked for four, which broke the bound of `TestABridgesWorkDoesNotGrowWithTheNetwork`. I had not run that test.
 
