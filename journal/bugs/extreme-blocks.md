@@ -21,3 +21,6 @@ Refusing such a block would lose it. So the bound is now 128 MB. The older drill
 The node's 5 MiB for a request keep the drill's inputs to 2.5 MB a block. With that limit lifted, six blocks of 14 MB of input and nested memory took peers to 99 MB.
 
 **Still open.** A rescue goes ahead of a slow source, so that no liar holds up a last copy. Each such source can then hold 16 MB more.
+
+Over five runs the worst peer took 93 to 113 MB, the bridge 256 and the gateway 353. Two runs on crowded cores failed: two calls of 900 slots each, which otherwise take 31 to 48 s, ran out of their 50.
+I guessed that the client's cache of heavy blocks was too small, but twice the size changed nothing. In one of those runs the last holder also retired with some items on only 7 of the 8 others. That is not traced.

@@ -6,6 +6,8 @@
 
 **Fix.** The quota counts files beside bytes. A batch that needs more new files than there are spare inodes is refused before it is written, and with none left the store is full.
 
+A new tester (a model) found that this first version downloaded for good: with one inode left, or after any drop, it offered its whole capacity again. So once they have run out, the old conversion applies until there are plenty.
+
 **Tests.** `TestInodesLimitAStoresFilesAndNotItsBytes` and `older/few_inodes.py`. `TestRoomCannotUseUpTheInodes` asked for the old conversion, so the first replaces it.
 
-**Cost.** Such a peer offers all of its capacity until the inodes run out, and is then full at once.
+**Cost.** Such a peer offers all of its capacity until the inodes run out, and is then full at once. It then hands most of its shards over, and offers as little as before.

@@ -83,7 +83,9 @@ func (m *Mapping) Keep(ctx context.Context, reached func() uint16) {
 		g, err := m.ask(ctx, secret, reached)
 		switch was := m.Outside(); {
 		case err == nil:
-			release, ends = g.release, asked.Add(cmp.Or(g.lifetime, lease))
+			if release = g.release; !g.unrenewed {
+				ends = asked.Add(cmp.Or(g.lifetime, lease))
+			}
 			if m.outside.Store(uint32(g.outside)); g.outside != was {
 				m.Logger.Info("the router forwards a port to this peer", "outside", g.outside, "inside", m.Port)
 			}
@@ -111,7 +113,9 @@ type grant struct {
 	outside uint16
 	// lifetime is zero if the router did not say.
 	lifetime time.Duration
-	release  func() error
+	// unrenewed says that it is the last one, which still ends when that does.
+	unrenewed bool
+	release   func() error
 }
 
 // ask makes or renews the mapping, by the first protocol that the router takes.
@@ -146,7 +150,7 @@ func mapByNATPMP(r Router, inside, wanted uint16) (grant, error) {
 	if err != nil {
 		return grant{}, err
 	}
-	return grant{mapped.MappedExternalPort, time.Duration(mapped.PortMappingLifetimeInSeconds) * time.Second, func() error {
+	return grant{mapped.MappedExternalPort, time.Duration(mapped.PortMappingLifetimeInSeconds) * time.Second, false, func() error {
 		_, err := client.AddPortMapping("udp", int(inside), 0, 0)
 		return err
 	}}, nil

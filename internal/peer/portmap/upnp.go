@@ -56,7 +56,7 @@ func (s service) forward(ctx context.Context, r Router, secret []byte, inside, w
 			// Some routers call a renewal a conflict.
 			own, named := s.isOwn(ctx, r, inside, wanted)
 			if !named && works(wanted) {
-				return grant{outside: wanted, release: func() error {
+				return grant{outside: wanted, unrenewed: true, release: func() error {
 					if !works(wanted) { // It may be another machine's by now.
 						return nil
 					}

@@ -14,6 +14,8 @@ const (
 	blockSize = 4096
 	// entrySize covers a file's share of the folder's own blocks. On exFAT, a name of 60 characters takes all of it.
 	entrySize = 192
+
+	plentyOfFiles = 1 << 15
 )
 
 // A Quota is an [FS] that refuses, with [ErrFull], any write that would take
@@ -36,7 +38,9 @@ type Quota struct {
 	// spareFiles is how many more files the device has inodes for, and countSpare how many it had at the last Probe.
 	spareFiles int64
 	countSpare func() int64
-	fault      error
+	// shortOfFiles is set from when they have run out until there are plenty. Each then counts for one unit of room, or every drop would seem to free the whole capacity.
+	shortOfFiles bool
+	fault        error
 }
 
 // NewQuota caps fsys, which may be over the capacity already.
@@ -67,17 +71,21 @@ func (q *Quota) Capacity() int64 { return q.capacity }
 func (q *Quota) Usable() int64 {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.spareFiles <= 0 {
-		return min(q.capacity, q.device, q.used)
+	if q.shortOfFiles {
+		return min(q.capacity, q.device, q.used+max(q.spareFiles, 0)*q.Unit())
 	}
 	return min(q.capacity, q.device)
 }
 
-// SpareFiles returns how many more files the device has room for.
-func (q *Quota) SpareFiles() int64 {
+// AdmitFiles gives [ErrFull] unless the device has room for so many more files.
+func (q *Quota) AdmitFiles(count int) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return max(q.spareFiles, 0)
+	if count == 0 || int64(count) <= q.spareFiles {
+		return nil
+	}
+	q.shortOfFiles = true
+	return fmt.Errorf("%w: the device has too few free inodes", ErrFull)
 }
 
 // Fault returns the disk's last failure to change or probe the folder, until
@@ -112,6 +120,7 @@ func (q *Quota) Probe() (available int64, err error) {
 		q.mu.Lock()
 		defer q.mu.Unlock()
 		q.device, q.spareFiles = q.used+available, q.countSpare()
+		q.shortOfFiles = q.spareFiles == 0 || q.shortOfFiles && q.spareFiles < plentyOfFiles
 	}
 	return available, err
 }

@@ -75,8 +75,8 @@ type manifest struct {
 	// size bounds that of the pages in a file.
 	size  int
 	dirty bool
-	// first says that the folder has had no manifest before.
-	first bool
+	// upgrading has the bits that say which tables an earlier release has left unnamed, until [Store.presume] has seen to them.
+	upgrading byte
 	// lost says that an earlier manifest is missing or unreadable, so the store may have held anything.
 	lost atomic.Bool
 	// emptied says that it was lost along with every other file. So this one is complete for the files that it names.
@@ -165,10 +165,12 @@ const manifestHeadSize = sumSize + 4 + 1
 // The bits of the last byte of that head.
 const lostBit, journaledBit, emptiedBit, journalAwayBit = 1, 2, 4, 8
 
+const unnamedBundlesBit, unnamedIndexBit = 16, 32
+
 // encode returns a checksum, the length that it covers, those bits, and the pages.
 func (m *manifest) encode() []byte {
 	b := make([]byte, manifestHeadSize, manifestHeadSize+m.size)
-	if m.lost.Load() {
+	if b[manifestHeadSize-1] = m.upgrading; m.lost.Load() {
 		b[manifestHeadSize-1] |= lostBit
 		if m.emptied.Load() {
 			b[manifestHeadSize-1] |= emptiedBit

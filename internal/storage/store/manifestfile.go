@@ -35,14 +35,13 @@ func openManifest(f *folder, found listing, openedBefore bool) *manifest {
 	whole, sound, damaged := m.read(found.manifests)
 	// Version 4 had none if it had no bundles, and earlier versions never. Version 5 saves one before any other file.
 	blank := len(sound) == 0 && !found.current && !slices.Contains(found.manifests, f.manifestOfVersion4())
-	m.first = blank && !openedBefore
-	emptied := slices.ContainsFunc(sound, manifestCopy.emptied)
+	first, emptied := blank && !openedBefore, slices.ContainsFunc(sound, manifestCopy.emptied)
 	// A journal that cannot be read becomes a file of salvage. In a folder that was emptied, the journal may be a new one.
 	// Without a manifest, nothing says that the last stop was clean.
 	noJournal := (m.journaled || len(sound) == 0 && (found.current || len(found.data) > 0)) && !found.hasJournal && len(found.salvage) == 0
 	wasAway := slices.ContainsFunc(sound, manifestCopy.journalAway)
 	beyondReturn := wasAway && f.journalFile != f.interimJournal() || emptied && (noJournal || slices.ContainsFunc(sound, manifestCopy.crashed))
-	m.lost.Store(!whole && !m.first || beyondReturn)
+	m.lost.Store(!whole && !first || beyondReturn)
 	m.emptied.Store(!beyondReturn && (emptied || blank && openedBefore && len(found.data) == 0))
 	m.journalAway.Store((noJournal || wasAway) && !beyondReturn)
 	if !found.current {
@@ -53,9 +52,15 @@ func openManifest(f *folder, found listing, openedBefore bool) *manifest {
 		}
 	}
 	for _, id := range found.orphans {
-		if m.first && id.hasPositions() {
+		if first && id.hasPositions() {
 			m.add(id, holding{files: []segment{{0, bodyStart}}})
 		}
+	}
+	for _, c := range sound {
+		m.upgrading |= c.bits & (unnamedBundlesBit | unnamedIndexBit)
+	}
+	if first && len(m.pages) > 0 {
+		m.upgrading |= unnamedBundlesBit
 	}
 	// A damaged copy is kept until the manifest is whole, since its operator may have a good one to put in its place.
 	if len(sound) == 1 && whole && len(damaged) > 0 {
@@ -66,7 +71,7 @@ func openManifest(f *folder, found listing, openedBefore bool) *manifest {
 	m.room = max(m.copies[0].size, m.copies[1].size)
 	// A crash may have come between the two writes.
 	m.dirty = true
-	if whole || m.first {
+	if whole || first {
 		m.obsolete = m.others(found.manifests) // none of which is the lost one
 	}
 	return m

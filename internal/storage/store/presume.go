@@ -1,7 +1,9 @@
 package store
 
 import (
+	"maps"
 	"slices"
+	"sync"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/proof/expected"
@@ -15,12 +17,17 @@ import (
 
 // unnamed returns the tables whose items the manifest does not name, as an earlier release has left it.
 func (m *manifest) unnamed() (ids []tableID) {
+	bundles, index := m.upgrading&unnamedBundlesBit != 0, m.upgrading&unnamedIndexBit != 0
 	for id := range m.tables() {
-		if id.kind() == item.Locator && m.first { // which may be the only trace of a file of bundles
+		if id.kind() == item.Locator && bundles { // which may be the only trace of a file of bundles
 			id = tableOf(item.Bundle, id.shard())
 		}
-		if id.hasPositions() && len(m.holding(id).items) == 0 {
+		switch {
+		case !id.hasPositions():
+		case id.kind() == item.Bundle && (bundles || len(m.holding(id).items) == 0):
 			ids = append(ids, id)
+		case id.kind() != item.Bundle && (index || len(m.holding(id).items) == 0):
+			ids, m.upgrading = append(ids, id), m.upgrading|unnamedIndexBit
 		}
 	}
 	slices.Sort(ids)
@@ -36,13 +43,17 @@ func (s *Store) presume(unnamed []tableID) error {
 	if len(unnamed) == 0 {
 		return nil
 	}
-	all := s.blockSpan()
+	all, located := s.blockSpan(), sync.OnceValue(s.locatedBlocks)
 	for _, id := range unnamed {
 		list := expected.List{Kind: id.kind(), Sharding: s.sharding, Shard: id.shard()}
 		var positions []Range
 		switch id.kind() {
 		case item.Bundle:
-			positions = append(positions, list.Of(all))
+			if len(s.manifest.holding(id).files) > 0 {
+				positions = append(positions, list.Of(all))
+			} else { // Nothing is known to be lost, so it must not wait for blocks that no peer was ever given.
+				positions = list.OfAll(located())
+			}
 		case item.Tile:
 			positions = append(positions, list.Of(blockset.One(0)))
 		case item.Page:
@@ -79,6 +90,23 @@ func (s *Store) blockSpan() (blocks Range) {
 				blocks = spanning(blocks, blockset.One(it.Block))
 			}
 		}
+	}
+	return blocks
+}
+
+// locatedBlocks returns those of which the store can read a locator.
+func (s *Store) locatedBlocks() (blocks blockset.Set) {
+	found := map[uint64]bool{}
+	for _, id := range slices.Collect(s.tableIDs) {
+		if id.kind() == item.Locator {
+			entries, _ := s.lookIn(id).entries(All)
+			for _, e := range entries {
+				found[e.block] = true
+			}
+		}
+	}
+	for _, block := range slices.Sorted(maps.Keys(found)) {
+		blocks.Add(blockset.One(block))
 	}
 	return blocks
 }

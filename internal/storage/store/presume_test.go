@@ -81,3 +81,25 @@ func TestBundlesThatAFolderOfTheFirstReleaseHasLostAreInDoubt(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUpgradeThatIsCutShortForgetsNoLoss(t *testing.T) {
+	for n, reached := 0, new(true); *reached; n++ {
+		mem := releasedFolder(t, "v2")
+		takeOut(t, mem, "bundles-000001")
+		reached = failAt(mem, n, forever, disktest.ErrPowerLost)
+		_, _ = tryOpen(mem, roomy, testConfig)
+		if d := open(t, mem.Clone(), roomy).Doubts(); len(d) != 1 || len(d[0].Items) != 1 {
+			t.Fatalf("after a kill at change %d, the doubts are %+v", n, d)
+		}
+	}
+}
+
+func TestAWholeFolderWaitsForNoGapInTheChain(t *testing.T) {
+	mem, m := disktest.NewMem(), newMaker(3)
+	s := open(t, mem, roomy)
+	must(t, s.Put(slices.Concat(m.blocks(1, 3, 100, 40), m.blocks(50, 52, 100, 40))))
+	s.manifest.upgrading, s.manifest.dirty = unnamedBundlesBit, true
+	if must(t, s.Close()); len(open(t, mem, roomy).Doubts()) > 0 {
+		t.Error("it has doubts")
+	}
+}
