@@ -44,8 +44,45 @@ The shrinks took over 2 minutes in 3 seeds of 5, and now in none. That test allo
 **What failed.** With a fault each 12 s and a plan each second, the simulation took minutes to run, and retired in time without the fix. Its restarts are cleaner than real ones.
 With all but the last row, the real load's retirements took 64 to 259 s, but one had not ended after 320: a bridge was filling the network, and newcomers kept arriving in its cores.
 
-**Still open: starved cores.** The recorded load asks for six cores, and I ran it twice on four, which my other tests shared. While they had a little time to spare, retirements ended in 54, 98 and 208 s.
+**That was not enough on starved cores.** The recorded load asks for six cores, and I ran it twice on four, which my other tests shared. While they had a little time to spare, retirements ended in 54, 98 and 208 s.
 Once they were 93 to 100% busy, four had not ended after 600 s, three peers stayed over a lowered capacity, and repair itself left shards short of eight copies. I stopped both runs early, after 20 and 25 minutes.
-One of those peers handed over about a shard a second. My guess is that slow proofs keep the window at four, and that a busy peer copies one shard for each plan. That was not traced.
+One of those peers handed over about a shard a second. My guess is that slow proofs keep the window at four, and that a busy peer copies one shard for each plan.
 
 **Cost.** Up to two more copies of a retiring peer's shards, which are surplus once it has gone. A peer that joins a core after the first proof may lack the shard when the copy goes; eight others have shown it.
+
+## On starved cores
+
+I ran the recorded load on two and three cores, with throwaway counters in the planner, and two more peers retiring at all times.
+
+| what the counters showed | cause | fix |
+| --- | --- | --- |
+| A recruit made 15 syncs of 0.1 s in 15 s, with over 100 shards to fetch | For 45 s after any queue it ran one sync for each plan | Up to 29 run while each is quick |
+| With that fixed, it was still behind on 214 of 222 shards, and a sync brought two items | Most syncs only checked other recruits' smaller copies, and went first | A known lack goes first. Waiting raises a shard's rank, so nothing starves |
+| Recruits crept up by an item or two | In a load, any part passes for a whole copy | The fuller source goes first |
+| 94 shards were due for a proof, and four ran | A proof took 3 to 5 s, and any over 2 s halved their number | The limit is 10 s, or a timeout. A large burst does not lengthen the life of a proof |
+| For 3 minutes, a few shards waited though ten hosts had shown them | Holders in the core kept coming back with old or empty disks | One that had no place while the copy could have gone is not waited for again. A drop would have happened then |
+
+| code | cores | extra retirements | those that ended | those that had not when I stopped the run |
+| --- | --- | --- | --- | --- |
+| before | 6, a third busy | no | 51 and 74 s | none, at 12 minutes |
+| before | 2 | yes | four, in 137 to 216 s | four; the oldest was given up at 600 s |
+| rows 1 and 4 | 2 | yes | 146 and 170 s | three, of up to 360 s |
+| rows 1 and 4 | 3 | yes | five, in 55 to 298 s | four, of up to 300 s |
+| rows 1 to 4 | 3 | yes | seven, in 50 to 167 s | four, of up to 570 s |
+| all | 6, shared with my tests and 93% busy in the median | no | **all five, in 47 to 78 s** | it ran to its end |
+
+The last run was the unchanged load, for 30 minutes on seed 1. Of 32,010 requests, 30,091 got the archive's answer and none a wrong one. One read of stored data was refused, in a partition with no holder in reach, apart from those of clients that were themselves under a fault.
+The final walk made 3,363 reads of 1,345 blocks, and every item was on 9 disks or more. All five lowered capacities were met. The checker still failed it for memory, 15 times: peers took up to 68 MB.
+
+On two cores, 110 reads of stored data were refused. Each had waited 7 s or more, with the cores at least 97% busy.
+
+**Still open.** The harsher runs were not repeated with the last fix. In them, repair itself fills the cores: slow recruits are replaced by more, until most peers own nearly every shard.
+
+**Why the simulation had missed it.** Its pause between plans was set to 4 s, and never took effect. It now does, and is 1 s, which is a real peer's longest. With a true 4 s, six cases of six failed before the first fix, and four after.
+
+**Tests.** `TestABusyPeerCatchesUpOnManySmallShardsAtOnce` takes 16 s of its 40. Without the fix, 79 shards of 113 are left by then. The planner's own tests pin rows 2, 3 and 5. Row 4 has no test.
+
+One version of the fix failed seed 2 of `TestHoursOfFaultsWithLongShardsAndDifferingTables`. In a partition, a tight peer declined a shard for which the checker saw room. The planner sets a quarter aside for code, and the checker does not.
+Neither was changed, and the final version draws other days, so that can come back.
+
+**Cost.** A busy peer gives repair more of its processor. What clients lose by that was not timed.
