@@ -77,3 +77,17 @@ func TestAHashThatIsFoundLateKeepsItsPlace(t *testing.T) {
 		}
 	})
 }
+
+func TestTheBlocksOfHashesThatAreFoundLateComeSideBySide(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var targets []query.Target
+		for i := range byte(90) {
+			targets = append(targets, query.ByHash(larchain.Hash{1 + i, 4}))
+		}
+		began := time.Now()
+		const oneByOne = 90 * 2 * patience
+		if lines := traceAll(t, &lateHolders{}, targets); len(lines) != 90 || time.Since(began) > oneByOne/2 {
+			t.Errorf("%d lines came in %v", len(lines), time.Since(began))
+		}
+	})
+}

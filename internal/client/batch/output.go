@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 )
 
@@ -64,22 +65,39 @@ func (o *output) hold(ctx context.Context, f fetched) bool {
 // drain finishes the held targets that are ready, and waits for more while over so many are left, or too many linger.
 func (o *output) drain(ctx context.Context, leave int) error {
 	for len(o.held) > 0 {
-		h := o.held[0]
-		if h.late != nil {
-			if len(h.late) == 0 && len(o.held) <= leave && o.lingering < mostLingering {
+		if late := o.held[0].late; late != nil {
+			if len(late) == 0 && len(o.held) <= leave && o.lingering < mostLingering {
 				break
 			}
-			if h.fetched = <-h.late; h.found != nil {
-				h.result, h.err = o.job.replay(ctx, o.slots, *h.found)
-			}
-			o.lingering--
+			o.catchUp(ctx)
 		}
+		h := o.held[0]
 		o.held[0], o.held, o.bytes = held{}, o.held[1:], o.bytes-len(h.line)
 		if err := o.finish(ctx, h); err != nil {
 			return err
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// catchUp waits for the first held target's search. It fetches that block beside those of
+// the next searches that have ended, as many as the line takes, whose lines are then due.
+func (o *output) catchUp(ctx context.Context) {
+	var fetches panics.Group
+	defer fetches.Wait()
+	for i, room := 0, o.slots.width(); i < len(o.held) && room > 0; i++ {
+		h := &o.held[i]
+		if h.late == nil {
+			continue
+		} else if i > 0 && len(h.late) == 0 {
+			return
+		}
+		o.lingering--
+		if h.fetched = <-h.late; h.found != nil {
+			room--
+			fetches.Go(func() { h.result, h.err = o.job.replay(ctx, o.slots, *h.found) })
+		}
+	}
 }
 
 // finish writes a target's line, if it gets one, and reports it.
