@@ -14,3 +14,6 @@
 
 **Later.** The script showed it again, also on the build with that fix: peers that are full through and through sign no receipt, even for what they hold.
 If that bridge stores nothing for 20 s, the devnet now traces its first blocks, and goes on if all come. Only `operating/grown_devnet_does_not_restart.py` tests this, since the Go test stops before its peers are that full.
+
+Another tester (a model) met the same with a lowered `--capacity`, on a chain that had not grown. The trace now also applies if a peer says that it is full. A first try applied it to every restart, and `TestARestartWithFewerPeersIsReadyOnlyWithItsBlocks` failed, since a start that was only slow ended too soon. The test is `operating/full_devnet_does_not_restart.py`.
+Such peers still sign nothing. By reading, `Service.Takes` refuses the shards that they have yielded.
