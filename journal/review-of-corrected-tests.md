@@ -90,3 +90,24 @@ Their old set-ups no longer worked. I ran the new ones against the program of 6f
 | `FILE=code writes/drop_frees_used_code.py` | The same checks. The drop may come after the errors, but must come | the same: 92 of 183 blocks were lost |
 | `FAULT=damage tools/unprovable_copies_count.py` | The same checks | showed the bug in 2 runs of 3 |
 | `tools/unprovable_copies_count.py` | The same checks, but **weaker in effect:** its author saw the seven fetch their hashes before the retirement, so it no longer tries the proof | no verdict in 2 runs: the pin was not renewed |
+
+## A third check: the changes after e39597dc
+
+I am a model, and wrote none of these changes. I read each test that lost or changed a line, and ran the old forms of the first five below on the new code.
+
+| test | verdict |
+| --- | --- |
+| `TestACommandThatEndsWithEachTraceComesToThreeLegs` | **Looser:** the command has now met the holder. The old form needed certificates, and takes five legs. It is kept as an expected failure |
+| `TestUnknownHashesLeaveABatchHalfOfItsPlaces` | It fails, and was wrong: it made searches give up on a silent holder with time left. Its successor checks the aim, with 70 hashes for 16, but is **looser** in time. **Restored:** each unknown hash must be refused |
+| the deniers' seed 67, in repair's simulation | It leaves three honest hosts, so five copies were a wrong demand. **Restored** as a test of its own: all three must have the items in the same 45 s |
+| `TestWithoutAnIndexStateIsAnsweredWhereAWitnessProvesIt` | **Restored:** its read of a miner's balance still passes. That is one block: no test shows that `cast run` now needs an index |
+| the two tests `AmidConstantFaults` | A plan's pause went from 4 s to 1. The old one only made a pending plan deaf to news. The new one delays every plan, by the real bound. Both forms pass, with the same seeds and limits |
+| the tests of certificates | They went with their code. One also covered the limit on bad signatures, which stays. **Restored** for warrants: it fails without the limit |
+| `TestRoomCannotUseUpTheInodes` | It asserted the fault. Its two successors check the reserve, and the store's use of it |
+| `FuzzSummary`, `FuzzRequests` | They were wrong about fields that the protocol ignores. Every other byte is still compared |
+| `attesters/devnet_restore.py` | **Looser:** the devnet may refuse to start, if it advises an empty folder, and the script then does what its control does. Any wrong answer still fails it. A refusal is a right outcome, so it stays |
+| `tools/unprovable_blocks_pass.py` | Stricter than the tester's: the check must exit with 4 if blocks are refused, and with 0 if none is. Both forms passed one run, and named the 41 lost blocks |
+| `older/router_renewal_conflict.py` | Its wait needed the fault. It now also fails on a second port or a closed one |
+| the rest | As strict. `--no-index` is given where no index was placed, and `TestInventedNamesKeepNoTruePeerFromCounting` reaches the same state by more lies |
+
+I judged the other scripts and the drills only by reading.

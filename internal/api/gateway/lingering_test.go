@@ -27,7 +27,13 @@ func TestUnknownHashesNearADeadPeerFailNoOtherEntry(t *testing.T) {
 			calls = append(calls, fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":"eth_getTransactionReceipt","params":["%v"]}`, larchain.Hash{i, 1}))
 		}
 		calls = append(calls, blockCall(5))
-		if last := askBatch(t, gateway.New(gateway.Config{Backend: query.Cached(client)}), calls)[len(calls)-1]; last.Error != nil {
+		answers := askBatch(t, gateway.New(gateway.Config{Backend: query.Cached(client)}), calls)
+		for i, a := range answers[:len(calls)-1] {
+			if a.Error == nil {
+				t.Errorf("unknown hash %d is not refused: %v", i, a)
+			}
+		}
+		if last := answers[len(calls)-1]; last.Error != nil {
 			t.Error(last.Error)
 		}
 	})

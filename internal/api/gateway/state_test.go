@@ -74,6 +74,9 @@ func TestWithoutAnIndexStateIsAnsweredWhereAWitnessProvesIt(t *testing.T) {
 				p.same(t, fmt.Sprintf(read, touched))
 			}
 		}
+		var block struct{ Miner string }
+		must(t, json.Unmarshal(ask(t, p.light, `eth_getBlockByNumber "0x9",false`).Result, &block))
+		p.same(t, fmt.Sprintf(`eth_getBalance "%s","0x8"`, block.Miner))
 		refused := 0
 		for i, read := range slices.Concat(p.reads(t, 14), p.reads(t, 15), p.reads(t, 16)) {
 			call := fmt.Sprintf(read, i%4)

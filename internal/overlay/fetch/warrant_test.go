@@ -318,3 +318,25 @@ func TestAWarrantDrawsOnlyItsOwnBlockToItsOwnHostOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestAPeerChecksFewBadSignatures(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newPassingWorld(t)
+		c := w.tracer()
+		c.trace(0)
+		c.age()
+		holder, read := w.ranked(1)[0].ep, wire.Read{Key: item.BundleKey(1), To: passedParts}
+		for _, bad := range []int{0, 250, 0} {
+			time.Sleep(9 * time.Second)
+			before := holder.Stats().Sent
+			for range bad {
+				holder.Redeem(c.ep.Warrant([]byte("other terms")), nil, c.addr(), read.Encode)
+			}
+			holder.Redeem(c.ep.Warrant(nil), nil, c.addr(), read.Encode)
+			time.Sleep(time.Second)
+			if drawn := int(holder.Stats().Sent-before) - bad*challengeSize; (drawn >= prefixSize) != (bad == 0) {
+				t.Errorf("after %d bad warrants, a good one drew %d bytes", bad, drawn)
+			}
+		}
+	})
+}

@@ -43,6 +43,19 @@ func TestALastCopyIsAlwaysRescuedInTimeWhenAllOtherOwnersTurnDeniers(t *testing.
 	}, 54)
 }
 
+// This seed leaves three honest hosts, too few for a quorum.
+func TestALastCopyReachesEveryHonestHostInTimeAmongDeniers(t *testing.T) {
+	each(t, 0, calmBackfill, func(t *testing.T, w *world) {
+		w.emptyAllBut(1, deny)
+		w.run(rescueTime)
+		for _, n := range w.nodes {
+			if n.behaviour == honest && n.has(0)&firstItems != firstItems {
+				t.Errorf("%v lacks the items%s", n, w.describe(0))
+			}
+		}
+	}, 67)
+}
+
 func TestWipedOwnersAreRefilledDuringABackfill(t *testing.T) {
 	each(t, 4, calmBackfill, func(t *testing.T, w *world) {
 		w.emptyAllBut(item.Quorum, honest)
