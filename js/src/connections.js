@@ -27,7 +27,10 @@ export class Connections {
    */
   run(rank, wanted, send) {
     return new Promise((resolve, reject) => {
+      // Time in the queue counts, or the slow lookups of one burst would take each other's connections in turn.
+      const stall = rank === ranks.lookup ? setTimeout(() => rerank(ranks.stalled), stallTime) : undefined;
       const leave = () => {
+        clearTimeout(stall);
         this.#calls.delete(call);
         this.#holders = this.#holders.map((holder) => (holder === call ? undefined : holder));
         this.#assign();
@@ -37,14 +40,12 @@ export class Connections {
         rank,
         start() {
           const attempt = new AbortController();
-          const stall = call.rank === ranks.lookup ? setTimeout(() => rerank(ranks.stalled), stallTime) : undefined;
           call.interrupt = () => attempt.abort();
           const sent = send(attempt.signal, () => {
             clearTimeout(stall);
             rerank(Math.min(rank, ranks.read));
           });
           const end = () => {
-            clearTimeout(stall);
             if (attempt.signal.aborted) return;
             resolve(sent);
             leave();
