@@ -27,3 +27,6 @@ And a kill in the first start forgot the loss, so the manifest now says that an 
 **Cost.** Such a folder may wait for items that it never had, if no peer has them either. `--abandon` then lists those too. A whole one waits for a block whose bridge stopped between its locators and its bundle, until a bridge places that.
 
 **What cannot be told.** A folder of the first two releases that has lost every file of a shard is the same as one that never had the shard.
+
+**Open.** A further tester found that the rule of located blocks misses a third to a half of the files of small blocks, among 24 peers: `returns/lost_bundles_without_locators.py`.
+The rule stays, since the fourth release missed them all, and without it a whole folder cannot retire during a backfill.

@@ -7,6 +7,7 @@
 **Fix.** The quota counts files beside bytes. A batch that needs more new files than there are spare inodes is refused before it is written, and with none left the store is full.
 
 A new tester (a model) found that this first version downloaded for good: with one inode left, or after any drop, it offered its whole capacity again. So once they have run out, the old conversion applies until there are plenty.
+The next tester found that a small disk never has plenty, so 15 s without inodes left a peer empty. The shortage now also ends with room for twice the files that it began at (`TestAStoreHasRoomAgainOnceOthersFreeTheirInodes`).
 
 **Tests.** `TestInodesLimitAStoresFilesAndNotItsBytes` and `older/few_inodes.py`. `TestRoomCannotUseUpTheInodes` asked for the old conversion, so the first replaces it.
 

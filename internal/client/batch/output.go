@@ -34,8 +34,10 @@ type held struct {
 
 // add takes the next target. Its error ends the run.
 func (o *output) add(ctx context.Context, f fetched) error {
-	if err := o.drain(ctx, mostHeld); err != nil {
-		return err
+	if f.late == nil || o.lingering >= o.slots.width() { // a run of late ones gathers first, to be fetched side by side
+		if err := o.drain(ctx, mostHeld); err != nil {
+			return err
+		}
 	}
 	if (len(o.held) > 0 || f.late != nil) && o.hold(ctx, f) {
 		return nil

@@ -38,6 +38,13 @@ func (l *ledger) cost(name string) int64 {
 	return 0
 }
 
+func (l *ledger) count() (files int64) {
+	for i := range l.pages {
+		files += int64(len(l.pages[i]))
+	}
+	return files
+}
+
 // set forgets a file whose cost is zero.
 func (l *ledger) set(name string, cost int64) {
 	switch page, i, hash, found := l.find(name); {

@@ -38,9 +38,10 @@ type Quota struct {
 	// spareFiles is how many more files the device has inodes for, and countSpare how many it had at the last Probe.
 	spareFiles int64
 	countSpare func() int64
-	// shortOfFiles is set from when they have run out until there are plenty. Each then counts for one unit of room, or every drop would seem to free the whole capacity.
-	shortOfFiles bool
-	fault        error
+	// ranOutAt is how many files the folder needed when they ran out, or zero once there is room for twice that, or plenty.
+	// Meanwhile each spare one counts for one unit of room, or every drop would seem to free the whole capacity.
+	ranOutAt int64
+	fault    error
 }
 
 // NewQuota caps fsys, which may be over the capacity already.
@@ -71,7 +72,7 @@ func (q *Quota) Capacity() int64 { return q.capacity }
 func (q *Quota) Usable() int64 {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.shortOfFiles {
+	if q.ranOutAt > 0 {
 		return min(q.capacity, q.device, q.used+max(q.spareFiles, 0)*q.Unit())
 	}
 	return min(q.capacity, q.device)
@@ -84,7 +85,7 @@ func (q *Quota) AdmitFiles(count int) error {
 	if count == 0 || int64(count) <= q.spareFiles {
 		return nil
 	}
-	q.shortOfFiles = true
+	q.ranOutAt = max(q.ranOutAt, q.files.count()+int64(count))
 	return fmt.Errorf("%w: the device has too few free inodes", ErrFull)
 }
 
@@ -120,7 +121,11 @@ func (q *Quota) Probe() (available int64, err error) {
 		q.mu.Lock()
 		defer q.mu.Unlock()
 		q.device, q.spareFiles = q.used+available, q.countSpare()
-		q.shortOfFiles = q.spareFiles == 0 || q.shortOfFiles && q.spareFiles < plentyOfFiles
+		if own := q.files.count(); q.spareFiles == 0 {
+			q.ranOutAt = max(q.ranOutAt, own+1)
+		} else if own+q.spareFiles >= 2*q.ranOutAt || q.spareFiles >= plentyOfFiles {
+			q.ranOutAt = 0
+		}
 	}
 	return available, err
 }

@@ -36,3 +36,17 @@ func TestInodesLimitAStoresFilesAndNotItsBytes(t *testing.T) {
 		t.Errorf("it ends with %d bytes free, the fault %v and %d inodes", s.Free(), s.Fault(), device.SpareFiles())
 	}
 }
+
+func TestAStoreHasRoomAgainOnceOthersFreeTheirInodes(t *testing.T) {
+	device := &fewInodes{disktest.NewMem(), 1000}
+	s, err := tryOpen(device, roomy, testConfig)
+	must(t, err)
+	must(t, s.Put(newMaker(1).blocks(1, 5, 1000, 0)))
+	must(t, s.Tidy())
+	for _, most := range []int{1000 - int(device.SpareFiles()), 1000} {
+		device.most = most
+		if must(t, s.Tidy()); (s.Stats().Capacity == roomy) != (most == 1000) {
+			t.Errorf("with %d inodes it offers %d bytes", most, s.Stats().Capacity)
+		}
+	}
+}
