@@ -190,7 +190,8 @@ func (u *Uplink) Displaced(now time.Time, speed int, d Demand) (netip.AddrPort, 
 	last := &u.sent[len(u.sent)-1]
 	rank, _ := u.rankOf(now, speed, d)
 	left := last.ends.Sub(now)
-	hasPlenty := d.Copies <= 1 && rank/2 <= 1 && last.Copies >= item.Quorum && !last.overlaps(d.Pull) && left > 2*backlog
+	unsent := max(left, timeFor(float64(last.bytes), speed)-now.Sub(last.began)) // a booking can end before its reply does
+	hasPlenty := d.Copies <= 1 && rank/2 <= 1 && last.Copies >= item.Quorum && !last.overlaps(d.Pull) && unsent > 2*backlog
 	mayWaste := d.Sound && rank < plentiful && d.distrusts(last.From) && left > max(askingGap, now.Sub(last.began))
 	return last.From, rank <= u.rank && (hasPlenty || mayWaste)
 }
