@@ -35,7 +35,6 @@ The scripts are in `test/system/cases`.
 - `blackbox faults -mode backfill -seed 930293269` failed once on a machine at a load of 600: three peers were slow to exit, and a refusal took 3.9 s.
 - At that load `blackbox crowds -seed 948994101` refused 1 request of 7,067, and in `upgrade -seed 445374904` a bridge stored 2 of 900 new blocks in 4 minutes. The upgrade passed on that seed with more cores.
 - Of 400 batches of 1,000 entries at once, none was answered in whole, once, on busy cores. In a later try, 64 were.
-- The last step of `blackbox faults` counts a mirror as a copy.
 - `blackbox faults -seed 461907468`, on 3 shared cores, had one refusal after 8.6 s.
 - With no attesters, a stored hash past the pin is `too_recent` only when the time runs out.
 - A partners' backfill with slow peers once took 194 s to end, against 40. A bridge once said `no_peers` for minutes while half of its 8 peers, at 100 kbit/s, were kept busy by readers.

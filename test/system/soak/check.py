@@ -5,7 +5,7 @@ from pathlib import Path
 
 REASONS = ("too_recent", "unavailable", "invalid_proof", "too_large")  # Nothing that the soak asks for can be `not_found`.
 DEADLINES = {"gateway": 8.5, "js": 8, "go": 10.5, "cli": 11, "verify": 11}  # each with some time for the driver
-PEAK_BYTES = {"peer": 60e6, "notary": 60e6, "gateway": 512e6}
+PEAK_BYTES = {"peer": 60e6, "anchor": 60e6, "gateway": 512e6}
 REFUSED_SHARE = 0.001  # of requests for what is stored
 HEALING_SECONDS = 10
 

@@ -6,7 +6,7 @@ from network import archive, sh, wait
 COMMON = ["kill", "stop", "pause", "roll_back"]
 BY_ROLE = {  # a weight, and the faults
     "peer": (50, COMMON + ["cut", "cut", "wipe", "replace", "shrink", "shrink", "retire"]),
-    "notary": (10, COMMON + ["cut", "wipe"]),
+    "anchor": (10, COMMON + ["cut", "wipe"]),
     "attester": (12, COMMON + ["wipe"]),
     "bridge": (12, COMMON + ["cut", "wipe"]),
     "node": (5, COMMON),
@@ -82,9 +82,9 @@ class Faults:
         shutil.rmtree(p.dir)
 
     def wipe(self, p, seconds):
-        """Attesters and notaries get their keys back, as from a backup."""
+        """Attesters and anchors get their keys back, as from a backup."""
         def empty():
-            key, backup = {"attester": "attester.key", "notary": "identity"}.get(p.role), p.dir + ".key"
+            key, backup = {"attester": "attester.key", "anchor": "identity"}.get(p.role), p.dir + ".key"
             if key:
                 shutil.copy(os.path.join(p.dir, key), backup)
             self.erase(p)

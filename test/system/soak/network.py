@@ -3,7 +3,8 @@ import contextlib, glob, http.client, json, os, signal, socket, subprocess, thre
 
 PROGRAM, GOSERVER = os.environ["TRACEWELL"], os.environ["GOSERVER"]
 ARCHIVE, FEED = "127.0.0.1:8546", "127.0.0.1:8547"
-NOTARIES, BOOTSTRAP, STATE_SCALE, BLOCK_SCALE = 3, 6, 0.2, 0.3
+ANCHORS = 3  # bootstrap peers that keep their keys and addresses through every fault
+BOOTSTRAP, STATE_SCALE, BLOCK_SCALE = 6, 0.2, 0.3
 BROKEN = (OSError, ValueError, KeyError, http.client.HTTPException)
 START = time.time()
 
@@ -70,7 +71,7 @@ class Process:
         return json.loads(fetch(self.http, "/status"))
 
     def await_up(self):
-        if self.role in ("peer", "notary"):
+        if self.role in ("peer", "anchor"):
             self.id = wait(lambda: self.status()["id"], 120, self.name)
         elif self.role == "node":
             wait(lambda: archive("eth_blockNumber"), 300, self.name)
@@ -113,7 +114,7 @@ class Network:
         return [p for p in self.processes if p.role in roles]
 
     def peers(self):
-        return self.of("peer", "notary")
+        return self.of("peer", "anchor")
 
     def honest_peers(self):
         return [p for p in self.peers() if p.kind == "honest" and p.child and not p.away]
@@ -135,10 +136,9 @@ class Network:
                 attester = Process(self, "attester", i, lambda p: [PROGRAM, "attester", "run", "--data", p.dir, "--source", "http://" + FEED, "--http", p.http, *chain], port=9200 + i)
                 keys.write(self.run("attester", "init", "--data", attester.dir).stdout)
                 attester.start()
-        notaries = [self.run("notary", "--data", self.path(f"notary{i}"), peer_ip(i) + ":7847").stdout.decode().strip() for i in range(NOTARIES)]
         Process(self, "node", 0, lambda p: [
             PROGRAM, "larchain", "node", "--data", p.dir, *chain, "--blocks", blocks, "--block-scale", BLOCK_SCALE, "--listen", ARCHIVE, "--feed", FEED,
-            "--attesters", self.path("attesters.txt"), "--root-out", self.root, "--notary", ",".join(notaries),
+            "--attesters", self.path("attesters.txt"), "--root-out", self.root,
             "--bootstrap", ",".join(peer_ip(i) + ":7847" for i in range(BOOTSTRAP))], port=8546).start().await_up()
         wait(lambda: os.path.exists(self.root), 300, "the root file")
         os.chmod(self.root, 0o644)
@@ -147,7 +147,7 @@ class Network:
         program = ["peer"] if kind == "honest" else ["lab", "dishonest-peer", "--as", kind, "--accomplices", self.path("accomplices.json")]
         with self.lock:
             i = len(self.peers())
-            return Process(self, "notary" if i < NOTARIES else "peer", i, lambda p: [PROGRAM, *program, "--data", p.dir, "--listen", p.ip + ":7847", "--http", p.http],
+            return Process(self, "anchor" if i < ANCHORS else "peer", i, lambda p: [PROGRAM, *program, "--data", p.dir, "--listen", p.ip + ":7847", "--http", p.http],
                            peer_ip(i), 10000 + i, kind=kind).start()
 
     def add_bridge(self, i):

@@ -116,7 +116,7 @@ for bridge in net.of("bridge"):
     net.spawn(net.save_receipts, bridge)
 count_copies("before the waves")
 for _ in range(WAVES):
-    for p in r.sample([p for p in net.honest_peers() if p.name != "notary0"], 3):  # One bootstrap peer stays.
+    for p in r.sample([p for p in net.honest_peers() if p.name != "anchor0"], 3):  # One bootstrap peer stays.
         net.spawn(faults.replace, p, 0)
     time.sleep(WAVE_SECONDS)
 phase("walk")

@@ -5,7 +5,7 @@ MODE=holders: one of 8 holders dies and a peer joins. The seven others have an u
 MODE=newcomer: the same, but only the newcomer has a limit, on its downloads.
 MODE=hiccups: seven die. The last one has an upload limit, and its line drops out for 6 s in each minute.
 CONTROL=1 spreads the same transactions over many blocks."""
-from small import *
+from lib import *
 import threading
 
 MODE = env("MODE", "holders")

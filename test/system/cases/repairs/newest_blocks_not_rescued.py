@@ -3,7 +3,7 @@
 
 One bridge follows the chain, and another backfills. Seven holders of a shard die. Nobody joins, and the grain never changes.
 CONTROL=1 runs no backfill. CONTROL=2 has the backfill, but stops the chain 60 s before the deaths."""
-from small import *
+from lib import *
 
 COUNT, DEAD, PATIENCE, BITS = env("COUNT", 26), env("DEAD", 7), env("PATIENCE", 320), env("BITS", 16)
 

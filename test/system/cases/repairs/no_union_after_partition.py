@@ -2,7 +2,7 @@
 """In a backfill, holders that were cut off for 70 s never fetch the new blocks that they missed.
 
 CONTROL=1 runs no backfill. FAULT=restore and FAULT=replace try an old backup and a new identity in place of the cut; those held."""
-from small import *
+from lib import *
 
 COUNT, HIT, FAULT, PATIENCE = env("COUNT", 8), env("HIT", 3), env("FAULT", "cut"), env("PATIENCE", 320)
 

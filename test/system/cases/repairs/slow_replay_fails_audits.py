@@ -2,7 +2,7 @@
 """An audit's 5 s include the auditor's own replay. So honest holders of a legal block of 290 million gas of hashing fail it.
 
 CONTROL=1 gives that block a tenth of the gas."""
-from small import *
+from lib import *
 
 
 def body():

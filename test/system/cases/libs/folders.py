@@ -1,8 +1,9 @@
-"""Shared by the scripts in this folder. It runs $TRACEWELL as separate processes, in namespaces of its own."""
+"""For scripts that count copies in the peers' folders. It runs $TRACEWELL as separate processes, in namespaces of its own."""
 import collections, glob, json, os, re, shutil, signal, subprocess, sys, tempfile, time, traceback, urllib.error, urllib.request  # noqa: F401,F811
 
 sys.dont_write_bytecode = True
 TW = os.environ.get("TRACEWELL", "")
+OLD = os.environ.get("TRACEWELL_OLD", "")
 CONTROL = os.environ.get("CONTROL") == "1"
 T0 = time.time()
 procs, mounts = {}, []
@@ -270,7 +271,6 @@ def cut(i, off=True):
     subprocess.run(["nft", "-f", "-"], input=rules if off else "delete table ip cut%d\n" % i, text=True, check=True)
 
 
-
 def shape(i, rate, way="src"):
     """Gives a host's uplink, or with way="dst" its downlink, a rate."""
     subprocess.run("tc qdisc add dev lo root handle 1: htb".split(), stderr=subprocess.DEVNULL)
@@ -309,3 +309,72 @@ def timed_trace(target, *flags):
     began = time.time()
     code, out, err = run("trace", "--root", "root.json", "--state", tempfile.mkdtemp(dir=".", prefix="client-"), "--tracer", "4byteTracer", *flags, target)
     return code, round(time.time() - began, 1), err[-250:] if code else ""
+
+
+def most_used_contract(folder):
+    """Returns the blocks that use it, its file and its frame."""
+    users = collections.defaultdict(list)
+    for path in glob.glob(folder + "/bundles-*.data"):
+        with open(path, "rb") as f:
+            for off, _, block, _ in frames(path):
+                body = os.pread(f.fileno(), 16384, off + 50)
+                body = body[10:] if body.startswith(b"\x80\0") else body  # it begins with the count of its contracts, and their hashes
+                count, at = (body[0], 1) if body[0] < 128 else (body[0] - 128 + 128 * body[1], 2)
+                for i in range(count):
+                    users[body[at + 32 * i:at + 32 * i + 32]].append(block)
+    pool = [(sorted(set(users[f[3]])), path, f) for path in glob.glob(folder + "/blobs-*.data") for f in frames(path)]
+    return max(pool, key=lambda found: len(found[0]))
+
+
+def sh(command):
+    return subprocess.run(command, shell=True, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+
+
+def own_disk(folder, size):
+    os.mkdir(folder)
+    sh("mount -t tmpfs -o size=%s tmpfs %s" % (size, folder))
+    mounts.append(os.path.abspath(folder))
+
+
+def fill(folder):
+    subprocess.run("cat /dev/zero >%s/filler" % folder, shell=True, stderr=subprocess.DEVNULL)
+
+
+class Disk:
+    """A file system in a file, whose power can be cut, and which can have a bad sector."""
+
+    def __init__(self, name, kind="ext4", size="120M"):
+        self.dir, self.image = os.path.abspath(name), os.path.abspath(name + ".img")
+        os.mkdir(name)
+        sh("mkfs.%s -q -b 4096 -m 0 %s %s" % (kind, self.image, size))
+        self.mount()
+        mounts.append(self.dir)
+
+    def mount(self):
+        sh("mount -t ext4 -o loop,noauto_da_alloc %s %s" % (self.image, self.dir))
+
+    def umount(self):
+        wait("umount", lambda: subprocess.run(["umount", self.dir], stderr=subprocess.DEVNULL).returncode == 0, 30)
+
+    def cut_power(self):
+        import fcntl, struct
+        fd = os.open(self.dir, os.O_RDONLY)
+        fcntl.ioctl(fd, 0x8004587D, struct.pack("I", 2))  # EXT4_IOC_SHUTDOWN, without flushing
+        os.close(fd)
+        self.umount()
+        self.mount()
+
+
+def size(folder):
+    return sum(os.path.getsize(p) for p in glob.glob(folder + "/*") if os.path.isfile(p))
+
+
+def brief(i):
+    s = status(i)
+    return {k: s[k] for k in "state bundles damaged unread set_aside unprovable_blocks over_capacity_bytes shards surplus_shards shards_dropped advice".split() if s.get(k)}
+
+
+def refused(blocks):
+    from concurrent.futures import ThreadPoolExecutor
+    with ThreadPoolExecutor(14) as pool:
+        return sum(c != 0 for c in pool.map(lambda b: trace(b, "6s"), blocks))
