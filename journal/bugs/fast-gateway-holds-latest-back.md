@@ -9,6 +9,15 @@
   A new tester (a model) found that such reads are then refused if the honest gateway needs 4.2 s. The method now also runs at the newest known block while it waits, and that answer is given if no newer checkpoint has come.
   The test is `TestASilentGatewayTakesNoTimeFromAReadAtLatest`, which failed without that. A gateway that is slow and ahead still takes its time from the read.
 
+## An honest gateway that takes over half of the time
+
+- **Found by:** a tester (a model). The stale gateway then still set `latest`, at every request, since the slow call was cancelled.
+- **Fix:** the others have nine tenths of the time, which the read at the known block makes affordable. That read begins again at each newer checkpoint.
+  A call is not cancelled when the wait ends, so even a later checkpoint counts for the next request. A gateway that has missed a poll is awaited for half, until it answers one.
+- **Tests:** `TestOneGatewayCannotHoldTheNewestBlockBack`, whose slow gateway now takes nine tenths, and `TestACheckpointThatComesTooLateCountsForTheNextRequest`. Both failed before.
+- **Cost:** the first `latest` beside a gateway that has fallen silent takes 6.75 s, where it took 3.75. A trace that needs over the last tenth to begin is then refused.
+- **What cannot be had:** a gateway that has not answered by the deadline cannot be told from one that is down, and to refuse then would let any one gateway stop `latest`.
+
 ## All gateways together still can
 
 No fix is possible. Gateways that stop at checkpoint N send just the bytes that honest ones send if the chain halts at N. A header's time, or a time that attesters signed, would show

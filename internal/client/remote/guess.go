@@ -17,7 +17,7 @@ type (
 )
 
 // A guess runs a method at the newest block that is known, while the method itself waits to hear of a newer one.
-// Otherwise a silent gateway would leave the others only half of a request's time.
+// Otherwise a silent gateway would leave the others little of a request's time.
 type guess struct {
 	method jsonrpc.Method
 	params jsonrpc.Params
@@ -42,9 +42,10 @@ func Guessing(methods jsonrpc.Methods) {
 	}
 }
 
-// begin does nothing for a nil guess.
+// begin ends any run at another block. It does nothing for a nil guess.
 func (g *guess) begin(ctx context.Context, block uint64) {
-	if g != nil {
+	if g != nil && (g.cancel == nil || g.block != block) {
+		g.stop()
 		g.block = block
 		ctx, g.cancel = context.WithCancel(context.WithValue(ctx, guessedKey{}, block))
 		g.running.Go(func() { g.result, g.err = g.method(ctx, g.params) })
@@ -60,8 +61,14 @@ func (g *guess) end(newest uint64, err error) error {
 		g.running.Wait()
 		err = errGuessed
 	}
-	g.cancel()
-	g.running.Wait()
-	g.cancel = nil
+	g.stop()
 	return err
+}
+
+func (g *guess) stop() {
+	if g.cancel != nil {
+		g.cancel()
+		g.running.Wait()
+		g.cancel = nil
+	}
 }

@@ -3,12 +3,13 @@ package remote
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchain/tracewell/internal/api/query"
-	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/proof/history"
 )
@@ -39,6 +40,8 @@ type member struct {
 	// lie is why it is not asked before until. The roster's lock guards both.
 	lie   error
 	until time.Time
+	// silent says that a poll has given up on it, and it has answered none since.
+	silent atomic.Bool
 }
 
 func newRoster(gateways []Gateway, dropped func(int, error)) *roster {
@@ -135,37 +138,60 @@ func first[T any](ctx context.Context, r *roster, prove func(context.Context, Ga
 }
 
 // poll runs f for all gateways at once. It fails with [failures] if it works for none, or if checkpoints conflict.
-// Once it has worked for one, the others have until half of the time is gone, however fast that one
-// was. A gateway that takes longer could not have delivered both a checkpoint and evidence.
-// If they are still awaited after half of a [query.Patience], it calls meanwhile, once.
+// Once it has worked for one, the others have all but a tenth of the time, however fast that one was, or half if
+// they have been silent since the last poll. Their calls run on until the deadline, so that a late checkpoint counts for the next.
+// While they are awaited, from half of a [query.Patience] on, it calls meanwhile, and again after each answer.
 func (r *roster) poll(ctx context.Context, meanwhile func(), f func(context.Context, Gateway) error) error {
-	asking, cancel := context.WithCancel(ctx)
-	defer cancel()
-	deadline, limited := ctx.Deadline()
-	half, members := time.Now().Add(time.Until(deadline)/2), r.inOrder()
-	errs := make([]error, len(members))
-	overdue := time.Now().Add(query.Patience(ctx) / 2)
-	var calls, waiting panics.Group
-	var worked sync.Once
-	await := func() {
-		defer cancel()
-		if beat.Sleep(asking, time.Until(overdue)) == nil {
-			meanwhile()
-			_ = beat.Sleep(asking, time.Until(half))
+	type answer struct {
+		from *member
+		err  error
+	}
+	members, deadline := r.inOrder(), query.Deadline(ctx)
+	span, overdue := time.Until(deadline), time.Now().Add(query.Patience(ctx)/2)
+	answers, awaited := make(chan answer, len(members)), map[*member]time.Time{}
+	for _, m := range members {
+		if awaited[m] = deadline.Add(-span / 10); m.silent.Load() {
+			awaited[m] = deadline.Add(-span / 2)
+		}
+		go func() {
+			asking, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
+			defer cancel()
+			err := panics.Catch(func() error { return r.ask(asking, m, f) })
+			m.silent.Store(errors.Is(err, context.DeadlineExceeded))
+			answers <- answer{m, err}
+		}()
+	}
+	errs, worked, ended := make([]error, len(members)), false, ctx.Done()
+	for len(awaited) > 0 {
+		var due <-chan time.Time
+		if worked {
+			until := slices.MaxFunc(slices.Collect(maps.Values(awaited)), time.Time.Compare)
+			if !time.Now().Before(until) {
+				break
+			}
+			if time.Now().Before(overdue) {
+				until = overdue
+			} else {
+				meanwhile()
+			}
+			due = time.After(time.Until(until))
+		}
+		select {
+		case <-due:
+		case <-ended:
+			if ended = nil; errors.Is(ctx.Err(), context.Canceled) {
+				return ctx.Err()
+			}
+		case a := <-answers:
+			delete(awaited, a.from)
+			errs[slices.Index(members, a.from)], worked = a.err, worked || a.err == nil
 		}
 	}
-	for i, m := range members {
-		calls.Go(func() {
-			if errs[i] = r.ask(asking, m, f); errs[i] == nil && limited {
-				worked.Do(func() { waiting.Go(await) })
-			}
-		})
+	for m := range awaited {
+		m.silent.Store(true)
 	}
-	calls.Wait()
-	cancel()
-	waiting.Wait()
 	failed := failures(slices.DeleteFunc(errs, func(err error) bool { return err == nil }))
-	if len(failed) == len(members) || errors.Is(failed, history.ErrConflict) {
+	if !worked || errors.Is(failed, history.ErrConflict) {
 		return failed
 	}
 	return nil

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/larchain/tracewell/internal/api/gateway"
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/jsonrpc"
 	"github.com/larchain/tracewell/internal/larchain"
@@ -71,7 +70,7 @@ func TestASilentGatewayTakesNoTimeFromAReadAtLatest(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.grow(3)
 		honest := w.gateway(w.Root)
-		late := &fake{Server: gateway.Local(gateway.Config{})}
+		late := w.gateway(w.Root)
 		late.Methods["tracewell_getCheckpoint"] = func(ctx context.Context, p jsonrpc.Params) (any, error) {
 			time.Sleep(3 * time.Second)
 			return honest.Methods["tracewell_getCheckpoint"](ctx, p)
@@ -82,6 +81,7 @@ func TestASilentGatewayTakesNoTimeFromAReadAtLatest(t *testing.T) {
 			want := ask(t, honest.Server, call)
 			newProvider(t, w.Root, distant{honest, 4200 * time.Millisecond}, silent()).want(call, want)
 			newProvider(t, w.Root, stale, late).want(call, want)
+			newProvider(t, w.Root, distant{stale, 900 * time.Millisecond}, late, silent()).want(call, want)
 		}
 	})
 }
