@@ -29,4 +29,4 @@ A test has two outcomes, so it cannot pass for a record, even if it is a sign bi
 
 **Later.** A fifth tester got another outcome from `gasleft() / 20000 % 4`, which had three values. A record must now differ above its last byte (`TestAChoiceByTheGasLeftIsNoRecord`). So `gasleft() / 1000000` is a choice too, and gets a high estimate.
 
-**Left.** `seen[gasleft()] = true` gets 30 million, since solc loads that slot first: `outside/gas_left_chooses.py`. To guess it empty would be wrong just where an earlier transaction had the same estimate. To fetch it would change what an estimate's evidence holds.
+That too was beaten, and [one rule has replaced both](estimates-by-the-gas-left.md).

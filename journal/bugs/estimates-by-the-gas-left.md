@@ -1,8 +1,26 @@
-# Two more uses of the gas left defeat an estimate
+# Three more uses of the gas left defeated an estimate
 
-**Found by** a tester, which is a model, trying the fixes to estimates on real processes. **Both are open,** and no fix has been tried.
+**Found by** testers, which are models, trying [the fixes to estimates](estimate-starves-a-caught-call.md) on real processes.
 
-| how it shows | cause, by reading | script |
-| --- | --- | --- |
-| Storing `g - g % 100` of the gas left is estimated at 30 million, and needs 43,200. The fourth release has it right | A word under 256 that differs between runs counts as a choice | `outside/rounded_record_30_million.py` |
-| `gasleft() & 0x3000` gives another value with its estimate than with ample gas, as in the fourth release | Any three values that differ above the last byte count as a record | `outside/choice_above_last_byte.py` |
+| how it showed | cause |
+| --- | --- |
+| `gasleft() & 0x3000` gave another value with its estimate than with ample gas | any three values that differed above the last byte passed for a record |
+| Storing `g - g % 100` was estimated at 30 million, and needs 43,200 | every computed word was judged, and the remainder counted as a choice |
+| `seen[gasleft()] = true` got 30 million | solc loads the slot first, and an estimate reads only what ample gas reads |
+
+**Fix.** One rule replaces the three runs and the last byte. With its estimate a call takes the same path and leaves the same words, but for records: words that have another value for each of 64 amounts of gas.
+No choice among fewer outcomes can pass, and a larger one that repeats is very likely to show twice. Arithmetic is no longer judged. Comparisons and the operands of `OR` are, so a field that is packed beside a record counts alone.
+A slot that was not read may be loaded if its word is only masked and stored back, since then no content could change anything else.
+
+| not built | why |
+| --- | --- |
+| excuse nothing, and refuse or give all the gas | every contract that logs its gas would lose an estimate that the fourth release gave |
+| fetch the slots that a trial reads | the JavaScript package gets one file for a call, and released files lack those proofs |
+
+**A wrong first step.** The 64 runs took 33 s after a caught endless loop. They now skip a call that has burnt its gas; the run that accepts an amount skips nothing.
+
+**Tests.** `TestAChoiceByTheGasLeftIsNoRecord` and two rows of `TestWithItsEstimateACallDoesWhatItDoesWithAmpleGas` failed before. `TestAnEstimateRestsOnNoGuessAtASlot` guards the load.
+The scripts are `outside/choice_above_last_byte.py`, `rounded_record_30_million.py` and `gas_left_chooses.py`.
+
+**Cost.** A call that records its gas is traced about 75 times, where it was about 20. Other calls pay nothing.
+A record in units of over about 200,000 gas counts as a choice, and a call that looks into a slot that its gas names gets ample gas. Both estimates are high, and right.

@@ -36,6 +36,9 @@ func TestWithItsEstimateACallDoesWhatItDoesWithAmpleGas(t *testing.T) {
 			"a record after a call that burns its gas": {outer: asm(try, vm.GAS, 0, 0, vm.LOG1), inner: asm(vm.INVALID), most: 74_000},
 			"a record after an endless loop":           {outer: asm(try, vm.GAS, 0, 0, vm.LOG1), inner: asm(vm.JUMPDEST, hash, vm.POP, 0, vm.JUMP), most: 74_000},
 			"a slot named after the gas left":          {outer: asm(1, vm.GAS, vm.SSTORE), most: 44_000},
+			"a record less its remainder":              {outer: asm(vm.GAS, 100, vm.DUP1+1, vm.MOD, vm.SWAP1, vm.SUB, 0, vm.SSTORE), most: 44_000},
+			"a field of a slot named after the gas":    {outer: asm(vm.GAS, vm.DUP1, vm.SLOAD, 255, vm.NOT, vm.AND, 1, vm.OR, vm.SWAP1, vm.SSTORE), most: 45_000},
+			"a record behind a low limit":              {outer: asm(0, 0, 0, 0, 0, inner, 500, vm.CALL), inner: asm(vm.GAS, 0, 0, vm.MSTORE), most: 25_000},
 			"a load that the gas left chooses":         {outer: asm(7, 1, vm.SSTORE, 20_000_000, vm.GAS, vm.DIV, vm.SLOAD, 0, 0, vm.LOG1)},
 		} {
 			overrides := fmt.Sprintf(`{"%v":{"code":"%v"},"%v":{"code":"%v"}}`, outer, larchain.Bytes(c.outer), inner, larchain.Bytes(c.inner))
@@ -90,12 +93,47 @@ func TestARecordOfTheGasLeftBehindAFixedLimitNeedsLittleGas(t *testing.T) {
 
 func TestAChoiceByTheGasLeftIsNoRecord(t *testing.T) {
 	withPair(t, func(t *testing.T, p pair) {
-		for outcomes, unit := range map[int]int{3: 20_000, 4: 20_000, 10: 20_000, 100: 20_000, 256: 20_000, 1000: 1_000_000} {
-			code := vmtest.Asm(outcomes, unit, vm.GAS, vm.DIV, vm.MOD, 0, vm.MSTORE, 32, 0, vm.RETURN)
-			call := fmt.Sprintf(`"to":"%v"},"0x3",{"%[1]v":{"code":"%v"}}`, larchain.Address{0xa1}, larchain.Bytes(code))
+		asm, random := vmtest.Asm, rand.New(rand.NewPCG(3, 4))
+		choices := [][]byte{asm(vm.GAS, 0x3000, vm.AND), asm(1000, 1_000_000, vm.GAS, vm.DIV, vm.MOD)}
+		for _, outcomes := range []int{3, 4, 10, 100, 256} {
+			choices = append(choices, asm(outcomes, 20_000, vm.GAS, vm.DIV, vm.MOD))
+		}
+		for range 20 {
+			source := [][]byte{asm(1+random.IntN(50_000), vm.GAS, vm.DIV), asm(vm.GAS, 0, vm.MSTORE, 32, 0, vm.KECCAK256)}[random.IntN(2)]
+			choices = append(choices, asm(2+random.IntN(60), source, vm.MOD, 1+random.IntN(1<<30), vm.MUL))
+		}
+		for _, choice := range choices {
+			// The second packs it below a record, which the comparison leaves out.
+			for _, word := range [][]byte{choice, asm(choice, vm.GAS, 128, vm.SHL, vm.OR)} {
+				call := fmt.Sprintf(`"to":"%v"},"0x3",{"%[1]v":{"code":"%v"}}`, larchain.Address{0xa1}, larchain.Bytes(asm(word, 0, vm.MSTORE, 32, 0, vm.RETURN)))
+				estimate := ask(t, p.full, `eth_estimateGas {`+call)
+				if got, want := ask(t, p.full, fmt.Sprintf(`eth_call {"gas":%v,%s`, estimate, call)).String(), ask(t, p.full, `eth_call {`+call).String(); got[35:] != want[35:] {
+					t.Errorf("%x: the estimate %v gives %v, and ample gas %v", word, estimate, got, want)
+				}
+			}
+		}
+	})
+}
+
+// Each contract loads the slot that the gas left names, and lets its word show. That slot is full where little gas is left.
+func TestAnEstimateRestsOnNoGuessAtASlot(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		asm := vmtest.Asm
+		load, fill, show := asm(20_000, vm.GAS, vm.DIV, vm.DUP1, vm.SLOAD), asm(1, vm.OR, vm.SWAP1, vm.SSTORE), asm(0, vm.MSTORE, 32, 0, vm.RETURN)
+		for name, code := range map[string][]byte{
+			"at once":                asm(load, show),
+			"by a copy":              asm(load, vm.DUP1, vm.SWAP1+1, vm.SWAP1, fill, show),
+			"by a second load":       asm(load, vm.DUP1+1, vm.SWAP1, fill, vm.SLOAD, show),
+			"in a slot that is read": asm(load, 1, vm.OR, 999, vm.SSTORE, 999, vm.SLOAD, show),
+		} {
+			full := ""
+			for slot := range 8 {
+				full += fmt.Sprintf(`,"0x%064x":"0x%064x"`, slot, 6)
+			}
+			call := fmt.Sprintf(`"to":"%v"},"0x3",{"%[1]v":{"code":"%v","state":{%s}}}`, larchain.Address{0xa1}, larchain.Bytes(code), full[1:])
 			estimate := ask(t, p.full, `eth_estimateGas {`+call)
 			if got, want := ask(t, p.full, fmt.Sprintf(`eth_call {"gas":%v,%s`, estimate, call)), ask(t, p.full, `eth_call {`+call); got.String() != want.String() {
-				t.Errorf("of %d outcomes, the estimate %v gives %v, and ample gas %v", outcomes, estimate, got, want)
+				t.Errorf("%s: the estimate %v gives %v, and ample gas %v", name, estimate, got, want)
 			}
 		}
 	})

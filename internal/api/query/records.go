@@ -3,57 +3,116 @@ package query
 import (
 	"errors"
 	"hash/maphash"
+	"math/rand/v2"
 	"slices"
+
+	"github.com/holiman/uint256"
 
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
 
-// A course has at most maxWords words, of wordBytes each. They cost at least 2 million gas, and several times that in compiled code.
-const maxWords, wordBytes = 1 << 20, 8
+const (
+	// A course has at most maxWords words, of wordBytes each, and maxRecords of them may differ.
+	maxWords, maxRecords, wordBytes = 1 << 20, 1 << 13, 8
+	// A record has another value for each of so many amounts of gas.
+	recordProbes = 64
+	// Those runs skip a call that has lost at least endlessGas with ample gas, since it may loop until any amount is gone.
+	endlessGas = 100_000
+)
 
 var courseSeed = maphash.MakeSeed()
 
-// gasRecords tells a transaction's records of the gas left, which no estimate can keep the same, from its tests of the gas left.
-//
-// A record has another value for each amount of gas, if the amounts are far apart. A test has two outcomes, however it is
-// computed. So of three runs, a word that is the same in just two is a test that has come out in both ways.
-// One that differs only in its last byte is a choice among a few outcomes.
+// gasRecords finds a transaction's records of the gas left, which no estimate can keep the same.
+// A word that has one value for two of the amounts tried is no record, but a choice that the estimate must keep.
 type gasRecords struct {
 	runner *runner
 	ample  *vm.Execution
 	course *course // of the ample run, once it is needed
+	// places has the records' places in a course. It is nil until they have been looked for.
+	places map[int]bool
 }
 
 // aloneDiffer reports whether, with less gas, the transaction runs the same instructions to the same words, but for records.
 func (g *gasRecords) aloneDiffer(gas uint64) (alone bool, err error) {
 	if g.course == nil {
-		if g.course, err = g.courseWith(g.ample.Tx.Gas); err != nil {
+		if g.course, err = g.courseWith(g.ample.Tx.Gas, nil); err != nil {
 			return false, err
 		}
 	}
-	if !g.course.whole {
+	if !g.course.whole || g.places != nil && len(g.places) == 0 {
 		return false, nil
 	}
-	task := budget.From(g.runner.ctx)
-	trial, err := g.courseWith(gas)
-	defer task.Give(trial.size())
-	if err != nil || !trial.follows(g.course) {
-		return false, err
+	differing, follows, err := g.differences(gas, nil)
+	if len(differing) > 0 && g.places == nil {
+		g.places, err = g.find(gas, differing)
 	}
-	between, err := g.courseWith(min(2*gas, (gas+g.ample.Tx.Gas)/2))
-	defer task.Give(between.size())
-	if err != nil || !between.follows(g.course) {
-		return false, err
+	for place := range differing {
+		follows = follows && g.places[place]
 	}
-	for i, high := range g.course.words {
-		low, middle := trial.words[i], between.words[i]
-		if same, record := low == middle && middle == high, low != middle && middle != high && low>>8 != high>>8; !same && !record {
-			return false, nil
+	return follows, err
+}
+
+// differences returns the words that a run has in place of the ample run's, if it follows that one's path.
+func (g *gasRecords) differences(gas uint64, skip map[uint64]bool) (words map[int]uint64, follows bool, err error) {
+	c, err := g.courseWith(gas, skip)
+	defer budget.From(g.runner.ctx).Give(c.size())
+	if err != nil || !c.whole || c.path != g.course.path || len(c.words) != len(g.course.words) {
+		return nil, false, err
+	}
+	words = map[int]uint64{}
+	for place, word := range c.words {
+		if word != g.course.words[place] {
+			if words[place] = word; len(words) > maxRecords {
+				return nil, false, nil
+			}
 		}
 	}
-	return true, nil
+	return words, true, nil
+}
+
+// find returns the places of those words of a run with low gas that are records.
+func (g *gasRecords) find(low uint64, words map[int]uint64) (map[int]bool, error) {
+	// Behind an inner call's fixed limit, a record changes only below some amount.
+	high := g.ample.Tx.Gas
+	for same := true; same && high > low; {
+		high = max(high-high/8, low)
+		differing, follows, err := g.differences(high, g.course.endless)
+		if err != nil {
+			return nil, err
+		}
+		same = follows && len(differing) == 0
+	}
+	task, size := budget.From(g.runner.ctx), len(words)*recordProbes*wordBytes
+	if err := task.Take(size); err != nil {
+		return nil, err
+	}
+	defer task.Give(size)
+	values := map[int][]uint64{}
+	for place, word := range words {
+		values[place] = append(make([]uint64, 0, recordProbes), word)
+	}
+	// Even steps could keep pace with a choice that repeats.
+	stride, uneven := (high-low)/recordProbes, rand.NewPCG(0, 0)
+	for i := uint64(1); i < recordProbes && len(values) > 0; i++ {
+		differing, _, err := g.differences(low+i*stride+uneven.Uint64()%(stride/2+1), g.course.endless)
+		if err != nil {
+			return nil, err
+		}
+		for place, earlier := range values {
+			if word, differs := differing[place]; differs && !slices.Contains(earlier, word) {
+				values[place] = append(earlier, word)
+			} else {
+				delete(values, place)
+			}
+		}
+	}
+	places := map[int]bool{}
+	for place := range values {
+		places[place] = true
+	}
+	return places, nil
 }
 
 // A course is the way that a run has taken. It leaves out calls that have lost all their gas, since those leave nothing behind.
@@ -62,20 +121,18 @@ type course struct {
 	whole bool
 	// path is a digest of the instructions and calls.
 	path uint64
-	// words has a digest of each word that was computed, logged or returned, from the first look at the gas on.
-	// A computed word keeps its last byte.
+	// words has a digest of each word that was written, paid, logged or returned, from the first look at the gas on.
+	// Comparisons' results and OR's operands are there too, so that a field that is packed beside a record is judged alone.
 	words []uint64
+	// endless has the path at the start of each call that has lost endlessGas.
+	endless map[uint64]bool
 }
 
 func (c *course) size() int { return cap(c.words) * wordBytes }
 
-func (c *course) follows(other *course) bool {
-	return c.whole && c.path == other.path && len(c.words) == len(other.words)
-}
-
-// courseWith runs the transaction again with some gas. The course's size stays taken from the budget.
-func (g *gasRecords) courseWith(gas uint64) (*course, error) {
-	w := new(courseWriter)
+// courseWith runs the transaction again with some gas, but for the calls at some paths. The course's size stays taken from the budget.
+func (g *gasRecords) courseWith(gas uint64, skip map[uint64]bool) (*course, error) {
+	w := &courseWriter{course: course{endless: map[uint64]bool{}}, skip: skip}
 	_, err := g.runner.withGas(g.ample, gas, vm.Hooks{
 		Enter: w.enter, Exit: w.exit, Step: w.step, Log: w.log,
 		Tick: func(work, bytes int) error { return g.runner.tick(work, bytes+w.size()) },
@@ -92,9 +149,10 @@ func (g *gasRecords) courseWith(gas uint64) (*course, error) {
 // A courseWriter has the hooks that fill a course.
 type courseWriter struct {
 	course
+	skip map[uint64]bool
 	open []mark // as it was when each call began
-	// looked says that the run has looked at its gas, and computed that the last instruction has left a new word.
-	looked, computed bool
+	// looked says that the run has looked at its gas, and compared that the last instruction was a comparison.
+	looked, compared bool
 }
 
 type mark struct {
@@ -109,14 +167,21 @@ func (w *courseWriter) pass(event uint64) {
 
 func (w *courseWriter) enter(call *vm.Call) error {
 	w.pass(maphash.Comparable(courseSeed, call.To))
-	w.open, w.computed = append(w.open, mark{w.path, len(w.words), w.looked}), false
+	w.noteWord(call.Value)
+	w.open, w.compared = append(w.open, mark{w.path, len(w.words), w.looked}), false
+	if w.skip[w.path] && !call.Type.Creates() {
+		return vm.ErrSkip
+	}
 	return nil
 }
 
 func (w *courseWriter) exit(result *vm.Result) error {
 	began, end := w.open[len(w.open)-1], endingOf(result)
-	if w.open, w.computed = w.open[:len(w.open)-1], false; end == burnt {
+	if w.open, w.compared = w.open[:len(w.open)-1], false; end == burnt {
 		w.path, w.words, w.looked = began.path, w.words[:began.words], began.looked
+		if result.GasUsed >= endlessGas {
+			w.endless[w.path] = true
+		}
 	}
 	w.pass(uint64(end))
 	w.noteBytes(result.Output)
@@ -124,21 +189,27 @@ func (w *courseWriter) exit(result *vm.Result) error {
 }
 
 func (w *courseWriter) step(s *vm.Step) error {
-	if w.computed {
-		word := s.Stack[len(s.Stack)-1]
-		last := word[0] & 0xff
-		word[0] -= last
-		w.note(maphash.Comparable(courseSeed, word)<<8 | last)
+	if w.compared {
+		w.noteWord(s.Stack[len(s.Stack)-1])
+	}
+	if s.Err == nil && len(s.Stack) >= 2 && (s.Op == vm.SSTORE || s.Op == vm.MSTORE || s.Op == vm.MSTORE8 || s.Op == vm.OR) {
+		w.noteWord(s.Stack[len(s.Stack)-1])
+		w.noteWord(s.Stack[len(s.Stack)-2])
 	}
 	w.pass(uint64(s.PC))
-	w.looked, w.computed = w.looked || s.Op == vm.GAS, s.Op.Computes()
+	w.looked, w.compared = w.looked || s.Op == vm.GAS, vm.LT <= s.Op && s.Op <= vm.ISZERO
 	return nil
 }
 
 func (w *courseWriter) log(l larchain.Log) error {
+	for _, topic := range l.Topics {
+		w.noteBytes(topic[:])
+	}
 	w.noteBytes(l.Data)
 	return nil
 }
+
+func (w *courseWriter) noteWord(word uint256.Int) { w.note(maphash.Comparable(courseSeed, word)) }
 
 func (w *courseWriter) noteBytes(data []byte) {
 	w.pass(uint64(len(data)))

@@ -103,9 +103,6 @@ const (
 // String returns the name that geth prints.
 func (op Op) String() string { return specs[op].name }
 
-// Computes reports whether op leaves a word on top of the stack that is neither its operand in the code nor from the stack.
-func (op Op) Computes() bool { return specs[op].pushes == 1 && (op < PUSH0 || op > PUSH32) }
-
 // operandSize returns how many bytes of code belong to op, after its own.
 func (op Op) operandSize() int {
 	if PUSH1 <= op && op <= PUSH32 {
