@@ -11,7 +11,6 @@ The scripts are in `test/system/cases`.
 
 - A bridge that was cut off with two peers once settled 159 of 500 bundles on 5 to 7 hosts.
 - A survey's one call outside a slice is not raced. With 53 of 530 peers paused, a bridge's first block took 7 to 18 s, against 6 to 8 before.
-- A call of over 1,024 keys was refused only after 32 s, at a block that touched thousands of slots.
 - A gateway's batch of 1,000 hashes, half of them unknown, refused 185 of the 500 stored ones beside one dead peer.
 - A full peer signs nothing for items that it holds.
 - At 3 Mbit/s a few blocks stayed unstored for minutes after their neighbours. With peers of 100 kbit/s that readers keep busy, 2 of 3 blocks were not stored in 60 s.
@@ -31,7 +30,6 @@ The scripts are in `test/system/cases`.
 - With 16 shard bits, nearly every locator of a young chain costs a file and an fsync. `Tidy` walks the folder every 10 s while writes wait, which takes 0.4 s for 45,000 files.
 - `status --check --grace 10s` once called blocks lost that were on their way.
 - Among misrouters, the members of a sixteenth had not all met 10 s after joining, in 3 networks of 75.
-- A chunked request of over 32 KB reserves 50 MB of a gateway's budget.
 - `blackbox faults -mode backfill -seed 930293269` failed once on a machine at a load of 600: three peers were slow to exit, and a refusal took 3.9 s.
 - At that load `blackbox crowds -seed 948994101` refused 1 request of 7,067, and in `upgrade -seed 445374904` a bridge stored 2 of 900 new blocks in 4 minutes. The upgrade passed on that seed with more cores.
 - Of 400 batches of 1,000 entries at once, none was answered in whole, once, on busy cores. In a later try, 64 were.

@@ -10,7 +10,7 @@
 
 **Fix.** One rule replaces the three runs and the last byte. With its estimate a call takes the same path and leaves the same words, but for records: words that have another value for each of 64 amounts of gas.
 No choice among fewer outcomes can pass, and a larger one that repeats is very likely to show twice. Arithmetic is no longer judged. Comparisons and the operands of `OR` are, so a field that is packed beside a record counts alone.
-A slot that was not read may be loaded if its word is only masked and stored back, since then no content could change anything else.
+A slot that was not read may be loaded if its word only goes back into such a slot, since then no content could change anything else.
 
 | not built | why |
 | --- | --- |

@@ -8,4 +8,4 @@
 
 **Test.** `TestASearchForAFarSlotIsNotTakenForEndless`.
 
-**Cost.** A call that really reads without end now fetches 1,024 keys, not 256. Among few or slow peers it runs out of time first, and is `unavailable`.
+**Cost.** A call that really reads without end now fetches 1,024 keys, not 256. Among few or slow peers it runs out of time first, and is `unavailable`, [unless no value can stop it](limit-of-keys-refused-late.md).

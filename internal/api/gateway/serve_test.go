@@ -193,6 +193,21 @@ func TestLongBodiesHoldTheirRoomUntilAnswered(t *testing.T) {
 	})
 }
 
+func TestAShortChunkedBodyHoldsLittleRoom(t *testing.T) {
+	withSite(t, func(t *testing.T, s *site) {
+		var answers []<-chan int
+		start := time.Now()
+		for range 40 {
+			answers = append(answers, s.send(posting("slow", 40<<10, true)))
+		}
+		for _, status := range answers {
+			if got := <-status; got != http.StatusOK || time.Since(start) > 4*time.Second {
+				t.Fatalf("status %d after %v", got, time.Since(start))
+			}
+		}
+	})
+}
+
 // Over TCP, a caller whose body is left unread gets a reset in place of the refusal.
 func TestRefusedBodiesAreReadToTheirEnd(t *testing.T) {
 	for _, chunked := range []bool{false, true} {

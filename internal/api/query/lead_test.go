@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,7 +15,7 @@ import (
 	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
 )
 
-// Only fullSlot has a value, and no key of stuckBlock ever comes.
+// Only fullSlot and the account of that number have a value, and no key of stuckBlock ever comes.
 const fullSlot, stuckBlock = 0x300, 7
 
 // keyPeers prove so many keys at once, each in some time. Every call has a state of its own.
@@ -40,6 +41,8 @@ func (*keyState) Header() (larchain.Header, bool) { return larchain.Header{}, tr
 func (s *keyState) Peek(key larchain.Key, _ bool) (value []byte, _ *vm.Code, proved bool) {
 	if _, proved = s.proved.Load(key); proved && key.Slot == (larchain.Hash{30: fullSlot >> 8}) {
 		value = []byte{1}
+	} else if proved && key == larchain.AccountKey(larchain.Address{18: fullSlot >> 8}) {
+		value = larchain.Account{Balance: [4]uint64{1}}.Value()
 	}
 	return value, nil, proved
 }
@@ -147,6 +150,35 @@ func TestASearchForAFarSlotIsNotTakenForEndless(t *testing.T) {
 	search := vmtest.Asm(1, vm.JUMPDEST, 1, vm.ADD, vm.DUP1, vm.SLOAD, vm.ISZERO, 2, vm.JUMPI)
 	if err := callWithin(t, keyPeers{places: make(chan struct{}, maxFetching)}, 1, search); err != nil {
 		t.Error(err)
+	}
+}
+
+// Each call loads 1,500 slots unless one stops it. Only those that no value can stop are refused before their keys are fetched.
+func TestACallThatIsSureToPassTheLimitIsRefusedAtOnce(t *testing.T) {
+	asm := vmtest.Asm
+	stopIf := asm(4, vm.PC, vm.ADD, vm.JUMPI) // to no destination
+	for name, c := range map[string]struct {
+		use  []byte // takes a slot's word from the stack, above its number
+		sure bool
+	}{
+		"dropped":                {asm(vm.POP), true},
+		"added up":               {asm(0, vm.MLOAD, vm.ADD, 0, vm.MSTORE), true},
+		"copied":                 {asm(vm.DUP1+1, 32, vm.MUL, vm.MSTORE), true},
+		"compared":               {asm(1, vm.EQ, stopIf), false},
+		"compared in memory":     {asm(5, vm.MSTORE, 36, vm.MLOAD, stopIf), false},
+		"compared by its hash":   {asm(0, vm.MSTORE, 32, 0, vm.KECCAK256, 32, 32, vm.KECCAK256, vm.XOR, stopIf), false},
+		"compared after a copy":  {asm(0, vm.MSTORE, 32, 0, 64, vm.MCOPY, 64, vm.MLOAD, stopIf), false},
+		"an account compared":    {asm(vm.POP, vm.DUP1, 0xfff0, vm.AND, vm.BALANCE, stopIf), false},
+		"compared when reloaded": {asm(vm.POP, vm.DUP1, vm.SLOAD, 0, vm.SWAP1, vm.SUB, stopIf), false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			start, began := asm(1500), time.Now()
+			code := asm(start, vm.JUMPDEST, vm.DUP1, vm.SLOAD, c.use, 1, vm.SWAP1, vm.SUB, vm.DUP1, len(start), vm.JUMPI)
+			err := callWithin(t, keyPeers{places: make(chan struct{}, maxFetching), perKey: 200 * time.Millisecond}, 1, code)
+			if c.sure && (!errors.Is(err, TooLarge) || time.Since(began) > time.Second) || !c.sure && err != nil {
+				t.Errorf("%s: %v after %v", name, err, time.Since(began))
+			}
+		})
 	}
 }
 

@@ -48,6 +48,8 @@ type runner struct {
 	certain int
 	// lookingAhead is set for a run that takes no guess, and goes on to the limit.
 	lookingAhead bool
+	// limitCheck is how many keys must be certain before the call is next checked against the limit ahead of its fetches.
+	limitCheck int
 
 	fetches  panics.Group
 	pace     *pace
@@ -141,17 +143,17 @@ func (r *runner) run(tx *larchain.Transaction) (*vm.Execution, error) {
 			header, sure = *r.header, true
 		}
 		env := r.q.Call.BlockOverrides.env(header)
-		x, err := r.try(env, tx)
+		x, err := r.try(env, tx, nil)
 		switch {
 		case task.Err() != nil:
 			return nil, task.Err()
-		case len(r.unproved)+len(r.asked) > 0 && r.certain-1+min(len(r.unproved), 1) > MaxCallKeys:
+		case len(r.unproved)+len(r.asked) > 0 && r.certain-1+min(len(r.unproved), 1) > MaxCallKeys, r.surelyPassesLimit(env, tx):
 			return nil, Refuse(TooLarge, "%v reads over %d accounts and slots, which is the most that are fetched for one call", r.q, MaxCallKeys)
 		case len(r.unproved) > 0:
 			if tx.To != nil {
 				_, _ = r.stored(larchain.AccountKey(*tx.To)) // a wrong guess at the sender's balance hides the recipient
 			}
-			if err := r.fetch(sync.OnceValue(func() int { return r.lookAhead(env, tx) })); err != nil {
+			if err := r.fetch(sync.OnceValue(func() int { return r.lookAhead(env, tx, nil) })); err != nil {
 				return nil, err
 			}
 		case errors.Is(err, context.DeadlineExceeded):
@@ -163,21 +165,51 @@ func (r *runner) run(tx *larchain.Transaction) (*vm.Execution, error) {
 }
 
 // lookAhead returns how many keys a transaction would still lack, were they all absent.
-func (r *runner) lookAhead(env vm.Env, tx *larchain.Transaction) int {
+func (r *runner) lookAhead(env vm.Env, tx *larchain.Transaction, step func(*vm.Step) error) int {
 	next := slices.Clone(r.unproved)
 	defer func() { r.lookingAhead, r.unproved = false, next }()
 	r.lookingAhead = true
-	_, _ = r.try(env, tx) // only its reads matter
+	_, _ = r.try(env, tx, step) // only its reads matter
 	return len(r.unproved)
 }
 
+// surelyPassesLimit reports whether a wide call reads too many keys whatever the unproved ones hold, so that none need be fetched.
+func (r *runner) surelyPassesLimit(env vm.Env, tx *larchain.Transaction) (passes bool) {
+	if len(r.unproved) < maxFetching || r.certain < r.limitCheck {
+		return false
+	}
+	r.limitCheck = 2 * r.certain
+	guessed, begun := map[larchain.Key]bool{}, false
+	taint := vm.Taint{Guessed: func(key larchain.Key) bool {
+		if key.IsSlot || guessed[key] {
+			return guessed[key]
+		}
+		_, _, proved := r.state.Peek(key, true)
+		return !proved
+	}}
+	r.lookAhead(env, tx, func(s *vm.Step) error {
+		for _, key := range r.unproved[len(guessed):] {
+			guessed[key] = true
+		}
+		// The sender and the recipient matter as a whole, a write's gas depends on what it replaces, and a creation reads its account later.
+		if len(guessed) > 0 && (!begun || s.Op == vm.SSTORE) || s.Op.Creates() || taint.Shows(s) {
+			return errGuessedEnough
+		}
+		if begun, passes = true, len(guessed) > 0 && len(r.proved)-1+len(guessed) > MaxCallKeys; passes {
+			return errGuessedEnough
+		}
+		return nil
+	})
+	return passes
+}
+
 // try runs a transaction once, on what is known so far.
-func (r *runner) try(env vm.Env, tx *larchain.Transaction) (x *vm.Execution, err error) {
+func (r *runner) try(env vm.Env, tx *larchain.Transaction, step func(*vm.Step) error) (x *vm.Execution, err error) {
 	task, block := budget.From(r.ctx), vm.NewBlock(env, r)
 	defer block.Release()
 	r.proved, r.unproved, r.certain = r.proved[:0], r.unproved[:0], 0
 	r.peek(larchain.AccountKey(tx.From)) // even if the run does not, since an answer needs its block's header
-	block.Tick = r.tick
+	block.Tick, block.Step = r.tick, step
 	err = task.Run(0, func() (err error) {
 		x, err = block.Apply(tx)
 		return err

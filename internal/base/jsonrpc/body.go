@@ -1,6 +1,7 @@
 package jsonrpc
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,7 @@ var errTooLong = fmt.Errorf("a request may have at most %d bytes", maxBodySize)
 // readBody returns a request's body, which must arrive by ctx's deadline, and which ctx's task pays for.
 //
 // A long body takes all that it may need in one step, so that no two wait for each other half done.
+// One that has no length then gives back what it has not needed.
 func readBody(ctx context.Context, w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	if r.ContentLength > maxBodySize {
 		return nil, errTooLong
@@ -60,6 +62,10 @@ func readBody(ctx context.Context, w http.ResponseWriter, r *http.Request) ([]by
 		})
 		if errors.Is(err, io.EOF) && len(body) <= most {
 			_ = conn.SetReadDeadline(time.Time{}) // passing it would end a response that is being streamed
+			if r.ContentLength < 0 && taken > firstRead {
+				body = bytes.Clone(body)
+				task.Give(firstRead + bodyCopies*(taken-firstRead) - bodyCopies*min(len(body), taken-firstRead))
+			}
 			return body, nil
 		} else if err != nil && !errors.Is(err, io.EOF) {
 			return nil, err

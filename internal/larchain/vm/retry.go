@@ -19,9 +19,9 @@ var ErrSkip = errors.New("the call is skipped")
 func (x *Execution) WithGas(gas uint64, hooks Hooks) (*Execution, error) {
 	read := &stateRead{values: map[larchain.Key][]byte{}, codes: map[larchain.Hash]*Code{}}
 	if step := hooks.Step; step != nil {
-		unread := unreadWord{read: read}
+		taint := Taint{Guessed: func(key larchain.Key) bool { _, known := read.values[key]; return !known }}
 		read.guesses, hooks.Step = true, func(s *Step) error {
-			if !unread.staysHidden(s) {
+			if taint.Shows(s) {
 				return ErrStrayed
 			}
 			return step(s)
@@ -57,53 +57,3 @@ func (r *stateRead) Value(key larchain.Key) ([]byte, error) {
 }
 
 func (r *stateRead) Code(hash larchain.Hash) (*Code, error) { return r.codes[hash], nil }
-
-// An unreadWord follows a word that was loaded from a slot of which the value is only guessed.
-// To set a field, compiled code loads its slot, masks the word, and stores it again.
-type unreadWord struct {
-	read *stateRead
-	slot larchain.Key
-	// height is the word's place on the stack, counted from 1, or 0 if there is none. depth is its call's.
-	height, depth int
-}
-
-// staysHidden reports whether a step lets no guess show, except in the slot that it came from.
-func (u *unreadWord) staysHidden(s *Step) bool {
-	top, pops := len(s.Stack), specs[s.Op].pops
-	if u.height > 0 && s.Depth != u.depth {
-		return false
-	} else if top < pops {
-		return true
-	}
-	touched := u.height > top-pops
-	if s.Op == SLOAD || s.Op == SSTORE {
-		key := larchain.SlotKey(s.Address, s.Stack[top-1].Bytes32())
-		switch _, known := u.read.values[key]; {
-		case known:
-			return !touched
-		case s.Op == SLOAD:
-			alone := u.height == 0
-			u.slot, u.height, u.depth = key, top, s.Depth
-			return alone
-		case touched && (u.height == top || key != u.slot):
-			return false
-		case touched:
-			u.height = 0
-		}
-		return s.Word != larchain.Hash{} // to leave a slot empty costs less than to clear it
-	}
-	switch bottom := top - pops + 1; {
-	case !touched:
-	case DUP1 <= s.Op && s.Op <= DUP16:
-		return u.height != bottom
-	case SWAP1 <= s.Op && s.Op <= SWAP16:
-		if u.height == top || u.height == bottom {
-			u.height = top + bottom - u.height
-		}
-	case s.Op == AND || s.Op == OR:
-		u.height = bottom
-	default:
-		return false
-	}
-	return true
-}
