@@ -6,4 +6,8 @@
 
 **Fix.** What is left of a reply is also worked out from its size and the line's speed. The test is `TestAReplyThatOutlastsItsBookingGivesWay`.
 
-**Second cause, which is open.** The holder answered the pull, was handed the same request again, and refused that as a repeat. A lost packet is the likely reason. A real puller asks again, but the test does not, so it can still fail.
+**Second cause.** The transport keeps no reply of up to three datagrams. If one is lost, or the caller has yet to pay for it, the handler is run again. The holder took that for a peer that wants the same items twice, ranked it last, and refused it. A real puller then lost its turn, and ranked last for those items for a minute.
+
+**Fix.** The same pull from the same peer, within 5 s of a short reply, takes the place of the first. The test is `TestAPullWhoseShortReplyIsLostIsAnswered`.
+
+**Cost.** A peer that repeats a short pull keeps its rank for 5 s, where it kept it for half a second.

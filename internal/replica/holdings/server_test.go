@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -86,6 +87,42 @@ func TestASlowLastHolderTakesItsLineBackForASoundPuller(t *testing.T) {
 		began, bytes := time.Now(), pull(netip.MustParseAddrPort("10.0.0.3:1"))
 		if took, needed := time.Since(began), timeFor(float64(bytes), speed); took > needed+needed/4 {
 			t.Errorf("it has waited %v for what the line sends in %v", took, needed)
+		}
+	})
+}
+
+func TestAPullWhoseShortReplyIsLostIsAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, at := netsim.New(netsim.LAN(), 1), netip.MustParseAddrPort("10.0.0.1:1")
+		var s *Server
+		var served atomic.Int32
+		network.Block(func(from, _ netip.AddrPort) bool { return from == at && served.Load() == 1 })
+		line := transport.New(must(network.Listen(at, netsim.Peer)), transport.Config{
+			Handler: transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+				if req.Proved {
+					served.Add(1)
+				}
+				return s.Serve(ctx, req)
+			}),
+		})
+		defer line.Close()
+		chain := historytest.NewBuilder(make([][32]byte, blocks)...)
+		s = NewServer(filled(t, func(n int) bool { return n > 2 }), historytest.NewLog(chain.Root(1), chain), line, copies(1))
+		caller := transport.New(must(network.Listen(netip.MustParseAddrPort("10.0.0.2:1"), netsim.Peer)), transport.Config{})
+		defer caller.Close()
+		pull := func() error {
+			ask := transport.Ask{Body: Pull{Kind: item.Locator, Blocks: blockset.Set{{To: blocks}}}.Append(nil)}
+			_, err := caller.Do(t.Context(), transport.Contact{ID: line.ID(), Addr: at}, ask)
+			return err
+		}
+		began := time.Now()
+		if err := pull(); err != nil || served.Load() < 2 {
+			t.Fatalf("a pull that was served %d times gives %v", served.Load(), err)
+		}
+		for pull() == nil {
+			if time.Sleep(100 * time.Millisecond); time.Since(began) > 2*transport.MaxSilence {
+				t.Fatal("a peer keeps its rank by repeating a pull")
+			}
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -48,7 +49,7 @@ func (d Demand) distrusts(peer netip.AddrPort) bool {
 // A pull of a scarce shard ranks by the copies of its items, counting one for each
 // other peer that has lately been sent them. Among equals a sound puller goes first,
 // and for it only what went to sound peers counts. A peer that asks for the same
-// items again goes last, unless it goes on inside one. A pull is refused while the line is taken by one of a better
+// items again goes last, unless it goes on inside one or has lost a short reply. A pull is refused while the line is taken by one of a better
 // rank. So a last holder sends each item once, to a peer that will pass it on, before it sends any twice.
 type Uplink struct {
 	// owed is the bytes that the line had yet to send at owedAt.
@@ -88,9 +89,14 @@ type sending struct {
 // counts reports whether its items still pass for one more copy.
 func (s *sending) counts(now time.Time) bool { return now.Sub(s.ends) < sentFor }
 
-// isResumedBy reports whether it broke off, and its puller has come far enough to keep the line: at a sixth of its speed.
+// isResumedBy reports whether it was lost, or it broke off and its puller has come far enough to keep the line: at a sixth of its speed.
 func (s *sending) isResumedBy(now time.Time, speed int, d Demand) bool {
-	return s.From == d.From && s.shares(d) && now.Sub(s.began) < 6*timeFor(float64(d.Bookmarks.Longest()), speed)
+	return s.From == d.From && s.shares(d) && (s.mayBeLost(now, d) || now.Sub(s.began) < 6*timeFor(float64(d.Bookmarks.Longest()), speed))
+}
+
+// mayBeLost reports whether its puller's demand may be the same call. The transport keeps no short reply, and has the request served again.
+func (s *sending) mayBeLost(now time.Time, d Demand) bool {
+	return s.bytes-s.code <= transport.ShortReply && slices.Equal(s.Blocks, d.Blocks) && s.Skip == d.Skip && now.Sub(s.began) < transport.MaxSilence
 }
 
 // mayBeResumed reports whether it is long, and has only just ended.
