@@ -7,6 +7,17 @@ import { startThread } from "./thread.js";
 /** The ID under which the start is awaited. */
 const starting = 0;
 
+/** @param {Uint8Array[]} parts of JSON, which it takes */
+function parse(parts) {
+  const bytes = new Uint8Array(parts.reduce((size, part) => size + part.length, 0));
+  let filled = 0;
+  for (const part of parts.splice(0)) {
+    bytes.set(part, filled);
+    filled += part.length;
+  }
+  return JSON.parse(new TextDecoder().decode(bytes));
+}
+
 export class Verifier {
   /** @type {Map<number, { resolve: (result: any) => void, reject: (error: Error) => void }>} */
   #pending = new Map();
@@ -25,8 +36,8 @@ export class Verifier {
       else if (report.type === "failed") this.end(new ProviderRpcError({ code: codes.refused, message: `refused: unavailable: ${report.message}`, data: { reason: "unavailable" } }));
       else if (report.type === "unusable") this.end(new ProviderRpcError({ code: codes.invalidParams, message: report.message }));
       else if (report.type === "dropped") dropped(report.index, report.message);
-      else if (report.ok) this.#pending.get(report.id)?.resolve(JSON.parse(report.json));
-      else this.#pending.get(report.id)?.reject(new ProviderRpcError(JSON.parse(report.json)));
+      else if (report.ok) this.#pending.get(report.id)?.resolve(parse(report.json));
+      else this.#pending.get(report.id)?.reject(new ProviderRpcError(parse(report.json)));
     });
     this.#thread.send({ type: "start", program, ...setup });
     /** Gives the subject of the evidence, if there is any. */

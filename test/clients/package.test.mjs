@@ -498,6 +498,20 @@ test("a heavy call holds up no other request", async (t) => {
   assert(longest < whole / 4);
 });
 
+test("endless answers share bounded memory", async () => {
+  // Each step of this loop shows 64 KB of memory.
+  const params = [{ data: "0x5f61ffff525b600556", gas: "0x40000" }, "0x3", { enableMemory: true }];
+  writeFileSync(join(app, "endless.js"), `
+    import { createProvider } from "tracewell";
+    const provider = await createProvider(${JSON.stringify({ root, gateways: [devnet.rpc], timeout })});
+    const ask = () => provider.request(${JSON.stringify({ method: "debug_traceCall", params })}).catch((error) => error.message);
+    console.log(JSON.stringify([await Promise.all(Array.from({ length: 16 }, ask)), process.resourceUsage().maxRSS >> 10]));`);
+  const [messages, megabytes] = JSON.parse(await run(app, process.execPath, "endless.js"));
+  for (const message of messages) assert.match(message, /over 128 MiB|busy with other requests/);
+  assert(messages.some((message) => message.includes("over 128 MiB")));
+  assert(megabytes < 1500, `it took ${megabytes} MB`);
+});
+
 test("wrong usage is named", async (t) => {
   const gateways = [devnet.rpc];
   await assert.rejects(createProvider({ root: JSON.parse(root), gateways }), /text of a root file/);

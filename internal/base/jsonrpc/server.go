@@ -135,7 +135,7 @@ func hostOf(r *http.Request) string {
 	return host.String()
 }
 
-// Call answers one call that has not come over HTTP, within the server's timeout and outside its budget.
+// Call answers one call that has not come over HTTP, within the server's timeout and its budget.
 // Params is a JSON array, or empty. After an error, w may have a part of the result.
 func (s *Server) Call(ctx context.Context, w io.Writer, method string, params json.RawMessage) *Error {
 	c := call{Method: method}
@@ -148,7 +148,7 @@ func (s *Server) Call(ctx context.Context, w io.Writer, method string, params js
 	defer cancel()
 	o := (&runner{Server: s}).call(limited, c, nil)
 	if o.err == nil {
-		o.err = panics.Catch(func() error { return Encode(budget.With(ctx, o.task), &exempting{to: w, task: o.task}, o.result) })
+		o.err = panics.Catch(func() error { return Encode(budget.With(ctx, o.task), &holding{to: w, task: o.task}, o.result) })
 	}
 	if o.err != nil {
 		return s.describe(o.err)
@@ -156,16 +156,19 @@ func (s *Server) Call(ctx context.Context, w io.Writer, method string, params js
 	return nil
 }
 
-// An exempting writer lifts the deadline of an answer that has become long, as a [response] does.
-type exempting struct {
+// A holding writer pays for an answer that its caller keeps whole. It lifts the deadline of one that has become long, as a [response] does.
+type holding struct {
 	to      io.Writer
 	task    *budget.Task
 	written int
 }
 
-func (e *exempting) Write(p []byte) (int, error) {
+func (e *holding) Write(p []byte) (int, error) {
 	if e.written += len(p); e.written > holdBack {
 		e.task.Exempt()
+		if err := e.task.Take(len(p)); err != nil {
+			return 0, err
+		}
 	}
 	return e.to.Write(p)
 }
