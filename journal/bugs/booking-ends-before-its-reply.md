@@ -4,7 +4,7 @@
 
 **First cause.** The booking of a long reply had ended, though the reply could not have, so it did not give way.
 
-**Fix.** What is left of a reply is also worked out from its size and the line's speed. The test is `TestAReplyThatOutlastsItsBookingGivesWay`.
+**Fix.** What is left of a reply is read from the transport's queue. A first fix worked it out from the reply's size and the line's speed, and failed 2 runs of 455: in the one that was traced, 1.9 MB were still queued 40 s after that time. The test is `TestAReplyThatOutlastsItsBookingGivesWay`.
 
 **Second cause.** The transport keeps no reply of up to three datagrams. If one is lost, or the caller has yet to pay for it, the handler is run again. The holder took that for a peer that wants the same items twice, ranked it last, and refused it. A real puller then lost its turn, and ranked last for those items for a minute.
 

@@ -151,7 +151,7 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 	queue := s.line.Queued()
 	class := classOf(demand, queue)
 	s.mu.Lock()
-	if puller, ok := s.uplink.Displaced(time.Now(), speed, demand); ok && demand.distrusts(puller) {
+	if puller, ok := s.uplink.Displaced(time.Now(), speed, s.line.QueuedFor(s.uplink.pullers()).Upkeep(), demand); ok && demand.distrusts(puller) {
 		s.line.Withdraw(puller, transport.LastCopy)
 	} else if ok {
 		s.line.Withdraw(puller, transport.Background)

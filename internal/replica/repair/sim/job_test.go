@@ -195,7 +195,7 @@ func (j *job) pull(sync *planner.Sync, refused int) {
 			batch |= rest & -rest
 		}
 		demand := other.notice.Demand(j.pullOf(sync, batch), n.Addr)
-		if puller, ok := other.uplink.Displaced(w.time(), other.speed, demand); ok && batch != 0 {
+		if puller, ok := other.uplink.Displaced(w.time(), other.speed, int(max(other.lineFree-w.now, 0).Seconds()*float64(other.speed)), demand); ok && batch != 0 {
 			other.withdraw(puller)
 		}
 		switch {
