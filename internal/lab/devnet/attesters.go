@@ -31,7 +31,7 @@ func (n *Net) initAttesters(ctx context.Context, seed uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(n.claimKeys(ctx, keys), n.checkAges(keys)); err != nil {
+	if err := errors.Join(n.claimKeys(ctx, keys), n.checkAges(ctx, keys)); err != nil {
 		return err
 	}
 	if archive.ArePublic(seed, keys) {

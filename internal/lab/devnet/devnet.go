@@ -71,7 +71,6 @@ type Net struct {
 	folder   *disk.Dir
 	ports    webPorts
 	claim    net.Listener // of its keys, or nil
-	layout   *layout      // as it was saved, or nil
 	children []*child
 }
 
@@ -100,11 +99,10 @@ func (n *Net) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	whole := layout
-	if err := whole.save(n.folder); err != nil {
+	if err := writeJSON(n.folder, layoutFile, layout); err != nil {
 		return err
 	}
-	n.layout, layout.Peers = &whole, layout.Peers[:n.config.Peers]
+	layout.Peers = layout.Peers[:n.config.Peers]
 	// A manifest that exists must describe this run.
 	if err := disk.IgnoreMissing(n.folder.Remove(ManifestFile)); err != nil {
 		return err
@@ -151,12 +149,6 @@ func (n *Net) Close() {
 		processes[i] = c.Process
 	}
 	proc.Stop(3*time.Second, processes...)
-	if n.layout != nil {
-		if err := n.layout.save(n.folder); err != nil {
-			fmt.Fprintln(n.config.Progress, "The stop is not recorded:", err)
-		}
-		n.layout = nil
-	}
 	n.folder.Close()
 	if n.claim != nil {
 		n.claim.Close()

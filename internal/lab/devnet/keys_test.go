@@ -73,22 +73,20 @@ func TestACopySignsNoSecondHistory(t *testing.T) {
 }
 
 func TestABackupThatIsUnpackedOverItsFolderDoesNotStart(t *testing.T) {
-	dir, backup := t.TempDir(), t.TempDir()
-	d, _ := startDevnet(t, dir, "--peers", "5", "--blocks", "3")
-	running := t.TempDir()
-	must(t, exec.CommandContext(t.Context(), "cp", filepath.Join(dir, "layout.json"), running).Run())
-	proc.Stop(time.Minute, d.Process)
-	must(t, os.CopyFS(backup, os.DirFS(dir)))
-	unpack := func(from string) { must(t, exec.CommandContext(t.Context(), "cp", "-r", from+"/.", dir).Run()) }
-	refuses := func(from string) {
-		unpack(from)
+	dir, backup, later := t.TempDir(), t.TempDir(), t.TempDir()
+	unpack := func(from, to string) { must(t, exec.CommandContext(t.Context(), "cp", "-r", from+"/.", to).Run()) }
+	once(t, dir)
+	unpack(dir, backup)
+	unpack(backup, dir)
+	once(t, dir) // nothing newer was there
+	run(t, 0, "devnet", "--once", "--dir", dir, "--peers", "5", "--blocks", "20")
+	// Only the peers keep what is newer, as if nothing else had recorded the later run.
+	unpack(filepath.Join(dir, "peers"), filepath.Join(later, "peers"))
+	unpack(backup, dir)
+	unpack(backup, later)
+	for _, dir := range []string{dir, dir, later} {
 		if _, log := run(t, 1, "devnet", "--once", "--dir", dir, "--peers", "5", "--blocks", "3"); !strings.Contains(log, "into an empty folder") {
 			t.Errorf("it says: %s", log)
 		}
 	}
-	refuses(running)
-	unpack(backup)
-	once(t, dir)
-	refuses(backup)
-	refuses(t.TempDir())
 }

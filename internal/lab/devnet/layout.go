@@ -24,8 +24,6 @@ type layout struct {
 	// random, which keeps two devnets on one machine apart.
 	Subnet byte             `json:"subnet"`
 	Peers  []netip.AddrPort `json:"peers"`
-	// Era counts the devnet's starts and stops. See [markEra].
-	Era int `json:"era"`
 }
 
 // MaxPeers keeps a devnet well within the ports that it draws from.
@@ -49,9 +47,6 @@ func loadLayout(fsys disk.FS, config Config) (layout, error) {
 	case l.Seed != config.Seed:
 		return l, fmt.Errorf("%s holds a devnet with seed %d: pass --seed %[2]d, or choose another --dir", config.Dir, l.Seed)
 	}
-	if err := checkEra(fsys, l.Era); text != nil && err != nil {
-		return l, err
-	}
 	for i := range config.Peers {
 		if i == len(l.Peers) {
 			host := netip.AddrFrom4([4]byte{127, l.Subnet, byte(i / 250), byte(1 + i%250)})
@@ -62,15 +57,6 @@ func loadLayout(fsys disk.FS, config Config) (layout, error) {
 		}
 	}
 	return l, nil
-}
-
-// save writes the layout as that of a new era.
-func (l *layout) save(fsys disk.FS) error {
-	l.Era++
-	if err := writeJSON(fsys, layoutFile, l); err != nil {
-		return err
-	}
-	return markEra(fsys, l.Era)
 }
 
 // randomPort stays below the ports that the system hands out, so that none of
