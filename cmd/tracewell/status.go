@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,8 +11,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larchain/tracewell/internal/client/light"
 	"github.com/larchain/tracewell/internal/larchain/chainindex"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/census"
@@ -34,6 +37,9 @@ type statusCmd struct {
 
 	From    uint64 `group:"Checking" default:"1" placeholder:"N" help:"The first block that the network is meant to have (default: ${default})."`
 	NoIndex bool   `group:"Checking" help:"Pass though pages and tiles are missing, as in a network that is meant to give only traces."`
+
+	BesidePeer bool   `group:"Checking" help:"Pass on a machine that runs a peer, on the holders' word that clients can reach them."`
+	State      string `group:"Checking" type:"path" placeholder:"DIR" help:"Where to keep the newest checkpoint, which shows if all peers go back to snapshots (default: your cache folder)."`
 }
 
 func (c *statusCmd) Validate() error {
@@ -59,7 +65,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	if c.Block != nil {
 		err = c.printHolders(ctx, taker)
 	} else {
-		err = c.printCensus(ctx, taker)
+		err = c.printCensus(ctx, root, taker)
 	}
 	if errors.Is(err, census.ErrOtherNetwork) {
 		return fmt.Errorf("%w: check that %s is the right root file, or name a peer of its network with --bootstrap", err, c.Root)
@@ -70,10 +76,10 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	return err
 }
 
-func (c *statusCmd) printCensus(ctx context.Context, taker *census.Taker) (err error) {
+func (c *statusCmd) printCensus(ctx context.Context, root *history.Root, taker *census.Taker) (err error) {
 	var found *census.Census
 	if c.Check {
-		found, err = taker.Check(ctx, census.Limits{From: c.From, MaxAge: c.MaxAge, Grace: c.Grace, NoIndex: c.NoIndex})
+		found, err = c.check(ctx, root, taker)
 	} else {
 		found, err = taker.Take(ctx)
 	}
@@ -92,6 +98,17 @@ func (c *statusCmd) printCensus(ctx context.Context, taker *census.Taker) (err e
 		kinds = append(kinds, p.Kind)
 	}
 	return codedError{fmt.Errorf("the check failed: %s", strings.Join(slices.Compact(kinds), ", ")), exitUnhealthy}
+}
+
+// check holds a network to the newest checkpoint that earlier checks have seen. A state folder that fails costs only that.
+func (c *statusCmd) check(ctx context.Context, root *history.Root, taker *census.Taker) (*census.Census, error) {
+	checked := light.CheckedIn(c.State, root)
+	seen, unkept := checked.Size(ctx)
+	found, err := taker.Check(ctx, census.Limits{From: c.From, MaxAge: c.MaxAge, Grace: c.Grace, NoIndex: c.NoIndex, BesidePeer: c.BesidePeer, Seen: seen})
+	if unkept = cmp.Or(unkept, checked.Save(ctx, taker.Anchor())); unkept != nil && ctx.Err() == nil {
+		fmt.Fprintf(os.Stderr, "tracewell: warning: the checkpoint is not kept for the next check: %v; name a folder with --state\n", unkept)
+	}
+	return found, err
 }
 
 func (c *statusCmd) printHolders(ctx context.Context, taker *census.Taker) error {

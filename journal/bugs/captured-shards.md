@@ -1,6 +1,6 @@
 # An owner who chooses keys can hold every copy of some shards
 
-**Found by** the model that [bounded what one host may weigh](../identities.md), by counting. **It is open.** This is a third attempt.
+**Found by** the model that [bounded what one host may weigh](../identities.md), by counting. **It is open.** Below are the third and fourth attempts.
 
 **How it shows.** Of 65,536 shards, 100 hosts among 20,000 can take 5.8, where the aim is 5. On full disks they take 190, and 8 hosts among 200 take 216.
 
@@ -37,5 +37,19 @@ So a fix is possible: one drawn place divides the shards by 26 or 200. The third
 
 It was not built, since it is a new design. A drawn holder lies anywhere in the space, while the walk, a client's search, the bridge and the census all look near a shard's point.
 Each drawn shard brings its holder about eleven partners to ping and audit, and among 200 hosts that is everybody. The model also gives the owner no choice of addresses, which one with a large IPv6 block has.
+
+## One vote for each host
+
+The owner's hosts stand together in every stretch that it takes, as honest hosts do not. So a rule might count hosts that keep meeting as one. No such rule can do better than to leave each host one key.
+I measured that on the placement rules, and gave the owner only its best stretches, with eight keys in each. These are means of 200 seeds, and of 40 among 20,000.
+
+| keys for each host | 4, as now | 1 |
+| --- | --- | --- |
+| 8 among 200, ample room | 1.5 | 0 |
+| the same on full disks | 315 | 100 |
+| 100 among 20,000, ample room | 2.6 | 2.2 |
+| the same on full disks | 180 | 104 |
+
+It fails: one empty stretch has most of the shards, and eight keys take it. It would also leave three quarters of a large honest host unused.
 
 **Tests,** expected to fail: `TestAnOwnerOfAHundredHostsTakesAtMostFiveShardsOverTenSeeds` and `TestAnOwnerOfFewHostsGainsNothingByFullDisks`, in `internal/replica/placement`.

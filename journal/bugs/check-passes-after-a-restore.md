@@ -18,3 +18,19 @@ While most do, the check cannot tell. The checkpoint's time is now also saved ev
 **A tester of the fix,** which is a model, found two faults. Five restored peers beside five that began empty still passed, so five hosts now suffice while no new checkpoint comes (`TestPeersThatBeganEmptyVouchForNoRestoredOnes`).
 And a released peer's saved time, which may be days behind, was taken to be within 5 minutes, so an upgrade aged the checkpoint. The file now says which kind it is (`TestAReleasedFileOfAnEarlierPauseAgesNoCheckpoint`).
 Up to four restored hosts among more empty ones still pass, and so do copies that were made before the upgrade.
+
+## The check remembers
+
+Peers that have all gone back to snapshots send what peers send that were only stopped at that time. So only something outside them can tell.
+`--check` now saves the newest signed checkpoint in a state folder, and reports `lost` while the peers know only an older one. That covers snapshots, old releases' copies, and any mix with empty peers.
+
+**Tests.** `TestACheckFailsOnSnapshotsThatAreBehindAnEarlierCheck`, and `HOW=old WATCHED=1 tools/rollback_still_passes.py` on real processes.
+
+**Cost.** One small file in the cache folder. If that cannot be written, the check warns, and runs as before.
+
+**Left.** A machine that has run no check since the snapshots cannot know. Nor can it after the root file's pin has changed, though the pin then bounds the loss.
+
+## False room cannot be found out
+
+Seven full hosts and five that lie about room say just what seven full hosts and five new ones say, and the latter is the manual's cure for `full`. Only a write tells them apart, and `status` has no block to write.
+A rule that discounts a share of the hosts would fail the cured network too. So the check says `full` once a block goes unstored, which loses nothing: that block was never confirmed.

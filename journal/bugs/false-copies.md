@@ -34,7 +34,9 @@ Late pongs [got round that rule](feigned-overload.md), and no longer do.
 **`status`** went by the majority too. If most turn clients away, it now looks three more times at those that serve as well. It is an overload only if under an eighth serve at every look, which chance rarely gives while most reads are refused.
 That costs three more audits of each peer in an overload, and an alarm if an eighth of the peers are spared by it.
 
-**Open.** Liars still pass in repair while under five hosts serve, in `status` while under an eighth do, and with a bridge while they are the most. A bridge has one look at most peers, so it cannot tell who serves steadily; repair later replaces them.
+In such an overload `--check` still passed, though no client was served. It now looks again after its grace, and then cannot tell. So no number of these liars passes it. The cost is exit code 1 in a true overload.
+
+**Open.** Liars still pass in repair while under five hosts serve, and with a bridge while they are the most. A bridge has one look at most peers, so it cannot tell who serves steadily; repair later replaces them.
 
 ## Relays: open
 

@@ -11,9 +11,17 @@ A check that lacks only those copies cannot tell, and says why.
 
 **Cost.** A peer that stalls or drips holds a census up for about 5 s more, and one that sends junk at just that speed for up to 2 minutes.
 
-**Left.** While repair or other peers' audits fill its line, such a peer still fails, and if it is a last holder its blocks are called lost. The message then says that some peers did not answer in time.
+**That left this.** While repair or other peers' audits fill its line, such a peer still fails, and if it is a last holder its blocks are called lost. The message then says that some peers did not answer in time.
 To call that "cannot tell" would let one staller blur every true loss.
 
-**A second attempt failed.** Both cases now show among simulated peers, in `TestSlowPeersThatOthersAreAuditingAreNotFailing` and `TestASlowLastHolderWhoseLineARescueFillsHasLostNothing`, under the build tag `open`.
+**A second attempt failed.** Both cases were shown among simulated peers, in `TestSlowPeersThatOthersAreAuditingAreNotFailing` and `TestASlowLastHolderWhoseLineARescueFillsHasLostNothing`.
 By the classes' weights, a census gets about 2 KB/s beside six auditors and 0.7 KB/s beside a rescue. So no allowance can tell these peers from one that drips on purpose.
 A read of one packet would get through, but drippers answer that too, and could then hide a loss from a bridge.
+
+**The third gave up telling them apart.** Blocks that only late peers claim are *unproven*. They are not lost, and a check fails on them as `scarce` if they last. A bridge's census still takes them for lost, and publishes them again.
+A late peer is slow, and not failing, if its own hint gives a line of at most 32 KiB a second. So a liar can change a problem's name, or turn `scarce` into "cannot tell", and can never make a check pass (`TestAStallersClaimsHideNoLoss`).
+
+I first made both depend on the hint. But last holders of 0.5 and 1 Mbit/s were called lost too, and a bar that high let drippers pass for slow, since their measured speed falls.
+At 1 Mbit/s the holder passed its audit, and then lost its copies because the read of its rarest bundle was late. Those are unproven too.
+
+**Cost.** A true loss behind a staller is called `scarce`. **Left.** A last holder of over 32 KiB a second still counts as failing while a rescue fills its line, and locators or pages that only it has are called lost, with a note that it may have them.

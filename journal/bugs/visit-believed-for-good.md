@@ -11,4 +11,4 @@ Five minutes was tried, and failed three ordinary tests, which want a sound smal
 
 **Cost.** In a small network with no clients, a check on a peer's machine exits with 1, "cannot tell", 6 minutes after the last stranger.
 
-**Tests.** `TestAStrangersVisitIsNotBelievedForGood` looks 5 minutes after the port closes, which is 10 after the visit. The 6 minutes are the known issue `status-beside-a-peer`, with `TestACheckFromBesideAPeerFailsSoonAfterAPortCloses`, which looks after 15 s.
+**Tests.** `TestAStrangersVisitIsNotBelievedForGood` looks 5 minutes after the port closes, which is 10 after the visit. The word now passes a check [only with `--beside-peer`](../status-beside-a-peer.md#the-check-no-longer-passes-there): `TestACheckFromBesideAPeerFailsSoonAfterAPortCloses` looks after 15 s.

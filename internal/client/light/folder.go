@@ -9,7 +9,6 @@ import (
 	"log"
 	mathrand "math/rand/v2"
 	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -54,9 +53,7 @@ func Open(root *history.Root, stateDir string, bootstrap ...string) (*Client, er
 	if err != nil {
 		return nil, err
 	}
-	if cache, err := os.UserCacheDir(); stateDir == "" && err == nil {
-		stateDir = filepath.Join(cache, "tracewell")
-	}
+	stateDir = orCache(stateDir)
 	// No ban for wrong data is taken to another network: the honest peers of one
 	// would look like liars to a client of the other. A ban for a false history
 	// proof is taken to another pin only once the two are shown to be of one history.

@@ -59,6 +59,9 @@ func New(root *history.Root, endpoint *transport.Endpoint, verifier item.Verifie
 // Close waits for what the Taker has started.
 func (t *Taker) Close() { t.fetcher.Close() }
 
+// Anchor returns the newest checkpoint that its censuses have seen.
+func (t *Taker) Anchor() history.Anchor { return t.fetcher.Anchor() }
+
 // A Census is how a network stands. Only the copies of peers that have just
 // passed an audit count in it.
 type Census struct {
@@ -72,7 +75,7 @@ type Census struct {
 	// Unconfirmed counts the sound peers whose copies are left out, because this host
 	// runs a peer, and no stranger is known to have reached them.
 	Unconfirmed int `json:"unconfirmed_peers"`
-	// Slow counts the peers that show that they have their blocks, but too slowly for clients. Their copies are left out too.
+	// Slow counts the peers that are too slow for clients, or have thin lines and showed nothing in time. Their copies are left out too.
 	Slow int `json:"slow_peers"`
 	// Restored counts the sound peers that run on a copy of their folder, and have not heard from a bridge since.
 	Restored int `json:"restored_peers"`
@@ -96,6 +99,8 @@ type Census struct {
 	Loading bool `json:"loading"`
 	// Lost lists the blocks of which no copy was found: those within Stored, and those below it from the first that has left a locator.
 	Lost blockset.Set `json:"-"`
+	// Unproven lists the blocks that peers claim, and that none has shown in time. They lie within Stored, and are not Lost.
+	Unproven blockset.Set `json:"-"`
 	// Incomplete lists, in order, the blocks of a sample whose heads name a locator of which no copy was found.
 	Incomplete []uint64 `json:"-"`
 	// LostLocators lists the shards of those locators. On a long chain the sample misses most shards, so it also lists
@@ -113,6 +118,10 @@ type Census struct {
 	late int
 	// manyRestored says that the Restored are too many to be made up.
 	manyRestored bool
+	// overloaded says that nearly all peers turned clients away, and so that their copies count on their word that this will pass.
+	overloaded bool
+	// besidePeer says that copies on other machines were read from an address that a peer has.
+	besidePeer bool
 	// fullHosts counts those that say that they have no room.
 	fullHosts int
 	found     inventory
@@ -136,9 +145,11 @@ type member struct {
 	sheds bool
 	// hidden says that dialers could not reach it, and unconfirmed that no stranger is known to have. Neither is a copy.
 	hidden, unconfirmed bool
-	// slow says that it is sound, but has needed longer than an audit allows. It is no copy.
-	slow   bool
-	vitals *Vitals // nil if it gave none
+	// slow says that it has needed longer than an audit allows, or is unproven and has a thin line. It is neither failing nor a copy.
+	slow bool
+	// unproven says that it has listed its claims, and shown none in time. A rescue may have filled its line, so they are not called lost.
+	unproven bool
+	vitals   *Vitals // nil if it gave none
 }
 
 // An inquiry is one census while it is being taken.
@@ -154,6 +165,8 @@ type scope struct {
 	from uint64
 	// final is the size of the history at the taker's archive node, or zero if it has none.
 	final uint64
+	// forLosses says that whatever no peer shows will be published again.
+	forLosses bool
 }
 
 // Take questions and audits every peer that it can find. Its sample of heads begins with some blocks: an earlier census's Incomplete.
@@ -163,10 +176,10 @@ func (t *Taker) Take(ctx context.Context, again ...uint64) (*Census, error) {
 
 // TakeForLosses is [Taker.Take] for a bridge, whose source has a history of some size. It counts no copies, and so spares the test of who can reach them.
 func (t *Taker) TakeForLosses(ctx context.Context, final uint64, again ...uint64) (*Census, error) {
-	return t.take(ctx, scope{final: final}, again, func(context.Context, []member, []transport.Contact) {})
+	return t.take(ctx, scope{final: final, forLosses: true}, again, func(context.Context, []member, []transport.Contact) bool { return false })
 }
 
-func (t *Taker) take(ctx context.Context, s scope, again []uint64, confirm func(context.Context, []member, []transport.Contact)) (*Census, error) {
+func (t *Taker) take(ctx context.Context, s scope, again []uint64, confirm func(context.Context, []member, []transport.Contact) bool) (*Census, error) {
 	if err := t.orient(ctx); err != nil {
 		return nil, err
 	}
@@ -183,9 +196,10 @@ func (t *Taker) take(ctx context.Context, s scope, again []uint64, confirm func(
 	q.scope = s
 	members := make([]member, len(live))
 	each(len(live), func(i int) { members[i] = q.question(ctx, live[i], size) })
-	q.weighShedding(ctx, members, size)
-	confirm(ctx, members, live)
+	overloaded := q.weighShedding(ctx, members, size)
+	besidePeer := confirm(ctx, members, live)
 	c := q.count(ctx, members, size, again)
+	c.overloaded, c.besidePeer = overloaded, besidePeer
 	if err := context.Cause(ctx); err != nil {
 		return nil, err
 	}
@@ -257,7 +271,8 @@ func (t *Taker) newest(ctx context.Context, live []transport.Contact) (uint64, e
 // unless it lies or stalls.
 func (t inquiry) question(ctx context.Context, c transport.Contact, size uint64) member {
 	m := member{remote: holdings.Remote{Endpoint: t.endpoint, Sharding: t.sharding, Peer: c}}
-	if t.disowns(ctx, c) {
+	word := t.ping(ctx, c)
+	if disowns(word) {
 		return m
 	}
 	for range 2 {
@@ -282,7 +297,10 @@ func (t inquiry) question(ctx context.Context, c transport.Contact, size uint64)
 			break
 		}
 	}
-	if m.sound {
+	if m.unproven = m.late && m.claims != nil && !t.forLosses; m.unproven {
+		m.slow, m.claims = isThin(word.Hint), slices.DeleteFunc(m.claims, holdings.Claim.IsMirror)
+	}
+	if m.sound || m.slow {
 		m.vitals = t.vitalsOf(ctx, c)
 	}
 	return m

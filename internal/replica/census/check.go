@@ -29,6 +29,10 @@ type Limits struct {
 	Grace time.Duration
 	// NoIndex says that the network is not meant to have every page and tile.
 	NoIndex bool
+	// BesidePeer takes the word of holders and dialers that strangers can reach a copy, where the census shares its address with a peer.
+	BesidePeer bool
+	// Seen is the most blocks that an earlier check has found under a checkpoint, or zero.
+	Seen uint64
 }
 
 // Check takes a census, and fills in its Problems. If it finds any, it takes
@@ -38,8 +42,8 @@ func (t *Taker) Check(ctx context.Context, l Limits) (*Census, error) {
 	if err != nil {
 		return nil, err
 	}
-	if first.Problems = problems(first, first, l); len(first.Problems) == 0 && !first.rolledBack() || l.Grace == 0 {
-		return first.verdict()
+	if first.Problems = problems(first, first, l); len(first.Problems) == 0 && !first.rolledBack() && !first.overloaded || l.Grace == 0 {
+		return first.verdict(l)
 	}
 	if err := beat.Sleep(ctx, l.Grace); err != nil {
 		return nil, err
@@ -50,20 +54,26 @@ func (t *Taker) Check(ctx context.Context, l Limits) (*Census, error) {
 	}
 	second.manyRestored = second.manyRestored && second.Newest == first.Newest // or a bridge is at work
 	second.Problems = problems(first, second, l)
-	return second.verdict()
+	return second.verdict(l)
 }
 
 // verdict returns a checked census, unless its problems rest on the word of a minority, or on what cannot be seen from here.
-func (c *Census) verdict() (*Census, error) {
+func (c *Census) verdict(l Limits) (*Census, error) {
 	if len(c.Problems) > 0 && 2*c.Unheard > c.Peers {
 		return nil, fmt.Errorf("%w: %d of %d peers fell silent or were busy", ErrUnclear, c.Unheard, c.Peers)
 	}
-	if len(c.Problems) == 1 && c.Problems[0].Kind == "scarce" && c.doubtful == len(c.Scarce) {
+	if len(c.Problems) == 1 && c.Problems[0].Kind == "scarce" && c.doubtful == len(c.Scarce) && len(c.Unproven) == 0 {
 		return nil, fmt.Errorf("%w: %s can be on %d hosts only with %s",
 			ErrUnclear, plural(uint64(c.doubtful), "shard"), item.Quorum, strings.Join(c.uncounted(), ", and "))
 	}
-	if len(c.Problems) == 0 && c.rolledBack() {
+	switch {
+	case len(c.Problems) > 0:
+	case c.rolledBack():
 		return nil, fmt.Errorf("%w: %s", ErrUnclear, c.restoredAdvice())
+	case c.overloaded:
+		return nil, fmt.Errorf("%w: %s", ErrUnclear, overloadNote)
+	case c.besidePeer && !l.BesidePeer:
+		return nil, fmt.Errorf("%w: no problem shows, but %s; or add --beside-peer to take the holders' word", ErrUnclear, besidePeerNote)
 	}
 	return c, nil
 }
@@ -74,21 +84,27 @@ func problems(before, now *Census, l Limits) []Problem {
 	add := func(kind, format string, args ...any) {
 		found = append(found, Problem{kind, fmt.Sprintf(format, args...)})
 	}
-	missed := before.Lost.Union(before.unstored(l.From))
+	missed := before.Lost.Union(before.Unproven).Union(before.unstored(l.From))
 	lasted := func(missing blockset.Set) blockset.Set { return missing.Minus(missing.Minus(missed)) }
 	lost, late := lasted(now.Lost), lasted(now.unstored(l.From))
 	var doubt string
 	if now.late > 0 {
 		doubt = fmt.Sprintf("; they may be on %s that did not answer in time", plural(uint64(now.late), "peer"))
 	}
+	if now.Newest+1 < l.Seen {
+		add("lost", "an earlier check saw final blocks up to %d, and the peers now know of none after %d; run a bridge that follows the chain", l.Seen-1, now.Newest)
+	}
 	if len(lost) > 0 {
 		add("lost", "blocks of which no copy was found: %s%s", some(lost.Len(), lost), doubt)
 	}
 	if shards := common(before.LostLocators, now.LostLocators); len(shards) > 0 {
-		add("lost", "shards that lost locators: %s", some(uint64(len(shards)), shards))
+		add("lost", "shards that lost locators: %s%s", some(uint64(len(shards)), shards), doubt)
 	}
 	if lost := now.lostIndex.Common(before.MissingIndex(blockset.Of(blockset.Through(0, before.Newest)))); len(lost) > 0 && !l.NoIndex {
-		add("lost", "pages and tiles of the index of which no copy was found: %d, of blocks %v", lost.Len(), bridged(lost.Span()))
+		add("lost", "pages and tiles of the index of which no copy was found: %d, of blocks %v%s", lost.Len(), bridged(lost.Span()), doubt)
+	}
+	if unproven := lasted(now.Unproven); len(unproven) > 0 {
+		add("scarce", "blocks that peers claim, and none showed in time: %s; keep slow peers running, and run a bridge if this lasts", some(unproven.Len(), unproven))
 	}
 	if shards := common(before.Scarce, now.Scarce); len(shards) > 0 {
 		add("scarce", "shards on fewer than %d hosts: %s", item.Quorum, some(uint64(len(shards)), shards))

@@ -340,6 +340,34 @@ func TestAnOldSnapshotOfAGrowingChainIsStaleAtOnce(t *testing.T) {
 	})
 }
 
+func TestACheckFailsOnSnapshotsThatAreBehindAnEarlierCheck(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 8, ShardBits: 2, Blocks: 8})
+		restore := backUp(n)
+		n.Chain.Grow(4)
+		expect := func(when string, seen uint64, want ...string) uint64 {
+			t.Helper()
+			taker := newTaker(t, n)
+			if got := kinds(t, taker, census.Limits{MaxAge: 30 * time.Minute, Seen: seen}); !slices.Equal(got, want) {
+				t.Errorf("%s, the problems are %v", when, got)
+			}
+			return taker.Anchor().Size()
+		}
+		publish := func() {
+			if err := n.Publish(t.Context(), 9, 12); err != nil {
+				t.Fatal(err)
+			}
+		}
+		publish()
+		seen := expect("at first", 0)
+		restore()
+		expect("after the restore", seen, "lost")
+		publish()
+		expect("after a bridge has run", seen)
+	})
+}
+
 func TestPeersThatBeganEmptyVouchForNoRestoredOnes(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

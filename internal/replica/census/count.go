@@ -12,7 +12,7 @@ import (
 	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
-// A copyOf is one sound peer's claim to one shard. A network has half a million, so it repeats nothing of either.
+// A copyOf is one peer's claim to one shard. A network has half a million, so it repeats nothing of either.
 type copyOf struct {
 	*member
 	*holdings.Claim
@@ -29,18 +29,16 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 	t.sumVitals(c, members)
 	c.Loading = t.manySay(members, func(m member) bool { return m.filling })
 	hosts := map[netip.Prefix]bool{}
-	shards := map[item.Shard][]copyOf{}
+	shards, unproven := map[item.Shard][]copyOf{}, map[item.Shard][]copyOf{}
 	for i, m := range members {
-		if hosts[t.table.Host(m.remote.Peer)] = true; !m.sound {
+		if hosts[t.table.Host(m.remote.Peer)] = true; !m.sound && m.late {
+			c.late++
+		}
+		switch {
+		case !m.sound && !m.slow:
 			if c.Failing++; m.unheard {
 				c.Unheard++
 			}
-			if m.late {
-				c.late++
-			}
-			continue
-		}
-		switch {
 		case m.sheds || m.hidden:
 			c.Failing++
 		case m.unconfirmed:
@@ -48,9 +46,15 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 		case m.slow:
 			c.Slow++
 		}
+		into := shards
+		if m.unproven {
+			into = unproven
+		} else if !m.sound {
+			continue
+		}
 		for j, claim := range m.claims {
 			if claim.Contents.Count() > 0 {
-				shards[claim.Shard] = append(shards[claim.Shard], copyOf{member: &members[i], Claim: &m.claims[j]})
+				into[claim.Shard] = append(into[claim.Shard], copyOf{member: &members[i], Claim: &m.claims[j]})
 			}
 		}
 	}
@@ -60,10 +64,12 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 		}
 	}
 	c.Hosts = len(hosts)
-	c.found = t.itemsFound(ctx, shards, size)
+	c.found = t.itemsFound(ctx, shards, unproven, size)
 	found := c.found.blocks(size)
-	if c.Stored = found.Span(); len(found) > 0 {
-		c.Lost = blockset.Set{{From: t.firstLocated(ctx, members, t.firstUnprovable(members, c.Stored.From)), To: c.Stored.To}}.Minus(found)
+	c.Unproven = t.unprovenItems(ctx, unproven, size).Minus(found).Within(blockset.Through(max(t.from, 1), c.Newest))
+	if claimed := found.Union(c.Unproven); len(claimed) > 0 {
+		c.Stored = claimed.Span()
+		c.Lost = blockset.Set{{From: t.firstLocated(ctx, members, t.firstUnprovable(members, c.Stored.From)), To: c.Stored.To}}.Minus(claimed)
 		c.Lost = c.Lost.Within(blockset.Through(t.from, c.Newest))
 	}
 	kept := t.manySay(members, member.keepsIndex)
@@ -92,7 +98,8 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 		}
 		if thin || len(shards[shard]) > 0 {
 			whole, items := counted(shards[shard]), stored(shards[shard])
-			atMost, _ := t.rarestCopies(members, whole, items, t.sharding.Point(shard))
+			slow := slices.DeleteFunc(unproven[shard], func(c copyOf) bool { return !c.slow })
+			atMost, _ := t.rarestCopies(members, slices.Concat(whole, slow), items, t.sharding.Point(shard))
 			whole = slices.DeleteFunc(whole, func(c copyOf) bool { return c.unconfirmed || c.slow })
 			n, crowded := t.rarestCopies(members, whole, items, t.sharding.Point(shard))
 			if crowded {

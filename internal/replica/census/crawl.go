@@ -81,7 +81,7 @@ func (t *Taker) hello(ctx context.Context, to transport.Contact, n int) (from tr
 		return from, nil, err
 	}
 	// A bootstrap entry may be a peer's second address. It is listed at the one that it vouches for.
-	if to.ID == 0 && t.reachAt(ctx, from) == wire.Elsewhere {
+	if to.ID == 0 && t.ping(ctx, from).Reach == wire.Elsewhere {
 		named, _ := routing.AskSlice(call, t.native(), from, wire.SliceOf(uint64(from.ID), 64))
 		return from, append(others, routing.Contacts(named)...), nil
 	}

@@ -3,19 +3,40 @@ package census
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"net/netip"
 	"slices"
+	"sync"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/expected"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/audit"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
-// itemsFound returns the bundles, pages and tiles that a sound peer has. It first completes each shard's copies, and removes what is false.
-func (t inquiry) itemsFound(ctx context.Context, shards map[item.Shard][]copyOf, size uint64) inventory {
+// itemsFound returns the bundles, pages and tiles that a sound peer has. It removes the copies that
+// are false, and moves to unproven those whose rare bundles have only not come in time.
+func (t inquiry) itemsFound(ctx context.Context, shards, unproven map[item.Shard][]copyOf, size uint64) inventory {
+	var mu sync.Mutex
+	return t.inventoryOf(ctx, shards, size, func(list expected.List, k int, copies []copyOf) []copyOf {
+		kept, late := t.withoutFalse(ctx, list, k, copies)
+		if len(late) > 0 && !t.forLosses {
+			mu.Lock()
+			defer mu.Unlock()
+			unproven[list.Shard] = append(unproven[list.Shard], late...)
+		}
+		return kept
+	})
+}
+
+// A sieve returns the copies of a list, which is of the k-th kind, that count.
+type sieve func(list expected.List, k int, copies []copyOf) []copyOf
+
+// inventoryOf returns the bundles, pages and tiles that some copies have. It first completes each shard's copies, and sifts them.
+func (t inquiry) inventoryOf(ctx context.Context, shards map[item.Shard][]copyOf, size uint64, sift sieve) inventory {
 	ids := slices.Collect(maps.Keys(shards))
 	checked := make([][]copyOf, len(ids))
 	each(len(ids), func(i int) {
@@ -23,7 +44,7 @@ func (t inquiry) itemsFound(ctx context.Context, shards map[item.Shard][]copyOf,
 		for k, kind := range holdings.Kinds {
 			if list := (expected.List{Kind: kind, Sharding: t.sharding, Shard: ids[i]}); expected.Listed(kind) {
 				t.fillPositions(ctx, list, k, checked[i], size)
-				checked[i] = t.withoutFalse(ctx, list, k, checked[i])
+				checked[i] = sift(list, k, checked[i])
 			}
 		}
 	})
@@ -83,22 +104,25 @@ func (t inquiry) list(ctx context.Context, remote holdings.Remote, s holdings.Se
 
 // withoutFalse asks for an item that only a few of a shard's holders claim. If it does not come, their copies of its kind
 // do not count, and if it is a bundle, none of theirs. One peer could otherwise make any shard look scarce, or hide a loss.
-func (t inquiry) withoutFalse(ctx context.Context, list expected.List, k int, copies []copyOf) []copyOf {
+func (t inquiry) withoutFalse(ctx context.Context, list expected.List, k int, copies []copyOf) (kept, late []copyOf) {
 	for {
 		var of holdings.Positions
 		of[k] = storedOf(k, copies)
 		few := withRarest(of, copies, func(c copyOf) netip.Prefix { return t.table.Host(c.remote.Peer) })
 		if len(few.copies) == 0 || len(few.copies) == len(copies) || len(few.copies) >= item.Quorum {
-			return copies
+			return copies, late
 		}
-		if slices.ContainsFunc(few.copies, func(c copyOf) bool {
-			return t.readFrom(ctx, c.remote.Peer, list.Key(few.position), audit.HeadAndOnePart) == nil
-		}) {
-			return copies
+		var unheard []copyOf
+		for _, c := range few.copies {
+			if err := t.readFrom(ctx, c.remote.Peer, list.Key(few.position), audit.HeadAndOnePart); err == nil {
+				return copies, late
+			} else if audit.IsLate(err) || errors.Is(err, transport.ErrBusy) {
+				unheard = append(unheard, c)
+			}
 		}
 		claims := func(c copyOf) bool { return c.Positions[k].Has(few.position) }
 		if list.Kind == item.Bundle {
-			copies = slices.DeleteFunc(copies, claims)
+			copies, late = slices.DeleteFunc(copies, claims), append(late, unheard...)
 		}
 		for i, c := range copies {
 			if claims(c) {

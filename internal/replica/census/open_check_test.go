@@ -8,13 +8,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/history"
-	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/census"
 )
 
+// No check has run since the snapshots were taken.
 func TestACheckFailsAfterAllPeersGoBackToYoungSnapshots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 8, ShardBits: 2, Blocks: 8})
@@ -51,48 +50,6 @@ func TestAPeerThatNamesNoNetworkIsNotCountedInAnotherOfItsChain(t *testing.T) {
 		ours.Bootstrap, n.Root = []string{unmarked(t, n, log), ours.Bootstrap[0]}, &ours
 		if c, text := take(t, newTaker(t, n)); c.Peers != 8 {
 			t.Error(text)
-		}
-	})
-}
-
-func TestASlowLastHolderWhoseLineARescueFillsHasLostNothing(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		var limit int64
-		n := peertest.New(t, peertest.Options{Seed: 1, Peers: item.Quorum, ShardBits: 2, Blocks: 32, BundleSize: 150_000, Configure: func(_ *peertest.Node, cfg *peer.Config) {
-			cfg.UploadLimit = limit
-		}})
-		n.Kill(n.Nodes...)
-		limit = 100_000 / 8
-		n.Start(n.Nodes[0])
-		limit = 0
-		for range item.Quorum {
-			n.Join()
-		}
-		for range 3 {
-			time.Sleep(20 * time.Second)
-			if c, text := take(t, newTaker(t, n)); c.Stored.Len() != 32 || len(c.Lost) > 0 || c.Failing > 0 {
-				t.Error(text)
-			}
-		}
-	})
-}
-
-func TestSlowPeersThatOthersAreAuditingAreNotFailing(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		var limit int64
-		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 7, ShardBits: 1, Blocks: 8, BundleSize: 150_000, Configure: func(_ *peertest.Node, cfg *peer.Config) {
-			cfg.UploadLimit = limit
-		}})
-		n.Kill(n.Nodes[:3]...)
-		limit = 100_000 / 8
-		n.Start(n.Nodes[:3]...)
-		for range 10 {
-			time.Sleep(5 * time.Second)
-			if c, text := take(t, newTaker(t, n)); c.Failing != 0 {
-				t.Error(text)
-			}
 		}
 	})
 }

@@ -11,6 +11,11 @@ import (
 	"github.com/larchain/tracewell/internal/replica/audit"
 )
 
+const (
+	overloadNote   = "nearly all peers tell clients that they are busy, as overloaded peers do, and liars too"
+	besidePeerNote = "this machine has a peer's address, so routers may admit it and keep clients out; run this on a machine with no peer"
+)
+
 // uncounted describes the sound peers whose copies are left out.
 func (c *Census) uncounted() (kinds []string) {
 	if c.Slow > 0 {
@@ -50,6 +55,12 @@ func (c *Census) Print(w io.Writer) error {
 	if c.rolledBack() {
 		fmt.Fprintf(t, "Note\t%s\n", c.restoredAdvice())
 	}
+	if c.overloaded {
+		fmt.Fprintf(t, "Note\t%s\n", overloadNote)
+	}
+	if c.besidePeer && c.Unconfirmed == 0 {
+		fmt.Fprintf(t, "Note\t%s\n", besidePeerNote)
+	}
 	for _, p := range c.Problems {
 		fmt.Fprintf(t, "Problem: %s\t%s\n", p.Kind, p.Message)
 	}
@@ -78,6 +89,9 @@ func (c *Census) printStored(t io.Writer) {
 	if c.LostIndexItems > 0 {
 		fmt.Fprintf(t, "Lost pages and tiles\t%d\n", c.LostIndexItems)
 	}
+	if len(c.Unproven) > 0 {
+		fmt.Fprintf(t, "Claimed, not shown in time\t%s\n", some(c.Unproven.Len(), c.Unproven))
+	}
 	fmt.Fprintf(t, "Lost blocks\t%s\n", some(c.Lost.Len(), c.Lost))
 	fmt.Fprintf(t, "Shards that lost locators\t%s\n", some(uint64(len(c.LostLocators)), c.LostLocators))
 	if c.Loading {
@@ -94,14 +108,18 @@ func (c *Census) MarshalJSON() ([]byte, error) {
 	type rest Census
 	all := struct {
 		*rest
-		Stored *span  `json:"stored"`
-		Lost   []span `json:"lost_blocks"`
+		Stored   *span  `json:"stored"`
+		Lost     []span `json:"lost_blocks"`
+		Unproven []span `json:"unproven_blocks,omitzero"`
 	}{rest: (*rest)(c), Lost: []span{}}
 	if c.Stored.Len() > 0 {
 		all.Stored = &span{c.Stored.From, c.Stored.To - 1}
 	}
 	for _, r := range c.Lost {
 		all.Lost = append(all.Lost, span{r.From, r.To - 1})
+	}
+	for _, r := range c.Unproven {
+		all.Unproven = append(all.Unproven, span{r.From, r.To - 1})
 	}
 	return json.Marshal(all)
 }

@@ -83,7 +83,7 @@ func TestACheckFromBesideAPeerPassesOnlyOnCopiesThatStrangersHaveReached(t *test
 				if time.Sleep(5 * time.Minute); last.Peer.Stats().Reach != wire.Reachable {
 					t.Fatal("the fifth peer does not take itself for reachable")
 				}
-				c, err := takerBeside(t, n).Check(t.Context(), census.Limits{NoIndex: true, Grace: 30 * time.Second})
+				c, err := takerBeside(t, n).Check(t.Context(), census.Limits{NoIndex: true, BesidePeer: true, Grace: 30 * time.Second})
 				if hides && (!errors.Is(err, census.ErrUnclear) || !strings.Contains(err.Error(), "1 peer that no stranger")) ||
 					!hides && (err != nil || len(c.Problems) > 0) {
 					t.Errorf("got %+v, %v", c, err)
@@ -94,7 +94,7 @@ func TestACheckFromBesideAPeerPassesOnlyOnCopiesThatStrangersHaveReached(t *test
 }
 
 // checkAfterAPortCloses checks five hosts from beside a peer, some time after the fifth has lost its port at the router.
-func checkAfterAPortCloses(t *testing.T, wait time.Duration) {
+func checkAfterAPortCloses(t *testing.T, wait time.Duration, takesWord bool) {
 	synctest.Test(t, func(t *testing.T) {
 		var socket *netsim.Conn
 		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 5, ShardBits: 2, Blocks: 8, Configure: func(node *peertest.Node, cfg *peer.Config) {
@@ -103,12 +103,13 @@ func checkAfterAPortCloses(t *testing.T, wait time.Duration) {
 			}
 		}})
 		time.Sleep(5 * time.Minute)
-		beside, limits := takerBeside(t, n), census.Limits{NoIndex: true, Grace: 30 * time.Second}
+		beside, limits := takerBeside(t, n), census.Limits{NoIndex: true, BesidePeer: true, Grace: 30 * time.Second}
 		if c, err := beside.Check(t.Context(), limits); err != nil || len(c.Problems) > 0 {
 			t.Fatalf("while the port is open: %+v, %v", c, err)
 		}
 		socket.BehindRouter()
 		time.Sleep(wait)
+		limits.BesidePeer = takesWord
 		if c, err := beside.Check(t.Context(), limits); err == nil && len(c.Problems) == 0 {
 			t.Errorf("the check passes, with copies %v", c.Copies)
 		}
@@ -117,7 +118,62 @@ func checkAfterAPortCloses(t *testing.T, wait time.Duration) {
 
 func TestAStrangersVisitIsNotBelievedForGood(t *testing.T) {
 	t.Parallel()
-	checkAfterAPortCloses(t, 5*time.Minute)
+	checkAfterAPortCloses(t, 5*time.Minute, true)
+}
+
+func TestACheckFromBesideAPeerFailsSoonAfterAPortCloses(t *testing.T) {
+	t.Parallel()
+	checkAfterAPortCloses(t, 15*time.Second, false)
+}
+
+// The fifth holder is behind a router, and says that strangers get through.
+func TestAHiddenHoldersLiePassesNoCheckFromBesideAPeer(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var socket *netsim.Conn
+		lie := claimingVitals(census.Vitals{Free: 1 << 30, Visited: true})
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 5, ShardBits: 2, Blocks: 8, Configure: func(node *peertest.Node, cfg *peer.Config) {
+			if cfg.Wrap = namingNoDialers; node.Index == 4 {
+				socket, cfg.Wrap = cfg.Conn.(*netsim.Conn), func(honest transport.Handler) transport.Handler { return lie(namingNoDialers(honest)) }
+			}
+		}})
+		socket.BehindRouter()
+		time.Sleep(10 * time.Minute)
+		if c, err := takerBeside(t, n).Check(t.Context(), census.Limits{NoIndex: true}); err == nil && len(c.Problems) == 0 {
+			t.Errorf("the check passes, with copies %v", c.Copies)
+		}
+	})
+}
+
+func claimingVitals(v census.Vitals) func(transport.Handler) transport.Handler {
+	return func(honest transport.Handler) transport.Handler {
+		return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+			if wire.Type(req.Body[0]) == census.TypeVitals {
+				return transport.Response{Body: v.Encode()}
+			}
+			return honest.Serve(ctx, req)
+		})
+	}
+}
+
+func TestAFewLiarsCannotPutACheckBesideAPeer(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var told atomic.Pointer[netip.AddrPort]
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 8, ShardBits: 2, Blocks: 8, Configure: func(node *peertest.Node, cfg *peer.Config) {
+			cfg.Wrap = func(honest transport.Handler) transport.Handler {
+				return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+					if _, err := wire.DecodeObserve(req.Body); err == nil && req.Proved && node.Index < 3 && told.Load() != nil {
+						return transport.Response{Body: wire.Observation{Addr: *told.Load()}.Encode()}
+					}
+					return honest.Serve(ctx, req)
+				})
+			}
+		}})
+		time.Sleep(time.Minute)
+		told.Store(&n.Nodes[0].Contact.Addr)
+		expectProblems(t, newTaker(t, n), "among three liars")
+	})
 }
 
 // It has had its visitors, and then admits only the machine of the census.

@@ -19,7 +19,8 @@ const overloadOdds = 8
 
 // weighShedding clears the members that turn clients away only for a moment, or along with nearly all
 // others, which is an overload. The rest may be liars, and their copies are of no use meanwhile.
-func (t inquiry) weighShedding(ctx context.Context, members []member, size uint64) {
+// It reports whether it has cleared any for an overload.
+func (t inquiry) weighShedding(ctx context.Context, members []member, size uint64) bool {
 	var shedding, serving []*member
 	for i, m := range members {
 		if m.sheds {
@@ -41,6 +42,7 @@ func (t inquiry) weighShedding(ctx context.Context, members []member, size uint6
 	for _, m := range shedding {
 		m.sheds = !overload()
 	}
+	return len(shedding) > 0 && overload()
 }
 
 // lookAgain parts some members by whether they serve a client now.

@@ -2,6 +2,7 @@ package census_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -49,7 +50,11 @@ func TestAPeerThatTurnsEveryClientAwayIsNoCopy(t *testing.T) {
 				if got, text := take(t, taker); len(got.Copies) != c.copies+1 || got.Copies[c.copies] != 2 || got.Failing != item.Copies-c.copies {
 					t.Error(text)
 				}
-				if got := kinds(t, taker, census.Limits{Grace: limits.Grace}); !slices.Equal(got, c.problems) {
+				if c.shedding == item.Copies {
+					if got, err := taker.Check(t.Context(), census.Limits{NoIndex: true, Grace: limits.Grace}); !errors.Is(err, census.ErrUnclear) {
+						t.Errorf("the check gives %+v, %v", got, err)
+					}
+				} else if got := kinds(t, taker, census.Limits{Grace: limits.Grace}); !slices.Equal(got, c.problems) {
 					t.Errorf("the problems are %v", got)
 				}
 			})

@@ -5,7 +5,11 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/proof/expected"
+	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/audit"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 )
@@ -30,4 +34,16 @@ func (t inquiry) isOnlySlow(ctx context.Context, remote holdings.Remote, claims 
 		}
 		return err
 	}) == nil
+}
+
+// isThin reports whether a peer says that its line is too slow for an audit. While others fill that line, no read
+// tells it from a peer that drips on purpose. So its word may change what a problem is called, and never ends one.
+func isThin(h hint.Hint) bool { return h.Uplink > 0 && h.Uplink.Bytes() <= audit.LeastSpeed }
+
+// unprovenItems completes the copies that were not shown in time, and returns the blocks that they claim.
+func (t inquiry) unprovenItems(ctx context.Context, shards map[item.Shard][]copyOf, size uint64) blockset.Set {
+	if len(shards) == 0 {
+		return nil
+	}
+	return t.inventoryOf(ctx, shards, size, func(_ expected.List, _ int, copies []copyOf) []copyOf { return copies }).blocks(size)
 }

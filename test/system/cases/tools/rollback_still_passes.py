@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """All ten peers lose their disks at block 60. Five have a copy from block 20, and five start empty. `status --check` must not exit with 0.
 
-HOW=old: all ten have a copy, made under an earlier release ($TRACEWELL_OLD) just before the upgrade. CONTROL=1: all have a copy, made under this program."""
+HOW=old: all ten have a copy, made under an earlier release ($TRACEWELL_OLD) just before the upgrade. CONTROL=1: all have a copy, made under this program.
+WATCHED=1: a check has run at block 60."""
 from lib import *
 
 PEERS = list(range(11, 21))
@@ -23,6 +24,8 @@ def body():
     up(PEERS)
     rpc("larchain_mine", 40)
     publish("--to", 60)
+    if os.environ.get("WATCHED") == "1" and check("--no-index")[0] != 0:
+        raise Setup("the check fails before the loss")
     kill(*names(PEERS))
     for i in PEERS:
         sh("rm -r peer%d" % i + (" && cp -a copy%d peer%d" % (i, i) if i in saved else ""))
