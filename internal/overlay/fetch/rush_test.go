@@ -125,3 +125,40 @@ func TestACacheFinishesACopyThatIsComingSlowly(t *testing.T) {
 		}
 	})
 }
+
+// A holder's line that sent whole blocks to caches would keep the crowd waiting for parts that nobody wants.
+func TestCachesTakeLittleMoreThanTheirCrowdWants(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, netsim.Uniform{Access: netsim.Access{Up: 10 * netsim.Mbit, Queue: time.Second}}, 20, listItem(0, 4000, someBlobs(200)...))
+		var mu sync.Mutex
+		most := 0
+		note := func(q wire.Read, _ bool) bool {
+			mu.Lock()
+			defer mu.Unlock()
+			if q.ForCache {
+				most = max(most, q.To, q.Describe)
+			}
+			return false
+		}
+		w.place(0, w.ranked(0)[:1])[0].sheds.Store(&note)
+		var clients sync.WaitGroup
+		for i := range 40 {
+			c := w.client()
+			clients.Go(func() {
+				defer c.Close()
+				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+				defer cancel()
+				if _, err := c.Get(ctx, fetch.Want{Key: w.items[0].Key, Parts: 17 + i%10}); err != nil {
+					t.Error(err)
+				}
+			})
+			time.Sleep(25 * time.Millisecond)
+		}
+		clients.Wait()
+		mu.Lock()
+		defer mu.Unlock()
+		if most < 26 || most > 2*26 {
+			t.Errorf("clients want 26 parts at most, and a cache has asked for %d", most)
+		}
+	})
+}

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"math"
+	"math/bits"
 	"net/netip"
 	"sync"
 	"time"
@@ -32,21 +33,35 @@ type heat struct {
 	requests float64
 	// Each client probes the nearest holders, so wanted is the whole demand at this site. served is this peer's part.
 	wanted, served float64
+	// parts is how many of the item's first parts its caches should keep.
+	parts int
+}
+
+// cover takes in a client that wants so many. Once clients differ, it rounds up to a power of two:
+// caches then seldom have to fill again, and a holder's line sends little that nobody wants.
+func (h *heat) cover(parts int) {
+	switch {
+	case parts == 0, parts == h.parts:
+	case h.parts == 0, h.requests < 1: // the last rush has gone
+		h.parts = parts
+	default:
+		h.parts = min(1<<bits.Len(uint(max(parts, h.parts)-1)), item.MaxParts)
+	}
 }
 
 func newDemand() *demand { return &demand{items: recent.New[item.Key, *heat](256)} }
 
-// A load is the bytes a second that are wanted of an item, and that this peer sends. Both are zero unless it is hot.
-type load struct{ wanted, served int }
+// A load is the bytes a second that are wanted of an item and that this peer sends, and the parts that caches need. It is zero unless the item is hot.
+type load struct{ wanted, served, parts int }
 
-// note counts a request, with the bytes that it asks about and those that its answer takes. One asker alone makes nothing hot.
-func (d *demand) note(key item.Key, asker netip.Addr, wanted, served int) (l load) {
+// note counts a request, with the parts and bytes that it asks about, and the bytes that its answer takes. One asker alone makes nothing hot.
+func (d *demand) note(key item.Key, asker netip.Addr, parts, wanted, served int) (l load) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	h := d.heat(key)
-	if h.requests >= hotCount {
+	if h.cover(parts); h.requests >= hotCount {
 		const perSecond = math.Ln2 * float64(time.Second) / float64(halfLife)
-		l = load{int(h.wanted * perSecond), int(h.served * perSecond)}
+		l = load{int(h.wanted * perSecond), int(h.served * perSecond), h.parts}
 	}
 	if h.served += float64(served); asker != h.asker {
 		h.asker, h.requests, h.wanted = asker, h.requests+1, h.wanted+float64(wanted)

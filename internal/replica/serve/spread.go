@@ -68,10 +68,7 @@ func (s *Server) spread(want wire.Keep, wanted int) []transport.Contact {
 				r.state = pending
 			}
 			if !asked {
-				asked, r.asked = true, time.Now()
-				if r.parts = cmp.Or(r.parts, want.Parts); r.parts < want.Parts {
-					r.parts = item.MaxParts // the clients want several of the block's transactions
-				}
+				asked, r.asked, r.parts = true, time.Now(), max(r.parts, want.Parts)
 				keep := wire.Keep{Key: want.Key, Parts: r.parts}
 				s.tasks.Go(func() { s.recruit(r, keep) })
 			}
@@ -140,13 +137,13 @@ func (s *Server) spreadBlock(q wire.Read, req transport.Request, rec *item.Recor
 		return nil
 	}
 	const usualParts = 100
-	want := wire.Keep{Key: item.BundleKey(rec.Block), Parts: s.cfg.Indexer.PartsAfter(rec.Block, rec.Parts[0].Data)}
-	size := usualPart * want.Parts
-	if want.Parts == item.MaxParts {
+	block, parts := item.BundleKey(rec.Block), s.cfg.Indexer.PartsAfter(rec.Block, rec.Parts[0].Data)
+	size := usualPart * parts
+	if parts == item.MaxParts {
 		size = usualPart * usualParts
 	}
-	if wanted := s.demand.note(want.Key, req.From.Addr(), size, 0).wanted; wanted*linkShare > fastLine {
-		return s.spread(want, wanted)
+	if load := s.demand.note(block, req.From.Addr(), parts, size, 0); load.wanted*linkShare > fastLine {
+		return s.spread(wire.Keep{Key: block, Parts: load.parts}, load.wanted)
 	}
 	return nil
 }
