@@ -126,7 +126,7 @@ func (k Copier) Copy(ctx context.Context, s wire.Slice) ([]hint.Entry, Proof) {
 		}
 		if (due || open == 0) && ctx.Err() == nil {
 			n := ask(r.next)
-			if open, lagging = open+n, nil; n > 1 { // a lone call is not raced
+			if open, lagging = open+n, nil; n > 1 || r.pressing {
 				lagging = time.After(ShortWait)
 			}
 		}

@@ -139,3 +139,20 @@ func TestACopyWithFalseHintsIsOutvoted(t *testing.T) {
 		}
 	})
 }
+
+func TestASurveyDoesNotWaitOutASilentSourceOutsideItsSlice(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		rng, slice := rand.New(rand.NewPCG(9, 9)), wire.SliceOf(0, 1)
+		inside, outside := scatter(rng, 2, 0, slice.Last(), 0), scatter(rng, 3, slice.Last()+1, slice.Last(), 100)
+		ts, sources := &tellers{lists: map[transport.Contact][]hint.Entry{}}, slices.Concat(inside, outside)
+		for _, c := range slices.Concat(inside, outside[1:]) {
+			ts.lists[c] = allAt(inside, 0)
+		}
+		copier := routing.Copier{Table: tableOf(), Caller: ts, Standard: routing.ForSurvey, Sources: func(int) []transport.Contact { return sources }}
+		began := time.Now()
+		if _, proof := copier.Copy(t.Context(), slice); proof != routing.Confirmed || time.Since(began) > routing.ShortWait+time.Second/2 {
+			t.Errorf("proof %d after %v", proof, time.Since(began))
+		}
+	})
+}

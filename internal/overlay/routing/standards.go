@@ -24,6 +24,8 @@ type ruling struct {
 	entries []hint.Entry
 	enough  bool
 	next    demand
+	// pressing has a lone call raced if it is slow, as those of a larger round are.
+	pressing bool
 }
 
 var (
@@ -173,7 +175,7 @@ func judgeForSurvey(e *evidence) (r ruling) {
 	agreed := len(e.copies) > 1 && 100*len(r.entries) >= 99*longest
 	r.enough = agreed && len(e.outside) > 0 || count(e.copies, credible) >= surveyCredible && count(e.outside, credible) > 1
 	if r.next.copies = min(surveyRound, surveyCopies-e.asked.copies); agreed && e.asked.copies == surveyRound {
-		r.next.copies = 1 // only the one from outside is missing
+		r.next.copies, r.pressing = 1, true // only the one from outside is missing
 	}
 	return r
 }
