@@ -12,3 +12,20 @@
 
 **Later.** A new tester (a model) found that unknown hashes near a dead peer passed for a full line: a list took 85 s, and not 33. They now move no slot. The test is `TestUnknownHashesTakeNoSlotsAndNoSecondTry`, which failed before.
 That list still takes 80 s, since such a hash is now searched for until its deadline.
+
+## With no fault at all
+
+**Found by** another tester (a model), on real processes, in three ways.
+
+| how it showed | cause |
+| --- | --- |
+| At 8 Mbit/s, 9 to 11 of 24 blocks of 1 MB were refused at the end of a range | Only 24 of 64 slots were in use, so shedding those left 40, and all 24 tried again together |
+| The blocks of hashes that were found late were refused | They were fetched outside the throttle, with one try |
+| At 1 Mbit/s, ordinary blocks were refused that come alone | The throttle never goes below three |
+
+**Fix.** A fetch that runs out of time in a crowd also takes away the idle slots. One of which a part had come gets a last try with the line to itself. Late hashes go through the throttle like any other.
+A block of which nothing comes gets no such try, or each lost block would stop the run for a timeout.
+
+**Test.** `TestNoBlockIsLostThatWouldComeAlone`, which failed before. The tester's three scripts pass, in one run each.
+
+**Cost.** A block whose only holder is too slow holds up the whole run for one more timeout.

@@ -7,4 +7,4 @@
   Released gateways would refuse a parameter, and a header of our own needs the consent of every proxy's CORS rules.
 - **Tests:** `TestACheckpointComesWithinItsCallersTime`, and "in a browser, hashes that a gateway does not find hold up no other request" in `test/clients`. The tester's are `browser_faults.py` and `dead_peer_lets_stale_gateway_win.py`.
 - **Cost:** in a browser, a gateway behind HTTP/2 also gets only six calls at once. A call that loses its connection starts afresh. A short timeout leaves slow peers less time to be heard.
-- **Left:** other tabs and providers share the browser's connections unseen. A gateway that takes over half of the timeout is still not counted.
+- **Left:** other tabs and providers share the browser's connections unseen.

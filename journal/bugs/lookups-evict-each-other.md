@@ -9,3 +9,16 @@
 **Test.** `batches/browser_slow_lookups.py`.
 
 **Cost.** None was measured. A burst can still lose a second on two connections.
+
+## That fix got stored hashes refused
+
+**Found by** another tester (a model). Of 20 stored and 20 unknown hashes at once, beside a dead peer, up to 9 stored ones were refused: they counted as stalled without having been sent.
+And in a steady stream of slow lookups, each new one still evicted one that was half done.
+
+**Cause.** A fixed second cannot tell an unknown hash from a slow gateway.
+
+**Fix.** A lookup is overdue after twice the time of the slowest of the last eight that found their hashes. It then gives way to one that has not been sent, on four of the six connections. Until a hash has been found, the old rule holds.
+
+**Test.** `test/clients/connections.test.mjs`, on a simulated clock. Three of its five cases failed before. The tester's scripts pass in Chromium.
+
+**Cost.** In a burst, a stored hash that is much slower than the others can lose its connection on four of the six, where it could on two.

@@ -1,14 +1,19 @@
 // A browser opens six connections to an HTTP/1.1 host, and queues further calls, however urgent they are.
 // A search for an unknown hash can hold one for its whole timeout. So the provider shares them out itself.
 
-/** A call of a lower rank is more urgent. A lookup asks for a hash, and is stalled once it has had no reply for stallTime. */
+/** A call of a lower rank is more urgent. A lookup asks for a hash, and is stalled once it has lost a connection for want of a reply. */
 export const ranks = { checkpoint: 0, read: 1, lookup: 2, stalled: 3 };
-const stallTime = 1000;
 
-/** The first connections serve calls in order of arrival, each to its end, so that none starves. The rest serve the most urgent. */
-const connections = 6, inOrder = 4;
+/**
+ * The first connections serve calls in order of arrival, so that none starves, and the rest serve the most urgent.
+ * A lookup that is overdue gives way to one that has not been sent, on all but the very first.
+ */
+const connections = 6, inOrder = 4, kept = 2;
 
-/** @typedef {{ rank: number, start: () => void, interrupt?: () => void }} Call */
+/** A lookup is overdue after twice the time of the slowest of the last few that found their hashes, and leastWait at least. Before any has, it is firstWait. */
+const lastFew = 8, leastWait = 250, firstWait = 1000;
+
+/** @typedef {{ rank: number, asked: number, sent: number, start: () => void, interrupt?: () => void }} Call */
 
 /** The connections to one host. */
 export class Connections {
@@ -16,10 +21,14 @@ export class Connections {
   #calls = new Set();
   /** @type {(Call | undefined)[]} */
   #holders = Array.from({ length: connections });
+  /** @type {number[]} how long the last lookups waited for their results */
+  #waits = [];
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #review;
 
   /**
    * Runs send once it has a connection, and again if a more urgent call has taken that. It rejects when wanted is aborted.
-   * @template T
+   * @template {{ kind: string }} T
    * @param {number} rank
    * @param {AbortSignal} wanted
    * @param {(signal: AbortSignal, replying: () => void) => Promise<T>} send calls replying when the reply begins
@@ -27,10 +36,7 @@ export class Connections {
    */
   run(rank, wanted, send) {
     return new Promise((resolve, reject) => {
-      // Time in the queue counts, or the slow lookups of one burst would take each other's connections in turn.
-      const stall = rank === ranks.lookup ? setTimeout(() => rerank(ranks.stalled), stallTime) : undefined;
       const leave = () => {
-        clearTimeout(stall);
         this.#calls.delete(call);
         this.#holders = this.#holders.map((holder) => (holder === call ? undefined : holder));
         this.#assign();
@@ -38,24 +44,26 @@ export class Connections {
       /** @type {Call} */
       const call = {
         rank,
-        start() {
+        asked: performance.now(),
+        sent: 0,
+        start: () => {
           const attempt = new AbortController();
+          let waited = 0;
+          call.sent = performance.now();
           call.interrupt = () => attempt.abort();
           const sent = send(attempt.signal, () => {
-            clearTimeout(stall);
-            rerank(Math.min(rank, ranks.read));
+            waited = performance.now() - call.sent;
+            call.rank = Math.min(rank, ranks.read);
           });
-          const end = () => {
+          /** @param {T} [reply] */
+          const end = (reply) => {
             if (attempt.signal.aborted) return;
+            if (rank === ranks.lookup && reply?.kind === "result") this.#waits = [waited, ...this.#waits].slice(0, lastFew);
             resolve(sent);
             leave();
           };
-          sent.then(end, end);
+          sent.then(end, () => end());
         },
-      };
-      const rerank = (/** @type {number} */ to) => {
-        call.rank = to;
-        this.#assign();
       };
       wanted.addEventListener("abort", () => {
         call.interrupt?.();
@@ -67,18 +75,35 @@ export class Connections {
     });
   }
 
+  /** @type {(holder: Call, next: Call) => boolean} Until a hash has been found, all of a burst may be slow, so none gives way to another. */
+  #isOverdue(holder, next) {
+    if (holder.rank !== ranks.lookup) return holder.rank === ranks.stalled;
+    if (this.#waits.length === 0) return next.asked - holder.asked > firstWait;
+    return performance.now() - holder.sent > Math.max(leastWait, 2 * Math.max(...this.#waits));
+  }
+
   #assign() {
     const waiting = [...this.#calls].filter((call) => !this.#holders.includes(call));
     const rankAt = (/** @type {number} */ place) => this.#holders[place]?.rank ?? Number.MAX_SAFE_INTEGER;
     for (const place of [...this.#holders.keys()].toSorted((a, b) => rankAt(b) - rankAt(a))) {
-      if (waiting.length === 0) return;
-      const next = place < inOrder ? waiting[0] : waiting.reduce((best, call) => (call.rank < best.rank ? call : best));
+      if (waiting.length === 0) break;
       const holder = this.#holders[place];
-      if (holder && (place < inOrder || holder.rank <= next.rank)) continue;
-      holder?.interrupt?.();
+      let next = waiting[0];
+      if (place >= inOrder) next = waiting.reduce((best, call) => (call.rank < best.rank ? call : best));
+      else if (place >= kept) next = waiting.find((call) => call.rank < ranks.stalled) ?? next;
+      if (holder) {
+        if (place < inOrder || holder.rank <= next.rank) {
+          const unsent = waiting.find((call) => call.rank === ranks.lookup && this.#isOverdue(holder, call));
+          if (place < kept || !unsent) continue;
+          [next, holder.rank] = [unsent, ranks.stalled];
+        }
+        holder.interrupt?.();
+      }
       waiting.splice(waiting.indexOf(next), 1);
       this.#holders[place] = next;
       next.start();
     }
+    clearTimeout(this.#review);
+    if (waiting.length > 0) this.#review = setTimeout(() => this.#assign(), leastWait / 5);
   }
 }

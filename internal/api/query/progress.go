@@ -21,6 +21,13 @@ func Reporter(ctx context.Context) func(Progress) {
 	return report
 }
 
+type arrivingKey struct{}
+
+// OnArriving returns a context in which [Cached] calls f whenever more of a block that it waits for has come. F must not block.
+func OnArriving(ctx context.Context, f func()) context.Context {
+	return context.WithValue(ctx, arrivingKey{}, f)
+}
+
 // serves reports whether a waiter that cannot wait for the rest is to take what has come.
 func (p Progress) serves(w *waiter) bool { return w.overdue && w.txs > 0 && w.txs <= p.Ran }
 
@@ -34,6 +41,11 @@ func (p Progress) worthAwaiting(w *waiter) bool {
 func (c *cache) advanced(e *entry, f *flight, p Progress) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	for _, w := range f.waiters {
+		if arriving, ok := w.ctx.Value(arrivingKey{}).(func()); ok {
+			arriving()
+		}
+	}
 	if f.progress = p; slices.ContainsFunc(f.waiters, p.serves) {
 		e.wake()
 	}

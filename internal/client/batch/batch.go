@@ -63,8 +63,8 @@ func (j Job) Run(ctx context.Context, list List, w io.Writer) error {
 		if f.target = place.Target; j.Done[f.target] {
 			return f
 		}
-		err := slots.do(ctx, place, func() error {
-			if f = j.find(lasting, &searches, slots, f.target); f.late != nil {
+		err := slots.do(ctx, place, func(arriving func()) error {
+			if f = j.find(query.OnArriving(lasting, arriving), &searches, slots, f.target); f.late != nil {
 				return query.ErrUnknownHash
 			}
 			return f.err

@@ -97,7 +97,12 @@ func (o *output) catchUp(ctx context.Context) {
 		o.lingering--
 		if h.fetched = <-h.late; h.found != nil {
 			room--
-			fetches.Go(func() { h.result, h.err = o.job.replay(ctx, o.slots, *h.found) })
+			fetches.Go(func() {
+				h.err = o.slots.run(ctx, func(arriving func()) (err error) {
+					h.result, err = o.job.replay(query.OnArriving(ctx, arriving), o.slots, *h.found)
+					return err
+				})
+			})
 		}
 	}
 }

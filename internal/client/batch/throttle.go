@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/beat"
 )
@@ -31,6 +33,8 @@ const (
 // faster: until a few are, each quick one adds a slot. Each that runs out of time takes one away.
 type throttle struct {
 	free chan struct{}
+	// line has a share for each slot that there can be. A fetch's last try takes them all.
+	line *semaphore.Weighted
 	// crowding counts the fetches that were slow and yet delivered, which shows a full line.
 	crowding atomic.Int64
 	// waiting counts the bytes that are fetched and not yet written. Only the next in turn waits for written.
@@ -45,7 +49,7 @@ type throttle struct {
 }
 
 func newThrottle(most int) *throttle {
-	t := &throttle{free: make(chan struct{}, most), written: make(chan struct{}, 1), slots: min(leastSlots, most)}
+	t := &throttle{free: make(chan struct{}, most), line: semaphore.NewWeighted(int64(most)), written: make(chan struct{}, 1), slots: min(leastSlots, most)}
 	for range t.slots {
 		t.free <- struct{}{}
 	}
@@ -85,44 +89,65 @@ func (t *throttle) release(b *query.Block) {
 	beat.Signal(t.written)
 }
 
-// do calls fetch once its turn has come, a slot is free and few bytes wait, unless ctx ends first. It may try again.
-func (t *throttle) do(ctx context.Context, place turn, fetch func() error) error {
-	for _, ready := range [...]<-chan struct{}{place.previous, t.free} {
-		select {
-		case <-ready:
-		case <-ctx.Done():
-			return ctx.Err()
+// An attempt is one try at a fetch. It calls arriving when a part of its block comes.
+type attempt func(arriving func()) error
+
+// do is [throttle.run] for a fetch that first waits for its turn, and until few bytes wait.
+func (t *throttle) do(ctx context.Context, place turn, fetch attempt) error {
+	err := await(ctx, place.previous)
+	for err == nil {
+		if err = await(ctx, t.free); err == nil && t.waiting.Load() < maxWaiting {
+			close(place.taken)
+			return t.inSlot(ctx, fetch)
+		} else if err == nil {
+			t.free <- struct{}{} // the line that is due may need it
+			err = await(ctx, t.written)
 		}
 	}
-	for t.waiting.Load() >= maxWaiting {
-		select {
-		case <-t.written:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	return err
+}
+
+// run calls fetch once a slot is free, unless ctx ends first. It tries again, beside fewer, if the batch's own traffic may be why time ran out.
+func (t *throttle) run(ctx context.Context, fetch attempt) error {
+	if err := await(ctx, t.free); err != nil {
+		return err
 	}
-	close(place.taken)
-	for again := false; ; again = true {
+	return t.inSlot(ctx, fetch)
+}
+
+func await(ctx context.Context, ready <-chan struct{}) error {
+	select {
+	case <-ready:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (t *throttle) inSlot(ctx context.Context, fetch attempt) error {
+	for again, alone := false, false; ; again = true {
 		crowding, slots := t.crowding.Load(), t.width()
-		sharers, err := t.try(fetch)
+		var arriving atomic.Bool
+		sharers, err := t.try(ctx, alone, func() error { return fetch(func() { arriving.Store(true) }) })
 		if errors.Is(err, query.ErrUnknownHash) { // It has waited for a silent peer, and not for the line.
 			t.free <- struct{}{}
 			return err
 		}
-		slow, unavailable := sharers > 0, errors.Is(err, query.Unavailable)
-		// The batch's own traffic may be why time ran out: if many shared the line, or others that came meanwhile were slow.
+		slow, unavailable := sharers > 0, errors.Is(err, query.Unavailable) && !alone
 		shared := unavailable && sharers > leastSlots
-		if shared && t.shed() {
-			select {
-			case <-t.free:
-			case <-ctx.Done():
-				return ctx.Err()
+		if shared && t.shed(sharers) {
+			if err := await(ctx, t.free); err != nil {
+				return err
 			}
 		}
-		if shared && (!again || t.width() <= slots/2) || unavailable && !again && t.crowding.Load() > crowding {
+		// With no part of its block, only others show that the line was full: many that shared it, or slow ones that came meanwhile.
+		switch fewer := shared && (!again || t.width() <= slots/2); {
+		case unavailable && sharers > 1 && arriving.Load():
+			alone = !fewer
 			continue
-		}
-		if slow && err == nil {
+		case fewer, unavailable && !again && t.crowding.Load() > crowding:
+			continue
+		case slow && err == nil:
 			t.crowding.Add(1)
 		}
 		for range 1 + t.move(slow) {
@@ -132,8 +157,16 @@ func (t *throttle) do(ctx context.Context, place turn, fetch func() error) error
 	}
 }
 
-// try calls fetch. If that is slow, it counts the slow ones that have ended since it began, and all that are under way.
-func (t *throttle) try(fetch func() error) (sharers int, err error) {
+// try calls fetch, perhaps with the line to itself. If that is slow, it counts the slow ones that have ended since it began, and all that are under way.
+func (t *throttle) try(ctx context.Context, alone bool, fetch func() error) (sharers int, err error) {
+	share := int64(1)
+	if alone {
+		share = int64(cap(t.free))
+	}
+	if err := t.line.Acquire(ctx, share); err != nil {
+		return 0, err
+	}
+	defer t.line.Release(share)
 	t.mu.Lock()
 	start, before := time.Now(), t.slow
 	t.running++
@@ -154,10 +187,18 @@ func (t *throttle) width() int {
 	return t.slots
 }
 
-// shed takes away the caller's slot, and reports whether there was one to spare.
-func (t *throttle) shed() bool {
+// shed takes away the caller's slot, and reports whether there was one to spare. Idle slots beyond the fetches that shared the line go too.
+func (t *throttle) shed(sharers int) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	for idle := true; idle && t.slots > sharers; {
+		select {
+		case <-t.free:
+			t.slots--
+		default:
+			idle = false
+		}
+	}
 	if t.slots <= leastSlots {
 		return false
 	}

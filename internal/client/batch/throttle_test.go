@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
@@ -26,7 +27,7 @@ func TestSlotsGoInOrderHoweverGoroutinesStart(t *testing.T) {
 		var wg sync.WaitGroup
 		for i, place := range slices.Backward(turns) {
 			wg.Go(func() {
-				_ = slots.do(t.Context(), place, func() error {
+				_ = slots.do(t.Context(), place, func(func()) error {
 					order = append(order, i)
 					return nil
 				})
@@ -111,6 +112,58 @@ func TestTheLogsOfAWaitingBlockCount(t *testing.T) {
 	})
 }
 
+// A thinLine is shared evenly by the blocks on their way. Those below firstHeavy take no time, and each other takes so long alone.
+type thinLine struct {
+	lateHolders
+	firstHeavy uint64
+	takes      time.Duration
+	sharers    atomic.Int64
+}
+
+func (l *thinLine) Replay(ctx context.Context, number uint64, _ int) (*query.Block, error) {
+	const tick = 10 * time.Millisecond
+	l.sharers.Add(1)
+	defer l.sharers.Add(-1)
+	for left := l.takes; number >= l.firstHeavy && left > 0; left -= tick / time.Duration(l.sharers.Load()) {
+		if beat.Sleep(ctx, tick) != nil {
+			return nil, query.Refuse(query.Unavailable, "time ran out")
+		}
+		query.Reporter(ctx)(query.Progress{})
+	}
+	return &query.Block{Header: larchain.Header{Number: number}}, nil
+}
+
+func TestNoBlockIsLostThatWouldComeAlone(t *testing.T) {
+	for _, takes := range []time.Duration{time.Second, 4 * time.Second, 9 * time.Second} {
+		for _, late := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				const light, heavy = 200, 24
+				var targets []query.Target
+				for i := range byte(light + heavy) {
+					if targets = append(targets, query.ByBlock(1+uint64(i))); late && i >= light {
+						targets[i] = query.ByHash(larchain.Hash{1 + i, 4})
+					}
+				}
+				calls, err := tracer.New("callTracer", nil)
+				must(t, err)
+				lost, began := 0, time.Now()
+				job := Job{Backend: query.Cached(&thinLine{firstHeavy: 1 + light, takes: takes}), Tracer: calls, Parallel: 64, Timeout: 10 * time.Second}
+				job.Report = func(_ query.Target, err error) {
+					if err != nil {
+						lost++
+					}
+				}
+				must(t, job.Run(t.Context(), List{Targets: slices.Values(targets)}, io.Discard))
+				if lost > 0 || time.Since(began) > 3*heavy*takes {
+					t.Errorf("of blocks that take %v (found late: %v), %d were lost in %v", takes, late, lost, time.Since(began))
+				}
+			})
+		}
+	}
+}
+
+func (*thinLine) Newest(context.Context) (uint64, error) { return 255, nil }
+
 func TestUnknownHashesTakeNoSlotsAndNoSecondTry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const targets = 200
@@ -119,7 +172,7 @@ func TestUnknownHashesTakeNoSlotsAndNoSecondTry(t *testing.T) {
 		var wg sync.WaitGroup
 		for i, place := range slices.Collect(inTurn(slices.Values(make([]query.Target, targets)), nil)) {
 			wg.Go(func() {
-				_ = slots.do(t.Context(), place, func() error {
+				_ = slots.do(t.Context(), place, func(func()) error {
 					if tries.Add(1); i < targets/2 {
 						return nil
 					}

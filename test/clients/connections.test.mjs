@@ -1,0 +1,42 @@
+// How the JavaScript package shares out a browser's six connections, on a simulated clock.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setImmediate as settle } from "node:timers/promises";
+import { Connections, ranks } from "../../js/src/connections.js";
+
+const timeout = 7500, unknown = Infinity;
+
+/** Makes lookups, each given as when it is asked for and how long its reply takes. Gives how many of those that have a reply were refused. */
+async function refused(t, lookups) {
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  t.mock.method(performance, "now", () => Date.now());
+  const host = new Connections();
+  let count = 0;
+  for (const [at, takes] of lookups) {
+    const send = (signal, replying) =>
+      new Promise((resolve) => takes !== unknown && setTimeout(() => signal.aborted || (replying(), resolve({ kind: "result" })), takes));
+    setTimeout(() => {
+      const wanted = new AbortController();
+      setTimeout(() => wanted.abort(), timeout);
+      host.run(ranks.lookup, wanted.signal, send).catch(() => (count += takes === unknown ? 0 : 1));
+    }, at);
+  }
+  while (Date.now() <= lookups.at(-1)[0] + timeout + 100) {
+    t.mock.timers.tick(10);
+    await settle();
+  }
+  return count;
+}
+
+const many = (length, lookup) => Array.from({ length }, (_, i) => lookup(i));
+
+for (const [name, lookups] of Object.entries({
+  "a burst of stored and unknown hashes": many(40, (i) => [0, i % 2 ? unknown : 300]),
+  "a burst with the unknown ones first": [[0, 100], ...many(40, (i) => [500, i < 30 ? unknown : 100])],
+  "a stored hash after unknown ones": [...many(8, () => [0, unknown]), [1500, 2000]],
+  "a burst of slow lookups": many(12, () => [0, 2800]),
+  "a steady stream of slow lookups": many(60, (i) => [Math.max(i - 2, 0) * 500, 2800]),
+})) {
+  test(`no stored hash is refused in ${name}`, async (t) => assert.equal(await refused(t, lookups), 0));
+}
