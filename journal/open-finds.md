@@ -10,7 +10,6 @@ The scripts are in `test/system/cases`.
 ## Leads that were not followed
 
 - A bridge that was cut off with two peers once settled 159 of 500 bundles on 5 to 7 hosts.
-- A gateway's batch of 1,000 hashes, half of them unknown, refused 185 of the 500 stored ones beside one dead peer.
 - A full peer signs nothing for items that it holds.
 - At 3 Mbit/s a few blocks stayed unstored for minutes after their neighbours. With peers of 100 kbit/s that readers keep busy, 2 of 3 blocks were not stored in 60 s.
 - `blackbox routers -seed 852664183` passes on 12 cores, with all 30 retired in 3.5 minutes. On 5 shared cores, where three quarters of all requests were refused, none had retired in 8.

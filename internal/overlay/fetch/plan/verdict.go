@@ -92,20 +92,23 @@ func (p *Planner) Tally() (asked, answered int) {
 }
 
 // judgeAbsence gives up before the deadline, unless the search has patience left for a likely holder that is silent.
+// A patient search lingers as soon as the silent are far later than all others, which is long before they have had their chance.
 func (p *Planner) judgeAbsence() {
-	if p.searchedOut() {
-		p.out.Lingers = slices.ContainsFunc(p.peers, p.owesAnswer) && !p.reached(p.rota.began.Add(p.goal.Patience))
+	s := &p.search
+	if p.goal.Exists || !s.wentFar || !s.hasEntries || p.count(claims)+p.count(isBusy) > 0 {
+		return
+	}
+	last := p.lastUnanswered()
+	waited := p.reached(last.Add(max(transport.RetryTime, patientHops*s.slowest)))
+	late := p.goal.Patience > 0 && p.calm() && p.reached(last.Add(2*s.slowest+margin))
+	if (waited || late) && p.denied() {
+		p.out.Lingers = !waited || slices.ContainsFunc(p.peers, p.owesAnswer) && !p.reached(p.rota.began.Add(p.goal.Patience))
 		p.out.Absent = !p.out.Lingers
 	}
 }
 
-// searchedOut reports whether all who might have the item have had their chance, and most deny it.
-func (p *Planner) searchedOut() bool {
-	s := &p.search
-	if p.goal.Exists || !s.wentFar || !s.hasEntries || p.count(claims)+p.count(isBusy) > 0 {
-		return false
-	}
-	var last time.Time
+// lastUnanswered returns when the latest peer was first asked that has never answered, or the latest open call asked the way.
+func (p *Planner) lastUnanswered() (last time.Time) {
 	for _, q := range p.peers {
 		if q.tries > 0 && !q.answered && q.standing != banned && q.firstAsked.After(last) {
 			last = q.firstAsked
@@ -116,11 +119,7 @@ func (p *Planner) searchedOut() bool {
 			last = c.sent
 		}
 	}
-	if over := last.Add(max(transport.RetryTime, patientHops*s.slowest)); over.After(p.now) {
-		p.wake(over)
-		return false
-	}
-	return p.denied()
+	return last
 }
 
 // deserted reports whether nobody offers the item, and each likely holder has denied it, or has stayed silent while later calls were answered.
