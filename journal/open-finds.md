@@ -41,7 +41,8 @@ The scripts are in `test/system/cases`.
 - With a restarted peer's quiet cut to 27 s, two simulated days left a shard at 7 copies for too long. That change was undone, and the cause may be a fault of its own.
 - A holder that returns with its key and an older disk may pass for a witness of an outage. So may a peer that came back just before it, or that missed two.
 - Six minutes after 109 faults among about 30 peers with no mirrors, half of all unknown hashes were still `unavailable`, though every shard had 8 copies. A run with mirrors did not show it.
-- An audit that the auditor's own congestion delays strikes an honest holder after four excuses.
+- `verify --json` of an estimate's evidence prints the call's output, and not the estimate.
+- At 700 kbit/s a lone trace of 532 KB was refused at 10 s, though it came in time within a range.
 - Ten overlapping retirements among other faults did not end in 412 s. There may have been too few hosts with room.
 - `TestSmallPeersComeToRestSoonAfterTheLastWrite` drops one shard late on seed 41, which CI does not run.
 - In recorded loads on saturated cores, a bridge once took 686 MB, and three shards of locators had under 8 honest copies for 304 to 347 s.

@@ -1,0 +1,13 @@
+# Full pages make a short question dear for its holder
+
+**Found by** [the index's design notes](../index-format.md#limits). **It is open.** [What full rows cost their readers](full-rows-hide-an-account.md) is another bug.
+
+**How it shows.** Whoever logs some 80,000 topics in each of 64 blocks fills their pages. One question for a column's rows then has its holder read and hash 46 MB for an answer of 1.5 MB.
+That took 50 ms from memory, where a replay may take 130, and it [waits in the same queue](rows-fill-a-peer.md). So it costs a slow disk's time, and breaks no limit.
+
+**Cause.** A row's proof needs the hashes of its page's other 31 rows, and a page stores none.
+
+**Tried.** A holder that stops after eight pages calls the rest unknown. Readers cannot tell that from lost pages, and ask for each one's children: an ordinary read took four round trips in place of two, and `TestAReadTakesTwoRoundTripsAndNoBundle` failed.
+A limit in bytes would spare ordinary reads, but would turn each full page past it into up to 64 more calls. The cure is a page that stores its rows' hashes, which is a new format.
+
+**Test.** `TestAnAnswerReadsLittleMoreThanItsRows`, under the tag `open`.
