@@ -29,3 +29,12 @@ Both would take a weaker promise to honest peers, so their tests are expected to
   That allows lies at 10, 20, 40, 80, 160, 320, 640, 1,280, 2,560 and 4,000 minutes: 14 in all. Dropping the early appeals would save about one, and make an honest heir wait 10 minutes in place of 10 s.
 - **No ping.** The ping goes to a root file's address, which names no key, once a search has found nothing elsewhere. It could be left out when others say that the liar is still there.
   But those may be its accomplices, and the peer at that address the one honest peer that the client knows.
+
+Both were then tried.
+
+| change | result |
+| --- | --- |
+| an address is shunned for 3 times as long as its lies went on, or 16 times | 13 lies either way, where the limit is 11. And a liar could keep an honest heir unread for that many times longer than it had lied |
+| no ping to a root file's address that has lied | the open test passes, and `TestAClientRejoinsThroughAnEntryWhoseAddressWasBorrowed` fails: a client whose entries' addresses were borrowed gets no block |
+
+Each costs honest reads, to save a few refused replies or 65 bytes. Neither was kept.

@@ -23,5 +23,6 @@ Probably their pings of each other were waiting behind those of invented neighbo
 The first form of the bridge's test did not wait for all peers to join. It failed 7 runs of 21 with this fix, each time with 93 to 95 peers in the bridge's table.
 In six of those, some peers had no verdict on their reach after 9 s, so nobody could name them. In the seventh all had joined, and one was still not found.
 It lately failed 1 run of 8. The cost is a copy on one more peer. No bridge can know of a peer that has yet to join, so this waits for [quicker verdicts](liars-delay-a-verdict.md).
+I tried for those with four dials in the first round, in place of two. The test then failed 10 runs of 20, against 5 without that, so it was not kept.
 
     go test -tags open ./internal/bridge -run TestABackfillFindsEveryPeerTenSecondsAfterAStartAmongMisrouters -count 20 -failfast

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -106,6 +107,8 @@ func (m *Monitor) judge(s peer.Stats) (State, string) {
 		return Joining, "others could not reach this peer when it last ran. It checks again when the router has forgotten that run, in about two minutes."
 	case s.Reach == wire.Unchecked && s.Outside.IsValid():
 		return Joining, "the peer has found others, and is checking whether strangers can reach it."
+	case s.Neighbours == 0 && s.Reach == wire.Reachable && s.Outside.Addr().Is6():
+		return Joining, aloneInIPv6
 	case s.Neighbours == 0 || s.Reach == wire.Unchecked:
 		return Joining, alone
 	case s.LogSize == 0:
@@ -150,6 +153,8 @@ func scarce(c planner.Counts) (shards int) {
 }
 
 const alone = "no other peer answers. Check the network, and that the root file's bootstrap addresses are current, or pass --bootstrap. The peer keeps trying."
+
+const aloneInIPv6 = "this peer is reachable over IPv6, but has no neighbour there. If the network's peers use IPv4, it needs IPv4 too. Otherwise, " + alone
 
 // Run samples the peer, and logs each change of its state, until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
@@ -201,7 +206,7 @@ func (m *Monitor) log(s Status) {
 		m.logger.Warn(s.Advice, "state", s.State, "over_capacity_bytes", s.Over, "unread", s.Unread, "set_aside", s.SetAside)
 	case s.State == Serving:
 		m.logger.Info("serving: others can reach this peer", "at", s.Addr, "peers", s.Peers, "newest_block", s.NewestBlock)
-	case s.State == Retiring, s.State == Joining && s.Advice != alone:
+	case s.State == Retiring, s.State == Joining && !strings.HasSuffix(s.Advice, alone):
 		m.logger.Info(s.Advice)
 	default:
 		m.logger.Warn(s.Advice)

@@ -58,6 +58,7 @@ func TestAVolunteerIsToldWhatHappens(t *testing.T) {
 			{func() { stats.Outside, stats.LogSize = stats.Contact.Addr, 10 }, 20 * time.Second, monitor.Joining, 200, 503, "INFO.*checking whether"},
 			{func() { stats.Reach = wire.Unreachable }, time.Minute, monitor.Unreachable, 200, 503, "WARN.*cannot reach this peer.*UDP port 7847"},
 			{func() {}, time.Hour, monitor.Unreachable, 200, 503, "WARN.*cannot reach this peer"},
+			{func() { stats.Reach, stats.Outside = wire.Reachable, netip.MustParseAddrPort("[2001:db8::7]:7847") }, time.Minute, monitor.Joining, 200, 503, "WARN.*needs IPv4 too"},
 			{func() { stats.Reach, stats.Neighbours = wire.Reachable, 3 }, 3 * time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},
 			{func() { stats.Twin = netip.MustParseAddrPort("192.0.2.1:7847") }, time.Minute, monitor.Duplicate, 200, 503, "WARN.*192.0.2.1:7847 has the same identity"},
 			{func() { stats.Twin = netip.AddrPort{} }, time.Hour, monitor.Serving, 200, 200, "INFO.*serving"},

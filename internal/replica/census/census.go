@@ -145,10 +145,11 @@ type member struct {
 	sheds bool
 	// hidden says that dialers could not reach it, and unconfirmed that no stranger is known to have. Neither is a copy.
 	hidden, unconfirmed bool
-	// slow says that it has needed longer than an audit allows, or is unproven and has a thin line. It is neither failing nor a copy.
+	// slow says that it has needed longer than an audit allows, or has a thin line and is unproven or turns clients away. It is neither failing nor a copy.
 	slow bool
 	// unproven says that it has listed its claims, and shown none in time. A rescue may have filled its line, so they are not called lost.
 	unproven bool
+	thin     bool    // by its own word
 	vitals   *Vitals // nil if it gave none
 }
 
@@ -275,6 +276,7 @@ func (t inquiry) question(ctx context.Context, c transport.Contact, size uint64)
 	if disowns(word) {
 		return m
 	}
+	m.thin = isThin(word.Hint)
 	for range 2 {
 		summary, err := t.summary(ctx, m.remote, size)
 		if err == nil {
@@ -298,7 +300,7 @@ func (t inquiry) question(ctx context.Context, c transport.Contact, size uint64)
 		}
 	}
 	if m.unproven = m.late && m.claims != nil && !t.forLosses; m.unproven {
-		m.slow, m.claims = isThin(word.Hint), slices.DeleteFunc(m.claims, holdings.Claim.IsMirror)
+		m.slow, m.claims = m.thin, slices.DeleteFunc(m.claims, holdings.Claim.IsMirror)
 	}
 	if m.sound || m.slow {
 		m.vitals = t.vitalsOf(ctx, c)

@@ -40,7 +40,9 @@ func (t inquiry) weighShedding(ctx context.Context, members []member, size uint6
 		members[i].sheds = false
 	}
 	for _, m := range shedding {
-		m.sheds = !overload()
+		if !overload() {
+			m.sheds, m.slow = !m.thin, m.slow || m.thin
+		}
 	}
 	return len(shedding) > 0 && overload()
 }

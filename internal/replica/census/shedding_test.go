@@ -17,6 +17,37 @@ import (
 	"github.com/larchain/tracewell/internal/replica/census"
 )
 
+// A queue of a few packets makes a thin line turn clients away.
+func TestAThinLineThatTurnsClientsAwayIsSlowAndNoCopy(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var thin bool
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: item.Quorum, ShardBits: 1, Blocks: 8, Configure: func(_ *peertest.Node, cfg *peer.Config) {
+			if thin {
+				cfg.UploadLimit, cfg.Wrap = 100_000/8, sheddingWhile(func() bool { return true })
+			}
+		}})
+		n.Kill(n.Nodes[4])
+		thin = true
+		n.Start(n.Nodes[4])
+		time.Sleep(time.Minute)
+		if c, text := take(t, newTaker(t, n)); c.Failing != 0 || c.Slow != 1 || len(c.Scarce) != 2 {
+			t.Error(text)
+		}
+	})
+}
+
+func sheddingWhile(sheds func() bool) func(transport.Handler) transport.Handler {
+	return func(honest transport.Handler) transport.Handler {
+		return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+			if q, err := wire.DecodeRead(req.Body); err == nil && !q.Upkeep && sheds() {
+				return transport.Response{Body: wire.Answer{Status: wire.StatusBusy}.Encode()}
+			}
+			return honest.Serve(ctx, req)
+		})
+	}
+}
+
 func TestAPeerThatTurnsEveryClientAwayIsNoCopy(t *testing.T) {
 	for name, c := range map[string]struct {
 		shedding, copies int
@@ -35,14 +66,7 @@ func TestAPeerThatTurnsEveryClientAwayIsNoCopy(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var until atomic.Int64
 				n := peertest.New(t, peertest.Options{Seed: 1, Peers: item.Copies, ShardBits: 1, Blocks: 8, Configure: func(node *peertest.Node, cfg *peer.Config) {
-					cfg.Wrap = func(honest transport.Handler) transport.Handler {
-						return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
-							if q, err := wire.DecodeRead(req.Body); err == nil && !q.Upkeep && node.Index < c.shedding && time.Now().UnixNano() < until.Load() {
-								return transport.Response{Body: wire.Answer{Status: wire.StatusBusy}.Encode()}
-							}
-							return honest.Serve(ctx, req)
-						})
-					}
+					cfg.Wrap = sheddingWhile(func() bool { return node.Index < c.shedding && time.Now().UnixNano() < until.Load() })
 				}})
 				time.Sleep(time.Minute)
 				until.Store(time.Now().Add(c.lasts).UnixNano())
