@@ -24,6 +24,6 @@ A late peer is slow, and not failing, if its own hint gives a line of at most 32
 I first made both depend on the hint. But last holders of 0.5 and 1 Mbit/s were called lost too, and a bar that high let drippers pass for slow, since their measured speed falls.
 At 1 Mbit/s the holder passed its audit, and then lost its copies because the read of its rarest bundle was late. Those are unproven too.
 
-On real processes such peers still failed 2 looks of 40. One that turns clients away, as a short queue makes it do, is now slow too (`TestAThinLineThatTurnsClientsAwayIsSlowAndNoCopy`).
+On real processes such peers still failed 2 looks of 40. One that turns clients away, as a short queue makes it do, is now slow too, and none of 40 failed (`TestAThinLineThatTurnsClientsAwayIsSlowAndNoCopy`).
 
-**Cost.** A true loss behind a staller is called `scarce`. **Left.** A last holder of over 32 KiB a second still counts as failing while a rescue fills its line, and locators or pages that only it has are called lost, with a note that it may have them.
+**Cost.** A true loss behind a staller is called `scarce`. **Left.** A last holder of over 32 KiB a second still counts as failing while a rescue fills its line (`TestALastHolderWhoseLineARescueFillsIsNotFailing`, expected to fail), and locators or pages that only it has are called lost, with a note that it may have them.

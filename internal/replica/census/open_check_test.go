@@ -53,3 +53,7 @@ func TestAPeerThatNamesNoNetworkIsNotCountedInAnotherOfItsChain(t *testing.T) {
 		}
 	})
 }
+
+func TestALastHolderWhoseLineARescueFillsIsNotFailing(t *testing.T) {
+	lookDuringARescue(t, 500_000, 128, 0)
+}

@@ -23,27 +23,32 @@ func TestASlowLastHolderWhoseLineARescueFillsHasLostNothing(t *testing.T) {
 	}{{100_000, 32, 0}, {500_000, 128, 1}, {1_000_000, 128, 1}} {
 		t.Run(fmt.Sprint(line.bits), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				var limit int64
-				n := peertest.New(t, peertest.Options{Seed: 1, Peers: item.Quorum, ShardBits: 2, Blocks: line.blocks, BundleSize: 150_000, Configure: func(_ *peertest.Node, cfg *peer.Config) {
-					cfg.UploadLimit = limit
-				}})
-				n.Kill(n.Nodes...)
-				limit = line.bits / 8
-				n.Start(n.Nodes[0])
-				limit = 0
-				for range item.Quorum {
-					n.Join()
-				}
-				for range 3 {
-					time.Sleep(20 * time.Second)
-					if c, text := take(t, newTaker(t, n)); c.Stored.Len() != uint64(line.blocks) || len(c.Lost) > 0 || c.Failing > line.fails {
-						t.Error(text)
-					}
-				}
-			})
+			lookDuringARescue(t, line.bits, line.blocks, line.fails)
 		})
 	}
+}
+
+// lookDuringARescue allows no loss, and so many failing peers, while five peers copy from a last holder that sends so many bits a second.
+func lookDuringARescue(t *testing.T, bits int64, blocks, fails int) {
+	synctest.Test(t, func(t *testing.T) {
+		var limit int64
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: item.Quorum, ShardBits: 2, Blocks: blocks, BundleSize: 150_000, Configure: func(_ *peertest.Node, cfg *peer.Config) {
+			cfg.UploadLimit = limit
+		}})
+		n.Kill(n.Nodes...)
+		limit = bits / 8
+		n.Start(n.Nodes[0])
+		limit = 0
+		for range item.Quorum {
+			n.Join()
+		}
+		for range 3 {
+			time.Sleep(20 * time.Second)
+			if c, text := take(t, newTaker(t, n)); c.Stored.Len() != uint64(blocks) || len(c.Lost) > 0 || c.Failing > fails {
+				t.Error(text)
+			}
+		}
+	})
 }
 
 func TestSlowPeersThatOthersAreAuditingAreNotFailing(t *testing.T) {
