@@ -8,14 +8,15 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // While a bridge is cut off, every peer seems dead. Were that believed, all that has waited would be
 // settled on the first few to be tried again. So a peer keeps its places until it has failed on a line that works.
 
 const (
-	// witnesses are pinged when a peer has not answered.
-	witnesses = 16
+	// witnesses are pinged when a peer has not answered. A quorum of them answers though three quarters of the table are dead.
+	witnesses = 48
 	// retrials are owed to a peer after an outage. The first may have begun before that ended.
 	retrials = 2
 )
@@ -25,27 +26,29 @@ func (o outcome) unheard() bool {
 	return o.answer == silent || o.answer == stalled || o.answer == signed && (o.verdict == unreachable || o.verdict == withheld)
 }
 
-// cutOff reports whether none of some random peers answers a ping. Each is given a moment before the next is asked.
+// cutOff reports whether most of some random peers miss a ping, and too few answer to make a quorum. A few may be
+// on the bridge's side of the fault. Once as many are asked as must answer, each is given a moment before the next.
 func (b *Bridge) cutOff(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, routing.PingTimeout)
 	defer cancel()
 	var (
 		pings sync.WaitGroup
-		heard atomic.Bool
+		heard atomic.Int64
 	)
-	for _, c := range b.table.Sample(witnesses) {
+	sample := b.table.Sample(witnesses)
+	needed := min(max((len(sample)+1)/2, 1), item.Quorum)
+	for i, c := range sample {
+		if i >= needed && beat.Sleep(ctx, firstRest/4) != nil {
+			break
+		}
 		pings.Go(func() {
-			if routing.Ping(ctx, b.endpoint, c) == nil {
-				heard.Store(true)
+			if routing.Ping(ctx, b.endpoint, c) == nil && heard.Add(1) == int64(needed) {
 				cancel()
 			}
 		})
-		if beat.Sleep(ctx, firstRest/4) != nil {
-			break
-		}
 	}
 	pings.Wait()
-	return !heard.Load()
+	return heard.Load() < int64(needed)
 }
 
 // outlast repeats a call to a peer until that is heard, or has not been on a line that works.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -39,6 +40,27 @@ func TestAnOutageOfTheBridgesLineLeavesEachItemOnItsOwnHosts(t *testing.T) {
 				if seed < 4 { // otherwise a new block may have had eight hosts already
 					n.wantRadius(r.receipts)
 				}
+			})
+		})
+	}
+}
+
+// The line goes down amid a backfill, and a few peers are on the bridge's side of it.
+func TestPeersAtABridgesOwnSiteDoNotHideAnOutage(t *testing.T) {
+	for seed := range 6 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			simulate(t, layout{peers: 12, blocks: 60, blockScale: 0.03, model: slow}, func(_ *testing.T, n *network) {
+				r := n.bridge(bridge.Config{To: 60})
+				for r.signers(item.BundleKey(60)) < item.Quorum+seed%2 {
+					time.Sleep(time.Millisecond)
+				}
+				n.sim.Partition(func(addr netip.AddrPort) bool {
+					return addr.Addr().As4()[1] == 9 || slices.Contains([]netip.AddrPort{n.addr(0), n.addr(1), n.addr(2)}[:1+seed%3], addr)
+				})
+				time.Sleep(time.Duration(20+8*seed) * time.Second)
+				n.sim.Heal()
+				n.await([]*run{r}, 2*time.Minute)
+				n.wantHosts("receipts", r.receipts, n.all(), item.Copies)
 			})
 		})
 	}

@@ -16,3 +16,17 @@ So they were stored and settled on the first to pass. Among 100 peers, the first
 
 **Cost.** About one ping for each offer that is not answered. After an outage, settling takes up to 10 s longer, and up to 30 s where a peer has really died.
 In those seconds an item may be stored on the first five peers alone.
+
+## With a few peers on its side
+
+**Found by** another tester (a model), once. A bridge was cut off for 30 s together with two of 12 peers, and settled 159 of 500 bundles on 5 to 7 hosts.
+
+**Cause.** One answer to a ping proved that the line worked. Items that had their five receipts before the cut were then settled without the peers beyond it.
+
+**Fix.** It takes five answers, or half of a small sample. With fewer, the bridge could store nothing anyway.
+The sample grew from 16 to 48. Otherwise the death of half the peers would pass for an outage once in 26 checks, and a bridge makes dozens at once.
+
+**Test.** `TestPeersAtABridgesOwnSiteDoNotHideAnOutage`, which failed on 5 seeds of 6.
+
+**Cost.** Five pings for each offer that is not answered. After four fifths of the peers have died, settling may wait until the tables have dropped them.
+A cut that lasts until then, or that leaves five hosts with the bridge, is taken for deaths, and repair makes the other copies.
