@@ -28,5 +28,25 @@ And a kill in the first start forgot the loss, so the manifest now says that an 
 
 **What cannot be told.** A folder of the first two releases that has lost every file of a shard is the same as one that never had the shard.
 
-**Open.** A further tester found that the rule of located blocks misses a third to a half of the files of small blocks, among 24 peers: `returns/lost_bundles_without_locators.py`.
-The rule stays, since the fourth release missed them all, and without it a whole folder cannot retire during a backfill.
+## Blocks of which it has no locator
+
+**Found by** a further tester (a model). Among 24 peers, the rule of located blocks missed a third to a half of the files of small blocks, and the last holder retired.
+
+**Cause.** A peer has a third of the shards there, so many a stored block has no locator in its folder.
+
+**Fix.** Such gaps are short, and a backfill's are long. The start works out from the steps between located blocks how likely each gap is by chance, and takes its blocks for stored unless that is under 1 in 10,000.
+
+**Rejected.** Calling a gap real only if it has a block of a shard whose file is there. A young chain has one block to a shard, so no gap would be real.
+
+**Tests.** `TestLostBundlesAreInDoubtWithoutTheirLocators` and `returns/lost_bundles_without_locators.py`.
+
+**Cost.** A whole folder also waits for a real gap of a few blocks, if it has locators and no bundles of their shard, until a bridge fills that.
+
+**What cannot be told.** Blocks after the last that is located, since the chain may end there.
+
+## Smaller faults
+
+A tester (a model) found these by reading.
+
+- An index with no data file was deleted even if the manifest that records the loss could not be saved. It now goes with that save: `TestAnUpgradeOnAFullDiskForgetsNoLoss`.
+- For a missing journal of an earlier release, the advice named a file of version 5, which had never existed. It now has `v*`: `TestTheAdviceFitsAnOlderReleasesJournal`.

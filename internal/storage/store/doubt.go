@@ -99,7 +99,7 @@ func (s *Store) lostRecords() (files []string) {
 		files = append(files, manifestPrefix+"*")
 	}
 	if s.manifest.journalAway.Load() {
-		files = append(files, s.journalOf(folderVersion))
+		files = append(files, s.journalOf("*")) // which an earlier release may have written
 	}
 	return files
 }

@@ -248,7 +248,7 @@ func (f *folder) list() (l listing, err error) {
 	slices.SortFunc(l.data, func(a, b sizedFile) int { return byFile(a.fileID, b.fileID) })
 	for _, id := range indexed {
 		if len(l.filesOf(id)) == 0 {
-			l.litter, l.orphans = append(l.litter, f.indexOf(id)), append(l.orphans, id)
+			l.orphans = append(l.orphans, id)
 		}
 	}
 	return l, err

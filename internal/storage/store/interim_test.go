@@ -43,7 +43,7 @@ func TestAJournalThatWasAwayWithTheManifestIsMissed(t *testing.T) {
 	putBack := takeOutManifest(t, c.mem)
 	s := open(t, c.mem, roomy)
 	putBack()
-	if must(t, s.Tidy()); s.Stats().Unaccounted != c.folder.journalFile {
+	if must(t, s.Tidy()); s.Stats().Unaccounted != c.folder.journalOf("*") {
 		t.Errorf("it misses %q", s.Stats().Unaccounted)
 	}
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -43,7 +44,7 @@ func (s *Store) presume(unnamed []tableID) error {
 	if len(unnamed) == 0 {
 		return nil
 	}
-	all, located := s.blockSpan(), sync.OnceValue(s.locatedBlocks)
+	all, stored := s.blockSpan(), sync.OnceValue(func() blockset.Set { return closeChanceGaps(s.locatedBlocks()) })
 	for _, id := range unnamed {
 		list := expected.List{Kind: id.kind(), Sharding: s.sharding, Shard: id.shard()}
 		var positions []Range
@@ -52,7 +53,7 @@ func (s *Store) presume(unnamed []tableID) error {
 			if len(s.manifest.holding(id).files) > 0 {
 				positions = append(positions, list.Of(all))
 			} else { // Nothing is known to be lost, so it must not wait for blocks that no peer was ever given.
-				positions = list.OfAll(located())
+				positions = list.OfAll(stored())
 			}
 		case item.Tile:
 			positions = append(positions, list.Of(blockset.One(0)))
@@ -109,6 +110,41 @@ func (s *Store) locatedBlocks() (blocks blockset.Set) {
 		blocks.Add(blockset.One(block))
 	}
 	return blocks
+}
+
+// closeChanceGaps returns the blocks that a network must have stored, given those of which a peer has a locator.
+// A peer has only some shards, so chance leaves short gaps in those. A longer one may be a backfill's.
+func closeChanceGaps(located blockset.Set) (stored blockset.Set) {
+	const (
+		// A gap is chance unless it is less likely than this.
+		unlikely = 1e-4
+		// A step of over so many times the median says nothing of what is likely.
+		outlier = 16
+	)
+	var steps []uint64 // from each block to the next
+	for i, run := range located {
+		if steps = append(steps, slices.Repeat([]uint64{1}, int(run.Len()-1))...); i > 0 {
+			steps = append(steps, run.From-located[i-1].To+1)
+		}
+	}
+	if slices.Sort(steps); len(steps) == 0 {
+		return located
+	}
+	var blocks, hits float64
+	for _, step := range steps {
+		if step <= outlier*steps[(len(steps)-1)/2] {
+			blocks, hits = blocks+float64(step), hits+1
+		}
+	}
+	next := uint64(1) // Block 0's bundle is never stored.
+	for _, run := range located {
+		if gap := (Range{From: next, To: run.From}); math.Pow(1-hits/(blocks+1), float64(gap.Len())) >= unlikely {
+			stored.Add(gap)
+		}
+		stored.Add(run)
+		next = run.To
+	}
+	return stored
 }
 
 // accountsForItsFiles reports whether every byte of the table's files is listed or omitted.

@@ -1,7 +1,12 @@
 package store
 
 import (
+	"errors"
+	"math/rand/v2"
+	"path"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
@@ -91,6 +96,65 @@ func TestAnUpgradeThatIsCutShortForgetsNoLoss(t *testing.T) {
 		if d := open(t, mem.Clone(), roomy).Doubts(); len(d) != 1 || len(d[0].Items) != 1 {
 			t.Fatalf("after a kill at change %d, the doubts are %+v", n, d)
 		}
+	}
+}
+
+// The peer has the locators of one block in three, and lacks the bundles of one shard.
+func TestLostBundlesAreInDoubtWithoutTheirLocators(t *testing.T) {
+	const shard = 3
+	for seed := range uint64(20) {
+		mem, random := disktest.NewMem(), rand.New(rand.NewPCG(seed, 0))
+		var kept []item.Verified
+		var lost []Missing
+		m, located := newMaker(byte(seed)), map[uint64]bool{1: true, 100: true, 201: true, 300: true}
+		for block := range uint64(300) {
+			located[block] = located[block] || random.IntN(3) == 0
+		}
+		for _, v := range slices.Concat(m.blocks(1, 101, 100, 4), m.blocks(201, 301, 100, 4)) {
+			if it := v.Item(); it.Key.Kind == item.Bundle && testConfig.Sharding.Of(it.Key) == shard {
+				lost = append(lost, Missing{item.Bundle, it.Block, Digest(it.Key)})
+			} else if it.Key.Kind == item.Bundle || located[it.Block] {
+				kept = append(kept, v)
+			}
+		}
+		s := open(t, mem, roomy)
+		must(t, s.Put(kept))
+		s.manifest.upgrading, s.manifest.dirty = unnamedBundlesBit, true
+		must(t, s.Close())
+		if d := open(t, mem, roomy).Doubts(); len(d) != 1 || len(d[0].Items) != len(lost) || !d[0].ShownBy(lost) {
+			t.Errorf("with seed %d it has lost %d bundles, and its doubts are %v", seed, len(lost), d)
+		}
+	}
+}
+
+func TestAnUpgradeOnAFullDiskForgetsNoLoss(t *testing.T) {
+	mem := releasedFolder(t, "v2")
+	takeOut(t, mem, "bundles-000002.v2-3e3302c8-0c609e71.data")
+	mem.SetFault(func(op disktest.Op, name string) error {
+		if op == disktest.Write && strings.HasPrefix(name, manifestPrefix) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	_, _ = tryOpen(mem, roomy, testConfig)
+	mem.SetFault(nil)
+	if d := open(t, mem, roomy).Doubts(); len(d) != 1 || len(d[0].Items) != 1 || d[0].Items[0].Block != 2 {
+		t.Errorf("the doubts are %+v", d)
+	}
+	if _, err := mem.Size("bundles-000002.v2-3e3302c8-0c609e71.index"); err == nil {
+		t.Error("the index has outlasted its use")
+	}
+}
+
+func TestTheAdviceFitsAnOlderReleasesJournal(t *testing.T) {
+	mem := releasedFolder(t, "v3")
+	f, err := findFolder(mem)
+	must(t, errors.Join(err, mem.Remove(f.journalFile)))
+	if missed := open(t, mem, roomy).omissions().Unaccounted; !slices.ContainsFunc(strings.Split(missed, ", "), func(pattern string) bool {
+		fits, _ := path.Match(pattern, f.journalFile)
+		return fits
+	}) {
+		t.Errorf("it misses %q, and not %s", missed, f.journalFile)
 	}
 }
 
