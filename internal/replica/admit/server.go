@@ -66,6 +66,8 @@ type Config struct {
 	Large *fetch.Large
 	// Takes reports whether the peer should hold a shard.
 	Takes func(item.Shard) bool
+	// Keeps, if not nil, reports whether it signs for what it has already of a shard that it does not take.
+	Keeps func(item.Shard) bool
 	// Logger, if not nil, is told of junk.
 	Logger *slog.Logger
 }
@@ -245,10 +247,14 @@ func (s *Server) take(ctx context.Context, req transport.Request, o offer) (answ
 		if _, asked := takes[shard]; !asked {
 			takes[shard] = s.cfg.Takes(shard)
 		}
-		if takes[shard] && !held[e.key] {
+		switch {
+		case held[e.key]:
+		case takes[shard]:
 			if held[e.key] = true; !s.has(e.key) {
 				lacking = append(lacking, e)
 			}
+		case s.cfg.Keeps != nil && s.has(e.key) && s.cfg.Keeps(shard):
+			held[e.key] = true
 		}
 	}
 	keepOnlyHeld := func() {

@@ -45,6 +45,28 @@ func TestTightDisksHoldEightCopies(t *testing.T) {
 	})
 }
 
+func TestFullPeersSignForWhatTheyHold(t *testing.T) {
+	var shrunk atomic.Bool
+	o := peertest.Options{Seed: 46, Peers: 5, ShardBits: 5, Blocks: 256, BundleSize: 27_000, Locators: 1, Configure: func(_ *peertest.Node, cfg *peer.Config) {
+		if shrunk.Load() {
+			cfg.Capacity = 4_500_000
+		}
+	}}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, o)
+		n.Kill(n.Nodes...)
+		shrunk.Store(true)
+		n.Start(n.Nodes...)
+		time.Sleep(2 * time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := n.Publish(ctx, 1, n.Chain.Size()-1); err != nil {
+			t.Errorf("a second bridge: %v", err)
+		}
+	})
+}
+
 // Half of the space has over 50 hosts, and room for about three quarters of its copies.
 func TestAFullRegionSpillsIntoTheNext(t *testing.T) {
 	t.Parallel()
