@@ -9,3 +9,5 @@
 **Test.** `TestACountTakesLittleMemoryBesideTheClaims`. **Cost.** None.
 
 **Still open.** The claims themselves take 200 bytes each, about 105 MB, and no budget has them. Mirrors add to that, and so can each liar, by 13 MB.
+`TestTheClaimsOfAPublicNetworkFitBesideTheBudget` shows the sum, under the build tag `open`. No real bridge has been measured in both at once.
+Half of a claim is its positions, but the count fills those in for every copy, so they cannot be left out. A census of a part of the shards at a time would bound it, and was not tried.

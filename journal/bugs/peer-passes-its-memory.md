@@ -8,6 +8,7 @@
 - **Runs:** see the table in [large-items.md](../large-items.md#runs).
 - **Still open:** the margin is about 1 MB. Profiles of the worst peers show one item, not two: 13 to 15 MB of code, 2 to 4 of it packed again for the disk, and 2 for the VM, beside what any peer takes.
   A write, or a rescue behind a slow source, can still be a second one. Keeping the blobs on disk until all have come would end that, but needs room that the store accounts for, and was not tried.
+  `TestRescuesFromSlowSourcesHoldTwoLargeItemsAtMost` shows it, under the build tag `open`. A plain cap was rejected on paper: two sources that trickle would then hold up a last copy.
 - **Tests:** `TestARescueWaitsOnlyBehindAPullThatIsBrisk`, `TestAPeerUnpacksNoMoreForItsCacheThanThatHolds`.
 - **Cost:** the rescue of one large item may wait for another's. A hot item of more than about 3 MB is no longer cached.
 
