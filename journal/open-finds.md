@@ -9,8 +9,6 @@ The scripts are in `test/system/cases`.
 
 ## Leads that were not followed
 
-- A bridge that was cut off with two peers once settled 159 of 500 bundles on 5 to 7 hosts.
-- A full peer signs nothing for items that it holds.
 - At 3 Mbit/s a few blocks stayed unstored for minutes after their neighbours. With peers of 100 kbit/s that readers keep busy, 2 of 3 blocks were not stored in 60 s.
 - `blackbox routers -seed 852664183` passes on 12 cores, with all 30 retired in 3.5 minutes. On 5 shared cores, where three quarters of all requests were refused, none had retired in 8.
 - With 15% loss on a bridge's line, peers were sent 17 to 35 MB each for a block of 2.4 MB, mostly by other peers.
@@ -36,7 +34,6 @@ The scripts are in `test/system/cases`.
 - A partners' backfill with slow peers once took 194 s to end, against 40. A bridge once said `no_peers` for minutes while half of its 8 peers, at 100 kbit/s, were kept busy by readers.
 - A data file that arrives within one fsync of a write is overwritten. A wrong index that passes both samples is believed until a read meets a wrong entry. A kill between a drop and its sweep may forget the sweep.
 - Data files that are copied over those of a running peer make it refuse nearly everything until a restart, with no advice in `/health`.
-- On a full disk the roll is written in place, so a power loss can tear it, and the next start then awaits no file.
 - A last holder that is back from a long partition may still wait in a backfill.
 - With a restarted peer's quiet cut to 27 s, two simulated days left a shard at 7 copies for too long. That change was undone, and the cause may be a fault of its own.
 - A holder that returns with its key and an older disk may pass for a witness of an outage. So may a peer that came back just before it, or that missed two.
@@ -48,7 +45,7 @@ The scripts are in `test/system/cases`.
 - In recorded loads on saturated cores, a bridge once took 686 MB, and three shards of locators had under 8 honest copies for 304 to 347 s.
 - A call that reads 20 keys in turn is refused at a round trip of 590 ms.
 - A block with 0.8 MB of input can cost 2.1 MB on a slow line.
-- Under constant faults, a locator has four times been seen on 7 copies just after a drop. A kill or a full disk came just before each.
+- Under constant faults, a locator has four times been seen on 7 copies just after a drop. A kill or a full disk came just before each. The records are gone. A reading of the proof and the release found no way to drop on 7, but a holder that fails between its last summary and the drop looks the same.
 
 ## Tests that fail now and then
 

@@ -18,5 +18,14 @@ What went to an unproved puller also counts as a copy once that puller passes, s
 
 **Cost.** An honest newcomer, which has nothing to be audited on, can lose up to half a batch.
 
-**Still open.** Three versions of the fix were each late on one seed, of 96, 19 and 49, so the first test stays under the build tag `open`. With the last it is seed 4, where the holder waits 27 s in case the deaths are a partition.
-And no fix can save the rest if a holder dies before its line has sent each byte once.
+## The wait for a partition
+
+One seed of 96 was still late. Half of the network had died, so the holder could not tell that from the small side of a partition, and left its line idle for 27 s.
+
+**Fix.** A last holder whose uplink is known to be under 256 kbit/s does not wait. The first test now passes on all 96 seeds, and has left the build tag `open`.
+
+**Rejected.** Letting every last holder begin with one shard. That also passed the 96, but a partition of half a minute then copied up to 800 KB, where it must copy nothing.
+
+**Cost.** In a short partition, such a holder sends up to 900 KB for nothing. One with no `--upload-limit` that has never filled its line does not know its speed, and waits as before.
+
+**What no fix can do** is to save the rest if a holder dies before its line has sent each byte once.

@@ -53,7 +53,7 @@ type Terms struct {
 	// Least is how many hosts besides Host, which is its own, must have shown the copy.
 	Least int
 	Host  netip.Prefix
-	// Silence says that too few of the network's hosts answer, and Awaited that a silent holder's place has yet to go to another.
+	// Silence says that too few of the network's hosts answer, and Awaited that a silent or slow holder may yet fill a place.
 	Silence, Awaited bool
 }
 

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -123,7 +124,20 @@ func (p *Planner) terms(s *shard) *custody.Terms {
 		return nil
 	}
 	e := &p.extent
-	return &custody.Terms{Least: e.least(), Host: p.host, Awaited: s.awaited > 0, Silence: p.cutOff() || len(e.present) < min(len(e.known), e.least())}
+	return &custody.Terms{Least: e.least(), Host: p.host, Awaited: s.awaited > 0 || p.awaitsLaggard(s), Silence: p.cutOff() || len(e.present) < min(len(e.known), e.least())}
+}
+
+// awaitsLaggard reports whether a host without a place is still copying a shard. Where none can replace it, it is one
+// more copy for the waiting. That it copies is its own word, so it has only as long as any part may keep a place.
+func (p *Planner) awaitsLaggard(s *shard) bool {
+	until := cmp.Or(p.retirement.since, p.now).Add(mostPatiences * usualPatience)
+	if len(s.places) >= item.Copies || !p.before(until) || !slices.ContainsFunc(s.candidates, func(t *candidate) bool {
+		return s.mayYetCopy(t) && t.owns() && !slices.ContainsFunc(s.places, func(placed *candidate) bool { return placed.host == t.host })
+	}) {
+		return false
+	}
+	p.wakeAt(until)
+	return true
 }
 
 // obstacle returns what a retirement waits for, once it has had the time that it usually needs.

@@ -200,7 +200,7 @@ func (p *Planner) want(s *shard) int {
 			want = item.Copies
 		case r.clear() && s.likely <= lastResort, p.waitOutPartition(s):
 			want = item.Quorum
-		case r.inMajority():
+		case r.inMajority(), s.likely <= 1 && p.local.sendsSlowly():
 			want = max(want, lastResort)
 		}
 	}

@@ -62,6 +62,27 @@ func TestASlowNewcomerHoldsUpNoRetirement(t *testing.T) {
 	})
 }
 
+// Nobody can take the eighth host's place.
+func TestARetirementWaitsForASlowEighthHost(t *testing.T) {
+	each(t, 4, options{peers: item.Copies, shardBits: 3, bundleSize: 100_000}, func(t *testing.T, w *world) {
+		leaver := w.any()
+		w.joinSlow(1e6)
+		w.excuseAll(repairTime)
+		leaver.retiring = true
+		leaver.planSoon(0)
+		for end := w.now + 3*repairTime; w.retired == 0; w.run(time.Second) {
+			if w.now > end {
+				t.Fatalf("it has %d shards left", leaver.notice.Counts.Shards)
+			}
+		}
+		for shard, r := range w.shards {
+			if r.copies < item.Copies {
+				t.Errorf("it has left shard %d on %d hosts", shard, r.copies)
+			}
+		}
+	})
+}
+
 func TestOneSilentHolderIsNotTakenForALineThatIsDown(t *testing.T) {
 	each(t, 4, options{peers: 24, shardBits: 6, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		owners := w.owners(0)
@@ -81,4 +102,20 @@ func TestOneSilentHolderIsNotTakenForALineThatIsDown(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Whatever its line has not sent by then is lost if the holder dies.
+func TestASlowLastHolderNeedsOnlyItsLinesTime(t *testing.T) {
+	each(t, 16, options{peers: 24, shardBits: 3, bundleSize: 170_000, liars: 0.2}, func(t *testing.T, w *world) {
+		survivor, _ := w.strand(w.anyShard())
+		if survivor == nil {
+			t.Skip("these deaths would lose a shard")
+		}
+		survivor.speed = slowSpeed
+		w.excuseAll(survivor.slowLineTime())
+		began, least := w.now, w.lineTime()+pingRound+pingTimeout
+		if w.await(t, 2, time.Hour); w.now-began > least+least/10 {
+			t.Errorf("second copies took %v, and the deaths' notice and the line need %v", w.now-began, least)
+		}
+	}, 24, 32, 38, 59)
 }
