@@ -57,3 +57,5 @@ Four changes to the spreading gained too little to tell from chance, in one run 
 
 **Left.** `TestARushForAUsualLastCopyOnThinLines` has waits of up to 10 s, and refused one client in one run of nine. The test with 266 KB is out of reach for caches that serve only whole copies: doubling with no waste at all would end after about 9.2 s of its 10.
 With every peer told its speed, 182 are refused. It needs caches that pass parts on as they come.
+
+The script's last refusals were traced later, to [what caches took](caches-take-the-whole-block.md) and [what they turned away](short-rest-of-a-hot-block.md).

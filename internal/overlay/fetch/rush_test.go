@@ -162,3 +162,37 @@ func TestCachesTakeLittleMoreThanTheirCrowdWants(t *testing.T) {
 		}
 	})
 }
+
+// A client that has read most of a hot block elsewhere wants only a short rest, and every holder has the same crowd.
+func TestLongReadsDoNotCrowdOutAShortOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, netsim.Uniform{Access: netsim.Access{Up: 2 * netsim.Mbit, Queue: 2 * time.Second}}, 4, listItem(0, 2000, someBlobs(30)...))
+		holder := w.place(0, w.ranked(0)[:1])[0]
+		ctx, stop := context.WithCancel(t.Context())
+		read := func(c *client, to int) (served bool) {
+			q := wire.Read{Key: item.BundleKey(0), From: 1, To: to}
+			reply, _ := c.ep.Do(ctx, holder.Contact, transport.Ask{Body: q.Encode(), Class: transport.Client, Expect: 100})
+			a, _, err := wire.CutAnswer(reply.Body)
+			return err == nil && a.Status == wire.StatusParts
+		}
+		var crowd sync.WaitGroup
+		defer crowd.Wait()
+		defer stop()
+		for range 16 {
+			c := w.client()
+			crowd.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+					read(c, 20)
+				}
+			})
+			time.Sleep(13 * time.Millisecond)
+		}
+		time.Sleep(5 * time.Second)
+		c := w.client()
+		for try := range 20 {
+			if time.Sleep(330 * time.Millisecond); !read(c, 2) {
+				t.Fatalf("short read %d is turned away", try)
+			}
+		}
+	})
+}

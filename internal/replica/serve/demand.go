@@ -31,8 +31,8 @@ type heat struct {
 	at       time.Time // when they were last decayed
 	asker    netip.Addr
 	requests float64
-	// Each client probes the nearest holders, so wanted is the whole demand at this site. served is this peer's part.
-	wanted, served float64
+	// Each client probes the nearest holders, so wanted is the whole demand at this site. short is what this peer sends in short replies.
+	wanted, short float64
 	// parts is how many of the item's first parts its caches should keep.
 	parts int
 }
@@ -51,19 +51,19 @@ func (h *heat) cover(parts int) {
 
 func newDemand() *demand { return &demand{items: recent.New[item.Key, *heat](256)} }
 
-// A load is the bytes a second that are wanted of an item and that this peer sends, and the parts that caches need. It is zero unless the item is hot.
-type load struct{ wanted, served, parts int }
+// A load is the bytes a second that are wanted of an item and that this peer sends in short replies, and the parts that caches need. It is zero unless the item is hot.
+type load struct{ wanted, short, parts int }
 
-// note counts a request, with the parts and bytes that it asks about, and the bytes that its answer takes. One asker alone makes nothing hot.
-func (d *demand) note(key item.Key, asker netip.Addr, parts, wanted, served int) (l load) {
+// note counts a request, with the parts and bytes that it asks about, and the bytes of its answer if that is short. One asker alone makes nothing hot.
+func (d *demand) note(key item.Key, asker netip.Addr, parts, wanted, short int) (l load) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	h := d.heat(key)
 	if h.cover(parts); h.requests >= hotCount {
 		const perSecond = math.Ln2 * float64(time.Second) / float64(halfLife)
-		l = load{int(h.wanted * perSecond), int(h.served * perSecond), h.parts}
+		l = load{int(h.wanted * perSecond), int(h.short * perSecond), h.parts}
 	}
-	if h.served += float64(served); asker != h.asker {
+	if h.short += float64(short); asker != h.asker {
 		h.asker, h.requests, h.wanted = asker, h.requests+1, h.wanted+float64(wanted)
 	}
 	return l
@@ -75,12 +75,12 @@ func (d *demand) isHot(key item.Key) bool {
 	return d.heat(key).requests >= hotCount
 }
 
-// refund takes back the bytes of an answer that was not sent.
+// refund takes back the bytes of a short answer that was not sent.
 func (d *demand) refund(key item.Key, bytes int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	h := d.heat(key)
-	h.served = max(h.served-float64(bytes), 0)
+	h.short = max(h.short-float64(bytes), 0)
 }
 
 func (d *demand) heat(key item.Key) *heat {
@@ -91,6 +91,6 @@ func (d *demand) heat(key item.Key) *heat {
 		d.items.Put(key, h)
 	}
 	decay := math.Exp2(-float64(now.Sub(h.at)) / float64(halfLife))
-	h.at, h.requests, h.wanted, h.served = now, h.requests*decay, h.wanted*decay, h.served*decay
+	h.at, h.requests, h.wanted, h.short = now, h.requests*decay, h.wanted*decay, h.short*decay
 	return h
 }

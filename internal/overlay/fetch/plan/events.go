@@ -100,7 +100,7 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 		p.rest(q, busy, now)
 		p.refused(c)
 		q.trouble.begin(c.sent)
-		p.addCaches(q, a.Named, q.tries == 1)
+		p.addCaches(q, a.Named, true)
 		prompt = false
 	}
 	if prompt {

@@ -89,3 +89,21 @@ func TestAPatientSearchWaitsForASlowHolder(t *testing.T) {
 		}
 	}
 }
+
+// Nobody answers in time, so the window stays shut. The holders have had no cache to name when they were first asked.
+func TestACacheIsAskedThoughItsHolderNamesItLate(t *testing.T) {
+	for seed := range uint64(seeds) {
+		w := newWorld(seed)
+		cache := w.add(1, serves)
+		w.entries, w.exists, w.now = w.add(12, refuses), true, epoch
+		w.region(w.add(14, dead), w.entries)
+		w.after(2*time.Second, func() {
+			for _, n := range w.entries {
+				n.caches = cache
+			}
+		})
+		if got, took := w.fetch(); !got || took > 4*time.Second {
+			t.Errorf("seed %d: got it: %t, after %v", seed, got, took)
+		}
+	}
+}
