@@ -7,7 +7,7 @@ A backup that was unpacked over its folder left blocks "settled" that nobody cou
 
 **Fix.** It holds a socket that is named after its keys, so a second one with those keys does not start on that machine. Nor does it start if a peer's history is longer than every attester's.
 That second check missed the very case that it was for, which I had not run again: a backup also overwrites the peers' histories, and leaves only files with new names.
-I then counted starts and stops, in `layout.json` and in a file's name. Two further testers got past that: with a backup of a running devnet, and with one that only an earlier release had run since.
+I then counted starts and stops, in `layout.json` and in a file's name. Further testers got past that: with a backup of a running devnet, with one that only an earlier release had run since, and with a second backup of the same count (`attesters/devnet_other_backup.py`).
 The count is deleted. A start now reads the peers' items, and fails if one is of a block that no attester remembers. I had thought that this needs an open store, which writes; `store.Walk` does not.
 Asking for `--restored` was weighed, but it would break every script that copies a devnet.
 

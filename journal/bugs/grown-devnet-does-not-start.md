@@ -16,4 +16,7 @@
 If that bridge stores nothing for 20 s, the devnet now traces its first blocks, and goes on if all come. Only `operating/grown_devnet_does_not_restart.py` tests this, since the Go test stops before its peers are that full.
 
 Another tester (a model) met the same with a lowered `--capacity`, on a chain that had not grown. The trace now also applies if a peer says that it is full. A first try applied it to every restart, and `TestARestartWithFewerPeersIsReadyOnlyWithItsBlocks` failed, since a start that was only slow ended too soon. The test is `operating/full_devnet_does_not_restart.py`.
-Such peers still sign nothing. By reading, `Service.Takes` refuses the shards that they have yielded.
+
+A third tester found two more forms: peers with 5% free, which is room by their own word and too little for a shard; and an upgraded devnet with room for its blocks but not for the index.
+The devnet no longer guesses from the peers' figures. It asks the bridge whether it is in the state `no_room`, and starts without the index, saying so, if only that is missing.
+The tests are `attesters/nearly_full_devnet.py` and `attesters/upgraded_small_devnet.py`. The tester saw both fail before.

@@ -3,11 +3,9 @@ package devnet
 import (
 	"context"
 	"crypto/ed25519"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"net/netip"
 	"path/filepath"
 
@@ -73,7 +71,7 @@ func (n *Net) startAttesters(ctx context.Context, seed uint64, node *child, feed
 func lostQuorum(ctx context.Context, pages []netip.AddrPort) error {
 	var stuck []error
 	for i, page := range pages {
-		if s, err := attesterStatus(ctx, page); err == nil && (s.State == attester.Refusing || s.State == attester.DiskFailing) {
+		if s, err := statusAt[attester.Status](ctx, page); err == nil && (s.State == attester.Refusing || s.State == attester.DiskFailing) {
 			stuck = append(stuck, fmt.Errorf("attester %d: %s: %s", i+1, s.State, s.Advice))
 		}
 	}
@@ -81,18 +79,4 @@ func lostQuorum(ctx context.Context, pages []netip.AddrPort) error {
 		return nil
 	}
 	return fmt.Errorf("too few attesters can sign the node's chain. If its folder came from a backup, restore a newer one\n%w", errors.Join(stuck...))
-}
-
-func attesterStatus(ctx context.Context, page netip.AddrPort) (s attester.Status, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+page.String()+"/status", nil)
-	if err != nil {
-		return s, err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return s, err
-	}
-	defer response.Body.Close()
-	err = json.NewDecoder(response.Body).Decode(&s)
-	return s, err
 }

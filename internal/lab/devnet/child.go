@@ -2,8 +2,11 @@ package devnet
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
+	"net/http"
+	"net/netip"
 	"os"
 	"os/exec"
 	"strings"
@@ -82,4 +85,19 @@ func (s *stall) observe(value int64) time.Duration {
 		s.best, s.since = value, time.Now()
 	}
 	return time.Since(s.since)
+}
+
+// statusAt reads the status of the child that serves it at page.
+func statusAt[S any](ctx context.Context, page netip.AddrPort) (s S, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+page.String()+"/status", nil)
+	if err != nil {
+		return s, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return s, err
+	}
+	defer response.Body.Close()
+	err = json.NewDecoder(response.Body).Decode(&s)
+	return s, err
 }

@@ -74,7 +74,7 @@ type Net struct {
 	children []*child
 }
 
-// Start returns when blocks 1 to config.Blocks are stored with their index, and the manifest is
+// Start returns when blocks 1 to config.Blocks are stored, with their index if the peers have room, and the manifest is
 // written. If it fails, it leaves no process running.
 func Start(ctx context.Context, config Config) (*Net, error) {
 	var err error

@@ -11,7 +11,6 @@ import (
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/peer/monitor"
 	"github.com/larchain/tracewell/internal/proof/item"
-	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
 // joinLimit is how long the peers may go without finding more of each other
@@ -65,14 +64,6 @@ func (n *Net) startPeers(ctx context.Context, l layout) error {
 		// The last hundredth may be slow, and the bridge can do without them.
 		return started == len(n.Peers) && (joined >= started-started/100 || idle > joinLimit), nil
 	}, n.children[first:]...)
-}
-
-// hasFullPeer reports whether any peer says that it has no room for a bridge's items.
-func (n *Net) hasFullPeer(ctx context.Context) bool {
-	return slices.ContainsFunc(n.Peers, func(p Peer) bool {
-		status, err := monitor.Fetch(ctx, p.HTTP)
-		return err == nil && placement.Room(status.Free, status.Capacity) == 0
-	})
 }
 
 func (n *Net) startPeer(name string, p Peer, liarsWait bool) error {
