@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/larchain/tracewell/internal/larchain/bundle"
@@ -35,8 +36,10 @@ func (c *pinCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := logsync.PublishPin(ctx, conn, old, next, source); err != nil {
+	if err := logsync.PublishPin(ctx, conn, old, next, source); errors.Is(err, logsync.ErrFewKeepers) {
 		return fmt.Errorf("%s is unchanged: %w. Check that its peers run, and have been upgraded", c.Root, err)
+	} else if err != nil {
+		return fmt.Errorf("%s is unchanged: %w", c.Root, err)
 	}
 	if err := disk.Publish(c.Root, next.Marshal()); err != nil {
 		return err

@@ -86,27 +86,37 @@ func PublishPin(ctx context.Context, conn transport.Conn, old, next *history.Roo
 	return nil
 }
 
+// ErrFewKeepers means that the peers kept [PublishPin] from its end.
+var ErrFewKeepers = errors.New("too few peers keep them")
+
+var errUnread = errors.New("the archive node did not give them")
+
 func giveAll(ctx context.Context, c routing.Caller, table *routing.Table, keepers []transport.Contact, source history.Feed, first, end uint64) error {
 	var (
 		calls    sync.WaitGroup
 		answered atomic.Int64
 		mu       sync.Mutex
 		hosts    = map[netip.Prefix]bool{}
+		unread   error
 	)
 	for _, keeper := range keepers {
 		calls.Go(func() {
 			if err := HasCheckpoint(ctx, c, keeper); err != nil && !errors.Is(err, history.ErrBehind) {
 				return
 			}
-			if answered.Add(1); give(ctx, c, keeper, source, first, end) == nil {
-				mu.Lock()
-				defer mu.Unlock()
+			answered.Add(1)
+			err := give(ctx, c, keeper, source, first, end)
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
 				hosts[table.Host(keeper)] = true
+			} else if errors.Is(err, errUnread) {
+				unread = err
 			}
 		})
 	}
 	if calls.Wait(); len(hosts) < item.Quorum {
-		return cmp.Or(ctx.Err(), fmt.Errorf("%d peers have answered, and %d hosts have taken them, where %d must", answered.Load(), len(hosts), item.Quorum))
+		return cmp.Or(ctx.Err(), unread, fmt.Errorf("%w: %d peers have answered, and %d hosts have taken them, where %d must", ErrFewKeepers, answered.Load(), len(hosts), item.Quorum))
 	}
 	return nil
 }
@@ -118,7 +128,7 @@ func give(ctx context.Context, c routing.Caller, keeper transport.Contact, sourc
 		count := int(min(end, (epoch+1)*history.EpochSize) - first)
 		want, err := source.HeaderHashes(ctx, first, count)
 		if err != nil {
-			return err
+			return fmt.Errorf("%w: %w", errUnread, err)
 		}
 		if got, _ := (&remote{caller: c, peer: keeper}).hashes(ctx, TypeHeaderHashes, first, count); slices.Equal(got, want) {
 			first, progress = first+uint64(count), time.Now()
