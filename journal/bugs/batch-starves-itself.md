@@ -23,9 +23,9 @@ That list still takes 80 s, since such a hash is now searched for until its dead
 | The blocks of hashes that were found late were refused | They were fetched outside the throttle, with one try |
 | At 1 Mbit/s, ordinary blocks were refused that come alone | The throttle never goes below three |
 
-**Fix.** A fetch that runs out of time in a crowd also takes away the idle slots. One of which a part had come gets a last try with the line to itself. Late hashes go through the throttle like any other.
-A block of which nothing comes gets no such try, or each lost block would stop the run for a timeout.
+**Fix.** A fetch that runs out of time in a crowd also takes away the idle slots. If any part of any block came slowly meanwhile, it gets a last try with the line to itself. Late hashes go through the throttle like any other.
+To go by its own parts alone was tried first. At 700 kbit/s, 2 of 30 blocks then had none and were refused.
 
 **Test.** `TestNoBlockIsLostThatWouldComeAlone`, which failed before. The tester's three scripts pass, in one run each.
 
-**Cost.** A block whose only holder is too slow holds up the whole run for one more timeout.
+**Cost.** On a full line, a lost block holds up the whole run for one more timeout.

@@ -35,7 +35,7 @@ type throttle struct {
 	free chan struct{}
 	// line has a share for each slot that there can be. A fetch's last try takes them all.
 	line *semaphore.Weighted
-	// crowding counts the fetches that were slow and yet delivered, which shows a full line.
+	// crowding counts the fetches that were slow and yet delivered, wholly or in part, which shows a full line.
 	crowding atomic.Int64
 	// waiting counts the bytes that are fetched and not yet written. Only the next in turn waits for written.
 	waiting atomic.Int64
@@ -127,8 +127,14 @@ func await(ctx context.Context, ready <-chan struct{}) error {
 func (t *throttle) inSlot(ctx context.Context, fetch attempt) error {
 	for again, alone := false, false; ; again = true {
 		crowding, slots := t.crowding.Load(), t.width()
-		var arriving atomic.Bool
-		sharers, err := t.try(ctx, alone, func() error { return fetch(func() { arriving.Store(true) }) })
+		sharers, err := t.try(ctx, alone, func() error {
+			began := time.Now()
+			return fetch(func() {
+				if time.Since(began) > patience {
+					t.crowding.Add(1)
+				}
+			})
+		})
 		if errors.Is(err, query.ErrUnknownHash) { // It has waited for a silent peer, and not for the line.
 			t.free <- struct{}{}
 			return err
@@ -140,12 +146,12 @@ func (t *throttle) inSlot(ctx context.Context, fetch attempt) error {
 				return err
 			}
 		}
-		// With no part of its block, only others show that the line was full: many that shared it, or slow ones that came meanwhile.
+		// If nothing has come meanwhile, the blocks may all be lost. Only a crowd is then tried again.
 		switch fewer := shared && (!again || t.width() <= slots/2); {
-		case unavailable && sharers > 1 && arriving.Load():
+		case unavailable && sharers > 1 && t.crowding.Load() > crowding:
 			alone = !fewer
 			continue
-		case fewer, unavailable && !again && t.crowding.Load() > crowding:
+		case fewer:
 			continue
 		case slow && err == nil:
 			t.crowding.Add(1)

@@ -128,7 +128,9 @@ func (l *thinLine) Replay(ctx context.Context, number uint64, _ int) (*query.Blo
 		if beat.Sleep(ctx, tick) != nil {
 			return nil, query.Refuse(query.Unavailable, "time ran out")
 		}
-		query.Reporter(ctx)(query.Progress{})
+		if number != l.firstHeavy+1 { // which comes in one piece
+			query.Reporter(ctx)(query.Progress{})
+		}
 	}
 	return &query.Block{Header: larchain.Header{Number: number}}, nil
 }
