@@ -29,3 +29,5 @@ To go by its own parts alone was tried first. At 700 kbit/s, 2 of 30 blocks then
 **Test.** `TestNoBlockIsLostThatWouldComeAlone`, which failed before. The tester's three scripts pass, in one run each.
 
 **Cost.** On a full line, a lost block holds up the whole run for one more timeout.
+
+**Left.** If three fetches fill a line and not even one head comes in a whole timeout, they pass for lost. At 700 kbit/s the last form passed four runs of four; one that counted only late parts lost two blocks in one run of four.

@@ -127,10 +127,11 @@ func await(ctx context.Context, ready <-chan struct{}) error {
 func (t *throttle) inSlot(ctx context.Context, fetch attempt) error {
 	for again, alone := false, false; ; again = true {
 		crowding, slots := t.crowding.Load(), t.width()
+		var begun atomic.Bool // its own block has, however early
 		sharers, err := t.try(ctx, alone, func() error {
 			began := time.Now()
 			return fetch(func() {
-				if time.Since(began) > patience {
+				if begun.Store(true); time.Since(began) > patience {
 					t.crowding.Add(1)
 				}
 			})
@@ -148,7 +149,7 @@ func (t *throttle) inSlot(ctx context.Context, fetch attempt) error {
 		}
 		// If nothing has come meanwhile, the blocks may all be lost. Only a crowd is then tried again.
 		switch fewer := shared && (!again || t.width() <= slots/2); {
-		case unavailable && sharers > 1 && t.crowding.Load() > crowding:
+		case unavailable && sharers > 1 && (begun.Load() || t.crowding.Load() > crowding):
 			alone = !fewer
 			continue
 		case fewer:

@@ -117,7 +117,9 @@ type thinLine struct {
 	lateHolders
 	firstHeavy uint64
 	takes      time.Duration
-	sharers    atomic.Int64
+	// If headsOnly is set, nothing shows between a block's head and its end. Otherwise all but one come in many parts.
+	headsOnly bool
+	sharers   atomic.Int64
 }
 
 func (l *thinLine) Replay(ctx context.Context, number uint64, _ int) (*query.Block, error) {
@@ -128,7 +130,7 @@ func (l *thinLine) Replay(ctx context.Context, number uint64, _ int) (*query.Blo
 		if beat.Sleep(ctx, tick) != nil {
 			return nil, query.Refuse(query.Unavailable, "time ran out")
 		}
-		if number != l.firstHeavy+1 { // which comes in one piece
+		if l.headsOnly && left == l.takes || !l.headsOnly && number != l.firstHeavy+1 {
 			query.Reporter(ctx)(query.Progress{})
 		}
 	}
@@ -137,7 +139,8 @@ func (l *thinLine) Replay(ctx context.Context, number uint64, _ int) (*query.Blo
 
 func TestNoBlockIsLostThatWouldComeAlone(t *testing.T) {
 	for _, takes := range []time.Duration{time.Second, 4 * time.Second, 9 * time.Second} {
-		for _, late := range []bool{false, true} {
+		for kind := range 4 {
+			late, headsOnly := kind%2 == 1, kind >= 2
 			synctest.Test(t, func(t *testing.T) {
 				const light, heavy = 200, 24
 				var targets []query.Target
@@ -149,7 +152,7 @@ func TestNoBlockIsLostThatWouldComeAlone(t *testing.T) {
 				calls, err := tracer.New("callTracer", nil)
 				must(t, err)
 				lost, began := 0, time.Now()
-				job := Job{Backend: query.Cached(&thinLine{firstHeavy: 1 + light, takes: takes}), Tracer: calls, Parallel: 64, Timeout: 10 * time.Second}
+				job := Job{Backend: query.Cached(&thinLine{firstHeavy: 1 + light, takes: takes, headsOnly: headsOnly}), Tracer: calls, Parallel: 64, Timeout: 10 * time.Second}
 				job.Report = func(_ query.Target, err error) {
 					if err != nil {
 						lost++
@@ -157,7 +160,7 @@ func TestNoBlockIsLostThatWouldComeAlone(t *testing.T) {
 				}
 				must(t, job.Run(t.Context(), List{Targets: slices.Values(targets)}, io.Discard))
 				if lost > 0 || time.Since(began) > 3*heavy*takes {
-					t.Errorf("of blocks that take %v (found late: %v), %d were lost in %v", takes, late, lost, time.Since(began))
+					t.Errorf("of blocks that take %v (found late: %v; heads only: %v), %d were lost in %v", takes, late, headsOnly, lost, time.Since(began))
 				}
 			})
 		}
