@@ -12,3 +12,15 @@ With such a router, the peer now keeps a port that it was granted for as long as
 
 **Cost.** On a router that names owners, the port is closed for a moment at each renewal. On one that does not, a port that a neighbour has taken is replaced only at the renewal after the peer has found itself unreachable.
 A peer that is unreachable for another reason, or is killed, can still leave up to four further ports mapped there: nothing tells it whose they are.
+
+## A slow deletion
+
+**Found by** a further tester (a model). A router took 1.3 s to delete, so the peer moved to another port and was out of reach for 83 to 118 s.
+
+**Cause.** The fix above gave up on a deletion after 1 s, and took the port for another's. Also, by reading: a permanent mapping that could not be renewed counted as ended after an hour, so one unanswered search then lost its port.
+
+**Fix.** A renewal waits for the deletion, within 30 s for the whole request, and asks for the same port whatever the answer. If that fails it tries again in seconds. Each sight of a permanent mapping counts for another hour.
+
+**Tests.** `TestARenewalKeepsItsPortIfADeletionIsSlowOrUnconfirmed`, `TestAPortThatWasGivenBackIsAskedForAtOnce` and `TestOnlyAPermanentMappingOutlastsItsLeaseUnrenewed`.
+
+**Cost.** A router that hangs holds a request for 30 s, not 10. Nothing waits for that.

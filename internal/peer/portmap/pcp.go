@@ -45,7 +45,7 @@ func mapByPCP(r Router, secret []byte, inside, wanted uint16) (grant, error) {
 		Nonce: [12]byte(mac.Sum(nil)), Protocol: protocolUDP, Inside: inside, Outside: wanted, OutsideAddr: netip.IPv4Unspecified().As16(),
 	}
 	answer, err := request.send(r)
-	return grant{answer.Outside, time.Duration(answer.Lifetime) * time.Second, false, func() error {
+	return grant{outside: answer.Outside, lifetime: time.Duration(answer.Lifetime) * time.Second, release: func() error {
 		request.Lifetime, request.Outside = 0, 0
 		_, err := request.send(r)
 		return err

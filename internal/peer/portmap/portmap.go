@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -77,28 +78,47 @@ func (m *Mapping) Keep(ctx context.Context, reached func() uint16) {
 			secret = lasting
 		}
 	}
-	var ends time.Time // when the router drops the mapping
+	var held term
 	for first := true; ; first = false {
 		asked := time.Now()
 		g, err := m.ask(ctx, secret, reached)
+		held.update(asked, g, err)
 		switch was := m.Outside(); {
 		case err == nil:
-			if release = g.release; !g.unrenewed {
-				ends = asked.Add(cmp.Or(g.lifetime, lease))
-			}
+			release = g.release
 			if m.outside.Store(uint32(g.outside)); g.outside != was {
 				m.Logger.Info("the router forwards a port to this peer", "outside", g.outside, "inside", m.Port)
 			}
-		case ctx.Err() == nil && time.Now().After(ends) && (first || was != 0):
+		case ctx.Err() == nil && time.Now().After(held.ends) && (first || was != 0):
 			m.outside.Store(0)
 			m.Logger.Info("the router does not forward a port on request", "err", err)
 		}
-		if beat.Sleep(ctx, nextRequest(time.Until(ends))) != nil {
+		if beat.Sleep(ctx, nextRequest(time.Until(held.ends))) != nil {
 			break
 		}
 	}
 	if m.outside.Store(0); release != nil {
 		_ = release() // the lease ends by itself
+	}
+}
+
+// A term says how long a mapping can be counted on.
+type term struct {
+	ends time.Time
+	// permanent says that the router set no end. It may still forget, so each sight of the mapping counts for one lease.
+	permanent bool
+}
+
+// update takes in the outcome of a request.
+func (t *term) update(asked time.Time, g grant, err error) {
+	switch {
+	case errors.Is(err, errGivenBack):
+		*t = term{ends: asked}
+	case err != nil:
+	case !g.unrenewed:
+		*t = term{asked.Add(cmp.Or(g.lifetime, lease)), g.permanent}
+	case t.permanent:
+		t.ends = asked.Add(lease)
 	}
 }
 
@@ -115,6 +135,7 @@ type grant struct {
 	lifetime time.Duration
 	// unrenewed says that it is the last one, which still ends when that does.
 	unrenewed bool
+	permanent bool
 	release   func() error
 }
 
@@ -150,7 +171,7 @@ func mapByNATPMP(r Router, inside, wanted uint16) (grant, error) {
 	if err != nil {
 		return grant{}, err
 	}
-	return grant{mapped.MappedExternalPort, time.Duration(mapped.PortMappingLifetimeInSeconds) * time.Second, false, func() error {
+	return grant{outside: mapped.MappedExternalPort, lifetime: time.Duration(mapped.PortMappingLifetimeInSeconds) * time.Second, release: func() error {
 		_, err := client.AddPortMapping("udp", int(inside), 0, 0)
 		return err
 	}}, nil

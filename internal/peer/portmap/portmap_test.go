@@ -32,6 +32,9 @@ type mock struct {
 	// taken and permanent, if set, replace the usual codes of its two UPnP faults.
 	taken, permanent        atomic.Int32
 	noRepeats, namesNoOwner atomic.Bool
+	// deleting is how long a deletion by UPnP takes. With losesDeletionAnswer, it is done and not confirmed.
+	deleting            atomic.Int64
+	losesDeletionAnswer atomic.Bool
 	// ignore is how many of the next PCP requests get no answer.
 	ignore atomic.Int32
 	nonce  string // of the first of those
@@ -170,6 +173,11 @@ func (m *mock) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fault = cmp.Or(int(m.taken.Load()), 718)
 	case action.NewLeaseDuration > 0:
 		fault = cmp.Or(int(m.permanent.Load()), 725)
+	case strings.Contains(name, "DeletePortMapping"):
+		time.Sleep(time.Duration(m.deleting.Load()))
+		if m.set(action.NewExternalPort, "", false); m.losesDeletionAnswer.Load() {
+			panic(http.ErrAbortHandler)
+		}
 	default:
 		m.set(action.NewExternalPort, action.NewInternalPort, strings.Contains(r.Header.Get("SOAPAction"), "AddPortMapping"))
 	}
@@ -336,6 +344,26 @@ func TestARouterThatRefusesARepeatKeepsOnePort(t *testing.T) {
 	defer m.mu.Unlock()
 	if len(m.forwards) != 1 || again.Outside() != first.Outside() {
 		t.Errorf("port %d became %d, and the router has %v", first.Outside(), again.Outside(), m.forwards)
+	}
+}
+
+func TestARenewalKeepsItsPortIfADeletionIsSlowOrUnconfirmed(t *testing.T) {
+	for _, slow := range []bool{true, false} {
+		t.Run(fmt.Sprint(slow), func(t *testing.T) {
+			t.Parallel()
+			m := newMock(t, "UPnP", netip.Addr.String)
+			m.noRepeats.Store(true)
+			mapping, _, _ := keep(t, m)
+			if m.losesDeletionAnswer.Store(!slow); slow {
+				m.deleting.Store(int64(1500 * time.Millisecond))
+			}
+			renewed, _, err := mapping.Renew(t.Context(), mapping.Outside)
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			if err != nil || renewed != mapping.Outside() || len(m.forwards) != 1 || m.forwards[renewed] == "" {
+				t.Errorf("port %d became %d, with the error %v, and the router has %v", mapping.Outside(), renewed, err, m.forwards)
+			}
+		})
 	}
 }
 

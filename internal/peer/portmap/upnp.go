@@ -24,10 +24,13 @@ var (
 	permanentFaults = []int{402, 501, 725}
 )
 
+// errGivenBack says that a mapping was deleted in order to renew it, and has not been made again.
+var errGivenBack = errors.New("the port was given back for its renewal")
+
 // mapByUPnP has a router forward an outside port: the wanted one, if it is free.
 // works reports whether a port was granted before, and still leads here.
 func mapByUPnP(ctx context.Context, r Router, secret []byte, inside, wanted uint16, works func(uint16) bool) (grant, error) {
-	ctx, cancel := context.WithTimeout(ctx, 10*answerTime)
+	ctx, cancel := context.WithTimeout(ctx, 30*answerTime)
 	defer cancel()
 	services, err := findServices(ctx, r)
 	// A router may list a connection for each kind of line that it could have, and use one.
@@ -44,6 +47,11 @@ func mapByUPnP(ctx context.Context, r Router, secret []byte, inside, wanted uint
 // forward is [mapByUPnP] for one service.
 func (s service) forward(ctx context.Context, r Router, secret []byte, inside, wanted uint16, works func(uint16) bool) (_ grant, err error) {
 	seconds, freed := uint32(lease.Seconds()), false
+	defer func() {
+		if err != nil && freed {
+			err = errors.Join(errGivenBack, err)
+		}
+	}()
 	// A restarted peer tries the same other ports, and so finds the mapping that a kill left behind.
 	others := rand.New(rand.NewChaCha8(sha256.Sum256(slices.Concat([]byte("tracewell UPnP ports"), secret))))
 	for range 5 {
@@ -51,7 +59,7 @@ func (s service) forward(ctx context.Context, r Router, secret []byte, inside, w
 		fault, refused := errors.AsType[*soap.SOAPFaultError](err)
 		switch {
 		case err == nil:
-			return grant{outside: wanted, release: func() error { return s.remove(wanted) }}, nil
+			return grant{outside: wanted, permanent: seconds == 0, release: func() error { return s.release(wanted) }}, nil
 		case refused && slices.Contains(otherPortFaults, fault.Detail.UPnPError.Errorcode):
 			// Some routers call a renewal a conflict.
 			own, named := s.isOwn(ctx, r, inside, wanted)
@@ -60,10 +68,11 @@ func (s service) forward(ctx context.Context, r Router, secret []byte, inside, w
 					if !works(wanted) { // It may be another machine's by now.
 						return nil
 					}
-					return s.remove(wanted)
+					return s.release(wanted)
 				}}, nil
 			}
-			if !freed && own && s.remove(wanted) == nil {
+			if !freed && own {
+				_ = s.remove(ctx, wanted) // Only asking for the port again shows whether it is free.
 				freed = true
 				continue
 			}
@@ -109,9 +118,14 @@ func (s service) connected(ctx context.Context) bool {
 	return s.soap.PerformActionCtx(ctx, s.kind, "GetStatusInfo", nil, &status) == nil && status.NewConnectionStatus == "Connected"
 }
 
-func (s service) remove(outside uint16) error {
+// release is remove for a peer that is stopping, and so does not wait for a slow router.
+func (s service) release(outside uint16) error {
 	ctx, cancel := context.WithTimeout(context.Background(), answerTime)
 	defer cancel()
+	return s.remove(ctx, outside)
+}
+
+func (s service) remove(ctx context.Context, outside uint16) error {
 	return s.soap.PerformActionCtx(ctx, s.kind, "DeletePortMapping", entryOf(outside), nil)
 }
 
