@@ -73,12 +73,13 @@ func jsonLine(v any) []byte {
 
 // inDoubt reports whether the key may have signed more than the history has.
 func (f folder) inDoubt() (bool, error) {
-	m, from, err := ReadMark(f.mark)
+	m, from, err := readMarkFile(f.mark)
 	if from != Original {
 		return from == Copied || f.Marked, err
 	}
-	size := f.History.Size()
-	return !f.hasKey(m.Key) || size < m.Size || size == m.Size && size > 0 && f.Newest != m.Newest, err
+	succeeded, unknown := isSucceeded(m, f.mark, f.public())
+	size, err := f.History.Size(), errors.Join(err, unknown)
+	return succeeded || !f.hasKey(m.Key) || size < m.Size || size == m.Size && size > 0 && f.Newest != m.Newest, err
 }
 
 func (f folder) public() ed25519.PublicKey { return f.key.Public().(ed25519.PublicKey) }

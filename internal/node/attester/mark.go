@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -81,22 +80,6 @@ func readMarkFile(path string) (markFile, Provenance, error) {
 		return f, Copied, err
 	}
 	return f, Original, err
-}
-
-// Succeed is for an attester that is about to sign from the mark at path. If that is a copy, and its original is still on
-// this machine, that becomes a copy too. A failure is only logged, since a bad disk is a usual reason to move.
-func Succeed(path string) {
-	own, from, err := readMarkFile(path)
-	if err != nil || from != Copied || own.Path == "" {
-		return
-	}
-	left, from, err := readMarkFile(own.Path)
-	if from == Original && left.Key.Equal(own.Key) {
-		err = supersede(own.Path, nil, func() error { return disk.Publish(own.Path, left.marshal()) })
-	}
-	if err != nil {
-		slog.Warn("the folder that this one was copied from may still pass for the original; never start on it again", "error", err)
-	}
 }
 
 // Write returns once the mark is durable. After a crash the file is the old one or the new, and original.

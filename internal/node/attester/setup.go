@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"github.com/larchain/tracewell/internal/base/occupant"
@@ -12,7 +13,12 @@ import (
 
 // InitFolder is [Init] for the folder at a path. On return the key is durable, whoever wrote it.
 func InitFolder(path string, key ed25519.PrivateKey) (ed25519.PublicKey, error) {
-	return initFolderWith(path, key, saved{})
+	_, keyless := os.Stat(filepath.Join(path, keyFile))
+	public, err := initFolderWith(path, key, saved{})
+	if err == nil && key != nil && keyless != nil { // It may be a restore from the key alone.
+		succeed(filepath.Join(path, MarkFile), public)
+	}
+	return public, err
 }
 
 func initFolderWith(path string, key ed25519.PrivateKey, signed saved) (ed25519.PublicKey, error) {
