@@ -8,6 +8,7 @@
 
 A new tester (a model) found that this first version downloaded for good: with one inode left, or after any drop, it offered its whole capacity again. So once they have run out, the old conversion applies until there are plenty.
 The next tester found that a small disk never has plenty, so 15 s without inodes left a peer empty. The shortage now also ends with room for twice the files that it began at (`TestAStoreHasRoomAgainOnceOthersFreeTheirInodes`).
+A third found that a peer with 60% of the inodes never has that either. Its own drops leave the sum of its files and the spare inodes as it was, so any clear rise of that sum, a 32nd and 8 more, now ends the shortage (`TestAStoreThatHadMostInodesHasRoomAgainToo`).
 
 **Tests.** `TestInodesLimitAStoresFilesAndNotItsBytes` and `older/few_inodes.py`. `TestRoomCannotUseUpTheInodes` asked for the old conversion, so the first replaces it.
 

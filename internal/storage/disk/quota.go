@@ -15,6 +15,8 @@ const (
 	// entrySize covers a file's share of the folder's own blocks. On exFAT, a name of 60 characters takes all of it.
 	entrySize = 192
 
+	// fewFiles covers those that are made or removed while the device is probed.
+	fewFiles      = 8
 	plentyOfFiles = 1 << 15
 )
 
@@ -38,7 +40,7 @@ type Quota struct {
 	// spareFiles is how many more files the device has inodes for, and countSpare how many it had at the last Probe.
 	spareFiles int64
 	countSpare func() int64
-	// ranOutAt is how many files the folder needed when they ran out, or zero once there is room for twice that, or plenty.
+	// ranOutAt is how many files the folder needed when they ran out, or zero once others have freed clearly more than that.
 	// Meanwhile each spare one counts for one unit of room, or every drop would seem to free the whole capacity.
 	ranOutAt int64
 	fault    error
@@ -123,7 +125,7 @@ func (q *Quota) Probe() (available int64, err error) {
 		q.device, q.spareFiles = q.used+available, q.countSpare()
 		if own := q.files.count(); q.spareFiles == 0 {
 			q.ranOutAt = max(q.ranOutAt, own+1)
-		} else if own+q.spareFiles >= 2*q.ranOutAt || q.spareFiles >= plentyOfFiles {
+		} else if own+q.spareFiles >= q.ranOutAt+q.ranOutAt/32+fewFiles || q.spareFiles >= plentyOfFiles {
 			q.ranOutAt = 0
 		}
 	}

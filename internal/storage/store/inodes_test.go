@@ -50,3 +50,18 @@ func TestAStoreHasRoomAgainOnceOthersFreeTheirInodes(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoreThatHadMostInodesHasRoomAgainToo(t *testing.T) {
+	device, config := &fewInodes{disktest.NewMem(), 1000}, testConfig
+	config.Sharding = 16
+	s, err := tryOpen(device, roomy, config)
+	must(t, err)
+	must(t, errors.Join(s.Put(newMaker(1).blocks(1, 2, 100, 200)), s.Tidy()))
+	own := 1000 - int(device.SpareFiles())
+	for _, spare := range []int{0, 2, own / 8} {
+		device.most = own + spare
+		if must(t, s.Tidy()); (s.Stats().Capacity == roomy) != (spare > 2) {
+			t.Errorf("with %d files and %d spare inodes it offers %d bytes", own, spare, s.Stats().Capacity)
+		}
+	}
+}
