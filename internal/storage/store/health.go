@@ -162,6 +162,8 @@ func (s *Store) refresh(id tableID, files []segment) error {
 			err = errors.Join(err, s.fs.Sync(name), s.fs.SyncDir())
 		}
 	}
+	s.stretch()
+	defer s.stretch() // The indexes need room too, once the items are listed.
 	had := s.lookIn(id).total.Count
 	if err = errors.Join(err, s.relist(id, files)); s.lookIn(id).total.Count < had {
 		s.damaged.Add(1)
