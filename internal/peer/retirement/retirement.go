@@ -8,7 +8,7 @@
 // A second file says what the peer waits for. A third, if it is there, lets it give up what it cannot read.
 //
 // A full disk may refuse a new file, and the peer may be unable to change another user's. So the
-// peer keeps an empty one ready, the blank, which becomes the request by a change of name.
+// peer keeps an empty one ready, the blank, which becomes the request by a change of name, and another for the third file.
 package retirement
 
 import (
@@ -35,7 +35,9 @@ const (
 	obstacleFile = "retire-waits"
 	blankFile    = "retire-blank"
 	abandonFile  = "retire-abandon"
-	done         = "done"
+	// keepFile is the blank of abandonFile.
+	keepFile = "retire-keep"
+	done     = "done"
 	// To lengthen a file takes no room on a full disk. So one that is padded with zeros to doneSize
 	// bytes means "done" too, and to abandonedSize bytes that data was also given up.
 	doneSize, abandonedSize = 64, 65
@@ -90,7 +92,7 @@ func Request(ctx context.Context, dir string, abandon bool, report func(Progress
 	if err := allow(dir, abandon); err != nil {
 		return nil, err
 	}
-	if err := ask(dir); err != nil {
+	if err := create(filepath.Join(dir, File), filepath.Join(dir, blankFile)); err != nil {
 		return nil, err
 	}
 	for {
@@ -121,21 +123,21 @@ func Request(ctx context.Context, dir string, abandon bool, report func(Progress
 
 // allow gives or withdraws leave to abandon data.
 func allow(dir string, abandon bool) error {
-	path := filepath.Join(dir, abandonFile)
-	if !abandon {
-		return disk.IgnoreMissing(os.Remove(path))
+	path, blank := filepath.Join(dir, abandonFile), filepath.Join(dir, keepFile)
+	if abandon {
+		return create(path, blank)
 	}
-	return os.WriteFile(path, nil, 0o644)
+	_ = os.Rename(path, blank) // for the next time
+	return disk.IgnoreMissing(os.Remove(path))
 }
 
-// ask leaves a request in a folder, unless there is one.
-func ask(dir string) error {
-	request := filepath.Join(dir, File)
-	f, err := os.OpenFile(request, os.O_WRONLY|os.O_CREATE, 0o644)
+// create makes an empty file, unless there is one. If the disk refuses, it takes the blank.
+func create(path, blank string) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o644)
 	if err == nil {
 		return f.Close()
 	}
-	if _, missing := os.Lstat(request); errors.Is(missing, fs.ErrNotExist) && os.Rename(filepath.Join(dir, blankFile), request) == nil {
+	if _, missing := os.Lstat(path); errors.Is(missing, fs.ErrNotExist) && os.Rename(blank, path) == nil {
 		return nil
 	}
 	return err
@@ -146,8 +148,10 @@ func awaitRequest(ctx context.Context, fsys disk.FS) error {
 	// Only a full disk has need of the blank, so nothing waits for it.
 	for {
 		reserveList(fsys)
-		if _, err := fsys.Size(blankFile); err != nil {
-			_ = disk.Replace(fsys, blankFile, nil)
+		for _, blank := range []string{blankFile, keepFile} {
+			if _, err := fsys.Size(blank); err != nil {
+				_ = disk.Replace(fsys, blank, nil)
+			}
 		}
 		if _, err := fsys.Size(File); err == nil {
 			_ = fsys.Rename(blankFile, File)
