@@ -56,6 +56,6 @@ The scripts are in `test/system/cases`.
 | `TestALastCopyIsRescuedWhileAnEighthIsBeingReplaced` | twice in about 30 runs | not seen since [the patrol is paced](bugs/patrol-of-large-heads.md) |
 | `blackbox faults -mode short` | 1 run of 7, at a load of over 400 | a refusal took 3.4 s, against 3 |
 | `TestAPullGoesOnInsideABlock` | once or twice, at a load of over 100 | did not repeat in 72 runs |
-| `TestLiarsCannotTalkAPeerOutOfBeingReachable` | 2 of 4,651 runs | [six causes are fixed, and two more traced](bugs/one-liar-makes-a-peer-unreachable.md) |
-| `TestAPeerBehindARouterTakesNothingEvenAfterARestart` | about 1 run in 400 | the peer has no verdict after a minute. [Traced since](bugs/hidden-peer-stays-unchecked.md#one-run-in-400-still-failed) |
+| `TestLiarsCannotTalkAPeerOutOfBeingReachable` | 2 of 4,651 runs; since the last fix, none of 6,617 with 5 peers, or of 231 in whole | [six causes are fixed, and two more traced](bugs/one-liar-makes-a-peer-unreachable.md) |
+| `TestAPeerBehindARouterTakesNothingEvenAfterARestart` | was 1 run in 400; none of 1,475 since | the peer had no verdict after a minute. [The cause is fixed](bugs/hidden-peer-stays-unchecked.md#one-run-in-400-still-failed) |
 | `TestMachines` | whenever it gets under half a core | [traced](bugs/machines-test-under-load.md). It now has [cores of its own](steady-ci.md) |
