@@ -6,12 +6,12 @@ export const ranks = { checkpoint: 0, read: 1, lookup: 2, stalled: 3 };
 
 /**
  * The first connections serve calls in order of arrival, so that none starves, and the rest serve the most urgent.
- * A lookup that is overdue gives way to one that has not been sent, on all but the very first.
+ * A lookup that is overdue gives way to the newest that has not been sent, on all but the very first.
  */
 const connections = 6, inOrder = 4, kept = 2;
 
-/** A lookup is overdue after twice the time of the slowest of the last few that found their hashes, and leastWait at least. Before any has, it is firstWait. */
-const lastFew = 8, leastWait = 250, firstWait = 1000;
+/** A lookup is overdue after twice the median time of the last few that found their hashes, within leastWait and longestWait. Before any has, it is firstWait. */
+const lastFew = 8, leastWait = 250, longestWait = 3000, firstWait = 1000;
 
 /** @typedef {{ rank: number, asked: number, sent: number, start: () => void, interrupt?: () => void }} Call */
 
@@ -79,7 +79,8 @@ export class Connections {
   #isOverdue(holder, next) {
     if (holder.rank !== ranks.lookup) return holder.rank === ranks.stalled;
     if (this.#waits.length === 0) return next.asked - holder.asked > firstWait;
-    return performance.now() - holder.sent > Math.max(leastWait, 2 * Math.max(...this.#waits));
+    const usual = this.#waits.toSorted((a, b) => a - b)[this.#waits.length >> 1];
+    return performance.now() - holder.sent > Math.min(Math.max(leastWait, 2 * usual), longestWait);
   }
 
   #assign() {
@@ -93,7 +94,7 @@ export class Connections {
       else if (place >= kept) next = waiting.find((call) => call.rank < ranks.stalled) ?? next;
       if (holder) {
         if (place < inOrder || holder.rank <= next.rank) {
-          const unsent = waiting.find((call) => call.rank === ranks.lookup && this.#isOverdue(holder, call));
+          const unsent = waiting.findLast((call) => call.rank === ranks.lookup && this.#isOverdue(holder, call));
           if (place < kept || !unsent) continue;
           [next, holder.rank] = [unsent, ranks.stalled];
         }

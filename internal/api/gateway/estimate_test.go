@@ -39,6 +39,7 @@ func TestWithItsEstimateACallDoesWhatItDoesWithAmpleGas(t *testing.T) {
 			"a record less its remainder":              {outer: asm(vm.GAS, 100, vm.DUP1+1, vm.MOD, vm.SWAP1, vm.SUB, 0, vm.SSTORE), most: 44_000},
 			"a field of a slot named after the gas":    {outer: asm(vm.GAS, vm.DUP1, vm.SLOAD, 255, vm.NOT, vm.AND, 1, vm.OR, vm.SWAP1, vm.SSTORE), most: 45_000},
 			"a record behind a low limit":              {outer: asm(0, 0, 0, 0, 0, inner, 500, vm.CALL), inner: asm(vm.GAS, 0, 0, vm.MSTORE), most: 25_000},
+			"two records, one behind a limit":          {outer: asm(vm.GAS, 0, 0, vm.LOG1, 0, 0, 0, 0, 0, inner, 5_000_000, vm.CALL), inner: asm(vm.GAS, 0, 0, vm.LOG1), most: 26_000},
 			"a load that the gas left chooses":         {outer: asm(7, 1, vm.SSTORE, 20_000_000, vm.GAS, vm.DIV, vm.SLOAD, 0, 0, vm.LOG1)},
 		} {
 			overrides := fmt.Sprintf(`{"%v":{"code":"%v"},"%v":{"code":"%v"}}`, outer, larchain.Bytes(c.outer), inner, larchain.Bytes(c.inner))
@@ -103,8 +104,8 @@ func TestAChoiceByTheGasLeftIsNoRecord(t *testing.T) {
 			choices = append(choices, asm(2+random.IntN(60), source, vm.MOD, 1+random.IntN(1<<30), vm.MUL))
 		}
 		for _, choice := range choices {
-			// The second packs it below a record, which the comparison leaves out.
-			for _, word := range [][]byte{choice, asm(choice, vm.GAS, 128, vm.SHL, vm.OR)} {
+			// The others pack it below a record, which the comparison leaves out.
+			for _, word := range [][]byte{choice, asm(choice, vm.GAS, 128, vm.SHL, vm.OR), asm(choice, 8, vm.SHL, vm.GAS, 128, vm.SHL, vm.ADD)} {
 				call := fmt.Sprintf(`"to":"%v"},"0x3",{"%[1]v":{"code":"%v"}}`, larchain.Address{0xa1}, larchain.Bytes(asm(word, 0, vm.MSTORE, 32, 0, vm.RETURN)))
 				estimate := ask(t, p.full, `eth_estimateGas {`+call)
 				if got, want := ask(t, p.full, fmt.Sprintf(`eth_call {"gas":%v,%s`, estimate, call)).String(), ask(t, p.full, `eth_call {`+call).String(); got[35:] != want[35:] {

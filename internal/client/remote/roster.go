@@ -42,6 +42,15 @@ type member struct {
 	until time.Time
 	// silent says that a poll has given up on it, and it has answered none since.
 	silent atomic.Bool
+	// lasting is its one call for a checkpoint that may outlast its poll, or nil. The roster's lock guards it.
+	lasting *checkpointCall
+}
+
+type checkpointCall struct {
+	began time.Time
+	ended chan struct{} // closed once the rest is set
+	reply []byte
+	err   error
 }
 
 func newRoster(gateways []Gateway, dropped func(int, error)) *roster {
@@ -137,15 +146,53 @@ func first[T any](ctx context.Context, r *roster, prove func(context.Context, Ga
 	return proved, failed
 }
 
-// poll runs f for all gateways at once. It fails with [failures] if it works for none, or if checkpoints conflict.
+// checkpoint calls a member for its newest one. If no other such call is open, this one runs on until ctx's deadline, however ctx ends.
+// Polls that were asked for before it began share it, and all once it is overdue: a silent gateway would otherwise hold all of a browser's connections to its host.
+func (r *roster) checkpoint(ctx context.Context, m *member, asked time.Time) ([]byte, error) {
+	r.mu.Lock()
+	call, first := m.lasting, m.lasting == nil
+	if first {
+		call = &checkpointCall{began: time.Now(), ended: make(chan struct{})}
+		m.lasting = call
+	}
+	r.mu.Unlock()
+	switch {
+	case first:
+		defer func() {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			m.lasting = nil
+			close(call.ended)
+		}()
+		lasting, cancel := context.WithDeadline(context.WithoutCancel(ctx), query.Deadline(ctx))
+		defer cancel()
+		call.reply, call.err = m.Call(lasting, "tracewell_getCheckpoint")
+		return call.reply, call.err
+	case call.began.Before(asked) && time.Since(call.began) < query.Patience(ctx)/2:
+		return m.Call(ctx, "tracewell_getCheckpoint")
+	}
+	select {
+	case <-call.ended:
+		if call.err != nil && ctx.Err() == nil { // it may be back by now
+			return r.checkpoint(ctx, m, asked)
+		}
+		return call.reply, call.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// poll gives f the checkpoints of all gateways at once. It fails with [failures] if it works for none, or if checkpoints conflict.
 // Once it has worked for one, the others have all but a tenth of the time, however fast that one was, or half if
-// they have been silent since the last poll. Their calls run on until the deadline, so that a late checkpoint counts for the next.
+// they have been silent since the last poll. A checkpoint that comes later may still count for the next.
 // While they are awaited, from half of a [query.Patience] on, it calls meanwhile, and again after each answer.
-func (r *roster) poll(ctx context.Context, meanwhile func(), f func(context.Context, Gateway) error) error {
+func (r *roster) poll(ctx context.Context, meanwhile func(), f func(checkpoint []byte) error) error {
 	type answer struct {
 		from *member
 		err  error
 	}
+	asking, cancel := context.WithCancel(ctx)
+	defer cancel()
 	members, deadline := r.inOrder(), query.Deadline(ctx)
 	span, overdue := time.Until(deadline), time.Now().Add(query.Patience(ctx)/2)
 	answers, awaited := make(chan answer, len(members)), map[*member]time.Time{}
@@ -154,10 +201,18 @@ func (r *roster) poll(ctx context.Context, meanwhile func(), f func(context.Cont
 			awaited[m] = deadline.Add(-span / 2)
 		}
 		go func() {
-			asking, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
-			defer cancel()
-			err := panics.Catch(func() error { return r.ask(asking, m, f) })
-			m.silent.Store(errors.Is(err, context.DeadlineExceeded))
+			err := panics.Catch(func() error {
+				return r.ask(asking, m, func(ctx context.Context, _ Gateway) error {
+					checkpoint, err := r.checkpoint(ctx, m, time.Now())
+					if !errors.Is(err, context.Canceled) {
+						m.silent.Store(errors.Is(err, context.DeadlineExceeded))
+					}
+					if err != nil {
+						return err
+					}
+					return f(checkpoint)
+				})
+			})
 			answers <- answer{m, err}
 		}()
 	}
