@@ -32,4 +32,5 @@ Without that half second, mere hedges made survivors, and a call of 400 slots to
 To ask all holders each question, or to wake every search at each answer, would add the most work just when peers are overloaded.
 
 The bound of 5 s is still not held. In the one late seed that was traced, deniers had sent twelve reads down to single blocks before the holder served.
+A later run missed 3 seeds of 600, by up to 1.1 s. Each had twelve reads on the slow line. In the two that were traced, a round trip took 0.25 s or more, and a denier beside the holder still answered first, so that a question took up to three tries. No single wait was to blame, and nothing was changed.
 `TestStateIsReadWithinFiveSecondsOfOneHolderServing` asks for it, and is expected to fail.

@@ -19,4 +19,4 @@ The machine's other cores were busier in the first run. In simulation, 200 clien
 
 **Cost.** A crowd that moves on through a block makes its caches fill again at each doubling. One client that wants the whole block still has them take all of it.
 
-**Left.** This shortened the waits, and did not end the refusals: 4 more came in 10,800 traces. They had [other causes](short-rest-of-a-hot-block.md). A crowd that wants a long prefix gains nothing, so `TestARushForALastCopyWhereEveryLineIsThin` fails as before.
+**Left.** This shortened the waits, and did not end the refusals: 4 more came in 10,800 traces. They had [other causes](short-rest-of-a-hot-block.md). A crowd that wants a long prefix gains nothing, so `TestARushForALastCopyWhereEveryLineIsThin` fails as before: it refused 270 to 295 of 300 in four runs without these fixes, and 252 to 300 in three with them.

@@ -14,4 +14,6 @@
 
 **Tests.** `TestLongReadsDoNotCrowdOutAShortOne`, in `internal/overlay/fetch`: 5 reads of 20 were served without the fix. `TestACacheIsAskedThoughItsHolderNamesItLate`, in its `plan`.
 
+The script then passed three times running, with none of 14,400 traces refused.
+
 **Cost.** An item's short replies can take a quarter of a line beside its long ones. Each "busy" that names a new cache costs one more call, unless the client takes the network for overloaded.
