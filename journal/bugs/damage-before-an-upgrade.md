@@ -42,7 +42,8 @@ And a kill in the first start forgot the loss, so the manifest now says that an 
 
 **Cost.** A whole folder also waits for a real gap of a few blocks, if it has locators and no bundles of their shard, until a bridge fills that.
 
-**What cannot be told.** Blocks after the last that is located, since the chain may end there.
+**What cannot be told.** Blocks after the last that is located, or before the first, since what is stored may end there.
+My first version took a short gap from block 1 for chance. A new tester (a model) showed that a whole folder then never retired if its bridge had `--from 10`.
 
 ## Smaller faults
 
