@@ -10,3 +10,7 @@ The times are compared so that a note which a later restore cannot replace does 
 **Test.** `TestAFolderThatWasSetAsideForARestoreAsks`.
 
 **Cost.** One small file outside the attester's folder. Where the parent cannot be written, a restore only warns, and the old folder must be deleted by hand, as after a move to another machine.
+
+**It caused a bug.** A further tester (a model) ran `init --key` as root under a strict umask, and gave the folder to the service's user, who could not read the note and was refused. Notes are now readable by all. `TestANoteCanBeReadByTheUserThatGetsTheFolder` failed without that.
+
+**Left.** If the folder *above* is set aside and put back, the note goes with the wrong one: `attesters/attester_parent_set_aside.py`. A note one level higher would only move that case, and nothing on a disk shows that the disk was away.

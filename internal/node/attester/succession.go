@@ -47,9 +47,12 @@ func leaveNotes(own markFile, path string, key ed25519.PublicKey) error {
 	for _, note := range notesOf(own, path, key) {
 		failed := disk.IgnoreMissing(os.Remove(note)) // Publish would follow a link.
 		if failed == nil {
-			failed = disk.IgnoreMissing(disk.Publish(note, []byte(born)))
+			failed = disk.Publish(note, []byte(born))
 		}
-		err = errors.Join(err, failed)
+		if failed == nil {
+			failed = os.Chmod(note, 0o644) // The folder may be given to another user, and the note stays this one's.
+		}
+		err = errors.Join(err, disk.IgnoreMissing(failed))
 	}
 	return err
 }

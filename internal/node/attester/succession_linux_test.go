@@ -1,9 +1,11 @@
 package attester
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -54,5 +56,16 @@ func TestANoteFromBeforeAFoldersLastSaveIsIgnored(t *testing.T) {
 	check(errors.Join(os.WriteFile(note, []byte("another"), 0o600), os.Chtimes(note, time.Time{}, time.Now().Add(-time.Hour))))
 	if h.asks() {
 		t.Error("it asks")
+	}
+}
+
+func TestANoteCanBeReadByTheUserThatGetsTheFolder(t *testing.T) {
+	h := home(filepath.Join(t.TempDir(), "attester"))
+	public, key, err := ed25519.GenerateKey(nil)
+	check(err)
+	defer syscall.Umask(syscall.Umask(0o077))
+	must(InitFolder(string(h), key))
+	if mode := must(os.Stat(notesOf(markFile{}, h.file(MarkFile), public)[0])).Mode(); mode.Perm() != 0o644 {
+		t.Errorf("its mode is %v", mode)
 	}
 }

@@ -30,3 +30,17 @@ func TestAPortThatWasGivenBackIsAskedForAtOnce(t *testing.T) {
 		t.Errorf("it waits for %v", wait)
 	}
 }
+
+func TestARouterThatAllowsNoChangeIsAskedEverLess(t *testing.T) {
+	var held term
+	now := time.Now()
+	held.update(now, grant{}, nil)
+	requests := 0
+	for end := now.Add(lease); now.Before(end); now = now.Add(nextRequest(held.ends.Sub(now))) {
+		held.update(now, grant{}, errGivenBack)
+		requests++
+	}
+	if requests > 40 {
+		t.Errorf("%d requests in %v", requests, lease)
+	}
+}
