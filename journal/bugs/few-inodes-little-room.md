@@ -13,3 +13,5 @@ A third found that a peer with 60% of the inodes never has that either. Its own 
 **Tests.** `TestInodesLimitAStoresFilesAndNotItsBytes` and `older/few_inodes.py`. `TestRoomCannotUseUpTheInodes` asked for the old conversion, so the first replaces it.
 
 **Cost.** Such a peer offers all of its capacity until the inodes run out, and is then full at once. It then hands most of its shards over, and offers as little as before.
+
+**Left.** A fourth tester saw it hand over all of them, where the release kept about 50 bundles (`returns/inodes_own_files.py`). A drop lowers the offer by its bytes, and raises it by one unit for each file. Nothing is lost, since drops need proof. No fix was tried: each of the three before it needed another.
