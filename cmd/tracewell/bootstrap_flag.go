@@ -30,13 +30,19 @@ func (f bootstrapFlag) entries() ([]string, error) {
 
 // loadRoot reads a root file, and adds the flag's addresses to its own.
 func (f bootstrapFlag) loadRoot(path string) (*history.Root, error) {
+	_, joining, err := f.loadRoots(path)
+	return joining, err
+}
+
+// loadRoots returns a root file as it is, and with the flag's peers.
+func (f bootstrapFlag) loadRoots(path string) (root, joining *history.Root, err error) {
 	entries, err := f.entries()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	root, err := bundle.LoadRoot(path)
-	if err != nil {
-		return nil, err
+	if root, err = bundle.LoadRoot(path); err != nil {
+		return nil, nil, err
 	}
-	return root.WithBootstrap(entries...)
+	joining, err = root.WithBootstrap(entries...)
+	return root, joining, err
 }

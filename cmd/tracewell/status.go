@@ -50,7 +50,7 @@ func (c *statusCmd) Validate() error {
 }
 
 func (c *statusCmd) Run(ctx context.Context) error {
-	root, err := c.Join.loadRoot(c.Root)
+	root, joining, err := c.Join.loadRoots(c.Root)
 	if err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	}
 	endpoint := transport.New(conn, transport.Config{})
 	defer endpoint.Close()
-	taker := census.New(root, endpoint, chainindex.Verifier{Trust: index.TrustOf(root)})
+	taker := census.New(joining, endpoint, chainindex.Verifier{Trust: index.TrustOf(root)})
 	defer taker.Close()
 	if c.Block != nil {
 		err = c.printHolders(ctx, taker)

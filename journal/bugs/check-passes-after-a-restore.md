@@ -28,7 +28,10 @@ Peers that have all gone back to snapshots send what peers send that were only s
 
 **Cost.** One small file in the cache folder. If that cannot be written, the check warns, and runs as before.
 
-**Left.** A machine that has run no check since the snapshots cannot know. Nor can it after the root file's pin has changed, though the pin then bounds the loss.
+**Left.** A machine that has run no check since the snapshots cannot know. Nor can it after the root file has changed.
+
+A tester (a model) found two faults. The record left out the bootstrap peers, so a second network of the same chain was called lost for being behind the first. It is now kept for each root file.
+And after a devnet's whole chain was put back, the advice could not help. The message now names `--state`.
 
 ## False room cannot be found out
 

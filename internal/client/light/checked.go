@@ -28,12 +28,10 @@ type Checked struct {
 	root  *history.Root
 }
 
-// CheckedIn returns the record below a folder, or below the user's cache folder if that is empty.
+// CheckedIn returns a root file's record, below a folder or else the user's cache folder. Two networks may differ only in their bootstrap peers.
 func CheckedIn(stateDir string, root *history.Root) Checked {
 	stateDir = orCache(stateDir)
-	network := *root
-	network.Bootstrap = nil // which each run may add to
-	return Checked{stateDir, subfolder(stateDir, network.Marshal()), root}
+	return Checked{stateDir, subfolder(stateDir, root.Marshal()), root}
 }
 
 // Size returns the number of blocks under the saved checkpoint, or under the root file's pin if no sound one is saved.

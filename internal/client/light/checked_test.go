@@ -10,7 +10,7 @@ import (
 	"github.com/larchain/tracewell/internal/proof/history"
 )
 
-func TestTheNewestCheckedCheckpointIsKeptWhateverTheBootstrapPeers(t *testing.T) {
+func TestTheNewestCheckedCheckpointIsKeptForEachRootFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 5, ShardBits: 1, Blocks: 2})
 		state, log := filepath.Join(t.TempDir(), "state"), history.NewLog(n.Root)
@@ -27,12 +27,15 @@ func TestTheNewestCheckedCheckpointIsKeptWhateverTheBootstrapPeers(t *testing.T)
 				t.Fatal(err)
 			}
 		}
-		joining, err := n.Root.WithBootstrap("127.0.0.9:1")
+		if size, err := light.CheckedIn(state, n.Root).Size(t.Context()); err != nil || size != seen[1].Size() {
+			t.Errorf("the size is %d, %v; want %d", size, err, seen[1].Size())
+		}
+		sibling, err := n.Root.WithBootstrap("127.0.0.9:1")
 		if err != nil {
 			t.Fatal(err)
 		}
-		if size, err := light.CheckedIn(state, joining).Size(t.Context()); err != nil || size != seen[1].Size() {
-			t.Errorf("the size is %d, %v; want %d", size, err, seen[1].Size())
+		if size, err := light.CheckedIn(state, sibling).Size(t.Context()); err != nil || size != sibling.Anchor().Size() {
+			t.Errorf("for another network, the size is %d, %v", size, err)
 		}
 	})
 }

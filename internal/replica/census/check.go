@@ -78,21 +78,22 @@ func (c *Census) verdict(l Limits) (*Census, error) {
 	return c, nil
 }
 
-// problems returns what is wrong in both of two censuses.
+// problems returns what is wrong in a census, apart from what may have been on its way since an earlier one.
 func problems(before, now *Census, l Limits) []Problem {
 	found := []Problem{}
 	add := func(kind, format string, args ...any) {
 		found = append(found, Problem{kind, fmt.Sprintf(format, args...)})
 	}
-	missed := before.Lost.Union(before.Unproven).Union(before.unstored(l.From))
-	lasted := func(missing blockset.Set) blockset.Set { return missing.Minus(missing.Minus(missed)) }
+	// Only a block that has become final since the first census may still be on its way.
+	lasted := func(missing blockset.Set) blockset.Set { return missing.Within(blockset.Through(0, before.Newest)) }
 	lost, late := lasted(now.Lost), lasted(now.unstored(l.From))
 	var doubt string
 	if now.late > 0 {
 		doubt = fmt.Sprintf("; they may be on %s that did not answer in time", plural(uint64(now.late), "peer"))
 	}
 	if now.Newest+1 < l.Seen {
-		add("lost", "an earlier check saw final blocks up to %d, and the peers now know of none after %d; run a bridge that follows the chain", l.Seen-1, now.Newest)
+		add("lost", "an earlier check saw final blocks up to %d, and the peers now know of none after %d; "+
+			"run a bridge that follows the chain, or if the chain itself was put back, name a new --state folder", l.Seen-1, now.Newest)
 	}
 	if len(lost) > 0 {
 		add("lost", "blocks of which no copy was found: %s%s", some(lost.Len(), lost), doubt)
@@ -106,7 +107,7 @@ func problems(before, now *Census, l Limits) []Problem {
 	if unproven := lasted(now.Unproven); len(unproven) > 0 {
 		add("scarce", "blocks that peers claim, and none showed in time: %s; keep slow peers running, and run a bridge if this lasts", some(unproven.Len(), unproven))
 	}
-	if shards := common(before.Scarce, now.Scarce); len(shards) > 0 {
+	if shards := common(before.short(), now.Scarce); len(shards) > 0 {
 		add("scarce", "shards on fewer than %d hosts: %s", item.Quorum, some(uint64(len(shards)), shards))
 	}
 	if len(late) > 0 {
@@ -147,6 +148,12 @@ func (c *Census) unstored(from uint64) blockset.Set {
 
 // rolledBack reports whether the newest block may be only the word of restored peers. Those that began empty beside them know no better.
 func (c *Census) rolledBack() bool { return c.manyRestored || 2*c.Restored > c.Peers-c.Failing }
+
+// short returns, in order, the shards that are scarce, or have a block of which no copy was shown.
+func (c *Census) short() []item.Shard {
+	shards := slices.AppendSeq(slices.Clone(c.Scarce), shardsOf(c.found.sharding, c.Lost.Union(c.Unproven)))
+	return slices.Compact(slices.Sorted(slices.Values(shards)))
+}
 
 func (c *Census) quiet() time.Duration { return time.Duration(c.QuietSeconds) * time.Second }
 

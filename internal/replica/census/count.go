@@ -2,6 +2,7 @@ package census
 
 import (
 	"context"
+	"iter"
 	"net/netip"
 	"slices"
 	"time"
@@ -81,10 +82,8 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 		holed[t.sharding.Of(lost.Key)], c.Incomplete = true, append(c.Incomplete, lost.Block)
 	}
 	c.Incomplete = slices.Compact(slices.Sorted(slices.Values(c.Incomplete)))
-	for _, span := range c.Lost {
-		for i := range min(span.Len(), uint64(t.sharding.Count())) {
-			holed[t.sharding.Of(item.BundleKey(span.From+i))] = true
-		}
+	for shard := range shardsOf(t.sharding, c.Lost) {
+		holed[shard] = true
 	}
 	locators := make([]int, t.sharding.Count())
 	for shard, copies := range shards {
@@ -115,6 +114,19 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 		}
 	}
 	return c
+}
+
+// shardsOf yields the shards of some blocks' bundles, perhaps more than once.
+func shardsOf(sharding item.Sharding, blocks blockset.Set) iter.Seq[item.Shard] {
+	return func(yield func(item.Shard) bool) {
+		for _, span := range blocks {
+			for i := range min(span.Len(), uint64(sharding.Count())) {
+				if !yield(sharding.Of(item.BundleKey(span.From + i))) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // usualLocators returns how many a whole copy has. No list says, so it is the median, which a minority cannot move.
