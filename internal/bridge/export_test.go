@@ -55,3 +55,6 @@ func (b *Bridge) Patience(ctx context.Context) (timeout time.Duration, err error
 	err = b.placer.do(ctx, func(pl *planner) { timeout = pl.patience() })
 	return timeout, err
 }
+
+// CutOff is [Bridge.cutOff].
+func (b *Bridge) CutOff(ctx context.Context) bool { return b.cutOff(ctx) }

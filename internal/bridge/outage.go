@@ -2,12 +2,13 @@ package bridge
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -26,29 +27,48 @@ func (o outcome) unheard() bool {
 	return o.answer == silent || o.answer == stalled || o.answer == signed && (o.verdict == unreachable || o.verdict == withheld)
 }
 
-// cutOff reports whether most of some random peers miss a ping, and too few answer to make a quorum. A few may be
+// cutOff reports whether the hosts of most of some random peers miss a ping, and too few answer to make a quorum. A few may be
 // on the bridge's side of the fault. Once as many are asked as must answer, each is given a moment before the next.
 func (b *Bridge) cutOff(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, routing.PingTimeout)
 	defer cancel()
 	var (
-		pings sync.WaitGroup
-		heard atomic.Int64
+		pings        sync.WaitGroup
+		mu           sync.Mutex
+		asked, heard hostSet
 	)
-	sample := b.table.Sample(witnesses)
-	needed := min(max((len(sample)+1)/2, 1), item.Quorum)
+	sample := b.witnesses()
+	for _, c := range sample {
+		asked = asked.with(b.table.Host(c))
+	}
+	needed := min(max((len(asked)+1)/2, 1), item.Quorum)
 	for i, c := range sample {
 		if i >= needed && beat.Sleep(ctx, firstRest/4) != nil {
 			break
 		}
 		pings.Go(func() {
-			if routing.Ping(ctx, b.endpoint, c) == nil && heard.Add(1) == int64(needed) {
+			if routing.Ping(ctx, b.endpoint, c) != nil {
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if heard = heard.with(b.table.Host(c)); len(heard) >= needed {
 				cancel()
 			}
 		})
 	}
 	pings.Wait()
-	return heard.Load() < int64(needed)
+	return len(heard) < needed
+}
+
+// witnesses returns the peers to ping, in random order. A draw could miss one of a small network's last five hosts, so it has them all.
+func (b *Bridge) witnesses() []transport.Contact {
+	if b.table.Len() > witnesses {
+		return b.table.Sample(witnesses)
+	}
+	all := b.table.Counted()
+	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return all
 }
 
 // outlast repeats a call to a peer until that is heard, or has not been on a line that works.

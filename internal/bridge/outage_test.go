@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -61,6 +62,29 @@ func TestPeersAtABridgesOwnSiteDoNotHideAnOutage(t *testing.T) {
 				n.sim.Heal()
 				n.await([]*run{r}, 2*time.Minute)
 				n.wantHosts("receipts", r.receipts, n.all(), item.Copies)
+			})
+		})
+	}
+}
+
+func TestABridgeIsCutOffUnlessFiveHostsAnswer(t *testing.T) {
+	for _, c := range []struct{ peers, perHost, hostsLeft int }{{24, 1, 5}, {30, 3, 4}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			simulate(t, layout{peers: c.peers, perHost: c.perHost, blocks: 1, blockScale: 0.03}, func(t *testing.T, n *network) {
+				r := n.bridge(bridge.Config{})
+				time.Sleep(30 * time.Second)
+				for i := c.hostsLeft * c.perHost; i < c.peers; i++ {
+					n.stopPeer(i)
+				}
+				var checks sync.WaitGroup
+				defer checks.Wait()
+				for range 20 {
+					checks.Go(func() {
+						if got := r.CutOff(t.Context()); got != (c.hostsLeft < item.Quorum) {
+							t.Errorf("with %d hosts, cut off is %v", c.hostsLeft, got)
+						}
+					})
+				}
 			})
 		})
 	}

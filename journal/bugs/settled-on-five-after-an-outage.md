@@ -23,10 +23,16 @@ In those seconds an item may be stored on the first five peers alone.
 
 **Cause.** One answer to a ping proved that the line worked. Items that had their five receipts before the cut were then settled without the peers beyond it.
 
-**Fix.** It takes five answers, or half of a small sample. With fewer, the bridge could store nothing anyway.
+**Fix.** It takes answers from five hosts, or half of a small sample. My first version counted peers, and a new tester (a model) defeated it with eight on one host. With fewer, the bridge could store nothing anyway.
 The sample grew from 16 to 48. Otherwise the death of half the peers would pass for an outage once in 26 checks, and a bridge makes dozens at once.
+A table of up to 48 is pinged whole. With a draw, that tester's backfill took 120 s in place of 35 after 19 of 24 peers had died, since the draw often missed a survivor.
 
-**Test.** `TestPeersAtABridgesOwnSiteDoNotHideAnOutage`, which failed on 5 seeds of 6.
+**Test.** `TestPeersAtABridgesOwnSiteDoNotHideAnOutage`, which failed on 5 seeds of 6, and `TestABridgeIsCutOffUnlessFiveHostsAnswer`.
 
-**Cost.** Five pings for each offer that is not answered. After four fifths of the peers have died, settling may wait until the tables have dropped them.
+**Cost.** Five pings for each offer that is not answered. After four fifths of a large network have died, a backfill may wait until the tables have dropped them.
 A cut that lasts until then, or that leaves five hosts with the bridge, is taken for deaths, and repair makes the other copies.
+
+## A dead peer beside one that had signed
+
+`TestFourHostsStoreNothingUntilAFifthJoins` failed in 14 runs of 390. An item waited for a trial of each peer that was down, one after another, even if another on that host had signed.
+It no longer waits for such a peer, and 210 runs passed.
