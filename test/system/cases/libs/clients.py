@@ -140,19 +140,6 @@ def deployer(runtime):
     return "0x61%04x80600a5f395ff3" % (len(runtime) // 2) + runtime
 
 
-def reseal(file):
-    """Gives a changed evidence file the right checksum."""
-    return file[:-4] + zlib.crc32(file[:-4]).to_bytes(4, "big")
-
-
-def result(value):
-    return {"jsonrpc": "2.0", "id": 1, "result": base64.b64encode(value).decode() if isinstance(value, bytes) else value}
-
-
-def peak_mb(pid):
-    return next(int(l.split()[1]) for l in open(f"/proc/{pid}/status") if l.startswith("VmHWM")) * 1024 / 1e6
-
-
 class Proxy:
     """A gateway on loopback. answer(request) gives a response as a dict, or as (headers, bytes)."""
 

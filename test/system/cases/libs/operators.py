@@ -301,19 +301,6 @@ def balances(questions):
     return {q: rpc("eth_getBalance", q[0], hex(q[1])) for q in questions}
 
 
-def state_sweep(want, *flags, root="root.json"):
-    """Reads balances as new clients, and returns those that are refused or wrong, each with the message."""
-    def read(q):
-        state = tempfile.mkdtemp(dir=".", prefix="client")
-        try:
-            code, out, err = run("state", "--root", root, "--state", state, "--json", "--block", q[1], *flags, q[0])
-        finally:
-            shutil.rmtree(state, ignore_errors=True)
-        return err if code else "" if json.loads(out)["balance"] == want[q] else "WRONG: " + out
-    with ThreadPoolExecutor(8) as pool:
-        return {q: why for q, why in zip(want, pool.map(read, want)) if why}
-
-
 def devnet(*flags, folder="net", program=None, seconds=600):
     """Starts a devnet, and returns its manifest, or None if it has ended."""
     if os.path.exists(folder + "/devnet.json"):
@@ -353,11 +340,6 @@ def gateway(root="root.json"):
     wait("the gateway", lambda: get("127.0.0.1:8545/health")[0] == 200)
 
 
-def send_block(transactions):
-    sender = rpc("eth_accounts")[0]
-    return [rpc("eth_getTransactionReceipt", h) for h in rpc("larchain_sendBlock", [dict(t, **{"from": sender}) for t in transactions])]
-
-
 TINY = ["--state-scale", "0.02", "--block-scale", "0.03"]
 
 
@@ -373,39 +355,9 @@ def publish(*flags, name="bridge"):
         raise Setup(log(name))
 
 
-def index_size():
-    code, text = get("127.0.0.1:8547/feed/1/index/size")
-    return int(text) if code == 200 else -1
-
-
-def small_disk(folder, options="size=24m"):
-    folder = os.path.abspath(folder)
-    os.makedirs(folder, exist_ok=True)
-    sh("mount -t tmpfs -o %s,mode=700 none %s" % (options, folder))
-    mounts.append(folder)
-
-
-def fill(folder):
-    subprocess.run("cat /dev/zero >>%s/other.log" % folder, shell=True, stderr=subprocess.DEVNULL)
-
-
-def release(commit):
-    """An earlier release's program: $RELEASES/COMMIT."""
-    path = os.path.join(os.environ["RELEASES"], commit)
-    if not os.access(path, os.X_OK):
-        raise Setup("build %s as %s, or set RELEASES" % (commit, path))
-    return path
-
-
 def backfill(to, *flags, program=None, **how):
     if bridge("--to", to, *flags, program=program, **how).wait(240):
         raise Setup("the backfill failed:\n" + log(how.get("name", "bridge")))
-
-
-def cut(a, b):
-    a, b = ("{%s}" % ",".join(map(ip, s)) for s in (a, b))
-    subprocess.run(["nft", "-f", "-"], check=True, text=True, input="table ip cut { chain i { type filter hook input priority 0;\n"
-                   "ip saddr %s ip daddr %s drop\nip saddr %s ip daddr %s drop\n}\n}\n" % (a, b, b, a))
 
 
 def retire(i, *flags):
@@ -428,94 +380,3 @@ def size(folder):
         except OSError:
             pass
     return total
-
-
-def fail(name, calls, paths=()):
-    """Makes some system calls of a process fail with EIO, until stop("strace")."""
-    procs["strace"] = subprocess.Popen(["strace", "-f", "-qq", "-o", "strace.log", "-p", str(procs[name].pid), "-e", "trace=" + calls, "-e", "inject=%s:error=EIO" % calls]
-                                       + [x for p in paths for x in ("-P", os.path.abspath(p))])
-
-
-def last_holder(n, old=None, bits=3, scale=TINY):
-    """Leaves the only copies of n blocks in the folder of peer 11, which is stopped. Returns six empty peers that run, and a hash of each block."""
-    first, new = range(11, 16), list(range(16, 22))
-    node(*network([*first, *new], bits), blocks=n, scale=scale, program=old)
-    for i in first:
-        peer(i, program=old)
-    backfill(n, program=old)
-    found = {b: h for b in range(1, n + 1) for h in hashes([b])}
-    stop("node", *names(first))
-    for i in new:
-        peer(i)
-    return new, found
-
-
-def listed(i):
-    """The blocks that retire says it gave up."""
-    m = re.search(r"the bundles of blocks (.*)", open("retire%d.log" % i).read())
-    runs = [list(map(int, re.findall(r"\d+", r))) for r in m.group(1).split(", ")] if m else []
-    return {b for r in runs for b in range(r[0], r[-1] + 1)}
-
-
-def frames(path):
-    """Yields the offset, size, block and name of each frame of a data file."""
-    data, at = open(path, "rb").read(), 0
-    while at + 50 <= len(data):
-        n = int.from_bytes(data[at + 4:at + 8], "big")
-        if n < 50 or at + n > len(data):
-            return
-        yield at, n, int.from_bytes(data[at + 8:at + 14], "big"), data[at + 14:at + 46]
-        at += n
-
-
-def flip(path, at):
-    with open(path, "r+b") as f:
-        f.seek(at)
-        b = f.read(1)
-        f.seek(at)
-        f.write(bytes([b[0] ^ 4]))
-
-
-class Disk:
-    """A file system in a file, whose power can be cut, and which can have a bad sector."""
-
-    def __init__(self, name, kind="ext4", size="120M"):
-        self.dir, self.image = os.path.abspath(name), os.path.abspath(name + ".img")
-        os.mkdir(name)
-        sh("mkfs.%s -q -b 4096 -m 0 %s %s" % (kind, self.image, size))
-        self.mount()
-        mounts.append(self.dir)
-
-    def mount(self):
-        sh("mount -t ext4 -o loop,noauto_da_alloc %s %s" % (self.image, self.dir))
-
-    def umount(self):
-        wait("umount", lambda: subprocess.run(["umount", self.dir], stderr=subprocess.DEVNULL).returncode == 0, 30)
-
-    def cut_power(self):
-        import fcntl, struct
-        fd = os.open(self.dir, os.O_RDONLY)
-        fcntl.ioctl(fd, 0x8004587D, struct.pack("I", 2))  # EXT4_IOC_SHUTDOWN, without flushing
-        os.close(fd)
-        self.umount()
-        self.mount()
-
-    def bad_sector(self, name, sector):
-        """On ext2: maps 4 KiB of a file to the device's last block, and cuts that off."""
-        self.umount()
-        last = os.path.getsize(self.image) // 4096 - 1
-        sh("debugfs -w -R 'bmap %s %d %d' %s 2>&1" % (name, sector, last, self.image))
-        self.mount()
-        os.truncate(self.image, last * 4096)
-        sh("losetup -c $(findmnt -n -o SOURCE %s)" % self.dir)
-
-
-def unreadable(path):
-    bad, fd = [], os.open(path, os.O_RDONLY)
-    for at in range(0, os.path.getsize(path), 4096):
-        try:
-            os.pread(fd, 4096, at)
-        except OSError:
-            bad.append(at // 4096)
-    os.close(fd)
-    return bad

@@ -101,15 +101,6 @@ def get(url, timeout=3):
         return 0, repr(e)
 
 
-def rpc(method, *params, port=8546):
-    body = json.dumps({"jsonrpc": "2.0", "id": 1, "method": method, "params": list(params)}).encode()
-    with opener.open(urllib.request.Request("http://127.0.0.1:%d" % port, body, {"Content-Type": "application/json"}), timeout=300) as r:
-        reply = json.load(r)
-    if "error" in reply:
-        raise Setup("%s: %s" % (method, reply["error"]))
-    return reply["result"]
-
-
 def ip(i):
     return "127.0.0.%d" % i
 
@@ -129,10 +120,6 @@ def names(peers):
     return ["peer%d" % i for i in peers]
 
 
-def health(i):
-    return get(ip(i) + ":7848/health")[1]
-
-
 def status(i):
     code, text = get(ip(i) + ":7848/status")
     return json.loads(text) if code == 200 else {}
@@ -144,17 +131,6 @@ def ready(peers, seconds=90, must=True):
 
 def bridge(*flags, name="bridge", source="http://127.0.0.1:8546", port=7849):
     return start(name, "bridge", "--root", "root.json", "--data", name, "--source", source, "--http", "127.0.0.1:%d" % port, *flags)
-
-
-def progress(name="bridge"):
-    try:
-        return json.load(open(name + "/progress.json"))
-    except FileNotFoundError:
-        return {"final": 0, "stored": [], "settled": []}
-
-
-def has(runs, first, last):
-    return any(a <= first and last <= b for a, b in runs)
 
 
 def publish(first, last, seconds=180, **how):
@@ -169,17 +145,6 @@ def publish(first, last, seconds=180, **how):
 def run(*args, timeout=300):
     r = subprocess.run([TW] + [str(a) for a in args], capture_output=True, text=True, timeout=timeout)
     return r.returncode, r.stdout, r.stderr.strip()
-
-
-def tip():
-    return int(rpc("eth_blockNumber"), 16)
-
-
-def send_block(txs):
-    """Mines the transactions in one block, and returns its number and their hashes."""
-    sender = rpc("eth_accounts")[0]
-    hashes = rpc("larchain_sendBlock", [dict({"from": sender}, **t) for t in txs])
-    return tip(), hashes
 
 
 def retire(i, seconds=150):
