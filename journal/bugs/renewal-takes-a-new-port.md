@@ -26,5 +26,6 @@ A peer that is unreachable for another reason, or is killed, can still leave up 
 **Cost.** A router that hangs holds a request for 30 s, not 10. Nothing waits for that.
 
 **It caused a bug.** A further tester (a model) had a router that names the port's owner and allows no change. Each refused deletion began the back-off again: 300 requests in 150 s, for 6 before. A term that has ended is now left as it is. `TestARouterThatAllowsNoChangeIsAskedEverLess` failed without that.
+My first form also left alone the empty term of a restarted peer, whose port then stayed closed for minutes if one request failed. The next tester found that.
 
 **Left.** A router that confirms a deletion before it has done it still costs the port, for 87 s (`older/router_late_delete.py`). That was seen only with a mock, and no fix was tried.

@@ -112,7 +112,7 @@ type term struct {
 // update takes in the outcome of a request.
 func (t *term) update(asked time.Time, g grant, err error) {
 	switch {
-	case errors.Is(err, errGivenBack) && t.ends.After(asked):
+	case errors.Is(err, errGivenBack) && (t.ends.IsZero() || t.ends.After(asked)):
 		*t = term{ends: asked}
 	case err != nil:
 	case !g.unrenewed:

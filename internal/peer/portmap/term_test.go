@@ -22,12 +22,16 @@ func TestOnlyAPermanentMappingOutlastsItsLeaseUnrenewed(t *testing.T) {
 }
 
 func TestAPortThatWasGivenBackIsAskedForAtOnce(t *testing.T) {
-	var held term
-	now := time.Now()
-	held.update(now, grant{}, nil)
-	held.update(now, grant{}, errGivenBack)
-	if wait := nextRequest(held.ends.Sub(now)); wait > answerTime {
-		t.Errorf("it waits for %v", wait)
+	for _, restarted := range []bool{false, true} {
+		var held term
+		now := time.Now()
+		if !restarted {
+			held.update(now, grant{}, nil)
+		}
+		held.update(now, grant{}, errGivenBack)
+		if wait := nextRequest(held.ends.Sub(now)); wait > answerTime {
+			t.Errorf("restarted %v: it waits for %v", restarted, wait)
+		}
 	}
 }
 
