@@ -15,7 +15,8 @@
 - **Fix:** the others have nine tenths of the time, which the read at the known block makes affordable. That read begins again at each newer checkpoint.
   A call is not cancelled when the wait ends, so even a later checkpoint counts for the next request. A gateway that has missed a poll is awaited for half, until it answers one.
 - **That caused a bug,** which a new tester (a model) found: the calls to a paused gateway took all of a browser's connections from another behind the same origin.
-  Only one call to a gateway now runs on, and once it is overdue, later polls share it (`TestPollsKeepFewCallsOpenToASilentGateway`).
+  Only one call to a gateway now runs on. To let later polls share it once it is overdue cured the rest, but another tester got a stale `latest` from that, so it was undone (`TestAPollDoesNotRestOnAnEarlierOnesCall`).
+  **That is open:** frequent polls can still fill those connections. `TestPollsKeepFewCallsOpenToASilentGateway` has the tag `open`.
 - **Tests:** `TestOneGatewayCannotHoldTheNewestBlockBack`, whose slow gateway now takes nine tenths, and `TestACheckpointThatComesTooLateCountsForTheNextRequest`. Both failed before.
 - **Cost:** the first `latest` beside a gateway that has fallen silent takes 6.75 s, where it took 3.75. A trace that needs over the last tenth to begin is then refused.
 - **What cannot be had:** a gateway that has not answered by the deadline cannot be told from one that is down, and to refuse then would let any one gateway stop `latest`.

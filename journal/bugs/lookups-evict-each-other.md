@@ -17,8 +17,10 @@ And in a steady stream of slow lookups, each new one still evicted one that was 
 
 **Cause.** A fixed second cannot tell an unknown hash from a slow gateway.
 
-**Fix.** A lookup is overdue after twice the median time of the last eight that found their hashes, and 3 s at most. A first form took the slowest, with no limit, and a new tester (a model) had one slow lookup get 15 of 15 later ones refused. It then gives way to the newest that has not been sent, on four of the six connections. Until a hash has been found, the old rule holds.
+**Fix.** A lookup is overdue after twice the time of the second slowest of the last 16 that found their hashes. A first form took the slowest, with no limit, and a new tester (a model) had one slow lookup get 15 of 15 later ones refused. The median, with a limit of 3 s, evicted slow lookups just before their replies. It then gives way to the newest that has not been sent, on four of the six connections. Until a hash has been found, the old rule holds.
 
 **Test.** `test/clients/connections.test.mjs`, on a simulated clock. Three of its first five cases failed before. The tester's scripts pass in Chromium.
 
 **Cost.** In a burst, a stored hash that is much slower than the others can lose its connection on four of the six, where it could on two.
+
+**Left.** Before two slow lookups have ended, quick ones can get a slow one evicted: 1 of 59 was refused in `batches/browser_mixed_lookups.py`, in one run. That cause is by reading.

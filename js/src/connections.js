@@ -10,8 +10,9 @@ export const ranks = { checkpoint: 0, read: 1, lookup: 2, stalled: 3 };
  */
 const connections = 6, inOrder = 4, kept = 2;
 
-/** A lookup is overdue after twice the median time of the last few that found their hashes, within leastWait and longestWait. Before any has, it is firstWait. */
-const lastFew = 8, leastWait = 250, longestWait = 3000, firstWait = 1000;
+/** A lookup is overdue after twice the time of the second slowest of the last few that found their hashes, and leastWait at least.
+ * If only one has, it is loneWait at most. Before any has, it is firstWait. */
+const lastFew = 16, leastWait = 250, loneWait = 3500, firstWait = 1000;
 
 /** @typedef {{ rank: number, asked: number, sent: number, start: () => void, interrupt?: () => void }} Call */
 
@@ -79,8 +80,8 @@ export class Connections {
   #isOverdue(holder, next) {
     if (holder.rank !== ranks.lookup) return holder.rank === ranks.stalled;
     if (this.#waits.length === 0) return next.asked - holder.asked > firstWait;
-    const usual = this.#waits.toSorted((a, b) => a - b)[this.#waits.length >> 1];
-    return performance.now() - holder.sent > Math.min(Math.max(leastWait, 2 * usual), longestWait);
+    const [slowest, second] = this.#waits.toSorted((a, b) => b - a);
+    return performance.now() - holder.sent > Math.max(leastWait, second === undefined ? Math.min(2 * slowest, loneWait) : 2 * second);
   }
 
   #assign() {

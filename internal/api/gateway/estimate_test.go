@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -99,6 +100,7 @@ func TestAChoiceByTheGasLeftIsNoRecord(t *testing.T) {
 		for _, outcomes := range []int{3, 4, 10, 100, 256} {
 			choices = append(choices, asm(outcomes, 20_000, vm.GAS, vm.DIV, vm.MOD))
 		}
+		choices = append(choices, asm(bytes.Repeat(asm(60_000, 0, vm.KECCAK256, vm.POP), 300), 2_000_000, vm.GAS, vm.DIV)) // after much work
 		for range 20 {
 			source := [][]byte{asm(1+random.IntN(50_000), vm.GAS, vm.DIV), asm(vm.GAS, 0, vm.MSTORE, 32, 0, vm.KECCAK256)}[random.IntN(2)]
 			choices = append(choices, asm(2+random.IntN(60), source, vm.MOD, 1+random.IntN(1<<30), vm.MUL))

@@ -16,8 +16,8 @@ import (
 const (
 	// A course has at most maxWords words, of wordBytes each, and maxRecords of them may differ.
 	maxWords, maxRecords, wordBytes = 1 << 20, 1 << 15, 8
-	// A record has another value for each amount of gas that is tried. Those are as many as probeWork allows, within these bounds.
-	fewestProbes, mostProbes, probeWork = 8, 64, 1 << 25
+	// A record has another value for each of so many amounts of gas. None is looked for behind more than probeWork, since time would run out.
+	probes, probeWork = 64, 1 << 21
 	// probeRounds bounds how often the amounts are tried in a narrower range.
 	probeRounds = 5
 	// Those runs skip a call that has lost at least endlessGas with ample gas, since it may loop until any amount is gone.
@@ -77,7 +77,7 @@ func (g *gasRecords) differences(gas uint64) (words map[int]uint64, follows bool
 // find returns the places of those words of a run with low gas that are records.
 // Behind an inner call's fixed limit a record changes only below some amount, so such words are tried again below that.
 func (g *gasRecords) find(low uint64, words map[int]uint64) (map[int]bool, error) {
-	task, size := budget.From(g.runner.ctx), len(words)*(mostProbes+1)*wordBytes
+	task, size := budget.From(g.runner.ctx), len(words)*(probes+1)*wordBytes
 	if err := task.Take(size); err != nil {
 		return nil, err
 	}
@@ -112,18 +112,17 @@ func (g *gasRecords) probe(low, high uint64, words map[int]uint64) (amounts []ui
 	amounts, values = []uint64{low}, map[int][]uint64{}
 	short := shortcut{skip: g.course.endless}
 	for place, word := range words {
-		if values[place] = append(make([]uint64, 0, mostProbes), word); !g.course.undone {
+		if values[place] = append(make([]uint64, 0, probes), word); !g.course.undone {
 			short.words = max(short.words, place+1)
 		}
 	}
 	c, err := g.courseWith(low, short)
-	if budget.From(g.runner.ctx).Give(c.size()); err != nil {
+	if budget.From(g.runner.ctx).Give(c.size()); err != nil || c.work > probeWork {
 		return nil, nil, err
 	}
-	count := uint64(min(max(probeWork/(c.work+1), fewestProbes), mostProbes))
 	// Even steps could keep pace with a choice that repeats.
-	stride, uneven := (high-low)/count, rand.NewPCG(0, 0)
-	for i := uint64(1); i < count; i++ {
+	stride, uneven := (high-low)/probes, rand.NewPCG(0, 0)
+	for i := uint64(1); i < probes; i++ {
 		amounts = append(amounts, low+i*stride+uneven.Uint64()%(stride/2+1))
 		c, err := g.courseWith(amounts[i], short)
 		if budget.From(g.runner.ctx).Give(c.size()); err != nil {

@@ -42,15 +42,8 @@ type member struct {
 	until time.Time
 	// silent says that a poll has given up on it, and it has answered none since.
 	silent atomic.Bool
-	// lasting is its one call for a checkpoint that may outlast its poll, or nil. The roster's lock guards it.
-	lasting *checkpointCall
-}
-
-type checkpointCall struct {
-	began time.Time
-	ended chan struct{} // closed once the rest is set
-	reply []byte
-	err   error
+	// lasting says that it has a call for a checkpoint open that may outlast its poll.
+	lasting atomic.Bool
 }
 
 func newRoster(gateways []Gateway, dropped func(int, error)) *roster {
@@ -146,40 +139,15 @@ func first[T any](ctx context.Context, r *roster, prove func(context.Context, Ga
 	return proved, failed
 }
 
-// checkpoint calls a member for its newest one. If no other such call is open, this one runs on until ctx's deadline, however ctx ends.
-// Polls that were asked for before it began share it, and all once it is overdue: a silent gateway would otherwise hold all of a browser's connections to its host.
-func (r *roster) checkpoint(ctx context.Context, m *member, asked time.Time) ([]byte, error) {
-	r.mu.Lock()
-	call, first := m.lasting, m.lasting == nil
-	if first {
-		call = &checkpointCall{began: time.Now(), ended: make(chan struct{})}
-		m.lasting = call
-	}
-	r.mu.Unlock()
-	switch {
-	case first:
-		defer func() {
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			m.lasting = nil
-			close(call.ended)
-		}()
-		lasting, cancel := context.WithDeadline(context.WithoutCancel(ctx), query.Deadline(ctx))
+// checkpoint calls a member for its newest one. The call runs on until ctx's deadline, however ctx ends, unless another already does.
+func (m *member) checkpoint(ctx context.Context) ([]byte, error) {
+	if m.lasting.CompareAndSwap(false, true) {
+		defer m.lasting.Store(false)
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(context.WithoutCancel(ctx), query.Deadline(ctx))
 		defer cancel()
-		call.reply, call.err = m.Call(lasting, "tracewell_getCheckpoint")
-		return call.reply, call.err
-	case call.began.Before(asked) && time.Since(call.began) < query.Patience(ctx)/2:
-		return m.Call(ctx, "tracewell_getCheckpoint")
 	}
-	select {
-	case <-call.ended:
-		if call.err != nil && ctx.Err() == nil { // it may be back by now
-			return r.checkpoint(ctx, m, asked)
-		}
-		return call.reply, call.err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+	return m.Call(ctx, "tracewell_getCheckpoint")
 }
 
 // poll gives f the checkpoints of all gateways at once. It fails with [failures] if it works for none, or if checkpoints conflict.
@@ -203,7 +171,7 @@ func (r *roster) poll(ctx context.Context, meanwhile func(), f func(checkpoint [
 		go func() {
 			err := panics.Catch(func() error {
 				return r.ask(asking, m, func(ctx context.Context, _ Gateway) error {
-					checkpoint, err := r.checkpoint(ctx, m, time.Now())
+					checkpoint, err := m.checkpoint(ctx)
 					if !errors.Is(err, context.Canceled) {
 						m.silent.Store(errors.Is(err, context.DeadlineExceeded))
 					}
