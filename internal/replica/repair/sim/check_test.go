@@ -189,13 +189,13 @@ func (w *world) everyHostHas(shard item.Shard) bool {
 	})
 }
 
-// hasRoomFor allows for the 4% that a node keeps free, or 6% to take a shard, and for the quarter that it sets aside for code.
+// hasRoomFor allows for the 4% that a node keeps free, or 6% to take a shard.
 func (n *node) hasRoomFor(shard item.Shard, lacking items) bool {
 	usable := n.capacity * 94 / 100
 	if n.standing(shard).State.Owns() {
 		usable = n.capacity * 96 / 100
 	}
-	return n.w.bytes(lacking)*5/4 <= usable-n.used+n.notice.Counts.MirrorBytes
+	return n.w.bytes(lacking) <= usable-n.used+n.notice.Counts.MirrorBytes
 }
 
 // couldHandOver reports whether eight other hosts in reach have a node's items of a shard, or room for them.
