@@ -42,8 +42,10 @@ And a kill in the first start forgot the loss, so the manifest now says that an 
 
 **Cost.** A whole folder also waits for a real gap of a few blocks, if it has locators and no bundles of their shard, until a bridge fills that.
 
-**What cannot be told.** Blocks after the last that is located, or before the first, since what is stored may end there.
-My first version took a short gap from block 1 for chance. A new tester (a model) showed that a whole folder then never retired if its bridge had `--from 10`.
+**What cannot be told.** Blocks after the last that is located, since the chain may end there.
+
+**Open.** A short gap from block 1 passes for chance. So a whole folder retires only with `--abandon` if its bridge had `--from 10`, as a new tester (a model) showed: `TestAWholeFolderWaitsForNoBlockBeforeTheNetworksFirst`.
+I took that gap out, and a further tester's last holder then retired over a lost block in it. Nothing in the folder tells the two apart, and a wait is better than a loss, so it is back.
 
 ## Smaller faults
 

@@ -30,3 +30,14 @@ func TestAShardThatAFolderOfTheFirstReleaseHasWhollyLostIsInDoubt(t *testing.T) 
 		t.Error("it has no doubt")
 	}
 }
+
+// See journal/bugs/damage-before-an-upgrade.md.
+func TestAWholeFolderWaitsForNoBlockBeforeTheNetworksFirst(t *testing.T) {
+	mem, m := disktest.NewMem(), newMaker(3)
+	s := open(t, mem, roomy)
+	must(t, s.Put(append(m.blocks(3, 5, 100, 40), m.blocks(50, 52, 100, 40)...)))
+	s.manifest.upgrading, s.manifest.dirty = unnamedBundlesBit, true
+	if must(t, s.Close()); len(open(t, mem, roomy).Doubts()) > 0 {
+		t.Error("it has doubts")
+	}
+}

@@ -136,7 +136,7 @@ func closeChanceGaps(located blockset.Set) (stored blockset.Set) {
 			blocks, hits = blocks+float64(step), hits+1
 		}
 	}
-	next := located[0].From // A network may begin at any block.
+	next := uint64(1) // Block 0's bundle is never stored.
 	for _, run := range located {
 		if gap := (Range{From: next, To: run.From}); math.Pow(1-hits/(blocks+1), float64(gap.Len())) >= unlikely {
 			stored.Add(gap)

@@ -161,7 +161,7 @@ func TestTheAdviceFitsAnOlderReleasesJournal(t *testing.T) {
 func TestAWholeFolderWaitsForNoGapInTheChain(t *testing.T) {
 	mem, m := disktest.NewMem(), newMaker(3)
 	s := open(t, mem, roomy)
-	must(t, s.Put(slices.Concat(m.blocks(3, 5, 100, 40), m.blocks(50, 52, 100, 40))))
+	must(t, s.Put(slices.Concat(m.blocks(1, 3, 100, 40), m.blocks(50, 52, 100, 40))))
 	s.manifest.upgrading, s.manifest.dirty = unnamedBundlesBit, true
 	if must(t, s.Close()); len(open(t, mem, roomy).Doubts()) > 0 {
 		t.Error("it has doubts")
