@@ -9,6 +9,12 @@ The scripts are in `test/system/cases`.
 
 ## Leads that were not followed
 
+- After most peers die in a backfill, a bridge counts the receipts of dead signers, and settles bundles that have 1 or 2 live copies. Repair must do the rest.
+- A lone `trace` of a block of 532 KB times out at 700 kbit/s. The first call after a block of 280 million gas takes 5.5 s of a gateway's 7.5.
+- A block that is not stored yet is sometimes `invalid_proof`, with one liar among 28 peers.
+- A retiring peer said for 130 s that 18 blocks were lost, in a backfill with gaps. `watchForLosses` keeps its old count while that lasts.
+- A node's index stalls for 17 to 25 s after inodes return. An attester that is started on a full disk exits, and does not say `disk_failing`.
+- `verify --json` leaves out an estimate.
 - At 3 Mbit/s a few blocks stayed unstored for minutes after their neighbours. With peers of 100 kbit/s that readers keep busy, 2 of 3 blocks were not stored in 60 s.
 - `blackbox routers -seed 852664183` passes on 12 cores, with all 30 retired in 3.5 minutes. On 5 shared cores, where three quarters of all requests were refused, none had retired in 8.
 - With 15% loss on a bridge's line, peers were sent 17 to 35 MB each for a block of 2.4 MB, mostly by other peers.
