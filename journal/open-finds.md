@@ -15,6 +15,8 @@ The scripts are in `test/system/cases`.
 - A retiring peer said for 130 s that 18 blocks were lost, in a backfill with gaps. `watchForLosses` keeps its old count while that lasts.
 - A node's index stalls for 17 to 25 s after inodes return. An attester that is started on a full disk exits, and does not say `disk_failing`.
 - `verify --json` leaves out an estimate.
+- In a short soak on starved cores (seed 7), the backfill barely moved for 80 to 160 s, in 3 runs of 3. With fewer neighbours on the same 5 cores, it ended after 190 s.
+- With 16 shard bits, a bridge once logged no loss in 240 s after a block's listed holders were wiped. That run did not check the disks. In 17 that did, the block was gone, and the bridge noticed.
 - At 3 Mbit/s a few blocks stayed unstored for minutes after their neighbours. With peers of 100 kbit/s that readers keep busy, 2 of 3 blocks were not stored in 60 s.
 - `blackbox routers -seed 852664183` passes on 12 cores, with all 30 retired in 3.5 minutes. On 5 shared cores, where three quarters of all requests were refused, none had retired in 8.
 - With 15% loss on a bridge's line, peers were sent 17 to 35 MB each for a block of 2.4 MB, mostly by other peers.

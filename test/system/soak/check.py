@@ -27,6 +27,8 @@ def compared(request):
 
 def spread(values):
     values = sorted(values)
+    if not values:
+        return "none"
     return "n %d, p50 %.3f s, p99 %.3f s, most %.2f s" % (len(values), values[len(values) // 2], values[len(values) * 99 // 100], values[-1])
 
 
