@@ -34,3 +34,6 @@ The scripts are `outside/choice_above_last_byte.py`, `rounded_record_30_million.
 
 **Cost.** A call that records its gas is traced about 75 times, where it was about 20. Other calls pay nothing.
 A record in units of over about 200,000 gas counts as a choice, and a call that looks into a slot that its gas names gets ample gas. Both estimates are high, and right.
+
+A last tester (a model) found two more costs of the bound on a probe's work, both open. A call that records its gas first, has an inner call run out of gas and then computes for 2.6 million gets 30 million (`batches/estimate_of_an_early_recorder.py`).
+One with 1.9 million of work and records behind three nested limits takes 7 s, and is refused (`batches/estimate_of_a_limited_recorder.py`). The release estimated both. The fix stays, since without it a call can do something else with its estimate.

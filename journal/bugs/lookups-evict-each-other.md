@@ -24,3 +24,6 @@ And in a steady stream of slow lookups, each new one still evicted one that was 
 **Cost.** In a burst, a stored hash that is much slower than the others can lose its connection on four of the six, where it could on two.
 
 **Left.** Before two slow lookups have ended, quick ones can get a slow one evicted: 1 of 59 was refused in `batches/browser_mixed_lookups.py`, in one run. That cause is by reading.
+
+A last tester (a model) found that two lookups of 4 s put "overdue" past the timeout, so that 9 of 9 stored hashes were refused behind pending ones. It is now 4.5 s at most.
+A case in `connections.test.mjs` failed without that, and `batches/browser_two_slow_lookups.py` passes. No further tester has tried it.

@@ -10,9 +10,9 @@ export const ranks = { checkpoint: 0, read: 1, lookup: 2, stalled: 3 };
  */
 const connections = 6, inOrder = 4, kept = 2;
 
-/** A lookup is overdue after twice the time of the second slowest of the last few that found their hashes, and leastWait at least.
- * If only one has, it is loneWait at most. Before any has, it is firstWait. */
-const lastFew = 16, leastWait = 250, loneWait = 3500, firstWait = 1000;
+/** A lookup is overdue after twice the time of the second slowest of the last few that found their hashes, from leastWait to mostWait,
+ * which leaves the next one time for its own reply. If only one has, it is loneWait at most. Before any has, it is firstWait. */
+const lastFew = 16, leastWait = 250, mostWait = 4500, loneWait = 3500, firstWait = 1000;
 
 /** @typedef {{ rank: number, asked: number, sent: number, start: () => void, interrupt?: () => void }} Call */
 
@@ -81,7 +81,7 @@ export class Connections {
     if (holder.rank !== ranks.lookup) return holder.rank === ranks.stalled;
     if (this.#waits.length === 0) return next.asked - holder.asked > firstWait;
     const [slowest, second] = this.#waits.toSorted((a, b) => b - a);
-    return performance.now() - holder.sent > Math.max(leastWait, second === undefined ? Math.min(2 * slowest, loneWait) : 2 * second);
+    return performance.now() - holder.sent > Math.max(leastWait, second === undefined ? Math.min(2 * slowest, loneWait) : Math.min(2 * second, mostWait));
   }
 
   #assign() {

@@ -36,6 +36,7 @@ for (const [name, lookups] of Object.entries({
   "a burst with the unknown ones first": [[0, 100], ...many(40, (i) => [500, i < 30 ? unknown : 100])],
   "a stored hash after unknown ones": [...many(8, () => [0, unknown]), [1500, 2000]],
   "stored hashes behind unknown ones, after a slow one": [[0, 4000], ...many(12, () => [5000, unknown]), ...many(3, () => [5500, 700])],
+  "stored hashes behind unknown ones, after two slow ones": [[0, 4000], [0, 4000], ...many(12, () => [5000, unknown]), ...many(3, () => [5500, 700])],
   "a burst that takes nearly half of the timeout": many(12, () => [0, 3300]),
   "a stream of quick and slow lookups": many(60, (i) => [i * 200, i % 3 ? 100 : 2800]),
   "a burst of slow lookups": many(12, () => [0, 2800]),
