@@ -166,6 +166,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | --- | --- |
 | [a-rota-beside-the-window](a-rota-beside-the-window.md) | A rota beside the window |
 | [cost-of-the-rota](cost-of-the-rota.md) | What it costs to keep asking |
+| [final-record](final-record.md) | Half an hour of faults after the last fix, with every answer checked |
 | [load-with-partners](load-with-partners.md) | Two recorded loads with partner bridges |
 | [overdue-copies](overdue-copies.md) | Nothing is left to a bridge for good |
 | [roll-call](roll-call.md) | A node calls the roll before it leads attesters on, and an attester can leave a fork |
