@@ -26,6 +26,6 @@ One seed of 96 was still late. Half of the network had died, so the holder could
 
 **Rejected.** Letting every last holder begin with one shard. That also passed the 96, but a partition of half a minute then copied up to 800 KB, where it must copy nothing.
 
-**Cost.** In a short partition, such a holder sends up to 900 KB for nothing. One with no `--upload-limit` that has never filled its line does not know its speed, and waits as before.
+**Cost.** In a short partition, such a holder sends up to 900 KB for nothing. One with no `--upload-limit` that has never filled its line does not know its speed, and waits as before. `TestASlowLastHolderThatDoesNotKnowItsSpeedNeedsOnlyItsLinesTime`, under the build tag `open`, shows that: 151 s, where the line needs 123.
 
 **What no fix can do** is to save the rest if a holder dies before its line has sent each byte once.

@@ -55,6 +55,8 @@ type spec struct {
 	capacity  int64
 	tight     bool
 	speed     int // of its uplink, in bytes a second
+	// unmeasured hides that speed from its planner, as for a peer with no upload limit that has never filled its line.
+	unmeasured bool
 	// fetchSpeed is that of its downlink, if that is slower than any uplink.
 	fetchSpeed int
 	// crowdAt is the shard round which its identity was ground, or -1.
@@ -324,6 +326,9 @@ func (n *node) plan() {
 		j.report()
 	}
 	local := planner.Local{Addr: n.Addr, Below: horizon, Grain: grain, Downlink: cmp.Or(n.fetchSpeed, downlink), Uplink: n.speed, Held: n.held, Filling: n.filling(), Capacity: n.capacity, Damaged: n.damaged, Full: n.full, Faulty: n.faulty, Retiring: n.retiring, Strained: n.strained}
+	if n.unmeasured {
+		local.Uplink = 0
+	}
 	local.SetRescues(n.uplink.Rescues(), func(t time.Time) planner.Time { return planner.Start.Add(t.Sub(w.epoch)) })
 	if !n.faulty || n.used > n.capacity {
 		local.Free = n.capacity - n.used

@@ -26,3 +26,7 @@ func TestHeavyShardsNeedLineTimeOnlyForLastCopies(t *testing.T) {
 }
 
 func TestTricklersAddNoTimeToARescue(t *testing.T) { rescueAmongTricklers(t, 0) }
+
+func TestASlowLastHolderThatDoesNotKnowItsSpeedNeedsOnlyItsLinesTime(t *testing.T) {
+	rescueFromASlowHolder(t, false)
+}

@@ -105,13 +105,15 @@ func TestOneSilentHolderIsNotTakenForALineThatIsDown(t *testing.T) {
 }
 
 // Whatever its line has not sent by then is lost if the holder dies.
-func TestASlowLastHolderNeedsOnlyItsLinesTime(t *testing.T) {
+func TestASlowLastHolderNeedsOnlyItsLinesTime(t *testing.T) { rescueFromASlowHolder(t, true) }
+
+func rescueFromASlowHolder(t *testing.T, knowsItsSpeed bool) {
 	each(t, 16, options{peers: 24, shardBits: 3, bundleSize: 170_000, liars: 0.2}, func(t *testing.T, w *world) {
 		survivor, _ := w.strand(w.anyShard())
 		if survivor == nil {
 			t.Skip("these deaths would lose a shard")
 		}
-		survivor.speed = slowSpeed
+		survivor.speed, survivor.unmeasured = slowSpeed, !knowsItsSpeed
 		w.excuseAll(survivor.slowLineTime())
 		began, least := w.now, w.lineTime()+pingRound+pingTimeout
 		if w.await(t, 2, time.Hour); w.now-began > least+least/10 {
