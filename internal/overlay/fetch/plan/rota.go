@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -16,10 +17,12 @@ const (
 	lap = 3500 * time.Millisecond
 	// The first likelyPerList of a region, or of a keeper's pointers, are likely holders, as are all on a shortlist.
 	likelyPerList = 16
-	// mostLikely bounds the calls of a lap, however many peers liars name.
+	// mostLikely bounds the likely holders of a lap, and the others, however many peers liars name.
 	mostLikely = 32
 	// A peer that says "busy" is alive, and may have room at any moment. So one of those is asked in each busyTurn.
 	busyTurn = 500 * time.Millisecond
+	// A list of unknown hashes makes any number of searches linger. Past mostLingering, they let their denials stand.
+	mostLingering = 64
 )
 
 // A rota asks peers whatever the window.
@@ -38,14 +41,21 @@ func name(peers []*peer) {
 	}
 }
 
-// likelyHolders returns those that may yet deliver, the most often named first.
+// likelyHolders returns those that may yet deliver, the most often named first. A peer that has denied the item
+// may have been given it since. If the item need not exist, such peers only take the places that others leave.
 func (p *Planner) likelyHolders() []*peer {
+	denialsStand := p.goal.Patience > 0 && p.line.Lingering > mostLingering
 	likely := slices.DeleteFunc(slices.Clone(p.peers), func(q *peer) bool {
-		return q.named == 0 && !q.claimed || q.standing == banned || q.denied && !p.goal.Exists
+		return q.named == 0 && !q.claimed || q.standing == banned || denialsStand && p.rightlyDenies(q)
 	})
-	slices.SortStableFunc(likely, func(a, b *peer) int { return b.named - a.named })
+	slices.SortStableFunc(likely, func(a, b *peer) int {
+		return cmp.Or(rank(p.rightlyDenies(a))-rank(p.rightlyDenies(b)), b.named-a.named)
+	})
 	return likely[:min(len(likely), mostLikely)]
 }
+
+// rightlyDenies reports whether a peer has denied an item that nobody may have had.
+func (p *Planner) rightlyDenies(q *peer) bool { return q.denied && !p.goal.Exists }
 
 // goRound makes the calls that are due while no parts flow, and reports whether there were any.
 // The window has the first [transport.RetryTime] to itself, and all the time in which canaries go on showing an overload.
@@ -78,9 +88,12 @@ func (p *Planner) Serves(addr netip.AddrPort) {
 	}
 }
 
-// askLikely asks those that have been left for a lap. It spreads those that were never asked over the first one.
+// askLikely asks those that have been left for a lap. It spreads those that were never asked over the first one,
+// and so too the deniers of an item that need not exist, since the window does not go back to them.
 func (p *Planner) askLikely(start time.Time) {
-	round := p.likelyHolders()
+	likely := p.likelyHolders()
+	round := slices.DeleteFunc(slices.Clone(likely), p.rightlyDenies)
+	deniers := likely[len(round):]
 	p.rota.likely = len(round)
 	if !slices.ContainsFunc(round, mayDeliver) || p.search.regions == 0 { // then anyone may know better
 		for _, q := range p.peers {
@@ -89,10 +102,16 @@ func (p *Planner) askLikely(start time.Time) {
 			}
 		}
 	}
+	p.askInTurn(round, start)
+	p.askInTurn(deniers, start.Add(denialPause/2))
+}
+
+// askInTurn asks each peer once in a lap. Their first turns are spread from start to the end of the search's first lap.
+func (p *Planner) askInTurn(round []*peer, start time.Time) {
 	for i, q := range round {
 		due := p.lastTried(q).Add(lap)
-		if q.tries == 0 {
-			due = start.Add((lap - transport.RetryTime) * time.Duration(i) / time.Duration(len(round)))
+		if q.tries == 0 || p.rightlyDenies(q) && q.lastAsked.Before(p.rota.began.Add(transport.RetryTime)) {
+			due = start.Add(p.rota.began.Add(lap).Sub(start) * time.Duration(i) / time.Duration(len(round)))
 		}
 		if p.reached(due) {
 			p.takeTurn(q)

@@ -107,3 +107,22 @@ func TestACacheIsAskedThoughItsHolderNamesItLate(t *testing.T) {
 		}
 	}
 }
+
+// Pages, tiles, rows and all else that need not exist are searched for in this way.
+func TestADenierIsAskedAgainWhateverKeepsTheSearchGoing(t *testing.T) {
+	for seed := range uint64(1000) {
+		w := newWorld(seed)
+		r := w.random
+		other, holder := oneOf(r, dead, stalls, drips, refuses, reneges), w.add(1, serves)[0]
+		members := slices.Concat(w.add(14, denies), w.add(1, other), []*node{holder})
+		r.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+		w.region(members)
+		holder.atFirst, holder.spell = denies, time.Duration(r.IntN(12_000))*time.Millisecond
+		if w.deadline = holder.spell + deadline; other == dead || other == stalls { // which is silent too, if it is read unseen
+			w.patience = w.deadline
+		}
+		if got, took := w.fetch(); !got || took > holder.spell+5*time.Second {
+			t.Errorf("seed %d: got %t at %v, stored at %v, beside a peer that %v", seed, got, took, holder.spell, other)
+		}
+	}
+}
