@@ -25,15 +25,15 @@ A slot that was not read may be loaded if its word only goes back into such a sl
 | --- | --- |
 | A call that logs its gas and then computes for 11 million was refused, where it had taken 0.9 s | Those runs end at the last word in question, and behind 2 million of work no record is looked for. To try fewer amounts there lost a choice of 14 outcomes, and was undone |
 | Of two records, one behind an inner call's limit, that one counted as a choice | A word that stops changing is tried again in the range where it changes |
-| A choice that is shifted and added to a record was lost | The operands of `SHL` are judged too. One that is multiplied and added still counts as part of the record |
+| A choice that is shifted and added to a record was lost | The operands of `SHL` are judged too. One that is multiplied and added [was fixed later](choice-computed-into-a-record.md) |
 
 **Tests.** `TestAChoiceByTheGasLeftIsNoRecord` and two rows of `TestWithItsEstimateACallDoesWhatItDoesWithAmpleGas` failed before. `TestAnEstimateRestsOnNoGuessAtASlot` guards the load.
 The scripts are `outside/choice_above_last_byte.py`, `rounded_record_30_million.py`, `gas_left_chooses.py` and `batches/estimate_of_a_heavy_recorder.py`.
 
-**Left.** A call that records its gas only after that much work gets ample gas: `batches/estimate_of_a_late_recorder.py`.
+**What it left.** A call that recorded its gas only after that much work got ample gas: `batches/estimate_of_a_late_recorder.py`.
 
 **Cost.** A call that records its gas is traced about 75 times, where it was about 20. Other calls pay nothing.
 A record in units of over about 200,000 gas counts as a choice, and a call that looks into a slot that its gas names gets ample gas. Both estimates are high, and right.
 
-A last tester (a model) found two more costs of the bound on a probe's work, both open. A call that records its gas first, has an inner call run out of gas and then computes for 2.6 million gets 30 million (`batches/estimate_of_an_early_recorder.py`).
-One with 1.9 million of work and records behind three nested limits takes 7 s, and is refused (`batches/estimate_of_a_limited_recorder.py`). The release estimated both. The fix stays, since without it a call can do something else with its estimate.
+A last tester (a model) found two more costs of the bound on a probe's work. A call that records its gas first, has an inner call run out of gas and then computes for 2.6 million gets 30 million (`batches/estimate_of_an_early_recorder.py`).
+One with 1.9 million of work and records behind three nested limits takes 7 s, and is refused (`batches/estimate_of_a_limited_recorder.py`). The release estimated both. [All three scripts now pass](choice-computed-into-a-record.md).

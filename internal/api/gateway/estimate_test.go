@@ -19,6 +19,7 @@ func TestWithItsEstimateACallDoesWhatItDoesWithAmpleGas(t *testing.T) {
 		outer, inner, asm := larchain.Address{0xa1}, larchain.Address{0xa2}, vmtest.Asm
 		try := asm(0, 0, 0, 0, 0, inner, vm.GAS, vm.CALL)
 		store, hash := asm(1, 0, vm.SSTORE), asm(60_000, 0, vm.KECCAK256)
+		work := bytes.Repeat(asm(hash, vm.POP), 300)
 		figures := regexp.MustCompile(`"gas(Used)?":"\w+"`)
 		for name, c := range map[string]struct {
 			outer, inner []byte
@@ -41,6 +42,10 @@ func TestWithItsEstimateACallDoesWhatItDoesWithAmpleGas(t *testing.T) {
 			"a field of a slot named after the gas":    {outer: asm(vm.GAS, vm.DUP1, vm.SLOAD, 255, vm.NOT, vm.AND, 1, vm.OR, vm.SWAP1, vm.SSTORE), most: 45_000},
 			"a record behind a low limit":              {outer: asm(0, 0, 0, 0, 0, inner, 500, vm.CALL), inner: asm(vm.GAS, 0, 0, vm.MSTORE), most: 25_000},
 			"two records, one behind a limit":          {outer: asm(vm.GAS, 0, 0, vm.LOG1, 0, 0, 0, 0, 0, inner, 5_000_000, vm.CALL), inner: asm(vm.GAS, 0, 0, vm.LOG1), most: 26_000},
+			"a record less another's remainder":        {outer: asm(100, vm.GAS, vm.MOD, vm.GAS, vm.SUB, 0, vm.SSTORE), most: 44_000},
+			"a record less its low bits":               {outer: asm(vm.GAS, vm.DUP1, 255, vm.AND, vm.SWAP1, vm.SUB, 0, vm.SSTORE), most: 44_000},
+			"a record after much work":                 {outer: asm(work, vm.GAS, 0, 0, vm.LOG1), most: 3_500_000},
+			"a record before a burnt call and work":    {outer: asm(vm.GAS, 0, 0, vm.LOG1, 0, 0, 0, 0, 0, inner, 2300, vm.CALL, work), inner: asm(0, 0, vm.MSTORE, store), most: 3_500_000},
 			"a load that the gas left chooses":         {outer: asm(7, 1, vm.SSTORE, 20_000_000, vm.GAS, vm.DIV, vm.SLOAD, 0, 0, vm.LOG1)},
 		} {
 			overrides := fmt.Sprintf(`{"%v":{"code":"%v"},"%v":{"code":"%v"}}`, outer, larchain.Bytes(c.outer), inner, larchain.Bytes(c.inner))
@@ -170,6 +175,32 @@ func TestARecordOfTheGasLeftExcusesNoTestOfIt(t *testing.T) {
 			must(t, json.Unmarshal([]byte(ask(t, p.full, `eth_estimateGas {`+call).String()), &estimate))
 			if got, want := outcome(estimate), outcome(larchain.MaxTransactionGas); got != want || int(estimate) > (highest+23_000)*65/64 {
 				t.Errorf("%x tests up to %d gas. Its estimate is %d, and gives %d, where ample gas gives %d", code, highest, estimate, got, want)
+			}
+		}
+	})
+}
+
+// Each contract computes a choice by the gas left, and logs one word that is made of it and a record.
+func TestAChoiceThatIsComputedIntoARecordIsKept(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		asm, to := vmtest.Asm, larchain.Address{0xa1}
+		for _, choice := range [][]byte{asm(7, 20_000, vm.GAS, vm.DIV, vm.MOD), asm(vm.GAS, 0x3000, vm.AND), asm(vm.GAS, 100_000, vm.SUB, 255, vm.SHR)} {
+			for name, mix := range map[string][]byte{
+				"multiplied and added": asm(1<<40, vm.MUL, vm.GAS, vm.ADD),
+				"added below":          asm(vm.GAS, 1_000_000, vm.MUL, vm.ADD),
+				"subtracted":           asm(vm.GAS, 128, vm.SHL, vm.SUB),
+				"flipped in":           asm(vm.GAS, 128, vm.SHL, vm.XOR),
+				"as a factor":          asm(1, vm.ADD, vm.GAS, vm.MUL),
+				"as a divisor":         asm(1, vm.ADD, vm.GAS, 128, vm.SHL, vm.DIV),
+				"by way of storage":    asm(0, vm.TSTORE, vm.GAS, 128, vm.SHL, 0, vm.TLOAD, vm.ADD),
+			} {
+				call := func(rest ...any) string {
+					return fmt.Sprintf(`"to":"%v"},"0x3",{"%[1]v":{"code":"%v"}}`, to, larchain.Bytes(asm(choice, asm(rest...))))
+				}
+				estimate, show := ask(t, p.full, `eth_estimateGas {`+call(mix, 0, 0, vm.LOG1)), call(0, vm.MSTORE, 32, 0, vm.RETURN)
+				if got, want := ask(t, p.full, fmt.Sprintf(`eth_call {"gas":%v,%s`, estimate, show)), ask(t, p.full, `eth_call {`+show); got.String() != want.String() {
+					t.Errorf("%x, %s: the estimate %v chooses %v, and ample gas %v", choice, name, estimate, got, want)
+				}
 			}
 		}
 	})
