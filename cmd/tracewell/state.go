@@ -184,6 +184,8 @@ func (o *output) printAnswer(ctx context.Context, a *query.Answer, against strin
 			return fmt.Errorf("the call failed: %.300q, with the data %v", failure.Error(), larchain.Bytes(failure.Output))
 		} else if result = larchain.Bytes(output); err != nil {
 			return err
+		} else if a.Estimate {
+			result = larchain.Quantity(a.Gas)
 		}
 	} else if a.Slot != nil {
 		result = a.Word
