@@ -11,10 +11,8 @@ The scripts are in `test/system/cases`.
 
 - After most peers die in a backfill, a bridge counts the receipts of dead signers, and settles bundles that have 1 or 2 live copies. Repair must do the rest.
 - A lone `trace` of a block of 532 KB times out at 700 kbit/s. The first call after a block of 280 million gas takes 5.5 s of a gateway's 7.5.
-- A block that is not stored yet is sometimes `invalid_proof`, with one liar among 28 peers.
 - A retiring peer said for 130 s that 18 blocks were lost, in a backfill with gaps. `watchForLosses` keeps its old count while that lasts.
 - A node's index stalls for 17 to 25 s after inodes return. An attester that is started on a full disk exits, and does not say `disk_failing`.
-- `verify --json` leaves out an estimate.
 - In a short soak on starved cores (seed 7), the backfill barely moved for 80 to 160 s, in 3 runs of 3. With fewer neighbours on the same 5 cores, it ended after 190 s.
 - With 16 shard bits, a bridge once logged no loss in 240 s after a block's listed holders were wiped. That run did not check the disks. In 17 that did, the block was gone, and the bridge noticed.
 - At 3 Mbit/s a few blocks stayed unstored for minutes after their neighbours. With peers of 100 kbit/s that readers keep busy, 2 of 3 blocks were not stored in 60 s.
@@ -46,7 +44,6 @@ The scripts are in `test/system/cases`.
 - With a restarted peer's quiet cut to 27 s, two simulated days left a shard at 7 copies for too long. That change was undone, and the cause may be a fault of its own.
 - A holder that returns with its key and an older disk may pass for a witness of an outage. So may a peer that came back just before it, or that missed two.
 - Six minutes after 109 faults among about 30 peers with no mirrors, half of all unknown hashes were still `unavailable`, though every shard had 8 copies. A run with mirrors did not show it.
-- `verify --json` of an estimate's evidence prints the call's output, and not the estimate.
 - At 700 kbit/s a lone trace of 532 KB was refused at 10 s, though it came in time within a range.
 - Ten overlapping retirements among other faults did not end in 412 s. There may have been too few hosts with room.
 - `TestSmallPeersComeToRestSoonAfterTheLastWrite` drops one shard late on seed 41, which CI does not run.

@@ -271,6 +271,26 @@ func TestUnknownKeyIsRefusedBeforeTheDeadline(t *testing.T) {
 	})
 }
 
+// All honest peers say that they lack a known block. One liar's offer must not send the user to the root file.
+func TestOneLiarDoesNotMakeAnUnstoredBlockAnInvalidProof(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, wan, 28, listItem(0, 0), listItem(1, 0))
+		c, key := w.client(), item.BundleKey(1)
+		w.place(0, w.peers)
+		w.mustGet(c, 0, 0)
+		time.Sleep(5 * time.Second) // the client fills its table
+
+		w.rankedFor(key)[0].behave(func(context.Context, wire.Read, []byte) []byte { return []byte{byte(wire.StatusParts)} })
+		for _, when := range []string{"as it lies", "once it is banned"} {
+			ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+			_, err := c.Get(ctx, fetch.Want{Key: key})
+			if cancel(); !errors.Is(err, fetch.ErrNotFound) || fetch.IsLie(err) {
+				t.Errorf("%s: error = %v", when, err)
+			}
+		}
+	})
+}
+
 // Behind a partition the only peer that offers anything may be a liar. That must not send the user to the root file.
 func TestOneLiarAmongTheSilentIsNoInvalidProof(t *testing.T) {
 	for _, key := range []item.Key{item.LocatorKey([32]byte{1}), item.BundleKey(1)} {

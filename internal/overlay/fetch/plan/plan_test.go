@@ -203,7 +203,9 @@ func TestLiesAreBlamedOnlyIfTheyLeaveNobody(t *testing.T) {
 		blamed                 bool
 	}{
 		{liars: 8, blamed: true},
-		{liars: 1, blamed: true},
+		{liars: 4, blamed: true},
+		{liars: 1},
+		{liars: 3},
 		{oldBans: 8, blamed: true},
 		{liars: 6, silent: 2, blamed: true},
 		{liars: 1, silent: 1},

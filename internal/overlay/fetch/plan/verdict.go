@@ -41,7 +41,7 @@ func (p *Planner) Verdict() Verdict {
 		return Unavailable
 	case p.pastPin:
 		return PastPin
-	case p.denied() && (p.count(hasLied) == 0 || !p.goal.Exists):
+	case p.denied() && (!p.manyLied() || !p.goal.Exists):
 		return NotFound // a liar's offer is no sign that there is anything to offer
 	case p.count(isCaught) > 0 && p.onlyLiesLeft():
 		return Invalid
@@ -62,8 +62,11 @@ func (p *Planner) onlyLiesLeft() bool {
 	if answered+caught == 0 || open > 0 && caught <= liesPerSilent*open {
 		return false
 	}
-	return bans > 0 && 2*bans >= len(holders) || p.count(hasLied) > 0 && p.denied()
+	return bans > 0 && 2*bans >= len(holders) || p.manyLied() && p.denied()
 }
+
+// manyLied reports whether the liars are as many as half of an item's holders. Fewer may offer what nobody has stored.
+func (p *Planner) manyLied() bool { return 2*p.count(hasLied) >= item.Copies }
 
 func isBanned(q *peer) bool   { return q.standing == banned }
 func hasLied(q *peer) bool    { return q.lied }
