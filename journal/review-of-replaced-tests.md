@@ -270,3 +270,11 @@ By reading alone.
 | --- | --- |
 | `TestAPatientHostIsServedOnAFullLine` (50afd7f9) | Its five reads that wait are now of a block that is not hot, since a hot item's may no longer wait. **Looser** than when those reads were added, and as strict as at `99f3156b` |
 | the clients' tests wait for `publishState` (af78afe4) | The old set-up was wrong: it read state before the blocks and their index were stored, when a refusal is right. No assertion or deadline changed |
+
+## The bound on calls to a silent gateway
+
+By a model that wrote neither the test nor its changes.
+
+`TestPollsKeepFewCallsOpenToASilentGateway` **was eased.** It came with a bound of 3 open calls (ec68c596). Twelve minutes later a commit that changed nothing else raised that to 5 (a112f111), with no claim that the test was wrong.
+The new bound had a reason, a browser's six connections, but it leaves one of those for all other reads. Then the sharing of calls was undone, since a poll could get a stale checkpoint, and the test became an open one (1889d5dc).
+That move was right: the fault is in the known issues, as `late-calls`. The open test has the bound of 3 again. It fails with either bound.

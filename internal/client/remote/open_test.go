@@ -25,7 +25,7 @@ func TestPollsKeepFewCallsOpenToASilentGateway(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		var open atomic.Int32
 		paused := &fake{instead: func(ctx context.Context) ([]byte, error) {
-			if count := open.Add(1); count >= 6 { // all that a browser has
+			if count := open.Add(1); count > 3 {
 				t.Errorf("%d calls are open", count)
 			}
 			defer open.Add(-1)
