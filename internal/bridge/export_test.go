@@ -56,5 +56,11 @@ func (b *Bridge) Patience(ctx context.Context) (timeout time.Duration, err error
 	return timeout, err
 }
 
+// FindsLate reports whether the placer has an offer open with which a peer is late.
+func (b *Bridge) FindsLate(ctx context.Context, c transport.Contact) (late bool, err error) {
+	err = b.placer.do(ctx, func(pl *planner) { late = pl.peers[c] != nil && pl.peers[c].late > 0 })
+	return late, err
+}
+
 // CutOff is [Bridge.cutOff].
 func (b *Bridge) CutOff(ctx context.Context) bool { return b.cutOff(ctx) }

@@ -119,7 +119,7 @@ func (s *shuffler) inquire(ctx context.Context, partner int, ids []transport.ID)
 	return all, nil
 }
 
-// followDeputy notes the slow peers, and keeps the planner told of those that the deputy excuses too. Builders wait for all the others in a core.
+// followDeputy keeps the planner told of the slow peers that the deputy excuses too. Builders wait for all the others in a core.
 func (d *depot) followDeputy(ctx context.Context) error {
 	for deputy := deputyOf(len(d.cfg.Partners), d.cfg.Self); ; {
 		var (
@@ -128,9 +128,6 @@ func (d *depot) followDeputy(ctx context.Context) error {
 		)
 		if err := errors.Join(beat.Sleep(ctx, minPatience/2), d.placer.do(ctx, func(pl *planner) {
 			for _, p := range pl.listing {
-				if p.late > 0 {
-					d.shuffler.late.Store(p.ID, pl.now)
-				}
 				if p.trails && !p.excused && !p.idleAt(backfill) {
 					slow, ids = append(slow, p), append(ids, p.ID)
 				}

@@ -148,10 +148,10 @@ func (p *placer) run(ctx context.Context) error {
 
 // tick tells the planner of the line, the room, and the time up to which it has had all events.
 func (p *placer) tick(pl *planner, line *uplink, now time.Time) {
-	waiting := p.endpoint.Waiting()
+	waiting, congested := p.endpoint.Waiting(), p.endpoint.Congested()
 	line.observe(len(waiting) > 0, p.endpoint.Stats().Sent, time.Now())
 	line.adjust(len(waiting) > 0, len(pl.awaitingUplink[backfill]) > 0, p.endpoint.Stats().Sent)
-	pl.excuse(waiting, p.endpoint.Congested())
+	pl.excuse(waiting, congested)
 	for pr := range priorities {
 		pl.press(pr, p.cramped[pr].Load() > 0)
 	}
@@ -159,7 +159,9 @@ func (p *placer) tick(pl *planner, line *uplink, now time.Time) {
 		_, unstored := p.journal.durable.Load().count(&p.cfg)
 		pl.yields = (unstored > 0 || pl.unstored[backfill] > 0) && !pl.pressed[backfill]
 	}
-	pl.tick(now)
+	if pl.tick(now); p.shuffler != nil {
+		p.shuffler.noteLate(pl.offers, waiting, congested)
+	}
 	p.report(pl.shortage())
 }
 

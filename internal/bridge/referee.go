@@ -74,6 +74,20 @@ func (r *rulings) of(id transport.ID, decide func() ruling) ruling {
 	return e.ruling
 }
 
+// known returns the ruling on a peer, if there is one by now.
+func (r *rulings) known(id transport.ID) (ruling, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if e := r.entries[id]; e != nil && !time.Now().After(e.expires) {
+		select {
+		case <-e.decided:
+			return e.ruling, true
+		default:
+		}
+	}
+	return unknownPeer, false
+}
+
 // refereeOf returns the first usable partner outside a team, from a place that the peer's ID picks; or else this bridge.
 func (s *shuffler) refereeOf(id transport.ID, t team) int {
 	n := len(s.partners)
@@ -103,10 +117,23 @@ func (s *shuffler) refer(ctx context.Context, id transport.ID, t team) ruling {
 		}
 		return s.rule(ctx, id)
 	})
-	if r == worksWell && s.foundLate(id) {
+	return s.late.amend(id, r)
+}
+
+// referUntilLate is refer for a caller to whom worksSlowly is of use. It returns that as soon as this bridge has found
+// the peer late, since a referee's test waits for the same full line. The referral goes on, for later callers.
+func (s *shuffler) referUntilLate(ctx context.Context, id transport.ID, t team) ruling {
+	if r, decided := s.referred.known(id); decided {
+		return s.late.amend(id, r)
+	}
+	ruled := make(chan ruling, 1)
+	s.tasks.Go(func() { ruled <- s.refer(ctx, id, t) })
+	select {
+	case r := <-ruled:
+		return r
+	case <-s.late.found(id):
 		return worksSlowly
 	}
-	return r
 }
 
 // answerReferral takes the request after its type. The test outlasts its first caller, since others wait for it too.
@@ -165,13 +192,16 @@ func (hearing) settlesWithout(r ruling) bool { return r == fails }
 func (h *handover) referAbsent(ctx context.Context, hearings []hearing, match func(transport.ID) bool) map[transport.ID]*ruling {
 	var referrals sync.WaitGroup
 	defer referrals.Wait()
-	found := map[transport.ID]*ruling{}
+	found, refer := map[transport.ID]*ruling{}, h.referUntilLate
+	if h.final { // what is left may go to the deputy, so there is no next round in which to learn that a peer fails
+		refer = h.refer
+	}
 	for _, c := range hearings {
 		for _, peer := range c.absent {
 			if match(peer.ID) && found[peer.ID] == nil {
 				r := new(ruling)
 				found[peer.ID] = r
-				referrals.Go(func() { *r = h.refer(ctx, peer.ID, h.to) })
+				referrals.Go(func() { *r = refer(ctx, peer.ID, h.to) })
 			}
 		}
 	}
@@ -192,7 +222,11 @@ func (h *handover) checkExcuses(ctx context.Context, due []hearing, excuses func
 	for peer, hearings := range lacking {
 		checks.Go(func() {
 			var lots []admit.Lot
-			r := h.refer(ctx, peer.ID, h.to)
+			refer := h.referUntilLate
+			if slices.ContainsFunc(hearings, func(c hearing) bool { return !excuses(c, worksSlowly) }) {
+				refer = h.refer
+			}
+			r := refer(ctx, peer.ID, h.to)
 			for _, c := range hearings {
 				if !excuses(c, r) {
 					lots = append(lots, c.offered())

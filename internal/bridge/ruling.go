@@ -22,7 +22,7 @@ func (s *shuffler) rule(ctx context.Context, id transport.ID) ruling {
 	if !known {
 		return unknownPeer
 	}
-	return s.ruled.of(id, func() ruling {
+	return s.lateOnClearLine.amend(id, s.ruled.of(id, func() ruling {
 		blocks := s.blocksNear(id)
 		first, release := s.loadBundles(ctx, blocks, 1)
 		defer release()
@@ -34,11 +34,11 @@ func (s *shuffler) rule(ctx context.Context, id transport.ID) ruling {
 			return unknownPeer
 		case v != passed:
 			return fails
-		case s.foundLate(id) || s.lateWith(ctx, peer, blocks[1:]):
+		case s.lateOnClearLine.has(id) || s.lateWith(ctx, peer, blocks[1:]):
 			return worksSlowly
 		}
 		return worksWell
-	})
+	}))
 }
 
 // blocksNear returns some of this bridge's range, from the shards nearest to a peer: a tight disk has room for those too.
@@ -71,15 +71,8 @@ func (s *shuffler) loadBundles(ctx context.Context, blocks []uint64, size int) (
 	}
 }
 
-// foundLate reports whether a peer has lately been so with this bridge's own share.
-func (s *shuffler) foundLate(id transport.ID) bool {
-	entry, _ := s.late.Load(id)
-	at, found := entry.(time.Time)
-	return found && time.Since(at) < rulingLife
-}
-
-// lateWith reports whether a peer outlasts the time that a lone bridge would give it for some blocks' bundles. The offer ends then.
-// Time in which the peer may be waiting for this bridge's own line does not count.
+// lateWith reports whether a peer outlasts the time that a lone bridge would give it for some blocks' bundles, or is meanwhile late with
+// this bridge's own share. The offer ends then. Time in which the peer may be waiting for this bridge's own line does not count.
 func (s *shuffler) lateWith(ctx context.Context, peer transport.Contact, blocks []uint64) bool {
 	var offer sync.WaitGroup
 	defer offer.Wait()
@@ -102,7 +95,7 @@ func (s *shuffler) lateWith(ctx context.Context, peer transport.Contact, blocks 
 		defer cancel()
 		_, _ = s.offerTo(ctx, peer, batch, maxPatience) // a refusal says nothing of its pace
 	})
-	for left := minPatience + time.Duration(batch.Size())*time.Second/slowLine; left > 0; {
+	for left := minPatience + time.Duration(batch.Size())*time.Second/slowLine; left > 0 && !s.lateOnClearLine.has(peer.ID); {
 		if beat.Sleep(ctx, firstRest) != nil {
 			return false
 		} else if !s.mayHoldUp(peer) {
@@ -114,8 +107,12 @@ func (s *shuffler) lateWith(ctx context.Context, peer transport.Contact, blocks 
 
 // mayHoldUp reports whether the bridge's own line is full, losing pieces, or slower than a volunteer's.
 func (b *Bridge) mayHoldUp(peer transport.Contact) bool {
+	return b.lineIsSlow() || b.endpoint.Waiting()[peer.Addr] || b.endpoint.Congested()[peer.Addr]
+}
+
+func (b *Bridge) lineIsSlow() bool {
 	speed, _ := b.endpoint.Load()
-	return speed < slowLine*15/16 || b.endpoint.Waiting()[peer.Addr] || b.endpoint.Congested()[peer.Addr]
+	return speed < slowLine*15/16
 }
 
 // tryPeer offers a peer one record, and checks it if it signs. The bridge's own outage fails nobody.

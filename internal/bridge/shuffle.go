@@ -46,8 +46,9 @@ type shuffler struct {
 	// allowance is the items that have been dealt, less [itemsPerExam] for each examination.
 	allowance atomic.Int64
 
-	// late has when each peer was last seen to be late with an offer of the placer's.
-	late sync.Map
+	// late has the peers that this bridge, were it alone, would not have waited for. As a referee it
+	// speaks for others, whose lines may be faster, so it goes by those of them that its own line has not held up.
+	late, lateOnClearLine lateness
 	// referred has the rulings that this bridge has asked for, and ruled those that it has made.
 	referred, ruled rulings
 	supplies        chan struct{} // has a value for each offer that makes up for a team
