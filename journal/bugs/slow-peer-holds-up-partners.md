@@ -19,3 +19,5 @@ The ruling excuses the peer only where five other places have signed. Otherwise 
 **Cost.** A peer that is referred gets up to 1 MiB more each 5 minutes, perhaps of shards that it need not keep. A ruling takes up to 30 s longer.
 
 **What is left.** A referee whose own line is full or slow cannot tell, and rules that the peer works. Builders that have no dealings with that peer then wait for it, until the ruling ends after 5 minutes.
+
+It also [missed offers that were late for a moment](late-offer-missed-by-a-builder.md).
