@@ -26,6 +26,25 @@ export class Connections {
   #waits = [];
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #review;
+  /** @type {Map<string, { reply?: Promise<any>, callers: number, wanted: AbortController }>} the shared calls that have not been sent */
+  #unsent = new Map();
+
+  /**
+   * Is run for a checkpoint. All with one key share the call that waits for a connection: it is sent after each of them has asked, so it is fresh for each.
+   * @template {{ kind: string }} T
+   * @param {string} key
+   * @param {AbortSignal} wanted
+   * @param {(signal: AbortSignal, replying: () => void) => Promise<T>} send
+   * @returns {Promise<T>}
+   */
+  share(key, wanted, send) {
+    const shared = this.#unsent.get(key) ?? { callers: 0, wanted: new AbortController() };
+    const close = () => this.#unsent.get(key) === shared && this.#unsent.delete(key);
+    this.#unsent.set(key, shared);
+    shared.callers++;
+    wanted.addEventListener("abort", () => --shared.callers === 0 && (close(), shared.wanted.abort()));
+    return (shared.reply ??= this.run(ranks.checkpoint, shared.wanted.signal, (signal, replying) => (close(), send(signal, replying))));
+  }
 
   /**
    * Runs send once it has a connection, and again if a more urgent call has taken that. It rejects when wanted is aborted.

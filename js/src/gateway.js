@@ -30,8 +30,10 @@ export function callGateway(url, call, limit, signal) {
   if (!globalThis.location) return post(url, call, limit, signal); // Only browsers limit their connections.
   const { origin } = new URL(url), host = hosts.get(origin) ?? new Connections();
   hosts.set(origin, host);
-  const rank = call.method === "tracewell_getCheckpoint" ? ranks.checkpoint : /^0x\w{64}$/.test(call.params[0]) ? ranks.lookup : ranks.read;
-  return host.run(rank, signal, (attempt, replying) => post(url, call, limit, attempt, replying));
+  /** @type {(attempt: AbortSignal, replying: () => void) => Promise<Reply>} */
+  const send = (attempt, replying) => post(url, call, limit, attempt, replying);
+  if (call.method === "tracewell_getCheckpoint") return host.share(`${call.timeout} ${url}`, signal, send);
+  return host.run(/^0x\w{64}$/.test(call.params[0]) ? ranks.lookup : ranks.read, signal, send);
 }
 
 /** @type {(url: string, call: Call, limit: number, signal: AbortSignal, replying?: () => void) => Promise<Reply>} */

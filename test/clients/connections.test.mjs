@@ -44,3 +44,39 @@ for (const [name, lookups] of Object.entries({
 })) {
   test(`no stored hash is refused in ${name}`, async (t) => assert.equal(await refused(t, lookups), 0));
 }
+
+/** Asks for checkpoints on a host whose six connections are taken, and whose calls end only when they are told to. */
+function busyHost(t) {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const host = new Connections(), sent = [];
+  const ask = (key, wanted = new AbortController()) =>
+    host.share(key, wanted.signal, (signal) => new Promise((resolve) => sent.push({ key, signal, end: () => resolve({ kind: "result" }) })));
+  many(6, () => ask("first"));
+  assert.equal(sent.length, 6, "a call that had been sent was shared");
+  return { ask, sent, end: (i) => (sent[i].end(), settle()) };
+}
+
+test("requests share a gateway's call for a checkpoint until that is sent", async (t) => {
+  const { ask, sent, end } = busyHost(t);
+  const burst = many(200, () => ask("a"));
+  ask("b");
+  await end(0);
+  ask("a");
+  for (const i of [1, 2, 3, 4, 5, 6]) await end(i);
+  assert.deepEqual(sent.slice(6).map(({ key }) => key), ["a", "b", "a"]);
+  assert.equal((await Promise.all(burst)).length, 200);
+});
+
+test("a shared call ends with the last request that wants it", async (t) => {
+  const { ask, sent, end } = busyHost(t);
+  const [unsent, first, second] = many(3, () => new AbortController());
+  const dropped = assert.rejects(ask("a", unsent));
+  unsent.abort();
+  const replies = [first, second].map((wanted) => ask("a", wanted));
+  await end(0);
+  first.abort();
+  assert.deepEqual(sent.slice(6).map(({ signal }) => signal.aborted), [false]);
+  second.abort();
+  assert(sent[6].signal.aborted);
+  await Promise.all([dropped, ...replies.map((reply) => assert.rejects(reply))]);
+});

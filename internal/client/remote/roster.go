@@ -44,6 +44,8 @@ type member struct {
 	silent atomic.Bool
 	// lasting says that it has a call for a checkpoint open that may outlast its poll.
 	lasting atomic.Bool
+	// shown is the last sound checkpoint that it has given any poll, or nil.
+	shown atomic.Pointer[[]byte]
 }
 
 func newRoster(gateways []Gateway, dropped func(int, error)) *roster {
@@ -152,7 +154,7 @@ func (m *member) checkpoint(ctx context.Context) ([]byte, error) {
 
 // poll gives f the checkpoints of all gateways at once. It fails with [failures] if it works for none, or if checkpoints conflict.
 // Once it has worked for one, the others have all but a tenth of the time, however fast that one was, or half if
-// they have been silent since the last poll. A checkpoint that comes later may still count for the next.
+// they have been silent since the last poll. One that is late counts with what it has shown other polls, and its checkpoint may still count for the next.
 // While they are awaited, from half of a [query.Patience] on, it calls meanwhile, and again after each answer.
 func (r *roster) poll(ctx context.Context, meanwhile func(), f func(checkpoint []byte) error) error {
 	type answer struct {
@@ -178,7 +180,10 @@ func (r *roster) poll(ctx context.Context, meanwhile func(), f func(checkpoint [
 					if err != nil {
 						return err
 					}
-					return f(checkpoint)
+					if err = f(checkpoint); err == nil {
+						m.shown.Store(&checkpoint)
+					}
+					return err
 				})
 			})
 			answers <- answer{m, err}
@@ -212,6 +217,9 @@ func (r *roster) poll(ctx context.Context, meanwhile func(), f func(checkpoint [
 	}
 	for m := range awaited {
 		m.silent.Store(true)
+		if shown := m.shown.Load(); shown != nil {
+			_ = f(*shown) // it has passed before
+		}
 	}
 	failed := failures(slices.DeleteFunc(errs, func(err error) bool { return err == nil }))
 	if !worked || errors.Is(failed, history.ErrConflict) {
