@@ -31,7 +31,7 @@ type Checked struct {
 // CheckedIn returns a root file's record, below a folder or else the user's cache folder. Two networks may differ only in their bootstrap peers.
 func CheckedIn(stateDir string, root *history.Root) Checked {
 	stateDir = orCache(stateDir)
-	return Checked{stateDir, subfolder(stateDir, root.Marshal()), root}
+	return Checked{stateDir, subfolder(stateDir, root.Identity()), root}
 }
 
 // Size returns the number of blocks under the saved checkpoint, or under the root file's pin if no sound one is saved.

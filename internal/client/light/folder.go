@@ -58,7 +58,7 @@ func Open(root *history.Root, stateDir string, bootstrap ...string) (*Client, er
 	// would look like liars to a client of the other. A ban for a false history
 	// proof is taken to another pin only once the two are shown to be of one history.
 	f := &folder{
-		own: subfolder(stateDir, root.Marshal()), banDirs: banDirsOf(stateDir, root),
+		own: subfolder(stateDir, root.Identity()), banDirs: banDirsOf(stateDir, root),
 		bootstrap: joining.Bootstrap, root: root, pinned: root.Anchor(), patience: requestPatience,
 	}
 	opening, cancel := context.WithTimeout(context.Background(), openPatience)

@@ -2,7 +2,9 @@ package light_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -177,6 +179,26 @@ func TestPeersThatWereSavedForOneRootFileAreRead(t *testing.T) {
 	idle, err := light.Open(&other, dir)
 	must(t, err)
 	must(t, idle.Close())
+	n.Peers[0].Stop()
+	must(t, useOnce(t, n, dir))
+}
+
+func TestPeersThatTheFourthReleaseSavedForARootFileWithNotariesAreRead(t *testing.T) {
+	n, dir := onLoopback(t), t.TempDir()
+	n.Root.Bootstrap = n.Root.Bootstrap[:1]
+	c := open(t, n, dir)
+	c.Join(t.Context())
+	must(t, c.Close())
+	notaries := fmt.Sprintf("\"notaries\": [\n    \"0x%064x@seed.example:7000\"\n  ],\n  \"attesters\"", 1)
+	text := bytes.Replace(n.Root.Marshal(), []byte(`"attesters"`), []byte(notaries), 1)
+	sum := sha256.Sum256(text)
+	released := filepath.Join(dir, fmt.Sprintf("%x", sum[:8]))
+	routes, _ := filepath.Glob(filepath.Join(dir, "*", "routes"))
+	must(t, os.Mkdir(released, 0o700))
+	must(t, os.Rename(routes[0], filepath.Join(released, "routes")))
+	root, err := history.ParseRoot(text)
+	must(t, err)
+	*n.Root = *root
 	n.Peers[0].Stop()
 	must(t, useOnce(t, n, dir))
 }

@@ -36,6 +36,7 @@ type Root struct {
 	attesters []ed25519.PublicKey
 	quorum    int
 	pin       *checkpoint
+	notaries  []string // only for Identity
 }
 
 // Anchor returns the pinned checkpoint.
@@ -78,10 +79,15 @@ type rootFile struct {
 }
 
 // Marshal returns the text of the root file.
-func (r *Root) Marshal() []byte {
+func (r *Root) Marshal() []byte { return r.text(nil) }
+
+// Identity tells this root file from every other. State is saved under it, so it is the same in every release.
+func (r *Root) Identity() []byte { return r.text(r.notaries) }
+
+func (r *Root) text(notaries []string) []byte {
 	f := rootFile{
 		Version: rootVersion, ChainID: r.ChainID, ShardBits: r.ShardBits, Hosts: r.Hosts,
-		Bootstrap: append([]string{}, r.Bootstrap...), Attesters: []string{}, Quorum: r.quorum,
+		Bootstrap: append([]string{}, r.Bootstrap...), Notaries: notaries, Attesters: []string{}, Quorum: r.quorum,
 	}
 	if r.Hosts.peers != 0 {
 		f.PeersPerHost = &r.Hosts.peers
@@ -122,7 +128,7 @@ func DecodeRoot(file []byte) (*Root, error) {
 // ParseRoot reads the text of a root file, and checks the pin's signatures.
 func ParseRoot(text []byte) (*Root, error) {
 	f, err := parseRootJSON(text)
-	r := &Root{ChainID: f.ChainID, ShardBits: f.ShardBits, Hosts: f.Hosts}
+	r := &Root{ChainID: f.ChainID, ShardBits: f.ShardBits, Hosts: f.Hosts, notaries: f.Notaries}
 	for _, step := range []func(rootFile) error{r.readNetwork, r.readAttesters, r.readPin} {
 		if err == nil {
 			err = step(f)
