@@ -95,10 +95,10 @@ export class Connections {
     });
   }
 
-  /** @type {(holder: Call, next: Call) => boolean} Until a hash has been found, all of a burst may be slow, so none gives way to another. */
+  /** @type {(holder: Call, next: Call) => boolean} Until a hash has been found, all of a burst may be slow, so none gives way to another before mostWait. */
   #isOverdue(holder, next) {
     if (holder.rank !== ranks.lookup) return holder.rank === ranks.stalled;
-    if (this.#waits.length === 0) return next.asked - holder.asked > firstWait;
+    if (this.#waits.length === 0) return next.asked - holder.asked > firstWait || performance.now() - holder.sent > mostWait;
     const [slowest, second] = this.#waits.toSorted((a, b) => b - a);
     return performance.now() - holder.sent > Math.max(leastWait, second === undefined ? Math.min(2 * slowest, loneWait) : Math.min(2 * second, mostWait));
   }

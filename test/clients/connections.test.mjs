@@ -34,6 +34,7 @@ const many = (length, lookup) => Array.from({ length }, (_, i) => lookup(i));
 for (const [name, lookups] of Object.entries({
   "a burst of stored and unknown hashes": many(40, (i) => [0, i % 2 ? unknown : 300]),
   "a burst with the unknown ones first": [[0, 100], ...many(40, (i) => [500, i < 30 ? unknown : 100])],
+  "a first burst with the unknown ones first": [...many(9, () => [0, unknown]), [0, 2000]],
   "a stored hash after unknown ones": [...many(8, () => [0, unknown]), [1500, 2000]],
   "stored hashes behind unknown ones, after a slow one": [[0, 4000], ...many(12, () => [5000, unknown]), ...many(3, () => [5500, 700])],
   "stored hashes behind unknown ones, after two slow ones": [[0, 4000], [0, 4000], ...many(12, () => [5000, unknown]), ...many(3, () => [5500, 700])],
