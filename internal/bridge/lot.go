@@ -86,6 +86,9 @@ func (l *lot) crowded(p *peer) bool {
 // counts reports whether a placing has a receipt that counts.
 func (l *lot) counts(at placing) bool { return at.stage == sound && !l.discounts(at.peer) }
 
+// lasts reports whether a placing has a receipt that counts, from a peer that may still be alive. Only those settle a lot.
+func (l *lot) lasts(at placing) bool { return l.counts(at) && !at.peer.seemsDead() }
+
 func (l *lot) inCore(p *peer) bool { return uint64(p.ID)^l.point <= l.region.core && !l.crowded(p) }
 
 // awaitsCore reports whether a peer in the core has yet to sign, and is about to. The first
@@ -191,10 +194,12 @@ func (s hostSet) with(host netip.Prefix) hostSet {
 }
 
 // holders counts the distinct hosts whose receipts count.
-func (l *lot) holders() int {
+func (l *lot) holders() int { return l.hostsWith(l.counts) }
+
+func (l *lot) hostsWith(match func(placing) bool) int {
 	set := make(hostSet, 0, 2*item.Copies)
 	for _, at := range l.placings {
-		if l.counts(at) {
+		if match(at) {
 			set = set.with(at.peer.host.prefix)
 		}
 	}

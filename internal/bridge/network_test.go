@@ -378,9 +378,12 @@ func (n *network) oneCopy() (size int) {
 	return size
 }
 
+// contacts lists the peers that are running.
 func (n *network) contacts() (all []transport.Contact) {
 	for _, p := range n.peers {
-		all = append(all, p.Contact())
+		if p != nil {
+			all = append(all, p.Contact())
+		}
 	}
 	return all
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/admit"
 )
 
 // The line goes down before new blocks come, or while they are being placed.
@@ -62,6 +63,41 @@ func TestPeersAtABridgesOwnSiteDoNotHideAnOutage(t *testing.T) {
 				n.sim.Heal()
 				n.await([]*run{r}, 2*time.Minute)
 				n.wantHosts("receipts", r.receipts, n.all(), item.Copies)
+			})
+		})
+	}
+}
+
+// One peer of each host signs for everything while the other is busy, and dies unnoticed as the line goes down.
+func TestAnOutageIsOutlastedForAPeerBesideADeadSigner(t *testing.T) {
+	const hosts, blocks = 6, 20
+	for seed := range 3 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			var cut atomic.Bool
+			signsFirst := func(peer int) bool { return peer%2 == (peer/2+seed)%2 }
+			busy := func(_ context.Context, peer int) (transport.Response, bool) {
+				return admit.Busy(), !signsFirst(peer) && !cut.Load()
+			}
+			simulate(t, layout{peers: 2 * hosts, perHost: 2, blocks: blocks, blockScale: 0.03, onOffer: busy}, func(t *testing.T, n *network) {
+				r := n.bridge(bridge.Config{To: blocks})
+				for block := range uint64(blocks) {
+					r.until(t, block+1, time.Minute)
+				}
+				for i := range n.peers {
+					if signsFirst(i) {
+						n.stopPeer(i)
+					}
+				}
+				r.mu.Lock()
+				clear(r.receipts)
+				r.mu.Unlock()
+				n.sim.Partition(func(addr netip.AddrPort) bool { return addr.Addr().As4()[1] == 9 || int(addr.Addr().As4()[3]) <= seed })
+				cut.Store(true)
+				time.Sleep(40 * time.Second)
+				n.sim.Heal()
+				n.await([]*run{r}, 5*time.Minute)
+				n.wantHosts("receipts of live peers", r.receipts, n.all(), 1)
+				n.wantRadius(r.receipts)
 			})
 		})
 	}

@@ -91,6 +91,8 @@ type peer struct {
 	// tried is when its last offer began, and retrials how many more it must fail before an outage no longer explains that it is down.
 	tried    time.Time
 	retrials int
+	// silent says that its last offer got no answer at all.
+	silent bool
 	// noIndexUntil is when it may be offered pages and tiles again.
 	noIndexUntil time.Time
 
@@ -120,6 +122,9 @@ func (p *peer) prompt() bool { return p.standing == working && p.late == 0 && !p
 
 // takesOffers reports whether the peer is expected to take its share, however slowly.
 func (p *peer) takesOffers() bool { return p.standing == working || p.standing == slow }
+
+// seemsDead reports whether the peer is down for its silence, on a line that works.
+func (p *peer) seemsDead() bool { return p.standing == down && p.silent && p.retrials == 0 }
 
 func (p *peer) lags(now time.Time) bool { return now.Before(p.lagsUntil) }
 

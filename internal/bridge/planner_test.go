@@ -39,8 +39,10 @@ type model struct {
 	conducts map[transport.ID]conduct
 	contacts []transport.Contact
 	lots     []*lot
-	// onStored, if not nil, sees each lot as it is stored.
-	onStored func(*lot)
+	// onStored and onSettled, if not nil, see each lot as it is stored, and settled.
+	onStored, onSettled func(*lot)
+	// lifetimes says after how long some peers fall silent.
+	lifetimes map[transport.ID]time.Duration
 	// pressed is what the planner is told of its lanes.
 	pressed [priorities]bool
 }
@@ -91,6 +93,9 @@ func (m *model) run(t *testing.T, size int) (r modelRun) {
 		do := pl.take(wideBudget(4 << 20))
 		for _, o := range do.offers {
 			c := m.conducts[o.peer.ID]
+			if life, ends := m.lifetimes[o.peer.ID]; ends && now.Sub(began) >= life {
+				c = conduct{answer: silent, takes: time.Second}
+			}
 			e := ending{now.Add(c.takes + time.Duration(m.random.Int64N(int64(300*time.Millisecond)))), outcome{offer: o, answer: c.answer}}
 			switch c.answer {
 			case stalled:
@@ -107,15 +112,17 @@ func (m *model) run(t *testing.T, size int) (r modelRun) {
 			if r.stored = now.Sub(began); m.onStored != nil {
 				m.onStored(l)
 			}
-			liar := slices.ContainsFunc(l.placings, func(at placing) bool { return l.counts(at) && m.conducts[at.peer.ID] != honestly })
+			liar := slices.ContainsFunc(l.placings, func(at placing) bool { return l.counts(at) && m.conducts[at.peer.ID].verdict != passed })
 			crowd := slices.ContainsFunc(l.placings, func(at placing) bool { return l.counts(at) && l.region.crowds.Has(uint64(at.peer.ID)^l.point) })
 			passedOver := slices.ContainsFunc(pl.listing, func(p *peer) bool { return m.conducts[p.ID] == honestly && l.stage(p) != sound })
 			if liar || l.holders() < item.Quorum || crowd && passedOver {
 				t.Fatalf("a lot was stored on %d hosts; a liar counted: %v; a crowd counted: %v", l.holders(), liar, crowd)
 			}
 		}
-		if left -= len(do.settled); len(do.settled) > 0 {
-			r.settled = now.Sub(began)
+		for _, l := range do.settled {
+			if left, r.settled = left-1, now.Sub(began); m.onSettled != nil {
+				m.onSettled(l)
+			}
 		}
 		if now.Sub(began) > time.Hour || left > 0 && !pl.busy() {
 			t.Fatalf("after %v, %d lots are not settled", now.Sub(began), left)
@@ -237,6 +244,44 @@ func TestARunOfDeadPeersIsNotTriedOneByOne(t *testing.T) {
 	m.lots[0].size = 1 << 20
 	if r := m.run(t, peers); r.stored > item.Copies*5*time.Second { // one silence for each, where each gets two
 		t.Errorf("%+v", r)
+	}
+}
+
+// Half of the peers die amid a backfill, and a few slow ones keep their lots unsettled until that is known.
+func TestALotIsNotSettledOnSignersThatAreKnownToBeDead(t *testing.T) {
+	for seed := range uint64(20) {
+		m := newModel(seed)
+		m.lifetimes = map[transport.ID]time.Duration{}
+		peers, perHost := 60, 1+int(seed%3)
+		for i := range peers {
+			id, c := m.random.Uint64(), honestly
+			if i%10 == 1 {
+				c.takes = 3 * time.Second
+			} else if i%2 == 0 {
+				m.lifetimes[transport.ID(id)] = 2 * time.Second
+			}
+			m.addPeer(id, i/perHost, c)
+		}
+		for range 500 {
+			m.addLot(m.random.Uint64(), backfill)
+		}
+		bereft := 0
+		m.onSettled = func(l *lot) {
+			var live hostSet
+			for _, at := range l.placings {
+				if at.stage == sound && at.peer.standing != down {
+					live = live.with(at.peer.host.prefix)
+				} else if at.stage == sound {
+					bereft++
+				}
+			}
+			if len(live) < item.Copies {
+				t.Fatalf("seed %d: a lot is settled on %d hosts, of which %d may be alive", seed, l.holders(), len(live))
+			}
+		}
+		if m.run(t, peers); bereft == 0 {
+			t.Errorf("seed %d: no signer was known to be dead in time", seed)
+		}
 	}
 }
 
