@@ -9,7 +9,7 @@ The scripts are in `test/system/cases`.
 
 ## Leads that were not followed
 
-- After most peers die in a backfill, a bridge counts the receipts of dead signers, and settles bundles that have 1 or 2 live copies. Repair must do the rest.
+- After most peers die in a backfill, a bridge counts the receipts of signers [whose death it has not yet seen](bugs/dead-signer-hides-its-sibling.md). Repair must replace their copies.
 - A lone `trace` of a block of 532 KB times out at 700 kbit/s. The first call after a block of 280 million gas takes 5.5 s of a gateway's 7.5.
 - A retiring peer said for 130 s that 18 blocks were lost, in a backfill with gaps. `watchForLosses` keeps its old count while that lasts.
 - A node's index stalls for 17 to 25 s after inodes return. An attester that is started on a full disk exits, and does not say `disk_failing`.

@@ -35,4 +35,4 @@ A cut that lasts until then, or that leaves five hosts with the bridge, is taken
 ## A dead peer beside one that had signed
 
 `TestFourHostsStoreNothingUntilAFifthJoins` failed in 14 runs of 390. An item waited for a trial of each peer that was down, one after another, even if another on that host had signed.
-It no longer waits for such a peer, and 210 runs passed.
+It no longer waits for such a peer, and 210 runs passed. After an outage [it must still wait](dead-signer-hides-its-sibling.md).

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Six hosts have two peers each. Amid a backfill one peer on each host is killed, and the bridge and two hosts are cut off from the rest for 30 s.
-When the bridge ends, each bundle should be with a live peer on 5 hosts at least. The fault shows in about one run of seven.
+When the bridge ends, each bundle should be with a live peer on 5 hosts at least.
 CONTROL=1: the same kills, and no cut."""
 from lib import *
 import random
