@@ -106,7 +106,7 @@ func (r *run) startNaming() {
 }
 
 // settleNames takes what a gathering has brought, and gives up on the sender of a name that nobody knows,
-// or else on the first whose blobs have not come.
+// or else on the first whose blobs have not come. Its parts that lack nothing are kept: sent again, they might bring all their blobs a second time.
 func (r *run) settleNames(g *gathering, namers []delivery) {
 	maps.Copy(r.gathered, g.blobs)
 	if i := slices.IndexFunc(namers, func(d delivery) bool {
@@ -115,6 +115,6 @@ func (r *run) settleNames(g *gathering, namers []delivery) {
 		namer := namers[i].from.Addr
 		r.naming.plain = append(r.naming.plain, namer)
 		r.stumps.add(stump{namers[i].from, namers[i].index, namers[i].frame}) // the line may only have been down
-		r.discard(func(d delivery) bool { return d.named && d.from.Addr == namer })
+		r.discard(func(d delivery) bool { return d.from.Addr == namer && len(r.lacking(d)) > 0 })
 	}
 }
