@@ -122,6 +122,23 @@ func TestEachReportReachesTheSenderOnce(t *testing.T) {
 	})
 }
 
+// The sender comes late in the wait after a recall, and the reply is lost.
+func TestALastAnswerOutlivesALostReply(t *testing.T) {
+	simulate(t, func(w *world) {
+		s := w.sender(nil)
+		parcel := s.Wrap(s.endpoint, w.owner(func(context.Context, *Consignment) error { return nil }), []Lot{{Records: w.all}})
+		defer parcel.Close()
+		_, _, _ = parcel.HandOver(w.t.Context()) // it is busy
+		<-parcel.Ready
+		for _, pause := range []time.Duration{prefaceTimeout - time.Second, 30 * time.Second} {
+			time.Sleep(pause)
+			if _, final, err := parcel.HandOver(w.t.Context()); !final || err != nil {
+				t.Errorf("after %v: final: %v, %v", pause, final, err)
+			}
+		}
+	})
+}
+
 func TestAParcelWithMoreItemsThanItsSenderSaidIsRefused(t *testing.T) {
 	simulate(t, func(w *world) {
 		s := w.sender(nil)

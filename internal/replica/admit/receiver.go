@@ -22,6 +22,9 @@ const (
 	maxParcels = 1024
 	// A receiver recalls a sender up to so many times, [prefaceTimeout] apart, and keeps its last answer for as long.
 	recalls = 9
+	// answerLife is how long it keeps that answer once it has given it, since the reply may be lost. A sender
+	// with a thousand parcels out asks again after half a minute. Were it gone, all the items would be placed again.
+	answerLife = 2 * prefaceTimeout
 )
 
 // A Placer stores one parcel, reports its receipts as they come, and returns once it has no more.
@@ -66,9 +69,9 @@ type Consignment struct {
 	// The receiver's lock guards the rest.
 	reported, final bool
 	refusal         error
-	receipts        [][]byte // those that the sender is not known to have
-	dropped         int      // those before them
-	taken           bool     // the sender has come since the last report
+	receipts        [][]byte  // those that the sender is not known to have
+	dropped         int       // those before them
+	takenAt         time.Time // when the sender first came since the last report, or zero
 }
 
 // NewReceiver returns a receiver that checks items against log, and brings that up to date if need be.
@@ -126,15 +129,17 @@ func (c *Consignment) answer(have int, wanted []item.Shard) transport.Response {
 	switch {
 	case !c.reported:
 		return Busy()
-	case c.refusal != nil:
-		c.taken = true
-		return refuse(c.refusal)
-	case have < c.dropped || have > c.dropped+len(c.receipts):
+	case c.refusal == nil && (have < c.dropped || have > c.dropped+len(c.receipts)):
 		return refuse(ErrUnreachable)
+	case c.takenAt.IsZero():
+		c.takenAt = time.Now()
+	}
+	if c.refusal != nil {
+		return refuse(c.refusal)
 	}
 	asks := have == c.dropped // or it only says that the last ones have come
 	clear(c.receipts[:have-c.dropped])
-	c.receipts, c.dropped, c.taken = c.receipts[have-c.dropped:], have, true
+	c.receipts, c.dropped = c.receipts[have-c.dropped:], have
 	body := append(encodeRefusal(nil), 0)
 	if c.final {
 		body[1] = 1
@@ -169,7 +174,7 @@ func (c *Consignment) update(change func()) {
 	c.receiver.mu.Lock()
 	defer c.receiver.mu.Unlock()
 	change()
-	c.reported, c.taken = true, false
+	c.reported, c.takenAt = true, time.Time{}
 	beat.Signal(c.news)
 }
 
@@ -204,28 +209,29 @@ func (r *Receiver) handle(id parcelID, c *Consignment) {
 // or has no more use for the parcel; or there is a newer report.
 func (c *Consignment) recall(newer chan struct{}) {
 	r := c.receiver
-	taken := func() bool {
+	takenAt := func() time.Time {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		return c.taken
+		return c.takenAt
 	}
-	for i := 0; i == 0 || i < recalls && !taken(); i++ {
-		if !taken() {
-			ctx, cancel := context.WithTimeout(r.ctx, prefaceTimeout)
-			_, err := c.endpoint.Do(ctx, transport.Contact{Addr: c.From}, transport.Ask{Body: c.offer.ticket.request(TypeRecall), Class: transport.Urgent, Limit: 1})
-			if cancel(); errors.Is(err, transport.ErrReset) {
-				return
-			}
-		}
+	wait := func(d time.Duration) bool {
 		select {
-		case <-time.After(prefaceTimeout):
+		case <-time.After(d):
+			return true
 		case <-newer:
 			beat.Signal(newer)
-			return
 		case <-r.ctx.Done():
+		}
+		return false
+	}
+	for i := 0; i < recalls && takenAt().IsZero(); i++ {
+		ctx, cancel := context.WithTimeout(r.ctx, prefaceTimeout)
+		_, err := c.endpoint.Do(ctx, transport.Contact{Addr: c.From}, transport.Ask{Body: c.offer.ticket.request(TypeRecall), Class: transport.Urgent, Limit: 1})
+		if cancel(); errors.Is(err, transport.ErrReset) || !wait(prefaceTimeout) {
 			return
 		}
 	}
+	wait(time.Until(takenAt().Add(answerLife)))
 }
 
 // Fetch verifies the parcel's items, and gives each to keep, which may refuse it. Calls of keep do not overlap.
