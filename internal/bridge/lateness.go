@@ -22,14 +22,16 @@ type lateEntry struct {
 
 // noteLate takes the placer's open offers after each tick. Only a tick makes an offer late, so none is missed.
 // It also takes the callers that wait for the bridge's line, and those that are losing pieces. Several do if that line is at fault.
+// Those signs come and go while the transport searches for the line's speed, so an offer is judged by its whole life.
 func (s *shuffler) noteLate(offers []*offer, waiting, congested map[netip.AddrPort]bool) {
+	if len(congested) > 1 || s.lineIsSlow() {
+		s.lineFailedAt = time.Now()
+	}
 	for _, o := range offers {
 		if !o.late {
 			continue
 		}
-		s.late.note(o.peer.ID)
-		othersLose := len(congested) > 1 || len(congested) == 1 && !congested[o.peer.Addr]
-		if !othersLose && !waiting[o.peer.Addr] && !s.lineIsSlow() {
+		if s.late.note(o.peer.ID); o.began.After(s.lineFailedAt) && !waiting[o.peer.Addr] {
 			s.lateOnClearLine.note(o.peer.ID)
 		}
 	}

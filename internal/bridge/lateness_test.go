@@ -96,14 +96,28 @@ func TestABuilderNeedsNoRulingOnAPeerThatItHasFoundLate(t *testing.T) {
 	})
 }
 
-// The referral comes once fast peers have been late with the referee's own share, which its line has held up.
+// The referral comes once fast peers have been late with the referee's own share, which its line has held up. Its test may not get through at all.
 func TestARefereeDoesNotHoldItsOwnSlowLineAgainstAPeer(t *testing.T) {
 	const blocks, referees = 8, 60
-	model := thinUplink{netsim.Uniform{Path: netsim.Path{Delay: 2 * time.Millisecond}}, 2, netsim.Mbit}
-	simulate(t, layout{peers: item.Copies, blocks: blocks + referees, blockScale: 0.3, model: model}, func(_ *testing.T, n *network) {
-		r := n.besideTeamWithout(n.refereedByPartner(), blocks, 25*time.Second)
-		n.awaitStored([]*run{r}, 5*time.Minute)
-		r.stop()
-		n.wantWithin(r.receipts, routing.Radius(len(n.peers), item.Quorum))
-	})
+	for name, stalls := range map[string]bool{"late": false, "stalled": true} {
+		t.Run(name, func(t *testing.T) {
+			var stalled atomic.Pointer[transport.Contact]
+			model := thinUplink{netsim.Uniform{Path: netsim.Path{Delay: 2 * time.Millisecond}}, 2, netsim.Mbit}
+			l := holdingOffers(layout{peers: item.Copies, perHost: 1, blocks: blocks + referees, blockScale: 0.3, model: model}, func(_ context.Context, from, to netip.AddrPort) bool {
+				c := stalled.Load()
+				return c != nil && from == bridgeAddr(2) && to == c.Addr
+			})
+			simulate(t, l, func(_ *testing.T, n *network) {
+				c := n.refereedByPartner()
+				r := n.besideTeamWithout(c, blocks, 25*time.Second)
+				if time.Sleep(25 * time.Second); stalls {
+					stalled.Store(&c)
+				}
+				time.AfterFunc(35*time.Second, func() { stalled.Store(nil) })
+				n.awaitStored([]*run{r}, 5*time.Minute)
+				r.stop()
+				n.wantWithin(r.receipts, routing.Radius(len(n.peers), item.Quorum))
+			})
+		})
+	}
 }

@@ -29,6 +29,8 @@ const (
 	fails
 	// worksSlowly has passed its check too, and was then late with a batch.
 	worksSlowly
+	// failsOnThisLine has failed while the referee's own line may have held it up. Partners are told unknownPeer, and test it themselves.
+	failsOnThisLine
 )
 
 const (
@@ -115,7 +117,10 @@ func (s *shuffler) refer(ctx context.Context, id transport.ID, t team) ruling {
 				}
 			}
 		}
-		return s.rule(ctx, id)
+		if own := s.rule(ctx, id); own != failsOnThisLine {
+			return own
+		}
+		return fails // a lone bridge would go past it too
 	})
 	return s.late.amend(id, r)
 }
@@ -143,7 +148,9 @@ func (s *shuffler) answerReferral(running context.Context, body []byte) transpor
 	}
 	id, n, found := binary.BigEndian.Uint64(body), uint64(len(s.partners)), unknownPeer
 	if (uint64(s.cfg.Self)+n-id%n)%n < refereeSeats {
-		found = s.rule(running, transport.ID(id))
+		if found = s.rule(running, transport.ID(id)); found == failsOnThisLine {
+			found = unknownPeer
+		}
 	}
 	return transport.Response{Body: []byte{byte(found)}, Class: transport.Urgent}
 }

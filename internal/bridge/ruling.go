@@ -32,6 +32,8 @@ func (s *shuffler) rule(ctx context.Context, id transport.ID) ruling {
 		switch v := s.callPeer(ctx, first[0].held(0), func(rec *item.Record) verdict { return s.tryPeer(ctx, peer, rec) }); {
 		case v == unchecked:
 			return unknownPeer
+		case v != passed && v != refuted && s.mayHoldUp(peer):
+			return failsOnThisLine
 		case v != passed:
 			return fails
 		case s.lateOnClearLine.has(id) || s.lateWith(ctx, peer, blocks[1:]):

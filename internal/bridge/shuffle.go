@@ -49,6 +49,8 @@ type shuffler struct {
 	// late has the peers that this bridge, were it alone, would not have waited for. As a referee it
 	// speaks for others, whose lines may be faster, so it goes by those of them that its own line has not held up.
 	late, lateOnClearLine lateness
+	// lineFailedAt is when that line last seemed to be at fault. Only the placer touches it.
+	lineFailedAt time.Time
 	// referred has the rulings that this bridge has asked for, and ruled those that it has made.
 	referred, ruled rulings
 	supplies        chan struct{} // has a value for each offer that makes up for a team

@@ -12,7 +12,8 @@
 A referee's own finding ends its timing, and corrects a ruling that it has made.
 
 **What failed.** With that alone, a referee on 1 Mbit/s called fast peers slow, in 2 runs of 11: its own line had made them late. It always had, if the referral came after its own offers were due.
-A referee now goes only by offers that were late while its line was fast, had nothing waiting for that peer, and lost no other peer's pieces.
+A referee now goes only by offers in whose whole life its line was fast, and lost pieces for one peer at most. To judge the line tick by tick still failed 2 runs of some 140, since the signs of congestion come and go.
+Nor does such a referee tell partners that a peer fails. That was not seen by chance, though about one first try in ten timed out.
 
 **Tests,** in `internal/bridge`. Each was run 6 times without the fix.
 
@@ -20,6 +21,8 @@ A referee now goes only by offers that were late while its line was fast, had no
 | --- | --- |
 | `TestABuilderDoesNotWaitForAPeerThatWasLateForAMoment` | 6 |
 | `TestABuilderNeedsNoRulingOnAPeerThatItHasFoundLate` | 6 |
-| `TestARefereeDoesNotHoldItsOwnSlowLineAgainstAPeer` | 5 |
+| `TestARefereeDoesNotHoldItsOwnSlowLineAgainstAPeer/late` | 5 |
+
+Its case `stalled` failed 4 runs of 4.
 
 **Cost.** A builder with no dealings with a slow peer now waits for it whenever the referee's line is slow too.
