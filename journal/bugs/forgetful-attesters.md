@@ -22,4 +22,4 @@ Let A, B and C sign a checkpoint while D is down. Then roll back the node, A and
 In that case they must go on, so they do in this one. Only giving up "the chain goes on with one attester down" would close it. Peers could be asked, but a network must start without them.
 `TestTwoRolledBackAttestersSignNoSecondHistoryWhileTheThirdSignerIsDown` shows it, and is expected to fail.
 
-The same holds for keys that are moved from a snapshot, or from a backup older than marks. An attester learns of a checkpoint with the next proposal, or within 20 s, so the very newest may have no witness. And it is the node that calls the roll, so a dishonest one with two rolled-back attesters is not held back.
+The same holds for keys that are moved from a snapshot, or from a backup older than marks. An attester learns of a checkpoint [a round trip after it forms](cure-for-a-fork-signs-a-second-history.md), so the very newest may have no witness. And it is the node that calls the roll, so a dishonest one with two rolled-back attesters is not held back.

@@ -51,17 +51,19 @@ func (r *rollCall) hear(s history.Standing, checkpoint []byte) {
 }
 
 func (r *rollCall) suffices() bool {
-	within, empty := 0, 0
+	within, whole, empty := 0, 0, 0
 	for _, s := range r.heard {
 		if s.Within {
-			within++
+			if within++; !s.Forgetful {
+				whole++
+			}
 		} else if s.Size == 0 {
 			empty++
 		}
 	}
 	quorum := history.LeastQuorum(r.attesters)
-	// Those that remember must overlap every quorum, unless there is nobody else to ask.
-	return within+empty == r.attesters || within+empty >= quorum && (within > r.attesters-quorum || !r.published)
+	// Empty ones make up the number only if those that remember all overlap every quorum, or there is nobody else to ask.
+	return within >= quorum || within+empty == r.attesters || within+empty >= quorum && (whole > r.attesters-quorum || !r.published)
 }
 
 // isConfirmed is true of a nil roll call too, which is that of a new chain.

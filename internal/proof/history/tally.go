@@ -50,7 +50,7 @@ func (t *Tally) propose() {
 }
 
 // Cast counts a vote, if it is on the proposal, and returns the size that is proposed.
-// While that is the size which the attester has just signed, it waits for another, or for ctx to end, unless the vote is prompt.
+// While that is the size which the attester has just signed, it waits for another, for a new checkpoint, or for ctx to end, unless the vote is prompt.
 // It gives [ErrInvalid] for a stranger, and [ErrConflict] for a signature on something else.
 func (t *Tally) Cast(ctx context.Context, v Vote) (proposed uint64, err error) {
 	t.mu.Lock()
@@ -59,12 +59,21 @@ func (t *Tally) Cast(ctx context.Context, v Vote) (proposed uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	before := t.proposal
+	before, signed := t.proposal, t.signedSize()
 	if err := t.count(v, s); err != nil {
 		return 0, err
 	}
-	t.await(ctx, func() bool { return v.Prompt || t.proposal != before || t.proposal.size != v.Size })
+	t.await(ctx, func() bool {
+		return v.Prompt || t.proposal != before || t.proposal.size != v.Size || t.signedSize() != signed
+	})
 	return t.proposal.size, nil
+}
+
+func (t *Tally) signedSize() uint64 {
+	if t.signed == nil {
+		return 0
+	}
+	return t.signed.size
 }
 
 func (t *Tally) count(v Vote, s Standing) error {

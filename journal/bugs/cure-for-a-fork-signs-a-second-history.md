@@ -1,0 +1,19 @@
+# The manual's cure for two against two got a second history signed
+
+**Found by** a tester, which is a model, on real processes. With attester 4 down, the others signed a user's transaction. The node and attester 1 were then restored from an older backup.
+Two attesters refused, so one of them got an empty folder, as the manual says. A quorum signed another block 169, and the gateway and the node disagreed.
+
+**Causes.** Either fix alone ends the case in which all attesters run this release.
+
+| cause | fix |
+| --- | --- |
+| [The roll call](../roll-call.md) took a restored attester's history for whole, though it may have signed the very checkpoint that the chain lacks | An attester says that it is forgetful, from a restore or an empty start until it has been extended to a proposal. Such a one does not vouch for the chain to an empty one |
+| On an idle chain, a vote was held for 20 s even if its checkpoint formed, so no attester had that to show | The node answers as soon as a new checkpoint forms |
+
+**Rejected.** Never counting a forgetful attester toward the quorum. After all four have moved to new machines on an idle chain, a restart of the node with one of them down would stop the chain.
+
+**Tests.** `TestARestoredAttesterDoesNotVouchForAChainToAnEmptiedOne` and `TestTheSignersOfACheckpointKeepItAtOnceOnAnIdleChain` fail without the fix. `TestARestoredAttesterVouchesAgainOnceItHasCaughtUp` is their control. The tester's script passes, also with the refusing attesters on the fourth release.
+
+**Cost.** An attester makes one more vote and one more save for each checkpoint. A true fork in which one side has a freshly restored attester cannot be cured this way, since nothing tells it from this case: run the node on the other side's backup.
+
+**Left.** An attester of the fourth release does not say that it was restored. [Two restored signers](forgetful-attesters.md#what-remains-and-why) still outvote a third that is down.
