@@ -14,7 +14,10 @@ const connections = 6, inOrder = 4, kept = 2;
  * which leaves the next one time for its own reply. If only one has, it is loneWait at most. Before any has, it is firstWait. */
 const lastFew = 16, leastWait = 250, mostWait = 4500, loneWait = 3500, firstWait = 1000;
 
-/** @typedef {{ rank: number, asked: number, sent: number, start: () => void, interrupt?: () => void }} Call */
+/** A checkpoint takes a read's connection only after this share of its timeout. The read could not start afresh in time, but a poll that misses a gateway may give an old block. */
+const patientShare = 0.6;
+
+/** @typedef {{ rank: number, asked: number, patience: number, sent: number, start: () => void, interrupt?: () => void }} Call */
 
 /** The connections to one host. */
 export class Connections {
@@ -33,17 +36,18 @@ export class Connections {
    * Is run for a checkpoint. All with one key share the call that waits for a connection: it is sent after each of them has asked, so it is fresh for each.
    * @template {{ kind: string }} T
    * @param {string} key
+   * @param {number} timeout its callers'
    * @param {AbortSignal} wanted
    * @param {(signal: AbortSignal, replying: () => void) => Promise<T>} send
    * @returns {Promise<T>}
    */
-  share(key, wanted, send) {
+  share(key, timeout, wanted, send) {
     const shared = this.#unsent.get(key) ?? { callers: 0, wanted: new AbortController() };
     const close = () => this.#unsent.get(key) === shared && this.#unsent.delete(key);
     this.#unsent.set(key, shared);
     shared.callers++;
     wanted.addEventListener("abort", () => --shared.callers === 0 && (close(), shared.wanted.abort()));
-    return (shared.reply ??= this.run(ranks.checkpoint, shared.wanted.signal, (signal, replying) => (close(), send(signal, replying))));
+    return (shared.reply ??= this.run(ranks.checkpoint, shared.wanted.signal, (signal, replying) => (close(), send(signal, replying)), timeout * patientShare));
   }
 
   /**
@@ -52,9 +56,10 @@ export class Connections {
    * @param {number} rank
    * @param {AbortSignal} wanted
    * @param {(signal: AbortSignal, replying: () => void) => Promise<T>} send calls replying when the reply begins
+   * @param {number} patience how long it waits before it takes a read's connection
    * @returns {Promise<T>}
    */
-  run(rank, wanted, send) {
+  run(rank, wanted, send, patience = 0) {
     return new Promise((resolve, reject) => {
       const leave = () => {
         this.#calls.delete(call);
@@ -65,6 +70,7 @@ export class Connections {
       const call = {
         rank,
         asked: performance.now(),
+        patience,
         sent: 0,
         start: () => {
           const attempt = new AbortController();
@@ -113,7 +119,8 @@ export class Connections {
       if (place >= inOrder) next = waiting.reduce((best, call) => (call.rank < best.rank ? call : best));
       else if (place >= kept) next = waiting.find((call) => call.rank < ranks.stalled) ?? next;
       if (holder) {
-        if (place < inOrder || holder.rank <= next.rank) {
+        const spared = holder.rank === ranks.read && performance.now() - next.asked < next.patience;
+        if (place < inOrder || holder.rank <= next.rank || spared) {
           const unsent = waiting.findLast((call) => call.rank === ranks.lookup && this.#isOverdue(holder, call));
           if (place < kept || !unsent) continue;
           [next, holder.rank] = [unsent, ranks.stalled];

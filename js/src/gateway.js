@@ -32,7 +32,7 @@ export function callGateway(url, call, limit, signal) {
   hosts.set(origin, host);
   /** @type {(attempt: AbortSignal, replying: () => void) => Promise<Reply>} */
   const send = (attempt, replying) => post(url, call, limit, attempt, replying);
-  if (call.method === "tracewell_getCheckpoint") return host.share(`${call.timeout} ${url}`, signal, send);
+  if (call.method === "tracewell_getCheckpoint") return host.share(`${call.timeout} ${url}`, call.timeout, signal, send);
   return host.run(/^0x\w{64}$/.test(call.params[0]) ? ranks.lookup : ranks.read, signal, send);
 }
 

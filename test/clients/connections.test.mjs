@@ -51,7 +51,7 @@ function busyHost(t) {
   t.mock.timers.enable({ apis: ["setTimeout"] });
   const host = new Connections(), sent = [];
   const ask = (key, wanted = new AbortController()) =>
-    host.share(key, wanted.signal, (signal) => new Promise((resolve) => sent.push({ key, signal, end: () => resolve({ kind: "result" }) })));
+    host.share(key, timeout, wanted.signal, (signal) => new Promise((resolve) => sent.push({ key, signal, end: () => resolve({ kind: "result" }) })));
   many(6, () => ask("first"));
   assert.equal(sent.length, 6, "a call that had been sent was shared");
   return { ask, sent, end: (i) => (sent[i].end(), settle()) };
@@ -81,3 +81,22 @@ test("a shared call ends with the last request that wants it", async (t) => {
   assert(sent[6].signal.aborted);
   await Promise.all([dropped, ...replies.map((reply) => assert.rejects(reply))]);
 });
+
+/** Opens six reads whose replies take so long, and asks for a checkpoint just after. Gives how often reads were sent, and when that was. */
+async function pollBesideReads(t, takes) {
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  t.mock.method(performance, "now", () => Date.now());
+  const host = new Connections(), { signal } = new AbortController(), seen = { reads: 0, polled: unknown };
+  const read = () => new Promise((resolve) => (seen.reads++, takes !== unknown && setTimeout(() => resolve({ kind: "result" }), takes)));
+  many(6, () => host.run(ranks.read, signal, read));
+  host.share("a", timeout, signal, async () => ((seen.polled = Date.now()), { kind: "result" }));
+  while (Date.now() < timeout) {
+    t.mock.timers.tick(10);
+    await settle();
+  }
+  return seen;
+}
+
+test("a poll restarts no slow read", async (t) => assert.deepEqual(await pollBesideReads(t, 4200), { reads: 6, polled: 4200 }));
+
+test("a poll is sent in time though reads hang", async (t) => assert((await pollBesideReads(t, unknown)).polled < timeout * 2 / 3));
