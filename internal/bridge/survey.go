@@ -39,7 +39,7 @@ func (b *Bridge) followPeers(ctx context.Context, formed func()) error {
 		b.table.VetRivals(ctx, b.endpoint)
 		b.placer.meet()
 		peers := b.table.Len()
-		pause = min(2*pause, 5*time.Second+time.Duration(peers)*6*time.Millisecond)
+		pause = min(2*pause, 5*time.Second+time.Duration(peers)*9*time.Millisecond)
 		growing := peers > before+before/16 || pause == 0
 		if growing || peers < item.Copies {
 			pause = joinTime
