@@ -81,32 +81,50 @@ func TestManyCallsFillTheDownlinkAndNoMore(t *testing.T) {
 	}
 }
 
+// The oldest call and the urgent one should each take under half as long as the last in turn. A lost ask, or
+// a probe of the line that overflows its router, delays one of them by more in up to 3 rounds of 1,000.
 func TestTheDownlinkGoesToTheUrgentAndTheOld(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const calls = 12
-		client, servers, to := peers(t, home(15), calls)
-		readFor(t, 2*time.Second, client, servers, to)
-		var took [calls]time.Duration
-		var tasks sync.WaitGroup
-		for i := range calls {
-			ask := transport.Ask{Body: sized(200_000)}
-			if i == calls-1 {
-				ask.Class = transport.Client
+	const calls, rounds, mostMisses = 12, 100, 5
+	var oldest, urgent, last time.Duration
+	misses := 0
+	for range rounds {
+		synctest.Test(t, func(t *testing.T) {
+			took := timeCallsInTurn(t, calls)
+			oldest, urgent, last = oldest+took[0], urgent+took[calls-1], last+took[calls-2]
+			if max(took[0], took[calls-1]) > took[calls-2]/2 {
+				misses++
+				t.Log(took)
 			}
-			s, began := client.Open(t.Context(), to[i], ask), time.Now()
-			tasks.Go(func() {
-				if _, err := s.Finish(); err != nil {
-					t.Error(err)
-				}
-				took[i] = time.Since(began)
-			})
-			time.Sleep(time.Millisecond)
+		})
+	}
+	t.Logf("%d misses; on average the oldest took %v, the urgent one %v, and the last %v", misses, oldest/rounds, urgent/rounds, last/rounds)
+	if misses > mostMisses || max(oldest, urgent) > last/3 {
+		t.Fail()
+	}
+}
+
+// timeCallsInTurn opens long calls one after another, on a line that has been measured. The last is a client's.
+func timeCallsInTurn(t *testing.T, calls int) []time.Duration {
+	client, servers, to := peers(t, home(15), calls)
+	readFor(t, 2*time.Second, client, servers, to)
+	took := make([]time.Duration, calls)
+	var tasks sync.WaitGroup
+	for i := range calls {
+		ask := transport.Ask{Body: sized(200_000)}
+		if i == calls-1 {
+			ask.Class = transport.Client
 		}
-		tasks.Wait()
-		if t.Log(took); took[0] > took[calls-2]/2 || took[calls-1] > took[calls-2]/2 {
-			t.Fail()
-		}
-	})
+		s, began := client.Open(t.Context(), to[i], ask), time.Now()
+		tasks.Go(func() {
+			if _, err := s.Finish(); err != nil {
+				t.Error(err)
+			}
+			took[i] = time.Since(began)
+		})
+		time.Sleep(time.Millisecond)
+	}
+	tasks.Wait()
+	return took
 }
 
 // A smallBuffer holds what Linux gives by default, and its reader waits for a signal.
