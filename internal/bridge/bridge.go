@@ -371,7 +371,9 @@ func (b *Bridge) meetSource(ctx context.Context) error {
 	giveUp := time.Now().Add(firstContact)
 	return b.persist(ctx, "read the source's checkpoint", func(ctx context.Context) error {
 		err := b.log.Pull(ctx, promptFeed{b.cfg.Source})
-		if err != nil && !errors.Is(err, history.ErrBehind) && !b.log.Pinned() && !time.Now().Before(giveUp) {
+		// Partners' parcels fill the log too, but only the source's answer is recorded as progress.
+		firstStart := !b.log.Pinned() || b.depot != nil && b.Progress().Final == 0
+		if err != nil && !errors.Is(err, history.ErrBehind) && firstStart && !time.Now().Before(giveUp) {
 			return fatal{err}
 		}
 		return err
