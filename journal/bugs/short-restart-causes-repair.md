@@ -13,4 +13,4 @@
 
 **Cost.** An owner that stops giving summaries, or becomes unreachable, keeps its place for up to 55 s, unless that leaves the shard scarce. A newcomer that no holder nudges starts up to 45 s later.
 
-**Test.** `TestShortRestartsOnAGrowingChainCopyNoOldBlock` fails on two of its three seeds without the fix. The script is `operating/short_restart_causes_repair.py`.
+**Test.** `TestShortRestartsOnAGrowingChainCopyNoOldBlock` fails on two of its three seeds without the fix. The script is `operating/short_restart_causes_repair.py`. It went on failing now and then, for [three more causes](restarted-peer-takes-new-blocks-for-a-backfill.md).

@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
 // grow has a bridge follow the chain, which gains a block every 2 s. Others backfill so many old blocks, one every 2 s.
@@ -102,4 +104,38 @@ func TestShortRestartsOnAGrowingChainCopyNoOldBlock(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Its horizon jumps past blocks that a bridge is still placing. If it were filling, nobody would nudge it for those that it has missed.
+func TestARestartedPeerDoesNotTakeNewBlocksForABackfill(t *testing.T) {
+	o := peertest.Options{Seed: 97, Peers: item.Copies, ShardBits: 1, Blocks: 8, Locators: 1, BundleSize: 400}
+	simulate(t, o, func(t *testing.T, n *peertest.Network) {
+		node, caller := n.Nodes[0], transport.New(n.Socket(), transport.Config{})
+		defer caller.Close()
+		publish := func(block uint64) *holdings.Summary {
+			if err := n.Publish(t.Context(), block, block); err != nil || !node.Peer.Has(item.BundleKey(block)) {
+				t.Fatalf("the peer has not got block %d: %v", block, err)
+			}
+			time.Sleep(3 * time.Second) // for a plan
+			remote := holdings.Remote{Endpoint: caller, Sharding: n.Sharding, Peer: node.Contact}
+			summary, err := remote.Summary(t.Context(), holdings.SummaryRequest{Below: n.Chain.Size(), Limit: 2})
+			if err != nil {
+				t.Fatal(err)
+			}
+			return summary
+		}
+		n.Kill(node)
+		n.Start(node)
+		time.Sleep(20 * time.Second)
+		n.Chain.Grow(3)
+		if fresh := publish(9).Fresh; fresh.Has(10) {
+			t.Fatalf("its horizon has not jumped: %v are fresh", fresh)
+		}
+		if publish(10).Filling {
+			t.Error("a block of a few seconds' age has made it filling")
+		}
+		if time.Sleep(time.Minute); !publish(11).Filling {
+			t.Error("a block of over a minute's age has not made it filling")
+		}
+	})
 }

@@ -111,6 +111,7 @@ func (r *Repairer) moveHorizon() (moved bool) {
 		in.next = size
 	} else if in.resuming && size > in.next {
 		in.next, in.resuming = size, false
+		r.service.noteJump()
 	}
 	if !time.Now().Before(in.at) {
 		if in.below = in.next; size > in.next {

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -258,6 +259,9 @@ func (p *Planner) weigh(s *shard) {
 		}
 	}
 	s.copies, s.kept, s.likely, s.reported = copies.hosts(&m.known), kept.len, likely.hosts(&m.claimed), reported.hosts(&m.known)
+	if s.urgentSince = cmp.Or(s.urgentSince, p.now); !s.urgent() {
+		s.urgentSince = 0
+	}
 	p.markNeeded(s)
 }
 

@@ -206,8 +206,10 @@ func (s *shard) fits(t *candidate) bool { return t.summary.Spare > s.size }
 // judgePlace reports whether a peer holds a shard or can be expected to soon, and starts or stops the clock on it.
 func (p *Planner) judgePlace(s *shard, t *candidate, w *walker) bool {
 	known := p.believed(t.partner)
+	// Until this peer may nudge, it gains nothing by going on one strike, which a silence may yet take back.
+	struck := s.urgent() && t.record.Faulted() && !p.before(p.settledFor(s))
 	switch {
-	case t.failing(), p.bars(t), s.urgent() && t.record.Faulted(), known && !t.owns() && !s.fits(t), p.denies(t.partner):
+	case t.failing(), p.bars(t), struck, known && !t.owns() && !s.fits(t), p.denies(t.partner):
 		t.waitingSince = 0
 		return false
 	case t.owns() && t.whole:
@@ -239,11 +241,14 @@ func (p *Planner) placeUntil(s *shard, t *candidate, doublings int) Time {
 		patience = urgentPatience
 	}
 	patience = backoff(patience, 1+doublings+int(bit(p.busy && s.urgent()))) // more recruits would only add to the load
+	since := t.waitingSince
+	if t.placed { // an owner may have lagged unasked while there was no hurry
+		since = max(since, s.urgentSince)
+	}
 	switch {
 	case !t.owns():
 		return t.waitingSince.Add(patience)
 	case s.urgent() && s.whole:
-		since := t.waitingSince
 		if t.placed { // or the rescue of another shard would give places back to those that have run out of time
 			since = max(since, p.local.rescueEnds[s.likely])
 		}
@@ -254,7 +259,7 @@ func (p *Planner) placeUntil(s *shard, t *candidate, doublings int) Time {
 		share := min(float64(t.has.Bytes())/float64(max(s.size, 1)), 1)
 		earned = patience + time.Duration(share*copyPatiences*float64(patience))
 	}
-	return min(max(t.waitingSince, t.grewAt).Add(patience), t.waitingSince.Add(earned))
+	return min(max(since, t.grewAt).Add(patience), since.Add(earned))
 }
 
 // lookAhead watches the peers to which a walk may come next. It would otherwise
