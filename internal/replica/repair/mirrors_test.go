@@ -17,13 +17,33 @@ func mirrorsOf(n *peertest.Network, key item.Key) []*peertest.Node {
 	})
 }
 
+// awaitFilled watches the peers for three minutes, and then until no mirror is due. A hint that moves
+// can make one due at any moment, so each peer is timed from when it began to lack one.
+func awaitFilled(t *testing.T, n *peertest.Network) {
+	t.Helper()
+	const watch, toFill = 3 * time.Minute, 2 * time.Minute
+	since := map[int]time.Time{}
+	for began := time.Now(); time.Since(began) < watch || len(since) > 0; {
+		time.Sleep(time.Second)
+		for _, node := range n.Live() {
+			switch from, lacked := since[node.Index]; {
+			case node.Peer.Stats().Repair.MirrorsDue == 0:
+				delete(since, node.Index)
+			case !lacked && time.Since(began) > watch+time.Minute:
+				t.Fatalf("mirrors still move after %v", time.Since(began))
+			case !lacked:
+				since[node.Index] = time.Now()
+			case time.Since(from) > toFill:
+				t.Fatalf("peer %d has lacked a mirror for %v", node.Index, time.Since(from))
+			}
+		}
+	}
+}
+
 // awaitMirrors waits until none is due, and returns the item that has most.
 func awaitMirrors(t *testing.T, n *peertest.Network) item.Key {
 	t.Helper()
-	time.Sleep(3 * time.Minute)
-	if due := n.Total(func(s peer.Stats) uint64 { return uint64(s.Repair.MirrorsDue) }); due > 0 {
-		t.Fatalf("%d mirrors are due", due)
-	}
+	awaitFilled(t, n)
 	kept := n.Total(func(s peer.Stats) uint64 { return uint64(s.Repair.Mirrors) })
 	if mean := float64(kept) / float64(n.Sharding.Count()); mean < 1 || mean > 6 {
 		t.Fatalf("a shard has %.1f mirrors", mean)
