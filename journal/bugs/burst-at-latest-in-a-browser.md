@@ -9,3 +9,5 @@
 - **Tests:** two in `test/clients/connections.test.mjs`, and `TestAGatewayThatIsGivenUpOnCountsWithWhatItShowedAnotherRequest`, which fails without the fix. The script is `batches/browser_burst_at_latest.py`.
 - **After:** with the stale gateway, all 200 are right, as are 20 with the honest one 4 s away. With the honest one alone, 130 are answered in time, and 145 at a numbered block.
 - **Cost:** a request that learns of a newer block in that way has a tenth of its time left to read again, and may be refused.
+- **The fix caused a bug,** which a new tester (a model) found: one failed call refused all that shared it. A failure now counts for one request, and the others ask again.
+  A shared call that is never answered still refuses them all: `MODE=hang batches/one_failed_call_refuses_a_burst.py`.

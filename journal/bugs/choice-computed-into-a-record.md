@@ -37,5 +37,12 @@ One call of each set fails with any gas. Seven of the eight higher ones have a c
 **Cost.** Those estimates took 20 to 35% more processor time in all, on shared cores. A course can take 16 MB, where it took 8. Arithmetic fills it too,
 so a call that records its gas and then spends over about 12 million on nothing but arithmetic gets ample gas.
 
-**Left.** A call that computes a record from its gas after 2 million of work still gets ample gas: `COMPUTED=1 batches/estimate_of_a_late_recorder.py`.
+**The fix caused two bugs,** which a new tester (a model) found. Both are mended, with a row each in those tests, and the table above came out the same.
+
+- An early record, much work and then a call with `gasleft() - gasleft() / 64` got 30 million. Operands are now judged only if a doubtful effect follows them.
+- A choice in the modulus of `ADDMOD` was lost. That operand is now judged.
+
+**Left.** A choice that picks one of several records from a table, or a byte to copy into one, is still lost: `batches/choice_reaches_a_record_unseen.py`.
+To catch it, the offset of every load, copy, hash, log and call would have to be judged. That would fill a course sooner, and was not tried.
+A call that computes a record from its gas after 2 million of work still gets ample gas: `COMPUTED=1 batches/estimate_of_a_late_recorder.py`.
 A record is still told by sampling, so a choice among many thousands of outcomes passes for one.

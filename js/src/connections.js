@@ -14,9 +14,6 @@ const connections = 6, inOrder = 4, kept = 2;
  * which leaves the next one time for its own reply. If only one has, it is loneWait at most. Before any has, it is firstWait. */
 const lastFew = 16, leastWait = 250, mostWait = 4500, loneWait = 3500, firstWait = 1000;
 
-/** A checkpoint takes a read's connection only after this share of its timeout. The read could not start afresh in time, but a poll that misses a gateway may give an old block. */
-const patientShare = 0.6;
-
 /** @typedef {{ rank: number, asked: number, patience: number, sent: number, start: () => void, interrupt?: () => void }} Call */
 
 /** The connections to one host. */
@@ -34,20 +31,22 @@ export class Connections {
 
   /**
    * Is run for a checkpoint. All with one key share the call that waits for a connection: it is sent after each of them has asked, so it is fresh for each.
+   * A failure counts only for the first of them, and the others ask again.
    * @template {{ kind: string }} T
    * @param {string} key
-   * @param {number} timeout its callers'
+   * @param {number} patience
    * @param {AbortSignal} wanted
    * @param {(signal: AbortSignal, replying: () => void) => Promise<T>} send
    * @returns {Promise<T>}
    */
-  share(key, timeout, wanted, send) {
+  share(key, patience, wanted, send) {
     const shared = this.#unsent.get(key) ?? { callers: 0, wanted: new AbortController() };
     const close = () => this.#unsent.get(key) === shared && this.#unsent.delete(key);
     this.#unsent.set(key, shared);
     shared.callers++;
     wanted.addEventListener("abort", () => --shared.callers === 0 && (close(), shared.wanted.abort()));
-    return (shared.reply ??= this.run(ranks.checkpoint, shared.wanted.signal, (signal, replying) => (close(), send(signal, replying)), timeout * patientShare));
+    if (shared.reply) return shared.reply.then((reply) => (reply.kind === "result" || wanted.aborted ? reply : this.share(key, patience, wanted, send)));
+    return (shared.reply = this.run(ranks.checkpoint, shared.wanted.signal, (signal, replying) => (close(), send(signal, replying)), patience));
   }
 
   /**

@@ -15,6 +15,10 @@ const maxEnvelope = 1 << 16, maxMarks = 1000;
 /** One gateway's replies are read one at a time once they have this many bytes, so that its junk costs no more with many requests open. */
 const longReply = 1 << 20;
 
+/** A lone gateway's checkpoint takes a read's connection only after this share of the timeout, since nobody else could deliver that read.
+ * Among several it does so at once: a poll that misses one of them may give an old block. */
+const patientShare = 0.6;
+
 /** @type {Map<string, Connections>} by origin */
 const hosts = new Map();
 
@@ -24,15 +28,16 @@ const hosts = new Map();
  * @param {Call} call
  * @param {number} limit the most bytes that are read
  * @param {AbortSignal} signal
+ * @param {boolean} lone whether the caller has no other gateway
  * @returns {Promise<Reply>}
  */
-export function callGateway(url, call, limit, signal) {
+export function callGateway(url, call, limit, signal, lone) {
   if (!globalThis.location) return post(url, call, limit, signal); // Only browsers limit their connections.
   const { origin } = new URL(url), host = hosts.get(origin) ?? new Connections();
   hosts.set(origin, host);
   /** @type {(attempt: AbortSignal, replying: () => void) => Promise<Reply>} */
   const send = (attempt, replying) => post(url, call, limit, attempt, replying);
-  if (call.method === "tracewell_getCheckpoint") return host.share(`${call.timeout} ${url}`, call.timeout, signal, send);
+  if (call.method === "tracewell_getCheckpoint") return host.share(`${call.timeout} ${lone} ${url}`, lone ? call.timeout * patientShare : 0, signal, send);
   return host.run(/^0x\w{64}$/.test(call.params[0]) ? ranks.lookup : ranks.read, signal, send);
 }
 

@@ -51,10 +51,10 @@ function busyHost(t) {
   t.mock.timers.enable({ apis: ["setTimeout"] });
   const host = new Connections(), sent = [];
   const ask = (key, wanted = new AbortController()) =>
-    host.share(key, timeout, wanted.signal, (signal) => new Promise((resolve) => sent.push({ key, signal, end: () => resolve({ kind: "result" }) })));
+    host.share(key, 0, wanted.signal, (signal) => new Promise((resolve) => sent.push({ key, signal, end: (kind) => resolve({ kind }) })));
   many(6, () => ask("first"));
   assert.equal(sent.length, 6, "a call that had been sent was shared");
-  return { ask, sent, end: (i) => (sent[i].end(), settle()) };
+  return { ask, sent, end: (i, kind = "result") => (sent[i].end(kind), settle()) };
 }
 
 test("requests share a gateway's call for a checkpoint until that is sent", async (t) => {
@@ -66,6 +66,13 @@ test("requests share a gateway's call for a checkpoint until that is sent", asyn
   for (const i of [1, 2, 3, 4, 5, 6]) await end(i);
   assert.deepEqual(sent.slice(6).map(({ key }) => key), ["a", "b", "a"]);
   assert.equal((await Promise.all(burst)).length, 200);
+});
+
+test("a shared call that fails costs only one request its checkpoint", async (t) => {
+  const { ask, sent, end } = busyHost(t);
+  const burst = many(30, () => ask("a"));
+  for (let i = 0; i < sent.length; i++) await end(i, i === 6 ? "refused" : "result");
+  assert.equal((await Promise.all(burst)).filter(({ kind }) => kind !== "result").length, 1);
 });
 
 test("a shared call ends with the last request that wants it", async (t) => {
@@ -89,7 +96,7 @@ async function pollBesideReads(t, takes) {
   const host = new Connections(), { signal } = new AbortController(), seen = { reads: 0, polled: unknown };
   const read = () => new Promise((resolve) => (seen.reads++, takes !== unknown && setTimeout(() => resolve({ kind: "result" }), takes)));
   many(6, () => host.run(ranks.read, signal, read));
-  host.share("a", timeout, signal, async () => ((seen.polled = Date.now()), { kind: "result" }));
+  host.share("a", timeout * 0.6, signal, async () => ((seen.polled = Date.now()), { kind: "result" }));
   while (Date.now() < timeout) {
     t.mock.timers.tick(10);
     await settle();

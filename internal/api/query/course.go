@@ -28,7 +28,7 @@ type word uint64
 type role word
 
 const (
-	effect  role = iota // written, paid, logged or returned, or the result of a comparison
+	effect  role = iota // written, paid, logged or returned, or a modulus, or the result of a comparison
 	reading             // of the gas left
 	operand             // of arithmetic
 	result              // of arithmetic, after its two operands
@@ -163,6 +163,9 @@ func (w *courseWriter) noteStep(s *vm.Step) {
 		w.note(effect, &s.Stack[top])
 		w.note(effect, &s.Stack[top-1])
 	case combines(op):
+		if op == vm.ADDMOD || op == vm.MULMOD {
+			w.note(effect, &s.Stack[top-2])
+		}
 		w.last.operands, w.last.pushed = [2]uint256.Int{s.Stack[top], s.Stack[top-1]}, vm.PUSH0 <= w.last.op && w.last.op <= vm.PUSH32
 	}
 	w.last.op = s.Op

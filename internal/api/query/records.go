@@ -62,26 +62,28 @@ func (g *gasRecords) differences(gas uint64) (words map[int]word, doubtful []int
 	readings := map[[2]word]bool{}
 	differs := func(place int) bool { return c.words[place] != g.course.words[place] }
 	values := func(place int) [2]word { return [2]word{c.words[place].value(), g.course.words[place].value()} }
-	judge := func(place int) {
-		if w := c.words[place]; !readings[values(place)] {
-			words[place], doubtful = w, append(doubtful, place)
-		} else if w.role() == effect { // it may be a rounded record that meets its reading just this once
-			words[place] = w
-		}
-	}
+	var joined []int // operands that no doubtful effect has followed yet
 	for place, w := range c.words {
 		switch role := w.role(); {
 		case !differs(place):
-		case role == effect:
-			judge(place)
 		case role == reading && len(readings) < maxRecords:
 			readings[values(place)] = true
 		// What is computed from one choice alone is a choice, and is judged where it has an effect. Beside a record it would pass for one.
 		case role == result && differs(place-2) && differs(place-1):
-			judge(place - 2)
-			judge(place - 1)
+			for _, place := range []int{place - 2, place - 1} {
+				if !readings[values(place)] {
+					joined = append(joined, place)
+				}
+			}
+		case role == effect && readings[values(place)]:
+			words[place] = w // it may be a rounded record that meets its reading just this once
+		case role == effect:
+			for _, place := range append(joined, place) {
+				words[place], doubtful = c.words[place], append(doubtful, place)
+			}
+			joined = nil
 		}
-		if len(words) > maxRecords {
+		if len(words)+len(joined) > maxRecords {
 			return nil, nil, false, nil
 		}
 	}

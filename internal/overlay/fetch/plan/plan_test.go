@@ -200,10 +200,13 @@ func TestLiesAreBlamedOnlyIfTheyLeaveNobody(t *testing.T) {
 	const point uint64 = 32
 	for _, c := range []struct {
 		liars, oldBans, silent int
+		nearer                 int // honest peers that come before the liars
 		blamed                 bool
 	}{
 		{liars: 8, blamed: true},
 		{liars: 4, blamed: true},
+		{liars: 4, nearer: 8, blamed: true},
+		{liars: 3, nearer: 8},
 		{liars: 1},
 		{liars: 3},
 		{oldBans: 8, blamed: true},
@@ -219,7 +222,7 @@ func TestLiesAreBlamedOnlyIfTheyLeaveNobody(t *testing.T) {
 			for _, n := range banned {
 				n.Banned = true
 			}
-			w.region(banned, w.add(c.liars, lies), w.add(c.silent, dead), w.add(16-c.oldBans-c.liars-c.silent, denies))
+			w.region(banned, w.add(c.nearer, denies), w.add(c.liars, lies), w.add(c.silent, dead), w.add(16-c.oldBans-c.nearer-c.liars-c.silent, denies))
 			w.point, w.exists = point, true
 			if w.fetch(); (w.planner.Verdict() == plan.Invalid) != c.blamed {
 				t.Errorf("%+v, seed %d: verdict %d", c, seed, w.planner.Verdict())
