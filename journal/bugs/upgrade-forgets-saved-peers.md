@@ -4,7 +4,9 @@
 
 **Cause.** The fix for [a stolen notary's key](stolen-notary-key.md) left `notaries` out of a root file's text. State is saved under a hash of that text, so a root file with notaries got a new, empty subfolder.
 
-**Fix.** State is saved under `Root.Identity`, which has the notaries as they were read. Files are still written without them. The other users of the text compare or store it, and name nothing by it.
+**Fix.** State is saved under `Root.Identity`, which has the notaries. Files are still written without them. The other users of the text compare or store it, and name nothing by it.
+
+My first version kept their spelling, and a new tester (a model) showed that the release had tidied it. So does `Identity` now.
 
 **Test.** `TestPeersThatTheFourthReleaseSavedForARootFileWithNotariesAreRead`. The test before it moved files within today's layout, and so could not see a change of name.
 

@@ -196,7 +196,7 @@ func TestPeersThatTheFourthReleaseSavedForARootFileWithNotariesAreRead(t *testin
 	routes, _ := filepath.Glob(filepath.Join(dir, "*", "routes"))
 	must(t, os.Mkdir(released, 0o700))
 	must(t, os.Rename(routes[0], filepath.Join(released, "routes")))
-	root, err := history.ParseRoot(text)
+	root, err := history.ParseRoot(bytes.Replace(text, []byte("1@seed.example:7000"), []byte("1 @seed.example:7000 "), 1))
 	must(t, err)
 	*n.Root = *root
 	n.Peers[0].Stop()

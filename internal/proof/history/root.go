@@ -82,7 +82,15 @@ type rootFile struct {
 func (r *Root) Marshal() []byte { return r.text(nil) }
 
 // Identity tells this root file from every other. State is saved under it, so it is the same in every release.
-func (r *Root) Identity() []byte { return r.text(r.notaries) }
+func (r *Root) Identity() []byte {
+	var notaries []string
+	for _, typed := range r.notaries {
+		digits, addr, _ := strings.Cut(typed, "@")
+		key, _ := parseHex32(digits)
+		notaries = append(notaries, fmt.Sprintf("%#x@%s", key, strings.TrimSpace(addr)))
+	}
+	return r.text(notaries)
+}
 
 func (r *Root) text(notaries []string) []byte {
 	f := rootFile{
