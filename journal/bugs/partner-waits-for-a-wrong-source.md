@@ -10,4 +10,5 @@
 
 **Cost.** A partner whose progress file is lost exits if its source is down when it restarts.
 
-**What remains,** by reading. With no attesters a bridge asks its source for no checkpoint, so one that has the history from a partner still waits, with a warning, at its first block.
+**Open.** With no attesters a bridge asks its source for no checkpoint, so one that has the history from a partner still waits, with a warning, at its first block.
+`TestAPartnerWithNoAttestersGivesUpOnASourceThatHasNeverAnswered`, with the tag `open`, shows it. A first start could ask the source for one header's hash. That was not tried.
