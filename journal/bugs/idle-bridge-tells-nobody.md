@@ -11,3 +11,13 @@
 **Test.** `TestPeersThatAreBackWithOlderDisksHearFromAnIdleBridge`.
 
 **Cost.** Four small calls every 30 s from each bridge.
+
+## The draw could miss a peer for minutes
+
+**Found by** looping the tests: that test failed once in 151 runs, with a peer that had heard nothing in three minutes.
+
+**Cause.** Each partner was drawn afresh, so some peers were told again and again, and one never.
+
+**Fix.** A node draws among those that have waited longest for their turn.
+
+**Test.** `TestAnIdleBridgeTellsItsPeersInTurn` failed 50 runs of 50 without that. With it, both tests passed 900 of 900. **Cost.** A node remembers up to 128 addresses.

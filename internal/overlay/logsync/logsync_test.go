@@ -220,6 +220,21 @@ func TestPeersThatAreBackWithOlderDisksHearFromAnIdleBridge(t *testing.T) {
 	})
 }
 
+func TestAnIdleBridgeTellsItsPeersInTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const peers = 24
+		n := newNetwork(t)
+		for range peers {
+			n.add(history.NewLog(n.root), nil)
+		}
+		n.source = n.chain
+		n.advance(n.add(history.NewLog(n.root), nil, n.nodes...), 100)
+		if time.Sleep((peers/fanOut + 3) * idlePoll); n.at(100) != peers+1 {
+			t.Errorf("%d of %d peers were never told", peers+1-n.at(100), peers)
+		}
+	})
+}
+
 func TestAStrangerMakesAPeerKeepOnlyTrueEpochsSinceItsPin(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newNetwork(t)

@@ -22,6 +22,9 @@ const (
 	// fanOut is the number of peers that are told of each checkpoint. Four
 	// reach 98% of a network, and the rest hear from a neighbour's status.
 	fanOut = 4
+	// A draw is among evenDraw peers around a random point. The nearest would not do:
+	// those in crowded parts of the space would hardly ever be told anything.
+	evenDraw = 32
 	// announceGap is the least time between two rounds of announcements, so that a burst of checkpoints makes one.
 	announceGap = 250 * time.Millisecond
 
@@ -68,6 +71,7 @@ type Syncer struct {
 	leads   []lead
 	shunned *recent.Map[netip.AddrPort, time.Time] // until
 	asked   *recent.Map[netip.AddrPort, time.Time] // when an announcement with nothing new last became a lead
+	chosen  *recent.Map[netip.AddrPort, time.Time] // when it last became a partner
 }
 
 // A lead is a node's claim to have a log of some size. One of size 0 is followed whatever the log's own.
@@ -82,6 +86,7 @@ func New(cfg Config) *Syncer {
 	return &Syncer{
 		cfg: cfg, wake: make(chan struct{}, 1), keeps: make(chan keep, maxKeeps), gleaner: newGleaner(cfg.Glean),
 		shunned: recent.New[netip.AddrPort, time.Time](64), asked: recent.New[netip.AddrPort, time.Time](64),
+		chosen: recent.New[netip.AddrPort, time.Time](64),
 	}
 }
 
@@ -238,7 +243,7 @@ func (s *Syncer) tell(ctx context.Context, c routing.Caller) {
 		for tries := 0; tries < 3 && s.cfg.Log.Size() > 0; tries++ {
 			// Changing now and then lets newcomers be told too.
 			if !partner.Addr.IsValid() || rand.IntN(64) == 0 {
-				partner, _ = s.randomPeer()
+				partner = s.nextPartner()
 			}
 			if !partner.Addr.IsValid() || Announce(ctx, c, partner, s.cfg.Log.Size()) == nil {
 				break
@@ -268,12 +273,26 @@ func (s *Syncer) peerToPoll() (transport.Contact, bool) {
 	if missing := s.cfg.Log.Missing(); len(missing) > 0 && rand.IntN(2) == 0 {
 		return s.drawNear(KeeperPoint(missing[rand.IntN(len(missing))]), keepersAsked)
 	}
-	return s.randomPeer()
+	return s.drawNear(rand.Uint64(), evenDraw)
 }
 
-// randomPeer draws evenly. The peer nearest a random point would not do: those
-// in crowded parts of the space would hardly ever be told anything.
-func (s *Syncer) randomPeer() (transport.Contact, bool) { return s.drawNear(rand.Uint64(), 32) }
+// nextPartner draws among the peers that have waited longest for their turn, so that a small network's are all told. It may find none.
+func (s *Syncer) nextPartner() transport.Contact {
+	near := s.cfg.Table.Nearest(rand.Uint64(), evenDraw)
+	if len(near) == 0 {
+		return transport.Contact{}
+	}
+	rand.Shuffle(len(near), func(i, j int) { near[i], near[j] = near[j], near[i] })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	next := slices.MinFunc(near, func(a, b transport.Contact) int {
+		atA, _ := s.chosen.Get(a.Addr)
+		atB, _ := s.chosen.Get(b.Addr)
+		return atA.Compare(atB)
+	})
+	s.chosen.Put(next.Addr, time.Now())
+	return next
+}
 
 func (s *Syncer) drawNear(point uint64, among int) (transport.Contact, bool) {
 	near := s.cfg.Table.Nearest(point, among)
