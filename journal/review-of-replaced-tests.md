@@ -278,3 +278,12 @@ By a model that wrote neither the test nor its changes.
 `TestPollsKeepFewCallsOpenToASilentGateway` **was eased.** It came with a bound of 3 open calls (ec68c596). Twelve minutes later a commit that changed nothing else raised that to 5 (a112f111), with no claim that the test was wrong.
 The new bound had a reason, a browser's six connections, but it leaves one of those for all other reads. Then the sharing of calls was undone, since a poll could get a stale checkpoint, and the test became an open one (1889d5dc).
 That move was right: the fault is in the known issues, as `late-calls`. The open test has the bound of 3 again. It fails with either bound.
+
+## Two tests that failed now and then
+
+By a model that wrote neither the tests nor their changes.
+
+| change | verdict |
+| --- | --- |
+| `awaitMirrors` waits in `awaitFilled` (af872251) | **The old set-up was wrong, and the new one is stricter in one way and looser in another.** No document says that hints are still after three minutes. A peer may now lack a mirror for 2 minutes, where up to 3 passed. But mirrors that keep moving until the fourth minute now pass, and the cause of the one failure is inferred: no failing run was traced. The assertions of the tests that follow are unchanged. Ran: in 89 set-ups on four of their networks the longest lack was 87 s, the next 76 s, and all ended at three minutes |
+| `TestTheDownlinkGoesToTheUrgentAndTheOld` plays 100 rounds (a5bd253a) | **Looser for each round, and stricter as a whole about the order of turns.** Up to 5 rounds may miss the old bound, so a fault that shows in under about 3 rounds of 100 is less likely to be caught than before. The misses are real delays of an urgent call, and the transport was not changed to end them. But no round can be promised on a path that loses packets. Ran: 6 of 2,000 rounds missed, and the urgent call's average is a quarter of the last one's, where a third is allowed. With classes ignored, all 100 rounds miss |
