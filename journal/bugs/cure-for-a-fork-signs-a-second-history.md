@@ -7,8 +7,10 @@ Two attesters refused, so one of them got an empty folder, as the manual says. A
 
 | cause | fix |
 | --- | --- |
-| [The roll call](../roll-call.md) took a restored attester's history for whole, though it may have signed the very checkpoint that the chain lacks | An attester says that it is forgetful, from a restore or an empty start until it has been extended to a proposal. Such a one does not vouch for the chain to an empty one |
+| [The roll call](../roll-call.md) took a restored attester's history for whole, though it may have signed the very checkpoint that the chain lacks | An attester says that it is forgetful, from a restore or an empty start until its history has a node's newest checkpoint. Such a one does not vouch for the chain to an empty one |
 | On an idle chain, a vote was held for 20 s even if its checkpoint formed, so no attester had that to show | The node answers as soon as a new checkpoint forms |
+
+My first version ended that at any proposal. A new tester (a model) had a node with no folder lead an emptied attester along a chain that no quorum had signed, and got the second history again: `TestAChainThatNoQuorumSignedMakesNoAttesterWhole`.
 
 **Rejected.** Never counting a forgetful attester toward the quorum. After all four have moved to new machines on an idle chain, a restart of the node with one of them down would stop the chain.
 

@@ -72,6 +72,26 @@ func TestARestoredAttesterDoesNotVouchForAChainToAnEmptiedOne(t *testing.T) {
 	})
 }
 
+// A node with no folder and no root file calls no roll, and leads an empty attester along its chain.
+func TestAChainThatNoQuorumSignedMakesNoAttesterWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		n.down(3)
+		old := n.backup()
+		check(n.send())
+		n.grow(archive.Depth)
+		n.unwitness(1, 2)
+		n.empty(0)
+		n.mislead(2, 0)
+		n.empty(1)
+		n.restore(old)
+		n.up(everyone...)
+		if n.grow(archive.Depth + 10); n.checked(1) != 0 || n.checked(0) != 3 || n.checked(3) != 3 {
+			t.Fatal("attesters followed a second history")
+		}
+	})
+}
+
 func TestARestoredAttesterVouchesAgainOnceItHasCaughtUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newNetwork(t)
