@@ -24,6 +24,8 @@ const (
 	passLead, failLead = 3, 8
 	// In a small network one draw misses some dialers, and others cannot tell at first. So while the noes lead, there are up to maxDraws.
 	maxDraws = 3
+	// slowDialer is longer than most take to get through to a peer.
+	slowDialer = routing.ShortWait / 2
 	// passHolds is how long a pass is believed. An honest peer checks itself meanwhile, and a liar can change at any time.
 	passHolds = 30 * time.Minute
 	// passesKept is more peers than one holder audits.
@@ -60,13 +62,7 @@ func (w *Dialers) Check(ctx context.Context, c routing.Caller, peer transport.Co
 	lead, voted := 0, map[netip.Prefix]bool{w.table.Host(peer): true}
 	for draws := 0; draws == 0 || draws < maxDraws && lead < 0; draws++ {
 		for pool := w.draw(peer, voted); len(pool) > 0 && lead < passLead; {
-			// A round is counted whole, or liars would win by answering first.
-			votes := make([]int, min(passLead-lead, len(pool)))
-			var round sync.WaitGroup
-			for i := range votes {
-				round.Go(func() { votes[i] = askDialer(ctx, c, pool[i], peer) })
-			}
-			round.Wait()
+			votes := askRound(ctx, c, pool, min(passLead-lead, len(pool)), peer)
 			for i, vote := range votes {
 				lead, voted[w.table.Host(pool[i])] = lead+vote, vote != 0
 			}
@@ -82,6 +78,40 @@ func (w *Dialers) Check(ctx context.Context, c routing.Caller, peer transport.Co
 	defer w.mu.Unlock()
 	w.passed.Put(peer, time.Now())
 	return nil
+}
+
+// askRound returns the votes of the first n of a pool. A round is counted whole, or liars would win by answering first.
+//
+// If all but one have got through and that one is slow, it may be dead, so the next two are asked ahead. Should both
+// get through, the peer would pass whatever the slow one said. That one then counts as a no, and their votes are returned too.
+func askRound(ctx context.Context, c routing.Caller, pool []transport.Contact, n int, peer transport.Contact) []int {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct{ from, vote int }
+	answers, votes := make(chan answer, n+2), slices.Repeat([]int{-1}, n+2)
+	ask := func(i int) { calls.Go(func() { answers <- answer{i, askDialer(ctx, c, pool[i], peer)} }) }
+	for i := range n {
+		ask(i)
+	}
+	slow := time.After(slowDialer)
+	for open, yes := n, 0; open > 0; {
+		select {
+		case <-slow:
+			if open == 1 && yes == n-1 && len(pool) >= n+2 {
+				ask(n)
+				ask(n + 1)
+			}
+		case a := <-answers:
+			if votes[a.from], yes = a.vote, yes+max(a.vote, 0); a.from < n {
+				open--
+			} else if yes == n+1 {
+				return votes
+			}
+		}
+	}
+	return votes[:n]
 }
 
 // draw returns dialers on distinct hosts that have not voted. Those in the other half of the space
