@@ -7,7 +7,7 @@ Now and then all the holders of a dead peer's items did. The bridge then began i
 
 **Fix.** If after 1 s all but one of a round have got through, the next two are asked. Should both get through, the peer passes, as it would have whatever the slow one said. No verdict changes.
 
-**Test.** `TestOneDeadDialerDelaysAPassLittleAndQuickLiarsGainNothing`, in `internal/overlay/reach`. The bridge's test then passed 160 runs, in at most 19 s.
+**Test.** `TestOneDeadDialerDelaysAPassLittleAndQuickLiarsGainNothing`, in `internal/overlay/reach`. The bridge's test then passed 360 runs, in at most 19 s.
 
 **Cost.** Up to two more probes in such a round.
 

@@ -25,4 +25,6 @@ Nor does such a referee tell partners that a peer fails. That was not seen by ch
 
 Its case `stalled` failed 4 runs of 4.
 
+With the fix, each subtest of the first test passed 360 runs, over three builds. The median was 11 s and the worst 23 s.
+
 **Cost.** A builder with no dealings with a slow peer now waits for it whenever the referee's line is slow too.
