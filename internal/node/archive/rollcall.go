@@ -53,11 +53,11 @@ func (r *rollCall) hear(s history.Standing, checkpoint []byte) {
 func (r *rollCall) suffices() bool {
 	within, whole, empty := 0, 0, 0
 	for _, s := range r.heard {
-		if s.Within {
-			if within++; !s.Forgetful {
+		if s.Within && s.Forgot != history.ForgotAll {
+			if within++; s.Forgot == history.ForgotNothing {
 				whole++
 			}
-		} else if s.Size == 0 {
+		} else if s.Within || s.Size == 0 {
 			empty++
 		}
 	}

@@ -53,6 +53,10 @@ func (a *Archive) Cast(ctx context.Context, v history.Vote) (proposed uint64, er
 		a.roll.hear(standing, v.Checkpoint)
 		a.growBack(a.roll.vouched())
 	}
+	// A checkpoint with its signature would make it whole, on no better ground.
+	if standing.Within && standing.Forgot == history.ForgotAll && !a.roll.isConfirmed() {
+		return 0, errUnconfirmed
+	}
 	if proposed, err = tally.Cast(ctx, v); !a.roll.isConfirmed() && proposed > v.Size {
 		return 0, errUnconfirmed
 	}

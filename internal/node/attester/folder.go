@@ -37,8 +37,8 @@ type saved struct {
 	LastVote *history.Vote `json:"last_vote,omitempty"`
 	// Published is the longest checkpoint that a node has given. It shows a restored node what it must have.
 	Published []byte `json:"published,omitempty"`
-	// Forgetful is set from a restore or an empty start until the history has a node's newest checkpoint.
-	Forgetful bool `json:"forgetful,omitempty"`
+	// Forgot is set from a restore or an empty start until the history has a checkpoint that a node has given since.
+	Forgot history.Forgot `json:"forgot,omitempty"`
 }
 
 type folder struct {

@@ -92,6 +92,38 @@ func TestAChainThatNoQuorumSignedMakesNoAttesterWhole(t *testing.T) {
 	})
 }
 
+func TestAChainThatNoQuorumSignedLeavesEmptiedAttestersAsGoodAsEmpty(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		n.down(3)
+		old := n.backup()
+		check(n.send())
+		n.grow(archive.Depth)
+		n.empty(0)
+		n.empty(1)
+		n.mislead(2, 0, 1)
+		n.restore(old)
+		n.up(0, 1, 3)
+		if n.grow(archive.Depth + 10); n.checked(0) != 3 || n.checked(3) != 3 {
+			t.Fatal("attesters followed a second history")
+		}
+	})
+}
+
+func TestAnEmptiedAttesterIsWholeAsSoonAsItHasCheckedASignedHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		n.empty(3)
+		if n.up(3); must(load(n.disks[3])).Forgot != history.ForgotNothing {
+			t.Fatal("it waits for another checkpoint")
+		}
+		n.empty(1)
+		n.restore(n.backup())
+		n.up(1, 2, 3)
+		n.wantSigning(1, 2, 3)
+	})
+}
+
 func TestARestoredAttesterVouchesAgainOnceItHasCaughtUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newNetwork(t)
