@@ -57,6 +57,7 @@ The scripts are in `test/system/cases`.
 | test | how often | what is known |
 | --- | --- | --- |
 | `TestARestartOfEveryPeerCopiesNothing` | was 1 run in 50 to 100 | [a cause is fixed](bugs/queue-marks-a-peer-as-failing.md), with too few runs since to prove it |
+| `TestAPartitionOfHalfAMinuteCopiesNothing` | 1 of about 100 logged runs, and once more | In the logged run a peer's measured uplink moved late, and named a new mirror. That is not counted as due between its start and its source's audit, so the wait for mirrors ended early. The wait now outlasts that gap, with too few runs since to prove it. A hint that moves after the wait can still fail the test |
 | `TestAFullRegionSpillsIntoTheNext` | once in about 30 runs | [a cause that fits](bugs/receipt-for-a-mirror.md) is fixed. Since then its load has once passed its limit of 120 s. That is not traced: 40 further loads took 60 to 94 s, and 6 were stopped before their end |
 | `TestALastCopyIsRescuedWhileAnEighthIsBeingReplaced` | twice in about 30 runs | not seen since [the patrol is paced](bugs/patrol-of-large-heads.md) |
 | `blackbox faults -mode short` | 1 run of 7, at a load of over 400 | a refusal took 3.4 s, against 3 |

@@ -22,8 +22,9 @@ func mirrorsOf(n *peertest.Network, key item.Key) []*peertest.Node {
 func awaitFilled(t *testing.T, n *peertest.Network) {
 	t.Helper()
 	const watch, toFill = 3 * time.Minute, 2 * time.Minute
-	since := map[int]time.Time{}
-	for began := time.Now(); time.Since(began) < watch || len(since) > 0; {
+	const toFindSource = 10 * time.Second // a mirror that has just been begun is not counted as due until then
+	since, dueAt := map[int]time.Time{}, time.Now()
+	for began := time.Now(); time.Since(began) < watch || time.Since(dueAt) < toFindSource; {
 		time.Sleep(time.Second)
 		for _, node := range n.Live() {
 			switch from, lacked := since[node.Index]; {
@@ -36,6 +37,9 @@ func awaitFilled(t *testing.T, n *peertest.Network) {
 			case time.Since(from) > toFill:
 				t.Fatalf("peer %d has lacked a mirror for %v", node.Index, time.Since(from))
 			}
+		}
+		if len(since) > 0 {
+			dueAt = time.Now()
 		}
 	}
 }
