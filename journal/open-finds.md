@@ -9,7 +9,6 @@ The scripts are in `test/system/cases`.
 
 ## Leads that were not followed
 
-- After most peers die in a backfill, a bridge counts the receipts of signers [whose death it has not yet seen](bugs/dead-signer-hides-its-sibling.md). Repair must replace their copies.
 - A lone `trace` of a block of 532 KB times out at 700 kbit/s. The first call after a block of 280 million gas takes 5.5 s of a gateway's 7.5.
 - A retiring peer said for 130 s that 18 blocks were lost, in a backfill with gaps. `watchForLosses` keeps its old count while that lasts.
 - A node's index stalls for 17 to 25 s after inodes return. An attester that is started on a full disk exits, and does not say `disk_failing`.
@@ -51,6 +50,12 @@ The scripts are in `test/system/cases`.
 - A call that reads 20 keys in turn is refused at a round trip of 590 ms.
 - A block with 0.8 MB of input can cost 2.1 MB on a slow line.
 - Under constant faults, a locator has four times been seen on 7 copies just after a drop. A kill or a full disk came just before each. The records are gone. A reading of the proof and the release found no way to drop on 7, but a holder that fails between its last summary and the drop looks the same.
+- Beside a gateway that answers `overloaded`, a browser's 60 reads at `latest` took 5.4 s, against 3.2 before they shared their calls for a checkpoint. None was refused.
+- In a shared backfill, an owner and its deputy that died together cost about 6.5 minutes. A partner that was cut off from the peers kept two finished ones from exiting, and builders dropped an honest partner after a short partition. Each was seen once.
+- A load of 600 s among 74 peers of mixed releases, on saturated cores, had 38 refusals with a holder in reach, and its nine partners had not exited at its end.
+- `pin` takes no `--bootstrap`. With the root file's bootstrap peers gone, it blames peers that run.
+- By reading: `status --check` passes if a scarce page or tile loses its last copy during the grace. The manual's restore deletes `chain` before the copy has been accepted.
+- By reading: in JavaScript, one stalled long reply holds up a gateway's other long ones, and `close()` does not end an extension's engine.
 
 ## Tests that fail now and then
 
@@ -59,7 +64,8 @@ The scripts are in `test/system/cases`.
 | `TestARestartOfEveryPeerCopiesNothing` | was 1 run in 50 to 100 | [a cause is fixed](bugs/queue-marks-a-peer-as-failing.md), with too few runs since to prove it |
 | `TestAPartitionOfHalfAMinuteCopiesNothing` | 1 of about 100 logged runs, and once more | In the logged run a peer's measured uplink moved late, and named a new mirror. That is not counted as due between its start and its source's audit, so the wait for mirrors ended early. The wait now outlasts that gap, with too few runs since to prove it. A hint that moves after the wait can still fail the test |
 | `TestAFullRegionSpillsIntoTheNext` | once in about 30 runs | [a cause that fits](bugs/receipt-for-a-mirror.md) is fixed. Since then its load has once passed its limit of 120 s. That is not traced: 40 further loads took 60 to 94 s, and 6 were stopped before their end |
-| `TestALastCopyIsRescuedWhileAnEighthIsBeingReplaced` | twice in about 30 runs | not seen since [the patrol is paced](bugs/patrol-of-large-heads.md) |
+| `TestALastCopyIsRescuedWhileAnEighthIsBeingReplaced` | twice in about 30 runs, and once since [the patrol is paced](bugs/patrol-of-large-heads.md) | that was in [its set-up](bugs/mirror-due-at-one-instant.md), which is replaced |
+| `TestFullAndDeadPeersArePassedOver` | was 1 run in 230; none of 360 since | [a cause is fixed](bugs/dead-dialer-holds-up-a-load.md). Its slowest run since took 18.4 s of 20 |
 | `blackbox faults -mode short` | 1 run of 7, at a load of over 400 | a refusal took 3.4 s, against 3 |
 | `TestAPullGoesOnInsideABlock` | once or twice, at a load of over 100 | did not repeat in 72 runs |
 | `TestLiarsCannotTalkAPeerOutOfBeingReachable` | 2 of 4,651 runs; since the last fix, none of 6,617 with 5 peers, or of 231 in whole | [six causes are fixed, and two more traced](bugs/one-liar-makes-a-peer-unreachable.md) |

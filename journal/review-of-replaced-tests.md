@@ -287,3 +287,9 @@ By a model that wrote neither the tests nor their changes.
 | --- | --- |
 | `awaitMirrors` waits in `awaitFilled` (af872251) | **The old set-up was wrong, and the new one is stricter in one way and looser in another.** No document says that hints are still after three minutes. A peer may now lack a mirror for 2 minutes, where up to 3 passed. But mirrors that keep moving until the fourth minute now pass, and the cause of the one failure is inferred: no failing run was traced. The assertions of the tests that follow are unchanged. Ran: in 89 set-ups on four of their networks the longest lack was 87 s, the next 76 s, and all ended at three minutes |
 | `TestTheDownlinkGoesToTheUrgentAndTheOld` plays 100 rounds (a5bd253a) | **Looser for each round, and stricter as a whole about the order of turns.** Up to 5 rounds may miss the old bound, so a fault that shows in under about 3 rounds of 100 is less likely to be caught than before. The misses are real delays of an urgent call, and the transport was not changed to end them. But no round can be promised on a path that loses packets. Ran: 6 of 2,000 rounds missed, and the urgent call's average is a quarter of the last one's, where a third is allowed. With classes ignored, all 100 rounds miss |
+
+## The wait for a mirror that has just been begun
+
+By a model that did not write the change, though it wrote the set-up before it.
+
+`awaitFilled` now ends only after 10 s with no mirror due. No bound or assertion changed, and it watches for longer, so it is as strict.
