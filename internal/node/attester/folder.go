@@ -37,7 +37,7 @@ type saved struct {
 	LastVote *history.Vote `json:"last_vote,omitempty"`
 	// Published is the longest checkpoint that a node has given. It shows a restored node what it must have.
 	Published []byte `json:"published,omitempty"`
-	// Forgot is set from a restore or an empty start until the history has a checkpoint that a node has given since.
+	// Forgot is set from a restore, of a backup or of the key alone, until the history has a checkpoint that a node has given since.
 	Forgot history.Forgot `json:"forgot,omitempty"`
 }
 
@@ -99,6 +99,8 @@ func initWith(dir disk.FS, mark string, key ed25519.PrivateKey, signed saved) (e
 	if _, err := dir.Size(keyFile); errors.Is(err, fs.ErrNotExist) {
 		if key == nil {
 			_, key, _ = ed25519.GenerateKey(nil) // the system's randomness cannot fail
+		} else if signed.History.Size() == 0 {
+			signed.Forgot = history.ForgotAll
 		}
 		// The history comes first, so a key without one always means that it was lost.
 		if err := (folder{key: key, saved: signed, mark: mark}).begin(dir); err != nil {

@@ -124,6 +124,26 @@ func TestAnEmptiedAttesterIsWholeAsSoonAsItHasCheckedASignedHistory(t *testing.T
 	})
 }
 
+// firstSigners has three attesters sign a new chain, two of which stop before the checkpoint forms. The node then restarts.
+func firstSigners(t *testing.T, prepare func(*network)) {
+	n := &network{t: t}
+	n.disks, n.keys = folders(4)
+	prepare(n)
+	n.restore(t.TempDir())
+	n.up(0, 1)
+	n.down(0, 1)
+	n.up(2)
+	check(n.AwaitQuorum(t.Context()))
+	n.root = n.Root(4, history.BySubnet, nil)
+	n.restore(n.backup())
+	n.up(0, 1, 2)
+	n.wantSigning(0, 1, 2)
+}
+
+func TestAttestersWithNewKeysHaveForgottenNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { firstSigners(t, func(*network) {}) })
+}
+
 func TestARestoredAttesterVouchesAgainOnceItHasCaughtUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newNetwork(t)
