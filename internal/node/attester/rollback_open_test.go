@@ -55,3 +55,12 @@ func TestFirstSignersThatWereGivenTheirKeysGoOnWithoutTheFourth(t *testing.T) {
 		})
 	})
 }
+
+func TestFirstSignersOnCopiesOfNewFoldersGoOnWithoutTheFourth(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		firstSigners(t, func(n *network) {
+			n.fromCopy(0)
+			n.fromCopy(1)
+		})
+	})
+}
