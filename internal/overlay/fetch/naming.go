@@ -89,9 +89,10 @@ func (r *run) gather() {
 }
 
 func (r *run) considerNaming() {
-	for _, c := range r.calls {
+	for id, c := range r.calls {
 		if p := c.stream.Progress(); c.reply.partial.Load() > provenLong && p.Total-p.Received > veryLong && r.want.class() == transport.Client {
 			r.startNaming()
+			r.planner.Led(id)
 			r.stop(r.planner.Restart()...)
 			return
 		}

@@ -119,7 +119,9 @@ func (p *Planner) endRaces() {
 		if end := min(c.wanted.To, kept[last].wanted.To); p.alone(c, end) < p.alone(kept[last], end) {
 			c, kept[last] = kept[last], c
 		}
-		c.peer.shown = max(c.peak/p.line.Sharers, 1)
+		if c.begun && p.now.Sub(c.flow.First) >= spell && !c.flow.Held { // or its peak says nothing of its sender
+			c.peer.shown = max(c.peak/p.line.Sharers, 1)
+		}
 		p.cancel(c)
 	}
 	for i, c := range kept {

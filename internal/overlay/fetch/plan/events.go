@@ -211,6 +211,15 @@ func (p *Planner) PastPin(addr netip.AddrPort, now time.Time) []CallID {
 	return p.drop(func(c *call) bool { return c.peer == q })
 }
 
+// Led says that a call has brought much, and that a [Planner.Restart] is about to cut it short.
+// Its sender counts as having delivered, or the fetch would have to find it again among all the slower ones.
+func (p *Planner) Led(id CallID) {
+	if c := p.call(id); c != nil && c.begun {
+		q := c.peer
+		q.standing, q.trouble, q.shown, q.delivered = holds, trouble{}, 0, true
+	}
+}
+
 // Restart gives up every transfer, so that the parts are asked for anew. It returns the calls to stop.
 func (p *Planner) Restart() []CallID {
 	// A peer that is sending may since have said "busy" to another call, or have yet to answer.

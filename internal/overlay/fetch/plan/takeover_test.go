@@ -73,6 +73,29 @@ func TestAHolderWhoseReadARestartEndsIsAskedAgain(t *testing.T) {
 	}
 }
 
+func TestARestartGoesBackToTheHolderThatLed(t *testing.T) {
+	holders := newWorld(1).add(2, serves)
+	holders[0].RTT, holders[1].RTT = 0, 0 // so that each is asked for an offer first
+	p, offer := planFor(holders, sizes()), wire.Offer{Speed: 1_250_000, Sizes: sizes()}
+	now := epoch
+	step := func() []plan.Call { return p.Step(now, nothingYet(partCount), plan.Line{Down: lineSpeed}).Start }
+	probes := step()
+	now = now.Add(40 * time.Millisecond)
+	p.Answered(probes[0].ID, plan.Answer{From: holders[0].Contact, RTT: 40 * time.Millisecond, Status: wire.StatusOffer, Offer: offer}, now)
+	read := step()[0]
+	now = now.Add(40 * time.Millisecond)
+	p.Answered(probes[1].ID, plan.Answer{From: holders[1].Contact, RTT: 80 * time.Millisecond, Status: wire.StatusOffer, Offer: offer}, now)
+	p.Answered(read.ID, plan.Answer{From: holders[0].Contact, Status: wire.StatusParts}, now)
+	p.Flowed(read.ID, plan.Flow{Received: 50_000, Total: partCount * partSize, First: now, Last: now})
+	now = now.Add(time.Second) // a pause, for which it is written off
+	step()
+	p.Led(read.ID)
+	p.Restart()
+	if next := step(); len(next) == 0 || next[0].To != holders[0].Contact || next[0].Mode != plan.Firm {
+		t.Errorf("the next calls are %+v", next)
+	}
+}
+
 // Its part was kept from an earlier fetch.
 func TestALiarThatWasNeverAskedIsNotAsked(t *testing.T) {
 	holders := newWorld(1).add(2, serves)
