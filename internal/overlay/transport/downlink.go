@@ -45,7 +45,7 @@ type downlink struct {
 	tally  tally         // of pieces that came, and were lost
 	losers [2]netip.Addr // the last two hosts whose replies overflowed the line
 	hosts  lossByHost    // in that tally
-	cutAt  int           // the speed when they did, or zero
+	cutAt  int           // the best speed kept up then or since, or zero
 	// uncutAt is the speed of a burst that would show a faster line. The more uneven the line, the more its bursts vary.
 	uncutAt int
 	// losses is the most pieces that a reply has lately lost to noise. It fades with each reply.
@@ -300,8 +300,14 @@ func (d *downlink) measure(now time.Time) {
 		d.tally = tally{start: now}
 		clear(d.hosts)
 	}
+	samples := d.steady.samples
 	if d.steady.add(now, lineQueue); len(d.waiting) == 0 {
 		d.steady.pause()
+	}
+	if speed := d.steady.latest; d.steady.samples > samples && d.cutAt > 0 && speed > d.cutAt {
+		// The cut went by too low a speed, as a lull in the only sample gives. It is put right in proportion.
+		scaled := float64(d.pace) * float64(speed) / float64(d.cutAt)
+		d.pace, d.cutAt = max(d.pace, int(min(scaled, float64(speed/8*7), float64(d.limit)))), speed
 	}
 	if d.meter.add(now, sampleTime); d.meter.best > d.uncutAt {
 		d.cutAt, d.uncutAt, d.losers = 0, 0, [2]netip.Addr{} // those losses were not the line's
