@@ -1,4 +1,23 @@
-# The record after the last fix
+# The records after the last fixes
+
+## At f3aef3ed
+
+The load and checker are those below, on 12 cores in place of 16. Three small changes came later: to the mark of a new attester, to the choice among slow holders, and to a downlink's pace.
+
+| | |
+| --- | --- |
+| answers equal to the archive's | 125,955 in 1,800 s of faults; 132,839 in all |
+| wrong answers | 0 |
+| confirmed items lost | 0 of 25,367 |
+| honest peers banned | 0 |
+| refusals with a holder in reach | 24, all but one with the cores over 90% busy (the median was 59%) |
+| retirements | 144, 146, 215, 217 and 298 s |
+| peak memory, MB | peer 84, gateway 347, node 498, bridge 738 |
+
+So the promise that a stored block stays retrievable broke. All but one of those requests were for state or calls. Five came in the minute of the long partition's end, and 19 in one later minute. They fit the known issue `late-calls`, and were not traced further. The cores differ, so the rise from 1 does not show a new fault, or rule one out.
+The checker also excused 29 refusals with no holder in reach, 17 of state in a partition or while all peers restarted, and 4 of a block of 280 million gas.
+
+## At ad2a3a67
 
 Models wrote the harness and its checker, and another model checked this record. One promise broke, once: a stored block was refused.
 
