@@ -87,9 +87,9 @@ func TestEachKnownIssueHasATestThatIsExpectedToFail(t *testing.T) {
 		return slices.Compact(all)
 	}
 	cases := read(t, repository+"/test/system/cases/open.txt")
-	issues, tested := names("(?m)^\\| `([a-z-]+)` \\|", read(t, repository+"/README.md")), names(`(?m)^([a-z-]+)\t`, cases)
+	issues, tested := names("(?m)^\\| `([a-z-]+)` \\|", read(t, repository+"/docs/known-issues.md")), names(`(?m)^([a-z-]+)\t`, cases)
 	if !slices.Equal(issues, tested) {
-		t.Errorf("the README has %v, and open.txt %v", issues, tested)
+		t.Errorf("known-issues.md has %v, and open.txt %v", issues, tested)
 	}
 	for _, script := range names(`(test/system/\S+\.py)`, cases) {
 		if _, err := os.Stat(filepath.Join(repository, script)); err != nil {
