@@ -13,11 +13,12 @@ const (
 	maxPeersPerHost     = 100
 )
 
-// A HostRule says which addresses count as one host, and so hold one copy, and how many of
+// A HostRule says which addresses count as one host, and so hold one copy, and which of
 // a host's peers count in placement. The zero HostRule is [BySubnet].
 type HostRule struct {
 	byAddress bool
 	peers     int // zero for the default, so that equal rules compare equal
+	bits      int // zero unless identities are anchored
 }
 
 var (

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
@@ -15,7 +16,9 @@ import (
 )
 
 const (
-	rootVersion = 1
+	// A root file has version 2 if it anchors identities, and version 1 if not. So a program
+	// that would ignore the rule refuses the file, and every other file is as it always was.
+	plainVersion, anchoredVersion = 1, 2
 	// maxRootFile leaves room for another editor's spacing around 4 KB of content.
 	maxRootFile  = 16 << 10
 	maxShardBits = 24
@@ -65,13 +68,17 @@ type rootFile struct {
 	ChainID   uint64   `json:"chain_id"`
 	ShardBits uint8    `json:"shard_bits"`
 	Hosts     HostRule `json:"hosts"`
-	// The default is left out, so that releases which lack the field can read the file.
-	PeersPerHost *int     `json:"peers_per_host,omitempty"`
-	Bootstrap    []string `json:"bootstrap"`
-	Notaries     []string `json:"notaries,omitempty"` // of the fourth release, and ignored
-	Attesters    []string `json:"attesters"`
-	Quorum       int      `json:"quorum"`
-	Pin          struct {
+	// Version 1 only. The default is left out, so that releases which lack the field can read the file.
+	PeersPerHost *int `json:"peers_per_host,omitempty"`
+	// Version 2 only.
+	Positions  *int `json:"positions_per_host,omitempty"`
+	AnchorBits *int `json:"anchor_bits,omitempty"`
+
+	Bootstrap []string `json:"bootstrap"`
+	Notaries  []string `json:"notaries,omitempty"` // of the fourth release, and ignored
+	Attesters []string `json:"attesters"`
+	Quorum    int      `json:"quorum"`
+	Pin       struct {
 		Size       uint64 `json:"size"`
 		Root       string `json:"root"`
 		Checkpoint []byte `json:"checkpoint"`
@@ -94,10 +101,12 @@ func (r *Root) Identity() []byte {
 
 func (r *Root) text(notaries []string) []byte {
 	f := rootFile{
-		Version: rootVersion, ChainID: r.ChainID, ShardBits: r.ShardBits, Hosts: r.Hosts,
+		Version: plainVersion, ChainID: r.ChainID, ShardBits: r.ShardBits, Hosts: r.Hosts,
 		Bootstrap: append([]string{}, r.Bootstrap...), Notaries: notaries, Attesters: []string{}, Quorum: r.quorum,
 	}
-	if r.Hosts.peers != 0 {
+	if r.Hosts.Anchored() {
+		f.Version, f.Positions, f.AnchorBits = anchoredVersion, new(r.Hosts.PeersPerHost()), new(r.Hosts.AnchorBits())
+	} else if r.Hosts.peers != 0 {
 		f.PeersPerHost = &r.Hosts.peers
 	}
 	for _, key := range r.attesters {
@@ -162,8 +171,8 @@ func parseRootJSON(text []byte) (f rootFile, err error) {
 		return f, err
 	case number == "":
 		return f, errors.New(`it has no "version" number`)
-	case version != rootVersion:
-		return f, fmt.Errorf("it has version %.20s, and this program reads version %d", number, rootVersion)
+	case version != plainVersion && version != anchoredVersion:
+		return f, fmt.Errorf("it has version %.20s, and this program reads versions %d and %d", number, plainVersion, anchoredVersion)
 	}
 	if err := textfile.CheckNames(text); err != nil {
 		return f, err
@@ -181,11 +190,28 @@ func (r *Root) readNetwork(f rootFile) (err error) {
 	if f.ShardBits < 1 || f.ShardBits > maxShardBits {
 		return fmt.Errorf(`"shard_bits" is %d, but must be from 1 to %d`, f.ShardBits, maxShardBits)
 	}
-	if n := f.PeersPerHost; n != nil {
-		if *n < 1 || *n > maxPeersPerHost {
-			return fmt.Errorf(`"peers_per_host" is %d, but must be from 1 to %d`, *n, maxPeersPerHost)
+	for _, field := range []struct {
+		name    string
+		value   *int
+		version float64
+		most    int
+	}{
+		{"peers_per_host", f.PeersPerHost, plainVersion, maxPeersPerHost},
+		{"positions_per_host", f.Positions, anchoredVersion, maxPeersPerHost},
+		{"anchor_bits", f.AnchorBits, anchoredVersion, maxAnchorBits},
+	} {
+		switch {
+		case field.value == nil:
+		case field.version != f.Version:
+			return fmt.Errorf(`%q belongs in a file of version %v, and this one has version %v`, field.name, field.version, f.Version)
+		case *field.value < 1 || *field.value > field.most:
+			return fmt.Errorf(`%q is %d, but must be from 1 to %d`, field.name, *field.value, field.most)
 		}
-		r.Hosts = r.Hosts.WithPeersPerHost(*n)
+	}
+	if f.Version == anchoredVersion {
+		r.Hosts = r.Hosts.WithAnchoring(*cmp.Or(f.Positions, new(DefaultPositions)), *cmp.Or(f.AnchorBits, new(DefaultAnchorBits)))
+	} else if f.PeersPerHost != nil {
+		r.Hosts = r.Hosts.WithPeersPerHost(*f.PeersPerHost)
 	}
 	return r.addBootstrap(f.Bootstrap)
 }

@@ -58,7 +58,12 @@ func TestDamagedRootFileNamesTheCause(t *testing.T) {
 		"unexpected end":           text[:len(text)/2],
 		`no "version"`:             "[]",
 		"has version 1.5":          replace(text, `"version": 1`, `"version": 1.5`),
-		"has version 2":            replace(text, `"version": 1`, `"version": 2, "more": 1`),
+		"has version 3":            replace(text, `"version": 1`, `"version": 3, "more": 1`),
+		"in a file of version 2":   replace(text, `"version": 1`, `"version": 1, "anchor_bits": 16`),
+		"in a file of version 1":   replace(text, `"version": 1`, `"version": 2, "peers_per_host": 2`),
+		`"anchor_bits" is 0`:       replace(text, `"version": 1`, `"version": 2, "anchor_bits": 0`),
+		`"anchor_bits" is 21`:      replace(text, `"version": 1`, `"version": 2, "anchor_bits": 21`),
+		`_per_host" is 101`:        replace(text, `"version": 1`, `"version": 2, "positions_per_host": 101`),
 		`unknown field "host"`:     replace(text, `"hosts"`, `"host"`),
 		`"hosts" is "city"`:        replace(text, `"address"`, `"city"`),
 		`"shard_bits" is 25`:       replace(text, `"shard_bits": 8`, `"shard_bits": 25`),
@@ -116,6 +121,7 @@ func TestHostRule(t *testing.T) {
 
 func FuzzParseRoot(f *testing.F) {
 	f.Add([]byte(rootText()))
+	f.Add([]byte(replace(rootText(), `"version": 1`, `"version": 2, "anchor_bits": 8`)))
 	f.Add(pinOnly(5).Marshal())
 	f.Fuzz(func(t *testing.T, text []byte) {
 		r, err := history.ParseRoot(text)

@@ -136,7 +136,7 @@ func (t *trial) rootFiles(ctx context.Context) {
 		"cut":           root[:len(root)/2],
 		"twice":         root + root,
 		"unknown-field": strings.Replace(root, "{", `{"extra": 1,`, 1),
-		"next-version":  strings.Replace(root, `"version": 1`, `"version": 2`, 1),
+		"next-version":  strings.Replace(root, `"version": `, `"version": 1`, 1),
 		"weak-quorum":   strings.Replace(root, `"quorum": 3`, `"quorum": 2`, 1),
 		"other-size":    strings.Replace(root, `"size": `, `"size": 1`, 1),
 		"other-chain":   strings.Replace(root, `"chain_id": `, `"chain_id": 1`, 1),
