@@ -91,6 +91,12 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [hundred-machines](hundred-machines.md) | The first whole run at full weight, and new clients that never asked a busy peer again | |
 | [the-new-load-on-many-machines](the-new-load-on-many-machines.md) | Holding copies back stalled a tenth. Without that it loads in 988 s, and refuses requests after a partition | |
 | [quorums-first-on-many-machines](quorums-first-on-many-machines.md) | A tenth loads in 372 s and keeps every promise. Half loads in 991 s, and refuses two traces at its sweep | |
+| [the-last-percent](the-last-percent.md) | Deputies back up the last items of a wave. Three shards had held up half of the full test for 350 s | never released |
+| [after-a-partition](after-a-partition.md) | Earlier deaths do not shorten the wait for a partition, and peers on a busy machine take turns at work that can wait | never released |
+| [the-tails-on-many-machines](the-tails-on-many-machines.md) | A tenth loads in 343 s, with a p99 of 650 ms. Half's load crawls behind 15 overloaded machines, and is stopped at 75% | |
+| [moving-parcels](moving-parcels.md) | A wave's slowest parcels move to other bridges, and a slow builder serves few at once | never released |
+| [moved-parcels-on-many-machines](moved-parcels-on-many-machines.md) | A tenth has a p99 of 488 ms. Half stores every block in 1,388 s, but its bridges do not end in time for any traffic | |
+| [the-stalled-tenth](the-stalled-tenth.md) | Repair's deadline fires on every peer at once, and a tenth no longer loads | |
 | [small-machines](small-machines.md) | Bulk senders watch queues, and repair stands aside for a backfill | by [placer](placer.md), [one-queue](one-queue.md) and [repair-planner](repair-planner.md) |
 
 ## A peer's disk and memory

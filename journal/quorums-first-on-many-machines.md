@@ -9,7 +9,7 @@ One machine cannot say. It fits 24 machines at a tenth of their weight, and has 
 
 It kept every promise, and took 50 core-hours. Each run was made once, on different machines, whose speeds differ by a factor of two. No change was measured by itself.
 
-| | `ba63e99` | [`87c62396`](../experiments/scale/results/tenth-refusing) | [`df4c2f09`](../experiments/scale/results/tenth) |
+| | `ba63e99` | [`87c62396`](../experiments/scale/results/tenth-refusing) | [`df4c2f09`](../experiments/scale/results/tenth-quorums) |
 | --- | --- | --- | --- |
 | the last block is stored; the last bridge ends | 689 s; 881 s | 988 s; 1,236 s | 372 s; 800 s |
 | the process with a bridge, most in the load | | 781 MB | 481 MB |
@@ -33,8 +33,8 @@ The traffic after the partition was 75 s long and not 90, which flatters the wai
 
 ## Half
 
-[It](../experiments/scale/results/half) ran once, at `bec88d65`, and took 360 core-hours. **It did not collapse, but it broke one promise.** All million blocks were stored and no bridge was killed, where `ba63e99` stored 7,289 and lost 202 bridges.
-[scale.md](../docs/scale.md) has the figures. Before the faults, the wait was no longer than the tenth's.
+[It](../experiments/scale/results/half-refusing) ran once, at `bec88d65`, and took 360 core-hours. **It did not collapse, but it broke one promise.** All million blocks were stored and no bridge was killed, where `ba63e99` stored 7,289 and lost 202 bridges.
+Its reports have the figures. Before the faults, the wait was no longer than the tenth's.
 
 | seconds after the bridges start | 200 | 320 | 470 | 560 | 650 | 770 | 890 | 991 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -45,7 +45,7 @@ The traffic after the partition was 75 s long and not 90, which flatters the wai
 - **`STALLED` misled.** At 540 s, 253 machines said it, and the load went on to finish.
 - **The bridges ended at about 1,450 s,** almost 8 minutes after the last block. For lack of time the mirrors stage was begun at 1,190 s, so their last packets were delayed. Those whose logs were read had ended before the traffic.
 - **Two of the sweep's 1,800 traces were refused,** though their blocks have copies. Both were machine 447's requests for whole blocks, and in 10 s only one of 31 peers answered.
-  At the same moment it traced a transaction of each of those blocks in a second, and they had 10 and 11 copies. So suspect a new client's search for holders; the cause was not traced. The sweep's traces all start together, and took over a second in the median. [refusals.jsonl](../experiments/scale/results/half/refusals.jsonl) has them.
+  At the same moment it traced a transaction of each of those blocks in a second, and they had 10 and 11 copies. So suspect a new client's search for holders; the cause was not traced. The sweep's traces all start together, and took over a second in the median. [refusals.jsonl](../experiments/scale/results/half-refusing/refusals.jsonl) has them.
 - Of the 18 refusals outside the partition, 10 came in the first 30 s, nine of them on one machine. The other 8 were due within 10 s of the partition's end, and the healing took 11 s to reach every machine. The merge used the planned times.
   Those 10 s had a p99 of 5 s, and count as outside the partition. From 260 s on it was 588 to 686 ms.
 - Repair again ran flat to the end: 1.05 Mbit/s a peer, with peers using 42 to 46% of each core, against 16 to 23% before.
@@ -58,3 +58,28 @@ Eight machines of the tenth and four of half wrote profiles, which may have rais
 2. The load's last 1%, and the bridges' late end. The full test cannot load in 20 minutes with them. A builder should log what its oldest unstored block waits for.
 3. The copying after a partition. Mirrors fell from 6 a peer to under 4 in the tenth, so some of it may be their refill. Count it apart from repair.
 4. The cost of choosing mirrors, and a peer's memory.
+
+## Both runs side by side
+
+| loading | must | a tenth | half |
+| --- | --- | --- | --- |
+| from starting the peers until all have joined and the blocks are built | | 110 s | 216 s |
+| from starting the bridges until the last block is stored | 500 s for a tenth | 372 s | 991 s, and 99% by 620 |
+| from starting the peers until then (`load_s`) | 1,200 s for the full test | 513 s | **1,217 s** |
+| from starting the bridges until the last has ended | | 800 s | 1,464 s |
+| memory of the process that holds a bridge and the lab, in the load, median and most | 500 MB | 437 MB, 481 MB | 453 MB, **552 MB** |
+
+330 s of traffic followed. A tenth of the machines were destroyed at 120 s, and 30% of the others were cut off from 210 to 240 s. In the smaller run, both came 15 s later.
+
+| traffic | must | a tenth | half |
+| --- | --- | --- | --- |
+| answers checked; wrong | none wrong | 58,109; 0 | 305,021; 0 |
+| stored transactions refused in the partition; outside it | 0.01% outside | 148; 0 | 560; 18, or 0.006% |
+| traces by new clients afterwards; refused | none refused | 360; 0 | 1,800; **2** |
+| invalid responses; detected; honest peers banned | | 3,054; 3,054; 0 | 7,512; 7,512; 0 |
+| blocks lost; fewest honest copies at the end | 0; 5 | 0; 6 | 0; 6 |
+| from a death to 8 copies, median and longest | 5 min | 63 s, 264 s | 79 s, 219 s; one watched block was still short at the end |
+| warm p50 / p99 of each 10 s between the warm-up and the faults, ms | 160 / 480 | 136 to 154 / 415 to 470 | 136 to 140 / 384 to 411 |
+| warm p50 / p99 outside the partition | 180 / 620 | 178 / **788** | 166 / **798** |
+| the same in the 30 s after the destruction | | 141 / 489 | 143 / 432 |
+| a peer's peak memory, median and most | 60 MB | 54 MB, **73 MB** | 53 MB, **74 MB** |

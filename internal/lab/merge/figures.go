@@ -3,6 +3,7 @@ package merge
 import (
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/larchain/tracewell/internal/lab/record"
@@ -37,7 +38,7 @@ type Figures struct {
 	// BackfillS runs from the start of the first bridge until the last block counted as stored.
 	BackfillS  report.Figure `json:"backfill_s"`
 	BlocksPerS report.Figure `json:"backfill_blocks_per_s"`
-	// Unstored counts the blocks that never did. Unless it is zero, a peer's locators
+	// Unstored counts the blocks that never did. Unless it is zero, the last three have no value, and a peer's locators
 	// of those may hide its lack of others, so locators' copies are estimates.
 	Unstored int `json:"unstored"`
 	Receipts int `json:"receipts"`
@@ -112,9 +113,11 @@ func measure(in Input) *Figures {
 		}
 	}
 	f.JoinS, f.ReadyS, f.PublishS = spreadOf(joins), spreadOf(readies), spreadOf(publishes)
+	if f.Unstored = int(in.Workload.Blocks) - len(stored); f.Unstored > 0 {
+		lastStored = record.MS(math.NaN())
+	}
 	f.LoadS = report.Figure(lastStored-f.began) / 1000
 	f.BackfillS = report.Figure(lastStored-firstBridge) / 1000
-	f.Unstored = int(in.Workload.Blocks) - len(stored)
 	f.BlocksPerS = report.Figure(len(stored)) / f.BackfillS
 	f.OwnPeakMB, f.LoadMB, f.PeerPeakMB = spreadOf(ownPeaks), spreadOf(loadPeaks), spreadOf(peerPeaks)
 	f.Timeline = line.moments(float64(in.Workload.Peers) / float64(f.Machines))
