@@ -23,7 +23,6 @@ func TestWithItsEstimateACallDoesWhatItDoesWithAmpleGas(t *testing.T) {
 		figures := regexp.MustCompile(`"gas(Used)?":"\w+"`)
 		for name, c := range map[string]struct {
 			outer, inner []byte
-			most         int // if the call's own values differ with any other gas
 		}{
 			"a caught write":                                   {outer: try, inner: store},
 			"a caught log":                                     {outer: try, inner: asm(4000, 0, vm.LOG0)},
@@ -33,20 +32,20 @@ func TestWithItsEstimateACallDoesWhatItDoesWithAmpleGas(t *testing.T) {
 			"a write after such a call":                        {outer: asm(try, store), inner: asm(vm.INVALID)},
 			"a read after a failure":                           {outer: asm(try, vm.SLOAD), inner: asm(store, hash, 400_000, vm.MLOAD)},
 			"a test of the gas left":                           {outer: asm(100_000, vm.GAS, vm.GT, 1, vm.ADD, 0, vm.SSTORE)},
-			"a record of the gas left":                         {outer: asm(vm.GAS, 0, vm.SSTORE), most: 44_000},
-			"a rounded record":                                 {outer: asm(1000, vm.GAS, vm.DIV, 0, vm.MSTORE, 32, 0, vm.LOG0), most: 22_000},
-			"a record after a call that burns its gas":         {outer: asm(try, vm.GAS, 0, 0, vm.LOG1), inner: asm(vm.INVALID), most: 74_000},
-			"a record after an endless loop":                   {outer: asm(try, vm.GAS, 0, 0, vm.LOG1), inner: asm(vm.JUMPDEST, hash, vm.POP, 0, vm.JUMP), most: 74_000},
-			"a slot named after the gas left":                  {outer: asm(1, vm.GAS, vm.SSTORE), most: 44_000},
-			"a record less its remainder":                      {outer: asm(vm.GAS, 100, vm.DUP1+1, vm.MOD, vm.SWAP1, vm.SUB, 0, vm.SSTORE), most: 44_000},
-			"a field of a slot named after the gas":            {outer: asm(vm.GAS, vm.DUP1, vm.SLOAD, 255, vm.NOT, vm.AND, 1, vm.OR, vm.SWAP1, vm.SSTORE), most: 45_000},
-			"a record behind a low limit":                      {outer: asm(0, 0, 0, 0, 0, inner, 500, vm.CALL), inner: asm(vm.GAS, 0, 0, vm.MSTORE), most: 25_000},
-			"two records, one behind a limit":                  {outer: asm(vm.GAS, 0, 0, vm.LOG1, 0, 0, 0, 0, 0, inner, 5_000_000, vm.CALL), inner: asm(vm.GAS, 0, 0, vm.LOG1), most: 26_000},
-			"a record less another's remainder":                {outer: asm(100, vm.GAS, vm.MOD, vm.GAS, vm.SUB, 0, vm.SSTORE), most: 44_000},
-			"a record less its low bits":                       {outer: asm(vm.GAS, vm.DUP1, 255, vm.AND, vm.SWAP1, vm.SUB, 0, vm.SSTORE), most: 44_000},
-			"a record after much work":                         {outer: asm(work, vm.GAS, 0, 0, vm.LOG1), most: 3_500_000},
-			"a record before a burnt call and work":            {outer: asm(vm.GAS, 0, 0, vm.LOG1, 0, 0, 0, 0, 0, inner, 2300, vm.CALL, work), inner: asm(0, 0, vm.MSTORE, store), most: 3_500_000},
-			"a record, work, and a call with a computed limit": {outer: asm(vm.GAS, 0, 0, vm.LOG1, work, 0, 0, 0, 0, 0, inner, 64, vm.GAS, vm.DIV, vm.GAS, vm.SUB, vm.CALL), most: 3_500_000},
+			"a record of the gas left":                         {outer: asm(vm.GAS, 0, vm.SSTORE)},
+			"a rounded record":                                 {outer: asm(1000, vm.GAS, vm.DIV, 0, vm.MSTORE, 32, 0, vm.LOG0)},
+			"a record after a call that burns its gas":         {outer: asm(try, vm.GAS, 0, 0, vm.LOG1), inner: asm(vm.INVALID)},
+			"a record after an endless loop":                   {outer: asm(try, vm.GAS, 0, 0, vm.LOG1), inner: asm(vm.JUMPDEST, hash, vm.POP, 0, vm.JUMP)},
+			"a slot named after the gas left":                  {outer: asm(1, vm.GAS, vm.SSTORE)},
+			"a record less its remainder":                      {outer: asm(vm.GAS, 100, vm.DUP1+1, vm.MOD, vm.SWAP1, vm.SUB, 0, vm.SSTORE)},
+			"a field of a slot named after the gas":            {outer: asm(vm.GAS, vm.DUP1, vm.SLOAD, 255, vm.NOT, vm.AND, 1, vm.OR, vm.SWAP1, vm.SSTORE)},
+			"a record behind a low limit":                      {outer: asm(0, 0, 0, 0, 0, inner, 500, vm.CALL), inner: asm(vm.GAS, 0, 0, vm.MSTORE)},
+			"two records, one behind a limit":                  {outer: asm(vm.GAS, 0, 0, vm.LOG1, 0, 0, 0, 0, 0, inner, 5_000_000, vm.CALL), inner: asm(vm.GAS, 0, 0, vm.LOG1)},
+			"a record less another's remainder":                {outer: asm(100, vm.GAS, vm.MOD, vm.GAS, vm.SUB, 0, vm.SSTORE)},
+			"a record less its low bits":                       {outer: asm(vm.GAS, vm.DUP1, 255, vm.AND, vm.SWAP1, vm.SUB, 0, vm.SSTORE)},
+			"a record after much work":                         {outer: asm(work, vm.GAS, 0, 0, vm.LOG1)},
+			"a record before a burnt call and work":            {outer: asm(vm.GAS, 0, 0, vm.LOG1, 0, 0, 0, 0, 0, inner, 2300, vm.CALL, work), inner: asm(0, 0, vm.MSTORE, store)},
+			"a record, work, and a call with a computed limit": {outer: asm(vm.GAS, 0, 0, vm.LOG1, work, 0, 0, 0, 0, 0, inner, 64, vm.GAS, vm.DIV, vm.GAS, vm.SUB, vm.CALL)},
 			"a load that the gas left chooses":                 {outer: asm(7, 1, vm.SSTORE, 20_000_000, vm.GAS, vm.DIV, vm.SLOAD, 0, 0, vm.LOG1)},
 		} {
 			overrides := fmt.Sprintf(`{"%v":{"code":"%v"},"%v":{"code":"%v"}}`, outer, larchain.Bytes(c.outer), inner, larchain.Bytes(c.inner))
@@ -56,12 +55,6 @@ func TestWithItsEstimateACallDoesWhatItDoesWithAmpleGas(t *testing.T) {
 			}
 			var estimate larchain.Quantity
 			must(t, json.Unmarshal([]byte(p.same(t, fmt.Sprintf(`eth_estimateGas {"to":"%v"},"0x3",%s`, outer, overrides)).String()), &estimate))
-			if c.most > 0 {
-				if got := ask(t, p.full, fmt.Sprintf(`eth_call {"to":"%v","gas":"%#x"},"0x3",%s`, outer, uint64(estimate), overrides)); got.Error != nil || int(estimate) > c.most {
-					t.Errorf("%s: the estimate is %d, and gives %v", name, estimate, got)
-				}
-				continue
-			}
 			ample := conduct(larchain.MaxTransactionGas)
 			least := sort.Search(larchain.MaxTransactionGas, func(gas int) bool { return conduct(gas) == ample })
 			if got := conduct(int(estimate)); got != ample || int(estimate) > least+least/64 {
@@ -71,35 +64,29 @@ func TestWithItsEstimateACallDoesWhatItDoesWithAmpleGas(t *testing.T) {
 	})
 }
 
-// An inner call gets 63 64ths of the gas, so for one limit in 64 it does not notice one gas less.
-func TestARecordOfTheGasLeftBehindAProxyNeedsLittleGas(t *testing.T) {
+// Each contract keeps a record of the gas left, or a choice by it, where other gas would give another.
+func TestACallRecordsWithItsEstimateWhatItDoesWithAmpleGas(t *testing.T) {
 	withPair(t, func(t *testing.T, p pair) {
-		outer, inner := larchain.Address{0xa1}, larchain.Address{0xa2}
-		overrides := fmt.Sprintf(`{"%v":{"code":"%v"},"%v":{"code":"%v"}}`,
-			outer, larchain.Bytes(vmtest.Asm(0, 0, 0, 0, 0, inner, vm.GAS, vm.CALL)), inner, larchain.Bytes(vmtest.Asm(vm.GAS, 0, vm.SSTORE)))
-		for less := range 64 {
-			var estimate larchain.Quantity
-			answer := ask(t, p.full, fmt.Sprintf(`eth_estimateGas {"to":"%v","gas":"%#x"},"0x3",%s`, outer, 1_000_000-less, overrides))
-			if must(t, json.Unmarshal([]byte(answer.String()), &estimate)); estimate > 50_000 {
-				t.Errorf("with %d gas under a million, the estimate is %d", less, estimate)
+		outer, inner, asm := larchain.Address{0xa1}, larchain.Address{0xa2}, vmtest.Asm
+		show := asm(0, vm.MSTORE, 32, 0, vm.RETURN)
+		table := asm(vm.GAS, 0, vm.MSTORE, vm.GAS, 128, vm.SHL, 32, vm.MSTORE, 32, 2, 20_000, vm.GAS, vm.DIV, vm.MOD, vm.MUL, vm.MLOAD)
+		for _, word := range [][]byte{asm(vm.GAS), asm(1000, vm.GAS, vm.DIV), table} {
+			for _, limit := range []any{vm.GAS, 5_000_000} {
+				for less := range 64 { // an inner call gets 63 64ths, so for one limit in 64 it does not notice one gas less
+					call := fmt.Sprintf(`"to":"%v"},"0x3",{"%[1]v":{"code":"%v"},"%v":{"code":"%v"}}`,
+						outer, larchain.Bytes(asm(32, 0, 0, 0, 0, inner, limit, vm.CALL, 32, 0, vm.RETURN)), inner, larchain.Bytes(asm(word, show)))
+					ample := fmt.Sprintf(`{"gas":"%#x",%s`, 10_000_000-less, call)
+					estimate := ask(t, p.full, `eth_estimateGas `+ample)
+					if got, want := ask(t, p.full, fmt.Sprintf(`eth_call {"gas":%v,%s`, estimate, call)), ask(t, p.full, `eth_call `+ample); got.String() != want.String() {
+						t.Fatalf("%x: the estimate %v gives %v, and ample gas %v", word, estimate, got, want)
+					}
+				}
 			}
 		}
 	})
 }
 
-func TestARecordOfTheGasLeftBehindAFixedLimitNeedsLittleGas(t *testing.T) {
-	withPair(t, func(t *testing.T, p pair) {
-		outer, inner := larchain.Address{0xa1}, larchain.Address{0xa2}
-		answer := ask(t, p.full, fmt.Sprintf(`eth_estimateGas {"to":"%v"},"0x3",{"%[1]v":{"code":"%v"},"%v":{"code":"%v"}}`,
-			outer, larchain.Bytes(vmtest.Asm(0, 0, 0, 0, 0, inner, 5_000_000, vm.CALL)), inner, larchain.Bytes(vmtest.Asm(vm.GAS, 0, vm.SSTORE))))
-		var estimate larchain.Quantity
-		if must(t, json.Unmarshal([]byte(answer.String()), &estimate)); estimate > 50_000 {
-			t.Errorf("the estimate is %d", estimate)
-		}
-	})
-}
-
-func TestAChoiceByTheGasLeftIsNoRecord(t *testing.T) {
+func TestAnEstimateKeepsAChoiceByTheGasLeft(t *testing.T) {
 	withPair(t, func(t *testing.T, p pair) {
 		asm, random := vmtest.Asm, rand.New(rand.NewPCG(3, 4))
 		choices := [][]byte{asm(vm.GAS, 0x3000, vm.AND), asm(1000, 1_000_000, vm.GAS, vm.DIV, vm.MOD)}
@@ -112,11 +99,11 @@ func TestAChoiceByTheGasLeftIsNoRecord(t *testing.T) {
 			choices = append(choices, asm(2+random.IntN(60), source, vm.MOD, 1+random.IntN(1<<30), vm.MUL))
 		}
 		for _, choice := range choices {
-			// The others pack it below a record, which the comparison leaves out.
+			// The others pack it below a record.
 			for _, word := range [][]byte{choice, asm(choice, vm.GAS, 128, vm.SHL, vm.OR), asm(choice, 8, vm.SHL, vm.GAS, 128, vm.SHL, vm.ADD)} {
 				call := fmt.Sprintf(`"to":"%v"},"0x3",{"%[1]v":{"code":"%v"}}`, larchain.Address{0xa1}, larchain.Bytes(asm(word, 0, vm.MSTORE, 32, 0, vm.RETURN)))
 				estimate := ask(t, p.full, `eth_estimateGas {`+call)
-				if got, want := ask(t, p.full, fmt.Sprintf(`eth_call {"gas":%v,%s`, estimate, call)).String(), ask(t, p.full, `eth_call {`+call).String(); got[35:] != want[35:] {
+				if got, want := ask(t, p.full, fmt.Sprintf(`eth_call {"gas":%v,%s`, estimate, call)).String(), ask(t, p.full, `eth_call {`+call).String(); got != want {
 					t.Errorf("%x: the estimate %v gives %v, and ample gas %v", word, estimate, got, want)
 				}
 			}
@@ -148,12 +135,12 @@ func TestAnEstimateRestsOnNoGuessAtASlot(t *testing.T) {
 	})
 }
 
-// Each contract logs its gas, and returns how many of its tests of it have passed, alone or packed beside a record.
-func TestARecordOfTheGasLeftExcusesNoTestOfIt(t *testing.T) {
+// Each contract returns how many of its tests of the gas left have passed, alone or packed beside a record.
+func TestAnEstimatePassesTheSameTestsOfTheGasLeft(t *testing.T) {
 	withPair(t, func(t *testing.T, p pair) {
 		asm, random := vmtest.Asm, rand.New(rand.NewPCG(1, 2))
 		for range 60 {
-			code, highest := asm(vm.GAS, 0, 0, vm.LOG1, 0), 0
+			code, highest := asm(0), 0
 			for range 1 + random.IntN(3) {
 				limit := 1000 << random.IntN(14)
 				highest = max(highest, limit)
@@ -164,7 +151,7 @@ func TestARecordOfTheGasLeftExcusesNoTestOfIt(t *testing.T) {
 				}[random.IntN(3)], vm.ADD)
 			}
 			if random.IntN(2) == 0 {
-				code = asm(code, vm.GAS, 8, vm.SHL, vm.OR)
+				code, highest = asm(code, vm.GAS, 8, vm.SHL, vm.OR), larchain.MaxTransactionGas
 			}
 			call := fmt.Sprintf(`"to":"%v"},"0x3",{"%[1]v":{"code":"%v"}}`, larchain.Address{0xa1}, larchain.Bytes(asm(code, 0, vm.MSTORE, 32, 0, vm.RETURN)))
 			outcome := func(gas larchain.Quantity) byte {

@@ -13,29 +13,22 @@ import (
 
 // estimate returns gas with which a transaction that has succeeded does the same again, within a 64th of the least.
 // Success alone would not do: a contract may catch the failure of an inner call that has run out of gas.
+// One whose effects depend on the gas left may get all of it, which costs nothing on Larchain.
 // It reads nothing but what the transaction has read.
 func (r *runner) estimate(x *vm.Execution) (uint64, error) {
 	ample, err := r.conductWith(x, x.Tx.Gas)
 	if err != nil {
 		return 0, err
 	}
-	records := gasRecords{runner: r, ample: x}
-	suffices := func(gas uint64) (bool, error) {
-		c, err := r.conductWith(x, gas)
-		if same := c.hasEffectsOf(ample); err != nil || same || c.calls != ample.calls && !c.strayed {
-			return same, err
-		}
-		return records.aloneDiffer(gas)
-	}
 	needed := ample.used - ample.burnt
 	short, enough := needed-1, x.Tx.Gas
 	// Each inner call holds back a 64th. Most need little more than they use, so the steps up begin small.
 	for step := uint64(1); enough-short > short/64+1; step = max(2*step, needed/64) {
 		gas := min((short+enough)/2, short+step)
-		switch ok, err := suffices(gas); {
+		switch c, err := r.conductWith(x, gas); {
 		case err != nil:
 			return 0, err
-		case ok:
+		case c.hasEffectsOf(ample):
 			enough = gas
 		default:
 			short = gas
@@ -44,10 +37,8 @@ func (r *runner) estimate(x *vm.Execution) (uint64, error) {
 	return enough, nil
 }
 
-// A conduct is what a transaction has done with some gas.
+// A conduct is what a transaction has done with some gas. It is zero if that has asked for other state than with ample gas.
 type conduct struct {
-	// strayed says that it has asked for other state than with ample gas. The rest is then zero.
-	strayed bool
 	// calls is a digest of whom each call was to, and how it ended. It leaves out those below one that has lost all its gas.
 	calls [sha256.Size]byte
 	// burnt is the part of used that such calls have lost. They would have lost any amount.
@@ -103,10 +94,16 @@ func (r *runner) conductWith(ample *vm.Execution, gas uint64) (c conduct, err er
 			return nil
 		},
 	}
-	x, err := r.withGas(ample, gas, hooks)
-	if errors.Is(err, vm.ErrStrayed) {
-		return conduct{strayed: true}, nil
-	} else if err != nil {
+	var x *vm.Execution
+	switch err := budget.From(r.ctx).Run(0, func() (err error) {
+		x, err = ample.WithGas(gas, hooks)
+		return err
+	}); {
+	case errors.Is(err, vm.ErrStrayed), errors.Is(err, vm.ErrBlockFull):
+		return conduct{}, nil
+	case errors.Is(err, context.DeadlineExceeded):
+		return conduct{}, r.late()
+	case err != nil:
 		return conduct{}, err
 	}
 	c.used, c.logs, c.changes = x.Receipt.GasUsed, (&larchain.Receipt{Logs: x.Receipt.Logs}).Hash(), map[larchain.Key]string{}
@@ -121,19 +118,4 @@ func (r *runner) conductWith(ample *vm.Execution, gas uint64) (c conduct, err er
 		}
 	}
 	return c, nil
-}
-
-// withGas is [vm.Execution.WithGas] within the request's budget.
-func (r *runner) withGas(ample *vm.Execution, gas uint64, hooks vm.Hooks) (x *vm.Execution, err error) {
-	err = budget.From(r.ctx).Run(0, func() (err error) {
-		x, err = ample.WithGas(gas, hooks)
-		return err
-	})
-	switch {
-	case errors.Is(err, vm.ErrBlockFull):
-		return nil, vm.ErrStrayed
-	case errors.Is(err, context.DeadlineExceeded):
-		return nil, r.late()
-	}
-	return x, err
 }

@@ -81,7 +81,7 @@ type Answer struct {
 	// lack of funds, it is nil, and Invalid matches [vm.ErrInvalidTransaction].
 	Execution *vm.Execution
 	Invalid   error
-	// Gas is enough for a call that did not fail to do the same again, and within a 64th of the least that is.
+	// Gas is enough for a call that did not fail to do the same again.
 	Gas uint64
 
 	// Keys are those that the answer has read, and Evidence returns a file that proves them. Only [Prove] is sure to set these.

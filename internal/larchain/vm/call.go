@@ -20,13 +20,9 @@ func (op Op) Creates() bool { return op == CREATE || op == CREATE2 }
 // 64th of the gas, and the most that a transaction has runs out before 600.
 func (m *machine) enter(c *Call, parent *context) (r Result) {
 	target := m.state.account(c.To)
-	skipped := false
 	if m.hooks.Enter != nil {
 		m.shownCall = *c
-		err := m.hooks.Enter(&m.shownCall)
-		if skipped = errors.Is(err, ErrSkip); !skipped {
-			m.state.abort(err)
-		}
+		m.state.abort(m.hooks.Enter(&m.shownCall))
 	}
 	if !c.Type.Creates() {
 		m.state.warm(target)
@@ -34,8 +30,6 @@ func (m *machine) enter(c *Call, parent *context) (r Result) {
 	switch {
 	case m.state.err != nil:
 		r.Err = m.state.err
-	case skipped:
-		r = Result{GasUsed: c.Gas, Err: ErrOutOfGas}
 	case c.Type != DELEGATECALL && parent.self.Balance.Lt(&c.Value):
 		r.Err = errFunds
 	case c.Type.Creates():

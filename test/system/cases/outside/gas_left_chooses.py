@@ -9,7 +9,7 @@ def run():
     marks = int(ask("eth_estimateGas", gas + "805460ff1916600117905500"), 16)  # seen[gasleft()] = true
     draws = "6004614e20" + gas + "04065f5260205ff3"  # return gasleft() / 20000 % 4
     drawn = [int(ask("eth_call", draws, **more), 16) for more in ({"gas": ask("eth_estimateGas", draws)}, {})]
-    verdict(int(marks > 45000 or drawn[0] != drawn[1]), f"a write of 44,000 gas is estimated at {marks}; with its estimate and with ample gas, a call gives {drawn}")
+    verdict(int(drawn[0] != drawn[1]), f"a write of 44,000 gas is estimated at {marks}; with its estimate and with ample gas, a call gives {drawn}")
 
 
 main(run)
