@@ -64,7 +64,7 @@ func (j Job) Run(ctx context.Context, list List, w io.Writer) error {
 			return f
 		}
 		err := slots.do(ctx, place, func(arriving func()) error {
-			if f = j.find(query.OnArriving(lasting, arriving), &searches, slots, f.target); f.late != nil {
+			if f = j.find(query.OnArriving(lasting, arriving), &searches, slots, f.target, list.lines[f.target]); f.late != nil {
 				return query.ErrUnknownHash
 			}
 			return f.err
@@ -82,8 +82,8 @@ func (j Job) Run(ctx context.Context, list List, w io.Writer) error {
 	return out.drain(ctx, 0)
 }
 
-// find fetches a target. It returns early if the search lingers, which then goes on in the group.
-func (j Job) find(ctx context.Context, searches *panics.Group, slots *throttle, t query.Target) fetched {
+// find fetches a target, which some line of a file names unless that is zero. It returns early if the search lingers, which then goes on in the group.
+func (j Job) find(ctx context.Context, searches *panics.Group, slots *throttle, t query.Target, line int) fetched {
 	first := make(chan fetched, 1)
 	searches.Go(func() {
 		ended := first
@@ -98,6 +98,8 @@ func (j Job) find(ctx context.Context, searches *panics.Group, slots *throttle, 
 		switch at, err := query.PositionOf(ctx, j.Backend, t); {
 		case err != nil:
 			f.err = err
+		case line > 0 && at.Index == query.WholeBlock:
+			f.err = query.Refuse(query.NotFound, "line %d has the hash of block %d, not of a transaction", line, at.Block)
 		case ended != first: // it has no slot any more, so its block is fetched in its turn
 			f.found, f.err = &at, nil
 		default:

@@ -32,109 +32,120 @@ var (
 	// fragment matches what is more likely part of a hash than anything else in a row: hex that is
 	// shortened, or that is too long for a 64-bit number and is no address.
 	fragment = regexp.MustCompile(`(?i)\b0x([0-9a-f]+(…|\.\.\.)|([0-9a-f]{17,39}|[0-9a-f]{41,47})\b)`)
-	// markedCell matches the start of a row whose first cell begins with #.
-	markedCell = regexp.MustCompile(`^\s*#([^\s,;|][^,;|\t]*)?[,;|\t]`)
-	// markedValue matches a first cell that is a ticket's number, or a spreadsheet's error in any language.
-	markedValue = regexp.MustCompile(`^\s*#[¡¿]?[\p{Lu}\d][\p{Lu}\d/_.]*[!?]? *([,;|\t]|$)`)
-	// bareSeparator matches a separator as a spreadsheet writes it. In a sentence, a space follows.
-	bareSeparator = regexp.MustCompile(`[,;|\t]([^ ]|$)`)
+	// comment matches the start of one.
+	comment = regexp.MustCompile(`^\s*(#+|//)( |$)`)
+	// marked matches the start of a line that its writer may have meant as a comment, and ticket one that begins with a ticket's number.
+	marked, ticket = regexp.MustCompile(`^\s*(#|//)`), regexp.MustCompile(`^\s*#\d+\b`)
+	// loneHashAndComment matches a line with a comment after its hash. Elsewhere # and // may be part of a link or a cell.
+	loneHashAndComment = regexp.MustCompile(`^(\W*\w{64,66}\W*?)(#|//) `)
 )
 
-// parseHashes finds the hashes in a text, and drops repeats. No line is skipped
-// silently, but for comments, lines without words, and titles before the first hash or heading that have nothing like one.
-func parseHashes(text string) ([]query.Target, error) {
-	l := hashList{seen: map[query.Target]bool{}}
-	lines, headed := textfile.Lines(text), false
+// parseHashes finds the hashes in a text, and drops repeats. It skips nothing but comments, lines without words,
+// and titles before the first hash that have nothing like one. Whatever could be read in two ways is an error that names its line.
+func parseHashes(text string) (*hashList, error) {
+	l, lines := &hashList{lines: map[query.Target]int{}}, textfile.Lines(text)
+	text = strings.Join(lines, "\n")
+	err := checkJSON(text)
+	if err == nil {
+		err = l.readJSON(text)
+	} else if !member.MatchString(text) {
+		err = l.readLines(lines)
+	}
+	if err != nil {
+		return nil, err
+	} else if len(l.targets) == 0 {
+		return nil, errors.New("no hash found: a hash is 0x and 64 hex digits")
+	}
+	return l, nil
+}
+
+func (l *hashList) readLines(lines []string) error {
+	filled, headed := 0, false
+	for _, line := range lines {
+		if !isBlank(line) {
+			filled++
+		}
+	}
 	for i, line := range lines {
-		if line = withoutEnding(line); isComment(line) || !strings.ContainsFunc(line, inWord) {
+		if isBlank(line) {
 			continue
+		} else if m := loneHashAndComment.FindStringSubmatch(line); m != nil {
+			line = m[1]
 		}
 		if len(l.targets) == 0 {
 			if separator, columns := headings(line); len(columns) > 1 {
-				return nil, fmt.Errorf("line %d: several columns are headed as hashes; rename all but the right one", i+1)
+				return fmt.Errorf("line %d: several columns are headed as hashes; rename all but the right one", i+1)
 			} else if len(columns) == 1 {
-				return l.withColumn(sheet{separator, columns[0]}, lines[i+1:], i+1)
+				return l.readRows(sheet{separator, columns[0]}, lines[i+1:], i+1)
 			}
 		}
-		if err := l.add(line, i+1, headed || len(l.targets) > 0 || remains.MatchString(line) || markedValue.MatchString(line)); err != nil {
-			return nil, err
+		if marked.MatchString(line) && !ticket.MatchString(line) && remains.MatchString(line) {
+			return fmt.Errorf("line %d may be a comment or a row; start a comment with # and a space, or head the column of hashes \"hash\"", i+1)
+		}
+		if headed || len(l.targets) > 0 || remains.MatchString(line) || marked.MatchString(line) {
+			if err := l.add(line, i+1, filled == 1); err != nil {
+				return err
+			}
 		}
 		headed = hashHeading.MatchString(line)
 	}
-	return l.result()
+	return nil
+}
+
+func isBlank(line string) bool {
+	return !strings.ContainsFunc(line, inWord) || comment.MatchString(line)
 }
 
 type hashList struct {
 	targets []query.Target
-	seen    map[query.Target]bool
+	lines   map[query.Target]int // where each is first named
 }
 
-// add takes in the hashes of a line, or of a cell on that line.
-func (l *hashList) add(text string, line int, required bool) error {
+// add takes in the hash of a line, or of a cell on that line. Only a text that is the whole list may have several.
+func (l *hashList) add(text string, line int, whole bool) error {
 	found, err := hashesIn(text)
-	if err != nil {
+	switch {
+	case err != nil:
 		return fmt.Errorf("line %d: %w", line, err)
-	} else if len(found) == 0 && required {
+	case len(found) == 0:
 		return fmt.Errorf("line %d has no hash, but %.80q; start a comment with # and a space", line, text)
+	case len(found) > 1 && (!whole || len(found) < len(words(text))):
+		return fmt.Errorf(`line %d: it has several hashes; head the right column "hash", or put one on each line`, line)
 	}
 	for _, t := range found {
-		if !l.seen[t] {
-			l.seen[t], l.targets = true, append(l.targets, t)
+		if l.lines[t] == 0 {
+			l.lines[t], l.targets = line, append(l.targets, t)
 		}
 	}
 	return nil
 }
 
-// withColumn reads the rows of a spreadsheet, which start after some lines.
-func (l *hashList) withColumn(s sheet, lines []string, after int) ([]query.Target, error) {
+// readRows reads the rows of a spreadsheet, which start after some lines.
+func (l *hashList) readRows(s sheet, lines []string, after int) error {
 	rows := table(s.withoutComments(lines), s.separator)
 	for {
 		row, err := rows.Read()
 		if errors.Is(err, io.EOF) {
-			return l.result()
+			return nil
 		} else if bad, ok := errors.AsType[*csv.ParseError](err); ok {
-			return nil, fmt.Errorf("line %d: %w", after+bad.StartLine, bad.Err)
+			return fmt.Errorf("line %d: %w", after+bad.StartLine, bad.Err)
 		}
 		if !slices.ContainsFunc(row, func(cell string) bool { return strings.ContainsFunc(cell, inWord) }) {
 			continue
 		}
 		line, _ := rows.FieldPos(0)
 		if slices.ContainsFunc(row, s.swallowsRow) {
-			return nil, fmt.Errorf("line %d: a quotation mark there makes one cell of the rows below; remove it", after+line)
+			return fmt.Errorf("line %d: a quotation mark there makes one cell of the rows below; remove it", after+line)
 		}
-		if err := l.add(s.cell(row), after+line, true); err != nil {
-			return nil, err
+		if comment.MatchString(row[0]) && strings.Contains(lines[line-1], string(s.separator)+" ") && s.isRow(lines[line-1]) {
+			return fmt.Errorf("line %d may be a comment or a row; delete it, or its #", after+line)
+		} else if marked.MatchString(s.cell(row)) {
+			return fmt.Errorf("line %d has no hash, but %.80q; to leave a row out, delete it", after+line, s.cell(row))
+		}
+		if err := l.add(s.cell(row), after+line, false); err != nil {
+			return err
 		}
 	}
-}
-
-func (l *hashList) result() ([]query.Target, error) {
-	if len(l.targets) == 0 {
-		return nil, errors.New("no hash found: a hash is 0x and 64 hex digits")
-	}
-	return l.targets, nil
-}
-
-// isComment reports whether a line starts with # or //, and is not a spreadsheet's row or its headings.
-func isComment(line string) bool {
-	if text := strings.TrimSpace(line); !strings.HasPrefix(text, "#") {
-		return strings.HasPrefix(text, "//")
-	}
-	if commentsOutHash(strings.TrimSpace(line)) {
-		return true
-	}
-	_, columns := headings(line)
-	hasCells := len(columns) > 0 || remains.MatchString(line) || bareSeparator.MatchString(line)
-	return !markedValue.MatchString(line) && (!hasCells || !markedCell.MatchString(line))
-}
-
-// commentsOutHash reports whether a line that starts as a comment has a hash before any separator.
-func commentsOutHash(line string) bool {
-	if end := strings.IndexAny(line, separators); end > 0 {
-		line = line[:end]
-	}
-	found, _ := hashesIn(line)
-	return len(found) > 0
 }
 
 // A sheet is the layout of a spreadsheet that has a column of hashes.
@@ -150,17 +161,17 @@ func (s sheet) cell(row []string) string {
 	return ""
 }
 
-// isRow reports whether a line has a hash in the column, that no comment's mark begins.
+// isRow reports whether a line has a hash in the column.
 func (s sheet) isRow(line string) bool {
 	row, _ := table(line, s.separator).Read()
 	found, _ := hashesIn(s.cell(row))
-	return len(found) > 0 && !isComment(s.cell(row))
+	return len(found) > 0
 }
 
-// hasCells reports whether a line that starts as a comment is divided as a row is, and not as a sentence.
-func (s sheet) hasCells(line string) bool {
-	first, rest, divided := strings.Cut(line, string(s.separator))
-	return divided && !commentsOutHash(first) && (markedCell.MatchString(line) || !strings.HasPrefix(rest, " "))
+// isComment reports whether a line starts as a comment, and is no row whose first cell does. In a sentence, a space follows a separator.
+func (s sheet) isComment(line string) bool {
+	_, rest, divided := strings.Cut(line, string(s.separator))
+	return comment.MatchString(line) && (s.column == 0 || !divided || strings.HasPrefix(rest, " ") && !s.isRow(line))
 }
 
 // swallowsRow reports whether a cell of several lines has a row among its later ones.
@@ -175,7 +186,7 @@ func (s sheet) withoutComments(lines []string) string {
 	var text strings.Builder
 	quotes := 0 // odd within a cell of several lines
 	for _, line := range lines {
-		if quotes%2 == 1 || !isComment(line) || s.isRow(line) || s.hasCells(line) {
+		if quotes%2 == 1 || !s.isComment(line) {
 			text.WriteString(line)
 			quotes += strings.Count(line, `"`)
 		}
@@ -184,28 +195,18 @@ func (s sheet) withoutComments(lines []string) string {
 	return text.String()
 }
 
-// withoutEnding drops a comment that follows a lone hash. Elsewhere # and // may be part of a link or a cell.
-func withoutEnding(line string) string {
-	for _, mark := range []string{"#", "//"} {
-		if before, _, found := strings.Cut(line, mark); found && len(words(before)) == 1 && len(before) > hashDigits {
-			line = before
-		}
-	}
-	return line
-}
-
 // hashesIn returns the hashes in a line or a cell.
 func hashesIn(text string) ([]query.Target, error) {
 	var found []query.Target
-	all, list := words(text), strings.HasPrefix(strings.TrimSpace(text), `["`)
+	all := words(text)
 	for _, word := range all {
 		digits := len(word)
 		if strings.HasPrefix(word, "0x") || strings.HasPrefix(word, "0X") {
 			digits -= 2
 		}
 		// Among others, a longer word may be a transaction's input, and a shorter one an address.
-		input := digits >= leastInput && digits%hashDigits != 0 && !strings.ContainsAny(word[2:], "xX")
-		if alone := (len(all) == 1 || list) && digits < len(word); !alone && (digits < nearlyAHash || input) {
+		input := digits >= leastInput && digits%hashDigits == leastInput%hashDigits && !strings.ContainsAny(word[2:], "xX")
+		if alone := len(all) == 1 && digits < len(word); !alone && (digits < nearlyAHash || input) {
 			continue
 		}
 		if digits == addressDigits {
@@ -218,9 +219,6 @@ func hashesIn(text string) ([]query.Target, error) {
 			return nil, err
 		}
 		found = append(found, t)
-	}
-	if len(found) > 1 && len(found) < len(all) {
-		return nil, errors.New(`it has several hashes among other things; head the right column "hash", or keep only that one`)
 	}
 	if len(found) > 0 && len(found) < len(all) && fragment.MatchString(text) {
 		return nil, fmt.Errorf(`%s may be part of a hash; if it is not, head the right column "hash"`, fragment.FindString(text))

@@ -29,18 +29,29 @@ var lists = []string{
 	"Export of 5 May\n\nTxhash;From;Value\n<A>;<from>;1,5\n;;\n<B>;<from>;2\n",
 	"\"Block Hash\",\"Note\",\"Transaction Hash\"\n\"<C>\",\"one,\ntwo\",\"<A>\"\n\"<C>\",\"\",\"<B>\"\n",
 	"n\tblock_hash\ttx_hash\n\t<C>\t<A>\n2\t<C>\t<B>\n",
-	"Customer,hash\n#N/A,<A>\n# 5\" disks, and <C>\n#<C>,done\n#order 1002,<B>\n",
+	"Customer,hash\n#N/A,<A>\n# 5\" disks, and <C>\n#order 1002,<B>\n",
 	"#,block hash,hash\n#1,<C>,<A>\n#2,<C>,<B>\n",
-	"#1002;<A>\n#note, to self\n#1003;<B>\n",
+	"#1002;<A>\n# note, to self\n#1003;<B>\n",
 	"note,hash\n\"one\n# two\",<A>\n,<B>\n",
 	"ticket,hash\n# 2,<A>\n//server/a.pdf,<B>\n# later, perhaps\n",
 	"hash,note\n<A>,x\n# <C>,done\n// <C>,done\n<B>,y\n",
 	"<A>,<from>,0x5208,0xa9059cbb<bare>\n<B>\n",
+	"<A>\n#1002 <B>\n",
+	"[\n {\n  \"blockHash\": \"<C>\",\n  \"hash\": \"<A>\"\n },\n {\"logs\": [{\"hash\": \"<C>\"}], \"transactionHash\": \"<B>\"}\n]",
+	"{\"txHash\":\"<A>\",\"topics\":[\"<C>\"]}\n{\"txHash\":\"<B>\"}\n",
+}
+
+func hashesOf(text string) ([]query.Target, error) {
+	l, err := parseHashes(text)
+	if err != nil {
+		return nil, err
+	}
+	return l.targets, nil
 }
 
 func TestListsAsPeopleSaveThem(t *testing.T) {
 	for _, text := range lists {
-		if got, err := parseHashes(spell(text)); err != nil || !slices.Equal(got, []query.Target{query.ByHash(hashA), query.ByHash(hashB)}) {
+		if got, err := hashesOf(spell(text)); err != nil || !slices.Equal(got, []query.Target{query.ByHash(hashA), query.ByHash(hashB)}) {
 			t.Errorf("%q: got %v, %v", text, got, err)
 		}
 	}
@@ -61,19 +72,35 @@ func TestBadListsNameTheLine(t *testing.T) {
 		"0xaf6d12ab…90cdef\n<A>":    "line 1 has no hash",
 		"<half> 00000000000000000000000000000002\n<A>": "line 1 has no hash",
 		"https://explorer.example/tx/<half>\n<A>":      "line 1 has no hash",
-		"7.69E+76\n<A>":                        "line 1 has no hash",
-		"hash,note\n<A>,\n#N/A,gone":           "line 3 has no hash",
-		"note,hash\n#1,<short>":                "line 2: ",
-		`["<A>","0x1234"]`:                     "line 1: 0x1234 is too short",
-		"<A>, <half>":                          "may be part of a hash",
-		"<A>, 0xaf6d…90cd":                     "may be part of a hash",
-		"Tx Hash 1,Tx Hash 2\n<A>,<B>":         "line 1: several columns",
-		"hash,tx_hash\n<A>,<B>":                "line 1: several columns",
-		"hash,<A>,<B>\n<C>":                    "line 1: it has several hashes",
-		"hash\tnote\n<A>\t\"\n<B>\t\"\n<C>\tx": "line 2: a quotation mark",
-		"<A>, <B><C>":                          "line 1: ",
+		"7.69E+76\n<A>":                                     "line 1 has no hash",
+		"hash,note\n<A>,\n#N/A,gone":                        "line 3 has no hash",
+		"note,hash\n#1,<short>":                             "line 2: ",
+		`["<A>","0x1234"]`:                                  "line 1: 0x1234 is too short",
+		"<A>, <half>":                                       "may be part of a hash",
+		"<A>, 0xaf6d…90cd":                                  "may be part of a hash",
+		"Tx Hash 1,Tx Hash 2\n<A>,<B>":                      "line 1: several columns",
+		"hash,tx_hash\n<A>,<B>":                             "line 1: several columns",
+		"hash,<A>,<B>\n<C>":                                 "line 1: it has several hashes",
+		"hash\tnote\n<A>\t\"\n<B>\t\"\n<C>\tx":              "line 2: a quotation mark",
+		"tx,block_hash\n<A>,<C>":                            "line 2: it has several hashes",
+		"<A>,<C>\n<B>,<C>":                                  "line 1: it has several hashes",
+		"hash;note\n<A>,<C>":                                "line 2: it has several hashes",
+		"<A> #1002 <B>":                                     "line 1: it has several hashes",
+		"note,hash\n,<A>\n#<C>,done":                        "line 3 has no hash",
+		"note,hash\n,<A>\n# not this, <C>":                  "line 3 may be a comment",
+		"#1002;<A>\n#note, to self":                         "line 2 has no hash",
+		"[{\"hash\": \"<A>\",\n\"blockHash\": \"<C>\",\n}]": "line 3 is not valid JSON",
+		"<A>\n#<B>":                                         "line 2 may be a comment",
+		"<A>\n#see <B>":                                     "line 2 may be a comment",
+		"<A>\n//server/a.pdf,<B>":                           "line 2 may be a comment",
+		"note,hash\n,<A>\n,#<B>":                            "line 3 has no hash",
+		"[\n\"<A>\",\n{\"blockHash\":\"<C>\"}]":             "line 3: an entry must be",
+		`[{"hash":"<A>","txHash":"<B>"}]`:                   "line 1: an entry must be",
+		"[\r\"<A>\",\rnull]":                                "line 3: an entry must be",
+		`[["<A>","<C>"]]`:                                   "line 1: an entry must be",
+		"<A>, <B><C>":                                       "line 1: ",
 	} {
-		if _, err := parseHashes(spell(text)); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := hashesOf(spell(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %s", text, err, want)
 		}
 	}
@@ -93,7 +120,7 @@ func TestARowWithoutItsHashIsNoComment(t *testing.T) {
 	for _, text := range append(sheets, "Tx Hash\npending\n<A>") {
 		for _, separator := range []string{",", ";", "\t"} {
 			text := strings.ReplaceAll(text, ",", separator)
-			if _, err := parseHashes(spell(text)); err == nil || !strings.Contains(err.Error(), "line 2 has no hash") {
+			if _, err := hashesOf(spell(text)); err == nil || !strings.Contains(err.Error(), "line 2 has no hash") {
 				t.Errorf("%q: got %v", text, err)
 			}
 		}
@@ -105,7 +132,7 @@ func FuzzParseHashes(f *testing.F) {
 		f.Add(spell(text))
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		targets, _ := parseHashes(text)
+		targets, _ := hashesOf(text)
 		for _, target := range targets {
 			if hash := target.String(); len(hash) != 2+hashDigits || !strings.Contains(strings.ToLower(text), hash[2:]) {
 				t.Errorf("%v is not a hash in the text", target)
@@ -122,7 +149,7 @@ func BenchmarkParseHashes(b *testing.B) {
 		}
 		b.Run(fmt.Sprint(n, " rows"), func(b *testing.B) {
 			for b.Loop() {
-				if targets, err := parseHashes(string(text)); len(targets) != n {
+				if targets, err := hashesOf(string(text)); len(targets) != n {
 					b.Fatal(err)
 				}
 			}

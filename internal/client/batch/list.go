@@ -16,6 +16,8 @@ type List struct {
 	Len     int64
 	// rising is set if no target is older than one before it.
 	rising bool
+	// lines says where a file names each target. Those must be transactions.
+	lines map[query.Target]int
 }
 
 // One returns the list of one target.
@@ -46,7 +48,7 @@ func ParseRange(text string) (List, bool, error) {
 			}
 		}
 	}
-	return List{blocks, int64(last - first + 1), true}, true, nil
+	return List{Targets: blocks, Len: int64(last - first + 1), rising: true}, true, nil
 }
 
 // maxListSize holds about four million hashes.
@@ -59,9 +61,11 @@ func LoadHashes(path string) (List, error) {
 	if err != nil {
 		return List{}, err
 	}
-	targets, err := parseHashes(string(text))
+	hashes, err := parseHashes(string(text))
 	if err != nil {
 		return List{}, fmt.Errorf("%s: %w", path, err)
 	}
-	return listOf(targets), nil
+	list := listOf(hashes.targets)
+	list.lines = hashes.lines
+	return list, nil
 }
