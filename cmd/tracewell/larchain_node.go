@@ -127,7 +127,7 @@ func (c *larchainNodeCmd) open(ctx context.Context) (*archive.Archive, *history.
 	config := archive.Config{
 		Seed: c.Ledger.Seed, BlockScale: c.Ledger.BlockScale, StateScale: c.Ledger.StateScale,
 		Blocks: c.Ledger.Blocks, Interval: c.BlockInterval, Dir: c.Data, Attesters: attesters,
-		Index: !c.NoIndex, IndexFS: disktest.NewMem(),
+		OwnChainID: true, Index: !c.NoIndex, IndexFS: disktest.NewMem(),
 	}
 	if published != nil {
 		if err := c.checkRoot(published, attesters); err != nil {

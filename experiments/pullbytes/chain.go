@@ -50,7 +50,7 @@ func drawShare(seed, blocks uint64, sharding item.Sharding, shards item.Shard) s
 				deployed[c.Hash()] = c
 			}
 			if sharding.Of(item.BundleKey(b.Header.Number)) < shards {
-				items = append(items, must(bundle.Build(b.Parent.Header, &b.Block, b.Parent.Tree, code)))
+				items = append(items, must(bundle.Build(larchain.DefaultChainID, b.Parent.Header, &b.Block, b.Parent.Tree, code)))
 			}
 			items = append(items, slices.DeleteFunc(bundle.Locators(b.Header, b.TxHashes), func(it item.Item) bool { return sharding.Of(it.Key) >= shards })...)
 		}

@@ -65,7 +65,7 @@ func prepare(ctx context.Context) ([]block, error) {
 	chain := historytest.NewBuilder(genesis.Header.Hash())
 	_, err = l.Run(ctx, genesis, state, *blocks, func(run []*ledger.Block) error {
 		for _, b := range run {
-			it, err := bundle.Build(b.Parent.Header, &b.Block, b.Parent.Tree, code)
+			it, err := bundle.Build(larchain.DefaultChainID, b.Parent.Header, &b.Block, b.Parent.Tree, code)
 			if err != nil {
 				return err
 			}

@@ -94,7 +94,7 @@ func (c cutter) add(x *vm.Execution) (tape, code int) {
 
 func (c *chain) measure(b *ledger.Block, totals []total) error {
 	c.tree = b.Parent.Tree
-	it, err := bundle.Build(b.Parent.Header, &b.Block, c.tree, c.Code)
+	it, err := bundle.Build(larchain.DefaultChainID, b.Parent.Header, &b.Block, c.tree, c.Code)
 	if err != nil {
 		return err
 	}

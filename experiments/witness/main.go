@@ -79,7 +79,7 @@ func draw(seed, blocks, every uint64) ([]sample, codeSet) {
 			if b.Header.Number%every != 0 || len(samples) == int(blocks) {
 				continue
 			}
-			it := must(bundle.Build(b.Parent.Header, &b.Block, b.Parent.Tree, lookUp))
+			it := must(bundle.Build(larchain.DefaultChainID, b.Parent.Header, &b.Block, b.Parent.Tree, lookUp))
 			samples = append(samples, sample{header: b.Header, parent: b.Parent.Header, txs: b.Transactions, txHashes: b.TxHashes, bundle: it})
 			for _, blob := range blobsOf(it.Parts) {
 				if code[blob.Hash()] == nil {

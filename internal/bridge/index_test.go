@@ -176,7 +176,7 @@ func (r resigned) IndexItem(ctx context.Context, key item.Key) (item.Item, error
 	if !ok {
 		return r.IndexSource.IndexItem(ctx, key)
 	}
-	seal := must(r.files.Statement(id.Table)).Sign(larchain.ChainID, historytest.Attesters(4)[1:]...)
+	seal := must(r.files.Statement(id.Table)).Sign(larchain.DefaultChainID, historytest.Attesters(4)[1:]...)
 	seal.Signers <<= 1
 	return r.files.Page(id, seal)
 }

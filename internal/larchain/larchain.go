@@ -10,8 +10,9 @@ import "crypto/sha256"
 // Each header names the version that its block follows.
 const Rules = 1
 
-// ChainID is what the CHAINID opcode gives: "LAR" in ASCII.
-const ChainID = 0x4c4152
+// DefaultChainID is "LAR" in ASCII. It is the ID of the lab's chains, and of networks that were made
+// before each got its own. Block 0 of every network is deployed under it, so that a seed fixes that block.
+const DefaultChainID = 0x4c4152
 
 // Limits on a valid block.
 const (

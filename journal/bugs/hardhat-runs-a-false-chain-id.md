@@ -11,4 +11,4 @@ The cure is a real chain ID for each network, which needs new rules.
 **A second look,** at a newer engine's source, found the same: one `OnceCell` holds the ID for the cache's path, for the hardfork history and for `chain_id_at_block_number`.
 A low `eth_blockNumber` after the first true one would not do either. The engine keeps the first for a block's time, and caches the fork's own block meanwhile. Nor does a request say which setting its sender has.
 
-**It is open.** That fix stays, since the old fault gave false state with no setting at all. The script is `attesters/hardhat_runs_a_false_chain_id.py`.
+**It stayed open** for a release, since the old fault gave false state with no setting at all. [An ID for each network](one-chain-id-for-every-network.md) then ended it, and needed no new rules.

@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { cpSync, existsSync, symlinkSync } from "node:fs";
+import { cpSync, existsSync, symlinkSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { join } from "node:path";
 import { before, test } from "node:test";
@@ -18,11 +18,12 @@ const here = (path) => fileURLToPath(new URL(path, import.meta.url));
 const friend = "0x00000000000000000000000000000000000000f2";
 const encode = (functionName, ...args) => viem.encodeFunctionData({ abi: token.abi, functionName, args });
 
-let owner, address, firstBlock, forkBlock;
+let owner, address, firstBlock, forkBlock, chainId;
 
 before(async () => {
   cpSync(here("projects"), scratch, { recursive: true });
   symlinkSync(here("node_modules"), join(scratch, "node_modules"));
+  chainId = await rpc(devnet.rpc, "eth_chainId");
   [, , owner] = await rpc(devnet.archive_rpc, "eth_accounts");
   const send = async (data) =>
     rpc(devnet.archive_rpc, "eth_getTransactionReceipt", await rpc(devnet.archive_rpc, "eth_sendTransaction", { from: owner, to: address, data }));
@@ -38,7 +39,7 @@ before(async () => {
 function start(t, project, tool, ...args) {
   const env = {
     PATH: process.env.PATH, HOME: scratch, CI: "true", NO_COLOR: "1", FOUNDRY_OFFLINE: "true", PONDER_TELEMETRY_DISABLED: "true",
-    RPC: devnet.rpc, TOKEN: address, OWNER: owner, FRIEND: friend, FIRST_BLOCK: firstBlock,
+    RPC: devnet.rpc, TOKEN: address, OWNER: owner, FRIEND: friend, FIRST_BLOCK: firstBlock, CHAIN_ID: chainId,
   };
   const script = [`@foundry-rs/${tool}/bin.mjs`, `.bin/${tool}`].map((path) => here(`node_modules/${path}`)).find(existsSync);
   const child = spawn(process.env.NODE22, [script, ...args], { cwd: join(scratch, project), env, detached: true });
@@ -81,6 +82,20 @@ for (const [tool, args, impersonate] of [
     assert.deepEqual([await held(fork), await held(devnet.rpc)], [257, 350]);
   });
 }
+
+test("Hardhat runs the fork's block and the one before under the network's chain ID", async (t) => {
+  const port = await freePort(), fork = `http://127.0.0.1:${port}`, config = join(scratch, "hardhat/history.config.js");
+  const chainDescriptors = { [Number(chainId)]: { name: "Larchain", hardforkHistory: { cancun: { blockNumber: 0 } } } };
+  writeFileSync(config, `export default ${JSON.stringify({ chainDescriptors })};`);
+  const node = start(t, "hardhat", "hardhat", "--config", config, "node", "--hostname", "127.0.0.1", "--fork", devnet.rpc, "--fork-block-number", forkBlock, "--port", port);
+  await node.until(() => rpc(fork, "eth_blockNumber"));
+  const returnChainId = { data: "0x4660005260206000f3" };
+  for (const url of [devnet.rpc, fork]) {
+    for (const block of [Number(forkBlock), forkBlock - 1]) {
+      assert.equal(BigInt(await rpc(url, "eth_call", returnChainId, viem.toHex(block))), BigInt(chainId), `${url} at ${block}`);
+    }
+  }
+});
 
 test("forge tests a changed transaction on a fork", async (t) => {
   const forge = start(t, "forge", "forge", "test", "--use", join(scratch, "forge/solc.mjs"), "--fork-url", devnet.rpc, "--fork-block-number", forkBlock);

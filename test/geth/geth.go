@@ -51,7 +51,7 @@ type Geth struct {
 // NewGeth returns the block of txs on top of the given state.
 func NewGeth(env vm.Env, before vm.Reader, txs []*larchain.Transaction) *Geth {
 	config := *params.MergedTestChainConfig
-	config.ChainID = big.NewInt(larchain.ChainID)
+	config.ChainID = big.NewInt(larchain.DefaultChainID)
 	header := &types.Header{
 		Number: new(big.Int).SetUint64(env.Number), Time: env.Time, Coinbase: Coinbase,
 		GasLimit: larchain.MaxBlockGas, Difficulty: new(big.Int), BaseFee: new(big.Int), ExcessBlobGas: new(uint64),

@@ -54,7 +54,7 @@ func Samples(ctx context.Context, config ledger.Config, count uint64) ([]Sample,
 
 func sample(b *ledger.Block, code func(larchain.Hash) (*vm.Code, error)) (s Sample, err error) {
 	s = Sample{Block: b.Block, Env: vm.Env{Number: b.Header.Number, Time: b.Header.Time}, Before: vm.NewMemoryState()}
-	if s.Bundle, err = bundle.Build(b.Parent.Header, &b.Block, b.Parent.Tree, code); err != nil {
+	if s.Bundle, err = bundle.Build(larchain.DefaultChainID, b.Parent.Header, &b.Block, b.Parent.Tree, code); err != nil {
 		return s, err
 	}
 	for _, part := range s.Bundle.Parts {

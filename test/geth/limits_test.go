@@ -94,7 +94,7 @@ func TestStepLinesOfEveryOpcode(t *testing.T) {
 				t.Fatal(err)
 			}
 			config := *params.MergedTestChainConfig
-			config.ChainID = big.NewInt(larchain.ChainID)
+			config.ChainID = big.NewInt(larchain.DefaultChainID)
 			db, _, err := NewGeth(vm.Env{}, vm.NewMemoryState(), nil).State(0)
 			if err != nil {
 				t.Fatal(err)

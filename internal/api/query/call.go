@@ -100,7 +100,7 @@ func (o *BlockOverrides) UnmarshalJSON(text []byte) error {
 	return readOverrides(text, (*fields)(o))
 }
 
-func (o BlockOverrides) env(h larchain.Header) vm.Env {
+func (o BlockOverrides) env(chainID uint64, h larchain.Header) vm.Env {
 	words := map[vm.Op]uint256.Int{}
 	for op, word := range map[vm.Op]*larchain.Amount{vm.GASLIMIT: o.GasLimit, vm.PREVRANDAO: o.PrevRandao, vm.BASEFEE: o.BaseFee, vm.BLOBBASEFEE: o.BlobBaseFee} {
 		if word != nil {
@@ -116,7 +116,7 @@ func (o BlockOverrides) env(h larchain.Header) vm.Env {
 	if o.Time != nil {
 		h.Time = uint64(*o.Time)
 	}
-	return vm.Env{Number: h.Number, Time: h.Time, Simulated: &vm.Simulated{Overrides: words}}
+	return vm.Env{ChainID: chainID, Number: h.Number, Time: h.Time, Simulated: &vm.Simulated{Overrides: words}}
 }
 
 func runCall(ctx context.Context, b Backend, q Question) (*Answer, error) {

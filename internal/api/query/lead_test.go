@@ -36,6 +36,8 @@ func (p keyPeers) State(_ context.Context, q Question) (State, error) {
 	return &keyState{peers: p, stuck: q.Block == stuckBlock}, nil
 }
 
+func (keyPeers) ChainID() uint64 { return larchain.DefaultChainID }
+
 func (*keyState) Header() (larchain.Header, bool) { return larchain.Header{}, true }
 
 func (s *keyState) Peek(key larchain.Key, _ bool) (value []byte, _ *vm.Code, proved bool) {

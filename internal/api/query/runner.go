@@ -29,9 +29,10 @@ const (
 // A runner finds the keys that a call reads by dry runs. It runs the call on guesses, fetches all unproved keys
 // side by side, and runs it again whenever more is known. Only a run that has read nothing but proved values counts.
 type runner struct {
-	ctx  context.Context
-	stop context.CancelFunc
-	q    Question
+	ctx     context.Context
+	stop    context.CancelFunc
+	q       Question
+	backend Backend
 
 	state State
 	// header and earlier are the block's, and what its transactions before the call have touched. Both are nil without a TxIndex.
@@ -71,7 +72,7 @@ var errGuessedEnough = errors.New("the dry run has guessed enough")
 // newRunner returns a runner, which the caller must close.
 func newRunner(ctx context.Context, b Backend, q Question) (r *runner, err error) {
 	r = &runner{
-		q: q, codes: map[larchain.Hash]*vm.Code{}, overriding: map[larchain.Address]larchain.Hash{},
+		backend: b, q: q, codes: map[larchain.Hash]*vm.Code{}, overriding: map[larchain.Address]larchain.Hash{},
 		fetching: map[larchain.Key]context.CancelFunc{},
 		asked:    map[larchain.Key]error{}, fetched: make(chan fetchedKey, maxFetching), guessed: make(chan struct{}, 1),
 	}
@@ -142,7 +143,7 @@ func (r *runner) run(tx *larchain.Transaction) (*vm.Execution, error) {
 		if header.Number = uint64(r.q.Block); r.header != nil {
 			header, sure = *r.header, true
 		}
-		env := r.q.Call.BlockOverrides.env(header)
+		env := r.q.Call.BlockOverrides.env(r.backend.ChainID(), header)
 		x, err := r.try(env, tx, nil)
 		switch {
 		case task.Err() != nil:

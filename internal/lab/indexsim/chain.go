@@ -68,7 +68,7 @@ func (c *Chain) Add(ctx context.Context, blocks ...*ledger.Block) error {
 	next := c.Size()
 	for _, b := range blocks {
 		var header history.Proven
-		c.frontier, header = c.frontier.Extend(b.Header.Hash())
+		c.frontier, header = c.frontier.Extend(larchain.DefaultChainID, b.Header.Hash())
 		c.headers, c.bundles = append(c.headers, header), append(c.bundles, nil)
 		for _, code := range b.Deployed {
 			c.deployed.Store(code.Hash(), code)
@@ -98,7 +98,7 @@ func (c *Chain) Add(ctx context.Context, blocks ...*ledger.Block) error {
 }
 
 func (c *Chain) store(b *ledger.Block) ([]index.Note, error) {
-	it, err := bundle.Build(b.Parent.Header, &b.Block, b.Parent.Tree, c.Code)
+	it, err := bundle.Build(larchain.DefaultChainID, b.Parent.Header, &b.Block, b.Parent.Tree, c.Code)
 	if err != nil {
 		return nil, err
 	}

@@ -14,16 +14,16 @@ import (
 // Build returns a block's bundle. It runs the block on the state that its
 // parent left, with code looked up by hash. Block 0 has the zero parent, and
 // needs no state.
-func Build(parent larchain.Header, b *larchain.Block, before smt.Tree, code func(larchain.Hash) (*vm.Code, error)) (item.Item, error) {
+func Build(chainID uint64, parent larchain.Header, b *larchain.Block, before smt.Tree, code func(larchain.Hash) (*vm.Code, error)) (item.Item, error) {
 	number, count := b.Header.Number, len(b.Transactions)
 	if count > 0 && before.Root() != parent.StateRoot {
 		return item.Item{}, fmt.Errorf("building bundle %d: the state is not the parent's", number)
 	}
-	h := head{b.Header, parent, make([]larchain.Hash, count), make([]larchain.Hash, count)}
+	h := head{chainID, b.Header, parent, make([]larchain.Hash, count), make([]larchain.Hash, count)}
 	parts := make([]item.Part, 1+count)
 	state := &recorder{tape: before.NewRecorder(), code: code}
 	defer state.tape.Release()
-	block := vm.NewBlock(vm.Env{Number: number, Time: b.Header.Time}, state)
+	block := vm.NewBlock(vm.Env{ChainID: chainID, Number: number, Time: b.Header.Time}, state)
 	defer block.Release()
 	var body []byte
 	for i, tx := range b.Transactions {

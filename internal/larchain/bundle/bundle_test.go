@@ -176,10 +176,10 @@ func TestBuildRefusesInputsThatDoNotFit(t *testing.T) {
 	short := &larchain.Block{Header: tour.Header, Transactions: tour.Transactions[:3]}
 	second := func(_ item.Item, err error) error { return err }
 	for want, err := range map[string]error{
-		"state is not":         second(bundle.Build(parent.Header, tour.Block, tour.State, chain.State.Code)),
-		"parent header is not": second(bundle.Build(chain.Blocks[bundletest.Transfers].Header, tour.Block, parent.State, chain.State.Code)),
-		"no code":              second(bundle.Build(parent.Header, tour.Block, parent.State, noCode)),
-		"transactions are not": second(bundle.Build(parent.Header, short, parent.State, chain.State.Code)),
+		"state is not":         second(bundle.Build(larchain.DefaultChainID, parent.Header, tour.Block, tour.State, chain.State.Code)),
+		"parent header is not": second(bundle.Build(larchain.DefaultChainID, chain.Blocks[bundletest.Transfers].Header, tour.Block, parent.State, chain.State.Code)),
+		"no code":              second(bundle.Build(larchain.DefaultChainID, parent.Header, tour.Block, parent.State, noCode)),
+		"transactions are not": second(bundle.Build(larchain.DefaultChainID, parent.Header, short, parent.State, chain.State.Code)),
 	} {
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("error %v, want %q", err, want)

@@ -164,7 +164,7 @@ func withHeader(t *testing.T, number int, change func(*larchain.Header)) bundlet
 	b.Block = &larchain.Block{Header: b.Header, Transactions: b.Transactions}
 	change(&b.Header)
 	var err error
-	if b.Bundle, err = bundle.Build(parent.Header, b.Block, parent.State, chain.State.Code); err != nil {
+	if b.Bundle, err = bundle.Build(larchain.DefaultChainID, parent.Header, b.Block, parent.State, chain.State.Code); err != nil {
 		t.Fatal(err)
 	}
 	return b

@@ -10,6 +10,7 @@ import (
 
 // A head is a bundle's first part: all that the later parts are checked against.
 type head struct {
+	chainID       uint64 // is not in the bytes: the root file gives it
 	header        larchain.Header
 	parent        larchain.Header // zero for block 0
 	txHashes      []larchain.Hash
@@ -61,12 +62,12 @@ func readHead(data []byte, proven history.Proven) (*head, error) {
 	if err != nil {
 		return nil, err
 	}
-	return readHeadAfter(r, header)
+	return readHeadAfter(r, proven.ChainID(), header)
 }
 
 // readHeadAfter reads the rest of a head, and checks it against the header.
-func readHeadAfter(r *codec.Reader, header larchain.Header) (*head, error) {
-	h := &head{header: header}
+func readHeadAfter(r *codec.Reader, chainID uint64, header larchain.Header) (*head, error) {
+	h := &head{chainID: chainID, header: header}
 	if header.Number > 0 {
 		h.parent = larchain.ReadHeader(r)
 	}

@@ -26,7 +26,7 @@ type replay struct {
 
 func newReplay(h *head) *replay {
 	r := &replay{head: h, tape: smt.NewReader(h.parent.StateRoot)}
-	r.block = vm.NewBlock(vm.Env{Number: h.header.Number, Time: h.header.Time}, r)
+	r.block = vm.NewBlock(vm.Env{ChainID: h.chainID, Number: h.header.Number, Time: h.header.Time}, r)
 	return r
 }
 

@@ -1,14 +1,13 @@
 package bundle
 
 import (
+	"errors"
 	"fmt"
 
-	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/proof/history"
 )
 
-// LoadRoot is [history.LoadRoot] for Larchain's root files only. A header does not
-// name its chain, and the VM's CHAINID is fixed, so a [Verifier] could not tell.
+// LoadRoot is [history.LoadRoot] for root files that Larchain's blocks can be replayed under.
 func LoadRoot(path string) (*history.Root, error) {
 	root, err := history.LoadRoot(path)
 	if err != nil {
@@ -33,8 +32,8 @@ func DecodeRoot(file []byte) (*history.Root, error) {
 }
 
 func checkChain(root *history.Root) error {
-	if root.ChainID != larchain.ChainID {
-		return fmt.Errorf(`not a usable root file: its "chain_id" is %d, and this program knows only Larchain, %d`, root.ChainID, larchain.ChainID)
+	if root.ChainID == 0 {
+		return errors.New(`not a usable root file: its "chain_id" is missing or 0`)
 	}
 	return nil
 }

@@ -25,7 +25,7 @@ func TestAHolderRunsOneGreedyTransactionAtATime(t *testing.T) {
 	}
 	parent.StateRoot = smt.Tree{}.Root()
 	h := larchain.Header{Rules: larchain.Rules, Number: 1, TxCount: 1, TxRoot: tx.Hash(), ReceiptRoot: x.Receipt.Hash(), GasUsed: x.Receipt.GasUsed, ParentHash: parent.Hash()}
-	it, err := bundle.Build(parent, &larchain.Block{Header: h, Transactions: []*larchain.Transaction{tx}}, smt.Tree{}, state.Code)
+	it, err := bundle.Build(larchain.DefaultChainID, parent, &larchain.Block{Header: h, Transactions: []*larchain.Transaction{tx}}, smt.Tree{}, state.Code)
 	if err != nil {
 		t.Fatal(err)
 	}

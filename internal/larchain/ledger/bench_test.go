@@ -1,6 +1,10 @@
 package ledger
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/larchain/tracewell/internal/larchain"
+)
 
 // BenchmarkJump reaches block 2,000,000 and its state tree. Run it with -cpu 1 for a small machine.
 func BenchmarkJump(b *testing.B) {
@@ -32,7 +36,7 @@ func BenchmarkBlock(b *testing.B) {
 	b.Run("execute", func(b *testing.B) {
 		for l, executed := genesis.Clone(), newState(state); b.Loop(); {
 			txs := l.Next()
-			block, _ := Execute(l.Number(), executed, txs)
+			block, _ := Execute(larchain.DefaultChainID, l.Number(), executed, txs)
 			executed.commit(block.Writes, block.Deployed)
 		}
 	})

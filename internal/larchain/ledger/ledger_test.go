@@ -32,7 +32,7 @@ func inOrder(t *testing.T, l *Ledger, head Head, state *State, n int) (headers [
 	executed := newState(state)
 	for range n {
 		txs := l.Next()
-		b, refused := Execute(l.Number(), executed, txs)
+		b, refused := Execute(larchain.DefaultChainID, l.Number(), executed, txs)
 		if len(refused) > 0 {
 			t.Fatalf("block %d: %v", l.Number(), refused)
 		}

@@ -113,7 +113,8 @@ func (w *worker) execute(s stretch) ([]*Block, error) {
 	blocks := make([]*Block, s.length)
 	for i := range blocks {
 		txs := l.Next()
-		b, refused := Execute(l.number, executed, txs)
+		// No transaction of the ledger's reads the chain's ID, so these blocks are every network's.
+		b, refused := Execute(larchain.DefaultChainID, l.number, executed, txs)
 		for _, err := range refused {
 			return nil, fmt.Errorf("block %d of the ledger: %w", l.number, err)
 		}

@@ -62,7 +62,7 @@ func (a *archive) value(block uint64, key larchain.Key) []byte {
 // mine adds a block, which must take all of the transactions.
 func (a *archive) mine(txs ...*larchain.Transaction) {
 	n := uint64(len(a.heads))
-	b, refused := ledger.Execute(n, fullState{a, n - 1}, txs)
+	b, refused := ledger.Execute(larchain.DefaultChainID, n, fullState{a, n - 1}, txs)
 	for _, err := range refused {
 		check(err)
 	}

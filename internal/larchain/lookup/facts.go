@@ -29,6 +29,13 @@ type Facts struct {
 	cleared map[smt.Path]bool
 }
 
+// ChainID returns the chain of the block's header, once that has been proved.
+func (f *Facts) ChainID() uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.proven.ChainID()
+}
+
 // Header returns the block's header, if that has been proved.
 func (f *Facts) Header() (larchain.Header, bool) {
 	f.mu.Lock()

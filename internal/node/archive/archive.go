@@ -36,6 +36,8 @@ type Config struct {
 	// StateScale of 0.01 and a BlockScale of 0.1, a short chain takes milliseconds.
 	Seed                   uint64
 	BlockScale, StateScale float64
+	// OwnChainID gives a new chain an ID that no other network has, in place of [larchain.DefaultChainID]. A Pin or a chain in Dir keeps its own.
+	OwnChainID bool
 	// Blocks is the newest block that must be final at the start.
 	Blocks uint64
 	// Interval is the time between new blocks. With 0, the chain does not grow by itself.
@@ -67,7 +69,6 @@ type Archive struct {
 	*chain
 	attested attested
 	door     door
-	network  string // the attesters' keys
 	funded   []larchain.Address
 	// These are zero if the archive keeps no index.
 	indexing *indexing
@@ -119,23 +120,25 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 	}()
 	switch {
 	case len(c.Attesters) > 0:
-		a.attested, c.Keys = history.NewTally(larchain.ChainID, c.Attesters), nil
+		c.Keys = nil
 	case c.Dir != "":
 		return nil, errors.New("a node with a folder holds no key, so it needs attesters")
-	default:
-		if c.Keys == nil {
-			c.Keys = randomKeys()
-		}
-		a.attested = history.NewBuilder(larchain.ChainID, c.Keys)
+	case c.Keys == nil:
+		c.Keys = randomKeys()
 	}
-	a.network = fmt.Sprint(c.Attesters, publicKeys(c.Keys))
+	id := c.newChainID()
 	if c.Dir != "" {
 		if a.journal, err = openJournal(c.Dir, l.Config()); err != nil {
 			return nil, err
 		}
-		c.IndexFS = a.journal.indexFiles
+		id, c.IndexFS = a.journal.settleChainID(id, c.Pin), a.journal.indexFiles
 	}
-	if err := a.build(ctx, c.Blocks, c.Pin, c.Index); err != nil {
+	if c.Keys == nil {
+		a.attested = history.NewTally(id, c.Attesters)
+	} else {
+		a.attested = history.NewBuilder(id, c.Keys)
+	}
+	if err := a.build(ctx, id, c.Blocks, c.Pin, c.Index); err != nil {
 		return nil, err
 	}
 	if a.journal != nil {
@@ -165,7 +168,7 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 }
 
 // build makes the chain, so that some blocks are final, and all that a pin covers.
-func (a *Archive) build(ctx context.Context, blocks uint64, pin *history.Anchor, index bool) error {
+func (a *Archive) build(ctx context.Context, id, blocks uint64, pin *history.Anchor, index bool) error {
 	var past []event
 	if a.journal != nil {
 		past = a.journal.events
@@ -177,7 +180,7 @@ func (a *Archive) build(ctx context.Context, blocks uint64, pin *history.Anchor,
 		blocks = max(blocks, pin.Size()-1)
 	}
 	state := a.ledger.State()
-	a.chain = newChain(ledger.Genesis(state), state)
+	a.chain = newChain(id, ledger.Genesis(state), state)
 	if index {
 		a.genesis = a.head
 	}

@@ -38,9 +38,9 @@ func TestVotesWithNoKeyHoldFewConnections(t *testing.T) {
 	withDoor(t, func(t *testing.T, a *Archive, keys []ed25519.PrivateKey) {
 		var f history.Frontier
 		for _, hash := range a.headerHashes(0, 2) {
-			f, _ = f.Extend(hash)
+			f, _ = f.Extend(larchain.DefaultChainID, hash)
 		}
-		vote, feed := f.Sign(larchain.ChainID, keys[0]), a.FeedHandler()
+		vote, feed := f.Sign(larchain.DefaultChainID, keys[0]), a.FeedHandler()
 		var calls sync.WaitGroup
 		defer calls.Wait()
 		waiting := func(n int, pass, path string, vote any) int64 {

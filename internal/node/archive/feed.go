@@ -56,6 +56,7 @@ func (a *Archive) FeedHandler() *http.ServeMux {
 		body, err := a.Checkpoint(r.Context())
 		writeAnswer(w, body, err)
 	})
+	route(chainIDPath, func(*http.Request, uint64, uint64) ([]byte, error) { return strconv.AppendUint(nil, a.id, 10), nil })
 	route("epochs/{first}/{count}", func(r *http.Request, first, n uint64) ([]byte, error) {
 		hashes, err := a.EpochRoots(r.Context(), first, int(n))
 		return history.AppendHashes(nil, hashes), err

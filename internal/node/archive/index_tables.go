@@ -22,7 +22,7 @@ func (x *Index) BuildTables(ctx context.Context, fsys disk.FS, progress func(don
 	if err != nil {
 		return err
 	}
-	signed, err := indexer.OpenSigned(fsys, x.root.Attesters())
+	signed, err := indexer.OpenSigned(fsys, x.root.ChainID, x.root.Attesters())
 	for from := uint64(0); err == nil && from <= x.Blocks(); from += tablesStretch {
 		var r *Range
 		if r, err = x.open(ctx, l, from, min(from+tablesStretch-1, x.Blocks())); err == nil {
@@ -37,7 +37,7 @@ func (x *Index) BuildTables(ctx context.Context, fsys disk.FS, progress func(don
 
 // OpenTables reads a folder from [Index.BuildTables]. Any number of processes may do so at once.
 func (x *Index) OpenTables(fsys disk.FS) (*Tables, error) {
-	signed, err := indexer.Inspect(fsys, x.root.Attesters())
+	signed, err := indexer.Inspect(fsys, x.root.ChainID, x.root.Attesters())
 	if err != nil {
 		return nil, err
 	}

@@ -72,7 +72,7 @@ func (c *chain) items(block, final uint64) ([]item.Item, error) {
 	if err != nil {
 		return nil, err
 	}
-	it, err := bundle.Build(parent.Header, r.block(), parent.Tree, c.code)
+	it, err := bundle.Build(c.id, parent.Header, r.block(), parent.Tree, c.code)
 	if err != nil {
 		return nil, err
 	}

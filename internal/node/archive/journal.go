@@ -22,11 +22,13 @@ const (
 	proposedFile = "proposed.json"
 )
 
-// A journal's version says who signed for it. Only the last is written; see [HandOverKeys] for the others.
+// The first three versions of a journal say who signed for it; see [HandOverKeys]. The fourth is the third
+// with a chain ID other than the default, which an older program must not overlook. Only those two are written.
 const (
 	versionSeedKeys = 1
 	versionKeyFiles = 2
 	versionNoKeys   = 3
+	versionChainID  = 4
 )
 
 // headSize leaves the first line room to be rewritten in place, within one sector.
@@ -65,6 +67,8 @@ type chainName struct {
 type journalHead struct {
 	Version int `json:"version"`
 	chainName
+	// ChainID is left out for [larchain.DefaultChainID].
+	ChainID uint64 `json:"chain_id,omitempty"`
 	// Synced is the file's length up to the last line that anybody was told of.
 	// It is written after that line is durable. An older journal has none.
 	Synced int64 `json:"synced,omitempty"`
@@ -117,7 +121,7 @@ func openJournal(path string, c ledger.Config) (*journal, error) {
 func (j *journal) load() error {
 	text, err := disk.ReadFile(j.dir, journalFile)
 	if keyed := holdsNoKey(j.dir); keyed != nil {
-		if head, _ := parseHead(text); head.Version != versionNoKeys {
+		if head, _ := parseHead(text); head.Version < versionNoKeys {
 			return keyed
 		}
 		slog.Warn("the node's folder holds key files with which it no longer signs; delete attester-*.key there")
@@ -147,8 +151,10 @@ func parseHead(text []byte) (head journalHead, err error) {
 	switch {
 	case !whole || json.Unmarshal(line, &head) != nil:
 		err = damaged(1)
-	case head.Version < versionSeedKeys || head.Version > versionNoKeys:
-		err = fmt.Errorf("%s has version %d, and this program reads up to version %d", journalFile, head.Version, versionNoKeys)
+	case head.Version < versionSeedKeys || head.Version > versionChainID:
+		err = fmt.Errorf("%s has version %d, and this program reads up to version %d", journalFile, head.Version, versionChainID)
+	case (head.Version == versionChainID) != (head.ChainID != 0):
+		err = damaged(1)
 	}
 	return head, err
 }
@@ -163,6 +169,7 @@ func (j *journal) parse(text []byte) error {
 		return fmt.Errorf("it holds the chain of seed %d, block scale %v and state scale %v; ask for that, or use another folder",
 			head.Seed, head.BlockScale, head.StateScale)
 	}
+	j.head.ChainID = head.ChainID
 	lines := bytes.SplitAfter(text, []byte("\n"))
 	tip, read, number := uint64(Depth), int64(len(lines[0])), 2
 	// A write that a crash cut off has no newline, or has zeros for a page that did not reach the disk.

@@ -32,11 +32,11 @@ func vote(t testing.TB, a *Archive) {
 	t.Helper()
 	var frontier history.Frontier
 	for _, hash := range a.headerHashes(0, a.Final()+1) {
-		frontier, _ = frontier.Extend(hash)
+		frontier, _ = frontier.Extend(a.id, hash)
 	}
 	ended, cancel := context.WithCancel(t.Context())
 	cancel() // so the vote waits for nothing
-	_, err := a.Cast(ended, frontier.Sign(larchain.ChainID, attesterKey))
+	_, err := a.Cast(ended, frontier.Sign(a.id, attesterKey))
 	check(t, err)
 	check(t, a.AwaitQuorum(t.Context()))
 }
@@ -270,6 +270,7 @@ func TestAFolderThatDoesNotFitIsRefused(t *testing.T) {
 		"block scale 0.1":      func(_ *testing.T, c *Config) { c.BlockScale = 1 },
 		disk.ErrLocked.Error(): func(t *testing.T, c *Config) { open(t, *c) },
 		"has version 7":        replace(`"version":3`, `"version":7`),
+		"line 1 of":            replace(`"version":3`, `"version":4`),
 		"line 5 of":            replace(`"reorg":4`, `"reorg":x`),
 		"cannot be rebuilt":    replace(`"reorg":4`, `"reorg":5`),
 	} {

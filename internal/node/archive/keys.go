@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
@@ -71,7 +72,7 @@ func HandOverKeys(dir disk.FS, give func(attester int, key ed25519.PrivateKey) e
 	if disk.IgnoreMissing(err) != nil {
 		return err
 	}
-	if head.Version == versionNoKeys && (err == nil || holdsNoKey(dir) == nil) {
+	if head.Version >= versionNoKeys && (err == nil || holdsNoKey(dir) == nil) {
 		return ErrNoKeys
 	}
 	for i := range UsualAttesters {
@@ -117,7 +118,7 @@ func FinalHashes(ctx context.Context, dir disk.FS, least uint64) ([][32]byte, er
 		return nil, err
 	}
 	a := &Archive{miner: miner{ledger: l, journal: j}}
-	if err := a.build(ctx, max(least, 1)-1, nil, false); err != nil {
+	if err := a.build(ctx, larchain.DefaultChainID, max(least, 1)-1, nil, false); err != nil {
 		return nil, err
 	}
 	return a.headerHashes(0, a.Tip()-Depth+1), nil

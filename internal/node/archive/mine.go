@@ -176,7 +176,7 @@ func (a *Archive) reorg(depth int, keep bool) error {
 // execute runs transactions on top of the head. The caller holds the lock.
 func (c *chain) execute(txs []*larchain.Transaction) (*ledger.Block, map[*larchain.Transaction]error) {
 	tip := c.head.Header.Number
-	return ledger.Execute(tip+1, c.state.after(tip), txs)
+	return ledger.Execute(c.id, tip+1, c.state.after(tip), txs)
 }
 
 // seal makes an executed block the head. The caller holds the lock.

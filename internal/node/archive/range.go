@@ -46,7 +46,7 @@ func (x *Index) open(ctx context.Context, l *ledger.Ledger, from, to uint64) (*R
 	if before > 0 {
 		head.Header = x.lastHeaders[before/history.EpochSize]
 	}
-	c := newChain(head, state)
+	c := newChain(x.root.ChainID, head, state)
 	last := min(to|(history.EpochSize-1), x.Blocks())
 	if err := c.run(ctx, l, state, last-c.base); err != nil {
 		return nil, err

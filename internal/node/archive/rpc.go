@@ -26,7 +26,7 @@ func (a *Archive) Handler(hosts ...string) http.Handler {
 		panic(err) // it is part of the program
 	}
 	mux := a.FeedHandler()
-	mux.Handle("/", gateway.New(gateway.Config{Backend: a, Network: a.network, Hosts: hosts, Names: view.Names{ABI: names}, Methods: jsonrpc.Methods{
+	mux.Handle("/", gateway.New(gateway.Config{Backend: a, Hosts: hosts, Names: view.Names{ABI: names}, Methods: jsonrpc.Methods{
 		"eth_accounts":         func(context.Context, jsonrpc.Params) (any, error) { return a.funded, nil },
 		"eth_sendTransaction":  a.sendTransaction,
 		"larchain_sendBlock":   a.sendBlock,

@@ -53,7 +53,7 @@ func newSweep(c ledger.Config, blocks uint64) (*sweep, error) {
 		return nil, err
 	}
 	keys := randomKeys()
-	return &sweep{l, l.State(), history.NewBuilder(larchain.ChainID, keys), keys}, nil
+	return &sweep{l, l.State(), history.NewBuilder(larchain.DefaultChainID, keys), keys}, nil
 }
 
 // run shows visit blocks 1 to n, some at a time, and tells progress how many it has been shown.
@@ -84,7 +84,7 @@ func Measure(ctx context.Context, c ledger.Config, blocks uint64, progress func(
 		err    error
 	}
 	build := func(_ context.Context, b *ledger.Block) built {
-		it, err := bundle.Build(b.Parent.Header, &b.Block, b.Parent.Tree, codes.Code)
+		it, err := bundle.Build(larchain.DefaultChainID, b.Parent.Header, &b.Block, b.Parent.Tree, codes.Code)
 		return built{b, it, err}
 	}
 	head, err := s.run(ctx, blocks, progress, func(blocks []*ledger.Block) error {

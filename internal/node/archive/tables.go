@@ -91,7 +91,7 @@ func (a *Archive) startIndexing(fsys disk.FS, attesters []ed25519.PublicKey, key
 	a.indexing = x
 	catchUp := func() error {
 		if x.tables.Load() == nil {
-			signed, err := indexer.OpenSigned(fsys, append(publicKeys(keys), attesters...))
+			signed, err := indexer.OpenSigned(fsys, a.id, append(publicKeys(keys), attesters...))
 			if err != nil {
 				return err
 			}

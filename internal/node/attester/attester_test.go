@@ -299,7 +299,7 @@ func TestANodeCountsOnlyItsAttestersOnItsHistory(t *testing.T) {
 	}
 	var invented history.Frontier
 	for range 3 {
-		invented, _ = invented.Extend([32]byte{})
+		invented, _ = invented.Extend(larchain.DefaultChainID, [32]byte{})
 	}
 	if _, err := remote.Cast(t.Context(), invented.Sign(1, must(load(disks[0])).key)); !errors.Is(err, history.ErrConflict) {
 		t.Errorf("a vote on another history gives %v", err)
@@ -471,9 +471,9 @@ func TestOneAttesterCannotKeepTheProposalMoving(t *testing.T) {
 		check(a.Mine(1))
 		var ahead history.Frontier
 		for _, hash := range must(a.HeaderHashes(ended, 0, int(a.Final()+1))) {
-			ahead, _ = ahead.Extend(hash)
+			ahead, _ = ahead.Extend(larchain.DefaultChainID, hash)
 		}
-		if proposed := must(a.Cast(ended, ahead.Sign(larchain.ChainID, must(load(disks[0])).key))); proposed != 4 {
+		if proposed := must(a.Cast(ended, ahead.Sign(larchain.DefaultChainID, must(load(disks[0])).key))); proposed != 4 {
 			t.Errorf("after a vote on %d blocks, %d are proposed", ahead.Size(), proposed)
 		}
 	}
@@ -509,11 +509,11 @@ func TestAFolderWithoutItsHistorySignsNothing(t *testing.T) {
 }
 
 func FuzzParseSaved(f *testing.F) {
-	one, _ := history.Frontier{}.Extend([32]byte{})
+	one, _ := history.Frontier{}.Extend(larchain.DefaultChainID, [32]byte{})
 	f.Add(fmt.Appendf(nil, `{"version":1,"checkpoint":%q}`, must(one.MarshalText())))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		if s, err := parseSaved(text); err == nil {
-			if next, _ := s.History.Extend([32]byte{}); next.Size() != s.History.Size()+1 {
+			if next, _ := s.History.Extend(larchain.DefaultChainID, [32]byte{}); next.Size() != s.History.Size()+1 {
 				t.Errorf("size %d grew to %d", s.History.Size(), next.Size())
 			}
 		}

@@ -226,7 +226,7 @@ func TestOldSignaturesDoNotPassAnOldBackup(t *testing.T) {
 		var published []history.Vote
 		for _, d := range n.disks {
 			f := must(load(d))
-			v := f.History.Sign(larchain.ChainID, f.key)
+			v := f.History.Sign(larchain.DefaultChainID, f.key)
 			published = append(published, history.Vote{Attester: v.Attester, Size: v.Size, Signature: v.Signature})
 		}
 		check(n.send())

@@ -1,9 +1,11 @@
 package attester
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,7 +27,9 @@ var errNotSaved = errors.New("the history could not be saved, so it is not signe
 
 // saved is what an attester has checked. It is durable before any of it is signed.
 type saved struct {
-	Version int              `json:"version"`
+	Version int `json:"version"`
+	// ChainID is what the history is replayed and signed under. It is left out for [larchain.DefaultChainID].
+	ChainID uint64           `json:"chain_id,omitempty"`
 	History history.Frontier `json:"checkpoint"`
 	// Newest is the last header's hash. While there is none, it is what block 0's must be.
 	Newest larchain.Hash `json:"newest"`
@@ -41,6 +45,14 @@ type saved struct {
 	Forgot history.Forgot `json:"forgot,omitempty"`
 }
 
+func (s saved) chainID() uint64 { return cmp.Or(s.ChainID, larchain.DefaultChainID) }
+
+func (s *saved) setChainID(id uint64) {
+	if s.ChainID = id; id == larchain.DefaultChainID {
+		s.ChainID = 0
+	}
+}
+
 type folder struct {
 	key ed25519.PrivateKey
 	saved
@@ -53,6 +65,9 @@ func (f folder) seal() []byte {
 	mac := hmac.New(sha256.New, f.key.Seed())
 	text, _ := f.History.MarshalText() // it cannot fail
 	mac.Write(append(text, f.Newest[:]...))
+	if f.ChainID != 0 {
+		mac.Write(binary.BigEndian.AppendUint64(nil, f.ChainID))
+	}
 	return mac.Sum(nil)
 }
 

@@ -69,7 +69,7 @@ func (x *indexing) catchUp(ctx context.Context) (err error) {
 	}
 	// Even a vote with no signature shows whether the node has lost any.
 	for {
-		vote, err := x.builder.Sign(saved.key, x.next)
+		vote, err := x.builder.Sign(saved.chainID(), saved.key, x.next)
 		if err != nil {
 			return err
 		}
@@ -95,7 +95,7 @@ func (x *indexing) replay(ctx context.Context, n uint64) (header larchain.Header
 	if len(items) == 0 {
 		return header, nil, nil, fmt.Errorf("%w: block %d came with no bundle", item.ErrInvalid, n)
 	}
-	block, err := bundle.ReplayUnproved(items[0].Parts)
+	block, err := bundle.ReplayUnproved(x.durable.Load().chainID(), items[0].Parts)
 	return block.Header(), block.TxHashes(), block.Executions(), err
 }
 

@@ -63,7 +63,7 @@ func signedByNode(ctx context.Context, dir disk.FS, mark string, vouch func() er
 		return s, fmt.Errorf("it has signed a block %d that this folder's chain lacks; use a newer backup", n-1)
 	}
 	for _, s.Newest = range hashes {
-		s.History, _ = s.History.Extend(s.Newest)
+		s.History, _ = s.History.Extend(s.chainID(), s.Newest)
 	}
 	return s, nil
 }

@@ -35,11 +35,12 @@ func (a *Attester) rejoin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if newest.Hash() == a.Newest {
+	if newest.Hash() == a.Newest && root.ChainID == a.chainID() {
 		return errors.New("a quorum has signed this attester's history")
 	}
 	left, next := a.History.Size(), a.folder
 	next.History, next.Newest, next.LastVote = log.Anchor().Frontier(), newest.Hash(), nil
+	next.setChainID(root.ChainID)
 	next.rejoined++
 	if err := a.keep(next); err != nil {
 		return err

@@ -8,7 +8,6 @@ import (
 	"sort"
 	"sync"
 
-	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -23,6 +22,7 @@ import (
 type Signed struct {
 	*Builder
 	fs        disk.FS
+	chainID   uint64
 	attesters []ed25519.PublicKey
 
 	mu sync.Mutex
@@ -31,27 +31,27 @@ type Signed struct {
 }
 
 // OpenSigned is [Open] for a node, given its attesters in the root file's order.
-func OpenSigned(fsys disk.FS, attesters []ed25519.PublicKey) (*Signed, error) {
+func OpenSigned(fsys disk.FS, chainID uint64, attesters []ed25519.PublicKey) (*Signed, error) {
 	b, err := Open(fsys)
 	if err != nil {
 		return nil, err
 	}
-	return withSignatures(b, fsys, attesters), nil
+	return withSignatures(b, fsys, chainID, attesters), nil
 }
 
 // Inspect opens a finished index only to read its pages, which the caller must verify.
-func Inspect(fsys disk.FS, attesters []ed25519.PublicKey) (*Signed, error) {
+func Inspect(fsys disk.FS, chainID uint64, attesters []ed25519.PublicKey) (*Signed, error) {
 	files, err := indexdisk.Inspect(fsys)
 	if err != nil {
 		return nil, err
 	}
 	b := &Builder{files: files}
 	b.proved.Store(files.Size())
-	return withSignatures(b, fsys, attesters), nil
+	return withSignatures(b, fsys, chainID, attesters), nil
 }
 
-func withSignatures(b *Builder, fsys disk.FS, attesters []ed25519.PublicKey) *Signed {
-	s := &Signed{Builder: b, fs: fsys, attesters: attesters}
+func withSignatures(b *Builder, fsys disk.FS, chainID uint64, attesters []ed25519.PublicKey) *Signed {
+	s := &Signed{Builder: b, fs: fsys, chainID: chainID, attesters: attesters}
 	for i := range attesters {
 		size, _ := fsys.Size(s.file(i)) // after an error, the attester sends all again
 		blocks := sort.Search(int(size/ed25519.SignatureSize), func(n int) bool { return offsetOf(uint64(n)+1) > size })
@@ -105,7 +105,7 @@ func (s *Signed) Count(v Vote) (next uint64, err error) {
 			if err != nil {
 				return 0, err
 			}
-			if !ed25519.Verify(v.Attester, statement.Text(larchain.ChainID), signatures[offsetOfTable(t)-offsetOf(from):][:ed25519.SignatureSize]) {
+			if !ed25519.Verify(v.Attester, statement.Text(s.chainID), signatures[offsetOfTable(t)-offsetOf(from):][:ed25519.SignatureSize]) {
 				return 0, fmt.Errorf("%w: the signature is not on this node's %v", history.ErrConflict, t)
 			}
 		}
@@ -130,7 +130,7 @@ func (s *Signed) SignWith(keys []ed25519.PrivateKey) error {
 		next, err := s.Count(Vote{Attester: key.Public().(ed25519.PublicKey)})
 		for err == nil && next < s.Size() {
 			var v Vote
-			if v, err = s.Sign(key, next); err == nil {
+			if v, err = s.Sign(s.chainID, key, next); err == nil {
 				next, err = s.Count(v)
 			}
 		}
@@ -148,7 +148,7 @@ func (s *Signed) Page(id index.PageID) (item.Item, error) {
 		return item.Item{}, err
 	}
 	var seal index.Signatures
-	text, signature := statement.Text(larchain.ChainID), make([]byte, ed25519.SignatureSize)
+	text, signature := statement.Text(s.chainID), make([]byte, ed25519.SignatureSize)
 	for i, count := range s.counts() {
 		if count <= id.Last() {
 			continue

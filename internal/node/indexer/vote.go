@@ -3,7 +3,6 @@ package indexer
 import (
 	"crypto/ed25519"
 
-	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/index"
 )
@@ -21,7 +20,7 @@ type Vote struct {
 }
 
 // Sign returns a vote on the next blocks from one on. It covers none if the builder has none of them.
-func (b *Builder) Sign(key ed25519.PrivateKey, from uint64) (Vote, error) {
+func (b *Builder) Sign(chainID uint64, key ed25519.PrivateKey, from uint64) (Vote, error) {
 	v := Vote{Attester: key.Public().(ed25519.PublicKey), From: min(from, b.Size())}
 	for v.To = v.From; v.To < min(b.Size(), v.From+voteBlocks); v.To++ {
 		for t := range index.Ending(v.To) {
@@ -29,7 +28,7 @@ func (b *Builder) Sign(key ed25519.PrivateKey, from uint64) (Vote, error) {
 			if err != nil {
 				return Vote{}, err
 			}
-			v.Signatures = append(v.Signatures, ed25519.Sign(key, s.Text(larchain.ChainID))...)
+			v.Signatures = append(v.Signatures, ed25519.Sign(key, s.Text(chainID))...)
 		}
 	}
 	return v, nil

@@ -236,10 +236,10 @@ func decode(proof []byte, form byte, known uint64) (*opened, error) {
 }
 
 // proven returns the header that the proof opens.
-func (o *opened) proven() Proven {
+func (o *opened) proven(chainID uint64) Proven {
 	path := make([]tlog.Hash, peakOver(o.block, o.size).height)
 	for height := range path {
 		path[height] = o.nodes[sibling(o.block, height)]
 	}
-	return Proven{o.block, o.header, path, o.checkpoint}
+	return Proven{o.block, o.header, path, o.checkpoint, chainID}
 }

@@ -17,17 +17,17 @@ func (f Frontier) Size() uint64 { return f.cp.size }
 
 // Extend returns the frontier with one more header, and that header as it stands there.
 // Nobody has signed for it yet: the caller must check its block before it keeps the result.
-func (f Frontier) Extend(header [32]byte) (Frontier, Proven) {
+func (f Frontier) Extend(chainID uint64, header [32]byte) (Frontier, Proven) {
 	kept := len(f.cp.peaks) - bits.TrailingZeros64(^f.cp.size)
 	path := slices.Clone(f.cp.peaks[kept:])
 	slices.Reverse(path)
 	peaks := append(slices.Clone(f.cp.peaks[:kept]), climb(f.cp.size, header, path))
-	return Frontier{checkpoint{size: f.cp.size + 1, peaks: peaks}}, Proven{number: f.cp.size, hash: header, path: path}
+	return Frontier{checkpoint{size: f.cp.size + 1, peaks: peaks}}, Proven{number: f.cp.size, hash: header, path: path, chainID: chainID}
 }
 
 func (f Frontier) extendAll(headers [][32]byte) Frontier {
 	for _, header := range headers {
-		f, _ = f.Extend(header)
+		f, _ = f.Extend(0, header)
 	}
 	return f
 }

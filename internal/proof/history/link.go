@@ -19,11 +19,12 @@ type Unlinked struct {
 }
 
 // through returns the header of a proof that agrees with the pin, unless it is below the pin and stops short of it.
-func (o *opened) through(pin *checkpoint, signed bool) (Proven, error) {
-	if o.block < pin.size && peakOver(o.block, pin.size).end() > o.size {
-		return Proven{}, &Unlinked{pin, o.proven(), signed}
+func (o *opened) through(pin Anchor, signed bool) (Proven, error) {
+	header := o.proven(pin.policy.chainID)
+	if o.block < pin.Size() && peakOver(o.block, pin.Size()).end() > o.size {
+		return Proven{}, &Unlinked{pin.cp, header, signed}
 	}
-	return o.proven(), nil
+	return header, nil
 }
 
 func (u *Unlinked) Error() string {
@@ -138,7 +139,7 @@ func (u *Unlinked) Join(neighbour Proven) (Proven, error) {
 	if h, ok := neighbour.lookup(start); !ok || h != climb(u.Block(), u.header.hash, u.header.path) {
 		return Proven{}, u.forked(start)
 	}
-	joined := Proven{number: u.Block(), hash: u.header.hash, path: slices.Clone(u.header.path), under: u.pin}
+	joined := Proven{number: u.Block(), hash: u.header.hash, path: slices.Clone(u.header.path), under: u.pin, chainID: u.header.chainID}
 	for _, n := range u.Gap().nodes()[1:] {
 		h, _ := neighbour.lookup(n)
 		joined.path = append(joined.path, h)

@@ -28,7 +28,7 @@ func (l *Log) check(s *state, block uint64, stub Stub, own bool) (placed, error)
 	if l.foreign.Load() {
 		return placed{}, fmt.Errorf("%w: %w", ErrBehind, ErrForeign)
 	}
-	p, err := stub.parse(block)
+	p, err := stub.parse(l.pin.policy.chainID, block)
 	if err != nil {
 		return placed{}, err
 	}
@@ -71,7 +71,7 @@ func (l *Log) find(s *state, block uint64) (placed, error) {
 	if r == nil || block >= r.cp.size {
 		return placed{}, err
 	}
-	return placed{Proven{number: block, hash: e.headers[block%EpochSize]}, r.cp, r.lookup(e)}, nil
+	return placed{Proven{number: block, hash: e.headers[block%EpochSize], chainID: l.pin.policy.chainID}, r.cp, r.lookup(e)}, nil
 }
 
 // Header returns the header of a block whose epoch the log keeps, or [ErrBehind].
@@ -85,7 +85,7 @@ func (l *Log) header(s *state, block uint64) (Proven, error) {
 	if !ok {
 		return Proven{}, fmt.Errorf("%w: the headers around block %d are not kept here", ErrBehind, block)
 	}
-	p := Proven{number: block, hash: e.headers[block%EpochSize]}
+	p := Proven{number: block, hash: e.headers[block%EpochSize], chainID: l.pin.policy.chainID}
 	if e.closed() {
 		p.path = e.path(block)
 	}

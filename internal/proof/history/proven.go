@@ -9,11 +9,15 @@ import (
 // Proven is a header's number and hash, proved against a trusted checkpoint.
 // Other packages can only make the zero value, whose hash no header has.
 type Proven struct {
-	number uint64
-	hash   [32]byte
-	path   []tlog.Hash // lowest first; up to a peak of under, if that is set
-	under  *checkpoint
+	number  uint64
+	hash    [32]byte
+	path    []tlog.Hash // lowest first; up to a peak of under, if that is set
+	under   *checkpoint
+	chainID uint64
 }
+
+// ChainID returns the chain that the checkpoint is trusted for. A header need not name its chain, and its block may read the ID.
+func (p Proven) ChainID() uint64 { return p.chainID }
 
 // Number returns the block's number.
 func (p Proven) Number() uint64 { return p.number }
@@ -68,11 +72,11 @@ type Stub []byte
 const StubSize = (1 + epochHeight) * tlog.HashSize
 
 // parse splits a stub. Nothing in the result is checked yet.
-func (s Stub) parse(block uint64) (Proven, error) {
+func (s Stub) parse(chainID, block uint64) (Proven, error) {
 	if len(s) != tlog.HashSize && len(s) != StubSize {
 		return Proven{}, fmt.Errorf("%w: a stub of %d bytes", ErrInvalid, len(s))
 	}
-	p := Proven{number: block, hash: [32]byte(s), path: make([]tlog.Hash, len(s)/tlog.HashSize-1)}
+	p := Proven{chainID: chainID, number: block, hash: [32]byte(s), path: make([]tlog.Hash, len(s)/tlog.HashSize-1)}
 	for i := range p.path {
 		p.path[i] = tlog.Hash(s[(i+1)*tlog.HashSize:])
 	}

@@ -141,3 +141,6 @@ func Unsigned(key item.Key, data []byte) []byte {
 	readSeal(r)
 	return data[len(data)-r.Len():]
 }
+
+// ChainID returns the chain that statements are signed for.
+func (t Trust) ChainID() uint64 { return t.chainID }

@@ -45,7 +45,7 @@ func (n *Network) record(key item.Key) (*item.Record, error) {
 
 // Answer implements [item.Oracle].
 func (p *Peer) Answer(key item.Key, question []byte, shelf item.Shelf) (item.Answer, error) {
-	answer, err := chainindex.Verifier{}.Answer(key, question, shelf)
+	answer, err := chainindex.ForHolder(p.network.Root).Answer(key, question, shelf)
 	q, _ := chainindex.ParseQuestion(question)
 	if err == nil && p.Denies.Load() && key.Kind == item.Page {
 		answer.Part, err = chainindex.Holder{Pages: func(index.PageID) *index.Page { return nil }}.Answer(q)

@@ -134,7 +134,7 @@ func NewChain(seed uint64) *Chain {
 		h.TxRoot, h.ReceiptRoot = larchain.ListRoot(b.TxHashes), larchain.ListRoot(receipts)
 		h.StateRoot, h.GasUsed = b.State.Root(), run.GasUsed()
 		b.Block = &larchain.Block{Header: h, Transactions: txs}
-		b.Bundle = must(bundle.Build(parent.Header, b.Block, parent.State, c.State.Code))
+		b.Bundle = must(bundle.Build(larchain.DefaultChainID, parent.Header, b.Block, parent.State, c.State.Code))
 		c.Blocks, parent = append(c.Blocks, b), b
 	}
 	return c
