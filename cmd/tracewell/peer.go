@@ -106,10 +106,6 @@ func (c *peerCmd) run(ctx context.Context, root *history.Root, dir disk.FS, logg
 		Root: root, Conn: conn, FS: dir, Capacity: int64(c.Capacity), Verifier: chainindex.ForHolder(root), Logger: logger,
 		UploadLimit: int64(c.UploadLimit), DownloadLimit: int64(c.DownloadLimit), MaxTransfers: c.MaxTransfers, NoMirrors: !c.Mirrors,
 	}
-	config.Birth = func(name string) string {
-		birth, _ := disk.Birth(filepath.Join(c.Data, name)) // only a census needs it
-		return birth
-	}
 	bound := conn.LocalAddr().(*net.UDPAddr).AddrPort()
 	config.NewSocket = func() (transport.Conn, error) { return transport.Listen(netip.AddrPortFrom(bound.Addr(), 0).String()) }
 	if config.Advertise, err = host.ParseAdvertised(c.Advertise, bound.Port()); err != nil {

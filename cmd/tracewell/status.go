@@ -13,6 +13,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/client/light"
 	"github.com/larchain/tracewell/internal/larchain/chainindex"
+	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/index"
@@ -34,6 +35,9 @@ type statusCmd struct {
 	Check  bool          `xor:"mode" group:"Checking" help:"Exit with code 4 if blocks are lost, scarce or stale, or the network is full."`
 	MaxAge time.Duration `group:"Checking" default:"30m" help:"The longest time without a new checkpoint, or 0 for a chain that has ended (default: ${default})."`
 	Grace  time.Duration `group:"Checking" default:"30s" help:"Look again after this long, and fail only on what has lasted (default: ${default})."`
+
+	Source string `group:"Checking" xor:"length" placeholder:"URL" help:"The archive node's feed, to compare the peers with. Without it, a check cannot tell if the peers have restarted since a bridge last ran."`
+	Newest uint64 `group:"Checking" xor:"length" placeholder:"N" help:"The last final block of a chain that has ended, in place of --source."`
 
 	From    uint64 `group:"Checking" default:"1" placeholder:"N" help:"The first block that the network is meant to have (default: ${default})."`
 	NoIndex bool   `group:"Checking" help:"Pass though pages and tiles are missing, as in a network that is meant to give only traces."`
@@ -102,13 +106,37 @@ func (c *statusCmd) printCensus(ctx context.Context, root *history.Root, taker *
 
 // check holds a network to the newest checkpoint that earlier checks have seen. A state folder that fails costs only that.
 func (c *statusCmd) check(ctx context.Context, root *history.Root, taker *census.Taker) (*census.Census, error) {
+	final, err := c.finalSize(ctx, root)
+	if err != nil {
+		return nil, err
+	}
 	checked := light.CheckedIn(c.State, root)
 	seen, unkept := checked.Size(ctx)
-	found, err := taker.Check(ctx, census.Limits{From: c.From, MaxAge: c.MaxAge, Grace: c.Grace, NoIndex: c.NoIndex, BesidePeer: c.BesidePeer, Seen: seen})
+	found, err := taker.Check(ctx, census.Limits{From: c.From, MaxAge: c.MaxAge, Grace: c.Grace, NoIndex: c.NoIndex, BesidePeer: c.BesidePeer, Seen: seen, Final: final})
 	if unkept = cmp.Or(unkept, checked.Save(ctx, taker.Anchor())); unkept != nil && ctx.Err() == nil {
 		fmt.Fprintf(os.Stderr, "tracewell: warning: the checkpoint is not kept for the next check: %v; name a folder with --state\n", unkept)
 	}
 	return found, err
+}
+
+// finalSize returns the size of the chain's history, or zero if no flag tells it.
+func (c *statusCmd) finalSize(ctx context.Context, root *history.Root) (uint64, error) {
+	if c.Newest > 0 {
+		return c.Newest + 1, nil
+	} else if c.Source == "" {
+		return 0, nil
+	}
+	node := archive.NewRemote(c.Source)
+	defer node.Close()
+	checkpoint, err := node.Checkpoint(ctx)
+	if err != nil {
+		return 0, fmt.Errorf("asking --source for its checkpoint: %w", err)
+	}
+	anchor, err := root.Anchor().Restore(checkpoint)
+	if err != nil {
+		return 0, fmt.Errorf("the checkpoint of --source does not fit %s: %w", c.Root, err)
+	}
+	return anchor.Size(), nil
 }
 
 func (c *statusCmd) printHolders(ctx context.Context, taker *census.Taker) error {

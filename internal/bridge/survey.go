@@ -7,8 +7,8 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/addressbook"
-	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/overlay/reach"
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -35,7 +35,7 @@ func (b *Bridge) followPeers(ctx context.Context, formed func()) error {
 			saved = addressbook.Load(b.cfg.FS)
 		}
 		before := b.table.Len()
-		answered = b.table.Survey(ctx, logsync.Native(b.endpoint, b.cfg.Root), b.cfg.Root.Bootstrap, saved)
+		answered = b.table.Survey(ctx, routing.Native{Caller: b.endpoint, Network: b.cfg.Root.Mark()}, b.cfg.Root.Bootstrap, saved)
 		b.table.VetRivals(ctx, b.endpoint)
 		b.placer.meet()
 		peers := b.table.Len()

@@ -23,8 +23,6 @@ type Config struct {
 	Conn transport.Conn
 	// FS is the peer's folder. Nothing else may write to it.
 	FS disk.FS
-	// Birth, if not nil, gives the [disk.Birth] of a file there, by which the peer knows that it has been restored from a copy.
-	Birth func(name string) string
 	// Capacity is the most bytes that the folder may hold.
 	Capacity int64
 	// Verifier checks every item before it is stored.

@@ -15,7 +15,6 @@ import (
 	"github.com/larchain/tracewell/internal/base/occupant"
 	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
-	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -101,7 +100,7 @@ func Open(root *history.Root, stateDir string, bootstrap ...string) (*Client, er
 func (c *Client) Join(ctx context.Context) {
 	const peers = 32
 	if c.folder != nil {
-		table, native := c.fetcher.Table(), logsync.Native(c.fetcher, c.folder.root)
+		table, native := c.fetcher.Table(), routing.Native{Caller: c.fetcher, Network: c.folder.root.Mark()}
 		if bug := panics.Catch(func() error {
 			table.Merge(wire.Slice{}, routing.Lookup(ctx, native, table, c.folder.bootstrap, mathrand.Uint64(), peers))
 			return nil

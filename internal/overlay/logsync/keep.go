@@ -77,7 +77,7 @@ func PublishPin(ctx context.Context, conn transport.Conn, old, next *history.Roo
 	for first := old.Anchor().Size() - 1; first < end; {
 		epoch := first / history.EpochSize
 		until := min(end, (epoch/keptTogether+1)*keptTogether*history.EpochSize)
-		keepers := routing.Lookup(ctx, Native(endpoint, next), table, bootstrap, KeeperPoint(epoch), keepersAsked)
+		keepers := routing.Lookup(ctx, routing.Native{Caller: endpoint, Network: next.Mark()}, table, bootstrap, KeeperPoint(epoch), keepersAsked)
 		if err := giveAll(ctx, endpoint, table, keepers[:min(len(keepers), keepersAsked)], source, first, until); err != nil {
 			return fmt.Errorf("publishing the hashes of blocks %d to %d, which link older blocks to the new pin: %w", first, until-1, err)
 		}

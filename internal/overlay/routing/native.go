@@ -12,13 +12,11 @@ import (
 // ErrForeign is the error of a call through [Native] to a peer of another network.
 var ErrForeign = errors.New("the peer is of another network")
 
-// Native is a [Caller] that takes no answer from a peer of another network. A list of peers
+// Native is a [Caller] that takes answers only from peers that name its network. A list of peers
 // names no network, so it pings whoever has answered.
 type Native struct {
 	Caller  Caller
 	Network history.Mark
-	// IsForeign decides for a peer whose pong names none either, as in the second release.
-	IsForeign func(context.Context, transport.Contact) bool
 }
 
 // Do implements [Caller].
@@ -28,7 +26,7 @@ func (n Native) Do(ctx context.Context, to transport.Contact, ask transport.Ask)
 		return reply, err
 	}
 	_, pong, err := AskPing(ctx, n.Caller, reply.From, wire.Ping{})
-	if err == nil && (pong.Network.Differs(n.Network) || pong.Network == 0 && n.IsForeign(ctx, reply.From)) {
+	if err == nil && (pong.Network.Differs(n.Network) || pong.Network == 0) {
 		err = ErrForeign
 	}
 	if err != nil {

@@ -77,8 +77,8 @@ type Census struct {
 	Unconfirmed int `json:"unconfirmed_peers"`
 	// Slow counts the peers that are too slow for clients, or have thin lines and showed nothing in time. Their copies are left out too.
 	Slow int `json:"slow_peers"`
-	// Restored counts the sound peers that run on a copy of their folder, and have not heard from a bridge since.
-	Restored int `json:"restored_peers"`
+	// Restarted counts the sound peers that have not heard from a bridge since they started. They may run on old copies of their folders.
+	Restarted int `json:"restarted_peers"`
 	// HostsWithRoom counts the hosts of peers that a bridge would use, and that say they can store more.
 	HostsWithRoom int `json:"hosts_with_room"`
 	// Newest is the newest block under a signed checkpoint.
@@ -116,8 +116,8 @@ type Census struct {
 	doubtful int
 	// late counts those of Failing that ran out of time or were busy, and so may have what seems lost.
 	late int
-	// manyRestored says that the Restored are too many to be made up.
-	manyRestored bool
+	// fresh says that Newest is known not to be an old copy's: enough hosts have heard from a bridge since they started, or a check was told the chain's length.
+	fresh bool
 	// overloaded says that nearly all peers turned clients away, and so that their copies count on their word that this will pass.
 	overloaded bool
 	// besidePeer says that copies on other machines were read from an address that a peer has.

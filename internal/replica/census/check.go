@@ -33,6 +33,8 @@ type Limits struct {
 	BesidePeer bool
 	// Seen is the most blocks that an earlier check has found under a checkpoint, or zero.
 	Seen uint64
+	// Final is the size of the chain's history by the archive node or the operator, or zero if that is unknown.
+	Final uint64
 }
 
 // Check takes a census, and fills in its Problems. If it finds any, it takes
@@ -42,7 +44,8 @@ func (t *Taker) Check(ctx context.Context, l Limits) (*Census, error) {
 	if err != nil {
 		return nil, err
 	}
-	if first.Problems = problems(first, first, l); len(first.Problems) == 0 && !first.rolledBack() && !first.overloaded || l.Grace == 0 {
+	first.fresh = first.fresh || l.Final > 0
+	if first.Problems = problems(first, first, l); len(first.Problems) == 0 && first.fresh && !first.overloaded || l.Grace == 0 {
 		return first.verdict(l)
 	}
 	if err := beat.Sleep(ctx, l.Grace); err != nil {
@@ -52,7 +55,7 @@ func (t *Taker) Check(ctx context.Context, l Limits) (*Census, error) {
 	if err != nil {
 		return nil, err
 	}
-	second.manyRestored = second.manyRestored && second.Newest == first.Newest // or a bridge is at work
+	second.fresh = second.fresh || l.Final > 0
 	second.Problems = problems(first, second, l)
 	return second.verdict(l)
 }
@@ -68,8 +71,8 @@ func (c *Census) verdict(l Limits) (*Census, error) {
 	}
 	switch {
 	case len(c.Problems) > 0:
-	case c.rolledBack():
-		return nil, fmt.Errorf("%w: %s", ErrUnclear, c.restoredAdvice())
+	case !c.fresh:
+		return nil, fmt.Errorf("%w: no problem shows, but %s; name the archive node with --source, or run a bridge that follows the chain", ErrUnclear, c.freshnessNote())
 	case c.overloaded:
 		return nil, fmt.Errorf("%w: %s", ErrUnclear, overloadNote)
 	case c.besidePeer && !l.BesidePeer:
@@ -85,7 +88,9 @@ func problems(before, now *Census, l Limits) []Problem {
 		found = append(found, Problem{kind, fmt.Sprintf(format, args...)})
 	}
 	// Only a block that has become final since the first census may still be on its way.
-	lasted := func(missing blockset.Set) blockset.Set { return missing.Within(blockset.Through(0, before.Newest)) }
+	lasted := func(missing blockset.Set) blockset.Set {
+		return missing.Within(blockset.Range{To: max(before.Newest+1, l.Final)})
+	}
 	lost, late := lasted(now.Lost), lasted(now.unstored(l.From))
 	var doubt string
 	if now.late > 0 {
@@ -94,6 +99,9 @@ func problems(before, now *Census, l Limits) []Problem {
 	if now.Newest+1 < l.Seen {
 		add("lost", "an earlier check saw final blocks up to %d, and the peers now know of none after %d; "+
 			"run a bridge that follows the chain, or if the chain itself was put back, name a new --state folder", l.Seen-1, now.Newest)
+	}
+	if now.Newest+1 < l.Final {
+		add("stale", "blocks up to %d are final, and the peers know of none after %d; run a bridge that follows the chain", l.Final-1, now.Newest)
 	}
 	if len(lost) > 0 {
 		add("lost", "blocks of which no copy was found: %s%s", some(lost.Len(), lost), doubt)
@@ -127,8 +135,8 @@ func problems(before, now *Census, l Limits) []Problem {
 	}
 	if before.full() && now.full() {
 		add("full", "a new block needs %d hosts with room, and it can have %d", item.Quorum, now.HostsWithRoom)
-	} else if len(lost)+len(late) > 0 && now.fullHosts > now.HostsWithRoom { // room cannot be proved
-		add("full", "%d hosts have no room, and the %d that claim some have not stored the missing blocks", now.fullHosts, now.HostsWithRoom)
+	} else if before.mostlyFull() && now.mostlyFull() {
+		add("full", "%d hosts have no room, and only a write can show whether the %d that claim some have it", now.fullHosts, now.HostsWithRoom)
 	}
 	return found
 }
@@ -146,9 +154,6 @@ func (c *Census) unstored(from uint64) blockset.Set {
 	return blockset.Of(blockset.Range{From: 1, To: c.First()}, c.behind()).Within(blockset.Through(from, c.Newest))
 }
 
-// rolledBack reports whether the newest block may be only the word of restored peers. Those that began empty beside them know no better.
-func (c *Census) rolledBack() bool { return c.manyRestored || 2*c.Restored > c.Peers-c.Failing }
-
 // short returns, in order, the shards that are scarce, or have a block of which no copy was shown.
 func (c *Census) short() []item.Shard {
 	shards := slices.AppendSeq(slices.Clone(c.Scarce), shardsOf(c.found.sharding, c.Lost.Union(c.Unproven)))
@@ -158,6 +163,9 @@ func (c *Census) short() []item.Shard {
 func (c *Census) quiet() time.Duration { return time.Duration(c.QuietSeconds) * time.Second }
 
 func (c *Census) full() bool { return c.HostsWithRoom < item.Quorum }
+
+// mostlyFull reports whether the hosts that claim room are a minority, which may be lying.
+func (c *Census) mostlyFull() bool { return c.fullHosts > c.HostsWithRoom }
 
 // common returns the shards that are in both of two ordered lists.
 func common(a, b []item.Shard) []item.Shard {

@@ -190,7 +190,7 @@ func TestCheckFailsOnWhatRepairDoesNotMend(t *testing.T) {
 }
 
 func FuzzDecodeVitals(f *testing.F) {
-	f.Add(census.Vitals{Quiet: time.Hour, Free: 1 << 40, Visited: true, Restored: true}.Encode())
+	f.Add(census.Vitals{Quiet: time.Hour, Free: 1 << 40, Visited: true, Restarted: true}.Encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if v, err := census.DecodeVitals(body); err == nil && (v.Quiet < 0 || v.Free < 0 || !bytes.Equal(v.Encode(), body)) {
 			t.Errorf("%x decodes as %+v", body, v)
@@ -288,41 +288,77 @@ func backUp(n *peertest.Network) (restore func()) {
 	}
 }
 
-// bornAs gives a peer's files the birth that a variable has when the peer starts.
-func bornAs(files *string) func(*peertest.Node, *peer.Config) {
-	return func(_ *peertest.Node, cfg *peer.Config) {
-		birth := *files
-		cfg.Birth = func(string) string { return birth }
-	}
-}
-
 func TestACheckOfRestoredPeersCannotTellUntilABridgeHasRun(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		files := "the first"
-		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 8, ShardBits: 2, Blocks: 8, Configure: bornAs(&files)})
-		expect := func(when string, want error) {
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 8, ShardBits: 2, Blocks: 8})
+		expect := func(when string, want error, withSource ...string) {
 			t.Helper()
-			n.Kill(n.Nodes...)
-			n.Start(n.Nodes...)
-			time.Sleep(20 * time.Second)
-			if c, err := newTaker(t, n).Check(t.Context(), census.Limits{NoIndex: true, Grace: time.Second}); !errors.Is(err, want) || err == nil && len(c.Problems) > 0 {
+			l := census.Limits{NoIndex: true, Grace: time.Second}
+			if c, err := newTaker(t, n).Check(t.Context(), l); !errors.Is(err, want) || err == nil && len(c.Problems) > 0 {
 				t.Errorf("%s: %+v, %v", when, c, err)
 			}
+			if l.Final = 13; !slices.Equal(kinds(t, newTaker(t, n), l), withSource) {
+				t.Errorf("%s, a check that knows the chain's length does not find just %v", when, withSource)
+			}
+		}
+		restart := func(nodes ...*peertest.Node) {
+			n.Kill(nodes...)
+			n.Start(nodes...)
+			time.Sleep(20 * time.Second)
 		}
 		restore := backUp(n)
 		n.Chain.Grow(4)
 		if err := n.Publish(t.Context(), 9, 12); err != nil {
 			t.Fatal(err)
 		}
-		expect("after a restart", nil)
-		files = "copies"
+		expect("after a backfill", nil)
+		restart(n.Nodes[:5]...)
+		expect("after most have restarted", nil)
+		restart(n.Nodes...)
+		expect("after a restart", census.ErrUnclear)
 		restore()
-		expect("after a restore", census.ErrUnclear)
+		expect("after a restore", census.ErrUnclear, "stale")
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		_ = n.Bridge(9, 0).Run(ctx) // it ends only with ctx
 		expect("after a bridge has run", nil)
+	})
+}
+
+// The bridge offers only what the peers have, so they need no newer checkpoint.
+func TestABridgeOverOldBlocksVouchesForNoRestoredPeer(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 8, ShardBits: 2, Blocks: 8})
+		restore := backUp(n)
+		n.Chain.Grow(4)
+		if err := n.Publish(t.Context(), 9, 12); err != nil {
+			t.Fatal(err)
+		}
+		restore()
+		if err := n.Publish(t.Context(), 1, 8); err != nil {
+			t.Fatal(err)
+		}
+		if c, err := newTaker(t, n).Check(t.Context(), census.Limits{NoIndex: true}); err == nil && len(c.Problems) == 0 {
+			t.Errorf("the check passes with blocks %v of 12", c.Stored)
+		}
+	})
+}
+
+func TestAFifthOfLiarsVouchForNoRestoredPeers(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		lie := claimingRoom(func(*peertest.Node) int64 { return 1 << 30 }) // and never that it has restarted
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 25, ShardBits: 2, Blocks: 8, Configure: func(node *peertest.Node, cfg *peer.Config) {
+			if node.Index%5 == 0 {
+				lie(node, cfg)
+			}
+		}})
+		backUp(n)()
+		if c, err := newTaker(t, n).Check(t.Context(), census.Limits{NoIndex: true}); !errors.Is(err, census.ErrUnclear) {
+			t.Errorf("%+v, %v", c, err)
+		}
 	})
 }
 
@@ -371,9 +407,7 @@ func TestACheckFailsOnSnapshotsThatAreBehindAnEarlierCheck(t *testing.T) {
 func TestPeersThatBeganEmptyVouchForNoRestoredOnes(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		files := "the first"
-		n := peertest.New(t, peertest.Options{Seed: 1, Peers: item.Quorum, ShardBits: 2, Blocks: 8, Configure: bornAs(&files)})
-		files = "copies"
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: item.Quorum, ShardBits: 2, Blocks: 8})
 		backUp(n)()
 		for range item.Copies {
 			n.Join()
@@ -398,6 +432,33 @@ func TestAReleasedFileOfAnEarlierPauseAgesNoCheckpoint(t *testing.T) {
 		}
 		n.Start(n.Nodes...)
 		time.Sleep(20 * time.Second)
-		expectProblems(t, newTaker(t, n), "after an upgrade")
+		withSource := limits
+		if withSource.Final = 9; len(kinds(t, newTaker(t, n), withSource)) > 0 {
+			t.Error("after an upgrade, the check finds problems")
+		}
+	})
+}
+
+// No check has run since the snapshots were taken.
+func TestACheckFailsAfterAllPeersGoBackToYoungSnapshots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 8, ShardBits: 2, Blocks: 8})
+		restore := backUp(n)
+		n.Chain.Grow(4)
+		if err := n.Publish(t.Context(), 9, 12); err != nil {
+			t.Fatal(err)
+		}
+		restore()
+		if c, err := newTaker(t, n).Check(t.Context(), census.Limits{NoIndex: true, MaxAge: 30 * time.Minute}); err == nil && len(c.Problems) == 0 {
+			t.Errorf("the check passes with blocks %v of 12", c.Stored)
+		}
+	})
+}
+
+func TestFalseRoomHidesNoFullNetworkBeforeABlockIsMissing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if got := kinds(t, newTaker(t, fullButForLiars(t)), limits); !slices.Contains(got, "full") {
+			t.Errorf("the problems are %v", got)
+		}
 	})
 }

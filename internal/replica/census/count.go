@@ -158,21 +158,25 @@ func (t *Taker) manySay(members []member, says func(member) bool) bool {
 // sumVitals enters what the members say of themselves. The quiet is their median, which a minority cannot move.
 func (t *Taker) sumVitals(c *Census, members []member) {
 	const someBlocks = 1 << 20 // bytes: an ordinary one takes 150 KB
-	hosts, roomy := map[netip.Prefix]bool{}, map[netip.Prefix]bool{}
+	hosts, roomy, fresh := map[netip.Prefix]bool{}, map[netip.Prefix]bool{}, map[netip.Prefix]bool{}
 	var seconds []int64
 	for _, m := range members {
 		if m.vitals == nil {
 			continue
 		}
-		if seconds = append(seconds, int64(m.vitals.Quiet/time.Second)); m.vitals.Restored {
-			c.Restored++
+		if seconds = append(seconds, int64(m.vitals.Quiet/time.Second)); m.vitals.Restarted {
+			c.Restarted++
 		}
 		if host := t.table.Host(m.remote.Peer); t.table.Counts(m.remote.Peer) && !m.hidden {
 			if hosts[host] = true; m.vitals.Free >= someBlocks {
 				roomy[host] = true
 			}
+			if !m.vitals.Restarted {
+				fresh[host] = true
+			}
 		}
 	}
-	c.manyRestored = t.manySay(members, func(m member) bool { return m.vitals != nil && m.vitals.Restored })
+	// A third is more than the liars can be, so one is honest. Without attesters, the chain ends at the pin.
+	c.fresh = 3*len(fresh) > len(hosts) || !t.root.Anchor().Advances()
 	c.HostsWithRoom, c.fullHosts, c.QuietSeconds = len(roomy), len(hosts)-len(roomy), placement.Median(seconds)
 }

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -68,7 +67,7 @@ func (t *Taker) orient(ctx context.Context) error {
 
 // native returns the caller through which all peers are found.
 func (t *Taker) native() routing.Caller {
-	return logsync.Native(t.endpoint, t.root)
+	return routing.Native{Caller: t.endpoint, Network: t.root.Mark()}
 }
 
 // hello asks a peer for n of its neighbours, and notes in the table whether it lives.

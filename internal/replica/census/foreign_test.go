@@ -69,9 +69,9 @@ func unmarked(t *testing.T, n *peertest.Network, log *history.Log) string {
 	return conn.LocalAddr().String()
 }
 
-func TestAPeerThatNamesNoNetworkIsKnownByItsCheckpoint(t *testing.T) {
+func TestAPeerThatNamesNoNetworkIsNotCounted(t *testing.T) {
 	t.Parallel()
-	for has, want := range map[string]int{"ours": 9, "none": 9, "another": 8} {
+	for _, has := range []string{"ours", "none", "another"} {
 		synctest.Test(t, func(t *testing.T) {
 			n := peertest.New(t, peertest.Options{Seed: 3, Peers: 8, ShardBits: 2, Blocks: 4})
 			root, feed := n.Root, history.Feed(n.Chain)
@@ -88,7 +88,7 @@ func TestAPeerThatNamesNoNetworkIsKnownByItsCheckpoint(t *testing.T) {
 			}
 			ours := *n.Root
 			ours.Bootstrap, n.Root = []string{unmarked(t, n, log), ours.Bootstrap[0]}, &ours
-			if c, text := take(t, newTaker(t, n)); c.Peers != want {
+			if c, text := take(t, newTaker(t, n)); c.Peers != 8 {
 				t.Errorf("beside a peer whose checkpoint is %s: %s", has, text)
 			}
 		})
@@ -108,6 +108,23 @@ func TestACensusSaysWhenItFindsOnlyAnotherNetwork(t *testing.T) {
 		n.Kill(n.Nodes...)
 		if _, err := taker.Take(t.Context()); !errors.Is(err, census.ErrNoPeers) || errors.Is(err, census.ErrOtherNetwork) {
 			t.Errorf("with no peers: %v", err)
+		}
+	})
+}
+
+// The other network has the same attesters, and other shards.
+func TestAPeerThatNamesNoNetworkIsNotCountedInAnotherOfItsChain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 3, Peers: 8, ShardBits: 2, Blocks: 4})
+		ours, other := *n.Root, *n.Root
+		other.ShardBits++
+		log := history.NewLog(&other)
+		if err := log.Pull(t.Context(), n.Chain); err != nil {
+			t.Fatal(err)
+		}
+		ours.Bootstrap, n.Root = []string{unmarked(t, n, log), ours.Bootstrap[0]}, &ours
+		if c, text := take(t, newTaker(t, n)); c.Peers != 8 {
+			t.Error(text)
 		}
 	})
 }

@@ -28,8 +28,8 @@ func (c *Census) uncounted() (kinds []string) {
 	return kinds
 }
 
-func (c *Census) restoredAdvice() string {
-	return fmt.Sprintf("%d of %d peers run on copies of their folders, so blocks after %d may be missing; run a bridge that follows the chain", c.Restored, c.Peers, c.Newest)
+func (c *Census) freshnessNote() string {
+	return fmt.Sprintf("freshness is unknown: %d of %d peers have not heard from a bridge since they started, so blocks after %d may be missing", c.Restarted, c.Peers, c.Newest)
 }
 
 // Print writes the census for a person to read.
@@ -52,8 +52,8 @@ func (c *Census) Print(w io.Writer) error {
 	} else {
 		c.printStored(t)
 	}
-	if c.rolledBack() {
-		fmt.Fprintf(t, "Note\t%s\n", c.restoredAdvice())
+	if !c.fresh {
+		fmt.Fprintf(t, "Note\t%s\n", c.freshnessNote())
 	}
 	if c.overloaded {
 		fmt.Fprintf(t, "Note\t%s\n", overloadNote)

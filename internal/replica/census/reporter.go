@@ -30,7 +30,7 @@ type Reporter struct {
 	folder  disk.FS
 	free    func() int64
 	visited func() bool
-	origin  *provenance
+	fresh   *Freshness
 	last    atomic.Pointer[growth]
 }
 
@@ -44,9 +44,10 @@ func (g growth) encode() []byte {
 	return codec.Seal(append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, g.size), uint64(g.at.Unix())), 1))
 }
 
-// NewReporter returns a reporter that goes on from what the folder has. If birth is not nil, it gives the [disk.Birth] of a file there.
-func NewReporter(log *history.Log, folder disk.FS, birth func(name string) string, free func() int64, visited func() bool) *Reporter {
-	r := &Reporter{log: log, folder: folder, free: free, visited: visited, origin: newProvenance(folder, birth)}
+// NewReporter returns a reporter that goes on from what the folder has.
+func NewReporter(log *history.Log, folder disk.FS, fresh *Freshness, free func() int64, visited func() bool) *Reporter {
+	r := &Reporter{log: log, folder: folder, free: free, visited: visited, fresh: fresh}
+	_ = folder.Remove("birth") // an earlier release left it
 	last := growth{log.Size(), time.Now()}
 	if saved, err := disk.ReadFile(folder, quietFile); err == nil {
 		in := codec.Unseal(saved)
@@ -97,12 +98,8 @@ func (r *Reporter) save() *growth {
 
 // Serve implements [transport.Handler].
 func (r *Reporter) Serve(_ context.Context, req transport.Request) transport.Response {
-	in := wire.OpenRequest(req.Body, TypeVitals)
-	final := in.Uvarint()
-	if final > 0 && r.log.Size() >= final {
-		r.origin.confirm()
-	}
+	r.fresh.heard(wire.OpenRequest(req.Body, TypeVitals).Uvarint())
 	v := Vitals{Quiet: max(time.Since(r.last.Load().at), 0), Free: r.free(), Visited: r.visited(), Unprovable: r.log.Unprovable()}
-	v.Restored = in.Finish() == nil && r.origin.restored.Load()
+	v.Restarted = !r.fresh.confirmed()
 	return transport.Response{Body: v.Encode(), Class: transport.Urgent}
 }

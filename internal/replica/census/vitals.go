@@ -13,10 +13,10 @@ import (
 	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
-// TypeVitals begins a request for a peer's [Vitals]. A varint may follow: the size of the history at the asker's archive node, or zero.
+// TypeVitals begins a request for a peer's [Vitals]. A varint follows: the size of the history at the asker's archive node, or zero.
 const TypeVitals wire.Type = 0x42
 
-const visitedFlag, unprovableFlag, restoredFlag = 1, 2, 4
+const visitedFlag, unprovableFlag, restartedFlag = 1, 2, 4
 
 // Vitals is what only a peer can know of itself. None of it can be checked.
 type Vitals struct {
@@ -26,8 +26,8 @@ type Vitals struct {
 	Free int64
 	// Visited says that a host which it had not called has lately got through to it, and that it has not found itself unreachable since.
 	Visited bool
-	// Restored says that its folder is a copy, and that no bridge has found its history current since. Only a request with a size is told so.
-	Restored bool
+	// Restarted says that no bridge has found its history current since it started: see [Freshness].
+	Restarted bool
 	// Unprovable has blocks that it claims, and has found that it cannot prove. Only the first maxUnprovable ranges travel.
 	Unprovable blockset.Set
 }
@@ -42,8 +42,8 @@ func (v Vitals) Encode() []byte {
 	if v.Visited {
 		flags = visitedFlag
 	}
-	if v.Restored {
-		flags |= restoredFlag
+	if v.Restarted {
+		flags |= restartedFlag
 	}
 	if len(v.Unprovable) > 0 {
 		return holdings.AppendBlocks(append(b, flags|unprovableFlag), v.Unprovable[:min(len(v.Unprovable), maxUnprovable)])
@@ -64,8 +64,8 @@ func DecodeVitals(body []byte) (Vitals, error) {
 		return v, r.Finish()
 	}
 	flags := r.Byte()
-	v.Visited, v.Restored = flags&visitedFlag != 0, flags&restoredFlag != 0
-	if flags == 0 || flags > visitedFlag|unprovableFlag|restoredFlag {
+	v.Visited, v.Restarted = flags&visitedFlag != 0, flags&restartedFlag != 0
+	if flags == 0 || flags > visitedFlag|unprovableFlag|restartedFlag {
 		r.Fail("an unknown flag")
 	} else if flags&unprovableFlag != 0 {
 		if v.Unprovable = holdings.ReadBlocks(r, maxUnprovable); len(v.Unprovable) == 0 || !v.Unprovable.Valid() {
