@@ -128,6 +128,8 @@ type Census struct {
 	// lostIndex has the LostIndexItems, and unindexed the stored blocks after the last that has a page. Both are empty in a network with no index.
 	lostIndex expected.Set
 	unindexed blockset.Range
+	// orphans are the blocks of which a locator was found, and no bundle.
+	orphans blockset.Set
 	// lacksIndex says that the network has blocks, and attesters who could sign an index, but too few hosts keep any.
 	lacksIndex bool
 }
@@ -168,6 +170,8 @@ type scope struct {
 	final uint64
 	// forLosses says that whatever no peer shows will be published again.
 	forLosses bool
+	// forOrphans asks for [Census.orphans].
+	forOrphans bool
 }
 
 // Take questions and audits every peer that it can find. Its sample of heads begins with some blocks: an earlier census's Incomplete.
@@ -201,6 +205,9 @@ func (t *Taker) take(ctx context.Context, s scope, again []uint64, confirm func(
 	besidePeer := confirm(ctx, members, live)
 	c := q.count(ctx, members, size, again)
 	c.overloaded, c.besidePeer = overloaded, besidePeer
+	if s.forOrphans {
+		c.orphans = q.located(ctx, members, blockset.Of(blockset.Through(1, c.Newest)).Minus(c.found.blocks(size)))
+	}
 	if err := context.Cause(ctx); err != nil {
 		return nil, err
 	}

@@ -135,7 +135,7 @@ func problems(before, now *Census, l Limits) []Problem {
 	}
 	if before.full() && now.full() {
 		add("full", "a new block needs %d hosts with room, and it can have %d", item.Quorum, now.HostsWithRoom)
-	} else if before.mostlyFull() && now.mostlyFull() {
+	} else if written := now.Stored.To > before.Stored.To && len(lost)+len(late) == 0; now.mostlyFull() && !written {
 		add("full", "%d hosts have no room, and only a write can show whether the %d that claim some have it", now.fullHosts, now.HostsWithRoom)
 	}
 	return found

@@ -63,19 +63,27 @@ func (t inquiry) drawLocated(ctx context.Context, remote holdings.Remote, below 
 		if p.Section.Kind != item.Locator || p.Claim.Count == 0 {
 			continue
 		}
-		var read fetch.Result
-		err := t.line.ask(ctx, func() error {
-			ctx, cancel := context.WithTimeout(ctx, audit.Allowance(audit.Credit))
-			defer cancel()
-			entry, err := remote.Sample(ctx, p.Section, rand.IntN(p.Claim.Count))
-			if err == nil {
-				read, err = t.fetcher.From(ctx, remote.Peer, fetch.Want{Key: entry.Key, Upkeep: true})
-			}
-			return err
-		})
-		if err == nil && read.Header.Number() < below {
-			return read.Header.Number(), true
+		if block, ok := t.locatorAt(ctx, remote, p.Section, rand.IntN(p.Claim.Count)); ok && block < below {
+			return block, true
 		}
 	}
 	return 0, false
+}
+
+// locatorAt returns the block of the locator at a position in a section, if a peer serves one that belongs there.
+func (t inquiry) locatorAt(ctx context.Context, remote holdings.Remote, s holdings.Section, position int) (uint64, bool) {
+	var read fetch.Result
+	err := t.line.ask(ctx, func() error {
+		ctx, cancel := context.WithTimeout(ctx, audit.Allowance(audit.Credit))
+		defer cancel()
+		entry, err := remote.Sample(ctx, s, position)
+		if err == nil {
+			read, err = t.fetcher.From(ctx, remote.Peer, fetch.Want{Key: entry.Key, Upkeep: true})
+		}
+		return err
+	})
+	if err != nil {
+		return 0, false
+	}
+	return read.Header.Number(), s.Blocks.Has(read.Header.Number())
 }

@@ -165,7 +165,8 @@ const manifestHeadSize = sumSize + 4 + 1
 // The bits of the last byte of that head.
 const lostBit, journaledBit, emptiedBit, journalAwayBit = 1, 2, 4, 8
 
-const unnamedBundlesBit, unnamedIndexBit = 16, 32
+// unlistedBit stays for good: see [Store.Unlisted].
+const unnamedBundlesBit, unnamedIndexBit, unlistedBit = 16, 32, 64
 
 // encode returns a checksum, the length that it covers, those bits, and the pages.
 func (m *manifest) encode() []byte {

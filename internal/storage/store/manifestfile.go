@@ -57,10 +57,10 @@ func openManifest(f *folder, found listing, openedBefore bool) *manifest {
 		}
 	}
 	for _, c := range sound {
-		m.upgrading |= c.bits & (unnamedBundlesBit | unnamedIndexBit)
+		m.upgrading |= c.bits & (unnamedBundlesBit | unnamedIndexBit | unlistedBit)
 	}
 	if first && len(m.pages) > 0 {
-		m.upgrading |= unnamedBundlesBit
+		m.upgrading |= unnamedBundlesBit | unlistedBit
 	}
 	// A damaged copy is kept until the manifest is whole, since its operator may have a good one to put in its place.
 	if len(sound) == 1 && whole && len(damaged) > 0 {

@@ -22,22 +22,3 @@ func TestItemsFillHalfOfASmallStoreOnLargeClusters(t *testing.T) {
 		t.Errorf("it is full with %d bytes of items", stats.Bundles.Bytes+stats.Locators.Bytes)
 	}
 }
-
-// See journal/bugs/damage-before-an-upgrade.md.
-func TestAShardThatAFolderOfTheFirstReleaseHasWhollyLostIsInDoubt(t *testing.T) {
-	mem := releasedFolder(t, "v2")
-	if takeOut(t, mem, "bundles-000002"); len(open(t, mem, roomy).Doubts()) == 0 {
-		t.Error("it has no doubt")
-	}
-}
-
-// See journal/bugs/damage-before-an-upgrade.md.
-func TestAWholeFolderWaitsForNoBlockBeforeTheNetworksFirst(t *testing.T) {
-	mem, m := disktest.NewMem(), newMaker(3)
-	s := open(t, mem, roomy)
-	must(t, s.Put(append(m.blocks(3, 5, 100, 40), m.blocks(50, 52, 100, 40)...)))
-	s.manifest.upgrading, s.manifest.dirty = unnamedBundlesBit, true
-	if must(t, s.Close()); len(open(t, mem, roomy).Doubts()) > 0 {
-		t.Error("it has doubts")
-	}
-}

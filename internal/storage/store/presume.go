@@ -1,10 +1,7 @@
 package store
 
 import (
-	"maps"
-	"math"
 	"slices"
-	"sync"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/proof/expected"
@@ -20,9 +17,6 @@ import (
 func (m *manifest) unnamed() (ids []tableID) {
 	bundles, index := m.upgrading&unnamedBundlesBit != 0, m.upgrading&unnamedIndexBit != 0
 	for id := range m.tables() {
-		if id.kind() == item.Locator && bundles { // which may be the only trace of a file of bundles
-			id = tableOf(item.Bundle, id.shard())
-		}
 		switch {
 		case !id.hasPositions():
 		case id.kind() == item.Bundle && (bundles || len(m.holding(id).items) == 0):
@@ -44,17 +38,13 @@ func (s *Store) presume(unnamed []tableID) error {
 	if len(unnamed) == 0 {
 		return nil
 	}
-	all, stored := s.blockSpan(), sync.OnceValue(func() blockset.Set { return closeChanceGaps(s.locatedBlocks()) })
+	all := s.blockSpan()
 	for _, id := range unnamed {
 		list := expected.List{Kind: id.kind(), Sharding: s.sharding, Shard: id.shard()}
 		var positions []Range
 		switch id.kind() {
 		case item.Bundle:
-			if len(s.manifest.holding(id).files) > 0 {
-				positions = append(positions, list.Of(all))
-			} else { // Nothing is known to be lost, so it must not wait for blocks that no peer was ever given.
-				positions = list.OfAll(stored())
-			}
+			positions = append(positions, list.Of(all))
 		case item.Tile:
 			positions = append(positions, list.Of(blockset.One(0)))
 		case item.Page:
@@ -63,18 +53,50 @@ func (s *Store) presume(unnamed []tableID) error {
 				positions = append(positions, blockset.One(page.Position(s.sharding)))
 			}
 		}
-		presumed := holding{items: blockset.Of(positions...)}
-		if len(presumed.items) == 0 {
-			continue
-		} else if len(s.manifest.holding(id).files) == 0 {
-			presumed.files = []segment{presumedFile}
-		}
-		s.manifest.add(id, presumed)
-		if err := s.review(id); err != nil {
+		if err := s.presumeItems(id, blockset.Of(positions...)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *Store) presumeItems(id tableID, positions blockset.Set) error {
+	presumed := holding{items: positions}
+	if len(positions) == 0 {
+		return nil
+	} else if len(s.manifest.holding(id).files) == 0 {
+		presumed.files = []segment{presumedFile}
+	}
+	s.manifest.add(id, presumed)
+	return s.review(id)
+}
+
+// Unlisted reports whether the folder comes from a release that kept no manifest. It may then have lost whole
+// files of bundles without a trace, and only the network can say whether any is missed: see [Store.Presume].
+func (s *Store) Unlisted() bool {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	return s.manifest.upgrading&unlistedBit != 0
+}
+
+// Presume takes the store to have been given the bundles of some blocks. Those that it lacks become a [Doubt].
+func (s *Store) Presume(blocks blockset.Set) error {
+	positions := map[item.Shard]blockset.Set{}
+	for block := range blocks.Values() {
+		shard := s.sharding.Of(item.BundleKey(block))
+		of := positions[shard]
+		of.Add(expected.List{Kind: item.Bundle, Sharding: s.sharding, Shard: shard}.Of(blockset.One(block)))
+		positions[shard] = of
+	}
+	return s.change(func() error {
+		defer s.version.Add(1)
+		for shard, of := range positions {
+			if err := s.presumeItems(tableOf(item.Bundle, shard), of); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // presumedFile stands in a manifest for a file that the folder may never have had, so its absence is no fault.
@@ -93,58 +115,6 @@ func (s *Store) blockSpan() (blocks Range) {
 		}
 	}
 	return blocks
-}
-
-// locatedBlocks returns those of which the store can read a locator.
-func (s *Store) locatedBlocks() (blocks blockset.Set) {
-	found := map[uint64]bool{}
-	for _, id := range slices.Collect(s.tableIDs) {
-		if id.kind() == item.Locator {
-			entries, _ := s.lookIn(id).entries(All)
-			for _, e := range entries {
-				found[e.block] = true
-			}
-		}
-	}
-	for _, block := range slices.Sorted(maps.Keys(found)) {
-		blocks.Add(blockset.One(block))
-	}
-	return blocks
-}
-
-// closeChanceGaps returns the blocks that a network must have stored, given those of which a peer has a locator.
-// A peer has only some shards, so chance leaves short gaps in those. A longer one may be a backfill's.
-func closeChanceGaps(located blockset.Set) (stored blockset.Set) {
-	const (
-		// A gap is chance unless it is less likely than this.
-		unlikely = 1e-4
-		// A step of over so many times the median says nothing of what is likely.
-		outlier = 16
-	)
-	var steps []uint64 // from each block to the next
-	for i, run := range located {
-		if steps = append(steps, slices.Repeat([]uint64{1}, int(run.Len()-1))...); i > 0 {
-			steps = append(steps, run.From-located[i-1].To+1)
-		}
-	}
-	if slices.Sort(steps); len(steps) == 0 {
-		return located
-	}
-	var blocks, hits float64
-	for _, step := range steps {
-		if step <= outlier*steps[(len(steps)-1)/2] {
-			blocks, hits = blocks+float64(step), hits+1
-		}
-	}
-	next := uint64(1) // Block 0's bundle is never stored.
-	for _, run := range located {
-		if gap := (Range{From: next, To: run.From}); math.Pow(1-hits/(blocks+1), float64(gap.Len())) >= unlikely {
-			stored.Add(gap)
-		}
-		stored.Add(run)
-		next = run.To
-	}
-	return stored
 }
 
 // accountsForItsFiles reports whether every byte of the table's files is listed or omitted.

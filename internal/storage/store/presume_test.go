@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"math/rand/v2"
 	"path"
 	"slices"
 	"strings"
@@ -71,12 +70,18 @@ func TestBundlesThatAFolderOfTheFirstReleaseHasLostAreInDoubt(t *testing.T) {
 	for _, c := range []struct {
 		gone  string
 		block uint64
-		sure  bool // an index is left, and not only locators
-	}{{"bundles-000001", 4, false}, {"bundles-000002.v2-3e3302c8-0c609e71.data", 2, true}} {
+		sure  bool // an index is left, so the folder knows without the network
+	}{{"bundles-000001", 4, false}, {"bundles-000002", 2, false}, {"bundles-000002.v2-3e3302c8-0c609e71.data", 2, true}} {
 		mem := releasedFolder(t, "v2")
 		takeOut(t, mem, c.gone)
 		for range 2 {
 			s := open(t, mem, roomy)
+			if !s.Unlisted() {
+				t.Fatalf("without %s, it would not ask the network", c.gone)
+			}
+			if !c.sure {
+				must(t, s.Presume(blockset.Of(blockset.One(c.block))))
+			}
 			if d := s.Doubts(); len(d) != 1 || len(d[0].Items) != 1 || d[0].Items[0].Block != c.block {
 				t.Errorf("without %s, the doubts are %+v", c.gone, d)
 			}
@@ -91,39 +96,43 @@ func TestAnUpgradeThatIsCutShortForgetsNoLoss(t *testing.T) {
 	for n, reached := 0, new(true); *reached; n++ {
 		mem := releasedFolder(t, "v2")
 		takeOut(t, mem, "bundles-000001")
+		takeOut(t, mem, "bundles-000002.v2-3e3302c8-0c609e71.data")
 		reached = failAt(mem, n, forever, disktest.ErrPowerLost)
 		_, _ = tryOpen(mem, roomy, testConfig)
-		if d := open(t, mem.Clone(), roomy).Doubts(); len(d) != 1 || len(d[0].Items) != 1 {
-			t.Fatalf("after a kill at change %d, the doubts are %+v", n, d)
+		if s := open(t, mem.Clone(), roomy); len(s.Doubts()) != 1 || len(s.Doubts()[0].Items) != 1 || !s.Unlisted() {
+			t.Fatalf("after a kill at change %d, the doubts are %+v, and it is unlisted: %t", n, s.Doubts(), s.Unlisted())
 		}
 	}
 }
 
-// The peer has the locators of one block in three, and lacks the bundles of one shard.
-func TestLostBundlesAreInDoubtWithoutTheirLocators(t *testing.T) {
-	const shard = 3
-	for seed := range uint64(20) {
-		mem, random := disktest.NewMem(), rand.New(rand.NewPCG(seed, 0))
-		var kept []item.Verified
-		var lost []Missing
-		m, located := newMaker(byte(seed)), map[uint64]bool{1: true, 100: true, 201: true, 300: true}
-		for block := range uint64(300) {
-			located[block] = located[block] || random.IntN(3) == 0
+func TestOnlyAFolderThatHadNoManifestIsUnlisted(t *testing.T) {
+	mem := disktest.NewMem()
+	s := open(t, mem, roomy)
+	must(t, errors.Join(s.Put(newMaker(3).blocks(1, 3, 100, 40)), s.Close()))
+	if s.Unlisted() || open(t, mem, roomy).Unlisted() || open(t, releasedFolder(t, "v4"), roomy).Unlisted() {
+		t.Error("a folder with a manifest is unlisted")
+	}
+}
+
+func TestAPresumedBundleIsInDoubtUntilItIsStored(t *testing.T) {
+	s, items := open(t, disktest.NewMem(), roomy), newMaker(3).blocks(1, 40, 100, 4)
+	must(t, s.Put(items[:len(items)/2]))
+	before := s.Version()
+	must(t, s.Presume(blockset.Of(Range{From: 1, To: 40})))
+	var lacking, doubted int
+	for block := range uint64(39) {
+		if !s.Has(item.BundleKey(block + 1)) {
+			lacking++
 		}
-		for _, v := range slices.Concat(m.blocks(1, 101, 100, 4), m.blocks(201, 301, 100, 4)) {
-			if it := v.Item(); it.Key.Kind == item.Bundle && testConfig.Sharding.Of(it.Key) == shard {
-				lost = append(lost, Missing{item.Bundle, it.Block, Digest(it.Key)})
-			} else if it.Key.Kind == item.Bundle || located[it.Block] {
-				kept = append(kept, v)
-			}
-		}
-		s := open(t, mem, roomy)
-		must(t, s.Put(kept))
-		s.manifest.upgrading, s.manifest.dirty = unnamedBundlesBit, true
-		must(t, s.Close())
-		if d := open(t, mem, roomy).Doubts(); len(d) != 1 || len(d[0].Items) != len(lost) || !d[0].ShownBy(lost) {
-			t.Errorf("with seed %d it has lost %d bundles, and its doubts are %v", seed, len(lost), d)
-		}
+	}
+	for _, d := range s.Doubts() {
+		doubted += len(d.Items)
+	}
+	if lacking == 0 || doubted != lacking || s.Version() == before {
+		t.Errorf("it lacks %d bundles, and doubts %d", lacking, doubted)
+	}
+	if must(t, s.Put(items)); len(s.Doubts()) > 0 {
+		t.Errorf("once they are stored, the doubts are %v", s.Doubts())
 	}
 }
 
@@ -162,6 +171,16 @@ func TestAWholeFolderWaitsForNoGapInTheChain(t *testing.T) {
 	mem, m := disktest.NewMem(), newMaker(3)
 	s := open(t, mem, roomy)
 	must(t, s.Put(slices.Concat(m.blocks(1, 3, 100, 40), m.blocks(50, 52, 100, 40))))
+	s.manifest.upgrading, s.manifest.dirty = unnamedBundlesBit, true
+	if must(t, s.Close()); len(open(t, mem, roomy).Doubts()) > 0 {
+		t.Error("it has doubts")
+	}
+}
+
+func TestAWholeFolderWaitsForNoBlockBeforeTheNetworksFirst(t *testing.T) {
+	mem, m := disktest.NewMem(), newMaker(3)
+	s := open(t, mem, roomy)
+	must(t, s.Put(append(m.blocks(3, 5, 100, 40), m.blocks(50, 52, 100, 40)...)))
 	s.manifest.upgrading, s.manifest.dirty = unnamedBundlesBit, true
 	if must(t, s.Close()); len(open(t, mem, roomy).Doubts()) > 0 {
 		t.Error("it has doubts")
