@@ -79,6 +79,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [upkeep](upkeep.md) | Doubted peers stop copying, and newcomers beyond the radius wait in reserve | |
 | [pull-bytes](pull-bytes.md) | A pull names its code by hash, and shares stubs | |
 | [status-check](status-check.md) | `status --check` takes the checkpoint's age from the peers | |
+| [freshness](freshness.md) | A check passes only if a bridge or the node vouches for the newest block | |
 | [status-beside-a-peer](status-beside-a-peer.md) | On a peer's machine, a copy counts only if dialers reach it and a stranger has | |
 | [real-use](real-use.md) | The tools tried as a new user would: four faults, timings, and Windows | |
 | [write-path](write-path.md) | One offer for each peer, and peers pass bundles on | its pacing, by [placer](placer.md) and [shuffle](shuffle.md) |

@@ -37,3 +37,5 @@ And after a devnet's whole chain was put back, the advice could not help. The me
 
 Seven full hosts and five that lie about room say just what seven full hosts and five new ones say, and the latter is the manual's cure for `full`. Only a write tells them apart, and `status` has no block to write.
 A rule that discounts a share of the hosts would fail the cured network too. So the check says `full` once a block goes unstored, which loses nothing: that block was never confirmed.
+
+**Since replaced.** [freshness.md](../freshness.md) has the design that ended birth files and false room.

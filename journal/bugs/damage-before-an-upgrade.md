@@ -53,3 +53,23 @@ A tester (a model) found these by reading.
 
 - An index with no data file was deleted even if the manifest that records the loss could not be saved. It now goes with that save: `TestAnUpgradeOnAFullDiskForgetsNoLoss`.
 - For a missing journal of an earlier release, the advice named a file of version 5, which had never existed. It now has `v*`: `TestTheAdviceFitsAnOlderReleasesJournal`.
+
+## Asking the network
+
+The rules above guessed from one folder, and erred both ways: a shard that was wholly lost, or blocks after the last locator, left no trace, and a short gap from block 1 passed for a loss. Two open tests asked for both to end.
+From the folder alone that is impossible. A folder that has lost every file of a shard has the same bytes as one that never had the shard.
+
+**Fix.** The manifest keeps one bit for good: this folder once had none. Before such a folder retires, it takes a census, and looks in every shard for locators of the blocks whose bundle nobody showed.
+Each locator is fetched and proved, so a liar can add no block. Those blocks become doubts, which end as any other. `closeChanceGaps` and `locatedBlocks` are deleted.
+
+| option | why not |
+| --- | --- |
+| wait for every block of the expected list that nobody has | a whole folder would wait for `--from`, `--to` and every gap of a backfill |
+| a census before every retirement | all of 20,000 peers are asked each time, and every peer would wait for others' losses |
+| only the lost blocks of shards near the peer | after growth, an old holder can be anywhere |
+
+**Tests.** `TestOrphansAreTheLostBlocksAndNoGap`, `TestBundlesThatAFolderOfTheFirstReleaseHasLostAreInDoubt`, and `returns/whole_shard_lost_before_an_upgrade.py` on real processes.
+
+**Cost.** One census for such a retirement. If the network has lost blocks, the folder waits even for those that it never had, until a bridge stores them or it is given `--abandon`.
+
+**What cannot be told.** A block that has lost its bundle and all its locators on every peer is the same as one that was never stored. And a folder that an earlier release upgraded has no such bit.
