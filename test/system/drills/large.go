@@ -96,7 +96,7 @@ func (n *network) conclude(ctx context.Context, from time.Time, stop func()) err
 	}
 	n.within(ctx, "8 copies on disks", from, func() error { return shortfall(items, n.holders(everyShard), 8) })
 	n.within(ctx, "8 by status", from, func() error {
-		r := n.run(ctx, "status --root root.json --json --check --grace 0s --max-age 0")
+		r := n.run(ctx, "status --root root.json --json --check --grace 0s --max-age 0 --newest %d", largeBlocks)
 		var status struct {
 			Shards []int `json:"shards_by_copies"`
 		}

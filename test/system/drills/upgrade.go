@@ -64,7 +64,7 @@ func Upgrade(ctx context.Context, c drive.Setup, older drive.Program) error {
 	}
 	n.keepsBans(ctx, banned)
 	progress, _ := folder.ReadProgress("bridge") // the first releases placed no index
-	r = n.run(ctx, "status --root root.json --check --grace 0s --no-index=%t", len(progress.Indexed) == 0)
+	r = n.run(ctx, "status --root root.json --check --grace 0s --newest %d --no-index=%t", blocks, len(progress.Indexed) == 0)
 	n.expect("status finds no problem after an upgrade", r.Code == 0, r.Stdout+r.Stderr)
 	_, noKeyFile := os.Stat("chain/attester-1.key")
 	if err := n.moveKeys(ctx); err != nil {
