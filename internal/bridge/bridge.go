@@ -116,6 +116,8 @@ type Bridge struct {
 	signed    atomic.Uint64            // the blocks whose tables the source has last had signed
 	sawIndex  atomic.Bool              // the source has said that it keeps one
 	indexGone atomic.Bool              // see [errIndexGone]
+	// ledger is nil unless the bridge has a last block, and no partners.
+	ledger *ledger
 	// These are nil without partners.
 	shuffler *shuffler
 	depot    *depot
@@ -171,6 +173,8 @@ func Open(cfg Config) (*Bridge, error) {
 	b.sender.Cached = b.packer.blob
 	if b.placer = newPlacer(b); len(cfg.Partners) > 1 {
 		b.shuffler, b.depot = newShuffler(b), newDepot(b)
+	} else if cfg.To != 0 {
+		b.ledger = newLedger(b.sharding)
 	}
 	return b, nil
 }
@@ -178,8 +182,8 @@ func Open(cfg Config) (*Bridge, error) {
 // Progress returns what the bridge has durably achieved. It is safe at any time.
 func (b *Bridge) Progress() Progress { return b.journal.durable.Load().clone() }
 
-// Run publishes until the range is settled and no partner needs it, and returns
-// nil; or until ctx ends, and returns its error unless the range is settled. It fails if the source is not of the root file's
+// Run publishes until the range is settled, the peers show that they hold it, and no partner needs it, and returns
+// nil; or until ctx ends, and returns its error. It fails if the source is not of the root file's
 // chain or gives up the index of the range, or the folder cannot be written. Anything else it waits out.
 func (b *Bridge) Run(ctx context.Context) error {
 	defer func() { _ = b.spool.clear() }() // the next start tries again
@@ -214,7 +218,7 @@ func (b *Bridge) Run(ctx context.Context) error {
 			return nil
 		})
 	}
-	rechecked := make(chan struct{}) // is closed once what earlier runs settled is known to be there
+	rechecked := make(chan struct{}) // is closed once the peers have shown that they have what is settled
 	tasks.Go(func() error { return b.journal.run(running) })
 	tasks.Go(func() error { b.watchFolder(running); return nil })
 	tasks.Go(func() error {
@@ -278,6 +282,9 @@ func (b *Bridge) Run(ctx context.Context) error {
 		if b.cfg.To != 0 {
 			start(func(ctx context.Context) error {
 				err := b.recheck(ctx, earlier)
+				if err == nil && b.ledger != nil {
+					err = b.takeStock(ctx)
+				}
 				if err == nil {
 					close(rechecked)
 				}

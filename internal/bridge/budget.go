@@ -29,7 +29,9 @@ const (
 // These are the memory that an item takes, beside that of its record.
 const (
 	// placedOverhead is its share of a lot that is queued at nine peers.
-	placedOverhead = 650
+	placedOverhead = 650 + quorumOverhead
+	// quorumOverhead is the part of that for the lot's signers, which are kept until its block is stored.
+	quorumOverhead = 200
 	// handedOverhead is that of one which a partner places, with its signers.
 	handedOverhead = 250
 	// receivedOverhead is that of a partner's item. Its lot is a large one, but it has a stub of its own, and is in nine receipts.

@@ -40,6 +40,8 @@ type lot struct {
 
 	placings        []placing
 	stored, settled bool
+	// quorum is nil until it is stored, and unless a block's roll call needs it.
+	quorum *quorum
 	// letGo says that it is settled only for the planner: a slow peer still lacks it.
 	letGo bool
 	// promised says that its receipts and open offers make a quorum, and as many hosts as are wanted.
@@ -86,9 +88,6 @@ func (l *lot) crowded(p *peer) bool {
 // counts reports whether a placing has a receipt that counts.
 func (l *lot) counts(at placing) bool { return at.stage == sound && !l.discounts(at.peer) }
 
-// lasts reports whether a placing has a receipt that counts, from a peer that may still be alive. Only those settle a lot.
-func (l *lot) lasts(at placing) bool { return l.counts(at) && !at.peer.seemsDead() }
-
 func (l *lot) inCore(p *peer) bool { return uint64(p.ID)^l.point <= l.region.core && !l.crowded(p) }
 
 // awaitsCore reports whether a peer in the core has yet to sign, and is about to. The first
@@ -122,7 +121,7 @@ type placing struct {
 	stage stage
 	// batch has the peer's receipt, once it has signed.
 	batch *admit.Cutter
-	// lapses is the peer's count when it signed. Its next failed spot check voids the receipt.
+	// lapses is the peer's count when it signed. Its next lapse voids the receipt.
 	lapses int
 }
 
@@ -179,6 +178,7 @@ func (l *lot) markStale() {
 func (l *lot) sign(p *peer, batch *admit.Cutter) {
 	l.move(p, sound)
 	l.placings[l.find(p)] = placing{p, sound, batch, p.lapses}
+	l.noteSigners()
 }
 
 // A hostSet is a few distinct hosts, as [history.HostRule.Of] gives them.
@@ -194,19 +194,15 @@ func (s hostSet) with(host netip.Prefix) hostSet {
 }
 
 // holders counts the distinct hosts whose receipts count.
-func (l *lot) holders() int { return l.hostsWith(l.counts) }
-
-func (l *lot) hostsWith(match func(placing) bool) int {
+func (l *lot) holders() int {
 	set := make(hostSet, 0, 2*item.Copies)
 	for _, at := range l.placings {
-		if match(at) {
+		if l.counts(at) {
 			set = set.with(at.peer.host.prefix)
 		}
 	}
 	return len(set)
 }
 
-// void reports whether a receipt has lost its worth: its peer has failed a spot check since, or is not at that address.
-func (at placing) void() bool {
-	return at.stage == sound && (at.lapses != at.peer.lapses || at.peer.gone)
-}
+// void reports whether a placing has a receipt that has lost its worth.
+func (at placing) void() bool { return at.stage == sound && signature{at.peer, at.lapses}.void() }

@@ -84,15 +84,18 @@ type peer struct {
 	mostBytes  int
 	// strikes counts failed offers in a row, and doubts failed spot checks since one of a bundle passed.
 	strikes, doubts int
-	// lapses counts all the spot checks that it has failed.
+	// lapses counts the times that it has failed a spot check, or has been found dead.
 	lapses      int
 	restUntil   time.Time
 	penaltyEnds time.Time
 	// tried is when its last offer began, and retrials how many more it must fail before an outage no longer explains that it is down.
 	tried    time.Time
 	retrials int
-	// silent says that its last offer got no answer at all.
-	silent bool
+	// pingedAt is when the last ping that has ended was sent, and aliveAt the last that it has answered. pinging says that another is open.
+	pingedAt, aliveAt time.Time
+	pinging           bool
+	// signedFor has the points of the shards that it has signed for, if the bridge will take stock.
+	signedFor map[uint64]bool
 	// noIndexUntil is when it may be offered pages and tiles again.
 	noIndexUntil time.Time
 
@@ -123,8 +126,8 @@ func (p *peer) prompt() bool { return p.standing == working && p.late == 0 && !p
 // takesOffers reports whether the peer is expected to take its share, however slowly.
 func (p *peer) takesOffers() bool { return p.standing == working || p.standing == slow }
 
-// seemsDead reports whether the peer is down for its silence, on a line that works.
-func (p *peer) seemsDead() bool { return p.standing == down && p.silent && p.retrials == 0 }
+// discredited reports whether the peer has failed its last spot check, or turns clients away.
+func (p *peer) discredited() bool { return p.lapses > 0 && p.proof == noProof || p.aloof }
 
 func (p *peer) lags(now time.Time) bool { return now.Before(p.lagsUntil) }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/overlay/routing"
 )
 
 // roundEvents is how many may wait for a round: one of every open offer, and as many of partners.
@@ -84,6 +85,7 @@ func (p *placer) run(ctx context.Context) error {
 		tick       <-chan time.Time
 		pl         = newPlanner(p.cfg.Root.Hosts, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	)
+	pl.takesStock = p.ledger != nil
 	defer deliveries.Wait()
 	defer close(p.ended)
 	meet := func() {
@@ -125,6 +127,15 @@ func (p *placer) run(ctx context.Context) error {
 				out := p.deliver(ctx, o)
 				p.tell(ctx, func(pl *planner, now time.Time) { pl.conclude(out, now) })
 			})
+		}
+		for _, c := range do.pings {
+			deliveries.Go(func() {
+				err := routing.Ping(ctx, p.endpoint, c.peer.Contact)
+				p.tell(ctx, func(pl *planner, _ time.Time) { pl.pinged(c, err == nil) })
+			})
+		}
+		for _, r := range do.decided {
+			r.done(!r.failed)
 		}
 		if len(do.stored) > 0 && p.shuffler != nil {
 			p.shuffler.placed.Store(int64(time.Since(p.shuffler.started)))

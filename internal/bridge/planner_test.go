@@ -265,15 +265,23 @@ func TestALotIsNotSettledOnSignersThatAreKnownToBeDead(t *testing.T) {
 		for range 500 {
 			m.addLot(m.random.Uint64(), backfill)
 		}
-		bereft := 0
+		bereft, signers := 0, map[*lot][]*peer{}
+		m.onStored = func(l *lot) {
+			for _, at := range l.placings {
+				if at.stage == sound {
+					signers[l] = append(signers[l], at.peer)
+				}
+			}
+		}
 		m.onSettled = func(l *lot) {
 			var live hostSet
 			for _, at := range l.placings {
 				if at.stage == sound && at.peer.standing != down {
 					live = live.with(at.peer.host.prefix)
-				} else if at.stage == sound {
-					bereft++
 				}
+			}
+			if slices.ContainsFunc(signers[l], func(p *peer) bool { return p.standing == down }) {
+				bereft++
 			}
 			if len(live) < item.Copies {
 				t.Fatalf("seed %d: a lot is settled on %d hosts, of which %d may be alive", seed, l.holders(), len(live))
@@ -430,5 +438,22 @@ func TestLatePeersCostOnlySoManyStandIns(t *testing.T) {
 	}
 	if added, most := queued()-before, 2*(mostStandIns+int(waited.Seconds())*standInTrickle); added > most {
 		t.Errorf("%d MB were queued, and %d MB more since every peer was busy", before>>20, added>>20)
+	}
+}
+
+// Five hosts near the lot have room, and so many peers have none that trying each would take minutes.
+func TestAStoredLotDoesNotSearchTheWholeTable(t *testing.T) {
+	const peers, gap = 2000, math.MaxUint64 / 2000
+	m := newModel(1)
+	for i := range peers {
+		c := conduct{answer: noRoom}
+		if i < item.Quorum {
+			c = honestly
+		}
+		m.addPeer(uint64(i)*gap+1, i, c)
+	}
+	m.addLot(0, backfill)
+	if r := m.run(t, peers); r.offers > 2*farShells*item.Copies {
+		t.Errorf("%+v", r)
 	}
 }

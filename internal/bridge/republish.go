@@ -92,20 +92,25 @@ func (b *Bridge) recheck(ctx context.Context, earlier Progress) error {
 			if err := locators.run(ctx, l, earlier.Settled); err != nil {
 				return err
 			}
-			if err := l.drain(ctx); err != nil || len(lost.index) == 0 {
-				return err
-			}
-			l = newLane(b, backfill, againShare)
-			if err := l.dispatch(ctx, l.loadIndex(ctx, l.lostJobs(lost.index))); err != nil {
-				return b.outliveIndex(ctx, err)
-			}
-			return l.drain(ctx)
+			return l.endWithIndex(ctx, lost.index)
 		}
 		if err := beat.Sleep(ctx, recountAfter); err != nil {
 			return err
 		}
 		b.warner.warn("waiting for enough peers to show that they still have the settled blocks")
 	}
+}
+
+// endWithIndex returns once all that the lane has published is settled, and then some pages and tiles. The lane can take no more.
+func (l *lane) endWithIndex(ctx context.Context, lost expected.Set) error {
+	if err := l.drain(ctx); err != nil || len(lost) == 0 {
+		return err
+	}
+	l = newLane(l.Bridge, backfill, againShare)
+	if err := l.dispatch(ctx, l.loadIndex(ctx, l.lostJobs(lost))); err != nil {
+		return l.outliveIndex(ctx, err)
+	}
+	return l.drain(ctx)
 }
 
 // restore publishes the lost blocks, and returns the rescan that the lost locators call for.

@@ -13,6 +13,8 @@ type group struct {
 	room *room
 	// delivery is nil unless the items are a partner's.
 	delivery *delivery
+	// rollCall, if not nil, is what a block needs beside its items' quorums.
+	rollCall *rollCall
 }
 
 func newGroup(items int, r *room, onStored, onSettled func()) *group {
@@ -25,6 +27,14 @@ func newGroup(items int, r *room, onStored, onSettled func()) *group {
 func (g *group) grow(items int) {
 	g.unstored.Add(int32(items))
 	g.unsettled.Add(int32(items))
+}
+
+// keeps returns the part of an item's weight that the group holds until its roll call is decided.
+func (g *group) keeps(w weight) weight {
+	if g.rollCall == nil {
+		return weight{}
+	}
+	return weight{heap: min(w.heap, quorumOverhead)}
 }
 
 // A ticket is one item's place in its group.
@@ -53,11 +63,15 @@ func (l *lot) countSettled() {
 		if l.letGo {
 			t.group.letGo.Store(true)
 		}
-		if t.group.room != nil {
-			t.group.room.release(t.weight)
-		}
-		if t.group.unsettled.Add(-1) == 0 {
-			t.group.onSettled()
-		}
+		t.settle()
+	}
+}
+
+func (t ticket) settle() {
+	if t.group.room != nil {
+		t.group.room.release(t.weight)
+	}
+	if t.group.unsettled.Add(-1) == 0 {
+		t.group.onSettled()
 	}
 }

@@ -22,6 +22,6 @@
 
 **Cost.** A signer that restarts in a backfill may cause one more copy of each unsettled item that it had signed for. After an outage, a dead peer beside a live signer delays settling by up to 30 s.
 
-**Open.** A signer whose death the bridge has not yet seen still counts, and that needs no cut. `TestNothingIsSettledOnSignersThatHaveDiedUnnoticed`, with the tag `open`, shows it.
+**What it left.** A signer whose death the bridge had not yet seen still counted, and that needed no cut.
 A second tester killed one peer of each host amid three partners' backfill. They ended with bundles on under 5 live hosts in 6 runs of 19, and in 3 of 3 before the fix. [Repair can then be late](last-copy-waits-in-a-shared-backfill.md).
-A bridge could ping an item's signers before it settles it. That was not tried.
+A lone bridge [now pings the signers, and takes stock before it ends](../live-signers.md).

@@ -1,0 +1,129 @@
+package bridge
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// A receipt shows that its peer was alive when it signed, and a block's receipts may be minutes apart. So once the last item
+// has its quorum, the bridge pings the signers. The block is stored if, for every item, five hosts that had signed answer.
+// No age of an earlier answer would do, since any number of peers may die in it.
+
+// pingsPerTick keeps the roll calls of a bridge with 20,000 signers to about 1,000 pings a second. One ping serves every block that waits.
+const pingsPerTick = 256
+
+// A rollCall decides whether one block is stored. Only the placer touches it, once it has the block's lots.
+type rollCall struct {
+	priority priority
+	// unstored counts the items that lack a quorum, and began is when the last got it.
+	unstored int
+	began    time.Time
+	// open has the quorums that have yet to answer.
+	open []*quorum
+	// failed says that the signers of some item have answered on too few hosts.
+	failed bool
+	// done is called once, with whether the block is stored.
+	done func(stored bool)
+}
+
+// A quorum is the signers of a stored lot. It outlives the lot, whose memory need not wait for the rest of its blocks.
+type quorum struct{ signatures []signature }
+
+// A signature is a receipt that counted when it came.
+type signature struct {
+	peer *peer
+	// lapses is the peer's count when it signed.
+	lapses int
+}
+
+// void reports whether a receipt has lost its worth: its peer has lapsed since, or is not at that address.
+func (s signature) void() bool { return s.lapses != s.peer.lapses || s.peer.gone }
+
+// A ping is one call of a signer.
+type ping struct {
+	peer  *peer
+	began time.Time
+}
+
+// noteSigners brings a stored lot's quorum up to date.
+func (l *lot) noteSigners() {
+	if l.quorum == nil {
+		return
+	}
+	l.quorum.signatures = l.quorum.signatures[:0]
+	for _, at := range l.placings {
+		if l.counts(at) {
+			l.quorum.signatures = append(l.quorum.signatures, signature{at.peer, at.lapses})
+		}
+	}
+}
+
+// enrol enters a lot that has just got its quorum in the roll calls of its blocks, and begins those that waited for no other.
+func (pl *planner) enrol(l *lot) {
+	for _, t := range l.tickets {
+		r := t.group.rollCall
+		if r == nil {
+			continue
+		}
+		if l.quorum == nil {
+			l.quorum = new(quorum)
+			l.noteSigners()
+		}
+		r.open = append(r.open, l.quorum)
+		if r.unstored--; r.unstored == 0 {
+			r.began, pl.rollCalls = pl.now, append(pl.rollCalls, r)
+		}
+	}
+}
+
+// pinged takes the end of a ping.
+func (pl *planner) pinged(c ping, answered bool) {
+	if c.peer.pinging, c.peer.pingedAt = false, c.began; answered {
+		c.peer.aliveAt = c.began
+	}
+}
+
+// callRolls pings the signers that blocks wait for, new blocks' first, and ends the roll calls that are decided.
+func (pl *planner) callRolls() {
+	slices.SortStableFunc(pl.rollCalls, func(a, b *rollCall) int { return cmp.Compare(a.priority, b.priority) })
+	pl.rollCalls = slices.DeleteFunc(pl.rollCalls, func(r *rollCall) bool {
+		for i := len(r.open) - 1; i >= 0 && !r.failed; i-- {
+			if r.answered(r.open[i]) {
+				r.open = slices.Delete(r.open, i, i+1)
+			} else if r.failed = !pl.pingRest(r, r.open[i]); len(pl.out.pings) >= pingsPerTick {
+				break
+			}
+		}
+		decided := r.failed || len(r.open) == 0
+		if decided {
+			pl.out.decided = append(pl.out.decided, r)
+		}
+		return decided
+	})
+}
+
+// answered reports whether enough of a quorum's hosts have answered pings that were sent since the roll call began.
+func (r *rollCall) answered(q *quorum) bool {
+	hosts := make(hostSet, 0, 2*item.Copies)
+	for _, s := range q.signatures {
+		if !s.void() && !s.peer.aliveAt.Before(r.began) {
+			hosts = hosts.with(s.peer.host.prefix)
+		}
+	}
+	return len(hosts) >= item.Quorum
+}
+
+// pingRest pings those of a quorum that have not been tried since a roll call began, and reports whether there are any.
+func (pl *planner) pingRest(r *rollCall, q *quorum) (untried bool) {
+	for _, s := range q.signatures {
+		if p := s.peer; !s.void() && p.pingedAt.Before(r.began) {
+			if untried = true; !p.pinging && len(pl.out.pings) < pingsPerTick {
+				p.pinging, pl.out.pings = true, append(pl.out.pings, ping{p, pl.now})
+			}
+		}
+	}
+	return untried
+}

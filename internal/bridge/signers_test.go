@@ -1,0 +1,301 @@
+package bridge_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/base/blockset"
+	"github.com/larchain/tracewell/internal/bridge"
+	"github.com/larchain/tracewell/internal/lab/longtest"
+	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/proof/index"
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/admit"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
+)
+
+// intercept returns a [layout.amend] that may answer one type of request in a peer's place.
+func intercept(kind wire.Type, answer func(ctx context.Context, peer int, req transport.Request) (transport.Response, bool)) func(int, *peer.Config) {
+	return func(i int, cfg *peer.Config) {
+		conduct := cfg.Wrap
+		cfg.Wrap = func(honest transport.Handler) transport.Handler {
+			rest := conduct(honest)
+			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+				if req.Proved && bytes.HasPrefix(req.Body, []byte{byte(kind)}) {
+					if resp, answered := answer(ctx, i, req); answered {
+						return resp
+					}
+				}
+				return rest.Serve(ctx, req)
+			})
+		}
+	}
+}
+
+// noRepair has peers refuse each other's pulls for repair, so that every copy is the bridge's work.
+var noRepair = intercept(holdings.TypePull, func(context.Context, int, transport.Request) (transport.Response, bool) {
+	return transport.Response{}, true
+})
+
+// liveCopies is [network.copies] for the peers that are running.
+func (n *network) liveCopies() hostsByKey {
+	live := *n
+	live.disks = slices.Clone(n.disks)
+	for i, p := range n.peers {
+		if p == nil {
+			live.disks[i] = disktest.NewMem()
+		}
+	}
+	return live.copies()
+}
+
+// killHolders stops the peers that have an item.
+func (n *network) killHolders(key item.Key) {
+	holders := n.liveCopies()[key]
+	for i := range n.peers {
+		if holders[n.addr(i).Addr()] {
+			n.stopPeer(i)
+		}
+	}
+}
+
+// One peer of each host signs for everything while the other is busy, and dies with no offer open.
+// Repair may make the copies before the bridge does, and then no receipt shows them.
+func TestNothingIsSettledOnSignersThatHaveDiedUnnoticed(t *testing.T) {
+	longtest.Skip(t)
+	const hosts, blocks = 6, 20
+	for name, amend := range map[string]func(int, *peer.Config){"with repair": nil, "without": noRepair} {
+		t.Run(name, func(t *testing.T) {
+			var killed atomic.Bool
+			busy := func(_ context.Context, peer int) (transport.Response, bool) {
+				return admit.Busy(), peer%2 == 1 && !killed.Load()
+			}
+			simulate(t, layout{peers: 2 * hosts, perHost: 2, blocks: blocks, blockScale: 0.03, onOffer: busy, amend: amend}, func(t *testing.T, n *network) {
+				r := n.bridge(bridge.Config{To: blocks})
+				for block := range uint64(blocks) {
+					r.until(t, block+1, time.Minute)
+				}
+				for host := range hosts {
+					n.stopPeer(2 * host)
+				}
+				r.mu.Lock()
+				clear(r.receipts)
+				r.mu.Unlock()
+				killed.Store(true)
+				n.await([]*run{r}, 5*time.Minute)
+				if n.wantHosts("live copies", n.liveCopies(), n.all(), item.Quorum); amend != nil {
+					n.wantHosts("receipts of live peers", r.receipts, n.all(), item.Quorum)
+				}
+			})
+		})
+	}
+}
+
+// Half of the key space is busy, so a block's bundle is settled long before its last locator is stored. Its holders die in between.
+func TestABlockIsStoredOnlyOnSignersThatAreAlive(t *testing.T) {
+	longtest.Skip(t)
+	const peers, blocks = 28, 24
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			var (
+				killed atomic.Bool
+				half   = random.Uint64() >> 63
+				isBusy [peers]atomic.Bool
+			)
+			busy := func(_ context.Context, peer int) (transport.Response, bool) {
+				return admit.Busy(), isBusy[peer].Load() && !killed.Load()
+			}
+			simulate(t, layout{peers: peers, blocks: blocks, blockScale: 0.05, onOffer: busy, amend: noRepair}, func(t *testing.T, n *network) {
+				for i, c := range n.contacts() {
+					isBusy[i].Store(uint64(c.ID)>>63 == half)
+				}
+				cfg := bridge.Config{To: blocks}
+				if seed%2 == 1 { // it follows the chain, so the newest blocks are urgent, and it never takes stock
+					cfg.To = 0
+				}
+				r := n.bridge(cfg)
+				time.Sleep(2*time.Second + time.Duration(random.Int64N(int64(time.Second))))
+				copies := n.copies()
+				early := slices.DeleteFunc(slices.Collect(n.all().Values()), func(block uint64) bool {
+					return len(copies[item.BundleKey(block)]) < item.Copies || !slices.ContainsFunc(n.keys(block), func(key item.Key) bool { return len(copies[key]) < item.Quorum })
+				})
+				if len(early) == 0 {
+					t.Fatal("no unstored block has its bundle on eight hosts")
+				}
+				block := early[random.IntN(len(early))]
+				n.killHolders(item.BundleKey(block))
+				killed.Store(true)
+				r.until(t, block, 2*time.Minute)
+				n.wantHosts("live copies", n.liveCopies(), blockset.Of(blockset.One(block)), item.Quorum)
+				if cfg.To != 0 {
+					n.await([]*run{r}, 5*time.Minute)
+					n.wantHosts("live copies", n.liveCopies(), n.all(), item.Quorum)
+				}
+			})
+		})
+	}
+}
+
+// A countingSource counts the blocks that are read.
+type countingSource struct {
+	bridge.Source
+	reads atomic.Int64
+}
+
+func (s *countingSource) Items(ctx context.Context, block uint64) ([]item.Item, error) {
+	s.reads.Add(1)
+	return s.Source.Items(ctx, block)
+}
+
+// loadAllBut starts a bridge whose last block is the one that the chain gains next, and returns once the others are settled.
+func (n *network) loadAllBut(cfg bridge.Config) (finish func()) {
+	cfg.To = uint64(n.blocks) + 1
+	r := n.bridge(cfg)
+	time.Sleep(time.Minute)
+	if got := r.Progress().Settled; !got.Covers(blockset.Of(blockset.Through(max(cfg.From, 1), cfg.To-1))) {
+		n.tb.Fatalf("only %v are settled", got)
+	}
+	return func() {
+		must(0, n.archive.Mine(1))
+		n.await([]*run{r}, 5*time.Minute)
+	}
+}
+
+func TestABridgeEndsWithEveryItemOnFiveLiveHosts(t *testing.T) {
+	longtest.Skip(t)
+	const blocks = 24
+	harms := map[string]func(*network, *rand.Rand){
+		"a bundle's holders die": func(n *network, random *rand.Rand) { n.killHolders(item.BundleKey(blocks - random.Uint64N(10))) },
+		"half die": func(n *network, random *rand.Rand) {
+			for _, i := range random.Perm(len(n.peers))[:len(n.peers)/2] {
+				n.stopPeer(i)
+			}
+		},
+		"most come back empty": func(n *network, random *rand.Rand) {
+			for _, i := range random.Perm(len(n.peers))[:len(n.peers)*3/4] {
+				n.stopPeer(i)
+				n.disks[i] = disktest.NewMem()
+				n.startPeer(i)
+			}
+		},
+	}
+	for name, harm := range harms {
+		for seed := range uint64(3) {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				simulate(t, layout{peers: 20, blocks: blocks, blockScale: 0.03, index: seed == 0, amend: noRepair}, func(t *testing.T, n *network) {
+					cfg := bridge.Config{From: 1, FS: disktest.NewMem()}
+					switch seed {
+					case 0:
+						cfg.Index = n.archive
+					case 1: // another bridge has the earlier blocks
+						cfg.From = 10
+						n.await([]*run{n.bridge(bridge.Config{To: 9})}, time.Minute)
+					case 2: // an earlier run has them
+						n.await([]*run{n.bridge(bridge.Config{To: 9, FS: cfg.FS})}, time.Minute)
+					}
+					finish := n.loadAllBut(cfg)
+					harm(n, rand.New(rand.NewPCG(seed, 0)))
+					finish()
+					live, first := n.liveCopies(), cfg.From
+					if seed == 2 {
+						first = 10
+					}
+					n.wantHosts("live copies", live, blockset.Of(blockset.Through(first, blocks+1)), item.Quorum)
+					for block := uint64(0); cfg.Index != nil && block <= blocks+1; block++ {
+						for key := range index.KeysOf(block) {
+							if len(live[key]) < item.Quorum {
+								t.Fatalf("%v is on %d live hosts", key, len(live[key]))
+							}
+						}
+					}
+				})
+			})
+		}
+	}
+}
+
+// fromBridge reports whether a request is a bridge's.
+func fromBridge(req transport.Request) bool { return req.From.Addr().As4()[1] == 9 }
+
+func TestTakingStockReadsNoBlockAndWaitsForNoSlowPeer(t *testing.T) {
+	const peers, blocks = 16, 12
+	var summaries atomic.Int64
+	stall := intercept(holdings.TypeSummary, func(ctx context.Context, peer int, req transport.Request) (transport.Response, bool) {
+		if fromBridge(req) {
+			if summaries.Add(1); peer < item.Copies-item.Quorum {
+				<-ctx.Done()
+			}
+		}
+		return transport.Response{}, false
+	})
+	simulate(t, layout{peers: peers, blocks: blocks, blockScale: 0.03, amend: stall}, func(t *testing.T, n *network) {
+		source := &countingSource{Source: n.archive}
+		n.await([]*run{n.bridge(bridge.Config{To: blocks, Source: source})}, 5*time.Second)
+		if source.reads.Load() != blocks || summaries.Load() == 0 || summaries.Load() > peers {
+			t.Errorf("it has read %d blocks, and asked for %d summaries", source.reads.Load(), summaries.Load())
+		}
+	})
+}
+
+func TestPeersThatGiveNoCountsCostOneMoreReadOfEachBlock(t *testing.T) {
+	const blocks = 6
+	refuse := intercept(holdings.TypeSummary, func(_ context.Context, _ int, req transport.Request) (transport.Response, bool) {
+		return transport.Response{}, fromBridge(req)
+	})
+	simulate(t, layout{peers: item.Copies, blocks: blocks, blockScale: 0.03, amend: refuse}, func(t *testing.T, n *network) {
+		source := &countingSource{Source: n.archive}
+		n.await([]*run{n.bridge(bridge.Config{To: blocks, Source: source})}, time.Minute)
+		if reads := source.reads.Load(); reads != 2*blocks {
+			t.Errorf("it has read %d blocks", reads)
+		}
+	})
+}
+
+// Liars that sign for everything and keep nothing go on claiming it.
+func TestLiarsCountsHideNoLoss(t *testing.T) {
+	longtest.Skip(t)
+	const honest, blocks = 14, 12
+	liars := slices.Repeat([]workload.Behaviour{workload.Forget}, item.Quorum)
+	simulate(t, layout{peers: honest + len(liars), behaviours: liars, blocks: blocks, blockScale: 0.03, amend: noRepair}, func(_ *testing.T, n *network) {
+		finish := n.loadAllBut(bridge.Config{})
+		n.killHolders(item.BundleKey(1))
+		finish()
+		n.wantHosts("live copies", n.liveCopies(), n.all(), item.Quorum)
+	})
+}
+
+func TestAnOutageWhileTakingStockIsNoLoss(t *testing.T) {
+	const blocks = 6
+	var onSummary atomic.Pointer[func()]
+	cut := intercept(holdings.TypeSummary, func(_ context.Context, _ int, req transport.Request) (transport.Response, bool) {
+		if fromBridge(req) {
+			if do := onSummary.Swap(nil); do != nil {
+				(*do)()
+			}
+		}
+		return transport.Response{}, false
+	})
+	simulate(t, layout{peers: item.Copies, blocks: blocks, blockScale: 0.03, amend: cut}, func(t *testing.T, n *network) {
+		onSummary.Store(new(func() {
+			n.sim.Partition(func(addr netip.AddrPort) bool { return addr.Addr().As4()[1] == 9 })
+			time.AfterFunc(time.Minute, n.sim.Heal)
+		}))
+		source, began := &countingSource{Source: n.archive}, time.Now()
+		n.await([]*run{n.bridge(bridge.Config{To: blocks, Source: source})}, 2*time.Minute)
+		if reads := source.reads.Load(); reads != blocks || time.Since(began) < time.Minute {
+			t.Errorf("it has read %d blocks, and ended after %v", reads, time.Since(began))
+		}
+	})
+}
