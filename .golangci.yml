@@ -68,6 +68,14 @@ linters:
             - github.com/larchain/tracewell/internal/overlay
             - github.com/larchain/tracewell/internal/replica
             - github.com/larchain/tracewell/internal/bridge
+        chain:
+          list-mode: lax
+          files: ["!$test", "**/internal/chain/**"]
+          deny: [{pkg: github.com/larchain/tracewell/internal/, desc: imports point down the layers}]
+          allow:
+            - github.com/larchain/tracewell/internal/base
+            - github.com/larchain/tracewell/internal/proof
+            - github.com/larchain/tracewell/internal/chain
         larchain:
           list-mode: lax
           files: ["!$test", "**/internal/larchain/**"]
@@ -75,6 +83,7 @@ linters:
           allow:
             - github.com/larchain/tracewell/internal/base
             - github.com/larchain/tracewell/internal/proof
+            - github.com/larchain/tracewell/internal/chain
             - github.com/larchain/tracewell/internal/larchain
         api:
           list-mode: lax
@@ -83,6 +92,7 @@ linters:
           allow:
             - github.com/larchain/tracewell/internal/base
             - github.com/larchain/tracewell/internal/proof
+            - github.com/larchain/tracewell/internal/chain
             - github.com/larchain/tracewell/internal/larchain
             - github.com/larchain/tracewell/internal/api
         node:
@@ -94,6 +104,7 @@ linters:
             - github.com/larchain/tracewell/internal/proof
             - github.com/larchain/tracewell/internal/storage/disk
             - github.com/larchain/tracewell/internal/storage/indexdisk
+            - github.com/larchain/tracewell/internal/chain
             - github.com/larchain/tracewell/internal/larchain
             - github.com/larchain/tracewell/internal/api
             - github.com/larchain/tracewell/internal/node
@@ -106,6 +117,7 @@ linters:
             - github.com/larchain/tracewell/internal/proof
             - github.com/larchain/tracewell/internal/storage
             - github.com/larchain/tracewell/internal/overlay
+            - github.com/larchain/tracewell/internal/chain
             - github.com/larchain/tracewell/internal/larchain
             - github.com/larchain/tracewell/internal/api
             - github.com/larchain/tracewell/internal/client

@@ -27,7 +27,7 @@ func sampleBlock() *Block {
 // docs/protocol/larchain.md has the same vectors.
 func TestVectors(t *testing.T) {
 	b := sampleBlock()
-	receipt := Receipt{GasUsed: 21_016, Logs: []Log{{Address{0x22}, []Hash{{5}}, []byte{0xcd}}}}
+	receipt := Receipt{GasUsed: 21_016, Logs: []Log{{Address: Address{0x22}, Topics: []Hash{{5}}, Data: []byte{0xcd}}}}
 	for _, v := range []struct {
 		name string
 		got  fmt.Stringer

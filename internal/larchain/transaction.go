@@ -7,18 +7,12 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/chain"
 )
 
 // A Transaction calls an account or creates a contract. It carries no
 // signature, and its gas costs nothing.
-type Transaction struct {
-	From  Address
-	To    *Address // nil creates a contract
-	Nonce uint64
-	Gas   uint64
-	Value uint256.Int
-	Input []byte
-}
+type Transaction chain.Transaction
 
 // Append appends the transaction's encoding.
 func (tx *Transaction) Append(b []byte) []byte {
@@ -56,18 +50,7 @@ func (tx *Transaction) Hash() Hash {
 }
 
 // A Receipt is the outcome of a transaction, as its block's header commits to it.
-type Receipt struct {
-	Failed  bool
-	GasUsed uint64
-	Logs    []Log
-}
-
-// A Log is an event that a contract emitted and no failure undid.
-type Log struct {
-	Address Address
-	Topics  []Hash
-	Data    []byte
-}
+type Receipt chain.Receipt
 
 // Hash returns the receipt's leaf in the header's receipt root.
 func (r *Receipt) Hash() (sum Hash) {

@@ -22,6 +22,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -35,15 +36,11 @@ type Verifier struct {
 	forHolder bool
 	// KeepOutcome leaves the state after a whole block for [OutcomeOf].
 	KeepOutcome bool
-	// TraceFrom is the first transaction whose execution is kept.
+	// The rest are as in [chain.Options].
 	TraceFrom int
-	// Task, if not nil, pays for the cores and the memory of the checks, but not for the parts. If it
-	// is refused, a check fails with its error, which blames no sender.
-	Task *budget.Task
-	// Halt, if not nil, is called about once a millisecond of a replay, as a context's Err may be. Its error ends the check, and blames no sender.
-	Halt func() error
-	// Passed, if not nil, is given all that is verified after the head, and after each transaction.
-	Passed func(history.Proven, Block)
+	Task      *budget.Task
+	Halt      func() error
+	Passed    func(history.Proven, Block)
 }
 
 // ForHolder returns the verifier of a peer or a bridge. It proves every byte of an item, as
@@ -73,20 +70,7 @@ func (v Verifier) Open(key item.Key, header history.Proven, head item.Part) (ite
 	return check, nil
 }
 
-// halted returns the error of the verifier's Task or Halt.
-func (v Verifier) halted() error {
-	if err := v.Task.Err(); err != nil || v.Halt == nil {
-		return err
-	}
-	return v.Halt()
-}
-
-func (v Verifier) tick(work, bytes int) error {
-	if err := v.Task.Tick(work, bytes); err != nil || v.Halt == nil {
-		return err
-	}
-	return v.Halt()
-}
+func (v Verifier) limits() chain.Options { return chain.Options{Task: v.Task, Halt: v.Halt} }
 
 // blame marks err as the sender's fault, unless it is marked already.
 func blame(err error) error {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -21,7 +22,7 @@ type replay struct {
 	blobs  []item.Blob // of the part being run
 	used   int         // of those blobs
 	passed body        // for the transactions whose executions are not kept
-	turn   turn        // is for the part being run
+	turn   chain.Turn  // is for the part being run
 }
 
 func newReplay(h *head) *replay {
@@ -39,7 +40,7 @@ func (r *replay) release() {
 // run runs the part of transaction index, which must use all of its tape and blobs.
 // It returns the execution only if that is to be kept.
 func (r *replay) run(index int, part item.Part, keep bool) (*vm.Execution, error) {
-	defer r.turn.end()
+	defer r.turn.End()
 	data := codec.NewReader(part.Data)
 	memory := &r.passed
 	if keep {

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
@@ -35,11 +36,11 @@ func canonical(name string) string {
 
 var (
 	// ErrUnknown marks a name that is not in [Names].
-	ErrUnknown = errors.New("unknown tracer")
+	ErrUnknown = chain.ErrUnknownTracer
 	// ErrTooLarge marks a call tree that is too large to hold. Its JSON can still be written.
 	ErrTooLarge = errors.New("call tree is too large to hold")
 	// ErrTimeout marks a trace that took longer than its "timeout" option allows. The text is geth's.
-	ErrTimeout = errors.New("execution timeout")
+	ErrTimeout = chain.ErrTimeout
 )
 
 // A Tracer is one of the tracers with its options. It is safe for concurrent use.

@@ -10,9 +10,6 @@ import (
 	"github.com/larchain/tracewell/internal/larchain"
 )
 
-// Creates reports whether op is CREATE or CREATE2.
-func (op Op) Creates() bool { return op == CREATE || op == CREATE2 }
-
 // enter makes a call or a creation on behalf of parent. The output is valid
 // until the next call at the same depth.
 //
@@ -105,7 +102,7 @@ func (m *machine) settle(r Result, gas uint64, before snapshot) Result {
 }
 
 // hasValue reports whether a call opcode takes a value from the stack.
-func (op Op) hasValue() bool { return op == CALL || op == CALLCODE }
+func hasValue(op Op) bool { return op == CALL || op == CALLCODE }
 
 // opCall runs one of the four call opcodes, whose forwarded gas is paid already.
 func (m *machine) opCall(f *frame, op Op, forwarded uint64) {
@@ -113,7 +110,7 @@ func (m *machine) opCall(f *frame, op Op, forwarded uint64) {
 	c := Call{Type: op, From: f.self.address, To: f.pop().Bytes20(), Gas: forwarded}
 	if op == DELEGATECALL {
 		c.Value = f.value
-	} else if op.hasValue() {
+	} else if hasValue(op) {
 		if c.Value = *f.pop(); !c.Value.IsZero() {
 			c.Gas += gasStipend
 		}

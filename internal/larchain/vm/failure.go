@@ -3,11 +3,13 @@ package vm
 import (
 	"errors"
 	"fmt"
+
+	"github.com/larchain/tracewell/internal/chain"
 )
 
 // ErrReverted is the failure of a call that ran REVERT. Alone among failures
 // of running code, it keeps the call's output and its unused gas.
-var ErrReverted = errors.New("execution reverted")
+var ErrReverted = chain.ErrReverted
 
 // ErrOutOfGas is the failure of a call that cannot pay for an instruction.
 var ErrOutOfGas = errors.New("out of gas")

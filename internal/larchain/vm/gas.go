@@ -228,7 +228,7 @@ func (m *machine) callGas(f *frame, op Op, q *quote) (uint64, error) {
 		return 0, err
 	}
 	gas += growth
-	if op.hasValue() && !f.peek(2).IsZero() {
+	if hasValue(op) && !f.peek(2).IsZero() {
 		gas += gasCallValue
 		if op == CALL && gas <= left && m.state.priceAccount(f.peek(1).Bytes20()).Account == (larchain.Account{}) {
 			gas += gasNewAccount

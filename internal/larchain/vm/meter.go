@@ -23,14 +23,6 @@ var touchesState = [256]bool{
 	CALL: true, CALLCODE: true, DELEGATECALL: true, STATICCALL: true,
 }
 
-// A Cost is what a run of a transaction takes.
-type Cost struct {
-	// Work is what it reports to [Hooks.Tick] in all, and Memory the most bytes.
-	Work, Memory int
-	// Calls counts its calls and creations, and CallBytes their inputs and outputs.
-	Calls, CallBytes int
-}
-
 // A meter counts a run's cost.
 type meter struct {
 	Cost

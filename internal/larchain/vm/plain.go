@@ -74,7 +74,7 @@ var plainKind, plainGas = func() (kindOf [256]kind, gasOf [256]int64) {
 // just enough code and gas for it. It finishes the two cases that the loop
 // gives up on.
 func (f *frame) stepPlain(op Op) error {
-	left, end := f.gas, f.pc+1+op.operandSize()
+	left, end := f.gas, f.pc+1+operandSize(op)
 	f.gas = specs[op].gas
 	f.runPlain(f.code.bytes[:min(end, len(f.code.bytes))])
 	ran := f.gas == 0
@@ -87,7 +87,7 @@ func (f *frame) stepPlain(op Op) error {
 	default: // a PUSH near either end of the code
 		var operand [32]byte
 		copy(operand[:], f.code.bytes[f.pc+1:])
-		f.push().SetBytes(operand[:op.operandSize()])
+		f.push().SetBytes(operand[:operandSize(op)])
 		f.pc = end
 	}
 	return nil

@@ -20,7 +20,7 @@ func TestInnerLoopRunsWhatTheSpecAllows(t *testing.T) {
 			continue
 		}
 		code := append(bytes.Repeat([]byte{byte(JUMPDEST)}, pc), byte(op))
-		code = append(code, make([]byte, op.operandSize()+1)...)
+		code = append(code, make([]byte, operandSize(op)+1)...)
 		code[target+1] = byte(STOP)
 		for _, height := range []int{0, 1, spec.pops - 1, spec.pops, maxStack - 1, maxStack} {
 			f := &frame{stack: new([maxStack]uint256.Int), context: context{self: new(account), code: NewCode(larchain.Hash{}, code)}, pc: pc, gas: gas, height: max(height, 0), memory: make([]byte, 64)}

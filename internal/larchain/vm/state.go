@@ -287,7 +287,7 @@ func (s *state) accesses() ([]AccountAccess, []SlotAccess) {
 	}
 	slots := make([]SlotAccess, len(s.touchedSlots))
 	for i, e := range s.touchedSlots {
-		slots[i] = SlotAccess{e.owner.address, e.word.Bytes32(), e.before.Bytes32(), e.value.Bytes32(), e.used != s.serial}
+		slots[i] = SlotAccess{Address: e.owner.address, Slot: e.word.Bytes32(), Before: e.before.Bytes32(), After: e.value.Bytes32(), PriceOnly: e.used != s.serial}
 	}
 	return accounts, slots
 }

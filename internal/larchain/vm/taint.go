@@ -65,7 +65,7 @@ func (t *Taint) Shows(s *Step) bool {
 		tainted = f.overlaps(operand(0).Uint64(), 32)
 	case op == KECCAK256:
 		tainted = f.overlaps(operand(0).Uint64(), operand(1).Uint64())
-	case op == EXTCODECOPY && account(0), (op.hasValue() || op == DELEGATECALL || op == STATICCALL) && account(1):
+	case op == EXTCODECOPY && account(0), (hasValue(op) || op == DELEGATECALL || op == STATICCALL) && account(1):
 		return true
 	case f.high > 0 && (op == MCOPY || op >= LOG0): // all from there on read memory
 		return true

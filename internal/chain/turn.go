@@ -1,4 +1,4 @@
-package bundle
+package chain
 
 import "sync"
 
@@ -8,18 +8,19 @@ const usualMemory = 2 << 20
 // greedyRun is held by the one such run in the process that takes more. That only computes, so it ends by itself.
 var greedyRun sync.Mutex
 
-// A turn is one replay's claim on greedyRun.
-type turn struct{ held bool }
+// A Turn is one replay's claim to be the one in the process that takes much memory. The zero Turn has none.
+type Turn struct{ held bool }
 
-// await returns once the run may go on with some bytes in hand.
-func (t *turn) await(bytes int) {
+// Await returns once the run may go on with some bytes in hand.
+func (t *Turn) Await(bytes int) {
 	if bytes > usualMemory && !t.held {
 		greedyRun.Lock()
 		t.held = true
 	}
 }
 
-func (t *turn) end() {
+// End lets another run have the turn, if this one had it.
+func (t *Turn) End() {
 	if t.held {
 		t.held = false
 		greedyRun.Unlock()

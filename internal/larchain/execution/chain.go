@@ -1,0 +1,98 @@
+// Package execution makes Larchain a [chain.Chain].
+package execution
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+
+	"github.com/larchain/tracewell/internal/chain"
+	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/larchain/chainindex"
+	"github.com/larchain/tracewell/internal/larchain/tracer"
+	"github.com/larchain/tracewell/internal/larchain/vm"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// New returns the Larchain of a root file.
+func New(root *history.Root) chain.Chain { return network{root} }
+
+type network struct{ root *history.Root }
+
+func (n network) ID() uint64 { return n.root.ChainID }
+
+func (n network) Holder() item.LocatorMaker { return chainindex.ForHolder(n.root) }
+
+func (network) Reader(o chain.Options) item.Verifier {
+	v := bundle.Verifier{TraceFrom: o.TraceFrom, Task: o.Task, Halt: o.Halt}
+	if o.Passed != nil {
+		v.Passed = func(header history.Proven, b bundle.Block) { o.Passed(header, BlockOf(b)) }
+	}
+	return v
+}
+
+func (network) Located(check item.Check) (chain.Position, error) {
+	at, ok := bundle.Located(check)
+	if !ok {
+		return chain.Position{}, errors.New("the check is not a locator's")
+	} else if at.WholeBlock {
+		at.Index = chain.WholeBlock
+	}
+	return chain.Position{Block: at.Block, Index: at.Index}, nil
+}
+
+func (network) Replayed(check item.Check) (chain.Block, bool) {
+	b, ok := bundle.Replayed(check)
+	if !ok {
+		return chain.Block{}, false
+	}
+	return BlockOf(b), true
+}
+
+func (n network) Attest(ctx context.Context, leaf history.Proven, parts iter.Seq2[item.Part, error]) (chain.Block, error) {
+	var check item.Check
+	count := 0
+	for part, err := range parts {
+		if err == nil && check == nil {
+			check, err = bundle.Verifier{NoTraces: true, Halt: ctx.Err}.Open(item.BundleKey(leaf.Number()), leaf, part)
+		} else if err == nil {
+			err = check.Feed(part)
+		}
+		if count++; err != nil {
+			return chain.Block{}, err
+		}
+	}
+	if check == nil || count != check.Parts() {
+		return chain.Block{}, fmt.Errorf("%w: block %d ends after %d parts", item.ErrInvalid, leaf.Number(), count)
+	}
+	b, _ := n.Replayed(check)
+	return b, nil
+}
+
+func (network) Tracer(options json.RawMessage) (chain.Tracer, error) {
+	t, err := tracer.FromRPC(options)
+	if err != nil {
+		return nil, err
+	}
+	return ownTracer{t}, nil
+}
+
+type ownTracer struct{ *tracer.Tracer }
+
+func (t ownTracer) Write(ctx context.Context, dst io.Writer, x *chain.Execution) error {
+	return t.Tracer.Write(ctx, dst, x.BlockHash, x.Runner.(*vm.Execution))
+}
+
+func (network) UsualPartSize(index int) int { return UsualPartSize(index) }
+
+// UsualPartSize returns the bytes that a bundle's part usually takes on the wire.
+func UsualPartSize(index int) int {
+	if index == 0 {
+		return 8000
+	}
+	return 1700 + 16000/(index+4)
+}
