@@ -67,12 +67,29 @@ Its evidence stops short of the pin. Refreshing the gateway's checkpoint is not 
 
 ## The page
 
-The page that verifies is a file of its own, made from the gateway page's modules with one of them exchanged. The page that a gateway serves still checks nothing:
-`go build` cannot put WebAssembly into the program unless a binary is committed, and a verifier that comes from the gateway proves nothing against it.
+The page that verifies is made from the plain page's modules, with one of them exchanged. It is built as a file of its own, and as the script that a gateway serves.
+A verifier that comes from the gateway proves nothing against that gateway, and the page says so. `go build` cannot make WebAssembly on the way:
+
+| option | verdict |
+| --- | --- |
+| commit the binary | 2.4 MB of history for each change to the VM, and no reviewer can read it |
+| the gateway runs the compiler when its page is first asked for | a service would run a compiler for a stranger, on whatever the source has become. The build took 14 s, and 38 s of CPU |
+| embed a generated file if it is there | a build would depend on what ran before it, and carry an old verifier unnoticed |
+| `go generate` and a build tag (chosen) | the packages have it. A plain `go run` does not, and its page says that the browser checked nothing |
+
+The gateway's ABIs reach the verifier as one list without repeats, and with two hashes in place of each contract's code.
+From a changed address to the drawn trace, over 59 devnet blocks, at a load average of 50 to 60 (ms):
+
+| | first, with the page's load | median | p90 | worst |
+| --- | --- | --- | --- | --- |
+| Chromium | 563, 622, 912 | 44, 50, 46 | 68, 77, 86 | 130, 122, 142 |
+| Firefox | 542, 528, 458 | 40, 49, 53 | 59, 75, 76 | 75, 122, 108 |
+
 Browsers load no modules from `file:`, so a linker of 30 lines joins them. With the page inside, the package was 4.58 MB, since gzip cannot see that it holds the program twice. So the page is built beside it.
 
 ## Left open
 
 - Requests for one hash that overlap each download its evidence.
 - WebAssembly has one thread and no preemption, so a heavy block delays the others, and their deadlines.
-- Only Chromium and Node 20 were tried. The tests bundle with esbuild; builds by Vite and webpack each ran once, with no settings.
+- Only Chromium, Firefox and Node 20 were tried. Without WebAssembly, the verifying page shows an error and does not fall back on the plain one.
+- The tests bundle with esbuild; builds by Vite and webpack each ran once, with no settings.

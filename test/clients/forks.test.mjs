@@ -18,7 +18,7 @@ const here = (path) => fileURLToPath(new URL(path, import.meta.url));
 const friend = "0x00000000000000000000000000000000000000f2";
 const encode = (functionName, ...args) => viem.encodeFunctionData({ abi: token.abi, functionName, args });
 
-let owner, address, firstBlock, forkBlock, chainId;
+let owner, address, forkBlock, chainId;
 
 before(async () => {
   cpSync(here("projects"), scratch, { recursive: true });
@@ -27,7 +27,7 @@ before(async () => {
   [, , owner] = await rpc(devnet.archive_rpc, "eth_accounts");
   const send = async (data) =>
     rpc(devnet.archive_rpc, "eth_getTransactionReceipt", await rpc(devnet.archive_rpc, "eth_sendTransaction", { from: owner, to: address, data }));
-  ({ contractAddress: address, blockNumber: firstBlock } = await send(token.bytecode));
+  ({ contractAddress: address } = await send(token.bytecode));
   await send(encode("initialize", 1000n));
   const first = await send(encode("transfer", friend, 250n)), second = await send(encode("transfer", friend, 100n));
   forkBlock = `${Number(first.blockNumber)}`;
@@ -39,7 +39,7 @@ before(async () => {
 function start(t, project, tool, ...args) {
   const env = {
     PATH: process.env.PATH, HOME: scratch, CI: "true", NO_COLOR: "1", FOUNDRY_OFFLINE: "true", PONDER_TELEMETRY_DISABLED: "true",
-    RPC: devnet.rpc, TOKEN: address, OWNER: owner, FRIEND: friend, FIRST_BLOCK: firstBlock, CHAIN_ID: chainId,
+    RPC: devnet.rpc, TOKEN: address, OWNER: owner, FRIEND: friend, CHAIN_ID: chainId,
   };
   const script = [`@foundry-rs/${tool}/bin.mjs`, `.bin/${tool}`].map((path) => here(`node_modules/${path}`)).find(existsSync);
   const child = spawn(process.env.NODE22, [script, ...args], { cwd: join(scratch, project), env, detached: true });
@@ -103,7 +103,7 @@ test("forge tests a changed transaction on a fork", async (t) => {
   assert.match(forge.output, /\[PASS\] testChangedTransfer/);
 });
 
-test("Ponder reads a contract at the block of each event", async (t) => {
+test("Ponder indexes a token from block 1, and reads it at the block of each event", async (t) => {
   const port = await freePort(), get = (path) => fetch(`http://127.0.0.1:${port}/${path}`);
   const ponder = start(t, "ponder", "ponder", "start", "--schema", "example", "--hostname", "127.0.0.1", "--port", port);
   const balances = async () => (await get("balances")).json();

@@ -3,9 +3,10 @@
 import assert from "node:assert/strict";
 import { spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync } from "node:fs";
+import { existsSync, mkdtempSync, readdirSync, readFileSync, statSync } from "node:fs";
 import { delimiter, join } from "node:path";
 import { createInterface } from "node:readline";
+import { after } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { chromium } from "playwright-core";
 
@@ -48,7 +49,10 @@ export async function publish(...hashes) {
   await rpc(devnet.archive_rpc, "larchain_mine", 128);
   const deadline = Date.now() + 120_000;
   for (const hash of hashes) {
-    while (!(await rpc(devnet.rpc, "eth_getTransactionReceipt", hash).catch((e) => assert(Date.now() < deadline, e)))) await sleep(250);
+    while (!(await rpc(devnet.rpc, "eth_getTransactionReceipt", hash).catch((e) => assert(Date.now() < deadline, e)))) {
+      assert(Date.now() < deadline, `the peers lack ${hash}`);
+      await sleep(250);
+    }
   }
 }
 
@@ -71,15 +75,31 @@ export function browserPath() {
 /** The windows in which each fault of a page is looked for. */
 export const screens = { desktop: { width: 1280, height: 900 }, phone: { width: 360, height: 740 } };
 
-/** Opens a page in headless Chromium. The test fails if the page logs an error or opens a dialog. */
+const downloads = mkdtempSync(join(scratch, "downloads-"));
+let browser;
+after(async () => (await browser)?.close());
+
+/** Returns the files that an action has a browser save. */
+export async function savedBy(action) {
+  const earlier = readdirSync(downloads);
+  await action();
+  for (const deadline = Date.now() + 15_000; ; await sleep(50)) {
+    const files = readdirSync(downloads).filter((name) => !earlier.includes(name)).map((name) => join(downloads, name));
+    const finished = (file) => !/\.(part|crdownload)$|\/\.[^/]*$/.test(file) && statSync(file, { throwIfNoEntry: false })?.size > 0;
+    if (files.length > 0 && files.every(finished)) return files;
+    assert(Date.now() < deadline, "nothing was saved");
+  }
+}
+
+/** Opens a page in headless Chromium, with a profile of its own. The test fails if the page logs an error or opens a dialog. */
 export async function openPage(t, url, options = {}) {
-  const browser = await chromium.launch({ executablePath: browserPath(), args: ["--disable-gpu", "--disable-quic"] });
+  browser ??= chromium.launch({ executablePath: browserPath(), downloadsPath: downloads, args: ["--disable-gpu", "--disable-quic"] });
+  const page = await (await browser).newPage({ viewport: screens.desktop, ...options });
   const problems = [];
   t.after(async () => {
-    await browser.close();
+    await page.close();
     assert.deepEqual(problems, []);
   });
-  const page = await browser.newPage({ viewport: screens.desktop, ...options });
   page.setDefaultTimeout(15_000);
   page.on("console", (message) => message.type() === "error" && problems.push(message.text()));
   page.on("pageerror", (error) => problems.push(error.message));

@@ -95,7 +95,8 @@ test("ethers reads and traces through the gateway", async (t) => {
   const events = await contract.queryFilter(contract.filters.Transfer(null, friend), block.number - 3, block.number);
   assert.deepEqual(events.map((event) => event.transactionHash), [byEthers.transfer]);
 
-  await assert.rejects(provider.getTransactionReceipt(unknownHash), ({ error }) => error.code === -32002 && error.data.reason === "unavailable");
+  assert.equal(await provider.getTransactionReceipt(unknownHash), null);
+  await assert.rejects(provider.send("debug_traceTransaction", [unknownHash]), ({ error }) => error.code === -32002 && error.data.reason === "not_found" && error.data.through >= 30);
 });
 
 test("viem reads and traces through the gateway", async () => {
@@ -115,7 +116,8 @@ test("viem reads and traces through the gateway", async () => {
   assert.deepEqual(await client.getLogs({ address: byViem.address, blockHash: block.hash }), receipt.logs);
 
   const refused = (reason) => (error) => error instanceof viem.ResourceUnavailableRpcError && error.walk().data.reason === reason;
-  await assert.rejects(client.getTransaction({ hash: unknownHash }), refused("unavailable"));
+  await assert.rejects(client.getTransaction({ hash: unknownHash }), viem.TransactionNotFoundError);
+  await assert.rejects(client.getBlock({ blockHash: unknownHash }), refused("not_found"));
   await assert.rejects(client.getBlock({ blockNumber: blockNumber + 1_000_000n }), refused("too_recent"));
 });
 

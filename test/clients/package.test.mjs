@@ -58,7 +58,7 @@ globalThis.journey = async (options, hashes) => {
     (await viem.getTransactionReceipt({ hash })).blockHash, (await viem.getTransaction({ hash })).blockHash, (await viem.getBlock({ blockHash: receipt.blockHash })).hash,
   ];
   seen.newest = [await ethers.getBlockNumber(), Number(await viem.getBlockNumber())];
-  await ethers.getTransaction("${unknownHash}").catch(({ error }) => seen.refusals.push(error.code, error.data.reason));
+  await ethers.send("debug_traceTransaction", ["${unknownHash}"]).catch(({ error }) => seen.refusals.push(error.code, error.data.reason));
   await viem.getBlock({ blockNumber: 1000000n }).catch((error) => seen.refusals.push(error.code, error.walk().data.reason));
   provider.close();
   return seen;
@@ -94,7 +94,7 @@ before(async () => {
     deep: ["CALL", "CALL"],
     blockHashes: Array(6).fill(blockHash),
     newest: [final, final],
-    refusals: [-32002, "unavailable", -32002, "too_recent"],
+    refusals: [-32002, "not_found", -32002, "too_recent"],
   };
 });
 
@@ -518,6 +518,8 @@ test("wrong usage is named", async (t) => {
   await assert.rejects(createProvider({ root: root.slice(0, -9), gateways }), /not a usable root file/);
   await assert.rejects(createProvider({ root, gateways: [] }), /at least one URL/);
   await assert.rejects(createProvider({ root, gateways: ["localhost:8545"] }), /http:\/\//);
+  await assert.rejects(createProvider({ root, gateways, abis: [["function f(uint7)"]] }), /abis\[0\].*not an ABI type/);
+  await assert.rejects(createProvider({ root, gateways, labels: { "0x12": "Alice" } }), /labels must map addresses/);
 
   const { provider, ask } = await open(t, gateways, { root: `\ufeff${root.replaceAll("\n", "\r\n")}` });
   await assert.rejects(ask("eth_mine"), { code: -32601 });

@@ -8,13 +8,16 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { ethers } from "ethers";
 import { output, payroll, proxy, token } from "./contracts.mjs";
-import { devnet, openPage, publish, publishState, rpc, scratch, screens, startGateway, tracewell } from "./harness.mjs";
+import { devnet, openPage, publish, publishState, rpc, savedBy, scratch, screens, startGateway, tracewell } from "./harness.mjs";
 
 const hostile = `<img src=x onerror=alert(1)><script>alert(2)</script>\x1b[2J\x1b]0;title\x07\u202e\n✓ fine`;
 const workers = ["0x5aeda56215b167893e80b4fe645ba6d5bab767de", "0x821aea9a577a9b44299b9c15c88cf3087f3b5544"];
 const abiFile = join(scratch, "solc-output.json");
 
 const longReason = `AccessControl: account ${workers[0]} is missing role 0x${"ab".repeat(32)}`;
+
+const plain = process.env.TRACEWELL === process.env.PLAIN_TRACEWELL;
+const verdict = plain ? /Verified by this gateway.*Your browser checked nothing/ : "Verified in this browser";
 
 let gateway, partly, failed, huge, denied, unlimited, stillborn, caught, deep;
 
@@ -50,6 +53,7 @@ before(async () => {
 
 after(() => gateway.stop());
 
+const grouped = (number) => Number(number).toLocaleString("en-US");
 const rows = (page) => page.locator(".row:visible");
 const click = (page, name) => page.getByRole("button", { name, exact: true }).first().click();
 
@@ -62,7 +66,7 @@ async function type(page, role, text) {
 
 async function show(t, target, options) {
   const page = await openPage(t, `${gateway.url}/#${target}`, options);
-  await page.getByText("Verified by this gateway").waitFor();
+  await page.getByText(verdict).waitFor();
   return page;
 }
 
@@ -79,7 +83,7 @@ test("a hash typed in gives the verdict, decoded calls and net changes", async (
   await page.getByText("The newest block that can be traced is").waitFor();
   await type(page, "textbox", ` ${partly} `);
   await page.keyboard.press("Enter");
-  await page.getByText("Verified by this gateway").waitFor();
+  await page.getByText(verdict).waitFor();
 
   const text = await page.locator("main").innerText();
   for (const expected of ["succeeded", "Payroll.payEach(token: Token", "Token.Transfer(from: Payroll", "Short(held: 500, wanted: 1000)", "-1,000", "+1,000"]) {
@@ -136,8 +140,8 @@ test("a hostile revert string stays text", async (t) => {
 
 test("downloaded evidence verifies offline", async (t) => {
   const page = await show(t, failed);
-  const [download] = await Promise.all([page.waitForEvent("download"), click(page, "Download evidence")]);
-  const verified = tracewell("verify", "--json", await download.path());
+  const [file] = await savedBy(() => click(page, "Download evidence"));
+  const verified = tracewell("verify", "--json", file);
   assert.equal(verified.status, 0, verified.stderr);
   assert.equal(verified.stdout, tracewell("trace", "--json", failed).stdout);
 });
@@ -170,9 +174,9 @@ onEachScreen("the box takes spaces, slashes and pasted links", async (t, viewpor
     await type(page, "textbox", typed);
     await page.keyboard.press("Enter");
     await page.waitForURL(`${gateway.url}/#${fragment}`);
-    await page.getByText("Verified by this gateway").waitFor();
+    await page.getByText(verdict).waitFor();
   }
-  for (const [typed, shown] of [["99,999,999", "block 99999999"], ["https://explorer.example/block/1,000", "block 1000"],
+  for (const [typed, shown] of [["99,999,999", "block 99999999"], ["https://explorer.example/block/100,000", "block 100000"],
     ["what is 50% / this", '"what is 50% / this" is not'],
     ["1 020", '"1 020" could be a block or a position'], ["tx 5", '"tx 5" is not'], ["issue #12", '"issue #12" is not'], ["0xaf6d4e42", "a hash that is cut off"]]) {
     await type(page, "textbox", typed);
@@ -234,7 +238,7 @@ test("steps that are opened by keyboard keep the focus", async (t) => {
   }
 });
 
-test("a download says that it waits, and a second click starts no other", async (t) => {
+test("a download says that it waits, and a second click starts no other", { skip: !plain }, async (t) => {
   const page = await show(t, failed);
   const held = [];
   await page.route(`${gateway.url}/`, (route) => held.push(route));
@@ -247,11 +251,21 @@ test("a download says that it waits, and a second click starts no other", async 
   assert.equal(held.length, 1);
 });
 
+test("a page that has verified the evidence saves it once, and asks nobody", { skip: plain }, async (t) => {
+  const page = await show(t, failed);
+  await page.route(`${gateway.url}/`, (route) => route.abort());
+  const saved = await savedBy(async () => {
+    await page.getByRole("button", { name: "Download evidence" }).dblclick({ delay: 100 });
+    await page.waitForTimeout(500); // for a second file to show
+  });
+  assert.equal(saved.length, 1);
+});
+
 test("a proxy's empty answer is shown by its status", async (t) => {
   const page = await show(t, "5");
   page.removeAllListeners("console"); // the browser logs the failed request
   await page.route(`${gateway.url}/`, (route) => route.fulfill({ status: 502, body: "" }));
-  await page.getByRole("link", { name: "5:1", exact: true }).click();
+  await page.getByRole("link", { name: "Next" }).click();
   await page.getByText("HTTP 502").waitFor();
 });
 
@@ -259,7 +273,7 @@ test("a long label wraps on a phone", async (t) => {
   const labelled = await startGateway("--label", `${workers[0]}=${"Treasury".repeat(6)}`);
   t.after(labelled.stop);
   const page = await openPage(t, `${labelled.url}/#${partly}`, { viewport: screens.phone });
-  await page.getByText("Verified by this gateway").waitFor();
+  await page.getByText(verdict).waitFor();
   const edges = await page.locator(".address", { hasText: "Treasury" }).evaluateAll((all) => all.map((e) => e.getBoundingClientRect().right));
   assert(edges.length > 0 && Math.max(...edges) <= screens.phone.width, String(edges));
 });
@@ -268,8 +282,8 @@ test("a gateway that has gone is named", async (t) => {
   const page = await show(t, "5");
   page.removeAllListeners("console"); // the browser logs the failed request
   await page.route(`${gateway.url}/`, (route) => route.abort());
-  await page.getByRole("link", { name: "5:1", exact: true }).click();
-  await page.getByText("cannot be reached").waitFor();
+  await page.getByRole("link", { name: "Next" }).click();
+  await page.getByText(plain ? "cannot be reached" : "is it running").waitFor();
 });
 
 test("narrow screens cut no slot, and squeeze no deep call", async (t) => {
@@ -321,12 +335,12 @@ onEachScreen("a gateway that hangs is given up on", async (t, viewport) => {
   const page = await show(t, "5", { viewport });
   await page.clock.install();
   await page.route(`${gateway.url}/`, () => {}); // never answered
-  await Promise.all([page.waitForRequest(`${gateway.url}/`), page.getByRole("link", { name: "5:1", exact: true }).click()]);
+  await Promise.all([page.waitForRequest(`${gateway.url}/`), page.getByRole("link", { name: "Next" }).click()]);
   await page.clock.fastForward(31_000);
-  await page.getByText("The gateway has not answered in 30 s").waitFor();
+  await page.getByText(plain ? "The gateway has not answered in 30 s" : "Refused: unavailable").waitFor({ timeout: 45_000 }); // a worker has the real clock
   await page.unrouteAll({ behavior: "ignoreErrors" });
   await click(page, "Try again");
-  await page.getByRole("heading", { name: "Transaction 5:1" }).waitFor();
+  await page.getByRole("heading", { name: "Block 6" }).waitFor();
 });
 
 test("a page from elsewhere can call only a gateway that allows it", async (t) => {
@@ -337,7 +351,7 @@ test("a page from elsewhere can call only a gateway that allows it", async (t) =
   t.after(() => (site.close().closeAllConnections(), allowing.stop()));
 
   const page = await openPage(t, origin);
-  page.removeAllListeners("console"); // the browser logs what it blocks
+  for (const event of ["console", "pageerror"]) page.removeAllListeners(event); // the browser logs what it blocks
   const ask = (url) =>
     fetch(url, { method: "POST", headers: { "Content-Type": "application/json" }, body: '{"jsonrpc":"2.0","id":1,"method":"eth_chainId"}' })
       .then((response) => response.status, () => "blocked");
@@ -349,23 +363,26 @@ for (const [screen, viewport] of Object.entries(screens)) {
   test(`an address shows its account at any block, on a ${screen}`, async (t) => {
     const { to, blockNumber } = await rpc(devnet.archive_rpc, "eth_getTransactionByHash", partly);
     const page = await openPage(t, gateway.url, { viewport });
-    await page.locator("#target").fill(`https://explorer.example/address/${ethers.getAddress(to)}#code`);
+    await type(page, "textbox", `https://explorer.example/address/${ethers.getAddress(to)}#code`);
     await page.keyboard.press("Enter");
-    await page.getByText(`Account at block ${Number(await rpc(gateway.url, "eth_blockNumber"))}`).waitFor();
+    await page.getByText(`Account at block ${grouped(await rpc(gateway.url, "eth_blockNumber"))}`).waitFor();
     await page.getByText(`${to} (Payroll)`).waitFor();
     await page.getByText("the block's state root").waitFor();
     await page.getByText(/^[\d,]+ bytes$/).click();
     assert(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), "the page is wider than the window");
 
     for (const [block, paid] of [[blockNumber - 1, 0], [Number(blockNumber), 1]]) {
-      await page.getByLabel("At block").fill(`${block}`);
-      await page.getByLabel("Storage slot").fill("0");
+      await page.getByLabel("At block").click();
+      await page.keyboard.press("ControlOrMeta+a");
+      await page.keyboard.type(`${block}`);
+      await page.keyboard.press("Tab");
+      await page.keyboard.type("0");
       await click(page, "Read");
-      await page.getByText(`Storage at block ${block}`).waitFor();
+      await page.getByText(`Storage at block ${grouped(block)}`).waitFor();
       await page.getByText(ethers.toBeHex(paid, 32)).waitFor();
     }
-    const [download] = await Promise.all([page.waitForEvent("download"), click(page, "Download evidence")]);
-    assert.equal(JSON.parse(tracewell("verify", "--json", await download.path()).stdout), ethers.toBeHex(1, 32));
+    const [file] = await savedBy(() => click(page, "Download evidence"));
+    assert.equal(JSON.parse(tracewell("verify", "--json", file).stdout), ethers.toBeHex(1, 32));
   });
 }
 
@@ -395,7 +412,7 @@ test("latest is read afresh, and typing mistakes are named", async (t) => {
   const [address] = await rpc(devnet.archive_rpc, "eth_accounts");
   const page = await openPage(t, `${gateway.url}/#${address}`), box = page.locator("#target");
   await page.getByLabel("At block").fill("");
-  await Promise.all([page.waitForRequest((request) => request.postData()?.includes("eth_blockNumber")), click(page, "Read")]);
+  await Promise.all([page.waitForRequest((request) => request.postData()?.includes(plain ? "eth_blockNumber" : "tracewell_getCheckpoint")), click(page, "Read")]);
   for (const [typed, shown] of [["latest", /^Block [\d,]+$/], [address.slice(0, -1), /has 39 digits, and an address has 40/]]) {
     await box.fill(typed);
     await box.press("Enter");
@@ -429,4 +446,43 @@ test("a phone shows a match beside the search box, and the link to a deep failur
     const { y, height } = await shown.boundingBox();
     assert(y >= 0 && y + height <= screens.phone.height, `${shown} is at ${y}`);
   }
+});
+
+const historyOf = (...args) => tracewell("history", "--json", ...args).stdout.trim().split("\n").map((line) => JSON.parse(line)).reverse();
+const positions = (page) => page.locator("tbody td:first-child").allTextContents();
+
+for (const [screen, viewport] of Object.entries(screens)) {
+  test(`an address lists its transactions, newest first, each linked to its trace, on a ${screen}`, async (t) => {
+    const calls = new Map();
+    for (const { to } of (await rpc(devnet.archive_rpc, "eth_getBlockByNumber", "0x5", true)).transactions) if (to) calls.set(to, (calls.get(to) ?? 0) + 1);
+    const [[busy]] = [...calls].sort((a, b) => b[1] - a[1]);
+    const all = historyOf("--to", "30", busy), want = all.filter(({ block }) => block <= all.at(-60).block);
+    const page = await openPage(t, gateway.url, { viewport });
+    await type(page, "textbox", `${busy} at block ${want[0].block}`);
+    await page.keyboard.press("Enter");
+    await page.getByText("These are all in").waitFor();
+    assert((await positions(page)).length < want.length, "the first page has them all");
+    for (let shown; (shown = (await positions(page)).length) < want.length; ) {
+      await click(page, "Show older");
+      await page.locator("tbody tr").nth(shown).waitFor();
+    }
+    await page.getByText(`These are all in blocks 0 to ${want[0].block}. That none is missing rests on the attesters`).waitFor();
+    assert.deepEqual(await positions(page), want.map(({ block, index }) => `${block}:${index}`));
+    assert.equal(await page.getByRole("button", { name: "Show older" }).count(), 0);
+    assert(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), "the page is wider than the window");
+
+    const { block, index, hash } = want.at(-1);
+    await page.getByRole("link", { name: `${block}:${index}`, exact: true }).click();
+    await page.getByText(`Transaction ${block}:${index}`).waitFor();
+    const { from } = await rpc(devnet.archive_rpc, "eth_getTransactionByHash", hash);
+    await page.getByRole("link", { name: from }).click();
+    await page.getByText("These are all in").waitFor();
+    const [newest] = historyOf(from);
+    assert.equal((await positions(page))[0], `${newest.block}:${newest.index}`);
+  });
+}
+
+test("an address that was never used says so", async (t) => {
+  const page = await openPage(t, `${gateway.url}#0x${"77".repeat(20)}`);
+  await page.getByText(/There are none in blocks 0 to \d+/).waitFor();
 });

@@ -29,8 +29,8 @@ func TestUnknownHashesNearADeadPeerFailNoOtherEntry(t *testing.T) {
 		calls = append(calls, blockCall(5))
 		answers := askBatch(t, gateway.New(gateway.Config{Backend: query.Cached(client)}), calls)
 		for i, a := range answers[:len(calls)-1] {
-			if a.Error == nil {
-				t.Errorf("unknown hash %d is not refused: %v", i, a)
+			if a.String() != "null" {
+				t.Errorf("unknown hash %d is not proved absent: %v", i, a)
 			}
 		}
 		if last := answers[len(calls)-1]; last.Error != nil {

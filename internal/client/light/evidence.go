@@ -30,7 +30,9 @@ func Verify(root *history.Root, file []byte, link evidence.Linker) (*query.Resul
 }
 
 func evidenceRefusal(err error) error {
-	if short, ok := errors.AsType[*history.Unlinked](err); ok {
+	if short, ok := errors.AsType[*history.Unlinked](err); ok && short.PastPin() {
+		return query.Refuse(query.Unavailable, "%v. It verifies offline with the root file that it was made with", err)
+	} else if ok {
 		return query.Refuse(query.Unavailable, "the evidence is older than the root file: %v. "+
 			"It verifies offline with the root file that it was made with, or any of this network that pins block %d or an earlier one", err, short.Size()-1)
 	}
@@ -66,6 +68,9 @@ func (c *Client) Link(ctx context.Context, short *history.Unlinked) (history.Pro
 	defer rounds.Stop()
 	for again := false; ; again = true {
 		calls.Go(func() {
+			if short.PastPin() {
+				return
+			}
 			keepers := c.fetcher.Table().Nearest(logsync.KeeperPoint(short.Block()/history.EpochSize), checkpointPeers)
 			for _, peer := range slices.Concat(keepers, c.fetcher.Peers(ctx, checkpointPeers, again)) {
 				calls.Go(func() { decide(c.linkFrom(ctx, peer, short)) })

@@ -50,7 +50,7 @@ func TestPeersAloneGiveEveryTraceOfTheArchive(t *testing.T) {
 			t.Errorf("peer %v holds %d of %d blocks: %v", p.ID, status.Bundles, blocks, err)
 		}
 	}
-	if _, err := client.Trace(t.Context(), tracewell.Hash{1, 2, 3}); !errors.Is(err, tracewell.ErrUnavailable) {
+	if _, err := client.Trace(t.Context(), tracewell.Hash{1, 2, 3}); !errors.Is(err, tracewell.ErrNotFound) {
 		t.Errorf("an unknown hash gave %v", err)
 	}
 }

@@ -34,6 +34,7 @@ type Chain struct {
 
 	genesis  ledger.Head
 	code     func(larchain.Hash) (*vm.Code, error)
+	history  *history.Builder
 	frontier history.Frontier
 	headers  []history.Proven
 	bundles  [][]item.Part
@@ -48,7 +49,7 @@ func NewChain(ctx context.Context, folder disk.FS, genesis ledger.Head, code fun
 		return nil, err
 	}
 	c := &Chain{Index: builder, genesis: genesis, code: code}
-	c.Trust = index.TrustOf(historytest.NewBuilder(genesis.Header.Hash()).Root(1))
+	c.history, c.Trust = historytest.NewBuilder(), index.TrustOf(historytest.NewBuilder(genesis.Header.Hash()).Root(1))
 	return c, c.Add(ctx, &ledger.Block{Block: larchain.Block{Header: genesis.Header}})
 }
 
@@ -69,6 +70,7 @@ func (c *Chain) Add(ctx context.Context, blocks ...*ledger.Block) error {
 	for _, b := range blocks {
 		var header history.Proven
 		c.frontier, header = c.frontier.Extend(larchain.DefaultChainID, b.Header.Hash())
+		c.history.Append(header.Hash())
 		c.headers, c.bundles = append(c.headers, header), append(c.bundles, nil)
 		for _, code := range b.Deployed {
 			c.deployed.Store(code.Hash(), code)
@@ -137,8 +139,11 @@ func (c *Chain) replay(block uint64, parts []item.Part) (bundle.Block, error) {
 	return replayed, nil
 }
 
-// Header returns a block's proved header.
-func (c *Chain) Header(block uint64) history.Proven { return c.headers[block] }
+// Header returns a block's header, proved under the checkpoint of the whole chain.
+func (c *Chain) Header(block uint64) history.Proven { return c.history.Header(block) }
+
+// Root returns a root file that pins the chain so far.
+func (c *Chain) Root() *history.Root { return c.history.Root(1) }
 
 // Item returns a bundle, a page or a tile, as a bridge would offer it.
 func (c *Chain) Item(key item.Key) (item.Item, error) {

@@ -100,9 +100,13 @@ type Request struct {
 	Stored bool        `json:"stored"`           // the block counted as stored when it was sent
 	First  bool        `json:"first,omitempty"`  // the client's first
 	Repeat bool        `json:"repeat,omitempty"` // the client had asked for this block before
-	// After is the block whose state a balance or a call is asked of. Selector is the first 4 bytes of a call's input.
+	// After is the block whose state a balance or a call is asked of, or where a history ends. Selector is the first 4 bytes of a call's input.
 	After    uint64 `json:"after_block,omitempty"`
 	Selector string `json:"selector,omitempty"`
+	// Entries is the length of a history that was answered.
+	Entries int `json:"entries,omitempty"`
+	// Through is the last block that a proof of absence covers.
+	Through *uint64 `json:"through,omitempty"`
 
 	// Digest is the start of the answer's SHA-256. Without one, Refusal has the reason.
 	Digest  string `json:"digest,omitempty"`

@@ -164,7 +164,7 @@ func (h *history) answers(all, stored outcomes) Answers {
 	a.RefusedWhole = len(whole.where(outcome.refused))
 	a.RefusedWholeShare = Figure(a.RefusedWhole) / Figure(len(whole))
 	a.NotFound = len(all.where(func(o outcome) bool { return o.notFound() && o.By != workload.ByUnknown }))
-	a.NotFoundStored = len(stored.where(outcome.notFound))
+	a.NotFoundStored = len(stored.where(func(o outcome) bool { return o.Refusal == string(query.NotFound) }))
 	a.UnexcusedShare = Figure(len(whole.where(func(o outcome) bool {
 		return o.refused() && (!h.run.Scenario.Overloaded || o.Refusal != string(query.Unavailable))
 	}))) / Figure(len(whole))

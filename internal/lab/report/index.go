@@ -9,8 +9,11 @@ import (
 
 // Index covers the requests that go through the index. Its fields are nil if the workload has none.
 type Index struct {
-	State *Errands `json:"state,omitempty"`
-	Call  *Errands `json:"call,omitempty"`
+	State   *Errands `json:"state,omitempty"`
+	Call    *Errands `json:"call,omitempty"`
+	History *Errands `json:"history,omitempty"`
+	// ShortHistory has those of the histories that were refused, or have at most shortHistory transactions.
+	ShortHistory *Errands `json:"short_history,omitempty"`
 	// Calls has the calls by the function that they name.
 	Calls map[string]*Errands `json:"calls_by_selector,omitempty"`
 	Pages *record.IndexCopies `json:"index,omitempty"`
@@ -22,6 +25,8 @@ type Index struct {
 	FalsePieces   int `json:"false_pieces,omitempty"`
 	PiecesDropped int `json:"false_pieces_dropped,omitempty"`
 }
+
+const shortHistory = 100
 
 // Errands is the requests of one kind. The times and sizes leave out the warm-up, and each client's first request.
 type Errands struct {
@@ -39,6 +44,8 @@ type pair [2]netip.AddrPort
 func (h *history) index(stored outcomes) Index {
 	by := func(by workload.By) outcomes { return stored.where(func(o outcome) bool { return o.By == by }) }
 	x := Index{State: h.errands(by(workload.ByState)), Call: h.errands(by(workload.ByCall)), Calls: map[string]*Errands{}, Pages: h.pages}
+	x.History = h.errands(by(workload.ByHistory))
+	x.ShortHistory = h.errands(by(workload.ByHistory).where(func(o outcome) bool { return o.Entries <= shortHistory }))
 	calls := map[string]outcomes{}
 	for _, o := range by(workload.ByCall) {
 		calls["0x"+o.Selector] = append(calls["0x"+o.Selector], o)
@@ -75,7 +82,7 @@ func (x Index) summarize(row func(name, format string, args ...any)) {
 	for _, e := range []struct {
 		name string
 		*Errands
-	}{{"state", x.State}, {"calls", x.Call}} {
+	}{{"state", x.State}, {"calls", x.Call}, {"histories", x.History}, {"short ones", x.ShortHistory}} {
 		if e.Errands != nil {
 			row(e.name, "p50 %.0f ms, p99 %.0f ms; %.1f KB in %.1f calls (%d requests, %d refused)", e.P50MS, e.P99MS, e.KBMean, e.CallsMean, e.Requests, e.Refused)
 		}

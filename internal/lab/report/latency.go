@@ -86,7 +86,10 @@ type outcome struct {
 
 func (o outcome) refused() bool { return o.Digest == "" }
 
-func (o outcome) notFound() bool { return o.Refusal == string(query.NotFound) }
+// notFound reports whether the request was told that its transaction does not exist. A proof of absence that ends before its block says no such thing.
+func (o outcome) notFound() bool {
+	return o.Refusal == string(query.NotFound) && (o.Through == nil || o.Block <= *o.Through)
+}
 
 func (o outcome) warm() bool { return !o.First && !o.Repeat }
 

@@ -44,8 +44,8 @@ type Answers struct {
 	Wrong         int `json:"wrong"`
 	Unchecked     int `json:"unchecked"`
 	RefusedStored int `json:"refused_stored"`
-	// NotFound counts the requests for what the archive has, stored or not, that were refused as not_found.
-	// NotFoundStored is the part of those that is in RefusedStored.
+	// NotFound counts the requests for what the archive has, stored or not, that were told that it is absent.
+	// NotFoundStored is the part of RefusedStored that was not_found, be it only of earlier blocks.
 	NotFound       int `json:"not_found"`
 	NotFoundStored int `json:"not_found_stored"`
 	// RefusedWhole is the part of RefusedStored that met no partition, and

@@ -171,6 +171,17 @@ func TestOnlyAMadeUpHashMayBeNotFound(t *testing.T) {
 	}
 }
 
+func TestAProofOfAbsenceMayOnlyEndBeforeTheTransactionsBlock(t *testing.T) {
+	for through, broken := range map[uint64]bool{0: false, 6: false, 7: true, 8: true} {
+		absent := asked(1, 2000, 5, func(r *record.Request) {
+			r.Block, r.Through, r.Stored, r.Digest, r.Refusal = 7, &through, false, "", string(query.NotFound)
+		})
+		if r := compute(t, append(absent, asked(2, 2000, 5, func(*record.Request) {})...)...); len(r.Broken) > 0 != broken {
+			t.Errorf("through %d: broken %q", through, r.Broken)
+		}
+	}
+}
+
 func TestCostsAreOfWarmTracesAndWhatPeersDoForThem(t *testing.T) {
 	cost := func(peers int, change func(*record.Request)) []record.Entry {
 		return asked(peers, 2000, 5, func(r *record.Request) {

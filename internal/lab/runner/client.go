@@ -44,8 +44,8 @@ type attempt struct {
 	spent record.Spent
 	// fetching is the time that has gone into fetches.
 	fetching record.MS
-	invalid  []record.Invalid // in the fetch that is under way
-	suspects []record.Suspect // likewise
+	invalid  []record.Invalid // in the fetches that are under way
+	suspects []openSuspect    // likewise
 	block    uint64
 	errand   bool
 }
@@ -94,6 +94,12 @@ func (c *client) trace(ctx context.Context, g goal, req *record.Request) error {
 	found := c.run.history.Time(time.Now())
 	if err == nil {
 		req.Digest, err = digest(ctx, result, req.Tracer)
+	}
+	if list, ok := result.(listing); ok {
+		req.Entries = len(list)
+	}
+	if absence, ok := errors.AsType[*query.Absence](err); ok {
+		req.Through = &absence.Through
 	}
 	if refusal, ok := errors.AsType[*query.Refusal](err); ok {
 		req.Refusal, req.Detail = string(refusal.Reason), refusal.Detail
@@ -200,13 +206,20 @@ func (c *client) Fetched(ctx context.Context, key item.Key, t fetch.Timing, _ er
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	a := attemptOf(ctx)
-	for _, invalid := range a.invalid {
-		c.run.history.Add(record.Entry{Invalid: &invalid})
-	}
-	for _, suspect := range a.suspects {
-		c.run.history.Add(record.Entry{Suspect: &suspect})
-	}
-	a.invalid, a.suspects = nil, nil
+	// The index is searched beside a late locator, so another fetch may be in the middle of a check.
+	a.invalid = slices.DeleteFunc(a.invalid, func(invalid record.Invalid) bool {
+		ended := invalid.Item == key.String()
+		if ended {
+			c.run.history.Add(record.Entry{Invalid: &invalid})
+		}
+		return ended
+	})
+	a.suspects = slices.DeleteFunc(a.suspects, func(s openSuspect) bool {
+		if s.key == key {
+			c.run.history.Add(record.Entry{Suspect: &s.Suspect})
+		}
+		return s.key == key
+	})
 	a.fetching += record.Millis(t.Done)
 	a.spent.Bytes += t.Bytes
 	if key.Kind == item.Locator {

@@ -56,8 +56,43 @@ func (r *run) errandOf(req *record.Request) errand {
 		}
 		req.Selector = fmt.Sprintf("%.4x", tx.Input)
 		return callErrand(query.Question{Block: larchain.Quantity(req.After), Call: query.CallOf(tx)})
+	case workload.ByHistory:
+		req.After, req.Stored = newest, true
+		return historyErrand(query.HistoryOf(tx.From, 0, newest))
 	}
 	return nil
+}
+
+// A listing is a history.
+type listing []listed
+
+type listed struct {
+	Block larchain.Hash
+	query.Match
+}
+
+func (l listing) WriteTrace(_ context.Context, w io.Writer, _ *tracer.Tracer) error {
+	for _, e := range l {
+		if _, err := fmt.Fprintln(w, e.Block, e.Index, e.Hash, e.Tx.Hash(), e.Receipt.Hash()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func historyErrand(s query.Search) errand {
+	return func(ctx context.Context, b query.Backend) (result, error) {
+		var list listing
+		for found, err := range b.Search(ctx, s) {
+			if err != nil {
+				return nil, err
+			}
+			for _, m := range found.Matches {
+				list = append(list, listed{found.Header.Hash(), m})
+			}
+		}
+		return list, nil
+	}
 }
 
 func balanceErrand(q query.Question) errand {

@@ -18,6 +18,7 @@ import (
 	"github.com/larchain/tracewell/internal/larchain/chainindex"
 	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/proof/smt"
@@ -98,14 +99,23 @@ func (c *client) judgeAnswer(ctx context.Context, got fetch.Consumption) {
 	if c.run.fleet.Behaviour(got.From.Addr) != workload.Junk {
 		return
 	}
-	want, err := chainindex.Verifier{}.Answer(got.Key, got.Question, archiveShelf{context.WithoutCancel(ctx), c.run.archive})
+	want, err := chainindex.Verifier{}.Answer(got.Key, got.Question, &archiveShelf{ctx: context.WithoutCancel(ctx), archive: c.run.archive})
 	sameBlob := func(a, b item.Blob) bool { return a.Hash() == b.Hash() }
-	if err != nil || !bytes.Equal(got.Part.Data, want.Data) || !slices.EqualFunc(got.Part.Blobs, want.Blobs, sameBlob) {
+	if err != nil || !bytes.Equal(judged(got.Question, got.Part.Data), judged(got.Question, want.Data)) || !slices.EqualFunc(got.Part.Blobs, want.Blobs, sameBlob) {
 		c.run.history.Add(record.Entry{FalseAnswer: new(c.contact(got.From))})
 	}
 	if err == nil && isFalsePiece(got.Question, got.Part.Data, want.Data) {
 		c.run.history.Add(record.Entry{FalsePiece: new(c.contact(got.From))})
 	}
+}
+
+// judged returns an answer without its ancestry proofs, which an [archiveShelf] does not know.
+func judged(question, answer []byte) []byte {
+	parsed, _ := chainindex.ParseQuestion(question)
+	if q, ok := parsed.(chainindex.RowsQuestion); ok {
+		answer, _, _ = q.Split(answer)
+	}
+	return answer
 }
 
 // isFalsePiece reports whether an answer is an invalid proof. A denial, which is one byte, is none. Nor is a true piece with a false origin.
@@ -136,9 +146,10 @@ func isFalsePiece(question, got, want []byte) bool {
 type archiveShelf struct {
 	ctx     context.Context
 	archive *archive.Archive
+	blocks  []uint64 // of the heads that it has given
 }
 
-func (s archiveShelf) item(key item.Key) (item.Item, error) {
+func (s *archiveShelf) item(key item.Key) (item.Item, error) {
 	if key.Kind != item.Bundle {
 		return s.archive.IndexItem(s.ctx, key)
 	}
@@ -149,17 +160,23 @@ func (s archiveShelf) item(key item.Key) (item.Item, error) {
 	return items[0], nil
 }
 
-func (archiveShelf) AwaitTurn() error { return nil }
+func (*archiveShelf) AwaitTurn() error { return nil }
 
-func (s archiveShelf) Head(key item.Key) ([]byte, error) {
+func (s *archiveShelf) Head(key item.Key) ([]byte, error) {
 	it, err := s.item(key)
 	if err != nil {
 		return nil, err
 	}
+	s.blocks = append(s.blocks, it.Block)
 	return it.Parts[0].Data, nil
 }
 
-func (s archiveShelf) Open(key item.Key, _ int, open func(item.Item) (any, error)) (any, error) {
+// Ancestry gives a blank of the proof's size.
+func (s *archiveShelf) Ancestry() ([]byte, error) {
+	return make([]byte, history.AncestrySize(s.blocks[len(s.blocks)-1], s.blocks[0])), nil
+}
+
+func (s *archiveShelf) Open(key item.Key, _ int, open func(item.Item) (any, error)) (any, error) {
 	it, err := s.item(key)
 	if err != nil {
 		return nil, err

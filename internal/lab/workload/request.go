@@ -18,10 +18,11 @@ const (
 	ByUnknown  By = "unknown" // a made-up hash, which must be refused
 	ByState    By = "state"   // its sender's balance, at any stored block
 	ByCall     By = "call"    // the same call again, after a later block
+	ByHistory  By = "history" // its sender's transactions, in all stored blocks
 )
 
 // NeedsIndex reports whether such a request can be answered only through the index.
-func (b By) NeedsIndex() bool { return b == ByState || b == ByCall }
+func (b By) NeedsIndex() bool { return b == ByState || b == ByCall || b == ByHistory }
 
 // NeedsIndex reports whether any of the requests does. Only then does the lab build one.
 func (w *Workload) NeedsIndex() bool {
@@ -86,7 +87,7 @@ func (r *Request) validate(lastMS float64) error {
 	p.between("at_ms", r.AtMS, 0, maxSeconds*1000)
 	p.require(r.AtMS < 0 || r.AtMS >= lastMS, "at_ms is %v, before the %v of the line above: sort the lines by time", r.AtMS, lastMS)
 	p.between("client", float64(r.Client), 0, MaxClients-1)
-	spell(&p, "by", &r.By, ByHash, ByPosition, ByUnknown, ByState, ByCall)
+	spell(&p, "by", &r.By, ByHash, ByPosition, ByUnknown, ByState, ByCall, ByHistory)
 	spell(&p, "tracer", &r.Tracer, CallTracer, PrestateTracer, StructLogger)
 	if r.By != ByUnknown {
 		p.require(r.Block != 0, "block must count from 1, or back from -1")

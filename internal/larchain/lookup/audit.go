@@ -164,7 +164,7 @@ func (s *State) auditPiece(ctx context.Context, c pieceClaim) error {
 }
 
 func (s *State) auditHints(ctx context.Context, d dispute) error {
-	rows, err := s.client.search().rows(ctx, d.Column, new([]Holder), everyRow)
+	rows, err := s.client.search().rows(ctx, d.Column, new([]Holder))
 	for _, row := range rows {
 		d.claims = s.judgeHints(d.claims, row)
 	}

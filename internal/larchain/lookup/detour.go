@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/larchain/tracewell/internal/larchain/chainindex"
@@ -61,10 +62,19 @@ func (s *State) detour(ctx context.Context, like *read) bool {
 		} else if s.deserts.has(q.Key()) {
 			return Reply{}, ErrUnheard
 		}
-		ctx, giveUp := context.WithCancel(ctx)
-		defer giveUp()
-		attempt.Deserted = giveUp
-		return s.client.Network.Ask(ctx, q, attempt)
+		return s.client.askUnlessDeserted(ctx, q, attempt)
 	}
 	return r.run(ctx) == nil
+}
+
+// askUnlessDeserted is a [caller] that does not wait for holders who seem to be gone.
+func (c Client) askUnlessDeserted(ctx context.Context, q chainindex.Question, attempt Attempt) (Reply, error) {
+	asking, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	attempt.Deserted = giveUp
+	reply, err := c.Network.Ask(asking, q, attempt)
+	if errors.Is(err, context.Canceled) && ctx.Err() == nil {
+		err = ErrUnheard
+	}
+	return reply, err
 }

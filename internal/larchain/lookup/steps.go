@@ -166,7 +166,7 @@ func (r *read) isFull(ctx context.Context, c index.Column, h index.Hint, lacking
 	full, asked := r.full[newest]
 	r.mu.Unlock()
 	if !asked {
-		rows, _ := r.rows(ctx, newest, lacking, noRow) // one that cannot be had is lost
+		rows, _ := r.rows(ctx, newest, lacking) // one that cannot be had is lost
 		for _, row := range rows {
 			full = row.HidesTouches()
 		}
@@ -179,20 +179,14 @@ func (r *read) isFull(ctx context.Context, c index.Column, h index.Hint, lacking
 
 // provedHint works out a column's hint from its proved rows.
 func (r *read) provedHint(ctx context.Context, c index.Column) (f finding, err error) {
-	accusing := map[*index.Row]bool{}
-	rows, err := r.rows(ctx, c, new([]Holder), func(row *index.Row) bool {
-		r.state.mu.Lock()
-		defer r.state.mu.Unlock()
-		accusing[row] = slices.ContainsFunc(r.state.hints[c], func(h hintClaim) bool { return h.Check(row) != nil })
-		return accusing[row]
-	})
+	rows, err := r.rows(ctx, c, new([]Holder))
 	r.state.mu.Lock()
 	defer r.state.mu.Unlock()
 	for t := range c.Tables() {
 		before := f.Unknown
 		if f.Add(t, rows[t]); rows[t] == nil {
 			f.lost |= f.Unknown &^ before
-		} else if accusing[rows[t]] {
+		} else if slices.ContainsFunc(r.state.hints[c], func(h hintClaim) bool { return h.Check(rows[t]) != nil }) {
 			r.state.hints[c] = r.state.judgeHints(r.state.hints[c], rows[t])
 		}
 	}

@@ -29,6 +29,9 @@ type Builder struct {
 	headers [][32]byte
 	view    view        // without a closed epoch
 	signed  *checkpoint // nil after an Append
+	// closed is the last closed epoch that [Builder.Header] has needed.
+	closed       epoch
+	closedNumber uint64
 }
 
 // NewBuilder returns an empty history. It takes at most 16 attesters, of whom
@@ -98,6 +101,29 @@ func (b *Builder) prefix(size uint64) (*checkpoint, bool) {
 		}
 	}
 	return c, true
+}
+
+// Header returns a header as a client would have it, under the newest checkpoint. The block must have been appended.
+func (b *Builder) Header(block uint64) Proven {
+	cp := b.sign()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	e := b.view.open
+	if number := block / EpochSize; number < b.view.roots.leaves {
+		if e = b.closed; len(e.headers) == 0 || b.closedNumber != number {
+			e = epoch{}.grow(b.headers[number*EpochSize:][:EpochSize])
+			b.closed, b.closedNumber = e, number
+		}
+	}
+	p := Proven{number: block, hash: b.headers[block], under: cp, chainID: b.chainID}
+	for height := range peakOver(block, cp.size).height {
+		if n := sibling(block, height); height < epochHeight {
+			p.path = append(p.path, e.at(n))
+		} else {
+			p.path = append(p.path, b.view.at(n))
+		}
+	}
+	return p
 }
 
 // Root returns a root file that pins the history so far, which must not be

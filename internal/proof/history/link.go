@@ -11,7 +11,7 @@ import (
 
 // Unlinked is the error for a sound proof of a block below the pin whose checkpoint is too old for its path
 // to reach the pin. The rest of that path is the link, and consists of later blocks' hashes.
-// It matches [ErrBehind]: the sender has not lied.
+// [Anchor.VerifyAll] also gives it for a block past the pin: see [Unlinked.PastPin]. It matches [ErrBehind]: the sender has not lied.
 type Unlinked struct {
 	pin    *checkpoint
 	header Proven // under the proof's own checkpoint
@@ -27,7 +27,13 @@ func (o *opened) through(pin Anchor, signed bool) (Proven, error) {
 	return header, nil
 }
 
+// PastPin reports that the block is past the pin, and that its proof does not show the pin. Only [Unlinked.Match] can complete it.
+func (u *Unlinked) PastPin() bool { return u.Block() >= u.pin.size }
+
 func (u *Unlinked) Error() string {
+	if u.PastPin() {
+		return fmt.Sprintf("the proof of block %d does not show the pin at block %d, so it may be of another chain", u.Block(), u.pin.size-1)
+	}
 	return fmt.Sprintf("the proof of block %d ends at block %d, and does not reach the pin at block %d", u.Block(), u.Size()-1, u.pin.size-1)
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/larchain/tracewell/internal/base/codec"
-	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 // A Row is what one table says of one term. Other packages get one only from [Column.VerifyRows].
@@ -26,9 +25,9 @@ func (r *Row) Table() Table { return r.table }
 // HidesTouches reports whether the row overflows, and so does not say which of its keys were touched.
 func (r *Row) HidesTouches() bool { return r.overflow && r.entry.Touch > 0 }
 
-// CheckChain fails unless the row is of the chain that has a header, which must be that of its table's last block.
-// Attesters' signatures do not show that, if they have signed another chain under the same ID.
-func (r *Row) CheckChain(last history.Proven) error { return r.table.endsWith(r.lastHash, last) }
+// LastHash returns the hash of the table's last block, which names its chain. The attesters'
+// signatures do not show that it is the reader's, if they have signed another chain under the same ID.
+func (r *Row) LastHash() [32]byte { return r.lastHash }
 
 // A Place is a transaction in which a term occurs.
 type Place struct {

@@ -12,7 +12,7 @@ type Oracle interface {
 // An Answer is what an [Oracle] has worked out.
 type Answer struct {
 	Part
-	// Proved is set if the asker needs the history proof of the item that was opened.
+	// Proved is set if the asker needs the history proof of the item that was opened, or else of the first whose head was read.
 	Proved bool
 }
 
@@ -23,6 +23,8 @@ var ErrTooLarge = errors.New("the item is too large to open")
 type Shelf interface {
 	// Head returns the data of an item's first part, which is good until the next call.
 	Head(Key) ([]byte, error)
+	// Ancestry proves that the block of the item that Head gave last comes before that of the first: see [history.Log.ProveAncestry].
+	Ancestry() ([]byte, error)
 	// AwaitTurn must come before an answer that may be long is built. Its error fails the question.
 	AwaitTurn() error
 	// Open returns what open makes of an item of up to maxSize bytes. Other questions share the result, and open's error too.

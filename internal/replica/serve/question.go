@@ -34,12 +34,12 @@ func (s *Server) question(ctx context.Context, q wire.Read, req transport.Reques
 	if s.cfg.Oracle == nil {
 		return say(s.notHere(q))
 	}
-	shelf := &shelf{ctx: ctx, asker: transport.HostOf(req.From.Addr()), view: s.cfg.View, opener: s.opener}
+	shelf := &shelf{ctx: ctx, asker: transport.HostOf(req.From.Addr()), view: s.cfg.View, log: s.cfg.Log, opener: s.opener}
 	defer shelf.close()
 	answer, err := s.cfg.Oracle.Answer(q.Key, q.Question, shelf)
 	var proof []byte
 	if err == nil && answer.Proved {
-		proof, err = s.cfg.Log.Prove(shelf.last.block, shelf.last.stub, q.Known)
+		proof, err = s.cfg.Log.Prove(shelf.proved.block, shelf.proved.stub, q.Known)
 	}
 	switch {
 	case ctx.Err() != nil:
@@ -66,14 +66,22 @@ func (s *Server) question(ctx context.Context, q wire.Read, req transport.Reques
 	return resp
 }
 
+// A header is an item's place in the history.
+type header struct {
+	block uint64
+	stub  history.Stub
+}
+
 // A shelf is an [item.Shelf].
 type shelf struct {
 	ctx    context.Context
 	asker  netip.Prefix
 	view   View
+	log    *history.Log
 	opener *opener
-	head   []byte
-	last   *opened
+	// head and headAt are of the item that Head gave last. Proved is the header that an answer may come with.
+	head           []byte
+	headAt, proved header
 	// hasTurn is set from when the question has the opener's turn until it is answered. Refused says why it did not get it.
 	hasTurn bool
 	refused error
@@ -98,7 +106,10 @@ func (s *shelf) Head(key item.Key) ([]byte, error) {
 	var mustWait bool
 	err := s.view(key, store.Want{To: 1}, func(rec *item.Record, _ []int) {
 		if mustWait = !s.hasTurn && len(rec.Parts[0].Data) > longPage; !mustWait {
-			s.head = append(s.head[:0], rec.Parts[0].Data...)
+			s.head, s.headAt = append(s.head[:0], rec.Parts[0].Data...), header{rec.Block, append(s.headAt.stub[:0], rec.Stub...)}
+			if s.proved.stub == nil {
+				s.proved = header{rec.Block, slices.Clone(rec.Stub)}
+			}
 		}
 	})
 	if !mustWait {
@@ -109,11 +120,17 @@ func (s *shelf) Head(key item.Key) ([]byte, error) {
 	return s.Head(key)
 }
 
-func (s *shelf) Open(key item.Key, maxSize int, open func(item.Item) (any, error)) (_ any, err error) {
-	if s.last, err = s.opener.get(s.AwaitTurn, s.view, key, maxSize, open); err != nil {
+func (s *shelf) Ancestry() ([]byte, error) {
+	return s.log.ProveAncestry(s.headAt.block, s.headAt.stub, s.proved.block)
+}
+
+func (s *shelf) Open(key item.Key, maxSize int, open func(item.Item) (any, error)) (any, error) {
+	it, err := s.opener.get(s.AwaitTurn, s.view, key, maxSize, open)
+	if err != nil {
 		return nil, err
 	}
-	return s.last.value, s.last.err
+	s.proved = it.header
+	return it.value, it.err
 }
 
 // An opener opens one item, or builds one long answer, at a time, which bounds the memory and the cores that questions take from traces. It keeps the last few.
@@ -127,9 +144,8 @@ type opener struct {
 }
 
 type opened struct {
-	key   item.Key
-	block uint64
-	stub  history.Stub
+	key item.Key
+	header
 	size  int
 	value any
 	err   error

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/larchain/chainindex"
+	"github.com/larchain/tracewell/internal/overlay/pointer"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/index"
@@ -123,6 +124,7 @@ func TestRowsAndLongPagesTakeTurns(t *testing.T) {
 				time.Sleep(time.Millisecond)
 				return page, nil
 			})}}
+			s.cfg.Keeper, s.cfg.Load = new(pointer.Keeper), func() (int, time.Duration) { return 0, 0 } // to say that it has no rows
 			var answered atomic.Int32
 			var all sync.WaitGroup
 			for range askers {

@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"log"
 	"math/big"
 	"net/http"
@@ -91,8 +92,37 @@ func (s server) answer(ctx context.Context, out *bytes.Buffer, method string, pa
 		return err
 	case "eth_call", "debug_traceCall":
 		return s.call(ctx, out, method == "debug_traceCall", params)
+	case "history":
+		return writeMatches(out, s.client.History(ctx, decode[tracewell.Address](params[0]), number(params[1]).Uint64(), number(params[2]).Uint64()))
+	case "eth_getLogs":
+		f := decode[struct {
+			FromBlock, ToBlock json.RawMessage
+			Address            []tracewell.Address
+			Topics             [][]tracewell.Hash
+		}](params[0])
+		return writeMatches(out, s.client.Search(ctx, tracewell.Filter{FromBlock: number(f.FromBlock).Uint64(), ToBlock: number(f.ToBlock).Uint64(), Addresses: f.Address, Topics: f.Topics}))
 	}
 	return errors.New("no such method")
+}
+
+// writeMatches lists each match's logs, or the transaction if it has none.
+func writeMatches(out *bytes.Buffer, matches iter.Seq2[tracewell.Match, error]) error {
+	list := []map[string]any{}
+	for m, err := range matches {
+		if err != nil {
+			return err
+		}
+		if tx := m.Message; m.Logs == nil {
+			list = append(list, map[string]any{"block": m.Block.Number, "index": m.Index, "hash": m.Hash, "from": tx.From, "to": tx.To, "value": tx.Value, "failed": m.Failed})
+		}
+		for _, l := range m.Logs {
+			list = append(list, map[string]any{
+				"blockNumber": m.Block.Number, "transactionIndex": m.Index, "transactionHash": m.Hash,
+				"logIndex": l.Index, "address": l.Address, "topics": append([]tracewell.Hash{}, l.Topics...), "data": fmt.Sprintf("0x%x", l.Data),
+			})
+		}
+	}
+	return json.NewEncoder(out).Encode(list)
 }
 
 func (s server) call(ctx context.Context, out *bytes.Buffer, traced bool, params []json.RawMessage) error {

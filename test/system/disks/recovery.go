@@ -50,7 +50,7 @@ func (n *network) examine(ctx context.Context, p *peer) error {
 	}
 	recovery := record.Recovery{ReusedLap: folder.InReusedLap(p.data()), Asked: len(calls)}
 	root, err := os.ReadFile("root.json")
-	if err := errors.Join(err, os.WriteFile("alone.json", drive.BootstrapFrom(root, p.addr), 0o644), os.RemoveAll("state"), n.startPeer(p)); err != nil {
+	if err := errors.Join(err, os.WriteFile("alone.json", drive.PinOnly(drive.BootstrapFrom(root, p.addr)), 0o644), os.RemoveAll("state"), n.startPeer(p)); err != nil {
 		return err
 	}
 	client, err := n.start("gateway", "gateway --root alone.json --state state")

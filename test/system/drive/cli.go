@@ -7,6 +7,7 @@ import (
 	"io"
 	"os/exec"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 
@@ -66,7 +67,7 @@ func (p Program) RunInto(ctx context.Context, stdout io.Writer, args ...string) 
 	return Result{cmd.ProcessState.ExitCode(), "", stderr.String()}
 }
 
-var refusal = regexp.MustCompile(`refused: (\w+)`)
+var refusal = regexp.MustCompile(`refused: (\w+)(?:: no transaction or block up to block (\d+))?`)
 
 // Outcome reads the result of a trace with --json.
 func (r Result) Outcome() record.Outcome {
@@ -74,7 +75,11 @@ func (r Result) Outcome() record.Outcome {
 		return record.Outcome{Digest: digest([]byte(answer))}
 	}
 	if match := refusal.FindStringSubmatch(r.Stderr); r.Code == 3 && r.Stdout == "" && match != nil {
-		return record.Outcome{Refused: match[1], Message: strings.TrimSpace(r.Stderr)}
+		outcome := record.Outcome{Refused: match[1], Message: strings.TrimSpace(r.Stderr)}
+		if through, err := strconv.ParseUint(match[2], 10, 64); err == nil {
+			outcome.Through = &through
+		}
+		return outcome
 	}
 	return record.Outcome{Malformed: r.String()}
 }
@@ -85,3 +90,8 @@ var bootstrap = regexp.MustCompile(`"bootstrap": \[[^\]]*\]`)
 func BootstrapFrom(root []byte, addrs ...string) []byte {
 	return bootstrap.ReplaceAll(root, fmt.Appendf(nil, `"bootstrap": ["%s"]`, strings.Join(addrs, `", "`)))
 }
+
+var attesters = regexp.MustCompile(`"attesters": \[[^\]]*\]`)
+
+// PinOnly edits a root file to name no attesters. Its clients cannot use the index, so they find a hash only by its locator.
+func PinOnly(root []byte) []byte { return attesters.ReplaceAll(root, []byte(`"attesters": []`)) }

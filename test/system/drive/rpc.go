@@ -104,6 +104,9 @@ func (n Node) Do(ctx context.Context, call Call, result any) error {
 	return json.Unmarshal(reply.Result, result)
 }
 
+// Null is the digest of the answer null.
+var Null = digest([]byte("null"))
+
 // Ask makes a call, and says what came of it.
 func (n Node) Ask(ctx context.Context, call Call) record.Outcome {
 	var result json.RawMessage
@@ -112,9 +115,12 @@ func (n Node) Ask(ctx context.Context, call Call) record.Outcome {
 		return record.Outcome{Digest: digest(result)}
 	}
 	var refusal *Error
-	var data struct{ Reason string }
+	var data struct {
+		Reason  string
+		Through *uint64
+	}
 	if errors.As(err, &refusal) && refusal.Code == -32002 && json.Unmarshal(refusal.Data, &data) == nil && data.Reason != "" {
-		return record.Outcome{Refused: data.Reason, Message: refusal.Message}
+		return record.Outcome{Refused: data.Reason, Message: refusal.Message, Through: data.Through}
 	}
 	return record.Outcome{Malformed: err.Error()}
 }

@@ -32,7 +32,7 @@ func (h history) answers() Verdict {
 }
 
 // refusals: each is well formed, has a reason that can be true of this network, and comes in time.
-// Clients ask only for what the archive has, so not_found is never true.
+// not_found is true only of a mistyped hash, or of the blocks before a transaction's own.
 func (h history) refusals() Verdict {
 	v := Verdict{Promise: "refusals"}
 	reasons := map[string]int{}
@@ -41,7 +41,8 @@ func (h history) refusals() Verdict {
 			return
 		}
 		reasons[r.Refused]++
-		if !slices.Contains([]string{"too_recent", "unavailable", "invalid_proof"}, r.Refused) {
+		absent := r.Mistyped && r.Refused == "not_found" && r.Through != nil
+		if !absent && !r.OutOfReach() && !slices.Contains([]string{"too_recent", "invalid_proof"}, r.Refused) {
 			v.breach(e, "%s gave %s%s: %s", r.Via, r.Malformed, r.Message, r.Call)
 		} else if took := e.To.Sub(e.From); took-overlap(e, h.stalls) > r.Limit {
 			v.late(e, "%s took %v to refuse: %s", r.Via, took, r.Message)

@@ -37,7 +37,7 @@ func Found(events []record.Event) Verdict {
 		if struck {
 			during++
 		}
-		if struck && r.Refused == "unavailable" {
+		if struck && r.OutOfReach() {
 			unavailable++
 		} else if r.Digest == "" {
 			breach := v.breach

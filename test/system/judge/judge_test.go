@@ -207,3 +207,11 @@ func TestAnOverloadExcusesOnlyHalf(t *testing.T) {
 		t.Errorf("the breaches are %q for half, and %q for more", half.Breaches, more.Breaches)
 	}
 }
+
+func TestNotFoundIsTrueOnlyOfEarlierBlocks(t *testing.T) {
+	for through, want := range map[uint64]bool{6: true, 7: false, 8: false} {
+		if r := (record.Request{Outcome: record.Outcome{Refused: "not_found", Through: &through}, Block: 7}); r.OutOfReach() != want {
+			t.Errorf("not_found through block %d, for a transaction of block 7: excused is %v", through, !want)
+		}
+	}
+}

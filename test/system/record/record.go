@@ -44,17 +44,26 @@ type Outcome struct {
 	Refused   string `json:"refused,omitempty"`
 	Malformed string `json:"malformed,omitempty"`
 	Message   string `json:"message,omitempty"`
+	// Through is the last block that a not_found claims to cover.
+	Through *uint64 `json:"through,omitempty"`
 }
 
 // A Request went to a gateway or to "tracewell trace".
 type Request struct {
 	Outcome
-	Call   string        `json:"call"` // the JSON-RPC call with the same answer
-	Via    string        `json:"via"`
-	Limit  time.Duration `json:"limit"` // the promised time to a refusal
-	Block  uint64        `json:"block,omitempty"`
-	Stored bool          `json:"stored,omitempty"` // the bridge had counted the block before
-	Sweep  bool          `json:"sweep,omitempty"`  // asked after the blackout
+	Call     string        `json:"call"` // the JSON-RPC call with the same answer
+	Via      string        `json:"via"`
+	Limit    time.Duration `json:"limit"` // the promised time to a refusal
+	Block    uint64        `json:"block,omitempty"`
+	Stored   bool          `json:"stored,omitempty"`   // the bridge had counted the block before
+	Mistyped bool          `json:"mistyped,omitempty"` // its hash is in no block
+	Sweep    bool          `json:"sweep,omitempty"`    // asked after the blackout
+}
+
+// OutOfReach reports whether the request was refused in a way that can be true of something that exists:
+// as unavailable, or as not_found in blocks that end before its own.
+func (r Request) OutOfReach() bool {
+	return r.Refused == "unavailable" || r.Refused == "not_found" && r.Through != nil && *r.Through < r.Block
 }
 
 // A Reference is the archive's answer at the end of the run. It has no digest if there is none.

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -27,7 +28,8 @@ func (v *volunteer) sweep(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := v.startGateway(ctx, "sweep"); err != nil {
+	var root struct{ Pin struct{ Size uint64 } }
+	if err := errors.Join(json.Unmarshal(n.Root, &root), os.WriteFile(v.path(pinOnly), drive.PinOnly(n.Root), 0o644), v.startGateway(ctx, "sweep")); err != nil {
 		return err
 	}
 	defer v.stopGateway()
@@ -39,17 +41,35 @@ func (v *volunteer) sweep(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			for _, q := range []question{byHash(n.Stored[i], block, v.rand(), "callTracer"), wholeBlock(n.Stored[i])} {
+			hashed := byHash(n.Stored[i], block, v.rand(), "callTracer")
+			for _, q := range []question{hashed, wholeBlock(n.Stored[i])} {
 				q.stored, q.sweep = true, true
 				// Each refusal counts against the network. The further tries tell a lost block from a missed one.
 				for try := 0; try < 3 && v.ask(ctx, q).Digest == ""; try++ {
 					drive.Sleep(ctx, time.Second)
 				}
 			}
+			if hashed.block < root.Pin.Size {
+				v.log.Probe("a stored locator is kept", v.traceWithNoIndex(ctx, hashed))
+			}
 			return nil
 		})
 	}
 	return g.Wait()
+}
+
+const pinOnly = "pin-only.json"
+
+// traceWithNoIndex fails if a locator is lost, which the index would hide. The block must be within the pin.
+func (v *volunteer) traceWithNoIndex(ctx context.Context, q question) error {
+	var r drive.Result
+	for range 3 {
+		if r = v.Program.Run(ctx, append([]string{"trace", "--json", "--root", v.path(pinOnly), "--state", v.state("pin-only")}, q.args...)...); r.Code == 0 {
+			return nil
+		}
+		drive.Sleep(ctx, time.Second)
+	}
+	return fmt.Errorf("block %d: %v", q.block, r)
 }
 
 // refillLiar gives a junk peer that has no bundle the data of an honest peer that is gone for good. The network may give a liar

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -22,6 +23,8 @@ type question struct {
 	args          []string
 	block         uint64
 	stored, sweep bool
+	// mistyped marks a hash that is in no block, and nullable a call that gives null for such a hash.
+	mistyped, nullable bool
 }
 
 func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
@@ -62,13 +65,15 @@ func (h *host) draw(ctx context.Context, n notice, r *rand.Rand) (question, erro
 	stored := slices.Contains(n.Stored, number)
 	switch kind := r.IntN(20); {
 	case kind == 0:
-		return byHash(0, drive.Block{Transactions: []string{fmt.Sprintf("%s%08x", b.Hash[:58], r.Uint32())}}, r, tracer), nil
+		q = byHash(0, drive.Block{Transactions: []string{fmt.Sprintf("%s%08x", b.Hash[:58], r.Uint32())}}, r, tracer)
+		q.mistyped = true
+		return q, nil
 	case kind <= 2:
 		q = wholeBlock(number)
 	case kind == 3:
 		q = question{call: drive.NewCall("eth_getBlockByHash", b.Hash, true), block: number}
 	case kind == 4 && len(b.Transactions) > 0:
-		q = question{call: drive.NewCall("eth_getTransactionReceipt", pick(r, b.Transactions...)), block: number}
+		q = question{call: drive.NewCall("eth_getTransactionReceipt", pick(r, b.Transactions...)), block: number, nullable: true}
 	case kind <= 7 && len(b.Transactions) > 0 && stored:
 		q.args[2] = fmt.Sprintf("%d:%d", number, slices.Index(b.Transactions, q.args[2]))
 	}
@@ -97,7 +102,19 @@ func (h *host) offerLoad(ctx context.Context, news func() notice, end time.Time)
 
 // ask puts a question to this host's gateway.
 func (h *host) ask(ctx context.Context, q question) record.Outcome {
-	return h.record(q, "gateway", drive.RefusalLimit, func() record.Outcome { return h.gatewayNode().Ask(ctx, q.call) })
+	var newest uint64
+	if q.nullable {
+		var number string
+		_ = h.gatewayNode().Do(ctx, drive.NewCall("eth_blockNumber"), &number) // if it fails, so will the question
+		newest, _ = strconv.ParseUint(number, 0, 64)
+	}
+	return h.record(q, "gateway", drive.RefusalLimit, func() record.Outcome {
+		outcome := h.gatewayNode().Ask(ctx, q.call)
+		if q.nullable && outcome.Digest == drive.Null { // which says that no block up to the gateway's newest has the hash
+			return record.Outcome{Refused: "not_found", Message: "null", Through: &newest}
+		}
+		return outcome
+	})
 }
 
 // trace puts a question to "tracewell trace", with the named state folder or with a new one.
@@ -117,7 +134,7 @@ func (h *host) record(q question, via string, limit time.Duration, send func() r
 	from := time.Now()
 	outcome := send()
 	h.log.Add(record.Event{From: from, Request: &record.Request{
-		Outcome: outcome, Call: string(q.call), Via: via, Limit: limit, Block: q.block, Stored: q.stored, Sweep: q.sweep,
+		Outcome: outcome, Call: string(q.call), Via: via, Limit: limit, Block: q.block, Stored: q.stored, Mistyped: q.mistyped, Sweep: q.sweep,
 	}})
 	if outcome.Digest != "" {
 		h.mu.Lock()

@@ -3,11 +3,17 @@ import json, math, re, sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
-REASONS = ("too_recent", "unavailable", "invalid_proof", "too_large")  # Nothing that the soak asks for can be `not_found`.
+REASONS = ("too_recent", "unavailable", "invalid_proof", "too_large")
 DEADLINES = {"gateway": 8.5, "js": 8, "go": 10.5, "cli": 11, "verify": 11}  # each with some time for the driver
 PEAK_BYTES = {"peer": 60e6, "anchor": 60e6, "gateway": 512e6}
 REFUSED_SHARE = 0.001  # of requests for what is stored
 HEALING_SECONDS = 10
+
+
+def absent_only_before(q):
+    """All that the soak asks for exists, so `not_found` is true only of the blocks before its own."""
+    through = re.search(r"up to block (\d+)", q.get("why", ""))
+    return q["out"] == "not_found" and through and int(through[1]) < q["block"]
 
 
 def role(who):
@@ -95,7 +101,7 @@ class Check:
                 self.broken["replies come in time"].append(q)
             if q["out"] == "ok":
                 times[kind(q)].append(took)
-            elif q["out"] not in REASONS:
+            elif q["out"] not in REASONS and not absent_only_before(q):
                 self.broken["refusals are explicit and true"].append(q)
             elif not due:
                 self.counts["refused before it was confirmed"][q["out"]] += 1

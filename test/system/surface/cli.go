@@ -49,7 +49,7 @@ func (t *trial) commands(ctx context.Context) {
 		{"trace --root net/devnet.json 5", 1, "devnet.json"},
 		{trace + "0", 3, "unsupported"},
 		{trace + "5:1000", 3, "not_found"},
-		{trace + "0x" + strings.Repeat("ab", 32), 3, "unavailable"},
+		{trace + "0x" + strings.Repeat("ab", 32), 3, "not_found"},
 		{trace + fmt.Sprint(blocks+1), 3, "too_recent"},
 		{trace + "18446744073709551615", 3, "too_recent"},
 		{"verify --root ROOT missing", 1, "missing"},
@@ -222,7 +222,7 @@ func (t *trial) evidence(ctx context.Context) {
 	}
 	t.fails(ctx, verify+t.file("cut.evidence", good[:len(good)-1]), 3, "damaged")
 	later := []byte(good[:len(good)-4])
-	later[len("tracewell evidence\n")] = 3
+	later[len("tracewell evidence\n")] = 4
 	t.fails(ctx, verify+t.file("later.evidence", checksummed(later)), 3, "unsupported")
 	block := t.run(ctx, "trace --root ROOT --json --evidence block.evidence 6")
 	again := t.run(ctx, verify+"block.evidence")

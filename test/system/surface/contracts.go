@@ -2,7 +2,6 @@ package surface
 
 import (
 	"context"
-	"regexp"
 	"strings"
 	"time"
 
@@ -33,11 +32,11 @@ func (t *trial) ownContracts(ctx context.Context) {
 		hashes[code] = hash
 	}
 	early := t.RPC.Ask(ctx, callTrace(hashes[storing]))
-	t.expect("a transaction that is not final is refused", early.Refused == "unavailable", early)
+	t.expect("a transaction that is not final is refused", early.Refused == "not_found" && early.Through != nil && *early.Through < blocks+128 || early.Refused == "unavailable", early)
 	t.ready(t.Archive.Do(ctx, drive.NewCall("larchain_mine", 128), new(any)))
 	for _, hash := range hashes {
 		t.Log.Probe("a user's transaction becomes traceable", drive.Await(ctx, 2*time.Minute, func() error {
-			return t.RPC.Do(ctx, drive.NewCall("eth_getTransactionReceipt", hash), new(any))
+			return t.RPC.Do(ctx, drive.NewCall("debug_traceTransaction", hash, drive.Tracer("4byteTracer")), new(any))
 		}))
 	}
 	t.agrees(ctx, callTrace(hashes[storing]))
@@ -52,7 +51,7 @@ func (t *trial) ownContracts(ctx context.Context) {
 	t.agrees(ctx, drive.NewCall("debug_traceTransaction", hashes[huge],
 		map[string]any{"tracer": "callTracer", "tracerConfig": map[string]any{"onlyTopCall": true}}))
 	logs := t.RPC.Ask(ctx, drive.NewCall("eth_getLogs", map[string]any{"fromBlock": "0x1", "toBlock": "0x81"}))
-	t.expect("eth_getLogs takes 128 blocks at most", logs.Refused == "too_large", logs)
+	t.expect("a filter that names nothing takes 128 blocks at most", logs.Refused == "too_large", logs)
 	t.pastThePin(ctx, hashes[storing])
 }
 
@@ -62,7 +61,7 @@ func (t *trial) pastThePin(ctx context.Context, hash string) {
 	verified := t.run(ctx, "verify --root ROOT --json newer.evidence")
 	t.expect("evidence verifies against an older root file", traced.Code == 0 && verified.Stdout == traced.Stdout, traced, verified)
 
-	pin := t.file("pin.json", regexp.MustCompile(`"attesters": \[[^\]]*\]`).ReplaceAllString(t.read(t.Root), `"attesters": []`))
+	pin := t.file("pin.json", string(drive.PinOnly([]byte(t.read(t.Root)))))
 	t.traces(ctx, "a root file with no attesters gives traces within its pin", "trace --json TX --state behind --root", pin)
 	t.fails(ctx, "trace --timeout 3s --state behind --root "+pin+" "+hash, 3, "too_recent")
 	t.fails(ctx, "verify newer.evidence --root "+pin, 3, "refused")

@@ -5,5 +5,5 @@ const abi = parseAbi(["event Transfer(address indexed from, address indexed to, 
 
 export default createConfig({
   chains: { larchain: { id: Number(process.env.CHAIN_ID), rpc: process.env.RPC } },
-  contracts: { Token: { chain: "larchain", abi, address: process.env.TOKEN, startBlock: Number(process.env.FIRST_BLOCK) } },
+  contracts: { Token: { chain: "larchain", abi, address: process.env.TOKEN, startBlock: 1 } },
 });
