@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -65,4 +66,18 @@ func read(t *testing.T, path string) string {
 		t.Fatal(err)
 	}
 	return string(text)
+}
+
+// go test passes if a name matches nothing.
+func TestTheQuickTestsNameOnlyTestsOfPromises(t *testing.T) {
+	listed := strings.Fields(read(t, "tests.txt"))
+	names := regexp.MustCompile(`Test[A-Z]\w+`).FindAllString(read(t, repository+"/scripts/test"), -1)
+	if len(names) == 0 {
+		t.Error("scripts/test names no test")
+	}
+	for _, name := range names {
+		if !slices.Contains(listed, name) {
+			t.Errorf("scripts/test runs %s, which is not in tests.txt", name)
+		}
+	}
 }
