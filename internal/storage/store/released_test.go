@@ -62,6 +62,7 @@ func TestAReleasedFolderOpensWhole(t *testing.T) {
 		"v2-laps": large.blocks(1, 4, 17_000, 1),       // in the journal's second lap
 		"v3":      newMaker(5).blocks(0, 4, 17_000, 3), // the same, with direct bundles and parity
 		"v4":      newMaker(6).blocks(0, 4, 17_000, 3), // the same, with a list of its bundles
+		"v5":      newMaker(7).blocks(0, 4, 17_000, 3), // with a manifest, and a clean stop half-way
 	} {
 		t.Run(name, func(t *testing.T) {
 			released := releasedFolder(t, name)

@@ -26,7 +26,7 @@ def body():
         return (r.poll() == 0) != CONTROL, "retire gave %s" % r.poll()
     stop("retire")
     code, out, err = run("retire", "--data", "peer%d" % holder, "--abandon")
-    return code != 0 or not re.search(r"\b60\b", out + err), "it waited, and --abandon gave %d: %s" % (code, (out + err)[-200:])
+    return code != 0 or not re.search(r"gave up:\n.* 60\n", out), "it waited, and --abandon gave %d: %r" % (code, out)
 
 
 main(body)
