@@ -43,6 +43,20 @@ A file has one checkpoint, and each header is a path to that. With a portable pr
 Formats 1 and 2 take a block past the pin on the attesters' word, which is enough for "this happened". It is not for "this did not", so format 3 must also show the pin.
 The price is that a reader with another root file may need one header from peers.
 
+## A slot's changes
+
+An auditor bisected for the block at which a vault's owner changed, and missed a theft: the owner went from A to B and back. So every block that touched the slot must be seen.
+A slot's entry has no postings, only the last block of its table that touched it.
+
+| option | cost | verdict |
+| --- | --- | --- |
+| replay the account's whole history | every transaction of a token, for one holder's balance | not built |
+| from each touch, ask again for the chain up to the block before | a round trip for each block that touched it, one after another | not built |
+| **ask all children up to the one with the touch** | a round trip for each level, whatever the number of changes. Most of the rows say "not here" | kept: it is one more case in the search that exists |
+| postings for slots, or a mask of children | the fewest rows | not built: it changes the index's format, and the tables that attesters have signed |
+
+A row that overflows has only the last touch of any of its keys, which is an upper bound and so loses nothing. The index does not tell a read from a write, so a slot that every call reads costs a replay of each such block.
+
 ## A burst of excerpts
 
 Each excerpt costs its holder a replay, and a holder queues 12 from one host. The simulation charges nothing for a replay, and showed no trouble with 128 at once.

@@ -9,19 +9,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
+	"github.com/larchain/tracewell/internal/api/evidence"
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/larchain"
-	"github.com/larchain/tracewell/internal/larchain/chainindex"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
 
 var matchCounts sync.Map
 
-// searchErrand returns one of five kinds, and names it in req.Selector.
+// searchErrand returns one of six kinds, and names it in req.Selector.
 func (r *run) searchErrand(req *record.Request, newest uint64) errand {
 	random := r.plan.Random("search", req.ID)
 	draw := func() *larchain.Transaction {
@@ -32,7 +31,7 @@ func (r *run) searchErrand(req *record.Request, newest uint64) errand {
 			}
 		}
 	}
-	switch req.Selector = []string{"absent", "balanceOf", "history", "history100", "logs100"}[random.IntN(5)]; req.Selector {
+	switch req.Selector = []string{"absent", "quiet", "slot10", "history", "history100", "logs100"}[random.IntN(6)]; req.Selector {
 	case "absent":
 		return func(ctx context.Context, b query.Backend) (result, error) {
 			_, err := query.Locate(ctx, b, vm.Keccak(fmt.Append(nil, req.ID)))
@@ -41,13 +40,17 @@ func (r *run) searchErrand(req *record.Request, newest uint64) errand {
 			}
 			return text("present"), err
 		}
-	case "balanceOf":
-		for {
-			if tx := draw(); fmt.Sprintf("%.4x", tx.Input) == "a9059cbb" {
-				owner := chainindex.SubjectOf(tx.From)
-				return callErrand(query.Question{Block: larchain.Quantity(req.After), Call: &query.Call{To: tx.To, Input: slices.Concat([]byte{0x70, 0xa0, 0x82, 0x31}, owner[:])}})
+	case "quiet": // the evidence that an address did nothing
+		return func(ctx context.Context, b query.Backend) (result, error) {
+			hash := vm.Keccak(fmt.Append(nil, req.ID))
+			_, err := evidence.ProveSearch(ctx, b, query.HistoryOf(larchain.Address(hash[:20]), 0, newest), 100_000, nil)
+			if errors.Is(err, query.ErrNoEvidence) {
+				err = nil
 			}
+			return text("nothing"), err
 		}
+	case "slot10":
+		return r.slotErrand(req.ID%12, newest)
 	}
 	if req.Selector != "history" { // finding such an address is slow
 		random = r.plan.Random(req.Selector, req.ID%24)
@@ -64,17 +67,6 @@ func (r *run) searchErrand(req *record.Request, newest uint64) errand {
 		if req.Selector == "logs100" {
 			s.Accounts, s.Emitters, least, most = nil, s.Accounts, least+20, 130
 		}
-		list := func(ctx context.Context, b query.Backend, s query.Search) (all text, count int, _ error) {
-			for found, err := range b.Search(ctx, s) {
-				if err != nil {
-					return "", 0, err
-				}
-				for _, m := range found.Matches {
-					all, count = all+text(fmt.Sprint(m.Hash, m.Logs)), count+max(1, len(m.Logs))
-				}
-			}
-			return all, count, nil
-		}
 		count, known := matchCounts.Load(fmt.Sprint(from, most))
 		if !known {
 			_, count, _ = list(context.Background(), r.archive, query.Search{Filter: s.Filter, Limit: most + 1})
@@ -86,5 +78,47 @@ func (r *run) searchErrand(req *record.Request, newest uint64) errand {
 				return all, err
 			}
 		}
+	}
+}
+
+func list(ctx context.Context, b query.Backend, s query.Search) (all text, count int, _ error) {
+	for found, err := range b.Search(ctx, s) {
+		if err != nil {
+			return "", 0, err
+		}
+		for _, m := range found.Matches {
+			all, count = all+text(fmt.Sprint(m.Hash, m.Logs, m.Before, m.After)), count+max(1, len(m.Logs))
+		}
+	}
+	return all, count, nil
+}
+
+var slotSearches sync.Map
+
+// slotErrand asks for the last 10 changes of a slot that has so many. It is one that a random transaction changed.
+func (r *run) slotErrand(which int, newest uint64) errand {
+	s, known := slotSearches.Load(which)
+	for random := r.plan.Random("slot", which); !known; {
+		b, _ := r.archive.Replay(context.Background(), 1+random.Uint64N(newest), query.AllTransactions)
+		if len(b.Executions) == 0 {
+			continue
+		}
+		slots := b.Executions[random.IntN(len(b.Executions))].Slots
+		if len(slots) == 0 {
+			continue
+		}
+		slot := slots[random.IntN(len(slots))]
+		search := query.HistoryOf(slot.Address, 0, newest)
+		search.Slot, search.NewestFirst, search.Limit = &slot.Slot, true, 10
+		if slot.Before != slot.After {
+			if _, count, _ := list(context.Background(), r.archive, search); count >= 10 {
+				s, _ = slotSearches.LoadOrStore(which, search)
+				known = true
+			}
+		}
+	}
+	return func(ctx context.Context, b query.Backend) (result, error) {
+		all, _, err := list(ctx, b, s.(query.Search))
+		return all, err
 	}
 }

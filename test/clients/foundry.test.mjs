@@ -1,17 +1,9 @@
 // Foundry's cast reads blocks through the gateway, and runs transactions again on proved state.
 
 import assert from "node:assert/strict";
-import { spawnSync } from "node:child_process";
 import { join } from "node:path";
 import { test } from "node:test";
-import { fileURLToPath } from "node:url";
-import { devnet, rpc, scratch, tracewell } from "./harness.mjs";
-
-const program = fileURLToPath(new URL("node_modules/@foundry-rs/cast/bin.mjs", import.meta.url));
-
-// Offline, cast asks nobody else for names and sources.
-const cast = (...args) =>
-  spawnSync(program, args, { cwd: scratch, encoding: "utf8", env: { PATH: process.env.PATH, HOME: scratch, FOUNDRY_OFFLINE: "true", NO_COLOR: "1" } });
+import { cast, devnet, rpc, scratch, tracewell } from "./harness.mjs";
 
 test("cast block reads blocks, from block 0 on", async () => {
   for (const number of [0, 1, 10]) {

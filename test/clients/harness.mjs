@@ -8,6 +8,7 @@ import { delimiter, join } from "node:path";
 import { createInterface } from "node:readline";
 import { after } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
 
 assert(process.env.DEVNET, "start these tests with test/clients/run");
@@ -65,6 +66,10 @@ export async function publishState() {
     assert(Date.now() < deadline, `the bridge has only ${JSON.stringify({ stored, indexed })}`);
   }
 }
+
+/** Runs Foundry's cast. Offline, it asks nobody else for names and sources. */
+export const cast = (...args) => spawnSync(fileURLToPath(new URL("node_modules/@foundry-rs/cast/bin.mjs", import.meta.url)), args,
+  { cwd: scratch, encoding: "utf8", env: { PATH: process.env.PATH, HOME: scratch, FOUNDRY_OFFLINE: "true", NO_COLOR: "1" } });
 
 export function browserPath() {
   const names = ["chromium", "chromium-browser", "google-chrome"];

@@ -50,6 +50,14 @@ func (r *Row) Find(roles Roles) (places []Place, children uint64) {
 	return places, 0
 }
 
+// Touched returns a mask of the table's children in which the term may have been touched: those up to the one with its last touch.
+func (r *Row) Touched() (children uint64) {
+	if r.entry.Touch == 0 {
+		return 0
+	}
+	return 2<<((r.entry.Touch-1)>>r.table.Level.childBits()) - 1
+}
+
 // addPath notes the touches beside the top of a path.
 func (r *Row) addPath(path []Node) {
 	for i, n := range path {

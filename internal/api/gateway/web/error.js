@@ -3,5 +3,6 @@ export class RPCError extends Error {
   constructor({ message, data }) {
     super(message.replace(/^(refused: \w+|invalid argument 0): /, ""));
     this.reason = data?.reason;
+    this.data = data;
   }
 }
