@@ -10,4 +10,7 @@
 
 **Test.** `TestProofsOfAnotherChainShowNoAbsence` tries 20 pins, with files that show the pin, that hide it, and that mix both chains.
 
+**A fault in the first fix.** It checked only the header that shows the pin. With a root file that has no attesters nothing signs the checkpoint, so a false header past the pin passed beside that one.
+And a link to a newer pin proves one header, not its checkpoint. Now the newest header is checked, and after a link each other one must be its ancestor. `TestTrueHeadersVouchForNoFalseOneOfTheirCheckpoint` tries every case up to 13 blocks.
+
 **What is left.** Offline, nothing tells two chains apart that part after the pin.

@@ -55,10 +55,7 @@ func ReadProofs(ctx context.Context, r *codec.Reader, root *history.Root, link f
 		d.records, last = append(d.records, record), record
 	}
 	if err = malformed(r.Err()); err == nil {
-		err = pin.VerifyAll(d.headers)
-	}
-	if short, ok := errors.AsType[*history.Unlinked](err); ok && link != nil {
-		_, err = link(short)
+		err = pin.VerifyAll(d.headers, link)
 	}
 	if err != nil {
 		return nil, err

@@ -1,9 +1,12 @@
 package history
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -77,32 +80,49 @@ func (a Anchor) ProvePath(p Proven) ([]byte, bool) {
 	return appendPath(proof, p.number, peakOver(p.number, a.Size()).height, p.lookup)
 }
 
-// VerifyAll checks, with a as the pin, that headers which share one checkpoint are of the pin's history. The proof
-// of one of them decides for all, since each header commits to those before it.
-//
-// [Anchor.VerifyPortable] takes a header past the pin on the attesters' word. This does not: unless
-// one of the proofs shows the pin's last peak, the error is [*Unlinked].
-func (a Anchor) VerifyAll(headers []Proven) error {
+// VerifyAll is [Anchor.VerifyPortable] for headers that share one checkpoint. If their proofs are not [TiedToPin], or stop short
+// of the pin, the newest goes to link, or is [*Unlinked] if that is nil. So no header past the pin is taken on signatures alone.
+func (a Anchor) VerifyAll(headers []Proven, link func(*Unlinked) (Proven, error)) error {
 	if len(headers) == 0 {
 		return fmt.Errorf("%w: it has no header", ErrInvalid)
 	}
-	witness, tied := TieToPin(headers, a.Size())
-	p, err := a.VerifyPortable(witness.Portable())
-	if err == nil && !tied {
-		return &Unlinked{a.cp, p, true}
+	newest, err := a.VerifyPortable(slices.MaxFunc(headers, byNumber).Portable())
+	if err == nil && newest.number >= a.Size() {
+		if i := slices.IndexFunc(headers, showsPin(a.Size())); i >= 0 {
+			return a.cp.agrees(headers[i].lookup)
+		}
+		err = &Unlinked{a.cp, newest, true}
 	}
-	return err
-}
-
-// TieToPin picks, among headers of one checkpoint, the one whose proof ties them all to a pin of some size: the newest if
-// the pin covers that, or else one that shows the pin's last peak. If there is none, it returns the newest, and false.
-func TieToPin(headers []Proven, pin uint64) (newest Proven, tied bool) {
+	short, ok := errors.AsType[*Unlinked](err)
+	if !ok || link == nil {
+		return err
+	}
+	if newest, err = link(short); err != nil {
+		return err
+	}
+	// A link may prove no more of the checkpoint than that one header.
 	for _, p := range headers {
-		if _, shown := p.lookup(peakOver(pin-1, pin)); shown {
-			return p, true
-		} else if p.number >= newest.number {
-			newest = p
+		if p.number < newest.number {
+			proof, err := p.ProveAncestry(newest.number)
+			if err != nil || newest.VerifyAncestry(p.number, p.hash, proof) != nil {
+				return short.forked(leaf(p.number))
+			}
 		}
 	}
-	return newest, len(headers) > 0 && newest.number < pin
+	return nil
+}
+
+// TiedToPin reports whether headers of one checkpoint can be checked against a pin of some
+// size: either the pin covers them all, or the proof of one shows its last peak, and so all of them.
+func TiedToPin(headers []Proven, pin uint64) bool {
+	return len(headers) > 0 && (slices.MaxFunc(headers, byNumber).number < pin || slices.ContainsFunc(headers, showsPin(pin)))
+}
+
+func byNumber(a, b Proven) int { return cmp.Compare(a.number, b.number) }
+
+func showsPin(size uint64) func(Proven) bool {
+	return func(p Proven) bool {
+		_, shown := p.lookup(peakOver(size-1, size))
+		return shown
+	}
 }

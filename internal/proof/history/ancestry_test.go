@@ -42,3 +42,53 @@ func TestAnAncestryProofShowsOnlyTheTrueEarlierHeader(t *testing.T) {
 		}
 	}
 }
+
+// With no attesters, nothing vouches for the checkpoint of a file. Its maker puts one false header among true ones.
+func TestTrueHeadersVouchForNoFalseOneOfTheirCheckpoint(t *testing.T) {
+	chainOf := func(size, falseAt uint64) *history.Builder {
+		b := historytest.NewBuilder()
+		for n := range size {
+			header := [32]byte{byte(n)}
+			if n == falseAt {
+				header[1] = 1
+			}
+			b.Append(header)
+		}
+		return b
+	}
+	const largest, none = 13, 99
+	for pinned := uint64(1); pinned <= largest; pinned++ {
+		truth := chainOf(pinned, none)
+		root := truth.Root(1).PinOnly()
+		log := historytest.NewLog(truth.Root(1), truth)
+		links := map[string]func(*history.Unlinked) (history.Proven, error){
+			"none":  nil,
+			"match": func(u *history.Unlinked) (history.Proven, error) { return u.Match(truth.Header(u.Block())) },
+			"join":  func(u *history.Unlinked) (history.Proven, error) { return u.Join(truth.Header(u.Neighbour())) },
+			"link": func(u *history.Unlinked) (history.Proven, error) {
+				link, err := log.ProveLink(u.Gap())
+				if err != nil {
+					t.Fatal(err)
+				}
+				return u.VerifyLink(link)
+			},
+		}
+		for size := uint64(1); size <= largest; size++ {
+			honest := chainOf(size, none)
+			for falseAt := range size {
+				forged := chainOf(size, falseAt)
+				for other := range size {
+					for name, link := range links {
+						if root.Anchor().VerifyAll([]history.Proven{forged.Header(other), forged.Header(falseAt)}, link) == nil {
+							t.Fatalf("pin %d, link %s: a false block %d of %d passes beside block %d", pinned, name, falseAt, size, other)
+						}
+						err := root.Anchor().VerifyAll([]history.Proven{honest.Header(other), honest.Header(falseAt)}, link)
+						if link != nil && max(other, falseAt) < pinned && err != nil {
+							t.Fatalf("pin %d, link %s: the true blocks %d and %d of %d: %v", pinned, name, falseAt, other, size, err)
+						}
+					}
+				}
+			}
+		}
+	}
+}

@@ -105,12 +105,13 @@ func (l *Log) ProveLink(g Gap) ([]byte, error) {
 func (u *Unlinked) VerifyLink(link []byte) (Proven, error) {
 	g, r := u.Gap(), codec.NewReader(link)
 	start := tlog.Hash(r.Hash())
-	top := start
+	top, linked := start, Proven{u.Block(), u.header.hash, slices.Clone(u.header.path), u.pin, u.header.chainID}
 	for _, n := range g.nodes()[1:] {
-		if n.index&1 == 1 {
-			top = tlog.NodeHash(top, r.Hash())
+		h := r.Hash()
+		if linked.path = append(linked.path, h); n.index&1 == 1 {
+			top = tlog.NodeHash(top, h)
 		} else {
-			top = tlog.NodeHash(r.Hash(), top)
+			top = tlog.NodeHash(h, top)
 		}
 	}
 	if want, _ := u.pin.peak(peakOver(g.Block, g.Pin)); r.Finish() != nil || top != want {
@@ -119,7 +120,7 @@ func (u *Unlinked) VerifyLink(link []byte) (Proven, error) {
 	if start != climb(g.Block, u.header.hash, u.header.path) {
 		return Proven{}, u.forked(g.nodes()[0])
 	}
-	return u.header, nil
+	return linked, nil
 }
 
 // Match completes the proof with the same block's header, which has been proved through the pin.
