@@ -58,7 +58,7 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 	q.Doubtful = q.Doubtful || q.RTT > 0 && !q.entry && a.RTT > q.RTT*3/2+2*margin // it is not where its hint said
 	q.Contact, q.RTT, q.Proved = a.From, cmp.Or(a.RTT, q.RTT), true
 	q.answered, q.denied, q.unsure = true, a.Status == wire.StatusNotHere && !a.Unsure, a.Unsure
-	p.search.slowest = max(p.search.slowest, now.Sub(c.sent))
+	p.search.timeAnswer(now.Sub(c.sent))
 	if q.fallbackAt = (time.Time{}); a.Fallback {
 		q.fallbackAt = now.Add(fallbackPause)
 	}

@@ -169,6 +169,19 @@ func TestAnItemIsAbsentOnlyOnceMostHaveDeniedIt(t *testing.T) {
 	}
 }
 
+// One peer's answer comes a second late, as after a lost packet. That says little of how long the silent ones may need.
+func TestOneLateAnswerDoesNotPutOffARefusalFourfold(t *testing.T) {
+	for seed := range uint64(seeds) {
+		w := newWorld(seed)
+		deniers := w.add(14, denies)
+		w.region(w.add(2, dead), deniers)
+		w.keepers[0].does, deniers[0].rtt = dead, 1200*time.Millisecond
+		if _, took := w.fetch(); w.planner.Verdict() != plan.NotFound || took > 4*time.Second {
+			t.Errorf("seed %d: verdict %d after %v", seed, w.planner.Verdict(), took)
+		}
+	}
+}
+
 // Guides that have just started, or are on the same side of a partition, name only the peers that they can reach.
 func TestGuidesCannotStrikeTheSilentFromAFreshTable(t *testing.T) {
 	for fresh, want := range map[bool]plan.Verdict{true: plan.Unavailable, false: plan.NotFound} {

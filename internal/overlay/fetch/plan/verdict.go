@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// A peer has had its chance after [transport.RetryTime], or after patientHops times the slowest answer.
+	// A peer has had its chance after [transport.RetryTime], or after patientHops times the second slowest answer.
+	// The slowest may have met a lost packet, so it is only doubled.
 	patientHops = 4
 	// A fetch blames the proofs while a holder is silent only if it has seen more than this many lie for each such holder.
 	liesPerSilent = 2
@@ -102,7 +103,7 @@ func (p *Planner) judgeAbsence() {
 		return
 	}
 	last := p.lastUnanswered()
-	waited := p.reached(last.Add(max(transport.RetryTime, patientHops*s.slowest)))
+	waited := p.reached(last.Add(max(transport.RetryTime, patientHops*s.secondSlowest, 2*s.slowest)))
 	late := p.goal.Patience > 0 && p.calm() && p.reached(last.Add(2*s.slowest+margin))
 	if (waited || late) && p.denied() {
 		p.out.Lingers = !waited || slices.ContainsFunc(p.peers, p.owesAnswer) && !p.reached(p.rota.began.Add(p.goal.Patience))
