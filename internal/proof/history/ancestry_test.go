@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/history/historytest"
 )
@@ -45,6 +46,7 @@ func TestAnAncestryProofShowsOnlyTheTrueEarlierHeader(t *testing.T) {
 
 // With no attesters, nothing vouches for the checkpoint of a file. Its maker puts one false header among true ones.
 func TestTrueHeadersVouchForNoFalseOneOfTheirCheckpoint(t *testing.T) {
+	longtest.Skip(t)
 	chainOf := func(size, falseAt uint64) *history.Builder {
 		b := historytest.NewBuilder()
 		for n := range size {
