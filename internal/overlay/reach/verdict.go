@@ -69,9 +69,10 @@ type verdict struct {
 	opening opening
 }
 
-// An opening is a run of rounds in which most dials reached a peer that was shut.
+// An opening is a run of rounds over which most dials have reached a peer that was shut. The rounds
+// are summed, since the first have only a dial or two, and one liar in any of them would end the run.
 type opening struct {
-	rounds int
+	rounds, dials, arrived int
 	// admitted are the hosts that got through, and deniers the relays whose strangers did not.
 	admitted, deniers []netip.Prefix
 }
@@ -235,7 +236,8 @@ func (v *verdict) reopen(results []result, arrived int, hosts func() int) step {
 			o.deniers = withHost(o.deniers, r.relay)
 		}
 	}
-	if 2*arrived <= len(results) || len(o.deniers) >= beyondLiars(hosts()) {
+	o.dials, o.arrived = o.dials+len(results), o.arrived+arrived
+	if len(results) == 0 || 2*o.arrived <= o.dials || len(o.deniers) >= beyondLiars(hosts()) {
 		v.opening, v.passed = opening{}, 0
 		return settle
 	}

@@ -116,3 +116,26 @@ func TestMissesFromCalledHostsAndStrangersAddUp(t *testing.T) {
 		}
 	}
 }
+
+// A round has one dial, then two, and so on. Hosts below 3 lie, and theirs never arrive.
+func TestOneLiarInAnEarlyRoundDoesNotHideAnOpenedPort(t *testing.T) {
+	for _, c := range []struct {
+		rounds [][]byte
+		want   wire.Reach
+	}{
+		{[][]byte{{3}, {1, 4}, {1, 2, 5, 6}, {3, 4, 5, 7}, {1, 6, 7, 8}}, wire.Reachable},
+		{[][]byte{{3}, {1, 2}, {4}, {5}, {6}}, wire.Unreachable},
+	} {
+		v := verdict{reach: wire.Unreachable, shut: true}
+		for _, relays := range c.rounds {
+			var results []result
+			for _, i := range relays {
+				results = append(results, result{relay: host(i), dialer: host(i), arrived: i >= 3})
+			}
+			v.round(results, func() int { return 11 })
+		}
+		if v.reach != c.want {
+			t.Errorf("after %v it is %v", c.rounds, v.reach)
+		}
+	}
+}
