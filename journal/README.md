@@ -24,7 +24,8 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [routers](routers.md) | A peer counts only once a stranger gets through to it | |
 | [false-reach](false-reach.md) | Those who count a copy have other peers call its holder | |
 | [wide-crowds](wide-crowds.md) | In a small network, the rest of the key space shows a crowd up | all, by [identities](identities.md) |
-| [identities](identities.md) | Four peers of a host count, and the core is wider and fixed | |
+| [anchoring](anchoring.md) | An ID begins with a hash of its host, and a peer changes its key to fit | |
+| [identities](identities.md) | Four peers of a host count, and the core is wider and fixed | in new networks, by [anchoring](anchoring.md) |
 | [bans-by-key](bans-by-key.md) | Bans are by whole key and for good, and a contact that only looks like a liar gets an appeal | |
 | [crowds](crowds.md) | The holders of a hot item name enough caches at once. "Crowd" means clients here | its caches, by [hot-items](hot-items.md) |
 | [refusal-reasons](refusal-reasons.md) | `invalid_proof` needs both lies and a network that answers | |

@@ -58,7 +58,7 @@ func (c *larchainIndexCmd) Run(ctx context.Context) error {
 	if err := disk.Publish(c.Out, index.Marshal()); err != nil {
 		return err
 	}
-	return c.Root.write(*index.Root(c.Root.ShardBits, c.Root.hostRule(), nil), published)
+	return c.Root.write(*index.Root(c.Root.ShardBits, c.Root.hostRule(nil), nil), published)
 }
 
 // tablesSuffix turns the path of an index's file into that of its tables' folder.

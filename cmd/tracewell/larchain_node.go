@@ -165,7 +165,7 @@ func (c *larchainNodeCmd) lastRoot(attesters []ed25519.PublicKey) (*history.Root
 	if root, found, err = c.rootCopy().published(); !found || !root.HasAttesters(attesters) {
 		return nil, err
 	}
-	root.ShardBits, root.Hosts = c.Root.ShardBits, c.Root.hostRule()
+	root.ShardBits, root.Hosts = c.Root.ShardBits, c.Root.hostRule(root)
 	return root, nil
 }
 
@@ -182,7 +182,7 @@ func (c *larchainNodeCmd) checkRoot(published *history.Root, attesters []ed25519
 
 // publish writes the root file, in place of old unless that is nil.
 func (c *larchainNodeCmd) publish(a *archive.Archive, old *history.Root) error {
-	root := *a.Root(c.Root.ShardBits, c.Root.hostRule(), nil)
+	root := *a.Root(c.Root.ShardBits, c.Root.hostRule(old), nil)
 	if err := c.rootCopy().write(root, old); err != nil {
 		return err
 	}

@@ -15,19 +15,40 @@ type rootFlags struct {
 	RootOut      string           `type:"path" placeholder:"FILE" help:"Write a root file for the chain. One of another network is not replaced."`
 	ShardBits    uint8            `default:"16" help:"The root file's bits in the name of a shard."`
 	Hosts        history.HostRule `default:"subnet" help:"The root file's rule for what counts as one host: subnet or address."`
-	PeersPerHost uint8            `default:"4" help:"The root file's number of peers on one host that are given data."`
+	PeersPerHost *uint8           `placeholder:"N" help:"The root file's number of peers on one host that are given data (default: 1, or 4 without anchoring)."`
+	AnchorBits   uint8            `default:"16" help:"The bits of a peer's ID that its host fixes, in a new network. Use 8 for a quick test, or 0 for no anchoring."`
 	Bootstrap    []string         `placeholder:"HOST:PORT" help:"The root file's addresses of peers."`
 	Notary       []string         `hidden:""` // the fourth release's units pass it
 }
 
-func (f rootFlags) hostRule() history.HostRule { return f.Hosts.WithPeersPerHost(int(f.PeersPerHost)) }
+// hostRule returns the flags' rule. An old root file, which may be nil, keeps its anchoring: only "tracewell anchor" changes that.
+func (f rootFlags) hostRule(old *history.Root) history.HostRule {
+	peers, bits := history.DefaultPositions, int(f.AnchorBits)
+	if old != nil {
+		peers, bits = old.Hosts.PeersPerHost(), old.Hosts.AnchorBits()
+	}
+	if bits == 0 {
+		peers = history.DefaultPeersPerHost
+	}
+	if f.PeersPerHost != nil {
+		peers = int(*f.PeersPerHost)
+	}
+	rule := f.Hosts.WithAnchoring(peers, bits)
+	if old != nil && !old.Hosts.Enforced() {
+		return rule.Lenient()
+	}
+	return rule
+}
 
 // validate tries the flags on a history of one header, so that a mistake shows before a long run.
 func (f rootFlags) validate() error {
+	if f.PeersPerHost != nil && *f.PeersPerHost == 0 {
+		return errors.New("--peers-per-host must be at least 1")
+	}
 	trial := history.NewBuilder(0, nil)
 	trial.Append([32]byte{})
 	root := trial.Root(f.ShardBits)
-	root.Hosts, root.Bootstrap = f.hostRule(), f.Bootstrap
+	root.Hosts, root.Bootstrap = f.hostRule(nil), f.Bootstrap
 	_, err := history.ParseRoot(root.Marshal())
 	return err
 }
@@ -56,7 +77,7 @@ func (f rootFlags) checkRules(old *history.Root) error {
 	switch {
 	case old.ShardBits != f.ShardBits:
 		return f.otherNetwork(fmt.Sprintf("it needs --shard-bits %d", old.ShardBits))
-	case old.Hosts != f.hostRule():
+	case old.Hosts != f.hostRule(old):
 		return f.otherNetwork(fmt.Sprintf("it needs --hosts %v --peers-per-host %d", old.Hosts, old.Hosts.PeersPerHost()))
 	}
 	return nil

@@ -127,7 +127,7 @@ func TestARemovedRootFileComesBackWithItsPin(t *testing.T) {
 			noError(t, os.Remove(node.Root.RootOut))
 			_, err := runNode(t, node, func(a *archive.Archive) { noError(t, a.Mine(20)) })
 			noError(t, err)
-			if root, err := history.LoadRoot(node.Root.RootOut); err != nil || root.Anchor().Size() != size || root.Hosts != node.Root.hostRule() {
+			if root, err := history.LoadRoot(node.Root.RootOut); err != nil || root.Anchor().Size() != size || root.Hosts != node.Root.hostRule(nil) {
 				t.Fatalf("got %+v, %v; want a pin of %d blocks", root, err, size)
 			}
 		}
@@ -139,7 +139,7 @@ func TestARemovedRootFileComesBackWithItsPin(t *testing.T) {
 
 		a, err := startNode(t, node)
 		noError(t, err)
-		renewed := a.Root(node.Root.ShardBits, node.Root.hostRule(), nil)
+		renewed := a.Root(node.Root.ShardBits, node.Root.hostRule(nil), nil)
 		noError(t, os.WriteFile(node.Root.RootOut, renewed.Marshal(), 0o600))
 		_, err = runNode(t, node, func(a *archive.Archive) { noError(t, a.Mine(20)) })
 		noError(t, err)

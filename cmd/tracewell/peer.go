@@ -107,13 +107,14 @@ func (c *peerCmd) run(ctx context.Context, root *history.Root, dir disk.FS, logg
 		UploadLimit: int64(c.UploadLimit), DownloadLimit: int64(c.DownloadLimit), MaxTransfers: c.MaxTransfers, NoMirrors: !c.Mirrors,
 	}
 	bound := conn.LocalAddr().(*net.UDPAddr).AddrPort()
+	config.Relisten = func() (transport.Conn, error) { return transport.Listen(bound.String()) }
 	config.NewSocket = func() (transport.Conn, error) { return transport.Listen(netip.AddrPortFrom(bound.Addr(), 0).String()) }
 	if config.Advertise, err = host.ParseAdvertised(c.Advertise, bound.Port()); err != nil {
 		return err
 	}
 	if c.PortMapping && !config.Advertise.IsValid() && !bound.Addr().IsLoopback() {
 		config.Forward = &portmap.Mapping{Port: bound.Port(), Addr: bound.Addr().Unmap(), Router: portmap.DefaultRouter, Logger: logger,
-			Secret: func() ([]byte, error) { return peer.Identity(dir) }}
+			Secret: func() ([]byte, error) { return peer.Secret(dir) }}
 	}
 	if err := adjust(&config); err != nil {
 		return err

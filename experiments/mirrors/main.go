@@ -18,7 +18,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/lab/generate"
 	"github.com/larchain/tracewell/internal/lab/netsim"
-	"github.com/larchain/tracewell/internal/lab/node"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/runner"
 	"github.com/larchain/tracewell/internal/lab/workload"
@@ -62,7 +61,7 @@ func newWorld(seed uint64) *world {
 	w := &world{model: plan.LinksOf(&s).Model(), table: routing.NewTable(0, history.ByAddress)}
 	var contacts []transport.Contact
 	for _, i := range p.Reachable() {
-		contacts = append(contacts, transport.Contact{ID: node.IDOf(p.Key(i)), Addr: p.Cast[i].Addr})
+		contacts = append(contacts, transport.Contact{ID: routing.IDOf(p.Key(i)), Addr: p.Cast[i].Addr})
 	}
 	entries := runner.SettledHints(p, p.Reachable(), contacts)
 	for i, e := range entries {

@@ -11,8 +11,8 @@ import (
 // addresses picks the peers for the address book: the neighbours that have
 // stayed longest, who are likeliest to stay on, and as many from all over the
 // space, so that a crowd around this peer cannot fill the book.
-func (p *Peer) addresses() []transport.Contact {
-	neighbours := p.member.Neighbours()
+func (s *session) addresses() []transport.Contact {
+	neighbours := s.member.Neighbours()
 	if len(neighbours) == 0 {
 		return nil
 	}
@@ -21,5 +21,5 @@ func (p *Peer) addresses() []transport.Contact {
 	for _, n := range neighbours[:min(len(neighbours), addressbook.Size/2)] {
 		contacts = append(contacts, n.Contact)
 	}
-	return append(contacts, p.table.Sample(addressbook.Size)...)
+	return append(contacts, s.table.Sample(addressbook.Size)...)
 }

@@ -28,8 +28,10 @@ type Config struct {
 	// Verifier checks every item before it is stored.
 	Verifier item.Verifier
 
-	// Key is the peer's identity. If nil, it is [Identity] of FS.
+	// Key is the peer's identity for good. If nil, it is [Identity] of FS, which changes if it does not fit the peer's host.
 	Key ed25519.PrivateKey
+	// Relisten opens Conn's address again, once Conn is closed. A peer without it keeps the key with which it started.
+	Relisten func() (transport.Conn, error)
 	// Known is other peers, with which the table starts, and Measured has this one's place among them, and its uplink.
 	Known    []hint.Entry
 	Measured hint.Hint

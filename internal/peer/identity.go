@@ -22,6 +22,8 @@ const (
 	identityFile, spareFile = "identity", "identity.spare"
 	identityMagic           = "twid\x01"
 	identitySize            = len(identityMagic) + ed25519.SeedSize + codec.SealSize
+	// lastingSeed is the part of the seed that a change of key keeps. The other 128 bits are as strong as Ed25519 is.
+	lastingSeed = 16
 )
 
 // Identity returns the key that is kept in a peer's folder. If there is none,
@@ -55,6 +57,30 @@ func Identity(folder disk.FS) (ed25519.PrivateKey, error) {
 		_ = disk.Replace(folder, spareFile, sound) // The next start tries again.
 	}
 	return ed25519.NewKeyFromSeed(seed), nil
+}
+
+// Secret returns bytes that only the peer of a folder knows, and that stay the same when it changes its key to fit its host.
+func Secret(folder disk.FS) ([]byte, error) {
+	key, err := Identity(folder)
+	if err != nil {
+		return nil, err
+	}
+	return key.Seed()[:lastingSeed], nil
+}
+
+// saveKey makes a key the folder's. If that fails, the peer starts under its old key next time, and changes it again.
+func (p *Peer) saveKey(folder disk.FS, key ed25519.PrivateKey) {
+	file := encodeIdentityFile(key.Seed(), savedTag(folder))
+	for _, name := range []string{identityFile, spareFile} {
+		_, err := disk.ReadFile(folder, name) // as in Identity, a file that cannot be read is never replaced
+		if err = disk.IgnoreMissing(err); err == nil {
+			err = disk.Replace(folder, name, file)
+		}
+		if err != nil {
+			p.logger.Warn("cannot save the new key", "err", err)
+			return
+		}
+	}
 }
 
 // savedTag returns the tag of the store that a peer has had, or "" for a new peer.

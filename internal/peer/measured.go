@@ -29,11 +29,11 @@ func loadMeasured(folder disk.FS) hint.Hint {
 }
 
 // keepMeasured keeps measuredFile up to date, until ctx ends. A folder that takes no writes is reported by the store.
-func (p *Peer) keepMeasured(ctx context.Context, saved hint.Hint) {
+func (s *session) keepMeasured(ctx context.Context, saved hint.Hint) {
 	for ended := false; !ended; {
 		ended = beat.Sleep(ctx, beat.Align(tidyEvery)) != nil
-		own := p.member.Hint()
-		if h := (hint.Hint{Place: own.Place, Uplink: own.Uplink}); h != saved && disk.Replace(p.folder, measuredFile, encodeMeasured(h)) == nil {
+		own := s.member.Hint()
+		if h := (hint.Hint{Place: own.Place, Uplink: own.Uplink}); h != saved && disk.Replace(s.folder, measuredFile, encodeMeasured(h)) == nil {
 			saved = h
 		}
 	}

@@ -39,14 +39,14 @@ func localAddrs(bound netip.Addr) []netip.Addr {
 
 // ifReachable resets every request unless strangers can reach the peer: a
 // receipt for a copy that nobody can read would be a lie.
-func (p *Peer) ifReachable(h transport.Handler) transport.Handler {
+func (s *session) ifReachable(h transport.Handler) transport.Handler {
 	return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 		select {
-		case <-p.member.Checked():
+		case <-s.member.Checked():
 		case <-ctx.Done():
 		case <-time.After(5 * time.Second): // a check takes about two
 		}
-		if p.member.Reach() != wire.Reachable {
+		if s.member.Reach() != wire.Reachable {
 			return transport.Response{}
 		}
 		return h.Serve(ctx, req)
@@ -65,18 +65,18 @@ func filteredUntil(folder disk.FS) time.Time {
 
 // noteReach keeps unreachableFile up to date, until ctx ends. A folder that
 // takes no writes is reported by the store.
-func (p *Peer) noteReach(ctx context.Context) {
+func (s *session) noteReach(ctx context.Context) {
 	select {
-	case <-p.member.Checked():
+	case <-s.member.Checked():
 	case <-ctx.Done():
 		return
 	}
 	for noted := true; ; {
-		if p.member.Reach() == wire.Unreachable {
+		if s.member.Reach() == wire.Unreachable {
 			noted = true
-			_ = disk.Replace(p.folder, unreachableFile, []byte(time.Now().Add(noteEvery).UTC().Format(time.RFC3339)))
+			_ = disk.Replace(s.folder, unreachableFile, []byte(time.Now().Add(noteEvery).UTC().Format(time.RFC3339)))
 		} else if noted {
-			noted = disk.IgnoreMissing(p.folder.Remove(unreachableFile)) != nil
+			noted = disk.IgnoreMissing(s.folder.Remove(unreachableFile)) != nil
 		}
 		if beat.Sleep(ctx, beat.Align(noteEvery)) != nil {
 			return
@@ -87,9 +87,9 @@ func (p *Peer) noteReach(ctx context.Context) {
 // forward waits until the peer proves to be behind a router, and then keeps its port forwarded.
 func (p *Peer) forward(ctx context.Context, f Forward) {
 	for beat.Sleep(ctx, beat.Align(time.Second)) == nil {
-		ip := p.member.Addr().Addr()
+		ip := p.now().member.Addr().Addr()
 		if ip.Is4() && transport.IsPublic(ip) && !p.mayBeAt(ip) {
-			f.Keep(ctx, func() uint16 { return p.reachableAddr().Port() })
+			f.Keep(ctx, func() uint16 { return p.now().reachableAddr().Port() })
 		} else if ip.IsValid() && beat.Sleep(ctx, beat.Align(time.Minute)) != nil {
 			return
 		}

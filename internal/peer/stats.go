@@ -40,21 +40,28 @@ type Stats struct {
 
 // Stats returns how the peer stands, without reading its disk.
 func (p *Peer) Stats() Stats {
+	s := p.now()
 	return Stats{
-		Contact:    p.contact,
+		Contact:    s.contact,
 		Started:    p.started,
-		Reach:      p.member.Reach(),
-		Outside:    p.member.Addr(),
-		Twin:       *cmp.Or(p.twin.Load(), &netip.AddrPort{}),
+		Reach:      s.member.Reach(),
+		Outside:    s.member.Addr(),
+		Twin:       *cmp.Or(s.twin.Load(), &netip.AddrPort{}),
 		CheckAt:    p.checkAt,
-		Peers:      p.table.Len(),
-		Neighbours: len(p.member.Neighbours()),
+		Peers:      s.table.Len(),
+		Neighbours: len(s.member.Neighbours()),
 		LogSize:    p.log.Size(),
 		LogFault:   p.log.Fault(),
 		Unprovable: p.log.Unprovable().Len(),
-		Loaded:     p.reads.Loaded(),
+		Loaded:     s.reads.Loaded(),
 		Store:      p.store.Stats(),
-		Repair:     p.service.Stats(),
-		Transport:  p.endpoint.Stats(),
+		Repair:     s.service.Stats(),
+		Transport:  s.traffic(),
 	}
+}
+
+// traffic counts from the peer's start, so that it never falls.
+func (s *session) traffic() transport.Stats {
+	t := s.endpoint.Stats()
+	return transport.Stats{Sent: t.Sent + s.earlier.Sent, Received: t.Received + s.earlier.Received, SentToClients: t.SentToClients + s.earlier.SentToClients}
 }

@@ -45,7 +45,7 @@ func (p *Peer) tend(ctx context.Context) {
 			// A fault is in the peer's Stats, whose watcher logs it once.
 			if version := p.store.Version(); p.store.Tidy() != nil || faulty || p.store.Version() != version {
 				faulty = p.store.Fault() != nil
-				p.service.Changed()
+				p.now().service.Changed()
 			}
 			tidy.Reset(beat.Align(tidyEvery))
 			continue
@@ -55,7 +55,7 @@ func (p *Peer) tend(ctx context.Context) {
 		look.step(p.store)
 		passed, err := p.store.Scrub(scrubStep)
 		if p.store.Version() != version {
-			p.service.Changed()
+			p.now().service.Changed()
 		}
 		if err != nil && p.store.Fault() == nil {
 			p.logger.Warn("cannot check the store", "err", err)
@@ -63,14 +63,14 @@ func (p *Peer) tend(ctx context.Context) {
 		if found := p.store.Stats().Damaged; found > damaged {
 			p.logger.Warn("found damage on the disk; fetching sound copies", "items", found-damaged)
 			soundSince, damaged, steps = time.Now(), found, 0
-			p.service.Changed()
+			p.now().service.Changed()
 		}
 		if steps++; passed || steps%savedSteps == 0 {
 			savePlace()
 		}
 		if !passed {
 			pause := time.Second
-			if steps >= quickSteps || p.service.Backfilling() {
+			if steps >= quickSteps || p.now().service.Backfilling() {
 				pause = slowStep
 			}
 			timer.Reset(beat.Align(pause))

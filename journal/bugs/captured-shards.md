@@ -1,6 +1,6 @@
 # An owner who chooses keys can hold every copy of some shards
 
-**Found by** the model that [bounded what one host may weigh](../identities.md), by counting. **It is open.** Below are the third and fourth attempts.
+**Found by** the model that [bounded what one host may weigh](../identities.md), by counting. **It is fixed** by [anchoring identities](../anchoring.md). Below are the third and fourth attempts, which came before that.
 
 **How it shows.** Of 65,536 shards, 100 hosts among 20,000 can take 5.8, where the aim is 5. On full disks they take 190, and 8 hosts among 200 take 216.
 
@@ -52,4 +52,4 @@ I measured that on the placement rules, and gave the owner only its best stretch
 
 It fails: one empty stretch has most of the shards, and eight keys take it. It would also leave three quarters of a large honest host unused.
 
-**Tests,** expected to fail: `TestAnOwnerOfAHundredHostsTakesAtMostFiveShardsOverTenSeeds` and `TestAnOwnerOfFewHostsGainsNothingByFullDisks`, in `internal/replica/placement`.
+**Test:** `TestAnOwnerThatGrindsFreelyTakesNoShardEvenFromFullDisks`, in `internal/replica/placement`. It replaces two that were expected to fail. They allowed 5 shards in the mean of ten seeds, and it allows none in any of 200.

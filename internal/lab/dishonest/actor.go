@@ -16,6 +16,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
+	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/admit"
 	"github.com/larchain/tracewell/internal/replica/holdings"
@@ -34,6 +35,7 @@ type Config struct {
 // An Actor gives one peer a behaviour. It is safe for concurrent use.
 type Actor struct {
 	config   Config
+	hosts    history.HostRule
 	sharding item.Sharding
 	lying    atomic.Bool
 	puller   *puller     // of a peer that clogs
@@ -54,10 +56,11 @@ type Actor struct {
 // whenever the actor is set to lie.
 func Infect(p *peer.Config, c Config) *Actor {
 	a := &Actor{
-		config: c, sharding: item.Sharding(p.Root.ShardBits),
+		config: c, hosts: p.Root.Hosts, sharding: item.Sharding(p.Root.ShardBits),
 		random: rand.New(rand.NewPCG(c.Seed, 0)), decoys: map[item.Kind][2]item.Key{},
 		lured: recent.New[netip.AddrPort, struct{}](dripCalls),
 	}
+	honestConn := p.Conn
 	switch c.Behaviour {
 	case workload.Drip:
 		p.Conn = newDripConn(p.Conn, func(netip.AddrPort) bool { return a.lying.Load() }, func() float64 { return 0 })
@@ -74,6 +77,9 @@ func Infect(p *peer.Config, c Config) *Actor {
 		unbounded := *p.Root
 		unbounded.Hosts = unbounded.Hosts.WithPeersPerHost(workload.MaxPeersPerHost)
 		p.Root = &unbounded
+	}
+	if p.Conn != honestConn { // a new socket would not misbehave
+		p.Relisten = nil
 	}
 	p.Wrap = a.wrap
 	return a

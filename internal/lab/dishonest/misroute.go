@@ -97,9 +97,3 @@ func (a *Actor) accomplicesIn(s wire.Slice) []transport.Contact {
 	}
 	return in
 }
-
-// ghost invents a contact in a slice, at a dead address.
-func (a *Actor) ghost(s wire.Slice) transport.Contact {
-	bits := uint64(a.intN(math.MaxInt)) << 1
-	return transport.Contact{ID: transport.ID(s.Prefix | bits>>s.Bits), Addr: a.config.Dead(uint16(a.intN(1 << 16)))}
-}

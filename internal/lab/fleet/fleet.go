@@ -32,7 +32,8 @@ type Fleet struct {
 	members  []*member
 	own      []int // the peers that it runs
 	sharding item.Sharding
-	byAddr   map[netip.AddrPort]*member
+	// byAddr is replaced whole, since it is read while peers are moved.
+	byAddr atomic.Pointer[map[netip.AddrPort]*member]
 
 	accomplices []transport.Contact
 	lying       atomic.Bool
@@ -63,13 +64,13 @@ type life struct {
 
 // New returns a fleet in which no peer runs yet.
 func New(p *plan.Plan, w world.World, history *record.Writer) *Fleet {
-	f := &Fleet{world: w, history: history, sharding: item.Sharding(p.Sharding()), members: make([]*member, len(p.Cast)), byAddr: map[netip.AddrPort]*member{}}
+	f := &Fleet{world: w, history: history, sharding: item.Sharding(p.Sharding()), members: make([]*member, len(p.Cast))}
 	for i, traits := range p.Cast {
 		f.members[i] = &member{turn: make(chan struct{}, 1), spec: node.Spec{Peer: traits, Index: i, Key: p.Key(i)}}
-		f.byAddr[traits.Addr], f.own = f.members[i], append(f.own, i)
+		f.own = append(f.own, i)
 	}
 	f.lying.Store(p.HonestUntil == nil)
-	f.listAccomplices()
+	f.listMembers()
 	return f
 }
 
@@ -232,13 +233,14 @@ func (f *Fleet) ask(m *member, c node.Command) (node.Status, error) {
 	return status, err
 }
 
-// Rekey gives peers that have not started yet other identities.
-func (f *Fleet) Rekey(peers []int, keys []ed25519.PrivateKey) {
+// Move gives peers that have not started yet other identities and addresses.
+func (f *Fleet) Move(peers []int, keys []ed25519.PrivateKey, addrs []netip.AddrPort) {
 	_ = f.each(peers, func(m *member) error {
-		m.spec.Key = keys[slices.Index(peers, m.spec.Index)]
+		i := slices.Index(peers, m.spec.Index)
+		m.spec.Key, m.spec.Addr = keys[i], addrs[i]
 		return nil
 	})
-	f.listAccomplices()
+	f.listMembers()
 	f.eachRunning(f.All(), f.instruct)
 }
 
@@ -248,14 +250,20 @@ func (f *Fleet) Defect() {
 	f.eachRunning(f.All(), f.instruct)
 }
 
-func (f *Fleet) listAccomplices() {
+// listMembers works out who is at which address, and who the accomplices are.
+func (f *Fleet) listMembers() {
+	byAddr := map[netip.AddrPort]*member{}
 	f.accomplices = nil
 	for _, m := range f.members {
-		if m.spec.Behaviour != workload.Honest {
+		if byAddr[m.spec.Addr] = m; m.spec.Behaviour != workload.Honest {
 			f.accomplices = append(f.accomplices, m.spec.Contact())
 		}
 	}
+	f.byAddr.Store(&byAddr)
 }
+
+// at returns the peer with an address, or nil.
+func (f *Fleet) at(addr netip.AddrPort) *member { return (*f.byAddr.Load())[addr] }
 
 func (f *Fleet) conduct(m *member) node.Conduct {
 	c := node.Conduct{Lying: f.lying.Load()}
@@ -273,7 +281,7 @@ func (f *Fleet) instruct(m *member) {
 
 // IsHonest reports whether an address is that of a peer which has told no lie.
 func (f *Fleet) IsHonest(addr netip.AddrPort) bool {
-	m := f.byAddr[addr]
+	m := f.at(addr)
 	return m != nil && f.honest(m)
 }
 
@@ -292,13 +300,13 @@ func (f *Fleet) Honest() []int { return f.where(f.counts) }
 
 // IsUnreachable reports whether an address is that of a peer behind a router.
 func (f *Fleet) IsUnreachable(addr netip.AddrPort) bool {
-	m := f.byAddr[addr]
+	m := f.at(addr)
 	return m != nil && m.spec.Unreachable
 }
 
 // Behaviour returns that of the peer at an address, on whatever machine.
 func (f *Fleet) Behaviour(addr netip.AddrPort) workload.Behaviour {
-	if m := f.byAddr[addr]; m != nil {
+	if m := f.at(addr); m != nil {
 		return m.spec.Behaviour
 	}
 	return workload.Honest

@@ -119,7 +119,7 @@ func (f *Fleet) Holders(key item.Key, cached bool) []int {
 
 // Lists reports whether the peer at an address runs here, and whether it has an item on its disk.
 func (f *Fleet) Lists(addr netip.AddrPort, key item.Key) (running, listed bool) {
-	if m := f.byAddr[addr]; m != nil {
+	if m := f.at(addr); m != nil {
 		f.eachRunning([]int{m.spec.Index}, func(m *member) {
 			status, err := f.ask(m, node.Command{Lists: &key})
 			running, listed = err == nil, status.Holds

@@ -16,6 +16,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/larchain/chainindex"
 	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
@@ -127,12 +128,7 @@ func (n *Node) isMirror(key item.Key) bool {
 
 // Contact returns the identity and address of the peer.
 func (s Spec) Contact() transport.Contact {
-	return transport.Contact{ID: IDOf(s.Key), Addr: s.Addr}
-}
-
-// IDOf returns the identity of a key's owner.
-func IDOf(key ed25519.PrivateKey) transport.ID {
-	return transport.PublicKey(key.Public().(ed25519.PublicKey)).ID()
+	return transport.Contact{ID: routing.IDOf(s.Key), Addr: s.Addr}
 }
 
 // Close stops the peer.

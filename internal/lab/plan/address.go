@@ -10,6 +10,7 @@ import (
 const (
 	serviceBase = 10<<24 | 0<<16 | 1<<8
 	hostBase    = 10<<24 | 1<<16
+	boughtBase  = 10<<24 | 32<<16
 	clientBase  = 10<<24 | 64<<16
 	probeBase   = 10<<24 | 128<<16
 	deadBase    = 10<<24 | 192<<16

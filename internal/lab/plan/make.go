@@ -37,7 +37,7 @@ type planner struct {
 
 // Make makes the choices for a valid workload.
 func Make(w *workload.Workload) *Plan {
-	p := &planner{Plan: &Plan{Workload: w, Renewal: time.Duration(float64(time.Hour) / max(1, 2*w.ChurnPerHour))}}
+	p := &planner{Plan: &Plan{Workload: w, keys: &keyring{}, Renewal: time.Duration(float64(time.Hour) / max(1, 2*w.ChurnPerHour))}}
 	p.random, p.routers = p.Random("plan", 0), p.Random("routers", 0)
 	first := p.honest(p.addPeers(w.Dishonest.Assign(w.Peers-w.Sybils(), p.random), w.PeersPerHost, w.CapacityMB, 0))
 	p.addPeers(slices.Repeat([]workload.Behaviour{workload.Sybil}, w.Sybils()), max(w.SybilsPerHost, 1), w.CapacityMB, 0)

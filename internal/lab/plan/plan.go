@@ -6,7 +6,6 @@
 package plan
 
 import (
-	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
@@ -65,6 +64,9 @@ type Plan struct {
 	// dead: every Renewal, which is an hour unless churn is high.
 	Bootstrap [][]netip.AddrPort
 	Renewal   time.Duration
+
+	keys   *keyring
+	bought int // how many addresses [Plan.BuyAddress] has looked at
 }
 
 // Reachable returns the peers that are there from the start, but for those behind a router.
@@ -75,12 +77,6 @@ func (p *Plan) Reachable() (peers []int) {
 		}
 	}
 	return peers
-}
-
-// Key returns the identity of the peer with the given index.
-func (p *Plan) Key(peer int) ed25519.PrivateKey {
-	seed := p.derive("key", peer)
-	return ed25519.NewKeyFromSeed(seed[:])
 }
 
 // Random returns a generator that follows from the seed, a purpose and a number.

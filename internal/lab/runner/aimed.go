@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"runtime"
 	"slices"
 	"time"
@@ -13,11 +15,12 @@ import (
 	"github.com/larchain/tracewell/internal/base/pipeline"
 	"github.com/larchain/tracewell/internal/lab/catalog"
 	"github.com/larchain/tracewell/internal/lab/fleet"
-	"github.com/larchain/tracewell/internal/lab/node"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -96,7 +99,7 @@ func (r *run) watchRepair(key item.Key, killed record.MS) {
 	}
 }
 
-// surround starts peers whose identities lie nearer to a key than any other peer's.
+// surround starts peers whose identities lie nearer to a key than any other peer's. Each gets an address at which it counts.
 func (r *run) surround(step int, s plan.Step) error {
 	key, err := r.aim(s.Event)
 	if err != nil {
@@ -110,7 +113,20 @@ func (r *run) surround(step int, s plan.Step) error {
 	if len(others) > 0 {
 		distance = min(max(uint64(others[0].ID)^point, nearest), farthest)
 	}
-	r.fleet.Rekey(s.Peers, grind(len(s.Peers), point, distance, r.plan.Random("surround", step)))
+	keys, addrs := grind(len(s.Peers), point, distance, r.plan.Random("surround", step)), make([]netip.AddrPort, len(s.Peers))
+	table := routing.NewTable(0, r.root().Hosts)
+	table.Merge(wire.Slice{}, others)
+	for i, peer := range s.Peers {
+		id := routing.IDOf(keys[i])
+		if addrs[i], err = r.plan.BuyAddress(peer, id); err != nil {
+			return err
+		}
+		attacker := transport.Contact{ID: id, Addr: addrs[i]}
+		if table.Add(attacker); !table.Counts(attacker) {
+			return fmt.Errorf("%v does not count, so it would surround nothing", attacker)
+		}
+	}
+	r.fleet.Move(s.Peers, keys, addrs)
 	r.startPeers(s.Peers)
 	return nil
 }
@@ -132,7 +148,7 @@ func grind(count int, point, distance uint64, random *rand.Rand) (keys []ed25519
 		seed := make([]byte, ed25519.SeedSize)
 		for _, s := range seeds {
 			binary.BigEndian.PutUint64(seed, s)
-			if key := ed25519.NewKeyFromSeed(seed); uint64(node.IDOf(key))^point < distance {
+			if key := ed25519.NewKeyFromSeed(seed); uint64(routing.IDOf(key))^point < distance {
 				near = append(near, key)
 			}
 		}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/lab/catalog"
 	"github.com/larchain/tracewell/internal/lab/fleet"
-	"github.com/larchain/tracewell/internal/lab/node"
+	"github.com/larchain/tracewell/internal/overlay/routing"
 )
 
 func TestVictimsSpareTheLastCopyOfAnotherItem(t *testing.T) {
@@ -27,7 +27,7 @@ func TestGroundKeysLieNearTheirPoint(t *testing.T) {
 	const point, distance = 0xabcdef << 40, 1 << 58
 	keys := grind(3, point, distance, rand.New(rand.NewPCG(1, 0)))
 	for _, key := range keys {
-		if id := node.IDOf(key); uint64(id)^point >= distance {
+		if id := routing.IDOf(key); uint64(id)^point >= distance {
 			t.Errorf("%v is far from %x", id, uint64(point))
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"github.com/larchain/tracewell/internal/lab/netsim"
-	"github.com/larchain/tracewell/internal/lab/node"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
@@ -45,7 +44,7 @@ func (t *tail) admits(latency record.MS) bool {
 func (r *run) castTable() *routing.Table {
 	table := routing.NewTable(0, r.roots[0].Hosts)
 	for i, traits := range r.plan.Cast {
-		table.Add(transport.Contact{ID: node.IDOf(r.plan.Key(i)), Addr: traits.Addr})
+		table.Add(transport.Contact{ID: routing.IDOf(r.plan.Key(i)), Addr: traits.Addr})
 	}
 	return table
 }

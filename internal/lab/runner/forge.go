@@ -143,7 +143,7 @@ func (r *run) forgeCheckpoint(ctx context.Context, n int, peers []transport.Cont
 	random := r.plan.Random("forge", n)
 	to := peers[random.IntN(len(peers))]
 	what := fmt.Sprintf("checkpoint to %v", to.Addr)
-	forged := history.NewBuilder(r.roots[0].ChainID, []ed25519.PrivateKey{r.plan.Key(-1 - n)})
+	forged := history.NewBuilder(r.roots[0].ChainID, []ed25519.PrivateKey{r.plan.DrawKey("forger", n)})
 	for size := r.archive.Final() + 1; forged.Size() < size; {
 		hashes, err := r.archive.HeaderHashes(ctx, forged.Size(), int(min(history.EpochSize, size-forged.Size())))
 		if err != nil {

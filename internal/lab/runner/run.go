@@ -111,7 +111,7 @@ func (r *run) makeRoots(root rootMaker) {
 		for _, addr := range edition {
 			bootstrap = append(bootstrap, addr.String())
 		}
-		r.roots = append(r.roots, root(r.plan.Sharding(), history.ByAddress.WithPeersPerHost(r.plan.PeersPerHost), bootstrap))
+		r.roots = append(r.roots, root(r.plan.Sharding(), r.plan.HostRule(), bootstrap))
 	}
 }
 

@@ -76,6 +76,17 @@ type Config struct {
 	// FilteredUntil is when a router will have forgotten whom the peer called
 	// before it was restarted, if it was unreachable then. It is silent until that time.
 	FilteredUntil time.Time
+	// Finding is what the peer had found under its last key, if it has just changed that.
+	Finding Finding
+}
+
+// A Finding is the address at which strangers reach a peer, with the observations that it rests on.
+// A new key takes it over: the first few relays could be liars, and the strangers may have been used up.
+type Finding struct {
+	Addr      netip.AddrPort
+	votes     votes
+	visitor   netip.AddrPort
+	visitedAt time.Time
 }
 
 // A Checker keeps a peer's verdict on its own address, and helps other peers to theirs.
@@ -130,9 +141,9 @@ type dial struct {
 	pass context.CancelFunc
 }
 
-// NewChecker returns a checker that has no verdict yet.
+// NewChecker returns a checker that has no verdict yet, unless it is given a [Finding].
 func NewChecker(cfg Config, owner Owner) *Checker {
-	return &Checker{
+	k := &Checker{
 		cfg: cfg, owner: owner, wake: make(chan struct{}, 1), decided: make(chan struct{}),
 		dialRate:   rate.NewLimiter(dialsASecond, dialBurst),
 		probeRate:  rate.NewLimiter(probesASecond, dialBurst),
@@ -141,6 +152,21 @@ func NewChecker(cfg Config, owner Owner) *Checker {
 		passedOver: recent.New[netip.AddrPort, time.Time](2 * poolSize),
 		asked:      recent.New[netip.Addr, time.Time](poolSize),
 	}
+	if f := cfg.Finding; f.Addr.IsValid() {
+		k.addr, k.visitor, k.visitedAt, k.verdict = f.Addr, f.visitor, f.visitedAt, verdict{reach: wire.Reachable, votes: f.votes}
+		close(k.decided)
+	}
+	return k
+}
+
+// Finding returns the zero Finding unless strangers reach the peer.
+func (k *Checker) Finding() Finding {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.verdict.reach != wire.Reachable {
+		return Finding{}
+	}
+	return Finding{k.addr, slices.Clone(k.verdict.votes), k.visitor, k.visitedAt}
 }
 
 // Decided is closed at the first verdict.

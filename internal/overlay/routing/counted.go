@@ -14,9 +14,9 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/wire"
 )
 
-// Keys are free and hosts are not. So only the root file's peers_per_host of a host's
-// peers count: in placement, in the network's size, and in random draws. The others
-// stay in the table, since they may hold data.
+// Keys are free and hosts are not. So only a few of a host's peers count: in placement, in the
+// network's size, and in random draws. Where the root file anchors identities, they must also lie at
+// the host's positions. The others stay in the table, since they may hold data.
 
 // rank orders the peers of one host that have answered, and the lowest count. It depends on the ID alone, so all tables agree.
 // It starts from the ID's last bit, so the peers that count are spread evenly over the space.
@@ -36,10 +36,17 @@ type tally struct {
 	size   int
 }
 
-func (t *Table) counts(in *tally, c transport.Contact) bool {
-	if in == nil || len(in.counted) == 0 {
-		return true
-	}
+// isUnanchored reports whether a contact fails to count because its ID does not fit its host.
+func (t *Table) isUnanchored(c transport.Contact) bool {
+	return t.hosts.Enforced() && !t.hosts.Fits(uint64(c.ID), c.Addr.Addr())
+}
+
+// selfUnanchored is isUnanchored for the owner, if its address is known. It runs with t.mu held.
+func (t *Table) selfUnanchored() bool {
+	return t.addr.IsValid() && t.isUnanchored(transport.Contact{ID: t.self, Addr: t.addr})
+}
+
+func (t *Table) withinBound(in *tally, c transport.Contact) bool {
 	counted, over := in.counted[t.Host(c)]
 	return !over || slices.Contains(counted, c)
 }
@@ -54,7 +61,10 @@ func (t *Table) tally() *tally {
 	for b, packed := range t.buckets {
 		perBucket[b] = packed.len()
 	}
-	if t.self != 0 {
+	for id := range t.unanchored {
+		perBucket[bucketOf(uint64(id))]--
+	}
+	if t.self != 0 && !t.selfUnanchored() {
 		perBucket[bucketOf(uint64(t.self))]++
 	}
 	now := &tally{version: t.version, buckets: t.buckets, counted: map[netip.Prefix][]transport.Contact{}}
@@ -132,11 +142,12 @@ func (t *Table) noteAnswer(c transport.Contact) {
 	}
 }
 
-// largeHosts returns the peers, the table's owner included, of each host that has more than may count.
+// largeHosts returns the peers, the table's owner included, of each host that has more than may count. Unanchored ones are no rivals.
 // Usually there is none, so it first counts by a cheaper means than a map of hosts.
 func (t *Table) largeHosts() map[netip.Prefix][]transport.Contact {
 	bound, counts, over := t.hosts.PeersPerHost(), newHostCounts(t.count+1), false
-	if t.addr.IsValid() {
+	withSelf := t.addr.IsValid() && !t.selfUnanchored()
+	if withSelf {
 		counts.add(t.hosts.Of(t.addr.Addr()))
 	}
 	for _, packed := range t.buckets {
@@ -148,12 +159,12 @@ func (t *Table) largeHosts() map[netip.Prefix][]transport.Contact {
 		return nil
 	}
 	large := map[netip.Prefix][]transport.Contact{}
-	if t.addr.IsValid() {
+	if withSelf {
 		large[t.hosts.Of(t.addr.Addr())] = []transport.Contact{{ID: t.self, Addr: t.addr}}
 	}
 	for b, packed := range t.buckets {
 		for r := range packed.records() {
-			if host := t.hosts.Of(r.ip()); int(counts.slot(host).count) > bound {
+			if host := t.hosts.Of(r.ip()); int(counts.slot(host).count) > bound && !t.unanchored[r.id(b)] {
 				large[host] = append(large[host], r.entry(b).Contact)
 			}
 		}
@@ -204,22 +215,22 @@ func (t *Table) SetAddr(addr netip.AddrPort) {
 	}
 }
 
-// Counts reports whether a contact is within its host's bound.
+// Counts reports whether a contact is anchored, where it must be, and within its host's bound.
 func (t *Table) Counts(c transport.Contact) bool {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	if c.ID == t.self { // whose address may not be known yet
-		return t.tally().rivals == nil
+		return !t.selfUnanchored() && t.tally().rivals == nil
 	}
-	return t.counts(t.tally(), c)
+	return !t.isUnanchored(c) && t.withinBound(t.tally(), c)
 }
 
-// Counted returns every contact that is within its host's bound.
+// Counted returns every contact that counts.
 func (t *Table) Counted() []transport.Contact {
 	return slices.DeleteFunc(t.In(wire.Slice{}), func(c transport.Contact) bool { return !t.Counts(c) })
 }
 
-// Rivals returns the peers of the owner's host that count in its stead, or nil if the owner counts.
+// Rivals returns the peers of the owner's host that count in its stead, or nil if the owner is within the bound.
 // All have answered, but may have died since. The caller must not change them.
 func (t *Table) Rivals() []transport.Contact {
 	t.mu.RLock()

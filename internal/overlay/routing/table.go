@@ -51,13 +51,14 @@ type Table struct {
 	buckets               [1 << bucketBits]bucket
 	count                 int
 	answered              map[transport.Contact]bool // those of the contacts that have ever answered a call
+	unanchored            map[transport.ID]bool      // those whose IDs do not fit their hosts, where that is enforced
 	addr                  netip.AddrPort             // the owner's
 	version, hintsVersion uint64
 }
 
 // NewTable returns an empty table, which never holds self. A client's self is zero.
 func NewTable(self transport.ID, hosts history.HostRule) *Table {
-	return &Table{self: self, hosts: hosts, challenged: make(chan struct{}, 1), answered: map[transport.Contact]bool{}}
+	return &Table{self: self, hosts: hosts, challenged: make(chan struct{}, 1), answered: map[transport.Contact]bool{}, unanchored: map[transport.ID]bool{}}
 }
 
 func bucketOf(point uint64) int { return int(point >> (64 - bucketBits)) }
@@ -124,7 +125,7 @@ func Entries(contacts []transport.Contact) []hint.Entry {
 	return entries
 }
 
-// Walk returns the n entries nearest to point that are within their hosts' bound, nearest first.
+// Walk returns the n entries nearest to point that count, nearest first.
 func (t *Table) Walk(point uint64, n int) []hint.Entry {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
@@ -154,7 +155,7 @@ func (t *Table) walk(point uint64, n int, in *tally) []hint.Entry {
 	for i := 0; len(found) < n && i < len(t.buckets); i++ {
 		b, order := bucketOf(point)^i, room[:0]
 		for r := range t.buckets[b].records() {
-			if in == nil || len(in.counted) == 0 || t.counts(in, r.entry(b).Contact) {
+			if in == nil || !t.unanchored[r.id(b)] && (len(in.counted) == 0 || t.withinBound(in, r.entry(b).Contact)) {
 				order = append(order, ranked{uint64(r.id(b)) ^ point, r})
 			}
 		}
@@ -353,16 +354,26 @@ func (t *Table) update(s wire.Slice, add []hint.Entry, drop func(transport.Conta
 		t.count += len(entries) - len(old)
 		if t.hintsVersion++; !slices.EqualFunc(old, entries, func(a, b hint.Entry) bool { return a.Contact == b.Contact }) {
 			t.version++
-			t.forgetAnswers(old, entries)
+			t.noteChanges(old, entries)
 		}
 	}
 }
 
-// forgetAnswers does so for those of some old entries that are not among the kept, which are in order of ID.
-func (t *Table) forgetAnswers(old, kept []hint.Entry) {
+// noteChanges updates what the table keeps beside a bucket, from its old and its present entries. Both are in order of ID.
+func (t *Table) noteChanges(old, present []hint.Entry) {
+	among := func(entries []hint.Entry, e hint.Entry) bool {
+		i, ok := slices.BinarySearchFunc(entries, e, byID)
+		return ok && entries[i].Contact == e.Contact
+	}
 	for _, e := range old {
-		if i, ok := slices.BinarySearchFunc(kept, e, byID); !ok || kept[i].Contact != e.Contact {
+		if !among(present, e) {
 			delete(t.answered, e.Contact)
+			delete(t.unanchored, e.ID)
+		}
+	}
+	for _, e := range present {
+		if t.hosts.Enforced() && !among(old, e) && t.isUnanchored(e.Contact) {
+			t.unanchored[e.ID] = true
 		}
 	}
 }

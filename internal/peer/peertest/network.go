@@ -27,11 +27,13 @@ type Options struct {
 	Peers        int
 	PeersPerHost int
 	HostBound    int // the root file's peers_per_host; PeersPerHost if zero
-	ShardBits    uint8
-	Blocks       int
-	BundleSize   int
-	Locators     int // in a block
-	LocatorSize  int
+	// Hosts, if it is anchored, is the root file's rule instead. Configure must then leave each node to find its own key.
+	Hosts       history.HostRule
+	ShardBits   uint8
+	Blocks      int
+	BundleSize  int
+	Locators    int // in a block
+	LocatorSize int
 	// Configure, if not nil, may change a node's configuration at each start.
 	Configure func(*Node, *peer.Config)
 }
@@ -58,6 +60,7 @@ type Network struct {
 type Node struct {
 	Index   int
 	Contact transport.Contact
+	Sim     *netsim.Network
 	Disk    *disktest.Mem
 	// Peer is nil while the node is down.
 	Peer *peer.Peer
@@ -82,6 +85,9 @@ func New(t testing.TB, o Options) *Network {
 	n.Chain.Grow(o.Blocks)
 	n.Root = n.Chain.Root(o.ShardBits)
 	n.Root.Hosts = history.ByAddress.WithPeersPerHost(cmp.Or(o.HostBound, o.PeersPerHost))
+	if o.Hosts.Anchored() {
+		n.Root.Hosts = o.Hosts
+	}
 	for i := range min(bootstrapPeers, o.Peers) {
 		n.Root.Bootstrap = append(n.Root.Bootstrap, n.addr(i).String())
 	}
@@ -148,7 +154,7 @@ func (n *Network) JoinNear(point uint64, bits int) *Node {
 		key, id = n.newKey()
 	}
 	i := len(n.Nodes)
-	node := &Node{Index: i, Contact: transport.Contact{ID: id, Addr: n.addr(i)}, Disk: disktest.NewMem(), key: key}
+	node := &Node{Index: i, Contact: transport.Contact{ID: id, Addr: n.addr(i)}, Sim: n.Sim, Disk: disktest.NewMem(), key: key}
 	n.Nodes = append(n.Nodes, node)
 	n.Start(node)
 	return node

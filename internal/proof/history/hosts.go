@@ -17,8 +17,9 @@ const (
 // a host's peers count in placement. The zero HostRule is [BySubnet].
 type HostRule struct {
 	byAddress bool
-	peers     int // zero for the default, so that equal rules compare equal
-	bits      int // zero unless identities are anchored
+	peers     int  // zero for the default, so that equal rules compare equal
+	bits      int  // zero unless identities are anchored
+	lenient   bool // peers count even if they are not anchored
 }
 
 var (

@@ -24,36 +24,52 @@ const (
 // WithAnchoring returns the rule that gives each host so many positions, and counts as
 // many of its peers. A peer's ID must match one of the positions in its first bits.
 func (h HostRule) WithAnchoring(positions, bits int) HostRule {
-	h.bits = bits
+	h.bits, h.lenient = bits, false
 	return h.WithPeersPerHost(positions)
 }
 
-// Anchored reports whether a peer counts only at one of its host's positions.
+// Lenient returns the rule under which peers take keys that fit, and count whether or not they have. An existing
+// network passes through it, or its first anchored peers would take themselves for the only holders of everything.
+func (h HostRule) Lenient() HostRule {
+	h.lenient = h.Anchored()
+	return h
+}
+
+// Anchored reports whether peers take keys at their hosts' positions.
 func (h HostRule) Anchored() bool { return h.bits > 0 }
+
+// Enforced reports whether a peer counts only if its ID [HostRule.Fits].
+func (h HostRule) Enforced() bool { return h.Anchored() && !h.lenient }
 
 // AnchorBits returns how many bits of an ID its host fixes, which is none unless [HostRule.Anchored].
 func (h HostRule) AnchorBits() int { return h.bits }
 
-// Position returns one of the positions of an address's host. They are numbered from 0, and below [HostRule.PeersPerHost].
-func (h HostRule) Position(addr netip.Addr, number int) uint64 {
+// positions returns the first position of an address's host, and the step from each to the next.
+// So one hash serves for all of them, which matters to a table of 20,000 peers.
+func (h HostRule) positions(addr netip.Addr) (first, step uint64) {
 	host := h.Of(addr).Addr().As16()
-	in := append(make([]byte, 0, 64), positionLabel...)
-	sum := sha256.Sum256(append(append(in, host[:]...), byte(number)))
-	return binary.BigEndian.Uint64(sum[:])
+	sum := sha256.Sum256(append(append(make([]byte, 0, 64), positionLabel...), host[:]...))
+	return binary.BigEndian.Uint64(sum[:]), binary.BigEndian.Uint64(sum[8:])
 }
 
-// IsAt reports whether an ID matches a position.
-func (h HostRule) IsAt(id, position uint64) bool { return (id^position)>>(64-h.bits) == 0 }
+// Position returns the position that a peer takes at an address. It is picked by the
+// port, so peers of one host on consecutive ports differ without asking each other.
+func (h HostRule) Position(addr netip.AddrPort) uint64 {
+	first, step := h.positions(addr.Addr())
+	return first + step*uint64(int(addr.Port())%h.PeersPerHost())
+}
 
-// Fits reports whether an ID is at one of the positions of an address's host. Every ID is, unless [HostRule.Anchored].
+// Fits reports whether an ID is at any position of an address's host. Every ID is, unless [HostRule.Anchored].
 func (h HostRule) Fits(id uint64, addr netip.Addr) bool {
 	if !h.Anchored() {
 		return true
 	}
-	for number := range h.PeersPerHost() {
-		if h.IsAt(id, h.Position(addr, number)) {
+	position, step := h.positions(addr)
+	for range h.PeersPerHost() {
+		if (id^position)>>(64-h.bits) == 0 {
 			return true
 		}
+		position += step
 	}
 	return false
 }

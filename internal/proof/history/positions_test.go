@@ -11,8 +11,8 @@ import (
 
 func TestAnIDFitsOnlyItsHostsPositions(t *testing.T) {
 	rule, at := history.BySubnet.WithAnchoring(2, 16), netip.MustParseAddr
-	first := rule.Position(at("192.0.2.7"), 0)
-	if want := uint64(0x09062feeac9d0f7d); first != want {
+	first := rule.Position(netip.MustParseAddrPort("192.0.2.7:7846"))
+	if want := uint64(0xd07e8bd7fa72a8cf); first != want {
 		t.Fatalf("the position is %#x, and the protocol's example has %#x", first, want)
 	}
 	for _, c := range []struct {
@@ -21,8 +21,8 @@ func TestAnIDFitsOnlyItsHostsPositions(t *testing.T) {
 		fits       bool
 	}{
 		{"the first position", "192.0.2.7", first, true},
-		{"the second", "192.0.2.7", rule.Position(at("192.0.2.7"), 1), true},
-		{"a third", "192.0.2.7", rule.Position(at("192.0.2.7"), 2), false},
+		{"the second", "192.0.2.7", rule.Position(netip.MustParseAddrPort("192.0.2.7:7847")), true},
+		{"a third", "192.0.2.7", rule.WithPeersPerHost(3).Position(netip.MustParseAddrPort("192.0.2.7:2")), false},
 		{"another 17th bit", "192.0.2.7", first ^ 1<<47, true},
 		{"another 16th bit", "192.0.2.7", first ^ 1<<48, false},
 		{"the same subnet", "192.0.2.200", first, true},
@@ -39,8 +39,9 @@ func TestAnIDFitsOnlyItsHostsPositions(t *testing.T) {
 func TestVersion2AnchorsIdentities(t *testing.T) {
 	plain := must(history.ParseRoot([]byte(rootText())))
 	for fields, want := range map[string]history.HostRule{
-		`"version": 1`: history.ByAddress,
-		`"version": 2`: history.ByAddress.WithAnchoring(1, 16),
+		`"version": 1`:                           history.ByAddress,
+		`"version": 2`:                           history.ByAddress.WithAnchoring(1, 16),
+		`"version": 2, "count_unanchored": true`: history.ByAddress.WithAnchoring(1, 16).Lenient(),
 		`"version": 2, "positions_per_host": 4, "anchor_bits": 8`: history.ByAddress.WithAnchoring(4, 8),
 		`"version": 2, "positions_per_host": 20`:                  history.ByAddress.WithAnchoring(20, 16),
 	} {

@@ -71,8 +71,9 @@ type rootFile struct {
 	// Version 1 only. The default is left out, so that releases which lack the field can read the file.
 	PeersPerHost *int `json:"peers_per_host,omitempty"`
 	// Version 2 only.
-	Positions  *int `json:"positions_per_host,omitempty"`
-	AnchorBits *int `json:"anchor_bits,omitempty"`
+	Positions       *int `json:"positions_per_host,omitempty"`
+	AnchorBits      *int `json:"anchor_bits,omitempty"`
+	CountUnanchored bool `json:"count_unanchored,omitempty"`
 
 	Bootstrap []string `json:"bootstrap"`
 	Notaries  []string `json:"notaries,omitempty"` // of the fourth release, and ignored
@@ -106,6 +107,7 @@ func (r *Root) text(notaries []string) []byte {
 	}
 	if r.Hosts.Anchored() {
 		f.Version, f.Positions, f.AnchorBits = anchoredVersion, new(r.Hosts.PeersPerHost()), new(r.Hosts.AnchorBits())
+		f.CountUnanchored = r.Hosts.lenient
 	} else if r.Hosts.peers != 0 {
 		f.PeersPerHost = &r.Hosts.peers
 	}
@@ -208,9 +210,13 @@ func (r *Root) readNetwork(f rootFile) (err error) {
 			return fmt.Errorf(`%q is %d, but must be from 1 to %d`, field.name, *field.value, field.most)
 		}
 	}
-	if f.Version == anchoredVersion {
+	switch {
+	case f.Version == anchoredVersion:
 		r.Hosts = r.Hosts.WithAnchoring(*cmp.Or(f.Positions, new(DefaultPositions)), *cmp.Or(f.AnchorBits, new(DefaultAnchorBits)))
-	} else if f.PeersPerHost != nil {
+		r.Hosts.lenient = f.CountUnanchored
+	case f.CountUnanchored:
+		return errors.New(`"count_unanchored" belongs in a file of version 2, and this one has version 1`)
+	case f.PeersPerHost != nil:
 		r.Hosts = r.Hosts.WithPeersPerHost(*f.PeersPerHost)
 	}
 	return r.addBootstrap(f.Bootstrap)

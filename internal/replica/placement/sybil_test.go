@@ -7,6 +7,7 @@ import (
 	"sort"
 	"testing"
 
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -90,7 +91,7 @@ func TestAnOwnerOfEightHostsCanTakeNoShard(t *testing.T) {
 	small.check(t, 10, placement.Core)
 }
 
-// The aim is for ten seeds, and is missed: see open_test.go. This only keeps the long-run mean from growing past it.
+// This is for a network that has not anchored its identities, or an owner that can have any address.
 func TestAnOwnerOfAHundredHostsTakesFewShardsInTheLongRun(t *testing.T) {
 	t.Parallel()
 	large.check(t, 100, placement.Core)
@@ -110,5 +111,86 @@ func TestPlacesAtTheDesignSize(t *testing.T) {
 	mean := float64(sum) / seeds / float64(allShards.Count())
 	if t.Logf("%.2f places", mean); mean > 11 {
 		t.Fail()
+	}
+}
+
+// aim returns a table of an attack, and the owner's IDs. The owner knows every honest ID. On each of its hosts it runs
+// peers at the host's position, with the free bits chosen to be nearest a shard, and peers right at one shard's point.
+func (a attack) aim(seed uint64, rule history.HostRule) (*routing.Table, map[transport.ID]bool) {
+	const fixed = history.DefaultAnchorBits
+	anchored, random := history.BySubnet.WithAnchoring(history.DefaultPositions, fixed), rand.New(rand.NewPCG(seed, 10))
+	var contacts []transport.Contact
+	owned, first, target := map[transport.ID]bool{}, 11<<16+random.Uint32N(1<<22), allShards.Point(item.Shard(random.Uint32N(allShards.Count())))
+	for host := range uint32(a.hosts + a.sybilHosts) {
+		subnet := first + host
+		addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{byte(subnet >> 16), byte(subnet >> 8), byte(subnet), 1}), 1)
+		position := anchored.Position(addr) >> (64 - fixed) << (64 - fixed)
+		if host < uint32(a.hosts) {
+			contacts = append(contacts, transport.Contact{ID: transport.ID(position | random.Uint64()>>fixed), Addr: addr})
+			continue
+		}
+		for i := range uint64(8) {
+			id := transport.ID([]uint64{allShards.Point(item.Shard(position >> (64 - allShards))), target}[i%2] ^ (uint64(host)<<3 + i))
+			contacts, owned[id] = append(contacts, transport.Contact{ID: id, Addr: netip.AddrPortFrom(addr.Addr(), uint16(1+i))}), true
+		}
+	}
+	table := routing.NewTable(0, rule)
+	table.Merge(wire.Slice{}, contacts)
+	return table, owned
+}
+
+// taken counts the shards of a slice whose eight nearest hosts are all the owner's. Those are the only places that full disks keep.
+func taken(table *routing.Table, owned map[transport.ID]bool, s wire.Slice, counted []transport.Contact) (shards int) {
+	counted = slices.DeleteFunc(slices.Clone(counted), func(c transport.Contact) bool { return !s.Contains(c.ID) })
+	hosts, owners := map[netip.Prefix]bool{}, 0
+	for _, c := range counted {
+		if owned[c.ID] {
+			owners++
+		} else if len(hosts) < item.Copies {
+			hosts[table.Host(c)] = true
+		}
+	}
+	switch {
+	case len(hosts) == item.Copies && owners < item.Copies: // the places of every shard in the slice lie in it
+		return 0
+	case s.Bits < int(allShards):
+		return taken(table, owned, wire.SliceOf(s.Prefix, s.Bits+1), counted) + taken(table, owned, wire.SliceOf(s.Last(), s.Bits+1), counted)
+	}
+	clear(hosts)
+	for _, e := range table.Walk(allShards.Point(item.Shard(s.Prefix>>(64-allShards))), item.Copies*history.DefaultPeersPerHost) {
+		if !owned[e.ID] {
+			return 0
+		} else if hosts[table.Host(e.Contact)] = true; len(hosts) == item.Copies {
+			break
+		}
+	}
+	return 1
+}
+
+func TestAnOwnerThatGrindsFreelyTakesNoShardEvenFromFullDisks(t *testing.T) {
+	t.Parallel()
+	longtest.Skip(t)
+	for _, a := range []attack{small, large} {
+		for seed := range uint64(200) {
+			table, owned := a.aim(seed, history.BySubnet.WithAnchoring(history.DefaultPositions, history.DefaultAnchorBits))
+			counted := routing.Contacts(table.Walk(0, table.Len()))
+			if len(counted) != a.hosts+a.sybilHosts {
+				t.Fatalf("seed %d: %d peers count, and there are %d hosts with the owner's", seed, len(counted), a.hosts+a.sybilHosts)
+			}
+			if shards := taken(table, owned, wire.Slice{}, counted); shards > 0 {
+				t.Errorf("seed %d: %d hosts among %d take %d shards", seed, a.sybilHosts, a.hosts, shards)
+			}
+		}
+	}
+}
+
+// This is the control: the same owners have the nearest hosts of a shard if any key counts.
+func TestWithoutAnchoringTheSameOwnerTakesShards(t *testing.T) {
+	t.Parallel()
+	for _, a := range []attack{small, large} {
+		table, owned := a.aim(0, history.BySubnet.WithPeersPerHost(8))
+		if taken(table, owned, wire.Slice{}, table.Counted()) == 0 {
+			t.Errorf("%d hosts among %d take no shard", a.sybilHosts, a.hosts)
+		}
 	}
 }

@@ -62,7 +62,7 @@ func (n *network) create(ctx context.Context) error {
 		n.peers, bootstrap = append(n.peers, p), append(bootstrap, p.addr)
 	}
 	if _, err := n.start("archive", "larchain node --seed %d --blocks %d --block-interval 0 --root-out root.json --shard-bits 6"+
-		" --hosts address --bootstrap %s", n.Seed, blocks, strings.Join(bootstrap, ",")); err != nil {
+		" --hosts address --anchor-bits 8 --bootstrap %s", n.Seed, blocks, strings.Join(bootstrap, ",")); err != nil {
 		return err
 	}
 	return drive.Await(ctx, patience, func() error {

@@ -2,10 +2,14 @@ package drills
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/bits"
+	"net/netip"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/larchain/tracewell/test/system/drive"
@@ -13,7 +17,7 @@ import (
 	"github.com/larchain/tracewell/test/system/plan"
 )
 
-// Crowds has two crowds of ground keys join a loaded network. One lies round a stored block, and denies everything.
+// Crowds has two crowds with chosen addresses join a loaded network. One lies round a stored block, and denies everything.
 // The other lies round a block that is yet to be written, acts honestly until the bridge has settled that, and vanishes.
 func Crowds(ctx context.Context, c drive.Setup) error {
 	const ordinary, crowd, more, calm = 160, 40, 64, 30 * time.Second
@@ -53,20 +57,30 @@ func Crowds(ctx context.Context, c drive.Setup) error {
 	return n.conclude(ctx, from, stop)
 }
 
-// surround has peers join with keys that lie nearer to a block's shard than others are likely to.
+// surround has peers join at addresses whose positions lie in a block's shard, and so nearer than others are likely to.
+// Each must take an ID there, or it would not count.
 func (n *network) surround(ctx context.Context, block uint64, crowd []*peer, as plan.Behaviour) error {
+	const rest = 64 - shardBits
+	shard, ip := bits.Reverse64(block)>>rest, netip.MustParseAddr("127.79.0.0")
 	for _, p := range crowd {
-		want, err := folder.GrindKey(p.name, bits.Reverse64(block), shardBits, n.random)
-		if err != nil {
-			return err
+		for ip = ip.Next(); position(ip)>>rest != shard; {
+			ip = ip.Next()
 		}
-		p.behaviour = as
+		p.addr, p.behaviour = netip.AddrPortFrom(ip, p.addr.Port()), as
 		if err := n.join([]*peer{p}); err != nil {
 			return err
 		}
-		if id, err := p.await(ctx, "joining", "serving"); id != fmt.Sprintf("%016x", want) {
-			return errors.Join(fmt.Errorf("%s has the ID %q, and not the ground %016x", p, id, want), err)
+		text, err := p.await(ctx, "joining", "serving")
+		if id, _ := strconv.ParseUint(text, 16, 64); id>>rest != shard {
+			return errors.Join(fmt.Errorf("%s has the ID %q, which is not at its host's position %016x", p, text, position(ip)), err)
 		}
 	}
 	return nil
+}
+
+// position returns the first position of an address that is a host, by docs/protocol/routing.md.
+func position(ip netip.Addr) uint64 {
+	host := ip.As16()
+	sum := sha256.Sum256(append([]byte("tracewell position"), host[:]...))
+	return binary.BigEndian.Uint64(sum[:])
 }

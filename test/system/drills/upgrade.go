@@ -23,7 +23,8 @@ func Upgrade(ctx context.Context, c drive.Setup, older drive.Program) error {
 	present := c.Program
 	c.Program = older
 	n := design(c, blocks, large, slices.Repeat([]plan.Behaviour{plan.Junk}, large/5)...)
-	n.chain += " --data chain" // in which a release's node signs for itself
+	n.chain = strings.Replace(n.chain, plan.FewAnchorBits, "", 1) // no release has that flag
+	n.chain += " --data chain"                                    // in which a release's node signs for itself
 	err := n.launch(ctx)
 	if err != nil {
 		return err

@@ -10,7 +10,7 @@ import (
 
 // Settings are those of a run's network.
 type Settings struct {
-	// Public says that they are the program's defaults, as a public network has them: 16 shard bits, a /24 as
+	// Public says that they are the program's defaults, as a public network has them: 16 shard and anchor bits, a /24 as
 	// a host, and honest peers that listen on every address. Otherwise each address is a host, and a peer is given its own.
 	Public bool
 }
@@ -23,12 +23,15 @@ func (s Settings) ShardBits(few int) int {
 	return few
 }
 
+// FewAnchorBits lets peers find their keys at once.
+const FewAnchorBits = "--anchor-bits 8"
+
 // ArchiveFlags returns the flags that choose them.
 func (s Settings) ArchiveFlags(fewBits int) []string {
 	if s.Public {
 		return nil
 	}
-	return strings.Fields(fmt.Sprintf("--shard-bits %d --hosts address", fewBits))
+	return strings.Fields(fmt.Sprintf("--shard-bits %d --hosts address "+FewAnchorBits, fewBits))
 }
 
 // Loopback returns the address of the i-th host of a series.
