@@ -52,6 +52,9 @@ In simulations on the `wan` model:
 | the last holder of a block comes back at another address, and is then 40th by distance | a new client reads the block 5 s after the change; it is on five of its eight nearest 25 s later |
 | all 64 peers change keys at once | sampled items read after 10 s; all are on five of their eight nearest 15 s after that |
 
+A bound of one had a cost that I saw late. After a wipe, the old ID stayed in tables for its 90 s, and kept the host's one position whenever it ranked first: 7 of 10 wiped peers in one run.
+Now a peer that finds a new key live at an address drops the old one at once.
+
 My first test of a last copy showed nothing. Its holder stayed up, so repair had copied the block during the wait, before the key changed.
 
 ## Existing networks

@@ -17,12 +17,14 @@ import (
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
 var anchored = history.ByAddress.WithAnchoring(1, 8)
@@ -261,6 +263,31 @@ func TestANewPeerThatIsToldItsAddressStartsAnchored(t *testing.T) {
 		n.Kill(node)
 		if n.Start(node); !isAnchored(node) || node.Peer.Contact().ID != id {
 			t.Errorf("it began as %v, and is now %v", id, node.Peer.Contact())
+		}
+	})
+}
+
+// One peer of a host counts, and half of the new IDs rank after the old ones, which tables would keep for 90 s.
+func TestAWipedPeerSoonCountsInPlaceOfItsOldKey(t *testing.T) {
+	t.Parallel()
+	longtest.Skip(t)
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t, 20, anchored, nil)
+		wiped := w.Nodes[10:]
+		w.Kill(wiped...)
+		for _, node := range wiped {
+			node.Disk = disktest.NewMem()
+		}
+		w.Start(wiped...)
+		w.awaitAnchored(time.Minute, w.Live()...)
+		time.Sleep(20 * time.Second)
+		endpoint, table := transport.New(w.Socket(), transport.Config{}), routing.NewTable(0, anchored)
+		defer endpoint.Close()
+		table.Survey(t.Context(), endpoint, w.Root.Bootstrap, nil)
+		for _, node := range wiped {
+			if !table.Has(node.Contact) || !table.Counts(node.Contact) {
+				t.Errorf("peer %d does not count", node.Index)
+			}
 		}
 	})
 }

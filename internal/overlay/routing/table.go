@@ -66,6 +66,9 @@ func bucketOf(point uint64) int { return int(point >> (64 - bucketBits)) }
 // Host returns the host on which a peer counts as living.
 func (t *Table) Host(c transport.Contact) netip.Prefix { return t.hosts.Of(c.Addr.Addr()) }
 
+// Anchored reports whether the peers take IDs that fit their hosts.
+func (t *Table) Anchored() bool { return t.hosts.Anchored() }
+
 // Self returns the ID of the table's owner.
 func (t *Table) Self() transport.ID { return t.self }
 
