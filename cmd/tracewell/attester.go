@@ -6,9 +6,9 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,6 +19,9 @@ import (
 	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/node/attester"
 	"github.com/larchain/tracewell/internal/overlay/host"
+	"github.com/larchain/tracewell/internal/overlay/logsync"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
@@ -57,11 +60,10 @@ func (c *attesterInitCmd) Run() error {
 type attesterRunCmd struct {
 	Data       string  `required:"" type:"path" placeholder:"DIR" help:"The folder from \"attester init\"."`
 	Source     string  `required:"" placeholder:"URL" help:"The archive node's --feed, or its --listen."`
-	Root       string  `type:"path" placeholder:"FILE" help:"The network's root file, which need not exist yet. With it, the attester leaves a history that a quorum has overtaken."`
+	Root       string  `env:"TRACEWELL_ROOT" type:"path" placeholder:"FILE" help:"The network's root file, by which it finds the peers. Only a new network's first checkpoint is signed without it."`
 	Seed       uint64  `default:"1" help:"The node's seed, which fixes block 0."`
 	StateScale float64 `default:"1" help:"The node's state scale, which does too."`
 	HTTP       string  `name:"http" placeholder:"HOST:PORT" help:"Serve /health, /metrics and /status here."`
-	Restored   string  `placeholder:"WORD" help:"Start on a copy of --data, which may have forgotten what it signed. The refusal gives the word, which is for that copy alone."`
 }
 
 func (c *attesterRunCmd) Validate() error {
@@ -79,9 +81,15 @@ func (c *attesterRunCmd) Run(ctx context.Context) error {
 	defer dir.Close()
 	node := archive.NewRemote(c.Source)
 	defer node.Close()
+	conn, err := transport.Listen(":0")
+	if err != nil {
+		return err
+	}
+	endpoint := transport.New(conn, transport.Config{})
+	defer endpoint.Close()
 	a, err := attester.Open(attester.Config{
 		FS: dir, Source: node, Ledger: ledger.Config{Seed: c.Seed, StateScale: c.StateScale}, Version: version(), Logger: slog.Default(),
-		Mark: filepath.Join(c.Data, attester.MarkFile), Vouch: c.vouch, RootFile: c.Root,
+		Root: c.root, Peers: logsync.NewCanvass(endpoint),
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Data, err)
@@ -99,15 +107,10 @@ func (c *attesterRunCmd) Run(ctx context.Context) error {
 	return tasks.Wait()
 }
 
-func (c *attesterRunCmd) vouch() error {
-	return vouchFor(c.Data, c.Restored, "See that the old attester has stopped, and that --source is the node whose checkpoints the other attesters sign and the peers take")
-}
-
-// vouchFor refuses a folder that is in doubt, unless restored is its owner's word for that very copy.
-func vouchFor(dir, restored, advice string) error {
-	word, err := attester.Voucher(dir)
-	if err != nil || restored == word {
-		return err
+// root reads the file each time, so that a new network's is taken as soon as it is there, and so are new addresses.
+func (c *attesterRunCmd) root() (*history.Root, error) {
+	if c.Root == "" {
+		return nil, fmt.Errorf("give it with --root%.0w", fs.ErrNotExist)
 	}
-	return fmt.Errorf("the folder is a copy or has lost its end, so this program cannot tell how far its key has signed. %s. Then add --restored=%s", advice, word)
+	return history.LoadRoot(c.Root)
 }

@@ -88,6 +88,11 @@ func (c *larchainNodeCmd) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, a.Close()) }()
+	if published != nil { // the attesters may need its new addresses before they sign
+		if err := c.publish(a, published); err != nil {
+			return err
+		}
+	}
 	if c.Attesters != "" {
 		slog.Info("waiting for a quorum of attesters to check the chain", "url", fmt.Sprint("http://", cmp.Or(feed, listener).Addr()))
 	} else {
@@ -103,8 +108,8 @@ func (c *larchainNodeCmd) Run(ctx context.Context) (err error) {
 		if ctx.Err() != nil {
 			return nil //nolint:nilerr // the node was told to stop, or another task has the error
 		}
-		if err == nil {
-			err = c.publish(a, published)
+		if err == nil && published == nil {
+			err = c.publish(a, nil)
 		}
 		if err == nil {
 			fmt.Fprintf(stdout, "http://%v\n", listener.Addr())

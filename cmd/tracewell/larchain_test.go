@@ -29,10 +29,11 @@ func noError(t *testing.T, err error) {
 	}
 }
 
-func voucher(t *testing.T, dir string) string {
-	word, err := attester.Voucher(dir)
-	noError(t, err)
-	return word
+// blankPeers answer an attester, and remember nothing.
+type blankPeers struct{}
+
+func (blankPeers) Newest(_ context.Context, root *history.Root) (history.Anchor, error) {
+	return root.Anchor(), nil
 }
 
 // smallNode has one attester, whose folder is beside the file of attesters.
@@ -61,6 +62,9 @@ func runNode(t *testing.T, node larchainNodeCmd, then func(*archive.Archive)) (*
 	if err != nil {
 		return nil, err
 	}
+	if published != nil {
+		noError(t, node.publish(a, published))
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	var running sync.WaitGroup
 	folders, _ := filepath.Glob(filepath.Join(attestersOf(node), "*"))
@@ -68,8 +72,8 @@ func runNode(t *testing.T, node larchainNodeCmd, then func(*archive.Archive)) (*
 		dir, err := disk.Open(path)
 		noError(t, err)
 		signer, err := attester.Open(attester.Config{
-			FS: dir, Source: a, Ledger: node.Ledger.config(), Logger: slog.New(slog.DiscardHandler), Mark: filepath.Join(path, attester.MarkFile),
-			Vouch: func() error { return errors.New("the folder is in doubt") },
+			FS: dir, Source: a, Ledger: node.Ledger.config(), Logger: slog.New(slog.DiscardHandler),
+			Root: (&attesterRunCmd{Root: node.Root.RootOut}).root, Peers: blankPeers{},
 		})
 		noError(t, err)
 		running.Go(func() {
@@ -292,7 +296,7 @@ func TestAReleasesKeysMoveToAttestersUnderTheSameRootFile(t *testing.T) {
 				}
 			}
 			for range 2 { // the first list may have been lost
-				keys, err := attester.MoveKeys(t.Context(), node.Data, attestersOf(node), nil)
+				keys, err := attester.MoveKeys(t.Context(), node.Data, attestersOf(node))
 				if version == 3 && errors.Is(err, archive.ErrNoKeys) {
 					break
 				}
@@ -330,7 +334,7 @@ func TestAMoveThatCannotFinishRemovesNoKey(t *testing.T) {
 		noError(t, os.CopyFS(dir, os.DirFS("testdata/nodes/version-2")))
 		noError(t, spoil(node))
 		before, _ := os.ReadDir(node.Data)
-		_, err := attester.MoveKeys(t.Context(), node.Data, attestersOf(node), nil)
+		_, err := attester.MoveKeys(t.Context(), node.Data, attestersOf(node))
 		if after, _ := os.ReadDir(node.Data); err == nil || !strings.Contains(err.Error(), want) || len(after) != len(before) {
 			t.Errorf("%d files of %d are left, and the error is %v; want one with %q", len(after), len(before), err, want)
 		}

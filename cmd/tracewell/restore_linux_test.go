@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"os/exec"
 	"path/filepath"
@@ -27,10 +26,7 @@ var restores = map[string][2]string{
 	"afresh":              {"cp -r live backup", "rm -r live; cp -r backup live"},
 	"hard links":          {"cp -al live backup", "rm -r live; mv backup live"},
 	"hard links in place": {"cp -al live backup", "cp -alf backup/. live/"},
-	"no marks":            {"cp -a live backup", "cp -a backup/. live/; find live -name '*signed*' -delete"},
 }
-
-func inDoubt(err error) bool { return err != nil && strings.Contains(err.Error(), "--restored=") }
 
 // The backup is made while the node runs, and has the root file too. A user's transaction then becomes final.
 func TestNoRestoreOfANodeGetsASecondHistorySigned(t *testing.T) {
@@ -56,61 +52,5 @@ func TestNoRestoreOfANodeGetsASecondHistorySigned(t *testing.T) {
 				t.Errorf("%s: the start gives %v", name, err)
 			}
 		})
-	}
-}
-
-func TestNoRestoreOfAnAttesterGoesUnnoticed(t *testing.T) {
-	ended, cancel := context.WithCancel(t.Context())
-	cancel()
-	for name, how := range restores {
-		top := t.TempDir()
-		run := attesterRunCmd{Data: filepath.Join(top, "live"), Source: "http://127.0.0.1:9", Seed: 1, StateScale: 0.01}
-		noError(t, (&attesterInitCmd{Data: run.Data}).Run())
-		for range 2 { // the first round's word stays in the command line
-			shell(t, top, "rm -rf backup; "+how[0])
-			noError(t, run.Run(ended))
-			shell(t, top, how[1])
-			if err := run.Run(ended); !inDoubt(err) {
-				t.Fatalf("%s: the start gives %v", name, err)
-			}
-			run.Restored = voucher(t, run.Data)
-			noError(t, run.Run(ended))
-		}
-	}
-}
-
-func TestAWordVouchesForOneRestoreOfABackup(t *testing.T) {
-	ended, cancel := context.WithCancel(t.Context())
-	cancel()
-	top := t.TempDir()
-	run := attesterRunCmd{Data: filepath.Join(top, "live"), Source: "http://127.0.0.1:9", Seed: 1, StateScale: 0.01}
-	noError(t, (&attesterInitCmd{Data: run.Data}).Run())
-	shell(t, top, "cp -al live backup")
-	for i := range 3 {
-		noError(t, run.Run(ended))
-		shell(t, top, "cp -alf backup/. live/")
-		if err := run.Run(ended); !inDoubt(err) {
-			t.Fatalf("restore %d: the start gives %v", i, err)
-		}
-		run.Restored = voucher(t, run.Data)
-	}
-}
-
-func TestAWordVouchesForOneRestoreOfABackupWithNoMark(t *testing.T) {
-	ended, cancel := context.WithCancel(t.Context())
-	cancel()
-	for _, restore := range []string{"rm -r live; cp -a backup live", "rm live/*; cp -a backup/. live/"} {
-		top := t.TempDir()
-		run := attesterRunCmd{Data: filepath.Join(top, "live"), Source: "http://127.0.0.1:9", Seed: 1, StateScale: 0.01}
-		noError(t, (&attesterInitCmd{Data: run.Data}).Run())
-		shell(t, top, "cp -a live backup; rm backup/signed.json")
-		for i := range 2 {
-			shell(t, top, "sleep 0.03; "+restore) // times of creation are only as fine as the kernel's tick
-			if err := run.Run(ended); !inDoubt(err) {
-				t.Fatalf("%s, round %d: the start gives %v", restore, i, err)
-			}
-			run.Restored = voucher(t, run.Data)
-			noError(t, run.Run(ended))
-		}
 	}
 }

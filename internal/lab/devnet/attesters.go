@@ -19,7 +19,7 @@ const attestersFile = "attesters.txt"
 
 // initAttesters makes the attesters' folders, and the node's list of them. They get the keys of a node that signed for itself, or else new ones.
 func (n *Net) initAttesters(ctx context.Context, seed uint64) error {
-	keys, err := attester.MoveKeys(ctx, n.path("archive"), n.path("attesters"), func() error { return nil })
+	keys, err := attester.MoveKeys(ctx, n.path("archive"), n.path("attesters"))
 	if errors.Is(err, archive.ErrNoKeys) {
 		keys, err = make([]ed25519.PublicKey, archive.UsualAttesters), nil
 		for i := 0; i < len(keys) && err == nil; i++ {
@@ -49,16 +49,12 @@ func (n *Net) startAttesters(ctx context.Context, seed uint64, node *child, feed
 	}
 	for i := range archive.UsualAttesters {
 		dir := attester.Folder(n.path("attesters"), i)
-		word, err := attester.Voucher(dir)
-		if err != nil {
-			return nil, err
-		}
 		web, err := n.ports.next()
 		if err != nil {
 			return nil, err
 		}
 		c, err := n.spawn(filepath.Base(dir), nil, "attester", "run", "--data", dir, "--source", "http://"+feed.String(), "--seed", fmt.Sprint(seed),
-			"--root", n.Root, "--restored", word, "--http", web.String())
+			"--root", n.Root, "--http", web.String())
 		if err != nil {
 			return nil, err
 		}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"syscall"
@@ -22,7 +21,7 @@ import (
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
-// A devnet's folder may be copied or moved, so the devnet vouches for its attesters' folders. This file checks what an owner would.
+// A devnet's folder may be copied or moved. This file checks that it is one whole copy, and the only one that runs.
 
 // claimKeys fails while another devnet with the same keys runs within reach. The two would become one network with two histories.
 func (n *Net) claimKeys(ctx context.Context, keys []ed25519.PublicKey) (err error) {
@@ -40,11 +39,11 @@ func (n *Net) claimKeys(ctx context.Context, keys []ed25519.PublicKey) (err erro
 func (n *Net) checkAges(ctx context.Context, keys []ed25519.PublicKey) error {
 	var signed uint64
 	for i := range keys {
-		mark, _, err := attester.ReadMark(filepath.Join(attester.Folder(n.path("attesters"), i), attester.MarkFile))
+		checked, err := attester.Checked(attester.Folder(n.path("attesters"), i))
 		if err != nil {
 			return err
 		}
-		signed = max(signed, mark.Size)
+		signed = max(signed, checked)
 	}
 	peers, err := os.ReadDir(n.path("peers"))
 	if err != nil || signed == 0 {

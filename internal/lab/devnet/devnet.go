@@ -108,10 +108,7 @@ func (n *Net) start(ctx context.Context) error {
 		return err
 	}
 	n.Root = n.path("root.json")
-	if err := n.startArchive(ctx, layout); err != nil {
-		return err
-	}
-	if err := n.startPeers(ctx, layout); err != nil {
+	if err := n.startChain(ctx, layout); err != nil {
 		return err
 	}
 	if err := n.storeBlocks(ctx); err != nil {

@@ -21,7 +21,7 @@ import (
 // feedPath begins the paths at which an archive feeds bridges. It carries the feed's version.
 const feedPath = "/feed/1/"
 
-const checkpointPath = "checkpoint"
+const checkpointPath, publishedPath = "checkpoint", "published"
 
 // statusBehind answers a request for what is not final yet.
 const statusBehind = http.StatusTooEarly
@@ -57,6 +57,12 @@ func (a *Archive) FeedHandler() *http.ServeMux {
 		writeAnswer(w, body, err)
 	})
 	route(chainIDPath, func(*http.Request, uint64, uint64) ([]byte, error) { return strconv.AppendUint(nil, a.id, 10), nil })
+	route(publishedPath, func(r *http.Request, _, _ uint64) ([]byte, error) {
+		if published, err := a.IsPublished(r.Context()); !published {
+			return []byte("0"), err
+		}
+		return []byte("1"), nil
+	})
 	route("epochs/{first}/{count}", func(r *http.Request, first, n uint64) ([]byte, error) {
 		hashes, err := a.EpochRoots(r.Context(), first, int(n))
 		return history.AppendHashes(nil, hashes), err

@@ -100,15 +100,15 @@ func HandOverKeys(dir disk.FS, give func(attester int, key ed25519.PrivateKey) e
 	return dir.SyncDir()
 }
 
-// FinalHashes rebuilds a folder's chain, if it has one, and returns the hashes of its final blocks. The ledger's own make up at least so many.
-func FinalHashes(ctx context.Context, dir disk.FS, least uint64) ([][32]byte, error) {
+// FinalHashes rebuilds a folder's chain, if it has one, and returns the hashes of its final blocks.
+func FinalHashes(ctx context.Context, dir disk.FS) ([][32]byte, error) {
 	text, err := disk.ReadFile(dir, journalFile)
 	if err != nil {
 		return nil, disk.IgnoreMissing(err)
 	}
 	j := new(journal)
 	if j.head, err = parseHead(text); err == nil {
-		err = errors.Join(j.parse(text), checkBlocks(least))
+		err = j.parse(text)
 	}
 	if err != nil {
 		return nil, err
@@ -118,7 +118,7 @@ func FinalHashes(ctx context.Context, dir disk.FS, least uint64) ([][32]byte, er
 		return nil, err
 	}
 	a := &Archive{miner: miner{ledger: l, journal: j}}
-	if err := a.build(ctx, larchain.DefaultChainID, max(least, 1)-1, nil, false); err != nil {
+	if err := a.build(ctx, larchain.DefaultChainID, 0, nil, false); err != nil {
 		return nil, err
 	}
 	return a.headerHashes(0, a.Tip()-Depth+1), nil

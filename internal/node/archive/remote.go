@@ -125,6 +125,12 @@ func (r *Remote) Cast(ctx context.Context, v history.Vote) (proposed uint64, err
 	return proposed, err
 }
 
+// IsPublished is [Archive.IsPublished].
+func (r *Remote) IsPublished(ctx context.Context) (bool, error) {
+	n, err := r.number(ctx, http.MethodGet, publishedPath, nil)
+	return n != 0, err
+}
+
 // number makes a call whose answer is one.
 func (r *Remote) number(ctx context.Context, method, path string, content []byte) (n uint64, err error) {
 	body, err := r.call(ctx, method, path, content, new(bytes.Buffer), maxAnswer)

@@ -25,7 +25,7 @@ var errUnconfirmed = fmt.Errorf("%w: since the node's start, too few attesters h
 type rollCall struct {
 	tally     *history.Tally
 	attesters int
-	// published is set if these attesters are known to have signed, so that one with no history may have lost it.
+	// published is set if these attesters are known to have signed, so that one with no history has lost it. It counts once it has taken the peers' checkpoint.
 	published bool
 
 	mu    sync.Mutex
@@ -51,19 +51,13 @@ func (r *rollCall) hear(s history.Standing, checkpoint []byte) {
 }
 
 func (r *rollCall) suffices() bool {
-	within, whole, empty := 0, 0, 0
+	within := 0
 	for _, s := range r.heard {
-		if s.Within && s.Forgot != history.ForgotAll {
-			if within++; s.Forgot == history.ForgotNothing {
-				whole++
-			}
-		} else if s.Within || s.Size == 0 {
-			empty++
+		if s.Within || s.Size == 0 && !r.published {
+			within++
 		}
 	}
-	quorum := history.LeastQuorum(r.attesters)
-	// Empty ones make up the number only if those that remember all overlap every quorum, or there is nobody else to ask.
-	return within >= quorum || within+empty == r.attesters || within+empty >= quorum && (whole > r.attesters-quorum || !r.published)
+	return within >= history.LeastQuorum(r.attesters)
 }
 
 // isConfirmed is true of a nil roll call too, which is that of a new chain.

@@ -53,10 +53,6 @@ func (a *Archive) Cast(ctx context.Context, v history.Vote) (proposed uint64, er
 		a.roll.hear(standing, v.Checkpoint)
 		a.growBack(a.roll.vouched())
 	}
-	// A checkpoint with its signature would make it whole, on no better ground.
-	if standing.Within && standing.Forgot == history.ForgotAll && !a.roll.isConfirmed() {
-		return 0, errUnconfirmed
-	}
 	if proposed, err = tally.Cast(ctx, v); !a.roll.isConfirmed() && proposed > v.Size {
 		return 0, errUnconfirmed
 	}
@@ -76,6 +72,11 @@ func (a *Archive) growBack(size uint64) {
 
 var errStray = errors.New("this chain is new, and an attester has already signed another. Is --data right, and its disk mounted? " +
 	"If that chain is lost, put its root file at --root-out, and start again. If it never had one, make new attesters")
+
+// IsPublished reports whether the node started with a root file for its attesters, or has had their quorum since.
+func (a *Archive) IsPublished(context.Context) (bool, error) {
+	return a.roll != nil && a.roll.published || a.isSigned(), nil
+}
 
 // isSigned reports whether a quorum has signed since the start.
 func (a *Archive) isSigned() bool {

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"net/http/httptest"
@@ -41,7 +42,7 @@ func check(err error) {
 func folders(n int) (disks []*disktest.Mem, keys []ed25519.PublicKey) {
 	for i := range n {
 		disks = append(disks, disktest.NewMem())
-		keys = append(keys, must(Init(disks[i], "", nil)))
+		keys = append(keys, must(Init(disks[i], nil)))
 	}
 	return disks, keys
 }
@@ -57,8 +58,30 @@ func node(t testing.TB, c archive.Config) *archive.Archive {
 }
 
 func config(dir disk.FS, s Source) Config {
-	return Config{FS: dir, Source: s, Ledger: ledger.Config{Seed: 1, StateScale: 0.01}, Logger: slog.New(slog.DiscardHandler)}
+	return Config{FS: dir, Source: s, Peers: blankPeers{}, Ledger: ledger.Config{Seed: 1, StateScale: 0.01}, Logger: slog.New(slog.DiscardHandler)}
 }
+
+// blankPeers answer, and remember nothing. So a test with them shows what the node and the attesters achieve alone.
+type blankPeers struct{}
+
+func (blankPeers) Newest(_ context.Context, root *history.Root) (history.Anchor, error) {
+	return root.Anchor(), nil
+}
+
+// uselessRoot is a root file that lets the attester ask the peers, and under which no checkpoint verifies. It appears once a node has had one.
+func (a *Attester) uselessRoot() (*history.Root, error) {
+	if published, _ := a.Source.IsPublished(context.Background()); !published && a.Published == nil {
+		return nil, fs.ErrNotExist
+	}
+	_, stranger, _ := ed25519.GenerateKey(nil)
+	b := history.NewBuilder(a.chainID(), []ed25519.PrivateKey{a.key, stranger})
+	b.Append(genesis())
+	return b.Root(4), nil
+}
+
+var genesis = sync.OnceValue(func() [32]byte {
+	return ledger.Genesis(must(ledger.New(config(nil, nil).Ledger)).State()).Header.Hash()
+})
 
 func start(t testing.TB, dir disk.FS, s Source) (a *Attester, stop func()) {
 	return run(t, config(dir, s))
@@ -66,6 +89,9 @@ func start(t testing.TB, dir disk.FS, s Source) (a *Attester, stop func()) {
 
 func run(t testing.TB, c Config) (a *Attester, stop func()) {
 	a = must(Open(c))
+	if c.Root == nil {
+		a.Root = a.uselessRoot
+	}
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { a.Run(ctx) })
@@ -144,6 +170,7 @@ func TestNoRestartLeadsToASecondHistory(t *testing.T) {
 		for failAt := range 40 {
 			dir, first := disks[0].Clone(), &recorded{Source: honest}
 			a := must(Open(config(dir, first)))
+			a.Root = a.uselessRoot
 			left := failAt / 2
 			dir.SetFault(func(disktest.Op, string) error {
 				if left--; left < 0 {
@@ -485,7 +512,7 @@ func TestAFolderWithoutItsHistorySignsNothing(t *testing.T) {
 		_, stop := start(t, disks[0], node(t, small(9, keys)))
 		settle()
 		stop()
-		if again := must(Init(disks[0], "", nil)); !again.Equal(keys[0]) {
+		if again := must(Init(disks[0], nil)); !again.Equal(keys[0]) {
 			t.Error("a second init changed the key")
 		}
 		text := must(disk.ReadFile(disks[0], savedFile))
@@ -500,7 +527,7 @@ func TestAFolderWithoutItsHistorySignsNothing(t *testing.T) {
 		} {
 			dir := disks[0].Clone()
 			check(spoil(dir))
-			_, errInit := Init(dir, "", nil)
+			_, errInit := Init(dir, nil)
 			if _, err := Open(config(dir, nil)); err == nil || errInit == nil {
 				t.Errorf("%s: Init gives %v, and Open %v", name, errInit, err)
 			}
@@ -534,6 +561,7 @@ func BenchmarkFirstQuorum(b *testing.B) {
 				attester := must(Open(c))
 				ctx, stop := context.WithCancel(b.Context())
 				b.StartTimer()
+				attester.Root = attester.uselessRoot
 				go attester.Run(ctx)
 				check(a.AwaitQuorum(ctx))
 				stop()

@@ -4,9 +4,10 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,7 +24,8 @@ type network struct {
 	t         *testing.T
 	dir       string
 	root      *history.Root
-	rootFile  string // what attesters are given
+	given     atomic.Pointer[history.Root] // the attesters' root file, or nil
+	overlay   *overlay                     // if nil, the peers remember nothing
 	keys      []ed25519.PublicKey
 	disks     []*disktest.Mem
 	attesters [4]*Attester
@@ -38,13 +40,22 @@ func newNetwork(t *testing.T) *network {
 	n.disks, n.keys = folders(4)
 	n.restore(t.TempDir())
 	n.up(everyone...)
-	n.root = n.Root(4, history.BySubnet, nil)
+	n.publish()
+	n.up(everyone...)
 	return n
 }
 
-func (n *network) giveRootFile() {
-	n.rootFile = filepath.Join(n.t.TempDir(), "root.json")
-	check(os.WriteFile(n.rootFile, n.root.Marshal(), 0o600))
+// publish gives everyone a root file that pins the node's checkpoint.
+func (n *network) publish() {
+	n.root = n.Root(4, history.ByAddress, []string{peerAddr(0).String(), peerAddr(1).String()})
+	n.given.Store(n.root)
+}
+
+func (n *network) givenRoot() (*history.Root, error) {
+	if root := n.given.Load(); root != nil {
+		return root, nil
+	}
+	return nil, fs.ErrNotExist
 }
 
 func (n *network) copyOf(dir string) string {
@@ -70,7 +81,9 @@ func (n *network) up(attesters ...int) {
 	n.down(attesters...)
 	for _, i := range attesters {
 		c := config(n.disks[i], n.Archive)
-		c.RootFile = n.rootFile
+		if c.Root = n.givenRoot; n.overlay != nil {
+			c.Peers = n.overlay.canvass()
+		}
 		n.attesters[i], n.stops[i] = run(n.t, c)
 	}
 	settle()
@@ -87,7 +100,9 @@ func (n *network) down(attesters ...int) {
 
 func (n *network) grow(blocks int) {
 	check(n.Mine(blocks))
-	settle()
+	if settle(); n.overlay != nil {
+		n.overlay.bridge(n.Archive)
+	}
 }
 
 func (n *network) send() error {
@@ -101,7 +116,7 @@ func (n *network) empty(attester int) {
 	n.down(attester)
 	key := must(load(n.disks[attester])).key
 	n.disks[attester] = disktest.NewMem()
-	must(Init(n.disks[attester], "", key))
+	must(Init(n.disks[attester], key))
 }
 
 // mislead has attesters sign so many blocks of the chain without users' transactions.
@@ -151,9 +166,6 @@ func TestTryingAnyBackupHarmsNoAttester(t *testing.T) {
 		n.down(absent...)
 		n.grow(archive.Depth + rng.IntN(20))
 		right, newest := n.backup(), n.Root(4, history.BySubnet, nil)
-		if len(absent) == 3 { // they are a quorum, and may overtake the fourth
-			n.giveRootFile()
-		}
 		for range 2 {
 			n.restore(backups[rng.IntN(3)/2])
 			n.up(rng.Perm(4)[:1+rng.IntN(4)]...)
@@ -259,14 +271,13 @@ func TestAnAttesterLeavesItsHistoryOnlyForALongerOneOfItsRootFilesQuorum(t *test
 		}
 		n.down(0)
 		n.grow(100)
-		n.giveRootFile()
 		stays("with a shorter checkpoint")
 		n.up(0)
-		other.giveRootFile()
-		for _, n.rootFile = range []string{"", other.rootFile} {
+		for _, root := range []*history.Root{nil, other.root} {
+			n.given.Store(root)
 			stays("without its root file")
 		}
-		n.giveRootFile()
+		n.given.Store(n.root)
 		n.up(3)
 		n.down(0)
 		n.wantSigning(1, 2, 3)
@@ -282,11 +293,10 @@ func TestAttestersThatAreSplitInHalvesComeTogetherOnlyOnTheSignedChain(t *testin
 		n.mislead(160, 2, 3)
 		n.grow(150)
 		right := n.backup()
-		n.giveRootFile()
 		n.empty(2)
 		n.restore(old)
 		n.up(everyone...)
-		if n.grow(200); n.checked(2) != 0 {
+		if n.grow(200); n.checked(2) != 3 {
 			t.Fatal("the emptied attester followed a chain that two others refuse")
 		}
 		n.restore(right)
@@ -298,7 +308,7 @@ func TestAttestersThatAreSplitInHalvesComeTogetherOnlyOnTheSignedChain(t *testin
 
 func TestAttestersThatLostTheirHistoriesDoNotPassAnOldBackup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := newNetwork(t)
+		n := newNetworkWithPeers(t)
 		old := n.backup()
 		n.down(3)
 		check(n.send())
@@ -308,9 +318,8 @@ func TestAttestersThatLostTheirHistoriesDoNotPassAnOldBackup(t *testing.T) {
 		n.empty(1)
 		n.restore(old)
 		n.up(0, 1, 3)
-		if n.grow(160); n.checked(0) != 0 || n.checked(3) != 3 {
-			t.Fatal("attesters followed a second history")
-		}
+		n.grow(160)
+		n.wantOneHistory()
 		n.restore(right)
 		n.up(everyone...)
 		n.wantSigning(everyone...)

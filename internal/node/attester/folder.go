@@ -31,18 +31,14 @@ type saved struct {
 	// ChainID is what the history is replayed and signed under. It is left out for [larchain.DefaultChainID].
 	ChainID uint64           `json:"chain_id,omitempty"`
 	History history.Frontier `json:"checkpoint"`
-	// Newest is the last header's hash. While there is none, it is what block 0's must be.
+	// Newest is the last header's hash. While there is none, it is what block 0's must be. It is zero from the adoption of a checkpoint until the node has proved it.
 	Newest larchain.Hash `json:"newest"`
 	// Seal shows damage, which could otherwise be signed, and a history that is another key's.
 	Seal []byte `json:"seal"`
-	// Marked is set if the folder has had a mark. An older one has not.
-	Marked bool `json:"marked,omitempty"`
 	// LastVote is set if the history ends short of the size that was proposed, and so has not been signed.
 	LastVote *history.Vote `json:"last_vote,omitempty"`
-	// Published is the longest checkpoint that a node has given. It shows a restored node what it must have.
+	// Published is the longest checkpoint that it has seen. It shows a restored node what it must have.
 	Published []byte `json:"published,omitempty"`
-	// Forgot is set from a restore, of a backup or of the key alone, until the history has a checkpoint that a node has given since.
-	Forgot history.Forgot `json:"forgot,omitempty"`
 }
 
 func (s saved) chainID() uint64 { return cmp.Or(s.ChainID, larchain.DefaultChainID) }
@@ -56,9 +52,8 @@ func (s *saved) setChainID(id uint64) {
 type folder struct {
 	key ed25519.PrivateKey
 	saved
-	mark string // the path of its [Mark], or empty
-	// rejoined counts the times since the start that the history was replaced, and not extended.
-	rejoined int
+	// adopted counts the times since the start that the history was replaced, and not extended.
+	adopted int
 }
 
 func (f folder) seal() []byte {
@@ -73,11 +68,7 @@ func (f folder) seal() []byte {
 
 func (f folder) save(dir disk.FS) error {
 	f.Version, f.Seal = savedVersion, f.seal()
-	err := disk.Replace(dir, savedFile, jsonLine(f.saved))
-	if err == nil && f.mark != "" {
-		err = Mark{Key: f.public(), Size: f.History.Size(), Newest: f.Newest}.Write(f.mark)
-	}
-	if err != nil {
+	if err := disk.Replace(dir, savedFile, jsonLine(f.saved)); err != nil {
 		return fmt.Errorf("%w: %w", errNotSaved, err)
 	}
 	return nil
@@ -88,37 +79,23 @@ func jsonLine(v any) []byte {
 	return append(text, '\n')
 }
 
-// inDoubt reports whether the key may have signed more than the history has.
-func (f folder) inDoubt() (bool, error) {
-	m, from, err := readMarkFile(f.mark)
-	if from != Original {
-		return from == Copied || f.Marked, err
-	}
-	succeeded, unknown := isSucceeded(m, f.mark, f.public())
-	size, err := f.History.Size(), errors.Join(err, unknown)
-	return succeeded || !f.hasKey(m.Key) || size < m.Size || size == m.Size && size > 0 && f.Newest != m.Newest, err
-}
-
 func (f folder) public() ed25519.PublicKey { return f.key.Public().(ed25519.PublicKey) }
 
 func (f folder) hasKey(key ed25519.PublicKey) bool { return f.public().Equal(key) }
 
 // Init gives a folder a key unless it has one, and returns the public half. With a nil key it makes one.
-// mark is as in [Config].
-func Init(dir disk.FS, mark string, key ed25519.PrivateKey) (ed25519.PublicKey, error) {
-	return initWith(dir, mark, key, saved{})
+func Init(dir disk.FS, key ed25519.PrivateKey) (ed25519.PublicKey, error) {
+	return initWith(dir, key, saved{})
 }
 
 // initWith is [Init] for a key that has already signed some history elsewhere.
-func initWith(dir disk.FS, mark string, key ed25519.PrivateKey, signed saved) (ed25519.PublicKey, error) {
+func initWith(dir disk.FS, key ed25519.PrivateKey, signed saved) (ed25519.PublicKey, error) {
 	if _, err := dir.Size(keyFile); errors.Is(err, fs.ErrNotExist) {
 		if key == nil {
 			_, key, _ = ed25519.GenerateKey(nil) // the system's randomness cannot fail
-		} else if signed.History.Size() == 0 {
-			signed.Forgot = history.ForgotAll
 		}
 		// The history comes first, so a key without one always means that it was lost.
-		if err := (folder{key: key, saved: signed, mark: mark}).begin(dir); err != nil {
+		if err := (folder{key: key, saved: signed}).begin(dir); err != nil {
 			return nil, err
 		}
 		if err := disk.Replace(dir, keyFile, archive.MarshalKey(key)); err != nil {
@@ -137,21 +114,16 @@ func initWith(dir disk.FS, mark string, key ed25519.PrivateKey, signed saved) (e
 
 // begin gives a folder that has no key its first history, unless anything there says that blocks were checked.
 func (f folder) begin(dir disk.FS) error {
-	m, _, err := ReadMark(f.mark)
-	if err != nil {
-		return err
-	}
 	text, err := disk.ReadFile(dir, savedFile)
 	var old saved
 	if err == nil {
 		old, err = parseSaved(text)
 	}
 	switch sealed := hmac.Equal(old.Seal, folder{key: f.key, saved: old}.seal()); {
-	case disk.IgnoreMissing(err) != nil, err != nil && m.Size > 0:
+	case disk.IgnoreMissing(err) != nil:
 		return fmt.Errorf("without %s, this attester could sign a second history; restore the folder from a backup: %w", savedFile, err)
-	case old.History.Size() == 0 && old.Newest == larchain.Hash{} && m.Size == 0,
-		sealed && f.History.Size() >= max(old.History.Size(), m.Size, 1): // a move of keys that was cut short
-		f.Marked = f.mark != ""
+	case old.History.Size() == 0 && old.Newest == larchain.Hash{},
+		sealed && f.History.Size() >= max(old.History.Size(), 1): // a move of keys that was cut short
 		return f.save(dir)
 	case !sealed:
 		return fmt.Errorf("its %s is damaged or another key's; bring that key back with --key, or use another folder", savedFile)

@@ -21,7 +21,7 @@ type indexing struct {
 	builder *indexer.Builder // nil until a node has asked for the index
 	// next is the block from which the node wants signatures.
 	next uint64
-	// builtFor is the folder's count of rejoins when the builder was opened.
+	// builtFor is the folder's count of adoptions when the builder was opened.
 	builtFor int
 }
 
@@ -50,8 +50,8 @@ func (a *Attester) runIndex(ctx context.Context) {
 
 func (x *indexing) catchUp(ctx context.Context) (err error) {
 	saved := x.durable.Load()
-	if x.builtFor != saved.rejoined {
-		x.builder, x.builtFor = nil, saved.rejoined
+	if x.builtFor != saved.adopted {
+		x.builder, x.builtFor = nil, saved.adopted
 	}
 	if x.builder == nil {
 		if x.next, err = x.Source.CastIndex(ctx, indexer.Vote{Attester: saved.public()}); err != nil {
@@ -61,7 +61,7 @@ func (x *indexing) catchUp(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if saved.History.Size() == 0 {
+	if saved.History.Size() == 0 || saved.Newest == (larchain.Hash{}) {
 		return nil
 	}
 	if err := x.builder.Extend(ctx, saved.History.Size(), saved.Newest, x.replay); err != nil {

@@ -110,7 +110,7 @@ func TestIndexFilesMayBeRemovedOrReplacedAtAnyTime(t *testing.T) {
 		paths := []string{t.TempDir(), t.TempDir()}
 		own := must(disk.Open(paths[0]))
 		t.Cleanup(func() { check(own.Close()) })
-		c := withIndex(small(70, []ed25519.PublicKey{must(Init(own, "", nil))}), nil)
+		c := withIndex(small(70, []ed25519.PublicKey{must(Init(own, nil))}), nil)
 		c.Dir, c.BlockScale = paths[1], 0.01
 		a := node(t, c)
 		start(t, own, a)

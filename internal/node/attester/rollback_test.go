@@ -3,17 +3,20 @@ package attester
 import (
 	"errors"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
-// Three of four attesters sign a history. The node then forks, and some of those three go back to a snapshot.
+// Three of four attesters sign a history. The node then forks, and some of those three go back to a snapshot. No peer remembers.
 func TestASecondHistoryTakesTwoRolledBackAttesters(t *testing.T) {
 	for rolledBack := range 4 {
 		synctest.Test(t, func(t *testing.T) {
@@ -71,5 +74,141 @@ func TestOneAttesterThatRemembersKeepsAllOthersFromASecondHistory(t *testing.T) 
 		n.restore(right)
 		n.up(everyone...)
 		n.wantSigning(everyone...)
+	})
+}
+
+func TestTwoRolledBackAttestersSignNoSecondHistoryWhileTheThirdSignerIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetworkWithPeers(t)
+		old, first, second := n.backup(), n.disks[0].Clone(), n.disks[1].Clone()
+		n.down(3)
+		check(n.send())
+		n.grow(archive.Depth)
+		n.restore(old)
+		n.disks[0], n.disks[1] = first, second
+		n.up(0, 1, 3)
+		n.grow(archive.Depth + 1)
+		n.wantOneHistory()
+	})
+}
+
+// The node's folder is lost too, and its new chain ends just where the attester that lagged had stopped.
+func TestTwoEmptiedAttestersSignNoSecondHistoryWithOneThatLagged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetworkWithPeers(t)
+		n.down(3)
+		check(n.send())
+		n.grow(archive.Depth)
+		n.empty(0)
+		n.empty(1)
+		root := n.root
+		n.root = nil
+		n.restore(t.TempDir())
+		n.up(0, 1, 3)
+		n.root = root
+		n.restore(n.backup())
+		n.up(0, 1, 3)
+		n.grow(archive.Depth + 1)
+		n.wantOneHistory()
+	})
+}
+
+// The node goes back to a backup, and two to four attesters each go back to a snapshot or to the key alone.
+func TestNoRestoreGetsASecondHistorySignedWhileThePeersRemember(t *testing.T) {
+	longtest.Skip(t)
+	forSeeds(t, 20, func(t *testing.T, rng *rand.Rand) {
+		n := newNetworkWithPeers(t)
+		old, snapshots := n.backup(), slices.Clone(n.disks)
+		for i, d := range n.disks {
+			snapshots[i] = d.Clone()
+		}
+		n.down(rng.Perm(4)[:rng.IntN(2)]...)
+		check(n.send())
+		n.grow(archive.Depth)
+		right := n.backup()
+		n.restore(old)
+		for _, i := range rng.Perm(4)[:2+rng.IntN(3)] {
+			if n.disks[i] = snapshots[i]; rng.IntN(3) == 0 {
+				n.empty(i)
+			}
+		}
+		n.up(rng.Perm(4)[:3+rng.IntN(2)]...)
+		n.grow(archive.Depth + rng.IntN(20))
+		n.wantOneHistory()
+		n.restore(right)
+		n.up(everyone...)
+		n.grow(40)
+		n.wantSigning(everyone...)
+	})
+}
+
+// All four attesters and the node go back. If every peer has too, that is a power cut to all of them, after which they must sign.
+func TestASecondHistoryTakesEveryPeerToForgetToo(t *testing.T) {
+	for remembering := range 2 {
+		synctest.Test(t, func(t *testing.T) {
+			n := newNetworkWithPeers(t)
+			old, snapshots := n.backup(), slices.Clone(n.disks)
+			for i, d := range n.disks {
+				snapshots[i] = d.Clone()
+			}
+			check(n.send())
+			n.grow(archive.Depth)
+			n.restore(old)
+			n.disks = snapshots
+			n.overlay.hiding.Store(int32(overlayPeers - remembering))
+			n.up(everyone...)
+			n.grow(archive.Depth + 1)
+			if remembering > 0 {
+				n.wantOneHistory()
+			} else if n.wantSigning(everyone...); !errors.Is(n.overlay.log.Pull(t.Context(), n.Archive), history.ErrConflict) {
+				t.Error("a log of the first history takes the second")
+			}
+		})
+	}
+}
+
+func TestAttestersThatCannotAskSignNothingNewUntilTheyCan(t *testing.T) {
+	for advice, cut := range map[string]func(n *network, off bool){
+		"4 hosts have answered": func(n *network, off bool) {
+			n.overlay.sim.Partition(func(a netip.AddrPort) bool { return off && a.Port() == peerPort && a.Compare(peerAddr(4)) >= 0 })
+		},
+		"needs the network's root file": func(n *network, off bool) {
+			if n.given.Store(n.root); off {
+				n.given.Store(nil)
+			}
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newNetworkWithPeers(t)
+			cut(n, true)
+			n.grow(5)
+			settle()
+			for i, a := range n.attesters {
+				if s := a.Status(); s.State != NoPeers || !strings.Contains(s.Advice, advice) || n.checked(i) != 3 {
+					t.Errorf("with %d blocks saved, attester %d is %+v; want %q", n.checked(i), i, s, advice)
+				}
+			}
+			cut(n, false)
+			settle()
+			n.wantSigning(everyone...)
+		})
+	}
+}
+
+// They go back to before they had seen a checkpoint, and have lost the root file. Only the node shows that the network is not new.
+func TestAttestersWithNoRootFileSignOnlyForANewNetwork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		n.unwitness(everyone...)
+		n.given.Store(nil)
+		n.restore(n.backup())
+		check(n.Mine(5))
+		n.restore(n.backup())
+		n.up(everyone...)
+		for i, a := range n.attesters {
+			if a.Status().State != NoPeers || n.checked(i) != 3 {
+				t.Errorf("with %d blocks saved, attester %d is %+v", n.checked(i), i, a.Status())
+			}
+		}
 	})
 }

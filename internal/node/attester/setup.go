@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"github.com/larchain/tracewell/internal/base/occupant"
@@ -13,12 +12,7 @@ import (
 
 // InitFolder is [Init] for the folder at a path. On return the key is durable, whoever wrote it.
 func InitFolder(path string, key ed25519.PrivateKey) (ed25519.PublicKey, error) {
-	_, keyless := os.Stat(filepath.Join(path, keyFile))
-	public, err := initFolderWith(path, key, saved{})
-	if err == nil && key != nil && keyless != nil { // It may be a restore from the key alone.
-		succeed(filepath.Join(path, MarkFile), public)
-	}
-	return public, err
+	return initFolderWith(path, key, saved{})
 }
 
 func initFolderWith(path string, key ed25519.PrivateKey, signed saved) (ed25519.PublicKey, error) {
@@ -27,7 +21,7 @@ func initFolderWith(path string, key ed25519.PrivateKey, signed saved) (ed25519.
 		return nil, err
 	}
 	defer dir.Close()
-	public, err := initWith(dir, filepath.Join(path, MarkFile), key, signed)
+	public, err := initWith(dir, key, signed)
 	if err == nil {
 		err = errors.Join(dir.Sync(keyFile), dir.SyncDir())
 	}
@@ -35,6 +29,17 @@ func initFolderWith(path string, key ed25519.PrivateKey, signed saved) (ed25519.
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return public, nil
+}
+
+// Checked returns the number of blocks in the history of the folder at a path.
+func Checked(path string) (uint64, error) {
+	dir, err := disk.Inspect(path)
+	if err != nil {
+		return 0, err
+	}
+	defer dir.Close()
+	f, err := load(dir)
+	return f.History.Size(), err
 }
 
 // Folder returns the path of one of several attesters, which count from 0, under a common parent.

@@ -23,13 +23,15 @@ const (
 	Checking State = "checking"
 	// NoSource cannot reach the node, is not one of its attesters, or is ahead of it.
 	NoSource State = "no_source"
+	// NoPeers has blocks to sign, and lacks the root file or the answers of enough peers.
+	NoPeers State = "no_peers"
 	// Refusing was offered a wrong block, or a second history.
 	Refusing State = "refusing"
 	// DiskFailing cannot save its history.
 	DiskFailing State = "disk_failing"
 )
 
-var states = []State{Signing, Checking, NoSource, Refusing, DiskFailing}
+var states = []State{Signing, Checking, NoSource, NoPeers, Refusing, DiskFailing}
 
 // Status is how an attester stands.
 type Status struct {

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"encoding/base64"
 	"fmt"
 	"math/bits"
@@ -14,6 +15,22 @@ type Frontier struct{ cp checkpoint }
 
 // Size returns the number of headers.
 func (f Frontier) Size() uint64 { return f.cp.size }
+
+// Equal reports whether two frontiers are of the same headers.
+func (f Frontier) Equal(other Frontier) bool {
+	return f.cp.size == other.cp.size && slices.Equal(f.cp.peaks, other.cp.peaks)
+}
+
+// LastHeader returns the hash of the last header, which there must be, as a feed proves it. A feed of another history gives [ErrInvalid].
+func (f Frontier) LastHeader(ctx context.Context, feed Feed) ([32]byte, error) {
+	v, err := new(view).extend(ctx, feed, &f.cp)
+	if err != nil {
+		return [32]byte{}, err
+	}
+	last := f.cp.size - 1
+	e, _ := v.recent(last / EpochSize)
+	return e.headers[last%EpochSize], nil
+}
 
 // Extend returns the frontier with one more header, and that header as it stands there.
 // Nobody has signed for it yet: the caller must check its block before it keeps the result.
@@ -34,8 +51,7 @@ func (f Frontier) extendAll(headers [][32]byte) Frontier {
 
 // Commits reports whether these are the hashes of all the anchor's headers, from block 0 on.
 func (a Anchor) Commits(headers [][32]byte) bool {
-	f := Frontier{}.extendAll(headers)
-	return f.cp.size == a.cp.size && slices.Equal(f.cp.peaks, a.cp.peaks)
+	return Frontier{}.extendAll(headers).Equal(a.Frontier())
 }
 
 // Frontier returns the history that the anchor commits to.

@@ -6,16 +6,6 @@ import (
 	"slices"
 )
 
-// Forgot is how much of what a key has signed its attester's history may lack.
-type Forgot string
-
-// An attester has forgotten some after a restore from a backup, and all after a start with only its key.
-const (
-	ForgotNothing Forgot = ""
-	ForgotSome    Forgot = "some"
-	ForgotAll     Forgot = "all"
-)
-
 // A Vote is one attester's signature on the history of some size.
 type Vote struct {
 	Attester  ed25519.PublicKey `json:"attester"`
@@ -26,7 +16,6 @@ type Vote struct {
 	Seal []byte `json:"seal,omitempty"`
 	// Checkpoint is the newest that the attester has seen a node publish, as a [Feed] gives it.
 	Checkpoint []byte `json:"checkpoint,omitempty"`
-	Forgot     Forgot `json:"forgot,omitempty"`
 	// Prompt asks for an answer at once, even if there is nothing new to sign.
 	Prompt bool `json:"prompt,omitempty"`
 }
@@ -54,12 +43,11 @@ type Standing struct {
 	Sealed bool
 	// Within is set if the signature is on the tally's first Size blocks.
 	Within bool
-	Forgot Forgot
 }
 
 // Judge counts nothing. It gives [ErrInvalid] for a stranger.
 func (t *Tally) Judge(v Vote) (Standing, error) {
-	s := Standing{Attester: slices.IndexFunc(t.attesters, func(key ed25519.PublicKey) bool { return key.Equal(v.Attester) }), Size: v.Size, Forgot: v.Forgot}
+	s := Standing{Attester: slices.IndexFunc(t.attesters, func(key ed25519.PublicKey) bool { return key.Equal(v.Attester) }), Size: v.Size}
 	if s.Attester < 0 {
 		return s, fmt.Errorf("%w: %#.32x is not one of this chain's attesters", ErrInvalid, []byte(v.Attester))
 	}
