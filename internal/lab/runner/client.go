@@ -29,14 +29,21 @@ type client struct {
 
 	mu      sync.Mutex // also guards each of its attempts
 	dropped map[netip.AddrPort]bool
-	// undetected has the invalid replies to errands whose senders it has yet to drop. Their fetches overlap, so none's end is the time to judge.
+	// undetected has the invalid replies whose senders it has yet to drop, where a fetch's end is not the time
+	// to judge: those to errands, whose fetches overlap, and those whose senders are having a hearing.
 	undetected []pending
 }
 
 // A pending reply counts as detected only if its sender is dropped by due. A later ban would be for another lie.
 type pending struct {
-	record.Invalid
-	due time.Time
+	record.Entry // an Invalid or a Suspect
+	peer         netip.AddrPort
+	detected     *bool // in the entry
+	due          time.Time
+}
+
+func pendingInvalid(i record.Invalid, due time.Time) pending {
+	return pending{record.Entry{Invalid: &i}, i.Peer, &i.Detected, due}
 }
 
 // An attempt is what the observer has seen of one request, whose context carries it.
@@ -76,8 +83,8 @@ func (c *client) Close() error {
 	err := c.Client.Close()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, invalid := range c.undetected {
-		c.run.history.Add(record.Entry{Invalid: &invalid.Invalid})
+	for _, p := range c.undetected {
+		c.run.history.Add(p.Entry)
 	}
 	c.undetected = nil
 	return err
@@ -165,14 +172,46 @@ func (c *client) Consumed(ctx context.Context, got fetch.Consumption) {
 	a := attemptOf(ctx)
 	invalid := record.Invalid{Contact: c.contact(got.From), Item: got.Key.String()}
 	if a.errand {
-		due := time.Now() // a check takes no time on a simulated clock
-		if !c.run.world.Simulated() {
-			due = due.Add(c.run.plan.Deadline.Duration())
-		}
-		c.undetected = append(c.undetected, pending{invalid, due})
+		c.undetected = append(c.undetected, pendingInvalid(invalid, c.due(0)))
 	} else if !slices.ContainsFunc(a.invalid, func(i record.Invalid) bool { return i.Peer == got.From.Addr && !i.Detected }) {
 		a.invalid = append(a.invalid, invalid)
 	}
+}
+
+// due returns when a ban that takes some wait must have come. A check takes no time on a simulated clock.
+func (c *client) due(wait time.Duration) time.Time {
+	if !c.run.world.Simulated() {
+		wait += c.run.plan.Deadline.Duration()
+	}
+	return time.Now().Add(wait)
+}
+
+// Doubted implements [fetch.Observer]. The peer's replies in this fetch count as detected if it is dropped by the end of its hearing.
+func (c *client) Doubted(ctx context.Context, peer transport.Contact) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	a, due := attemptOf(ctx), c.due(fetch.HearingTime)
+	if a.errand {
+		for i, p := range c.undetected {
+			if p.peer == peer.Addr && !time.Now().After(p.due) {
+				c.undetected[i].due = due
+			}
+		}
+	}
+	a.invalid = slices.DeleteFunc(a.invalid, func(i record.Invalid) bool {
+		heard := i.Peer == peer.Addr && !i.Detected
+		if heard {
+			c.undetected = append(c.undetected, pendingInvalid(i, due))
+		}
+		return heard
+	})
+	a.suspects = slices.DeleteFunc(a.suspects, func(s record.Suspect) bool {
+		heard := s.Peer == peer.Addr && !s.Detected
+		if heard {
+			c.undetected = append(c.undetected, pending{record.Entry{Suspect: &s}, s.Peer, &s.Detected, due})
+		}
+		return heard
+	})
 }
 
 // Banned implements [fetch.Observer].
@@ -182,11 +221,11 @@ func (c *client) Banned(ctx context.Context, peer transport.Contact, why error) 
 	c.dropped[peer.Addr] = true
 	c.run.history.Add(record.Entry{Ban: &record.Ban{Contact: c.contact(peer), Why: why.Error()}})
 	c.undetected = slices.DeleteFunc(c.undetected, func(p pending) bool {
-		if p.Peer == peer.Addr {
-			p.Detected = !time.Now().After(p.due)
-			c.run.history.Add(record.Entry{Invalid: &p.Invalid})
+		if p.peer == peer.Addr {
+			*p.detected = !time.Now().After(p.due)
+			c.run.history.Add(p.Entry)
 		}
-		return p.Peer == peer.Addr
+		return p.peer == peer.Addr
 	})
 	a := attemptOf(ctx)
 	for i := range a.invalid {

@@ -111,7 +111,7 @@ func newBans() *bans {
 	}
 }
 
-// close ends the appeals.
+// close ends the appeals, and waits for the hearings.
 func (b *bans) close() {
 	b.mu.Lock()
 	b.stop()

@@ -128,7 +128,7 @@ func (r *run) appeal(next *plan.Actions) {
 	}
 	defer func() { next.Absent = next.Absent && r.appeals == 0 }()
 	n.barred = slices.DeleteFunc(n.barred, func(c transport.Contact) bool {
-		if r.appeals == maxAppeals || !r.f.clearedOrClaimAppeal(c) {
+		if r.appeals >= maxAppeals || !r.f.clearedOrClaimAppeal(c) {
 			return false
 		}
 		known := slices.Concat(n.met.answered, n.met.entries)

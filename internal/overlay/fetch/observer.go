@@ -15,6 +15,8 @@ type Observer interface {
 	Asked(ctx context.Context, peer transport.Contact)
 	// Consumed comes before each piece of a reply is checked.
 	Consumed(ctx context.Context, c Consumption)
+	// Doubted comes for a reply whose path misses the checkpoint. Within [HearingTime], its sender proves a second history or is banned.
+	Doubted(ctx context.Context, peer transport.Contact)
 	// Banned comes for each invalid reply.
 	Banned(ctx context.Context, peer transport.Contact, why error)
 	// Fetched comes at the end of each Get or From.
@@ -47,6 +49,9 @@ func (Unobserved) Asked(context.Context, transport.Contact) {}
 
 // Consumed implements [Observer].
 func (Unobserved) Consumed(context.Context, Consumption) {}
+
+// Doubted implements [Observer].
+func (Unobserved) Doubted(context.Context, transport.Contact) {}
 
 // Banned implements [Observer].
 func (Unobserved) Banned(context.Context, transport.Contact, error) {}
