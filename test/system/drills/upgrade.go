@@ -86,7 +86,7 @@ func (n *network) moveKeys(ctx context.Context) error {
 	r := n.run(ctx, "larchain move-keys --data chain --to %s", movedAttesters)
 	left, _ := filepath.Glob("chain/*.key")
 	n.expect("the node's keys move to attesters", r.Code == 0 && len(left) == 0, r)
-	_, err := movedAttesters.Start(n.Program, n.Out, archive, n.Seed)
+	_, err := movedAttesters.Start(n.Program, n.Out, "root.json", archive, n.Seed)
 	return errors.Join(err, os.WriteFile(movedAttesters.List(), []byte(r.Stdout), 0o644))
 }
 
@@ -103,7 +103,7 @@ func (n *network) changeKeys(ctx context.Context, blocks uint64) error {
 	if err := newAttesters.Init(ctx, n.Program, ""); err != nil {
 		return err
 	}
-	_, err := newAttesters.Start(n.Program, n.Out, archive, n.Seed)
+	_, err := newAttesters.Start(n.Program, n.Out, "root.json", archive, n.Seed)
 	if err := errors.Join(err, n.startArchive(ctx, "--attesters "+newAttesters.List())); err != nil {
 		return err
 	}

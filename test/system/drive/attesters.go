@@ -35,11 +35,11 @@ func (a Attesters) Init(ctx context.Context, p Program, from Attesters) error {
 	return os.WriteFile(a.List(), list, 0o644)
 }
 
-// Start runs the attesters of a node's chain. They log into the folder out.
-func (a Attesters) Start(p Program, out string, source Node, seed uint64) (started []*machine.Process, err error) {
+// Start runs the attesters of a node's chain. They log into the folder out. root is where the node writes its root file.
+func (a Attesters) Start(p Program, out, root string, source Node, seed uint64) (started []*machine.Process, err error) {
 	for i := 1; i <= 4; i++ {
 		log := filepath.Join(out, fmt.Sprintf("%s-%d.log", filepath.Base(string(a)), i))
-		process, err := p.Start(log, "attester", "run", "--data", a.Folder(i), "--source", string(source), "--seed", fmt.Sprint(seed))
+		process, err := p.Start(log, "attester", "run", "--data", a.Folder(i), "--source", string(source), "--seed", fmt.Sprint(seed), "--root", root)
 		if err != nil {
 			return started, err
 		}

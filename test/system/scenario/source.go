@@ -68,7 +68,7 @@ func (s *source) attesters() drive.Attesters { return drive.Attesters(s.path("at
 func (s *source) startAttesters(ctx context.Context) error {
 	err := s.attesters().Init(ctx, s.Program, "")
 	if err == nil {
-		_, err = s.attesters().Start(s.Program, s.Out, s.archive, s.Plan.Seed)
+		_, err = s.attesters().Start(s.Program, s.Out, s.root(), s.archive, s.Plan.Seed)
 	}
 	return err
 }

@@ -1,5 +1,5 @@
 """The faults. Each returns once its process is back, or has been replaced."""
-import os, re, shutil, signal, subprocess, threading, time
+import os, shutil, signal, subprocess, threading, time
 
 from network import archive, sh, wait
 
@@ -89,7 +89,6 @@ class Faults:
                 shutil.copy(os.path.join(p.dir, key), backup)
             self.erase(p)
             if p.role == "attester":
-                p.flags = []
                 self.net.run("attester", "init", "--data", p.dir, "--key", backup).check_returncode()
             elif key:
                 os.mkdir(p.dir)
@@ -100,10 +99,6 @@ class Faults:
         def restore():
             self.erase(p)
             os.rename(p.dir + ".backup", p.dir)
-            if p.role == "attester":
-                p.flags = []
-                refusal = subprocess.run(p.argv(), capture_output=True, text=True, timeout=30).stderr
-                p.flags = ["--restored", re.search(r"--restored[ =]([\w-]+)", refusal)[1]]
         with self.reorgs if p.role == "node" else threading.Lock():
             self.restart(p, "kill", 0, lambda: sh(f"cp -a {p.dir} {p.dir}.backup"))
             self.calm.wait(40 + seconds)

@@ -133,7 +133,7 @@ class Network:
         chain = ["--seed", self.seed, "--state-scale", STATE_SCALE]
         with open(self.path("attesters.txt"), "wb") as keys:
             for i in range(4):
-                attester = Process(self, "attester", i, lambda p: [PROGRAM, "attester", "run", "--data", p.dir, "--source", "http://" + FEED, "--http", p.http, *chain], port=9200 + i)
+                attester = Process(self, "attester", i, lambda p: [PROGRAM, "attester", "run", "--data", p.dir, "--source", "http://" + FEED, "--root", self.root, "--http", p.http, *chain], port=9200 + i)
                 keys.write(self.run("attester", "init", "--data", attester.dir).stdout)
                 attester.start()
         Process(self, "node", 0, lambda p: [

@@ -164,7 +164,7 @@ func (t *trial) forkedRoot(ctx context.Context) {
 		" --root-out fork.json --hosts address --bootstrap %s --shard-bits %s",
 		t.Seed, blocks/2, t.honest[0].Addr, regexp.MustCompile(`"shard_bits": (\d+)`).FindStringSubmatch(t.read(t.Root))[1]))
 	node, err := t.Program.Start(filepath.Join(t.Out, "fork.log"), args...)
-	signers, unstarted := faulty.Start(t.Program, t.Out, fork, t.Seed)
+	signers, unstarted := faulty.Start(t.Program, t.Out, "fork.json", fork, t.Seed)
 	for _, signer := range signers {
 		defer func() { t.ready(signer.Stop()) }()
 	}

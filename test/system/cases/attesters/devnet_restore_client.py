@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """A stopped devnet is backed up, used, replaced whole by its backup, and used again. The user's command line keeps its state folder throughout.
+It must refuse the second history as conflicting_checkpoints, trace the blocks that both share, and ban nobody.
 LONGER=n makes the second chain n blocks longer. CONTROL=1 clears that folder at the restore."""
 from lib import *
 FLAGS = ["--peers", 8, "--blocks", 10, "--block-interval", 0]
@@ -24,5 +25,8 @@ def body():
     m, a, g = up(); h = use(a, 2)[0]
     rs = [(t, cli(t)) for t in (h, h, 139, 5, 100, h)]
     for t, r in rs: say(t, r[0], r[2])
-    return any(r[0] for _, r in rs), "exits %s" % [r[0] for _, r in rs]
+    right = [r[0] == 0 if CONTROL or t in (5, 100) else r[0] == 3 and "conflicting_checkpoints" in r[2] for t, r in rs]
+    bans = glob.glob("tracewell/*/bans*")
+    if not glob.glob("tracewell/*/*"): raise Setup("the client has no state folder there")
+    return not all(right) or bool(bans), "exits %s, and the files of bans are %s" % ([r[0] for _, r in rs], bans)
 main(body)

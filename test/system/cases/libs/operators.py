@@ -247,6 +247,8 @@ def init_attesters(program=None):
 
 
 def attester(i, *flags, program=None, source=FEED, scale=SMALL):
+    if not program:
+        flags = ("--root", "root.json", *flags)
     return start("attester%d" % i, "attester", "run", "--data", "attesters/attester-%d" % i, "--source", source,
                  "--http", "127.0.0.1:785%d" % i, *scale[:2], *flags, program=program)
 

@@ -48,7 +48,7 @@ def body():
         stop("node")
         sh("%s larchain move-keys --data chain --to attesters >attesters.txt" % TW)
         for i in ATTESTERS:
-            start("attester%d" % i, "attester", "run", "--data", "attesters/attester-%d" % i, "--source", "http://127.0.0.1:8546", *SMALL[:2])
+            start("attester%d" % i, "attester", "run", "--data", "attesters/attester-%d" % i, "--source", "http://127.0.0.1:8546", "--root", "root.json", *SMALL[:2])
         node(*flags, "--attesters", "attesters.txt", blocks=BLOCKS)
 
     def upgrade_bridge():

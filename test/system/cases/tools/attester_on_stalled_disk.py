@@ -15,7 +15,9 @@ def body():
     init_attesters()
     for i in ATTESTERS:
         attester(i)
-    node(*KEYLESS, *network([11]), interval="1s")
+    node(*KEYLESS, *network(range(11, 16)), interval="1s")
+    for i in range(11, 16):
+        peer(i)
     well = lambda i: get("127.0.0.1:785%d/health" % i)[0] == 200 and metric("127.0.0.1:785%d" % i, 'tracewell_attester_state{state="signing"}') == 1
     wait("all four to sign", lambda: all(map(well, ATTESTERS)))
     time.sleep(3)
