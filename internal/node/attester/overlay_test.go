@@ -16,6 +16,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/history/historytest"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
@@ -33,7 +34,9 @@ type overlay struct {
 	log      *history.Log
 	endpoint *transport.Endpoint
 	// hiding is how many of the first peers hide their checkpoint. At the start they are a fifth, and all that the root file names.
-	hiding  atomic.Int32
+	hiding atomic.Int32
+	// forging is how many of the last peers show a longer checkpoint that nobody has signed.
+	forging atomic.Int32
 	sockets uint16
 }
 
@@ -41,13 +44,18 @@ func startOverlay(t *testing.T, root *history.Root) *overlay {
 	o := &overlay{t: t, sim: netsim.New(netsim.WAN{Seed: 1}, 1), log: history.NewLog(root)}
 	o.hiding.Store(overlayPeers / 5)
 	blank := logsync.New(logsync.Config{Log: history.NewLog(root)})
+	forged := historytest.NewBuilder(make([][32]byte, 1024)...)
 	for i := range overlayPeers {
 		p := must(peer.Start(peer.Config{
 			Root: root, Conn: must(o.sim.Listen(peerAddr(i), netsim.Peer)), FS: disktest.NewMem(), Capacity: 1 << 30, Verifier: bundle.Verifier{},
 			Wrap: func(honest transport.Handler) transport.Handler {
 				return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
-					if i < int(o.hiding.Load()) && len(req.Body) > 0 && wire.Type(req.Body[0]) == logsync.TypeNewest {
+					switch {
+					case len(req.Body) == 0 || wire.Type(req.Body[0]) != logsync.TypeNewest:
+					case i < int(o.hiding.Load()):
 						return blank.Serve(ctx, req)
+					case i >= overlayPeers-int(o.forging.Load()):
+						return transport.Response{Body: append([]byte{0}, must(forged.Checkpoint(ctx))...)}
 					}
 					return honest.Serve(ctx, req)
 				})

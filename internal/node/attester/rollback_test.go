@@ -16,6 +16,13 @@ import (
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
+func (n *network) snapshots() (disks []*disktest.Mem) {
+	for _, d := range n.disks {
+		disks = append(disks, d.Clone())
+	}
+	return disks
+}
+
 // Three of four attesters sign a history. The node then forks, and some of those three go back to a snapshot. No peer remembers.
 func TestASecondHistoryTakesTwoRolledBackAttesters(t *testing.T) {
 	for rolledBack := range 4 {
@@ -92,6 +99,29 @@ func TestTwoRolledBackAttestersSignNoSecondHistoryWhileTheThirdSignerIsDown(t *t
 	})
 }
 
+// The node hears the attesters as they were, and is confirmed, before they can reach a peer.
+func TestAttestersThatLearnOfTheFirstHistoryLateKeepRefusing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetworkWithPeers(t)
+		old, snapshots := n.backup(), n.snapshots()
+		check(n.send())
+		n.grow(archive.Depth)
+		n.restore(old)
+		n.disks = snapshots
+		n.overlay.sim.Partition(func(a netip.AddrPort) bool { return a.Port() == peerPort })
+		n.up(everyone...)
+		n.grow(1)
+		n.overlay.sim.Partition(func(netip.AddrPort) bool { return false })
+		n.grow(archive.Depth + 1)
+		for range 20 {
+			if time.Sleep(retryAfter / 2); n.attesters[0].Status().State != Refusing {
+				t.Fatalf("the attester is %+v", n.attesters[0].Status())
+			}
+		}
+		n.wantOneHistory()
+	})
+}
+
 // The node's folder is lost too, and its new chain ends just where the attester that lagged had stopped.
 func TestTwoEmptiedAttestersSignNoSecondHistoryWithOneThatLagged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -118,10 +148,7 @@ func TestNoRestoreGetsASecondHistorySignedWhileThePeersRemember(t *testing.T) {
 	longtest.Skip(t)
 	forSeeds(t, 20, func(t *testing.T, rng *rand.Rand) {
 		n := newNetworkWithPeers(t)
-		old, snapshots := n.backup(), slices.Clone(n.disks)
-		for i, d := range n.disks {
-			snapshots[i] = d.Clone()
-		}
+		old, snapshots := n.backup(), n.snapshots()
 		n.down(rng.Perm(4)[:rng.IntN(2)]...)
 		check(n.send())
 		n.grow(archive.Depth)
@@ -147,10 +174,7 @@ func TestASecondHistoryTakesEveryPeerToForgetToo(t *testing.T) {
 	for remembering := range 2 {
 		synctest.Test(t, func(t *testing.T) {
 			n := newNetworkWithPeers(t)
-			old, snapshots := n.backup(), slices.Clone(n.disks)
-			for i, d := range n.disks {
-				snapshots[i] = d.Clone()
-			}
+			old, snapshots := n.backup(), n.snapshots()
 			check(n.send())
 			n.grow(archive.Depth)
 			n.restore(old)
@@ -171,6 +195,11 @@ func TestAttestersThatCannotAskSignNothingNewUntilTheyCan(t *testing.T) {
 	for advice, cut := range map[string]func(n *network, off bool){
 		"4 hosts have answered": func(n *network, off bool) {
 			n.overlay.sim.Partition(func(a netip.AddrPort) bool { return off && a.Port() == peerPort && a.Compare(peerAddr(4)) >= 0 })
+		},
+		"3 hosts have answered": func(n *network, off bool) {
+			if n.overlay.forging.Store(2); off {
+				n.overlay.forging.Store(7)
+			}
 		},
 		"needs the network's root file": func(n *network, off bool) {
 			if n.given.Store(n.root); off {
@@ -193,6 +222,17 @@ func TestAttestersThatCannotAskSignNothingNewUntilTheyCan(t *testing.T) {
 			n.wantSigning(everyone...)
 		})
 	}
+}
+
+func TestAttestersOutlastTheRootFilesPeers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetworkWithPeers(t)
+		n.wantSigning(everyone...)
+		n.overlay.sim.Partition(func(a netip.AddrPort) bool { return a == peerAddr(0) || a == peerAddr(1) })
+		for range 3 {
+			n.wantSigning(everyone...)
+		}
+	})
 }
 
 // They go back to before they had seen a checkpoint, and have lost the root file. Only the node shows that the network is not new.
