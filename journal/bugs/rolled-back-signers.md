@@ -1,6 +1,6 @@
 # A signer took a snapshot, or the folder that a move left behind, for a restart
 
-**Found by** testers, which are models. A node with a folder now [holds no key](../keyless-node.md), and a rolled-back attester counts as faulty. The rest of this page is from before that.
+**Found by** testers, which are models. A node with a folder now [holds no key](../keyless-node.md), and an attester [asks the peers](../asking-the-peers.md), which also answers the objections below. The rest of this page is from before that.
 
 **How it showed.** A node moved to another folder, and made a transaction final. It then started on the old folder with no peer up, and signed another block 262.
 An attester whose disk was rolled back signed a fork of what it had signed.
