@@ -1,7 +1,7 @@
 # An attester asks the peers before it signs
 
 **Problem.** If the node and two of four attesters went back to snapshots while the third signer was down, they signed a second history with the fourth.
-So did attesters that were given only their keys, and keys that were moved from a snapshot. Three releases had patched this with marks, birth times, succession notes,
+So did attesters that were given only their keys, and keys that were moved from a snapshot. Earlier releases had patched this with marks, birth times, succession notes,
 a word from the owner (`--restored`) and a field `forgot`. Those caught copies, and missed snapshots. `forgot` also stopped new networks whose first signers had been given their keys.
 
 No disk can show its own rollback. ROTE and Nimble therefore ask other machines, and CometBFT and Ethereum's validators look at the network before they sign.
@@ -21,7 +21,7 @@ The node goes back to a backup from before a user's transaction, and two to four
 | this design, with 10 real peers on a simulated network, if all hide their checkpoint | 38 |
 | the same if a fifth hide it, and those are all that the root file names | 0 |
 
-So the patches were worth 7 restores in 100, and the peers are worth all 38. The right backup got the chain going again every time.
+So the patches were worth 7 restores in 100, and the peers are worth all 38. The first 20 seeds are a test, in which the right backup must also get the chain going again.
 
 TIMINGS
 

@@ -79,7 +79,7 @@ func TestOnlyASignedSecondHistoryExcusesAPathThatMisses(t *testing.T) {
 				switch took := time.Since(start); {
 				case alone && c.cleared && !errors.Is(err, history.ErrConflict), alone && !c.cleared && !errors.Is(err, item.ErrInvalid):
 					t.Errorf("%s from all holders gives %v", name, err)
-				case !alone && (took >= fetch.HearingTime || err != nil && !(c.cleared && errors.Is(err, history.ErrConflict))):
+				case !alone && (took >= fetch.HearingTime || err != nil && (!c.cleared || !errors.Is(err, history.ErrConflict))):
 					t.Errorf("%s beside honest holders gives %v after %v", name, err, took)
 				}
 				client.Close()
