@@ -219,7 +219,10 @@ func misleadOnce(t *testing.T, blocks uint64) {
 	defer fork.Close()
 	misled, err := light.Unhurried(light.Open(fork.Root(n.Root.ShardBits, n.Root.Hosts, n.Root.Bootstrap), dir))
 	must(t, err)
-	catch(t, n, misled, 0) // whose proof misses the pin, before its data is looked at
+	if _, err := query.FindWithin(t.Context(), timeout, misled, query.ByBlock(4)); !errors.Is(err, query.ConflictingCheckpoints) {
+		t.Errorf("the fork's root file gives %v", err)
+	}
+	misled.Fetcher().Ban(t.Context(), n.Peers[0].Contact, transport.PublicKey{1}, history.ErrInvalid) // as if it had missed its hearing
 	must(t, misled.Close())
 
 	c := open(t, n, dir)
