@@ -23,7 +23,16 @@ The node goes back to a backup from before a user's transaction, and two to four
 
 So the patches were worth 7 restores in 100, and the peers are worth all 38. The first 20 seeds are a test, in which the right backup must also get the chain going again.
 
-TIMINGS
+A devnet of 12 peers and 200 blocks ran on four cores of a busy machine, three times with each program in turn. Times are in seconds.
+
+| | the release | this design |
+| --- | --- | --- |
+| first start | 17.3, 23.4, 19.2 | 21.0, 16.9, 19.3 |
+| start on its folder | 8.4, 9.1, 10.5 | 9.5, 6.4, 8.1 |
+| from 128 deep to a trace, nine blocks | 0.4 to 1.5 | 0.4 to 1.7 |
+| the same with two peers killed | 1.2 to 3.3 | 2.4 to 4.4 |
+
+**Cost.** A checkpoint takes 2 s longer whenever an asked peer is dead, which in a large network is nearly always. Each attester asks up to 64 peers for it, needs UDP out, and pauses while it is cut off.
 
 ## Options
 

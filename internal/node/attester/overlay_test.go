@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/overlay/logsync"
@@ -89,6 +90,7 @@ func (o *overlay) bridge(node history.Feed) {
 }
 
 func newNetworkWithPeers(t *testing.T) *network {
+	longtest.Skip(t)
 	n := newNetwork(t)
 	n.overlay = startOverlay(t, n.root)
 	n.overlay.bridge(n.Archive)
