@@ -116,6 +116,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 
 | entry | decision |
 | --- | --- |
+| [asking-the-peers](asking-the-peers.md) | An attester asks the peers for their checkpoint before it signs, since no disk can show its own rollback |
 | [bundle-shape](bundle-shape.md) | The witness is a tape in touch order, cut at transactions |
 | [code-placement](code-placement.md) | A peer keeps each contract once, and sends it with the bundle |
 | [locator-form](locator-form.md) | A locator is a full proof |

@@ -48,7 +48,7 @@ A devnet of 12 peers and 200 blocks ran on four cores of a busy machine, three t
 
 **A new network** has no peers before its root file, and no root file before a checkpoint. The first design had attesters sign only block 0 without peers, which no two histories can differ in.
 Every new root file would then pin block 0, and all stored blocks would rest on signatures until `tracewell pin` had run. So the first checkpoint is signed whole, and without asking, if the attester has no root file,
-has never seen a checkpoint, and hears from its node that it has neither. The price: three attesters that have lost their root files and gone back to before the first checkpoint rely on their node's word for that.
+has never seen a checkpoint, and hears from its node that it has neither. The price: three attesters that have lost their root files and gone back to before the first checkpoint rely on their node's word for that. If the node has lost its folder and its root file too, and starts with other `--blocks`, they sign that chain as a new network's.
 
 ## What went wrong
 

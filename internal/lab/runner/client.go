@@ -205,10 +205,10 @@ func (c *client) Doubted(ctx context.Context, peer transport.Contact) {
 		}
 		return heard
 	})
-	a.suspects = slices.DeleteFunc(a.suspects, func(s record.Suspect) bool {
+	a.suspects = slices.DeleteFunc(a.suspects, func(s openSuspect) bool {
 		heard := s.Peer == peer.Addr && !s.Detected
 		if heard {
-			c.undetected = append(c.undetected, pending{record.Entry{Suspect: &s}, s.Peer, &s.Detected, due})
+			c.undetected = append(c.undetected, pending{record.Entry{Suspect: &s.Suspect}, s.Peer, &s.Detected, due})
 		}
 		return heard
 	})

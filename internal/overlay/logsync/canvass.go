@@ -38,7 +38,7 @@ func (c *Canvass) Newest(ctx context.Context, root *history.Root) (history.Ancho
 	}
 	ctx, cancel := context.WithTimeout(ctx, routing.ShortWait)
 	defer cancel()
-	p := poll{caller: Native(c.caller, root), pin: root.Anchor(), newest: root.Anchor(), asked: map[netip.AddrPort]bool{}, named: 1}
+	p := poll{caller: routing.Native{Caller: c.caller, Network: root.Mark()}, pin: root.Anchor(), newest: root.Anchor(), asked: map[netip.AddrPort]bool{}, named: 1}
 	known := c.answered.Sample(canvassed)
 	if len(known) < canvassed {
 		p.named = canvassed

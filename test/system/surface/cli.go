@@ -153,25 +153,39 @@ func (t *trial) rootFiles(ctx context.Context) {
 	}
 }
 
-// forkedRoot pins a history that the same attesters signed, and that the peers do not have.
-func (t *trial) forkedRoot(ctx context.Context) {
-	const fork = drive.Node("http://127.0.0.1:7003")
-	const faulty drive.Attesters = "faulty" // the devnet's keys, which then run in two places
+// fork is the node of a history that the devnet's attesters' keys have signed, and that the peers do not have.
+const fork = drive.Node("http://127.0.0.1:7003")
+
+// startFork has the devnet's keys, which then run in two places, sign a new chain up to a block. Its root file is NAME.json.
+// They sign no later block, since with that file they would ask the peers.
+func (t *trial) startFork(ctx context.Context, name string, last int) (stop func(), ok bool) {
+	faulty, root := drive.Attesters(name), name+".json"
 	if !t.ready(faulty.Init(ctx, t.Program, "net/attesters")) {
-		return
+		return func() {}, false
 	}
-	args := strings.Fields(fmt.Sprintf("larchain node --attesters faulty.txt --seed %d --blocks %d --block-interval 0 --block-scale 0.5 --listen 127.0.0.1:7003"+
-		" --root-out fork.json --hosts address --bootstrap %s --shard-bits %s",
-		t.Seed, blocks/2, t.honest[0].Addr, regexp.MustCompile(`"shard_bits": (\d+)`).FindStringSubmatch(t.read(t.Root))[1]))
-	node, err := t.Program.Start(filepath.Join(t.Out, "fork.log"), args...)
-	signers, unstarted := faulty.Start(t.Program, t.Out, "fork.json", fork, t.Seed)
-	for _, signer := range signers {
-		defer func() { t.ready(signer.Stop()) }()
+	args := strings.Fields(fmt.Sprintf("larchain node --attesters %s --seed %d --blocks %d --block-interval 0 --block-scale 0.5 --listen 127.0.0.1:7003"+
+		" --root-out %s --hosts address --bootstrap %s --shard-bits %s",
+		faulty.List(), t.Seed, last, root, t.honest[0].Addr, regexp.MustCompile(`"shard_bits": (\d+)`).FindStringSubmatch(t.read(t.Root))[1]))
+	node, err := t.Program.Start(filepath.Join(t.Out, name+".log"), args...)
+	started, unstarted := faulty.Start(t.Program, t.Out, root, fork, t.Seed)
+	if err == nil {
+		started = append(started, node)
 	}
-	if !t.ready(err) || !t.ready(unstarted) || !t.ready(drive.Await(ctx, time.Minute, func() error {
-		_, err := os.Stat("fork.json")
+	stop = func() {
+		for _, p := range started {
+			t.ready(p.Stop())
+		}
+	}
+	return stop, t.ready(err) && t.ready(unstarted) && t.ready(drive.Await(ctx, time.Minute, func() error {
+		_, err := os.Stat(root)
 		return err
-	})) {
+	}))
+}
+
+// forkedRoot tries the root file of a fork, and a fork as a bridge's source.
+func (t *trial) forkedRoot(ctx context.Context) {
+	stop, ok := t.startFork(ctx, "fork", blocks/2)
+	if stop(); !ok {
 		return
 	}
 	// Both root files lead to one peer, so a ban on it would leave the second with no way in.
@@ -183,9 +197,11 @@ func (t *trial) forkedRoot(ctx context.Context) {
 	t.fails(ctx, "trace --root fork.json --timeout 3s --state fork-state "+fmt.Sprint(blocks), 3, "conflicting_checkpoints")
 	t.run(ctx, "trace --root ROOT --evidence pinned.evidence 5")
 	t.fails(ctx, "verify --root fork.json pinned.evidence", 3, "conflicting_checkpoints")
-	t.ready(fork.Do(ctx, drive.NewCall("larchain_mine", blocks), new(any))) // A source behind the pin is waited for.
-	t.fails(ctx, "bridge --root ROOT --data fork-bridge --listen 127.0.0.1:0 --to 5 --source "+string(fork), 1, "")
-	t.ready(node.Stop())
+	stop, ok = t.startFork(ctx, "longer-fork", blocks+blocks/2) // A source behind the pin is waited for.
+	defer stop()
+	if ok {
+		t.fails(ctx, "bridge --root ROOT --data fork-bridge --listen 127.0.0.1:0 --to 5 --source "+string(fork), 1, "")
+	}
 }
 
 func (t *trial) stateFolder(ctx context.Context) {
