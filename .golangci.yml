@@ -85,6 +85,21 @@ linters:
             - github.com/larchain/tracewell/internal/proof
             - github.com/larchain/tracewell/internal/chain
             - github.com/larchain/tracewell/internal/larchain
+        ethereum:
+          list-mode: lax
+          files: ["!$test", "**/internal/ethereum/**"]
+          deny: [{pkg: github.com/larchain/tracewell/internal/, desc: imports point down the layers}]
+          allow:
+            - github.com/larchain/tracewell/internal/base
+            - github.com/larchain/tracewell/internal/proof
+            - github.com/larchain/tracewell/internal/chain
+            - github.com/larchain/tracewell/internal/ethereum
+        without-geth:
+          list-mode: lax
+          files: ["!**/internal/ethereum/**", "!**/test/geth/**", "!**/experiments/**"]
+          deny:
+            - {pkg: github.com/ethereum/go-ethereum, desc: it is slow to build and large to link}
+            - {pkg: github.com/larchain/tracewell/internal/ethereum, desc: it imports go-ethereum}
         api:
           list-mode: lax
           files: ["!$test", "**/internal/api/**"]

@@ -33,4 +33,4 @@ under 16 sets of tracer options, showed no difference. Four deliberate faults (a
 - The first version checked Ethereum's limit of 1,024 nested calls. With 30 million gas no program gets past 600,
   so the check went, and a test holds the bound.
 - geth's traces changed between 1.17.10 and 1.17.12: the later one's source gives a faulting step an `error` and
-  zero `gasCost`. The oracle is pinned to 1.17.10.
+  zero `gasCost`. The oracle was pinned to 1.17.10, until [Ethereum's bundles](ethereum-bundles.md) needed the later one.

@@ -110,15 +110,17 @@ func (p pair) compareLogs(t *testing.T, after *state.StateDB) {
 			ours = append(ours, fmt.Sprintf("%d %x %v %x", x.Index, l.Address[:], l.Topics, l.Data))
 		}
 	}
-	for _, l := range after.Logs() {
-		theirs = append(theirs, fmt.Sprintf("%d %x %v %x", l.TxIndex, l.Address[:], l.Topics, l.Data))
+	for i, tx := range p.geth.block.Transactions() {
+		for _, l := range after.GetLogs(tx.Hash()) {
+			theirs = append(theirs, fmt.Sprintf("%d %x %v %x", i, l.Address[:], l.Topics, l.Data))
+		}
 	}
 	if !reflect.DeepEqual(ours, theirs) {
 		t.Errorf("logs = %v; geth has %v", ours, theirs)
 	}
 }
 
-// These are all the differences that the comparison allows. docs/tracers.md explains them.
+// These, and those of steps_test.go, are all the differences that the comparison allows. docs/tracers.md explains them.
 var (
 	refunds      = regexp.MustCompile(`,"refund":\d+`)
 	coinbase     = `"` + strings.ToLower(Coinbase.Hex()) + `":\{[^}]*\}`
@@ -144,13 +146,14 @@ func (p pair) traces(t *testing.T, index int, options string) (ours, theirs stri
 	if err != nil {
 		t.Fatalf("geth, transaction %d, %s: %v", index, options, err)
 	}
-	return withoutAllowed(strings.ReplaceAll(out.String(), x.Tx.Hash().String(), txHash.String()), string(raw), options)
+	return withoutAllowed(strings.ReplaceAll(withGethsSteps(t, out.String(), x), x.Tx.Hash().String(), txHash.String()), string(raw), options)
 }
 
 func withoutAllowed(ours, theirs, options string) (string, string) {
 	if strings.Contains(options, "prestate") {
 		return ours, feeRecipient.ReplaceAllString(theirs, "")
 	}
+	ours = strings.ReplaceAll(ours, `"op":"DIFFICULTY"`, `"op":"PREVRANDAO"`)
 	return withoutTotalGas(ours), withoutTotalGas(refunds.ReplaceAllString(theirs, ""))
 }
 

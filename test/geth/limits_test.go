@@ -109,8 +109,9 @@ func TestStepLinesOfEveryOpcode(t *testing.T) {
 				t.Errorf("%s gives %x, %v; geth gives %x, %v", name, result.Output, result.Err, output, err)
 			}
 			// Geth's runner has one figure for the gas of the call and of the block.
-			if ours.String() != theirs.String() && vm.Op(op) != vm.GASLIMIT {
-				t.Errorf("%s:\n%s", name, firstDifference(ours.String(), theirs.String()))
+			lines := strings.ReplaceAll(withGethsLines(ours.String()), "opcode 0xa7 not defined", "SETSELFDELEGATE") // of a later fork
+			if lines != theirs.String() && vm.Op(op) != vm.GASLIMIT {
+				t.Errorf("%s:\n%s", name, firstDifference(lines, theirs.String()))
 			}
 		}
 	}

@@ -72,13 +72,7 @@ func (v Verifier) Open(key item.Key, header history.Proven, head item.Part) (ite
 
 func (v Verifier) limits() chain.Options { return chain.Options{Task: v.Task, Halt: v.Halt} }
 
-// blame marks err as the sender's fault, unless it is marked already.
-func blame(err error) error {
-	if errors.Is(err, item.ErrInvalid) || errors.Is(err, item.ErrUnsupported) {
-		return err
-	}
-	return fmt.Errorf("%w: %w", item.ErrInvalid, err)
-}
+func blame(err error) error { return item.Blame(err) }
 
 // appendSummary appends the start of every head and locator: a header's summary
 // without the number, which history gives, and without the transaction root.

@@ -15,6 +15,14 @@ var (
 	ErrUnsupported = errors.New("unsupported rules version")
 )
 
+// Blame marks err as the sender's fault, unless it is marked already.
+func Blame(err error) error {
+	if errors.Is(err, ErrInvalid) || errors.Is(err, ErrUnsupported) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrInvalid, err)
+}
+
 // A WrongBlobError says that a part needs another blob in some place. It is
 // an [ErrInvalid], unless the receiver itself supplied that blob.
 type WrongBlobError struct {

@@ -5,7 +5,10 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
 	"fmt"
+	"math/bits"
 
 	"github.com/larchain/tracewell/internal/proof/history"
 )
@@ -55,6 +58,18 @@ func Header(b *history.Builder, block uint64) history.Proven {
 // It takes time in proportion to the number.
 func Proven(number uint64, hash [32]byte) history.Proven {
 	return Header(NewBuilder(append(make([][32]byte, number), hash)...), number)
+}
+
+// Unsigned is [Proven] on any chain, as an attester sees a header before it signs. It is quick at any number.
+func Unsigned(chainID, number uint64, hash [32]byte) history.Proven {
+	var before history.Frontier
+	if number > 0 {
+		const form, signers = 2, 0
+		checkpoint := append(binary.AppendUvarint([]byte{form}, number), signers)
+		check(before.UnmarshalText(base64.StdEncoding.AppendEncode(nil, append(checkpoint, make([]byte, 32*bits.OnesCount64(number))...))))
+	}
+	_, p := before.Extend(chainID, hash)
+	return p
 }
 
 func check(err error) {
