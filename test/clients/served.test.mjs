@@ -8,7 +8,7 @@ import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
 import { crc32 } from "node:zlib";
-import { devnet, openPage, publishState, rpc, scratch, screens, tracewell } from "./harness.mjs";
+import { devnet, openPage, publishState, rpc, savedBy, scratch, screens, tracewell } from "./harness.mjs";
 
 /** Changes a byte of some evidence, and mends its checksum. */
 function forged(base64) {
@@ -93,14 +93,30 @@ test("tracewell.html needs no site, and says so", async (t) => {
   await page.getByText("This rests only on your root file and your copy of this page").waitFor();
 });
 
-test("the page says what it does with the evidence of a history", async (t) => {
+test("the evidence of a list, saved from the page, is listed in tracewell.html with no gateway", async (t) => {
   await publishState();
-  const file = join(scratch, "history.evidence"), { from } = await rpc(devnet.rpc, "eth_getTransactionByHash", devnet.sample_tx);
-  assert.equal(tracewell("history", "--evidence", file, from).status, 0);
-  const page = await openPage(t, devnet.rpc);
-  await page.getByText("Use your own root file").click();
-  await page.getByLabel("Evidence file").setInputFiles(file);
-  await page.getByText("verifies, but the page does not list it").waitFor();
+  const calls = (await rpc(devnet.archive_rpc, "eth_getBlockByNumber", "0x5", true)).transactions.map((tx) => tx.to).filter(Boolean);
+  const count = (to) => calls.filter((other) => other === to).length, [busy] = calls.toSorted((a, b) => count(b) - count(a));
+  for (const [address, ending] of [[busy, "These are all in blocks 3 to 20."], [`0x${"77".repeat(20)}`, "There are none in blocks 3 to 20."]]) {
+    const online = await openPage(t, `${devnet.rpc}/#${address}@3..20`);
+    const [file] = await savedBy(() => online.getByRole("button", { name: "Download evidence" }).click());
+    const want = tracewell("history", "--json", "--from", "3", "--to", "20", address).stdout;
+    assert.equal(tracewell("verify", "--json", file).stdout, want);
+
+    const page = await openPage(t, new URL("../../js/tracewell.html", import.meta.url).href);
+    await page.getByLabel("Root file").setInputFiles(devnet.root);
+    await page.getByLabel("Evidence file").setInputFiles(file);
+    const places = want.split("\n").slice(0, -1).map((line) => JSON.parse(line)).map(({ block, index }) => `${block}:${index}`).reverse();
+    const rows = page.locator("tbody td:first-child");
+    await page.getByText("That none is missing").waitFor();
+    for (let shown; (shown = await rows.count()) < places.length; await rows.nth(shown).waitFor()) await page.getByRole("button", { name: "Show older" }).click();
+    await page.getByText(ending).waitFor();
+    assert.deepEqual(await rows.allTextContents(), places);
+
+    await page.evaluate((target) => (location.hash = target), `${address}@2..20`);
+    await page.getByText(/^Refused/).waitFor();
+    assert.equal(await verdict(page).count(), 0);
+  }
 });
 
 test("a page that could not get the gateway's root file tries again", async (t) => {

@@ -6,17 +6,17 @@ import { call } from "./rpc.js";
 
 // 64 digits with no 0x may be hex, and a longer block in hex is more likely a hash.
 const slotForm = String.raw`0x[\da-f]{1,64}|(?!\d{64}\b)\d{1,78}`, blockForm = String.raw`0x0*[\da-f]{1,7}|\d{1,19}`;
-const form = new RegExp(String.raw`^(0x[\da-f]{40})(?::(${slotForm}))?(?:@(?:(${blockForm})|latest))?$`, "i");
+const form = new RegExp(String.raw`^(0x[\da-f]{40})(?::(${slotForm}))?(?:@(?:(?:(${blockForm})\.\.)?(${blockForm})|latest))?$`, "i");
 
-/** Returns the question that ADDRESS[:SLOT][@BLOCK] asks, or null for any other target. */
+/** Returns the question that ADDRESS[:SLOT][@BLOCK] asks, or null for any other target. That of @FIRST..LAST has `first` too. */
 export async function questionOf(target) {
-  const [, address, slot, block] = target.match(form) ?? [];
+  const [, address, slot, first, block] = target.match(form) ?? [];
   if (!address && hasAddress(target)) throw new Error(`"${target}" is not ADDRESS, ADDRESS@BLOCK or ADDRESS:SLOT@BLOCK, with a number for the slot and for the block.`);
   const digits = target.match(/^0x([\da-f]{30,50})\b/i)?.[1];
   if (!address && digits) throw new Error(`"0x${digits}" has ${digits.length} digits, and an address has 40.`);
   if (!address) return null;
   const about = slot ? { slot: `0x${BigInt(slot).toString(16).padStart(64, "0")}` } : { withCode: true };
-  return { block: block ? `0x${BigInt(block).toString(16)}` : await call("eth_blockNumber"), address: address.toLowerCase(), ...about };
+  return { block: block ? `0x${BigInt(block).toString(16)}` : await call("eth_blockNumber"), address: address.toLowerCase(), ...about, ...(first && { first: Number(first) }) };
 }
 
 /** Shows what tracewell_explain has given for a question. visit goes to a fragment. */

@@ -17,12 +17,12 @@ export function currentPlace() {
 /** Says whether there is an address anywhere in some text. */
 export const hasAddress = (text) => /(?<![\da-z])0x[\da-f]{40}(?![\da-z])/i.test(text);
 
-/** Returns ADDRESS[:SLOT][@BLOCK], if that is all that some text says. It may be quoted, or end a link. */
+/** Returns ADDRESS[:SLOT][@BLOCK], where BLOCK may be FIRST..LAST, if that is all that some text says. It may be quoted, or end a link. */
 function accountIn(text) {
   const bare = text.replaceAll(/^[\s"'`(<“‘]+|[\s"'`)>”’,.;]+$/g, "")
     .replace(/^[^\s#?]*\/(?:address|token|account)\/(\w+)\/?(?:#[a-z]*|\?tab=\w+)?$/i, "$1")
     .replace(/^[^\s#@]*#(?=0x[\da-f]{40})/i, "");
-  const [, account, slot, at] = bare.match(/^(0x[\da-f]{40})(?:\s*:\s*(\w+))?(?:(?:\s*@\s*|,?\s+(?:at\s+)?)(?:block\s*)?#?(\d{1,3}(?:,\d{3})+|\d\w*|latest))?$/i) ?? [];
+  const [, account, slot, at] = bare.match(/^(0x[\da-f]{40})(?:\s*:\s*(\w+))?(?:(?:\s*@\s*|,?\s+(?:at\s+)?)(?:block\s*)?#?(\d+\.\.\d+|\d{1,3}(?:,\d{3})+|\d\w*|latest))?$/i) ?? [];
   return account && `${account}${slot ? `:${slot}` : ""}${at ? `@${at.replaceAll(",", "")}` : ""}`;
 }
 
