@@ -2,14 +2,14 @@
 
 **Found by** a tester, which is a model. anvil and Hardhat ask the gateway for a hash that they have not mined yet. They need `null`, and pass on its refusal.
 
-**Why it is open.** `null` needs a proof that the hash is absent. The index has one for the blocks whose tables are placed, and `lookup.Client.Find` reads it. But that is a new kind of answer, and no mend:
+**Cause.** `null` needs a proof that the hash is absent, and nothing gave one.
 
-- It says nothing of the last 128 blocks, nor of final ones that the peers in reach hold back. So a mined transaction would get the `null` that wallets take for "dropped".
-  For a fork that is harmless, but the request does not say where the fork began.
-- It rests on the attesters' signatures even below the pin, which no other answer does.
-- The JavaScript package gives a gateway's answers, each verified. It would need a third format of evidence.
+**Fix.** [The index proves it](../histories.md). A transaction or a receipt that is asked for by hash is `null` if that proof covers the newest final block. A saved proof of an older range gives `not_found`, and so does a trace.
 
-A URL that names the fork's block would make the claim exact. The script is `outside/02-waiting-on-a-fork-fails.py`.
+**Test.** `test/clients/forks.test.mjs` asks anvil and Hardhat for a pending transaction's receipt.
+
+**Cost.** `null` says nothing of the last 128 blocks, nor of final ones whose checkpoint the peers in reach hold back. So a wallet that waits on a gateway gets `null` until its transaction is final.
+It also rests on the attesters' signatures even below the pin. A URL that names the fork's block would have made the claim exact, but forks would not have worked on their defaults.
 
 ## Forking at a transaction
 

@@ -80,6 +80,13 @@ for (const [tool, args, impersonate] of [
     const hash = await rpc(fork, "eth_sendTransaction", { from: owner, to: address, data: encode("transfer", friend, 7n) });
     await node.until(() => rpc(fork, "eth_getTransactionReceipt", hash));
     assert.deepEqual([await held(fork), await held(devnet.rpc)], [257, 350]);
+
+    // A fork passes the hash of a transaction that it has not mined on to the gateway.
+    await rpc(fork, "evm_setAutomine", false);
+    const pending = await rpc(fork, "eth_sendTransaction", { from: owner, to: address, data: encode("transfer", friend, 1n) });
+    assert.equal(await rpc(fork, "eth_getTransactionReceipt", pending), null);
+    await rpc(fork, "evm_mine");
+    assert.equal((await rpc(fork, "eth_getTransactionReceipt", pending)).status, "0x1");
   });
 }
 
