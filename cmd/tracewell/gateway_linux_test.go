@@ -74,6 +74,8 @@ func heavyTrials(b *testing.B, a *archive.Archive) []trial {
 		{name: "steps with memory", callers: 64, bodies: ask(1, trace, `TX,{"enableMemory":true,"limit":100000000}`, heavy.LongInputs)},
 		{name: "several tracers", callers: 64, bodies: ask(8, trace, `TX,{"tracer":"muxTracer","tracerConfig":{"prestateTracer":{},"erc7562Tracer":{},"flatCallTracer":{}}}`, loads)},
 		{name: "batches of ranges", callers: 1000, bodies: []string{"[" + strings.Repeat(logs+",", 15) + logs + "]"}},
+		{name: "ranges of heavy blocks", callers: 64, bodies: []string{call("eth_getLogs", `{"fromBlock":"0xe5","toBlock":"0x120"}`)}},
+		{name: "ranges of traces", callers: 64, bodies: []string{call("trace_filter", `{"fromBlock":"0x15","toBlock":"0x64"}`)}},
 		{name: "long params", callers: 64, bodies: []string{call("eth_chainId", "%s0", strings.Repeat("0,", 2_500_000))}},
 	}
 }
