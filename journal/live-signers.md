@@ -48,8 +48,9 @@ It asks only the peers of the shards on its list. So a bridge that places one sl
 
 | program | bug | no bug | no verdict |
 | --- | --- | --- | --- |
-| the fifth release | 3, with 4 to 19 blocks on no live host | 0 | 0 |
-| with both changes | 0 | 12 | 0 |
+| the fifth release | 5, with 4 to 24 blocks on no live host | 0 | 0 |
+| the same, with one holder spared | 0 | 1 | 0 |
+| with both changes | 0 | 22 | 0 |
 
 After the deaths the release ended in 24 to 37 s, and the new bridge in 16 to 63 s, since it also stores the lost blocks again.
 

@@ -35,7 +35,7 @@ A link starts with the node at which the evidence ends. Without it, a false link
 Peers still take signatures from each other below their pin. With the strict rule there, peers that all got a new root file before any had reached it could not audit each other, and so could not retire.
 
 **What is left.** If an earlier release has renewed a pin by [a removed root file](bugs/removed-root-file-moved-the-pin.md), no bridge runs, and no peer has the epoch, its blocks are refused under that pin, and served under the older one.
-`TestAHolderServesUnderANewerPinThoughNobodyHasTheLink` shows that, under the build tag `open`. Keepers are not repaired as holders are: a bridge is the lasting source.
+Keepers were not repaired as holders are, so [items have replaced them](epochs-as-items.md).
 
 ## A false state root
 

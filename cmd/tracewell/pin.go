@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 
+	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/node/archive"
-	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
@@ -32,11 +34,7 @@ func (c *pinCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s is unchanged: reading the newest checkpoint: %w", c.Root, err)
 	}
-	conn, err := transport.Listen(":0")
-	if err != nil {
-		return err
-	}
-	if err := logsync.PublishPin(ctx, conn, old, next, source); errors.Is(err, logsync.ErrFewKeepers) {
+	if err := publishPin(ctx, old, next, source); errors.Is(err, bridge.ErrFewHosts) {
 		return fmt.Errorf("%s is unchanged: %w. Check that its peers run, and have been upgraded", c.Root, err)
 	} else if err != nil {
 		return fmt.Errorf("%s is unchanged: %w", c.Root, err)
@@ -46,4 +44,26 @@ func (c *pinCmd) Run(ctx context.Context) error {
 	}
 	_, err = fmt.Printf("%s now pins block %d, and the peers have the link from block %d.\n", c.Root, next.Anchor().Size()-1, old.Anchor().Size()-1)
 	return err
+}
+
+// publishPin runs [bridge.PublishPin] in a folder that it removes afterwards.
+func publishPin(ctx context.Context, old, next *history.Root, source bridge.Source) error {
+	dir, err := os.MkdirTemp("", "tracewell-pin-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	folder, err := disk.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	cfg := bridge.Config{Root: next, FS: folder, Source: source}
+	if cfg.Conn, err = transport.Listen(":0"); err != nil {
+		return err
+	}
+	if cfg.Stranger, err = transport.Listen(":0"); err != nil {
+		return errors.Join(err, cfg.Conn.Close())
+	}
+	return bridge.PublishPin(ctx, cfg, old.Anchor())
 }

@@ -139,7 +139,7 @@ func Open(cfg Config) (*Bridge, error) {
 	folder := disk.NewTimed(cfg.FS)
 	cfg.FS = folder
 	b := &Bridge{cfg: cfg, sharding: item.Sharding(cfg.Root.ShardBits), backlog: newBacklog(), unsettled: newBacklog(), packer: newPacker(), warner: warner{logger: cfg.Logger}}
-	b.lostIndex, b.indexers.known = make(chan expected.Set), recent.New[transport.Contact, struct{}](maxIndexers)
+	b.lostIndex, b.indexers.known = make(chan expected.Set), recent.New[transport.Contact, item.Kind](maxIndexers)
 	now := time.Now()
 	b.vitals = &vitals{
 		folder: folder, finalAt: now, storedAt: now, waitingSince: now, indexedAt: now,
@@ -201,13 +201,8 @@ func (b *Bridge) Run(ctx context.Context) error {
 		defer b.shuffler.tasks.Wait()
 		defer b.depot.receiver.Close()
 	}
-	b.endpoint = transport.New(b.cfg.Conn, transport.Config{Handler: &mux, MaxTransfers: maxTransfers, ReplyMemory: replyMemory, Sessions: peersRemembered})
-	defer b.endpoint.Close()
+	defer b.listen(&mux)()
 	close(ready)
-	if b.stranger = b.endpoint; b.cfg.Stranger != nil {
-		b.stranger = transport.New(b.cfg.Stranger, transport.Config{})
-		defer b.stranger.Close()
-	}
 	defer stop()
 
 	start := func(task func(context.Context) error) {
@@ -310,6 +305,20 @@ func (b *Bridge) Run(ctx context.Context) error {
 	default:
 	}
 	return ctx.Err()
+}
+
+// listen opens the bridge's endpoints, and returns a function that closes them.
+func (b *Bridge) listen(handler transport.Handler) (closeAll func()) {
+	b.endpoint = transport.New(b.cfg.Conn, transport.Config{Handler: handler, MaxTransfers: maxTransfers, ReplyMemory: replyMemory, Sessions: peersRemembered})
+	if b.stranger = b.endpoint; b.cfg.Stranger != nil {
+		b.stranger = transport.New(b.cfg.Stranger, transport.Config{})
+	}
+	return func() {
+		if b.stranger != b.endpoint {
+			b.stranger.Close()
+		}
+		b.endpoint.Close()
+	}
 }
 
 // fail ends the run with an error.

@@ -54,9 +54,9 @@ func (n *network) read(key item.Key) (err error) {
 // A harm is done to each file of a stopped peer.
 type harm func(d disk.FS, name string) error
 
-func removal(prefix string) harm {
+func removal(prefixes ...string) harm {
 	return func(d disk.FS, name string) error {
-		if !strings.HasPrefix(name, prefix) {
+		if !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
 			return nil
 		}
 		return d.Remove(name)
@@ -153,7 +153,7 @@ func TestEachLostItemFailsTheCheckUntilABridgeHasRun(t *testing.T) {
 		}},
 		"tile": {short, 1, func(n *network) (item.Key, harm) { return n.fileOf("tiles", index.Tile(7).Key()) }},
 		"epoch hashes": {long, history.EpochSize + 68, func(*network) (item.Key, harm) {
-			return item.BundleKey(history.EpochSize + 70), removal("history.1")
+			return item.BundleKey(history.EpochSize + 70), removal("history.1", "epochs-")
 		}},
 	} {
 		for name, m := range modes {

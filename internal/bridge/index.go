@@ -36,11 +36,8 @@ var errIndexGone = errors.New("the blocks are settled, but pages or tiles are mi
 // indexRange returns the blocks up to last whose pages the bridge places. Bridges that divide a chain among them place each page and tile once.
 func (c *Config) indexRange(last uint64) blockset.Range { return expected.Indexed(c.From, last) }
 
-// publishIndex places the pages of each table once it is signed, and the tiles, until ctx ends.
+// publishIndex places the pages of each table once it is signed, and the tiles, until ctx ends. It also places what a census has missed, epochs too.
 func (b *Bridge) publishIndex(ctx context.Context) error {
-	if b.cfg.Index == nil {
-		return nil
-	}
 	older, tip := newLane(b, backfill, indexShare), newLane(b, urgent, indexTipShare)
 	older.shuffles = b.shuffler != nil
 	backlog := newBacklog()
@@ -60,7 +57,9 @@ func (b *Bridge) publishIndex(ctx context.Context) error {
 			}
 		}
 	})
-	tasks.Go(func() error { return b.followIndex(placing, tip, backlog) })
+	if b.cfg.Index != nil {
+		tasks.Go(func() error { return b.followIndex(placing, tip, backlog) })
+	}
 	return b.outliveIndex(ctx, tasks.Wait())
 }
 
@@ -142,7 +141,7 @@ func (b *Bridge) indexSize(ctx context.Context) (size uint64, err error) {
 	return size, err
 }
 
-// An indexJob is one page or tile to place.
+// An indexJob is one page, tile or epoch to place.
 type indexJob struct {
 	loaded
 	key item.Key
@@ -168,7 +167,7 @@ func (l *lane) indexJobs(ctx context.Context, blocks iter.Seq[uint64]) iter.Seq[
 
 // lostJobs yields some items that a census has missed.
 func (l *lane) lostJobs(lost expected.Set) iter.Seq[indexJob] {
-	l.cfg.Logger.Warn("publishing lost pages of the index again", "items", lost.Len())
+	l.cfg.Logger.Warn("publishing pages, tiles or epochs that the peers lack", "items", lost.Len())
 	return func(yield func(indexJob) bool) {
 		for block, key := range lost.Items() {
 			if !yield(indexJob{loaded{number: block, group: newGroup(1, l.room, func() {}, func() {})}, key}) {
@@ -178,7 +177,7 @@ func (l *lane) lostJobs(lost expected.Set) iter.Seq[indexJob] {
 	}
 }
 
-// restoreIndex has some pages and tiles placed again. If the index's lane is busy, a later census finds them again.
+// restoreIndex has some pages, tiles and epochs placed again. If the index's lane is busy, a later census finds them again.
 func (b *Bridge) restoreIndex(lost expected.Set) {
 	if len(lost) == 0 {
 		return
@@ -203,12 +202,16 @@ func (l *lane) loadIndex(ctx context.Context, jobs iter.Seq[indexJob]) iter.Seq[
 	})
 }
 
-// readIndex asks the source for a page or a tile once, and verifies it.
+// readIndex asks the source for a page, a tile or an epoch once, and verifies it.
 func (b *Bridge) readIndex(ctx context.Context, block uint64, key item.Key) (it item.Item, header history.Proven, err error) {
 	if err = b.log.Fill(ctx, b.cfg.Source, block/history.EpochSize); err != nil {
 		return it, header, err
 	}
 	if header, err = b.log.Header(block); err != nil {
+		return it, header, err
+	}
+	if key.Kind == item.Epoch {
+		it, err = b.epochItem(ctx, block/history.EpochSize)
 		return it, header, err
 	}
 	if it, err = b.cfg.Index.IndexItem(ctx, key); err != nil {

@@ -3,7 +3,6 @@ package bridge
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -15,7 +14,7 @@ import (
 )
 
 // A peer takes a kind of item that it does not know for junk: it rejects the whole offer, and shuns its
-// sender. So it is offered a page or a tile only once it has understood a read of one.
+// sender. So it is offered a page, a tile or an epoch only once it has understood a read of that kind, or of a later one.
 
 const (
 	// upgradeCheck is how soon a peer that did not is asked again.
@@ -24,30 +23,38 @@ const (
 	maxIndexers = 1 << 15
 )
 
-var errUnknownKind = errors.New("the peer must be upgraded to keep the index")
+var errUnknownKind = errors.New("the peer must be upgraded to keep this kind of item")
 
-func ofIndex(key item.Key) bool { return key.Kind == item.Page || key.Kind == item.Tile }
+// newestKey returns a key of the newest kind among some lots. Kinds are numbered in the order in which peers learnt them.
+func newestKey(lots []admit.Lot) (newest item.Key) {
+	for _, l := range lots {
+		if key := l.Records[0].Key; key.Kind > newest.Kind {
+			newest = key
+		}
+	}
+	return newest
+}
 
 // beyond reports whether a lot is of a kind that a peer has lately not known.
 func (l *lot) beyond(p *peer, now time.Time) bool {
-	return now.Before(p.noIndexUntil) && ofIndex(l.records[0].Key)
+	return now.Before(p.unknownUntil) && l.records[0].Key.Kind >= p.unknown
 }
 
-// indexers are the peers that know the index's items. It is safe for concurrent use.
+// indexers has the newest kind that each peer has shown that it knows. It is safe for concurrent use.
 type indexers struct {
 	mu    sync.Mutex
-	known *recent.Map[transport.Contact, struct{}]
+	known *recent.Map[transport.Contact, item.Kind]
 }
 
 // confirm returns nil if a peer knows every kind of item in a batch, and [errUnknownKind] if it does not.
 func (x *indexers) confirm(ctx context.Context, e *transport.Endpoint, peer transport.Contact, batch admit.Batch) error {
-	i := slices.IndexFunc(batch.Lots, func(l admit.Lot) bool { return ofIndex(l.Records[0].Key) })
+	key := newestKey(batch.Lots)
 	x.mu.Lock()
-	_, known := x.known.Get(peer)
-	if x.mu.Unlock(); known || i < 0 {
+	known, _ := x.known.Get(peer)
+	if x.mu.Unlock(); key.Kind <= max(known, item.Locator) {
 		return nil
 	}
-	read := wire.Read{Key: batch.Lots[i].Records[0].Key, Known: 1, To: 1, Probe: true, Upkeep: true}
+	read := wire.Read{Key: key, Known: 1, To: 1, Probe: true, Upkeep: true}
 	if _, err := e.Do(ctx, peer, transport.Ask{Body: read.Encode(), Class: transport.Urgent, Limit: transport.UsualReply}); errors.Is(err, transport.ErrReset) {
 		return errUnknownKind
 	} else if err != nil {
@@ -55,7 +62,7 @@ func (x *indexers) confirm(ctx context.Context, e *transport.Endpoint, peer tran
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.known.Put(peer, struct{}{})
+	x.known.Put(peer, key.Kind)
 	return nil
 }
 

@@ -76,3 +76,25 @@ func TestNewBlocksReachPeersThatCannotTakeTheIndex(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEpochsLastBlockWaitsForFivePeersThatKnowEpochs(t *testing.T) {
+	const last = history.EpochSize - 1
+	var upgraded atomic.Int32
+	upgraded.Store(item.Quorum - 1)
+	earlier := intercept(wire.TypeRead, func(_ context.Context, peer int, req transport.Request) (transport.Response, bool) {
+		q, err := wire.DecodeRead(req.Body)
+		return transport.Response{}, err == nil && q.Key.Kind == item.Epoch && peer >= int(upgraded.Load())
+	})
+	simulate(t, layout{peers: item.Copies, blocks: last + 1, blockScale: 0.01, amend: earlier}, func(t *testing.T, n *network) {
+		r := n.bridge(bridge.Config{From: last - 1, To: last + 1})
+		time.Sleep(time.Minute)
+		if s := r.Status(); s.Stored != 2 || r.Progress().Stored.Has(last) || !strings.Contains(s.Advice, "4 must be upgraded") {
+			t.Errorf("the bridge says %+v", s)
+		}
+		upgraded.Store(item.Copies)
+		n.await([]*run{r}, 3*time.Minute)
+		if hosts := len(n.copies()[item.EpochKey(0)]); hosts < item.Quorum {
+			t.Errorf("the epoch is on %d hosts", hosts)
+		}
+	})
+}

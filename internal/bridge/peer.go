@@ -96,8 +96,9 @@ type peer struct {
 	pinging           bool
 	// signedFor has the points of the shards that it has signed for, if the bridge will take stock.
 	signedFor map[uint64]bool
-	// noIndexUntil is when it may be offered pages and tiles again.
-	noIndexUntil time.Time
+	// unknown is a kind of item that it does not know, and unknownUntil when it may be offered that and later ones again.
+	unknown      item.Kind
+	unknownUntil time.Time
 
 	// promised is the bytes that open offers have others pull from it, and pullers wait for that to fall.
 	promised int

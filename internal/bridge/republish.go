@@ -33,7 +33,7 @@ type loss struct {
 	shards []item.Shard // that lack locators
 	// incomplete are blocks of which a census has missed a locator. Its sample cannot tell which other shards lack some.
 	incomplete []uint64
-	// index has the pages and tiles.
+	// index has the pages, tiles and epochs.
 	index expected.Set
 }
 
@@ -101,7 +101,7 @@ func (b *Bridge) recheck(ctx context.Context, earlier Progress) error {
 	}
 }
 
-// endWithIndex returns once all that the lane has published is settled, and then some pages and tiles. The lane can take no more.
+// endWithIndex returns once all that the lane has published is settled, and then some pages, tiles and epochs. The lane can take no more.
 func (l *lane) endWithIndex(ctx context.Context, lost expected.Set) error {
 	if err := l.drain(ctx); err != nil || len(lost) == 0 {
 		return err
@@ -158,6 +158,7 @@ func (w *watch) look(ctx context.Context, placed Progress, again ...uint64) (l l
 		return loss{}, false
 	}
 	w.expected, l.index = c.Peers, c.MissingIndex(w.indexDue(c, placed.Indexed))
+	maps.Copy(l.index, c.MissingEpochs(w.epochsDue(c, settled)))
 	// A census sees no block past the peers' checkpoint, and those that are back with old disks hear of no newer one by themselves.
 	if whole = settled.Union(placed.Indexed).Span().To <= c.Newest+1; !whole {
 		w.announce(ctx)

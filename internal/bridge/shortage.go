@@ -38,7 +38,7 @@ func (pl *planner) shortage() shortage {
 	advice := fmt.Sprintf("%v is on %d hosts of the %d that it needs; %d peers are known, %d have no room, and %d do not give back what they sign for",
 		l.records[0].Key, l.holders(), item.Quorum, len(pl.listing), peers[full], peers[suspect])
 	if earlier > 0 {
-		advice += fmt.Sprintf("; %d must be upgraded to keep the index, for which no block waits", earlier)
+		advice += fmt.Sprintf("; %d must be upgraded to keep that kind of item", earlier)
 	}
 	if pl.hasQuorumOf(func(p *peer) bool { return p.standing == full || coming(p) }) {
 		return shortage{NoRoom, advice}

@@ -32,7 +32,7 @@ func intercept(kind wire.Type, answer func(ctx context.Context, peer int, req tr
 		cfg.Wrap = func(honest transport.Handler) transport.Handler {
 			rest := conduct(honest)
 			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
-				if req.Proved && bytes.HasPrefix(req.Body, []byte{byte(kind)}) {
+				if (req.Proved || kind == wire.TypeRead) && bytes.HasPrefix(req.Body, []byte{byte(kind)}) {
 					if resp, answered := answer(ctx, i, req); answered {
 						return resp
 					}

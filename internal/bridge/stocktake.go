@@ -147,7 +147,7 @@ func (b *Bridge) newStocktake() *stocktake {
 		for k, kind := range holdings.Kinds {
 			if kind == item.Locator {
 				s.want[k], s.exact = b.ledger.count(shard, blockset.Through(b.cfg.From, b.cfg.To))
-			} else if kind == item.Bundle || indexed {
+			} else if kind == item.Bundle || kind == item.Epoch || indexed {
 				s.want[k] = int(t.expected(shard, kind).Of(t.blocks).Len())
 			}
 		}

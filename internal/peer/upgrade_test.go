@@ -27,7 +27,7 @@ func TestAnUpgradeThatStumblesLosesNoRecord(t *testing.T) {
 		node.Disk = disktest.NewMem()
 		for name := range names {
 			if strings.HasPrefix(name, "journal") {
-				err = errors.Join(err, disk.Replace(node.Disk, strings.Replace(name, ".v5-", ".v3-", 1), make([]byte, 1<<16)))
+				err = errors.Join(err, disk.Replace(node.Disk, strings.Replace(name, ".v6-", ".v3-", 1), make([]byte, 1<<16)))
 			}
 		}
 		identity := bytes.Repeat(codec.Seal(append([]byte("twid\x01"), make([]byte, 32)...)), 2)

@@ -9,7 +9,7 @@
 **Fix.** Keepers on five hosts must show each epoch, as for a stored block. A smaller network can store nothing new, so it has no use for a newer pin.
 A lookup that finds nobody no longer falls back on the root file's entries, which need not be keepers.
 
-**Test.** `TestAPinNeedsKeepersOnFiveHosts`.
+**Test.** `TestAPinNeedsFiveHosts`. [Items](../epochs-as-items.md) have since replaced the keepers.
 
 **Cost.** `pin` fails while fewer than five hosts are in reach.
 

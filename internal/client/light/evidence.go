@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/api/evidence"
@@ -40,8 +39,8 @@ func evidenceRefusal(err error) error {
 }
 
 // Link completes a proof that stops short of the pin of the client's root file. It asks more peers for
-// the link after each [transport.RetryTime], until ctx ends. Meanwhile it asks the block's holders for its header,
-// since they may be the only ones that know the block's epoch. If nobody delivers, the error wraps short.
+// the link after each [transport.RetryTime], until ctx ends. Meanwhile it reads the block's header
+// and its epoch's item, since their holders may be the only ones that know the epoch. If nobody delivers, the error wraps short.
 func (c *Client) Link(ctx context.Context, short *history.Unlinked) (history.Proven, error) {
 	defer c.serve(ctx)()
 	var calls panics.Group
@@ -64,6 +63,14 @@ func (c *Client) Link(ctx context.Context, short *history.Unlinked) (history.Pro
 			decide(short.Match(head.Header))
 		}
 	})
+	calls.Go(func() {
+		if short.PastPin() {
+			return
+		}
+		if epoch, err := c.fetcher.Get(ctx, fetch.Want{Key: item.EpochKey(short.Block() / history.EpochSize)}); err == nil {
+			decide(short.Across(epoch.Header, item.EpochHashes(epoch.Parts[0].Data)))
+		}
+	})
 	rounds := time.NewTicker(transport.RetryTime)
 	defer rounds.Stop()
 	for again := false; ; again = true {
@@ -71,8 +78,7 @@ func (c *Client) Link(ctx context.Context, short *history.Unlinked) (history.Pro
 			if short.PastPin() {
 				return
 			}
-			keepers := c.fetcher.Table().Nearest(logsync.KeeperPoint(short.Block()/history.EpochSize), checkpointPeers)
-			for _, peer := range slices.Concat(keepers, c.fetcher.Peers(ctx, checkpointPeers, again)) {
+			for _, peer := range c.fetcher.Peers(ctx, checkpointPeers, again) {
 				calls.Go(func() { decide(c.linkFrom(ctx, peer, short)) })
 			}
 		})

@@ -235,38 +235,6 @@ func TestAnIdleBridgeTellsItsPeersInTurn(t *testing.T) {
 	})
 }
 
-func TestAStrangerMakesAPeerKeepOnlyTrueEpochsSinceItsPin(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n := newNetwork(t)
-		root := grow(n.chain, 3*history.EpochSize+5).Root(8)
-		grow(n.chain, 9*history.EpochSize)
-		peer := n.add(historytest.NewLog(root, n.chain), nil)
-		n.source = n.chain
-		honest := n.add(historytest.NewLog(root, n.chain), nil)
-		liar := n.add(history.NewLog(root), transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
-			response := honest.Serve(ctx, req)
-			if len(response.Body) > 32*history.EpochSize {
-				response.Body[1] ^= 1
-			}
-			return response
-		}))
-		for _, c := range []struct {
-			from  *node
-			first uint64 // of the epochs that the peer has afterwards
-		}{{liar, 8}, {honest, 3}} {
-			if _, err := (request{kind: TypeKeep, count: maxHashes}).call(t.Context(), c.from.endpoint, peer.contact, 0, 1); err != nil {
-				t.Fatal(err)
-			}
-			time.Sleep(time.Minute)
-			for epoch := range uint64(9) {
-				if _, err := peer.log.Header(epoch * history.EpochSize); (err == nil) != (epoch >= c.first) {
-					t.Errorf("epoch %d, where %d should be the first: %v", epoch, c.first, err)
-				}
-			}
-		}
-	})
-}
-
 // canned is a caller that gets one reply to every request.
 type canned []byte
 

@@ -22,7 +22,7 @@ func (s *Syncer) Serve(ctx context.Context, req transport.Request) transport.Res
 		hashes [][32]byte
 	)
 	// Neither a pull from a forged address, nor a long list for one, is worth making.
-	if !req.Proved && (q.kind == TypeAnnounce || q.kind == TypeKeep || 32*q.hashes() > req.Room) {
+	if !req.Proved && (q.kind == TypeAnnounce || 32*q.hashes() > req.Room) {
 		return transport.Response{NeedProof: true}
 	}
 	switch q.kind {
@@ -50,11 +50,6 @@ func (s *Syncer) Serve(ctx context.Context, req transport.Request) transport.Res
 	case TypeLink:
 		class = transport.Client
 		body, err = log.ProveLink(history.Gap{Block: q.number, Height: q.count, Pin: q.pin})
-	case TypeKeep:
-		select {
-		case s.keeps <- keep{transport.Contact{Addr: req.From}, q.number, q.number + uint64(min(q.count, keptTogether))}:
-		default: // the caller asks again
-		}
 	case TypeAnnounce:
 		s.announced(transport.Contact{Addr: req.From}, q.number)
 	default:

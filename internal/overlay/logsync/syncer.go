@@ -53,6 +53,8 @@ type Config struct {
 	Source history.Feed
 	// Glean, if not nil, returns what the node's stored items show of an epoch, or nil. It may be slow.
 	Glean func(epoch uint64) *Gleanings
+	// Fetch, if not nil, reads the header hashes in an epoch's item from its holders.
+	Fetch func(ctx context.Context, epoch uint64) ([][32]byte, error)
 	// Logger, if not nil, is told of conflicting checkpoints and failed writes.
 	Logger *slog.Logger
 }
@@ -61,7 +63,7 @@ type Config struct {
 type Syncer struct {
 	cfg     Config
 	wake    chan struct{}
-	keeps   chan keep
+	lacks   chan struct{} // is signalled at each poll at which an epoch is missing
 	gleaner *gleaner
 	// unsaved says that the last save failed. Only Run touches it.
 	unsaved bool
@@ -84,7 +86,7 @@ type lead struct {
 func New(cfg Config) *Syncer {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	return &Syncer{
-		cfg: cfg, wake: make(chan struct{}, 1), keeps: make(chan keep, maxKeeps), gleaner: newGleaner(cfg.Glean),
+		cfg: cfg, wake: make(chan struct{}, 1), lacks: make(chan struct{}, 1), gleaner: newGleaner(cfg.Glean),
 		shunned: recent.New[netip.AddrPort, time.Time](64), asked: recent.New[netip.AddrPort, time.Time](64),
 		chosen: recent.New[netip.AddrPort, time.Time](64),
 	}
@@ -147,7 +149,7 @@ func (s *Syncer) Run(ctx context.Context, c routing.Caller) {
 	for range fanOut {
 		tasks.Go(func() { s.tell(ctx, c) })
 	}
-	tasks.Go(func() { s.keepEpochs(ctx, c) })
+	tasks.Go(func() { s.fetchEpochs(ctx) })
 
 	slots := make(chan struct{}, maxPulls)
 	start := func(l lead) {
@@ -180,7 +182,10 @@ func (s *Syncer) Run(ctx context.Context, c routing.Caller) {
 		case <-poll.C:
 			s.scrub()
 			s.save()
-			peer, ok := s.peerToPoll()
+			if len(s.cfg.Log.Missing()) > 0 {
+				beat.Signal(s.lacks)
+			}
+			peer, ok := s.drawNear(rand.Uint64(), evenDraw)
 			if ok {
 				start(lead{from: peer})
 			}
@@ -268,12 +273,23 @@ func (s *Syncer) tell(ctx context.Context, c routing.Caller) {
 	}
 }
 
-// peerToPoll draws any peer or, half of the time while an epoch is missing, one of that epoch's keepers.
-func (s *Syncer) peerToPoll() (transport.Contact, bool) {
-	if missing := s.cfg.Log.Missing(); len(missing) > 0 && rand.IntN(2) == 0 {
-		return s.drawNear(KeeperPoint(missing[rand.IntN(len(missing))]), keepersAsked)
+// fetchEpochs reads the items of missing epochs in random order, apart from the pulls, so that no search holds up a checkpoint.
+// After one that is not found it waits for the next poll, since nobody may have it.
+func (s *Syncer) fetchEpochs(ctx context.Context) {
+	for log := s.cfg.Log; s.cfg.Fetch != nil; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.lacks:
+		}
+		missing := log.Missing()
+		for _, i := range rand.Perm(len(missing)) {
+			hashes, err := s.cfg.Fetch(ctx, missing[i])
+			if err != nil || len(hashes) != history.EpochSize || !log.Rebuild(missing[i], (*Gleanings)(hashes)) {
+				break
+			}
+		}
 	}
-	return s.drawNear(rand.Uint64(), evenDraw)
 }
 
 // nextPartner draws among the peers that have waited longest for their turn, so that a small network's are all told. It may find none.

@@ -41,12 +41,10 @@ const (
 	TypeGleanings wire.Type = 0x26
 	// TypeLink asks for the path from the node of a height over a block, up to a pin of a size.
 	TypeLink wire.Type = 0x27
-	// TypeKeep asks a peer to take a run of epochs from the caller, and to keep them.
-	TypeKeep wire.Type = 0x50
 )
 
 // Types lists the requests that a [Syncer] serves.
-var Types = []wire.Type{TypeNewest, TypeTip, TypeEpochRoots, TypeHeaderHashes, TypeAnnounce, TypeRemnant, TypeGleanings, TypeLink, TypeKeep}
+var Types = []wire.Type{TypeNewest, TypeTip, TypeEpochRoots, TypeHeaderHashes, TypeAnnounce, TypeRemnant, TypeGleanings, TypeLink}
 
 // The first byte of a reply.
 const (
@@ -91,7 +89,7 @@ func (q request) hashes() int {
 	switch q.kind {
 	case TypeRemnant, TypeGleanings:
 		return history.EpochSize
-	case TypeLink, TypeKeep:
+	case TypeLink:
 		return 0
 	}
 	return q.count

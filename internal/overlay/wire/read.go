@@ -24,7 +24,7 @@ func ReadKey(r *codec.Reader) item.Key {
 	switch k := (item.Key{Kind: item.Kind(r.Byte())}); k.Kind {
 	case item.Bundle:
 		return item.BundleKey(r.Uvarint())
-	case item.Locator, item.Page, item.Tile:
+	case item.Locator, item.Page, item.Tile, item.Epoch:
 		copy(k.Name[:], r.Take(k.Kind.NameSize()))
 		return k
 	}

@@ -1,6 +1,6 @@
 // Package expected says which items a shard must have.
 //
-// A shard's bundles follow from the chain's length, and so do its pages and tiles. Each kind forms
+// A shard's bundles follow from the chain's length, and so do its pages, tiles and epochs. Each kind forms
 // a [List], which only ever grows at its end. A copy is then a set of positions in the list, and
 // what it lacks is a subtraction. Locators have no list, since their keys are hashes.
 package expected
@@ -9,13 +9,14 @@ import (
 	"iter"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
+	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // Listed reports whether a kind of item has a list.
 func Listed(kind item.Kind) bool {
-	return kind == item.Bundle || kind == item.Page || kind == item.Tile
+	return kind == item.Bundle || kind == item.Page || kind == item.Tile || kind == item.Epoch
 }
 
 // A List is the items of one kind in one shard, in order of the blocks that prove them. It is empty unless the kind is [Listed].
@@ -34,17 +35,24 @@ func (l List) below(block uint64) uint64 {
 		return index.PagesIn(l.Sharding, l.Shard, min(block, index.MaxBlocks))
 	case l.Kind == item.Tile && block > 0:
 		return l.serialsBelow(index.Tiles)
+	case l.Kind == item.Epoch:
+		return l.serialsBelow(block / history.EpochSize)
 	}
 	return 0
 }
 
-// serialsBelow counts the shard's among the blocks, or the tiles, under a number.
+// serialsBelow counts the shard's among the blocks, the tiles or the epochs under a number.
 func (l List) serialsBelow(n uint64) uint64 {
 	first := l.Sharding.FirstBlock(l.Shard)
 	if n <= first {
 		return 0
 	}
 	return (n-1-first)>>l.Sharding + 1
+}
+
+// serial returns the number of the block, the tile or the epoch at a position.
+func (l List) serial(position uint64) uint64 {
+	return position<<l.Sharding | l.Sharding.FirstBlock(l.Shard)
 }
 
 // Of returns the positions of the items that some blocks prove.
@@ -62,8 +70,11 @@ func (l List) OfAll(blocks blockset.Set) (positions blockset.Set) {
 
 // Block returns the block that proves the item at a position.
 func (l List) Block(position uint64) uint64 {
-	if l.Kind == item.Bundle {
-		return position<<l.Sharding | l.Sharding.FirstBlock(l.Shard)
+	switch l.Kind {
+	case item.Bundle:
+		return l.serial(position)
+	case item.Epoch:
+		return item.EpochEnd(l.serial(position))
 	}
 	var block uint64
 	for bit := uint64(index.MaxBlocks / 2); bit > 0; bit /= 2 {
@@ -82,7 +93,9 @@ func (l List) key(position, block uint64) item.Key {
 	case item.Page:
 		return index.PageIn(l.Sharding, l.Shard, block, position-l.below(block)).Key()
 	case item.Tile:
-		return index.Tile(position<<l.Sharding | l.Sharding.FirstBlock(l.Shard)).Key()
+		return index.Tile(l.serial(position)).Key()
+	case item.Epoch:
+		return item.EpochKey(l.serial(position))
 	default:
 		return item.BundleKey(block)
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
+	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -16,11 +17,13 @@ func TestTheListsHaveEachItemOnceInTheShardOfItsKey(t *testing.T) {
 				for key := range index.KeysOf(block) {
 					due[key] = block
 				}
-				due[item.BundleKey(block)] = block
+				if due[item.BundleKey(block)] = block; block%history.EpochSize == history.EpochSize-1 {
+					due[item.EpochKey(block/history.EpochSize)] = block
+				}
 			}
 			delete(due, item.BundleKey(0))
 			for shard := range item.Shard(sharding.Count()) {
-				for _, kind := range []item.Kind{item.Bundle, item.Locator, item.Page, item.Tile} {
+				for _, kind := range []item.Kind{item.Bundle, item.Locator, item.Page, item.Tile, item.Epoch} {
 					l := List{kind, sharding, shard}
 					position := l.Of(blocks).From
 					for block, key := range l.Items(blockset.Of(l.Of(blocks))) {

@@ -128,3 +128,22 @@ func TestANeighbourLinksOnlyItsOwnHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEpochsHashesLinkItsBlocksOnlyToTheirOwnPin(t *testing.T) {
+	epochOf := func(b *history.Builder, block uint64) (history.Proven, [][32]byte) {
+		first := block / epoch * epoch
+		return historytest.Header(b, first+epoch-1), must(b.HeaderHashes(t.Context(), first, epoch))
+	}
+	for _, c := range []struct{ block, size, pin uint64 }{{0, 1, 5000}, {3, 100, 4700}, {3, 100, 300}, {599, 600, 4700}, {4610, 4612, 4700}} {
+		short := unlinked(t, anchorAt(c.pin), chain(c.size), c.block)
+		if p, err := short.Across(epochOf(chain(5200), c.block)); err != nil || p.Hash() != header(c.block) {
+			t.Errorf("%+v: %v", c, err)
+		}
+		_, err := short.Across(epochOf(fork(c.size, 5200), c.block))
+		wantErr(t, "a fork's epoch", err, history.ErrInvalid)
+		_, err = short.Across(epochOf(chain(6000), c.block+epoch))
+		wantErr(t, "the next epoch", err, history.ErrInvalid)
+	}
+	_, err := unlinked(t, anchorAt(600), fork(3, 100), 3).Across(epochOf(chain(600), 3))
+	wantErr(t, "a fork's block", err, history.ErrConflict)
+}

@@ -24,6 +24,8 @@ const (
 	Page Kind = 3
 	// Tile is a piece of the state at block 0, which is its block.
 	Tile Kind = 4
+	// Epoch holds the header hashes of one closed epoch. Its block is the epoch's last.
+	Epoch Kind = 5
 )
 
 // NameSize returns how many first bytes of a name the kind uses. The rest are zero.
@@ -33,7 +35,7 @@ func (k Kind) NameSize() int {
 		return 8
 	case Page:
 		return 17
-	case Tile:
+	case Tile, Epoch:
 		return 4
 	}
 	return 32
@@ -71,6 +73,8 @@ func (k Key) AppendTo(b []byte) []byte {
 		return hex.AppendEncode(append(b, "page 0x"...), k.Name[:k.Kind.NameSize()])
 	case Tile:
 		return hex.AppendEncode(append(b, "tile 0x"...), k.Name[:k.Kind.NameSize()])
+	case Epoch:
+		return strconv.AppendUint(append(b, "epoch "...), uint64(bits.Reverse32(binary.BigEndian.Uint32(k.Name[:]))), 10)
 	}
 	return hex.AppendEncode(append(b, "locator 0x"...), k.Name[:])
 }

@@ -80,12 +80,20 @@ func (v Verified) Item() Item { return v.item }
 // Stub returns the piece of history that a holder keeps beside the item.
 func (v Verified) Stub() history.Stub { return v.stub }
 
+// Open is [Verifier.Open] for any kind of item.
+func Open(v Verifier, key Key, header history.Proven, head Part) (Check, error) {
+	if key.Kind == Epoch {
+		return openEpoch(key, header, head)
+	}
+	return v.Open(key, header, head)
+}
+
 // Verify checks that parts are the whole item under key, and nothing more.
 func Verify(v Verifier, key Key, header history.Proven, parts []Part) (Verified, error) {
 	if len(parts) == 0 {
 		return Verified{}, fmt.Errorf("%w: %v has no head", ErrInvalid, key)
 	}
-	check, err := v.Open(key, header, parts[0])
+	check, err := Open(v, key, header, parts[0])
 	if err != nil {
 		return Verified{}, err
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
-// An inventory is every bundle, page and tile of which a census has found a copy. What is lost is the rest of their lists.
+// An inventory is every bundle, page, tile and epoch of which a census has found a copy. What is lost is the rest of their lists.
 type inventory struct {
 	sharding item.Sharding
 	shards   []holdings.Positions
@@ -38,7 +38,7 @@ func (in inventory) blocks(size uint64) (blocks blockset.Set) {
 // index returns how many pages and tiles it has, and the block after the last that proves any.
 func (in inventory) index() (items int, below uint64) {
 	for shard, has := range in.shards {
-		for k := holdings.BlockKinds; k < len(has); k++ {
+		for k := holdings.BlockKinds; k < holdings.EpochKind; k++ {
 			if items += int(has[k].Len()); has[k].Span().To > in.listOf(k, shard).Of(blockset.Range{To: below}).To {
 				below = in.listOf(k, shard).Block(has[k].Span().To-1) + 1
 			}
@@ -49,9 +49,18 @@ func (in inventory) index() (items int, below uint64) {
 
 // MissingIndex returns the pages and tiles that some blocks prove, and of which no copy was found.
 func (c *Census) MissingIndex(blocks blockset.Set) expected.Set {
+	return c.missing(blocks, holdings.BlockKinds, holdings.EpochKind)
+}
+
+// MissingEpochs returns the epochs that end with some blocks, and of which no copy was found.
+func (c *Census) MissingEpochs(blocks blockset.Set) expected.Set {
+	return c.missing(blocks, holdings.EpochKind, len(holdings.Kinds))
+}
+
+func (c *Census) missing(blocks blockset.Set, firstKind, endKind int) expected.Set {
 	missing := expected.Set{}
 	for shard, has := range c.found.shards {
-		for k := holdings.BlockKinds; k < len(has); k++ {
+		for k := firstKind; k < endKind; k++ {
 			list := c.found.listOf(k, shard)
 			if lacks := list.OfAll(blocks).Minus(has[k]); len(lacks) > 0 {
 				missing[list] = lacks

@@ -19,6 +19,7 @@ var (
 	sampleSummary = &Summary{LogSize: 1000, Newer: true, Doubts: true, Filling: true, Spare: 1 << 30, Suspects: []transport.ID{7}, Fresh: blockset.Set{{From: 4, To: 90}}, Claims: []Claim{
 		{Shard: 0, Surplus: true, Contents: Contents{{Count: 3, Bytes: 450_000, Digest: 9}, {}}},
 		{Shard: 9, Contents: Contents{{Count: 5, Bytes: 1, Digest: 2}}, Positions: Positions{{{From: 0, To: 4}, {From: 7, To: 8}}}},
+		{Shard: 11, Contents: Contents{EpochKind: {Count: 1, Bytes: 16_800, Digest: 4}}},
 		{Shard: 200},
 	}}
 	samplePull = Pull{
@@ -120,9 +121,9 @@ func plainSummary(in []byte) []byte {
 		set := r.Byte()
 		flagsAt[i], plain, onAny = len(plain), append(plain, set&^ignored), onAny|set
 		var contents Contents
-		keep(func() { contents = readContents(r, set&index != 0) })
+		keep(func() { contents = readContents(r, set&index != 0, set&(2*index) != 0) })
 		if set&ignored != 0 {
-			readContents(r, false)
+			readContents(r, false, false)
 		}
 		if set&positions != 0 {
 			keep(func() { readPositions(r, contents) })

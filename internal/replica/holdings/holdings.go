@@ -30,7 +30,7 @@ const (
 )
 
 // Kinds lists the kinds of item, in the order in which they are sent.
-var Kinds = [...]item.Kind{item.Bundle, item.Locator, item.Page, item.Tile}
+var Kinds = [...]item.Kind{item.Bundle, item.Locator, item.Page, item.Tile, item.Epoch}
 
 // A Tally sums up a set of items. Equal sets have equal counts and digests.
 type Tally store.Summary
@@ -44,7 +44,7 @@ type Contents [len(Kinds)]Tally
 
 // Same reports whether two shards hold the same items.
 func (c Contents) Same(d Contents) bool {
-	return c[0].Same(d[0]) && c[1].Same(d[1]) && c[2].Same(d[2]) && c[3].Same(d[3])
+	return c[0].Same(d[0]) && c[1].Same(d[1]) && c[2].Same(d[2]) && c[3].Same(d[3]) && c[4].Same(d[4])
 }
 
 // Fewer reports whether c has fewer items than d of any kind.
@@ -67,14 +67,16 @@ func (c Contents) Plus(d Contents) Contents {
 
 // Total sums up the items of all kinds.
 func (c Contents) Total() Tally {
-	return Tally{c.Count(), c.Bytes(), c[0].Digest + c[1].Digest + c[2].Digest + c[3].Digest}
+	return Tally{c.Count(), c.Bytes(), c[0].Digest + c[1].Digest + c[2].Digest + c[3].Digest + c[4].Digest}
 }
 
 // Count returns the number of items of all kinds.
-func (c Contents) Count() int { return c[0].Count + c[1].Count + c[2].Count + c[3].Count }
+func (c Contents) Count() int { return c[0].Count + c[1].Count + c[2].Count + c[3].Count + c[4].Count }
 
 // Bytes returns the size of the items of all kinds.
-func (c Contents) Bytes() int64 { return c[0].Bytes + c[1].Bytes + c[2].Bytes + c[3].Bytes }
+func (c Contents) Bytes() int64 {
+	return c[0].Bytes + c[1].Bytes + c[2].Bytes + c[3].Bytes + c[4].Bytes
+}
 
 // ContentsOf sums up the items of a shard whose blocks are below a number.
 func ContentsOf(s Stock, shard item.Shard, below uint64) (Contents, error) {
@@ -118,31 +120,41 @@ func (t Tally) append(b []byte) []byte {
 	return binary.BigEndian.AppendUint64(binary.AppendUvarint(b, uint64(t.Bytes)), t.Digest)
 }
 
-// BlockKinds is how many of [Kinds] come before the index's, which are sent only for a shard that has any.
-const BlockKinds = 2
+const (
+	// BlockKinds is how many of [Kinds] come before the index's, which are sent only for a shard that has any.
+	BlockKinds = 2
+	// EpochKind is the place of the epochs in [Kinds], after the index's. The same goes for them.
+	EpochKind = 4
+)
 
-func (c Contents) hasIndex() bool { return c[2].Count+c[3].Count > 0 }
+// kindsSent returns how many of [Kinds] a claim has tallies of.
+func (c Contents) kindsSent() int {
+	return kindsSent(c[2].Count+c[3].Count > 0, c[EpochKind].Count > 0)
+}
 
-func kindsSent(index bool) int {
-	if index {
+func kindsSent(index, epochs bool) int {
+	switch {
+	case epochs:
 		return len(Kinds)
+	case index:
+		return EpochKind
 	}
 	return BlockKinds
 }
 
 func (c Contents) append(b []byte) []byte {
-	for _, t := range c[:kindsSent(c.hasIndex())] {
+	for _, t := range c[:c.kindsSent()] {
 		b = t.append(b)
 	}
 	return b
 }
 
-func readContents(r *codec.Reader, index bool) (c Contents) {
-	for k := range kindsSent(index) {
+func readContents(r *codec.Reader, index, epochs bool) (c Contents) {
+	for k := range kindsSent(index, epochs) {
 		c[k] = readTally(r)
 	}
-	if index != c.hasIndex() {
-		r.Fail("no page or tile")
+	if c.kindsSent() != kindsSent(index, epochs) || index && epochs {
+		r.Fail("tallies that the flags do not call for")
 	}
 	return c
 }

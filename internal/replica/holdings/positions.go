@@ -34,14 +34,14 @@ func (p *Positions) runs() (n int) {
 }
 
 func (p *Positions) append(b []byte, of Contents) []byte {
-	for _, set := range p[:kindsSent(of.hasIndex())] {
+	for _, set := range p[:of.kindsSent()] {
 		b = AppendBlocks(b, set)
 	}
 	return b
 }
 
 func readPositions(r *codec.Reader, of Contents) (p Positions) {
-	for k := range kindsSent(of.hasIndex()) {
+	for k := range of.kindsSent() {
 		if p[k] = ReadBlocks(r, min(of[k].Count, r.Len()/2)); p[k] != nil && (!p[k].Valid() || p[k].Len() != uint64(of[k].Count)) {
 			r.Fail("positions that are not the claim's")
 		}

@@ -40,7 +40,7 @@ func (q SummaryRequest) limit() int { return cmp.Or(q.Limit, MaxClaims) }
 
 // replySize bounds the reply.
 func (q SummaryRequest) replySize() int {
-	const header, claim = 128 + 20*maxFresh, 96
+	const header, claim = 128 + 20*maxFresh, 120
 	return header + claim*q.limit() + 2*binary.MaxVarintLen32*q.maxRuns()
 }
 
@@ -166,7 +166,7 @@ func (c Claim) same(d Claim) bool {
 }
 
 func (c Claim) flags(filling bool) byte {
-	return flags(c.Surplus, filling, c.Mirror, false, c.Positions.runs() > 0, c.Contents.hasIndex())
+	return flags(c.Surplus, filling, c.Mirror, false, c.Positions.runs() > 0, c.Contents.kindsSent() == EpochKind, c.Contents.kindsSent() > EpochKind)
 }
 
 // AddPositions completes the answer to a request, as far as a reply has room.
@@ -234,13 +234,13 @@ func ParseSummary(body []byte, sharding item.Sharding) (*Summary, error) {
 		if c.Shard = next + readShard(r); uint32(c.Shard) >= sharding.Count() {
 			r.Fail("no such shard")
 		}
-		var filling, unused, positions, index bool
-		if readFlags(r, &c.Surplus, &filling, &c.Mirror, &unused, &positions, &index); c.Mirror && !c.Surplus {
+		var filling, unused, positions, index, epochs bool
+		if readFlags(r, &c.Surplus, &filling, &c.Mirror, &unused, &positions, &index, &epochs); c.Mirror && !c.Surplus {
 			r.Fail("a mirror that is not surplus")
 		}
-		c.Contents, s.Filling = readContents(r, index), s.Filling || filling
+		c.Contents, s.Filling = readContents(r, index, epochs), s.Filling || filling
 		if unused {
-			readContents(r, false)
+			readContents(r, false, false)
 		}
 		if positions {
 			c.Positions = readPositions(r, c.Contents)

@@ -88,7 +88,7 @@ func (sv *Service) drop(grain item.Grain, proved planner.Proved) error {
 	}
 	return sv.store.DropProved(store.Proof{
 		Shard: h.Shard, Grain: grain, Bundles: store.Summary(h.All[0]), Locators: store.Summary(h.All[1]), Shown: holdings.DoubtOf(doubts, h.Shard).Items,
-		Pages: store.Summary(h.All[2]), Tiles: store.Summary(h.All[3]),
+		Pages: store.Summary(h.All[2]), Tiles: store.Summary(h.All[3]), Epochs: store.Summary(h.All[4]),
 	})
 }
 
@@ -148,7 +148,7 @@ func unreadable(ours provable) (lines []string) {
 			lines = append(lines, what+" "+set.String())
 		}
 	}
-	for k, what := range [len(blocks)]string{"the bundles", "some locators", "some pages", "some tiles"} {
+	for k, what := range [len(blocks)]string{"the bundles", "some locators", "some pages", "some tiles", "the epochs"} {
 		list(what+" of blocks", blocks[k])
 	}
 	list("whatever the peer could neither read nor name, in shards", shards)

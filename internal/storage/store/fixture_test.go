@@ -263,7 +263,8 @@ func (s *Store) Drop(shards ...item.Shard) error {
 		if err = errors.Join(err1, err2); err == nil {
 			pages, _ := s.Summary(shards[i], item.Page, All)
 			tiles, _ := s.Summary(shards[i], item.Tile, All)
-			err = s.DropProved(Proof{Shard: shards[i], Bundles: bundles, Locators: locators, Pages: pages, Tiles: tiles})
+			epochs, _ := s.Summary(shards[i], item.Epoch, All)
+			err = s.DropProved(Proof{Shard: shards[i], Bundles: bundles, Locators: locators, Pages: pages, Tiles: tiles, Epochs: epochs})
 		}
 		if errors.Is(err, ErrChanged) {
 			err = nil

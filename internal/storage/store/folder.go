@@ -27,12 +27,12 @@ var ErrOtherNetwork = errors.New("the folder holds the data of another network")
 // A folder's version is in the name of its journal. Data files and indexes
 // have in theirs the version in which their own format last changed.
 const (
-	folderVersion = "5"
+	folderVersion = "6"
 	tableVersion  = "2"
 )
 
 // folderVersions are those that open, newest first.
-var folderVersions = []string{folderVersion, "4", "3", tableVersion}
+var folderVersions = []string{folderVersion, "5", "4", "3", tableVersion}
 
 // A tableID is a kind and a shard. The pool of blobs has shards of its own.
 type tableID uint32
@@ -46,8 +46,8 @@ const (
 const blobTables = 16
 
 var (
-	kindNames = [...]string{blobKind: "blobs", item.Bundle: "bundles", item.Locator: "locators", item.Page: "pages", item.Tile: "tiles", codeKind: "code"}
-	itemKinds = [...]item.Kind{item.Bundle, item.Locator, item.Page, item.Tile}
+	kindNames = [...]string{blobKind: "blobs", item.Bundle: "bundles", item.Locator: "locators", item.Page: "pages", item.Tile: "tiles", item.Epoch: "epochs", codeKind: "code"}
+	itemKinds = [...]item.Kind{item.Bundle, item.Locator, item.Page, item.Tile, item.Epoch}
 )
 
 func tableOf(kind item.Kind, shard item.Shard) tableID { return tableID(kind)<<24 | tableID(shard) }
@@ -214,10 +214,10 @@ type sizedFile struct {
 
 func (f *folder) list() (l listing, err error) {
 	var indexed []tableID
-	journal := f.journalOf(folderVersion)
+	journals := []string{f.journalOf(folderVersion), f.journalOf("5")} // they differ only in the kinds of item
 	err = f.fs.Walk(func(name string, size int64) {
 		l.digest += digestOfFile(name, size)
-		switch l.current = l.current || name == journal; {
+		switch l.current = l.current || slices.Contains(journals, name); {
 		case name == f.journalFile:
 			l.hasJournal, l.journalSize = true, size
 		case f.isNamed(name, manifestPrefix):

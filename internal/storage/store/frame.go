@@ -48,14 +48,18 @@ type head struct {
 	name  [32]byte
 }
 
-// nameOf returns the name in an item's frame. The keys of pages and tiles end in zeros, and may
+// nameOf returns the name in an item's frame. The keys of pages, tiles and epochs end in zeros, and may
 // begin alike. Their names end with the kind and the middle of the key, so that their ids differ.
 func nameOf(key item.Key) [32]byte {
-	if key.Kind == item.Page || key.Kind == item.Tile {
+	if namesKind(key.Kind) {
 		key.Name[24] = byte(key.Kind)
 		copy(key.Name[27:], key.Name[8:13])
 	}
 	return key.Name
+}
+
+func namesKind(kind item.Kind) bool {
+	return kind == item.Page || kind == item.Tile || kind == item.Epoch
 }
 
 // keyOf is the inverse of [nameOf].

@@ -2,8 +2,10 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
+	"github.com/larchain/tracewell/internal/proof/history"
 	chainindex "github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -49,7 +51,7 @@ func TestPagesAndTilesAreKept(t *testing.T) {
 
 func TestSalvageTellsEveryKind(t *testing.T) {
 	mem, m := disktest.NewMem(), newMaker(1)
-	s, items := open(t, mem, roomy), m.everyKind()
+	s, items := open(t, mem, roomy), append(m.everyKind(), epochs()...)
 	must(t, errors.Join(s.Put(items), s.Drop(0, 1, 2, 3, 4, 5, 6, 7), s.Close()))
 	var frames []byte
 	for _, v := range items {
@@ -108,5 +110,34 @@ func TestMissingPagesAndTilesHoldBackADrop(t *testing.T) {
 			proof.Shown = held
 			must(t, s.DropProved(proof))
 		}
+	}
+}
+
+// epochs returns the item of each epoch of the test's chain.
+func epochs() (items []item.Verified) {
+	hashes := make([][32]byte, testBlocks)
+	for i, h := range headers() {
+		hashes[i] = h.Hash()
+	}
+	for epoch := range uint64(testBlocks / history.EpochSize) {
+		it := item.NewEpoch(epoch, hashes[epoch*history.EpochSize:][:history.EpochSize])
+		items = append(items, verified(it.Key, it.Block, it.Parts...))
+	}
+	return items
+}
+
+func TestAnEpochIsKeptAndMissedLikeAnyItem(t *testing.T) {
+	mem, items := disktest.NewMem(), epochs()
+	s := open(t, mem, roomy)
+	must(t, s.Put(items))
+	holdsExactly(t, open(t, mem.Clone().PowerLoss(nil), roomy), items)
+	it, shard := items[3].Item(), shardOf(items[3])
+	if err := s.DropProved(Proof{Shard: shard}); !errors.Is(err, ErrChanged) {
+		t.Errorf("a proof without the epoch gives %v", err)
+	}
+	must(t, s.Close())
+	takeOut(t, mem, s.stem(tableOf(item.Epoch, shard)))
+	if d := open(t, mem, roomy).Doubts(); len(d) != 1 || !slices.Equal(d[0].Items, []Missing{{item.Epoch, it.Block, Digest(it.Key)}}) {
+		t.Errorf("the doubts are %v", d)
 	}
 }

@@ -5,12 +5,13 @@ import (
 	"math/bits"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
+	"github.com/larchain/tracewell/internal/proof/history"
 	chainindex "github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // A position numbers an item among all of its kind that a shard can have, so a few runs of
-// them name a table's items. Bundles, pages and tiles have one. Locators and code have none.
+// them name a table's items. Only locators and code have none.
 
 func (id tableID) hasPositions() bool { return !id.isCode() && id.kind() != item.Locator }
 
@@ -19,6 +20,8 @@ func (f *folder) position(id tableID, e entry) (at uint64, ok bool) {
 	switch id.kind() {
 	case item.Bundle:
 		return e.block >> f.sharding, true
+	case item.Epoch:
+		return e.block / history.EpochSize >> f.sharding, true
 	case item.Tile:
 		return uint64(bits.Reverse32(keyStart(e, chainindex.Tile(0).Key()))) >> f.sharding, true
 	case item.Page:
@@ -54,9 +57,12 @@ func (f *folder) itemsAt(id tableID, positions blockset.Set) iter.Seq[Missing] {
 		for at := range positions.Values() {
 			block := at<<f.sharding | f.sharding.FirstBlock(id.shard())
 			key := item.BundleKey(block)
-			if id.kind() == item.Tile {
+			switch id.kind() {
+			case item.Epoch:
+				key, block = item.EpochKey(block), item.EpochEnd(block)
+			case item.Tile:
 				key, block = chainindex.Tile(block).Key(), 0
-			} else if id.kind() == item.Page {
+			case item.Page:
 				page := chainindex.PageAt(f.sharding, id.shard(), at)
 				key, block = page.Key(), page.Last()
 			}

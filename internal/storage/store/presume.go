@@ -105,7 +105,7 @@ var presumedFile = segment{}
 // blockSpan spans the blocks of the bundles, locators and pages that the store lists or misses.
 func (s *Store) blockSpan() (blocks Range) {
 	for _, id := range slices.Collect(s.tableIDs) {
-		if t := s.lookIn(id); !id.isCode() && id.kind() != item.Tile {
+		if t := s.lookIn(id); !id.isCode() && id.kind() != item.Tile && id.kind() != item.Epoch {
 			if t.total.Count > 0 {
 				blocks = spanning(blocks, t.blocks)
 			}

@@ -97,8 +97,8 @@ func TestAReleasedFolderOpensWhole(t *testing.T) {
 
 func TestANewerFolderIsRefused(t *testing.T) {
 	mem := disktest.NewMem()
-	must(t, mem.WriteAt(open(t, mem, roomy).journalOf("6"), nil, 0))
-	if _, err := tryOpen(mem, roomy, testConfig); err == nil || !strings.Contains(err.Error(), "format 6") {
+	must(t, mem.WriteAt(open(t, mem, roomy).journalOf("7"), nil, 0))
+	if _, err := tryOpen(mem, roomy, testConfig); err == nil || !strings.Contains(err.Error(), "format 7") {
 		t.Errorf("Open = %v", err)
 	}
 }

@@ -187,7 +187,7 @@ func (s *Store) homeOf(h head, body []byte) tableID {
 		if h.block == 0 && new(parsed).parse(s.salt, body) != nil {
 			return blobTable(h.name)
 		}
-		if key = keyOf(item.Kind(h.name[24]), h.name); key.Kind != item.Page && key.Kind != item.Tile || nameOf(key) != h.name {
+		if key = keyOf(item.Kind(h.name[24]), h.name); !namesKind(key.Kind) || nameOf(key) != h.name {
 			key = item.LocatorKey(h.name)
 		}
 	}

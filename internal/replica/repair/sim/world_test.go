@@ -190,7 +190,7 @@ func (o *options) kinds(s items) [len(holdings.Kinds)]items {
 	if o.index {
 		pages, tiles = s&(0x44444444<<32), s&(0x88888888<<32)
 	}
-	return [...]items{s & bundles, s &^ (bundles | pages | tiles), pages, tiles}
+	return [...]items{s & bundles, s &^ (bundles | pages | tiles), pages, tiles, 0}
 }
 
 func (w *world) contents(s items) (c holdings.Contents) {
