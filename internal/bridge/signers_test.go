@@ -293,7 +293,11 @@ func TestAnOutageWhileTakingStockIsNoLoss(t *testing.T) {
 			time.AfterFunc(time.Minute, n.sim.Heal)
 		}))
 		source, began := &countingSource{Source: n.archive}, time.Now()
-		n.await([]*run{n.bridge(bridge.Config{To: blocks, Source: source})}, 2*time.Minute)
+		r := n.bridge(bridge.Config{To: blocks, Source: source})
+		if time.Sleep(50 * time.Second); r.Status().State != bridge.NoPeers {
+			t.Errorf("the bridge says %+v", r.Status())
+		}
+		n.await([]*run{r}, 70*time.Second)
 		if reads := source.reads.Load(); reads != blocks || time.Since(began) < time.Minute {
 			t.Errorf("it has read %d blocks, and ended after %v", reads, time.Since(began))
 		}

@@ -130,6 +130,7 @@ func (b *Bridge) takeStock(ctx context.Context) error {
 			return again
 		})
 		short := t.list(ctx)
+		b.placer.report(shortage{})
 		if ctx.Err() != nil || len(short.bundles)+len(short.shards)+len(short.index) == 0 {
 			return ctx.Err()
 		}
@@ -207,7 +208,7 @@ func (t *stocktake) ask(ctx context.Context) error {
 	for p, stocks := range asked {
 		calls.Go(func() error {
 			var has []counts
-			t.outlast(asking, func() bool {
+			t.askAgain(asking, func() bool {
 				for try := 0; try < summaryTries && has == nil && asking.Err() == nil; try++ {
 					has = t.countsOf(asking, p, stocks)
 				}
@@ -221,6 +222,17 @@ func (t *stocktake) ask(ctx context.Context) error {
 	}
 	_ = calls.Wait() // none fails
 	return ctx.Err()
+}
+
+// askAgain is [Bridge.outlast], and says why the bridge waits while that repeats its call.
+func (t *stocktake) askAgain(ctx context.Context, call func() (heard bool)) {
+	calls := 0
+	t.outlast(ctx, func() bool {
+		if calls++; calls > 1 {
+			t.placer.report(shortage{NoPeers, "the blocks are settled, but too few hosts answer to show that they still have them"})
+		}
+		return call()
+	})
 }
 
 // countsOf returns how many items of the bridge's blocks a peer claims in each of some shards, or nil if it does not say.
@@ -294,7 +306,7 @@ func (t *stocktake) hostsOf(ctx context.Context, s *stock, k int) map[store.Entr
 	for i, c := range s.copies {
 		if c.has[k] > 0 {
 			calls.Go(func() {
-				t.outlast(ctx, func() bool {
+				t.askAgain(ctx, func() bool {
 					var err error
 					listed[i], err = t.remote(c.peer).Entries(ctx, section, wanted)
 					return err == nil
