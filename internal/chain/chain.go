@@ -55,10 +55,19 @@ type Options struct {
 	// Task, if not nil, pays for the cores and the memory of the checks, but not for the parts. If it
 	// is refused, a check fails with its error, which blames no sender.
 	Task *budget.Task
-	// Halt, if not nil, is called about once a millisecond of a replay, as a context's Err may be. Its error ends the check, and blames no sender.
+	// Halt, if not nil, is called about once a millisecond of a replay, from any goroutine, as a context's Err may be.
+	// Its error ends the check, and blames no sender.
 	Halt func() error
-	// Passed, if not nil, is given all that is verified after the head, and after each transaction.
-	Passed func(history.Proven, Block)
+	// Passed, if not nil, hears of the head, and of each part after it, once that is verified.
+	Passed func(history.Proven, Progress)
+}
+
+// Progress is how far a bundle's check has come.
+type Progress struct {
+	// Ran counts the transactions that were run, Of all the block's.
+	Ran, Of int
+	// Block returns all that is verified. That takes time in proportion to the block, so most callers ask only at the end.
+	Block func() Block
 }
 
 // Within returns the options of a check that ends with ctx, and that ctx's budget pays for.

@@ -12,6 +12,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/chain/calltree"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
@@ -154,7 +155,7 @@ type Failure struct {
 }
 
 // Reason returns the text of Solidity's Error or Panic, or nothing.
-func (f *Failure) Reason() string { return tracer.RevertReason(f.Output) }
+func (f *Failure) Reason() string { return calltree.RevertReason(f.Output) }
 
 func (f *Failure) Error() string {
 	if reason := f.Reason(); reason != "" {
@@ -179,7 +180,7 @@ func (a *Answer) Output(ctx context.Context) (output []byte, err error) {
 			return task.Take(len(output))
 		}
 		// A server cannot stream an error. It keeps two copies of the JSON: hex, and a reason in which a byte may take six.
-		return task.Take(len(output) + 2*(2*len(output)+6*len(tracer.RevertReason(output))))
+		return task.Take(len(output) + 2*(2*len(output)+6*len(calltree.RevertReason(output))))
 	})
 	if err == nil && a.Execution.Err != nil {
 		return nil, &Failure{a.Execution.Err, output}

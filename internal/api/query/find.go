@@ -12,6 +12,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/base/panics"
+	"github.com/larchain/tracewell/internal/chain/calltree"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
@@ -217,7 +218,7 @@ func (r *Result) writeTrace(ctx context.Context, w io.Writer, t *tracer.Tracer) 
 
 // RefuseLarge turns a tracer's complaint about size into a refusal.
 func RefuseLarge(err error) error {
-	if errors.Is(err, tracer.ErrTooLarge) {
+	if errors.Is(err, calltree.ErrTooLarge) {
 		return Refuse(TooLarge, "%v; the JSON of callTracer has no limit", err)
 	}
 	return err

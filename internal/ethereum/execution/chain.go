@@ -25,7 +25,9 @@ func (n network) Holder() item.LocatorMaker { return bundle.ForHolder(n.rules) }
 func (n network) Reader(o chain.Options) item.Verifier {
 	v := bundle.Verifier{Rules: n.rules, Options: o}
 	if o.Passed != nil {
-		v.Passed = func(leaf history.Proven, b bundle.Block) { o.Passed(leaf, n.blockOf(b)) }
+		v.Passed = func(leaf history.Proven, b bundle.Block) {
+			o.Passed(leaf, chain.Progress{Ran: len(b.Executions()), Of: len(b.Head().Block.Transactions()), Block: func() chain.Block { return n.blockOf(b) }})
+		}
 	}
 	return v
 }

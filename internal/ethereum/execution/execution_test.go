@@ -20,6 +20,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/chain"
+	"github.com/larchain/tracewell/internal/chain/calltree"
 	. "github.com/larchain/tracewell/internal/ethereum/ethereumtest" //nolint:revive // its words are these tests'
 	"github.com/larchain/tracewell/internal/ethereum/execution"
 	"github.com/larchain/tracewell/internal/lab/longtest"
@@ -80,10 +81,34 @@ func compareWithGeth(t *testing.T, n *Node, number uint64) (equal, refused int) 
 			}
 		}
 	}
-	for _, x := range b.Executions {
-		checkHooks(t, x)
+	for i, want := range n.Traces(common.Hash(b.Header.Hash), settings[3]) {
+		checkHooks(t, b.Executions[i])
+		checkCallTree(t, b.Executions[i], want)
 	}
 	return equal, refused
+}
+
+// checkCallTree holds the tree that the readable view is made from against geth's callTracer.
+func checkCallTree(t *testing.T, x *chain.Execution, trace []byte) {
+	t.Helper()
+	type frame struct {
+		Type, Error   string
+		From          chain.Address
+		Input, Output chain.Bytes
+		Logs          []struct{ Index chain.Quantity }
+		Calls         []frame
+	}
+	var same func(got *calltree.Frame, want frame) bool
+	same = func(got *calltree.Frame, want frame) bool {
+		return got.Type.String() == want.Type && got.Error == want.Error && got.From == want.From && bytes.Equal(got.Input, want.Input) &&
+			bytes.Equal(got.Output, want.Output) && slices.EqualFunc(got.Calls, want.Calls, same) &&
+			slices.EqualFunc(got.Logs, want.Logs, func(l calltree.Log, want struct{ Index chain.Quantity }) bool { return l.Index == int(want.Index) })
+	}
+	var want frame
+	Must(0, json.Unmarshal(trace, &want))
+	if got := Must(calltree.Of(t.Context(), x)); !same(got, want) {
+		t.Errorf("%d:%d has the tree %.2000s, and in geth %.2000s", x.Number, x.Index, Must(json.Marshal(got)), trace)
+	}
 }
 
 // checkHooks holds what the hooks see against the execution's own fields.
@@ -161,7 +186,7 @@ func TestAnExecutionHasTheStateBeforeAndAfterIt(t *testing.T) {
 func TestAPrefixOfABundleTracesItsLastTransaction(t *testing.T) {
 	const index, options = 8, `{"tracer":"callTracer","tracerConfig":{"withLog":true}}`
 	n, passed := tour(), 0
-	c, o := execution.New(n.Rules), chain.Options{TraceFrom: index, Passed: func(_ history.Proven, b chain.Block) { passed = len(b.Executions) }}
+	c, o := execution.New(n.Rules), chain.Options{TraceFrom: index, Passed: func(_ history.Proven, p chain.Progress) { passed = p.Ran }}
 	b := Must(read(c, o, n.Proven(Osaka), n.Blocks[Osaka].Bundle.Parts[:index+2]))
 	if b.Executions[index-1] != nil || passed != index+1 || b.Stored != len(b.TxHashes) || b.Parent.Leaf != n.Blocks[Osaka-1].Leaf || b.Header.Leaf != n.Blocks[Osaka].Leaf {
 		t.Errorf("%d passed, of %+v", passed, b)
@@ -216,6 +241,21 @@ func TestATraceIsStoppedBeforeItHoldsTooMuch(t *testing.T) {
 	}
 	for _, options := range []string{`{"tracer":"callTracer","tracerConfig":{"onlyTopCall":true}}`, `{"enableMemory":true,"limit":1000}`} {
 		Must(trace(t.Context(), c, options, x))
+	}
+}
+
+func TestACheckThatItsBudgetRefusesBlamesNobody(t *testing.T) {
+	n := NewNode(Genesis(true))
+	defer n.Close()
+	n.Mine(func(m Miner) {
+		m.Send(nil, 9_000_000, program.New().Push(1).Push(2_000_000).Op(vm.MSTORE, vm.STOP).Bytes())
+	})
+	for memory, fits := range map[int]bool{1 << 20: false, 64 << 20: true} {
+		ctx, task := budget.New(1, memory).Start(t.Context(), "", time.Time{})
+		_, err := read(execution.New(n.Rules), chain.Within(ctx), n.Proven(1), n.Blocks[1].Bundle.Parts)
+		if task.End(); fits && err != nil || !fits && (budget.Refusal(err) == nil || errors.Is(err, item.ErrInvalid)) {
+			t.Errorf("with %d bytes it gives %v", memory, err)
+		}
 	}
 }
 

@@ -30,7 +30,9 @@ func (n network) Holder() item.LocatorMaker { return chainindex.ForHolder(n.root
 func (network) Reader(o chain.Options) item.Verifier {
 	v := bundle.Verifier{TraceFrom: o.TraceFrom, Task: o.Task, Halt: o.Halt}
 	if o.Passed != nil {
-		v.Passed = func(header history.Proven, b bundle.Block) { o.Passed(header, BlockOf(b)) }
+		v.Passed = func(header history.Proven, b bundle.Block) {
+			o.Passed(header, chain.Progress{Ran: len(b.Executions()), Of: len(b.TxHashes()), Block: func() chain.Block { return BlockOf(b) }})
+		}
 	}
 	return v
 }

@@ -34,7 +34,7 @@ var (
 func TestAReaderGetsLarchainsOwnTraces(t *testing.T) {
 	passed := 0
 	options := chain.Within(t.Context())
-	options.TraceFrom, options.Passed = 1, func(_ history.Proven, b chain.Block) { passed = len(b.Parts) }
+	options.TraceFrom, options.Passed = 1, func(_ history.Proven, p chain.Progress) { passed = len(p.Block().Parts) }
 	check := must(network.Reader(options).Open(tour.Bundle.Key, leaf, tour.Bundle.Parts[0]))
 	for _, part := range tour.Bundle.Parts[1:] {
 		must(0, check.Feed(part))

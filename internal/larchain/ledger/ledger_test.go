@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/larchain/tracewell/internal/chain"
+	"github.com/larchain/tracewell/internal/chain/calltree"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
@@ -165,7 +167,7 @@ func TestBlocksHoldEveryKindOfWork(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			frame, err := tracer.Calls(x)
+			frame, err := calltree.Of(context.Background(), x.Plain(chain.Hash{}))
 			if err != nil {
 				t.Fatal(err)
 			}

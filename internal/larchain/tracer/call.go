@@ -1,6 +1,7 @@
 package tracer
 
 import (
+	"github.com/larchain/tracewell/internal/chain/calltree"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
@@ -28,7 +29,7 @@ func writeTree(w *writer, x *vm.Execution, onlyTop bool, before, after func(*Fra
 	closeTo := func(depth int) {
 		for ; len(open) > depth; open = open[:len(open)-1] {
 			f := open[len(open)-1]
-			if f.calls > 0 {
+			if f.CallCount > 0 {
 				w.raw("]")
 			}
 			after(f)
@@ -37,11 +38,11 @@ func writeTree(w *writer, x *vm.Execution, onlyTop bool, before, after func(*Fra
 		}
 	}
 	for f := range frames(w, x, onlyTop) {
-		if closeTo(f.depth); f.depth > 0 {
+		if closeTo(f.Depth); f.Depth > 0 {
 			w.comma()
 		}
 		beginFrame(w, f)
-		if before(f); f.calls > 0 {
+		if before(f); f.CallCount > 0 {
 			w.raw(`,"calls":[`)
 		}
 		if w.spill() != nil {
@@ -73,7 +74,7 @@ func beginFrame(w *writer, f *Frame) {
 	}
 }
 
-func writeLogs(w *writer, logs []Log) {
+func writeLogs(w *writer, logs []calltree.Log) {
 	w.raw(`,"logs":[`)
 	for _, l := range logs {
 		w.comma()

@@ -204,12 +204,12 @@ func (s *surveyor) writeFrame(f *Frame, footprint []byte) {
 	w.raw(",")
 	w.raw(string(footprint))
 	// As in geth, the outermost call is never marked.
-	if f.depth > 0 && strings.Contains(f.Error, "out of gas") {
+	if f.Depth > 0 && strings.Contains(f.Error, "out of gas") {
 		w.raw(`,"outOfGas":true`)
 	} else {
 		w.raw(`,"outOfGas":false`)
 	}
-	if f.depth == 0 && !s.preimages.isEmpty() {
+	if f.Depth == 0 && !s.preimages.isEmpty() {
 		w.raw(`,"keccak":[`)
 		for data := range s.preimages.all() {
 			w.comma()

@@ -37,8 +37,6 @@ func canonical(name string) string {
 var (
 	// ErrUnknown marks a name that is not in [Names].
 	ErrUnknown = chain.ErrUnknownTracer
-	// ErrTooLarge marks a call tree that is too large to hold. Its JSON can still be written.
-	ErrTooLarge = errors.New("call tree is too large to hold")
 	// ErrTimeout marks a trace that took longer than its "timeout" option allows. The text is geth's.
 	ErrTimeout = chain.ErrTimeout
 )

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"reflect"
 	"runtime"
 	"strings"
 	"testing"
@@ -109,7 +108,7 @@ func FuzzTracesAreJSON(f *testing.F) {
 
 func TestCallsKeepsOnlyLogsThatStand(t *testing.T) {
 	log := asm(0, 0, vm.LOG0)
-	top, err := Calls(execute(t,
+	top, err := CallsWithin(t.Context(), execute(t,
 		asm(vmtest.Call(vmtest.Address(2), 0), log),
 		asm(log, vmtest.Call(vmtest.Address(3), 0), 0, 0, vm.REVERT),
 		log))
@@ -127,7 +126,7 @@ func TestCallsKeepsOnlyLogsThatStand(t *testing.T) {
 
 func TestHugeCallTreeStreams(t *testing.T) {
 	x := execute(t, repeat(200, asm(0, 0, 1<<20, 0, vmtest.Address(9), 0, vm.STATICCALL, vm.POP)))
-	if _, err := Calls(x); !errors.Is(err, ErrTooLarge) {
+	if _, err := CallsWithin(t.Context(), x); !errors.Is(err, ErrTooLarge) {
 		t.Errorf("holding the tree gives %v", err)
 	}
 	for _, name := range []string{"callTracer", "flatCallTracer"} {
@@ -139,36 +138,6 @@ func TestHugeCallTreeStreams(t *testing.T) {
 		})
 		if task.End(); err != nil || total < 400<<20 {
 			t.Errorf("%s wrote %d bytes: %v", name, total, err)
-		}
-	}
-}
-
-func TestPagesOfAnySizeGiveTheSameFrames(t *testing.T) {
-	noTick := func(int, int) error { return nil }
-	for seed := range uint64(60) {
-		before, txs := vmtest.Random(seed)
-		block := vm.NewBlock(vm.Env{}, before)
-		for _, tx := range txs {
-			x, err := block.Apply(tx)
-			if err != nil {
-				t.Fatal(err)
-			}
-			var want []*Frame
-			for _, limit := range []int{maxTreeSize, 1, 700, 2000} {
-				var got []*Frame
-				for more := true; more && len(got) < 20; {
-					p := &page{first: len(got), limit: limit}
-					if err := p.fill(x, noTick); err != nil || p.size > limit && len(p.frames) > 1 {
-						t.Fatalf("seed %d: a page of %d frames and %d bytes: %v", seed, len(p.frames), p.size, err)
-					}
-					got, more = append(got, p.frames...), p.full
-				}
-				if got = got[:min(len(got), 20)]; want == nil {
-					want = got
-				} else if !reflect.DeepEqual(got, want) {
-					t.Fatalf("seed %d: pages of %d bytes give other frames", seed, limit)
-				}
-			}
 		}
 	}
 }
