@@ -226,7 +226,7 @@ func TestAnIndexThatIsWhollyLostFailsTheCheck(t *testing.T) {
 		if len(n.problems(census.Limits{})) == 0 {
 			t.Error("the check passes")
 		}
-		if found := n.problems(census.Limits{NoIndex: true}); len(found) > 0 {
+		if found := n.problems(census.Limits{NoIndex: true, Final: n.archive.Final() + 1}); len(found) > 0 {
 			t.Errorf("with no index expected, the check finds %v", found)
 		}
 		n.runAll([]bridge.Config{{To: 5, Index: n.archive}}, 0)
