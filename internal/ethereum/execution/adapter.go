@@ -110,6 +110,8 @@ func (w *watcher) enter(_ int, op byte, from, to common.Address, input []byte, g
 func (w *watcher) exit(_ int, output []byte, gasUsed uint64, err error, undone bool) {
 	if !undone { // before Homestead, a creation stands though it could not pay for its code
 		err = nil
+	} else if !errors.Is(err, vm.ErrExecutionReverted) {
+		output = nil // geth passes on the code that a creation failed to deploy, which its caller never sees
 	}
 	w.meter.Stop(w.Exit(&chain.Result{Output: output, GasUsed: gasUsed, Err: failureOf(err)}))
 }

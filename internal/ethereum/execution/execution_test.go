@@ -211,6 +211,14 @@ func alone(t *testing.T, gas uint64, code *program.Program) (chain.Chain, *chain
 	return execution.New(n.Rules), whole(n, 1).Executions[0]
 }
 
+func TestACreationThatCannotPayForItsCodeReturnsNothing(t *testing.T) {
+	c, x := alone(t, 100_000, program.New().Return(0, 1000))
+	checkCallTree(t, x, Must(trace(t.Context(), c, settings[3], x)))
+	if x.Err == nil {
+		t.Error("it has paid")
+	}
+}
+
 // A creation that lacks the funds never reads its address, and prestateTracer does.
 func TestATracerThatReadsMoreThanTheTransactionIsRefused(t *testing.T) {
 	c, x := alone(t, 200_000, program.New().Push(0).Push(0).Push(1000).Op(vm.CREATE))
