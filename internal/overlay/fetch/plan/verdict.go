@@ -127,9 +127,13 @@ func (p *Planner) lastUnanswered() (last time.Time) {
 }
 
 // deserted reports whether nobody offers the item, and each likely holder has denied it, or has stayed silent while later calls were answered.
+// For a hash it is enough that most have denied it: the rest of its search takes a second, and seldom finds anything.
 func (p *Planner) deserted() bool {
 	if !p.goal.Dispensable || !p.search.wentWide || !p.calm() || p.count(claims) > 0 || p.count(isBusy) > 1 {
 		return false
+	}
+	if p.goal.Patience > 0 && 2*p.count(func(q *peer) bool { return q.named > 0 && q.denied }) > p.count(func(q *peer) bool { return q.named > 0 }) {
+		return true
 	} else if p.denied() { // then only a search for what must exist goes on for long
 		return p.goal.Exists && p.reached(p.rota.began.Add(transport.RetryTime))
 	}
