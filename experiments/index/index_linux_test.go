@@ -280,10 +280,16 @@ func (w *world) lists(t *testing.T, liars float64) {
 	ctx := context.Background()
 	// The cost follows the digits of the chain's length, so each read takes another length.
 	size := func() uint64 { return w.Size() - w.random.Uint64N(w.Size()/2) }
-	list := func(c lookup.Client, a larchain.Address, size uint64) []lookup.Candidate {
-		found, _, err := c.Candidates(ctx, chainindex.SubjectOf(a).Term(), chainindex.Touched|chainindex.Topic, lookup.Range{Last: size - 1, Size: size}, 1000)
-		check(err)
-		return found
+	search := func(c lookup.Client, f lookup.Filter, size uint64) (matches []lookup.Match) {
+		f.To = larchain.Quantity(size - 1)
+		for found, err := range c.Search(ctx, lookup.Search{Filter: f, Limit: 1000}, size) {
+			check(err)
+			matches = append(matches, found.Matches...)
+		}
+		return matches
+	}
+	list := func(c lookup.Client, a larchain.Address, size uint64) []lookup.Match {
+		return search(c, lookup.Filter{Accounts: []larchain.Address{a}}, size)
 	}
 	var quiet, busy []larchain.Address
 	for i := 0; i < 3000 && len(quiet) < 50; i++ {
@@ -303,8 +309,8 @@ func (w *world) lists(t *testing.T, liars float64) {
 		}
 	}
 	w.measure(t, "an absent hash", liars, 100, func(c lookup.Client) *lookup.State {
-		if _, found, err := c.Find(ctx, larchain.SlotKey(pick(w, w.senders), pick(w, w.hashes)).Path(), size()); found || err != nil {
-			t.Errorf("an absent hash: %v, %v", found, err)
+		if found := search(c, lookup.Filter{Hash: new(larchain.SlotKey(pick(w, w.senders), pick(w, w.hashes)).Path())}, size()); found != nil {
+			t.Errorf("an absent hash: %v", found)
 		}
 		return nil
 	})
