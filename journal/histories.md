@@ -83,7 +83,15 @@ The search for a missing locator ends only when a whole region has denied it, an
 | after 600 ms | 841 / 1,152 |
 | after 6 denials, or else 1 s | 444 / 928 |
 
-Those rules were then replaced by two signals that the search for a locator already gives: that it lingers only for silent peers, and that its likely holders seem to be gone. That deletes the count of denials and the timer.
+Those rules were then replaced by two signals that the search for a locator already gives: that it lingers only for silent peers, and that its likely holders seem to be gone. That deletes the timer.
+I expected those two to be enough, but a search lingers only after it has asked a whole region. So the holders also count as gone once most of them have denied the hash.
+
+| on 150 blocks, seed 47, 168 absent hashes | p50 / p99 in ms | refused as `unavailable` | calls for a stored hash |
+| --- | --- | --- | --- |
+| lingering, or silence | 1,026 / 3,232 | 1 | 10.2 |
+| or most have denied it: kept | 555 / 1,809 | 0 | 9.5 |
+
+Each is one run. With the first rule, an absence took 1,108 and 1,143 ms at the median on 3,000 and 100,000 blocks, and 3.4 s at worst. The second was not run on those.
 I expected a limit of 8 early searches at once to keep an overloaded client from adding much. [It did not](bugs/late-locators-add-load.md).
 
 On a network with no index, replacing each missing table by its children would have cost hundreds of whole searches for each mistyped hash. Now a search for a hash gives up if its first round brings no row at all.
@@ -108,7 +116,10 @@ On real processes, 14,479 logs took 0.6 to 1.1 s either way, mostly before the f
 
 ## Measurements
 
-These are of the first version, before rows proved their chain. They are simulated on `wan`, with 200 peers, a fifth of them dishonest, and churn. Each is the worse of two runs of about 100 requests.
+[performance.md](../docs/performance.md#searches) has the current figures. They are from `lab generate --variant state --peers 200 --head-start 30s --clients 40 --rate 12 --duration 60s`, with every call turned into a read of state for `experiments/history/errands.go`.
+The long chain, of seed 43, has tables of four levels. All 1,601 of its answers equalled the node's, and none was refused. The short one, of seed 41, was stopped after 603 of 1,601 requests for want of memory, so its answers were not compared.
+
+The following are of the first version, before rows proved their chain. They are simulated on `wan`, with 200 peers, a fifth of them dishonest, and churn. Each is the worse of two runs of about 100 requests.
 
 | p50 / p99 in ms; mean KB | 3,000 blocks | 100,000 blocks |
 | --- | --- | --- |

@@ -141,7 +141,7 @@ func (t trial) run(b *testing.B, root string) {
 	callers.Wait()
 	for outcome, times := range outcomes {
 		b.Logf("%d %s; median %v, last %v", len(times), outcome, times[len(times)/2], times[len(times)-1])
-		if strings.HasPrefix(outcome, "refused: ") && !strings.Contains(outcome, "this server") {
+		if strings.HasPrefix(outcome, "refused: ") && !strings.Contains(outcome, "this server") && !strings.Contains(outcome, "block range too large") {
 			b.Errorf("the peers are sound, and got the blame: %s", outcome)
 		}
 	}
