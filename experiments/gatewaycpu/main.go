@@ -3,6 +3,7 @@
 //
 //	go run ./gatewaycpu old new                     # two builds in turns, each on a devnet of its own
 //	go run ./gatewaycpu old@/tmp/net new@/tmp/net   # on one that runs already, and whose chain has stopped
+//	go run ./gatewaycpu -loads 1,2,5,10 old new     # goodput at so many times capacity
 //
 // The traffic is uneven: bursts of 1 to 16 callers ask by hash for a random transaction of each block,
 // in an order that no cache helps. It uses only the command line and JSON-RPC, so any release will do. It needs Linux.
@@ -92,6 +93,9 @@ func run(ctx context.Context, programs []string) error {
 	}
 	random := rand.New(rand.NewPCG(*seed, 0))
 	order := random.Perm(*blocks)
+	if *loads != "" {
+		return measureLoads(ctx, gateways, net.Archive, order, random)
+	}
 	for pass := range 1 + *passes {
 		traces, err := draw(ctx, net.Archive, order, random)
 		if err != nil {

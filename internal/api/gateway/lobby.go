@@ -19,16 +19,22 @@ const (
 	maxConnections = 1024
 	// leastStay is how long a connection has to send a request or to read, however many others wait.
 	leastStay = time.Second
+	// longestUnheard is how long a request may wait for a connection. It may wait as long again for its turn, and must then be answered.
+	longestUnheard = DefaultTimeout / 3
 )
 
 // A lobby bounds a server's connections, and so the memory of their buffers,
 // headers and short bodies. When it is full, a newcomer takes the place of the
 // connection that has kept the server waiting for longest, to send or to read. So
 // idle and slow callers keep nobody out, and one that waits for the server is never closed.
-// Nor do busy callers: while a newcomer waits, each request is its connection's last.
+// Nor do busy callers: while a newcomer waits, every other request is its connection's last. If all were,
+// each request of an overload would need a new connection, and newcomers would wait for as long as it lasted.
 type lobby struct {
-	stop    <-chan struct{}
-	crowded atomic.Bool // a newcomer waits
+	listener  net.Listener
+	stop      <-chan struct{}
+	crowded   atomic.Bool   // a newcomer waits
+	overrunAt atomic.Int64  // when one last had for too long, or the system was about to drop those behind it
+	served    atomic.Uint64 // requests, while a newcomer waited
 
 	mu     sync.Mutex
 	guests map[net.Conn]*guest
@@ -48,8 +54,11 @@ type guestKey struct{}
 // server accepts no other connection meanwhile.
 func (l *lobby) admit(ctx context.Context, c net.Conn) context.Context {
 	defer l.crowded.Store(false)
-	for !l.makeRoom() {
+	for began := time.Now(); !l.makeRoom(); {
 		l.crowded.Store(true)
+		if max(time.Since(began), unreadFor(c.(*conn).Conn)) > longestUnheard || backlogIsHalfFull(l.listener) {
+			l.overrunAt.Store(time.Now().UnixNano())
+		}
 		select {
 		case <-time.After(leastStay / 100):
 		case <-l.stop:
@@ -62,8 +71,11 @@ func (l *lobby) admit(ctx context.Context, c net.Conn) context.Context {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.guests[c] = g
-	return context.WithValue(budget.WithFlow(ctx, func() time.Time { return lastSent(g.conn.Conn) }), guestKey{}, g)
+	ctx = budget.WithFlow(budget.WithOverrun(ctx, l.overrun), func() time.Time { return lastSent(g.conn.Conn) })
+	return context.WithValue(ctx, guestKey{}, g)
 }
+
+func (l *lobby) overrun() bool { return time.Since(time.Unix(0, l.overrunAt.Load())) < leastStay }
 
 func (l *lobby) makeRoom() bool {
 	l.mu.Lock()
@@ -122,7 +134,7 @@ func (l *lobby) watch(h http.Handler) http.Handler {
 		if r.ContentLength == 0 {
 			arrived()
 		}
-		if l.crowded.Load() {
+		if l.crowded.Load() && l.served.Add(1)%2 == 1 {
 			w.Header().Set("Connection", "close")
 		}
 		unseen := min(unreadFor(g.conn.Conn), time.Since(g.answered))

@@ -13,7 +13,7 @@ const maxHeaderSize = 16 << 10
 // Serve answers HTTP on a listener until ctx ends, then lets the requests in
 // progress finish for a moment.
 func Serve(ctx context.Context, l net.Listener, h http.Handler) error {
-	callers := &lobby{stop: ctx.Done(), guests: map[net.Conn]*guest{}}
+	callers := &lobby{listener: l, stop: ctx.Done(), guests: map[net.Conn]*guest{}}
 	server := &http.Server{
 		Handler: callers.watch(h), ConnContext: callers.admit, ConnState: callers.note, MaxHeaderBytes: maxHeaderSize,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute,

@@ -35,3 +35,12 @@ func hasUnread(c net.Conn) (has bool) {
 	})
 	return has
 }
+
+// backlogIsHalfFull reports whether over half as many connections wait to be accepted as the system keeps.
+func backlogIsHalfFull(l net.Listener) (is bool) {
+	onSocket(l, func(fd int) {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		is = err == nil && 2*info.Unacked > info.Sacked // for a listener, its queue's length and limit
+	})
+	return is
+}

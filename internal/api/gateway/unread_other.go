@@ -12,3 +12,5 @@ func unreadFor(net.Conn) time.Duration { return 0 }
 func lastSent(net.Conn) time.Time { return time.Time{} }
 
 func hasUnread(net.Conn) bool { return false }
+
+func backlogIsHalfFull(net.Listener) bool { return false }

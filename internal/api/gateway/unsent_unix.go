@@ -4,6 +4,7 @@ package gateway
 
 import (
 	"net"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,10 +17,10 @@ func limitUnsent(c net.Conn) {
 	onSocket(c, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, mostUnsent) })
 }
 
-// onSocket calls f with a connection's descriptor, if it is an open one of TCP.
-func onSocket(c net.Conn, f func(fd int)) {
-	if tcp, ok := c.(*net.TCPConn); ok {
-		if raw, err := tcp.SyscallConn(); err == nil {
+// onSocket calls f with the descriptor of a connection or a listener, if it is an open socket.
+func onSocket(c any, f func(fd int)) {
+	if socket, ok := c.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
 			_ = raw.Control(func(fd uintptr) { f(int(fd)) })
 		}
 	}

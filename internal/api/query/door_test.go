@@ -47,6 +47,7 @@ func occupy() (stop func()) {
 
 func TestASearchWaitsUntilTheProcessorKeepsUp(t *testing.T) {
 	b, backend := budget.New(1, 64<<20), query.Cached(searcher{})
+	b.WatchProcessor()
 	ask := func(timeout time.Duration, want error) {
 		var callers sync.WaitGroup
 		for i := range uint64(6) {

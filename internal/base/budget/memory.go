@@ -1,9 +1,6 @@
 package budget
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 const (
 	// headroom is how many times a task's size must stay free when it grows, up to a quarter of the budget.
@@ -20,12 +17,17 @@ type memory struct {
 	seats
 	size, free int
 	pins       map[any]*pin
-	changed    bool // since the hungry were last gone through
-	hungry     []*waiter
-	onCaller   map[*Task]bool
-	answering  map[*Task]bool
-	displaced  map[*Task]bool // until they end
-	dropped    *Task          // whose caller was dropped, until it ends
+	changed    bool // since heavy waiters were last served
+	// Those wait in growing, by age, or for a seat in unseated. The others are hungry, by the free memory that they need.
+	hungry, growing, unseated line
+	// idleOrdinary and idleHeavy are the bytes held by waiters that have no seat.
+	idleOrdinary, idleHeavy int
+	onCaller                map[*Task]bool
+	answering               map[*Task]bool
+	displaced               map[*Task]bool // until they end
+	dropped                 *Task          // whose caller was dropped, until it ends
+	// noneToDrop is when paused callers are next gone through, if the last time found none to drop.
+	noneToDrop time.Time
 }
 
 // A pin is memory that several tasks use, counted once.
@@ -55,28 +57,36 @@ func (m *memory) needsSeat(t *Task, bytes int) bool {
 	return m.taken[t] == nil && (t.heavy || t.held+bytes > heavySize)
 }
 
-// grant gives a task more bytes, if they fit. behind says whether an older task waits for memory.
-func (m *memory) grant(t *Task, bytes int, behind func() bool) bool {
-	size := t.held + bytes
+// reserve returns the size by which a demand is judged, and the bytes that must stay free after it.
+func (m *memory) reserve(t *Task, bytes int) (size, keep int) {
+	size = t.held + bytes
 	if t.held == 0 {
 		// A task that has yet to begin leaves room for the ordinary ones that have, so that they can finish.
 		size = max(size, heavySize)
 	}
-	keep := min(headroom*t.weight(size), m.size/4)
+	keep = min(headroom*t.weight(size), m.size/4)
+	switch {
+	case m.needsSeat(t, bytes) || m.taken[t] != nil:
+	case t.weight(size) <= heavySize:
+		// In any budget it must need less free room than even the oldest heavy task, or those would get all that is freed.
+		keep = min(keep, m.size/12)
+	case t.parent != nil:
+		// The requests that have been let in may have left no more than a quarter for their parts.
+		keep = min(keep, m.size/8)
+	}
+	return size, keep
+}
+
+// grant gives a task more bytes, if they fit.
+func (m *memory) grant(t *Task, bytes int) bool {
+	size, keep := m.reserve(t, bytes)
 	newcomer := m.needsSeat(t, bytes)
 	if !newcomer && m.taken[t] == nil {
-		if t.weight(size) <= heavySize {
-			// In any budget it must need less free room than even the oldest heavy task, or those would get all that is freed.
-			keep = min(keep, m.size/12)
-		} else if t.parent != nil {
-			// The requests that have been let in may have left no more than a quarter for their parts.
-			keep = min(keep, m.size/8)
-		}
 		return m.hand(t, bytes, keep)
 	}
 	now := time.Now()
 	switch claimed, eldest := m.claims(t, now); {
-	case newcomer && behind():
+	case newcomer && m.behind(t):
 		return false
 	case eldest && !newcomer:
 		keep = min(keep, m.size/8)
@@ -100,11 +110,38 @@ func (m *memory) hand(t *Task, bytes, keep int) bool {
 	return true
 }
 
-// offer is grant for a task that has not queued.
-func (m *memory) offer(t *Task, bytes int) bool {
-	return m.grant(t, bytes, func() bool {
-		return slices.ContainsFunc(m.hungry, func(w *waiter) bool { return byArrival(w.task, t) < 0 })
-	})
+// behind reports whether an older task is the next to get memory.
+func (m *memory) behind(t *Task) bool {
+	older := func(l *line) bool { return l.len() > 0 && byArrival(l.first().task, t) < 0 }
+	return older(&m.growing) || older(&m.unseated) || older(&m.hungry)
+}
+
+func (m *memory) memoryWaiters() int { return m.hungry.len() + m.growing.len() + m.unseated.len() }
+
+// awaitMemory waits in the task's line. One with no seat gives up what it holds instead, if such waiters hold too much for others to finish.
+func (t *Task) awaitMemory(bytes int) error {
+	m := &t.budget.memory
+	if m.taken[t] != nil {
+		m.changed = true
+		return t.await(&m.growing, 0, bytes)
+	}
+	// Ordinary waiters have a part of their own, or heavy ones would get them refused.
+	// Heavy ones get no more than stays free: they may have arrived as small ones, in the room that is kept for those.
+	held, idle, allowed := m.share(t), &m.idleOrdinary, m.size/16
+	if t.weight(held+bytes) > ordinarySize {
+		idle, allowed = &m.idleHeavy, min((m.free+m.idleHeavy+held-m.size/16)/2, m.size/4-m.size/16)
+	}
+	if held > 0 && *idle > 0 && *idle+held > allowed {
+		m.displace(t)
+		return t.err
+	}
+	*idle += held
+	defer func() { *idle -= held }()
+	if m.needsSeat(t, bytes) {
+		return t.await(&m.unseated, 0, bytes)
+	}
+	_, keep := m.reserve(t, bytes)
+	return t.await(&m.hungry, bytes+keep, bytes)
 }
 
 // give takes bytes back from a task.
@@ -112,78 +149,36 @@ func (m *memory) give(t *Task, bytes int) {
 	m.free, t.held, m.changed = m.free+bytes, t.held-bytes, m.changed || bytes > 0
 }
 
-func (m *memory) settle(now time.Time) {
-	if m.changed {
+// serveMemory grants what fits. Of the tasks that wait, it looks at the first of each line, and at the few that have seats.
+func (m *memory) serveMemory(now time.Time) {
+	grant := func(w *waiter) bool { return m.grant(w.task, w.bytes) }
+	if m.hungry.serve(grant); m.changed {
 		m.changed = false
-		m.serve(now)
+		for _, w := range m.growing.snapshot() {
+			if grant(w) {
+				w.wake()
+			}
+		}
+		m.unseated.serve(func(w *waiter) bool {
+			if m.tooLate(w.task, now) {
+				w.task.err = ErrBusy
+			}
+			return w.task.err != nil || grant(w)
+		})
+		m.unblock(now)
 	}
-	if len(m.hungry) > 0 && m.dropped == nil {
+	if m.memoryWaiters() > 0 && m.dropped == nil && !now.Before(m.noneToDrop) {
 		m.dropPaused(now)
 	}
 }
 
-func (m *memory) serve(now time.Time) {
-	slices.SortStableFunc(m.hungry, func(a, b *waiter) int { return byArrival(a.task, b.task) })
-	ordinary, heavy := m.allowances()
-	oldest, behind := true, false
-	sift(&m.hungry, now, func(w *waiter) bool {
-		if m.needsSeat(w.task, w.bytes) && m.tooLate(w.task, now) {
-			w.task.fail(ErrBusy)
-			return true
-		}
-		if m.grant(w.task, w.bytes, func() bool { return behind }) {
-			return true
-		}
-		held, allowed := m.share(w.task), &heavy
-		if w.task.weight(held+w.bytes) <= ordinarySize {
-			allowed = &ordinary
-		}
-		// The youngest give up what they hold, so that the oldest can finish.
-		switch {
-		case oldest:
-			oldest = held == 0
-		case m.taken[w.task] != nil:
-		case held > *allowed:
-			m.displace(w.task)
-			return true
-		default:
-			*allowed -= held
-		}
-		behind = true
-		return false
-	})
-	m.unblock(now)
-}
-
-// allowances returns what waiters with no seat may hold. Ordinary ones have a part of their own, or heavy ones would get them refused.
-// Heavy ones get no more than stays free: they may have arrived as small ones, in the room that is kept for those.
-func (m *memory) allowances() (ordinary, heavy int) {
-	spare := m.free - m.size/16
-	for _, w := range m.hungry {
-		if m.taken[w.task] == nil {
-			spare += m.share(w.task)
-		}
-	}
-	for t := range m.displaced {
-		spare += m.share(t)
-	}
-	return m.size / 16, max(min(spare/2, m.size/4-m.size/16), 0)
-}
-
-// unblock displaces the youngest waiter that has a seat, if the oldest waiter has no older task to wait for, and no memory is on its way back.
+// unblock displaces the youngest waiter that has a seat, if the oldest has no older task to wait for, and no memory is on its way back.
 func (m *memory) unblock(now time.Time) {
-	if len(m.hungry) == 0 || len(m.displaced) > 0 {
+	if m.growing.len() < 2 || len(m.displaced) > 0 {
 		return
 	}
-	if _, eldest := m.claims(m.hungry[0].task, now); !eldest {
-		return
-	}
-	for _, w := range slices.Backward(m.hungry[1:]) {
-		if m.taken[w.task] != nil {
-			m.displace(w.task)
-			sift(&m.hungry, now, func(*waiter) bool { return false })
-			return
-		}
+	if _, eldest := m.claims(m.growing.first().task, now); eldest {
+		m.displace(m.growing.last().task)
 	}
 }
 
@@ -211,7 +206,7 @@ func (m *memory) release(t *Task) {
 	m.give(t, t.held)
 	delete(m.answering, t)
 	delete(m.displaced, t)
-	if m.leave(t); len(m.taken)+len(m.hungry) == 0 {
+	if m.leave(t); len(m.taken)+m.memoryWaiters() == 0 {
 		m.likelySize, m.likelyTime = 0, 0
 	}
 	for key := range t.pins {

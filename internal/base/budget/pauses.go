@@ -40,7 +40,7 @@ func (m *memory) paused(t *Task, now time.Time, limit time.Duration) bool {
 // dropPaused hangs up on the paused caller whose task holds the most, if such tasks hold more than their part.
 func (m *memory) dropPaused(now time.Time) {
 	limit := heavyPatience
-	if slices.ContainsFunc(m.hungry, func(w *waiter) bool { return m.taken[w.task] == nil && !m.needsSeat(w.task, w.bytes) }) {
+	if m.hungry.len() > 0 {
 		limit = patience
 	}
 	var largest *Task
@@ -57,5 +57,7 @@ func (m *memory) dropPaused(now time.Time) {
 		m.dropped = largest
 		largest.fail(ErrBusy)
 		largest.hangUp()
+	} else {
+		m.noneToDrop = now.Add(review)
 	}
 }

@@ -3,6 +3,7 @@ package jsonrpc
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +19,8 @@ import (
 const (
 	// firstRead is read before a body's announced length is believed.
 	firstRead = 32 << 10
+	// shortBody may be read without being paid for: it is no longer than a connection's buffer.
+	shortBody = 4 << 10
 	// bodyCopies bounds all that is made of a body: itself, a batch's entries, their
 	// params and arguments, and those decoded, where "[]," becomes 16 bytes.
 	bodyCopies = 4 + 6
@@ -97,4 +100,22 @@ func refuseBody(w http.ResponseWriter, r *http.Request, err error, linger time.D
 	_, _ = io.WriteString(w, text)
 	_ = conn.Flush()
 	_, _ = io.Copy(io.Discard, r.Body)
+}
+
+// turnAway refuses a short request of one call, with as little work as can be. It leaves any other as it was, and reports false.
+func (s *Server) turnAway(w http.ResponseWriter, r *http.Request) bool {
+	if r.ContentLength <= 0 || r.ContentLength > shortBody {
+		return false
+	}
+	body := make([]byte, r.ContentLength)
+	n, err := io.ReadFull(r.Body, body)
+	var c struct{ ID json.RawMessage }
+	if err != nil || json.Unmarshal(body, &c) != nil || c.ID == nil {
+		r.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body[:n]), r.Body))
+		return false
+	}
+	refusal, _ := json.Marshal(s.describe(budget.ErrBusy)) // it has only strings and a number
+	w.Header().Set("Content-Type", "application/json")
+	_, _ = w.Write(slices.Concat([]byte(`{"jsonrpc":"2.0","id":`), c.ID, []byte(`,"error":`), refusal, []byte("}\n")))
+	return true
 }

@@ -71,13 +71,17 @@ type outcome struct {
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	host := hostOf(r)
+	if s.Budget.Overloaded(host) && s.turnAway(w, r) {
+		return
+	}
 	// What has held a request up will hold up its refusal. One that is late already has a moment in which to be read.
 	unseen := waitedUnseen(r)
 	wayOut := min(max(unseen, refusalTurns*s.Budget.Lag()), s.Timeout/3)
 	deadline := time.Now().Add(max(s.Timeout-unseen-wayOut, s.Timeout/32))
 	wanted, hungUp := context.WithCancel(context.WithoutCancel(r.Context()))
 	defer hungUp()
-	open, task := s.Budget.Start(wanted, hostOf(r), deadline)
+	open, task := s.Budget.Start(wanted, host, deadline)
 	defer task.End()
 	task.Backdate(unseen)
 	ctx, cancel := context.WithDeadline(open, deadline)
