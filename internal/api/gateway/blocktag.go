@@ -93,7 +93,22 @@ func (t BlockTag) String() string {
 }
 
 // A fullNode is a backend that has newer blocks than the final ones, which are all that a light client has.
-type fullNode interface{ Final() uint64 }
+type fullNode interface {
+	Final() uint64
+	// OnOneChain calls answer, perhaps again, so that no reorg has come between its reads.
+	OnOneChain(ctx context.Context, answer func(context.Context) (any, error)) (any, error)
+}
+
+// onOneChain returns a method that answers from a single chain. Final blocks are all of one.
+func onOneChain(b query.Backend, method jsonrpc.Method) jsonrpc.Method {
+	node, hasNewer := b.(fullNode)
+	if !hasNewer {
+		return method
+	}
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		return node.OnOneChain(ctx, func(ctx context.Context) (any, error) { return method(ctx, p) })
+	}
+}
 
 // Resolve returns the number of the block that the tag names.
 func (t BlockTag) Resolve(ctx context.Context, b query.Backend) (uint64, error) {

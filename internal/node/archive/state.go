@@ -10,10 +10,10 @@ import (
 )
 
 // State implements [query.Backend], from the full state and never from the index.
-func (c *chain) State(_ context.Context, q query.Question) (query.State, error) {
+func (c *chain) State(ctx context.Context, q query.Question) (query.State, error) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	r, err := c.find(q.StateBlock())
+	r, err := c.see(ctx, q.StateBlock())
 	return fullState{c, r}, err
 }
 
@@ -42,7 +42,7 @@ func (s fullState) Evidence(query.Question, []larchain.Key) ([]byte, error) {
 func (s fullState) read(key larchain.Key, withCode bool) (value []byte, code *vm.Code, err error) {
 	s.chain.mu.RLock()
 	defer s.chain.mu.RUnlock()
-	if now, _ := s.chain.find(s.block.header.Number); now != s.block {
+	if !s.chain.has(s.block) {
 		return nil, nil, query.ErrReplaced
 	}
 	if value = bytes.Clone(s.chain.state.after(s.block.header.Number).get(key)); !withCode {
