@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test } from "node:test";
-import { cast, devnet, rpc, scratch, tracewell } from "./harness.mjs";
+import { cast, devnet, publish, publishState, rpc, scratch, tracewell } from "./harness.mjs";
 
 test("cast block reads blocks, from block 0 on", async () => {
   for (const number of [0, 1, 10]) {
@@ -27,6 +27,25 @@ test("cast run gives the archive's calls", async () => {
       assert.deepEqual([...stdout.matchAll(/─ \[(\d+)\] /g)].map(([, gas]) => Number(gas)), innerGas(result), stdout);
     }
   }
+});
+
+test("cast run needs --evm-version osaka for CLZ, and only its default for much input", async () => {
+  const [from] = await rpc(devnet.archive_rpc, "eth_accounts");
+  const send = async (tx) => rpc(devnet.archive_rpc, "eth_getTransactionReceipt", await rpc(devnet.archive_rpc, "eth_sendTransaction", { from, ...tx }));
+  const { contractAddress } = await send({ data: "0x6560011e5f55005f526006601af3" }); // stores the leading zeros of 1
+  const counts = await send({ to: contractAddress });
+  const long = await send({ to: from, data: `0x${"ff".repeat(2000)}`, gas: "0xcf08" });
+  assert.deepEqual([counts.status, long.status], ["0x1", "0x1"]);
+  await publish(counts.transactionHash, long.transactionHash);
+  await publishState();
+  const run = ({ transactionHash }, ...flags) => {
+    const { stdout, stderr } = cast("run", transactionHash, "--rpc-url", devnet.rpc, ...flags);
+    return stdout + stderr;
+  };
+  assert.match(run(counts), /NotActivated/);
+  assert.match(run(counts, "--evm-version", "osaka"), /Transaction successfully executed/);
+  assert.match(run(long), /Transaction successfully executed/);
+  assert.match(run(long, "--evm-version", "osaka"), /gas floor/);
 });
 
 test("tracewell call encodes a signature's arguments as cast does", () => {

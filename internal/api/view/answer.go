@@ -65,6 +65,11 @@ func (p printer) outcome(ctx context.Context, a *query.Answer) error {
 	if tx := a.Execution.Tx; !tx.Value.IsZero() || tx.Gas < larchain.MaxTransactionGas {
 		p.field("With", "value %s and %s gas", tx.Value.Dec(), grouped(tx.Gas))
 	}
+	for _, account := range a.Execution.Accounts {
+		if name := precompileAt(account.Address); name != "" {
+			p.field("Note", "%s", p.paint(yellow, "the call uses the address of Ethereum's "+name+" precompile, which Larchain lacks"))
+		}
+	}
 	if a.Call.HasOverrides() {
 		p.field("Overridden", "%s", p.paint(yellow, OverriddenNote))
 		state, _ := json.Marshal(a.Call.StateOverrides) // both came from JSON

@@ -99,6 +99,25 @@ Net changes
 `)
 }
 
+func TestACallToAPrecompileSaysThatNoneRan(t *testing.T) {
+	wantText(t, Text{Names: names}, run(t, asm(call(b, 0), call(larchain.Address{19: 18}, 0)), call(larchain.Address{19: 2}, 0)), `
+Status       succeeded
+Note         call 0.0.0 ran no sha256: Larchain has no precompiles
+
+CALL A value 5
+├─ CALL B
+│  └─ CALL 0x000000…0002  [no sha256 precompile]
+└─ CALL 0x000000…0012
+
+Net changes
+(user)
+  balance  -5
+  nonce    0 → 1
+(A)
+  balance  +5
+`)
+}
+
 func TestFailureThatIsReplacedHasTwoOrigins(t *testing.T) {
 	r := run(t, asm(call(b, 0), revertWith("Panic(uint256)", vmtest.Word(0x12))), asm(vm.ADD))
 	wantText(t, Text{Names: names}, r, `

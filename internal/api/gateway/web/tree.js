@@ -16,6 +16,7 @@ const separators = /(?<=\d),(?=\d)/g;
 /** What a call's row says of it. */
 const summary = (c) => [
   invocation(c), returned(c),
+  c.missingPrecompile && [" ", el("span.tag.warn", `no ${c.missingPrecompile} precompile`)],
   c.rolledBack && [" ", el("span.tag.warn", "rolled back")],
   c.passedUp && [" ", el("span.tag.bad", "passed the failure up")],
   c.error && !c.passedUp && el("div.failure", c.origin ? el("span.tag.origin", "origin") : el("span.tag.bad", "origin unclear"), " ", failure(c)),
