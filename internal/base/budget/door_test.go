@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/larchain/tracewell/internal/lab/longtest"
 )
 
 // A server has one core, for which searches queue as goroutines do in the runtime, and peers that can stall.
@@ -83,6 +85,7 @@ func (s *server) load(host string, rate int, length time.Duration) []outcome {
 }
 
 func TestAnOverloadCostsNoGoodputAndFewConnections(t *testing.T) {
+	longtest.Skip(t)
 	for _, roundTrip := range []time.Duration{0, 100 * time.Millisecond} {
 		for _, times := range []int{1, 2, 10} {
 			synctest.Test(t, func(t *testing.T) {

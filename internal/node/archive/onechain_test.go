@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/api/gateway"
 	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/larchain"
 )
 
@@ -41,6 +42,7 @@ func (f *fickle) Search(ctx context.Context, s query.Search) iter.Seq2[query.Fou
 }
 
 func TestARangeOfLogsIsFromOneSideOfAReorg(t *testing.T) {
+	longtest.Skip(t)
 	node := &fickle{Archive: open(t, small(1))}
 	c := rpcClient{t, gateway.New(gateway.Config{Backend: node})}
 	ask := func() string { return c.call("eth_getLogs", object{"fromBlock": larchain.Quantity(node.Tip() - 59)}) }
