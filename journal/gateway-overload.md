@@ -1,7 +1,7 @@
 # A gateway in an overload
 
 **Decision.** Waiters stand in ordered lines, of which an event looks only at the front. A search begins when the processor and the memory have room. Once connections run out, 128 requests wait and the rest are refused before they are started.
-It replaces the door that timed the runtime and its own pace, and the scan of all waiters for memory, of [gateway-budget](gateway-budget.md).
+It replaces the door that timed the runtime, and the scan of all waiters for memory, of [gateway-budget](gateway-budget.md).
 
 ## The problem
 
@@ -49,9 +49,10 @@ None of these took over 8 s. At half capacity, all was answered within 0.5 s fro
 | an overload after 3.75 s without a connection, not 2.5 | at twice capacity the median was 2.9 s, and those 2,000 callers gained nothing | not kept |
 | fewer searches while callers cannot be heard | no gain, in one run | not kept |
 | lateness judged only at a review | requests from the backlog began searches that they had no time for | it is judged at the door too |
+| no estimate of the line's pace | with a fifth of a core and 600 new connections a second, 1,189 refusals were late, beside none with the old door | it is back: whom the line will not reach is refused. 174 were late, by 0.8 s at most |
 
 ## What it costs
 
-- The budget has about 170 more lines than it had, where it should have shrunk. Its rules for heavy requests all stayed.
+- The budget has about 190 more lines than it had, where it should have shrunk. Its rules for heavy requests all stayed.
 - Callers that outnumber the connections and ask again at once make their own overload. On one core, 2,000 got a third of capacity, where the fifth release gave them 71%. 900 need no refusal, and got 79%.
 - `late-refusals` stays. With a fifth of a core and a new connection for each of 600 requests a second, refusals alone fill the processor.

@@ -130,8 +130,21 @@ func TestSilentPeersLeaveConnectionsForRefusals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newServer(0)
 		s.stall, s.stallEnd = time.Minute, time.Now().Add(5*time.Second)
-		if o := s.load("", 1000, 3*time.Second)[2500]; !errors.Is(o.err, ErrBusy) || o.took > 0 {
+		if o := s.load("", 1000, 3*time.Second)[2500]; !errors.Is(o.err, ErrBusy) || o.took > review {
 			t.Errorf("%+v", o)
+		}
+	})
+}
+
+func TestThoseWhomASlowDoorCannotReachAreRefusedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newServer(time.Minute)
+		s.ready.Store(1000) // the processor never has room
+		var asking sync.WaitGroup
+		defer asking.Wait()
+		asking.Go(func() { s.load("", 150, 6*time.Second) })
+		if time.Sleep(5 * time.Second); s.Load().Waiting < leastSearches || s.Load().Waiting > 200 {
+			t.Errorf("%d are waiting", s.Load().Waiting)
 		}
 	})
 }
