@@ -90,7 +90,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [calm-repair](calm-repair.md) | Repair waits by the copies left, and uses idle processor time | by [repair-planner](repair-planner.md) |
 | [slow-holders](slow-holders.md) | A slow last copy has slots and turns of its own | by [repair-planner](repair-planner.md) |
 | [tight-disks](tight-disks.md) | Shards spill to the nearest 88 hosts, and liars' receipts alone store nothing | that limit, by [repair-planner](repair-planner.md) |
-| [backfill-and-repair](backfill-and-repair.md) | In a backfill only deaths are signs of danger. Peers that bridges passed over had stalled the load | |
+| [backfill-and-repair](backfill-and-repair.md) | In a backfill only deaths are signs of danger. Peers that bridges passed over had stalled the load | by [spare-time-repair](spare-time-repair.md) |
 | [lateness-and-silence](lateness-and-silence.md) | A ping's patience follows how late the answers are, those that come too late included | |
 | [hundred-machines](hundred-machines.md) | The first whole run at full weight, and new clients that never asked a busy peer again | |
 | [the-new-load-on-many-machines](the-new-load-on-many-machines.md) | Holding copies back stalled a tenth. Without that it loads in 988 s, and refuses requests after a partition | |
@@ -101,6 +101,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [moving-parcels](moving-parcels.md) | A wave's slowest parcels move to other bridges, and a slow builder serves few at once | never released |
 | [moved-parcels-on-many-machines](moved-parcels-on-many-machines.md) | A tenth has a p99 of 488 ms. Half stores every block in 1,388 s, but its bridges do not end in time for any traffic | |
 | [the-stalled-tenth](the-stalled-tenth.md) | Repair's deadline fires on every peer at once, and a tenth no longer loads | |
+| [spare-time-repair](spare-time-repair.md) | A loss is urgent, and every other gap gets a share of the peer's time that follows its queues | |
 | [small-machines](small-machines.md) | Bulk senders watch queues, and repair stands aside for a backfill | by [placer](placer.md), [one-queue](one-queue.md) and [repair-planner](repair-planner.md) |
 
 ## A peer's disk and memory

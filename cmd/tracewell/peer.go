@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchain/tracewell/internal/base/occupant"
+	"github.com/larchain/tracewell/internal/base/runqueue"
 	"github.com/larchain/tracewell/internal/larchain/chainindex"
 	"github.com/larchain/tracewell/internal/overlay/host"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -106,6 +107,7 @@ func (c *peerCmd) run(ctx context.Context, root *history.Root, dir disk.FS, logg
 		Root: root, Conn: conn, FS: dir, Capacity: int64(c.Capacity), Verifier: chainindex.ForHolder(root), Logger: logger,
 		UploadLimit: int64(c.UploadLimit), DownloadLimit: int64(c.DownloadLimit), MaxTransfers: c.MaxTransfers, NoMirrors: !c.Mirrors,
 	}
+	config.Starved = runqueue.NewGauge().Starved
 	bound := conn.LocalAddr().(*net.UDPAddr).AddrPort()
 	config.Relisten = func() (transport.Conn, error) { return transport.Listen(bound.String()) }
 	config.NewSocket = func() (transport.Conn, error) { return transport.Listen(netip.AddrPortFrom(bound.Addr(), 0).String()) }

@@ -49,6 +49,8 @@ type Config struct {
 	MaxTransfers int
 	// NoMirrors makes it keep none. That saves their disk and traffic, and costs near clients time.
 	NoMirrors bool
+	// Starved, if not nil, reports whether the process queues for a processor. Repair then takes less of it.
+	Starved func() bool
 	// Wrap, if not nil, goes around the handler of all requests.
 	Wrap func(transport.Handler) transport.Handler
 	// Logger, if not nil, is told what an operator should know.

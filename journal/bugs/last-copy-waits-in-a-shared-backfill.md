@@ -16,6 +16,4 @@ A run fails only after 90 s. Three that passed took 67 to 90 s, two of them on t
 **Cause.** Not traced. The table shows that it is older than that change. The delay fits a sync that waits until it is overdue, after 2 minutes, so the loading peers may see no loss, or end its repair too soon.
 One lead: `lastLoss`, in `internal/replica/repair/planner`, ignores a silent peer that has never given a summary. In so young a network, the dead may not have.
 
-**Open.** No fix was tried. That rule guards against invented peers, and there was no time to test a change to it.
-
-**Test.** `returns/last_copy_waits_in_a_backfill.py`.
+**Fixed** later. That lead was [the cause](deaths-before-the-first-poll.md).

@@ -80,7 +80,7 @@ On two cores, 110 reads of stored data were refused. Each had waited 7 s or more
 
 **Why the simulation had missed it.** Its pause between plans was set to 4 s, and never took effect. It now does, and is 1 s, which is a real peer's longest. With a true 4 s, six cases of six failed before the first fix, and four after.
 
-**Tests.** `TestABusyPeerCatchesUpOnManySmallShardsAtOnce` takes 16 s of its 40. Without the fix, 79 shards of 113 are left by then. The planner's own tests pin rows 2, 3 and 5. Row 4 has no test.
+**Tests.** `TestAPeerCatchesUpOnManySmallShardsAtOnce` takes 16 s of its 40. Without the fix, 79 shards of 113 are left by then. The planner's own tests pin rows 2, 3 and 5. Row 4 has no test.
 
 One version of the fix failed seed 2 of `TestHoursOfFaultsWithLongShardsAndDifferingTables`. In a partition, a tight peer declined a shard for which the checker saw room. The planner sets a quarter aside for code, and the checker does not.
 Neither was changed, and the final version draws other days, so that can come back.

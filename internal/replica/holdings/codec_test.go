@@ -95,10 +95,10 @@ func plainRequest(in []byte) []byte {
 	return slices.Concat(start, AppendBlocks(nil, nil), r.Rest())
 }
 
-// plainSummary returns a summary without the tallies that the protocol ignores, and with the
+// plainSummary returns a summary with the
 // flag for filling on every claim if it is on any. Every other byte stays.
 func plainSummary(in []byte) []byte {
-	const filling, ignored, positions, index = 2, 8, 16, 32
+	const filling, positions, index = 2, 16, 32
 	r := codec.NewReader(in)
 	var plain []byte
 	keep := func(read func()) {
@@ -119,12 +119,9 @@ func plainSummary(in []byte) []byte {
 	for i := range flagsAt {
 		keep(func() { r.Uvarint() })
 		set := r.Byte()
-		flagsAt[i], plain, onAny = len(plain), append(plain, set&^ignored), onAny|set
+		flagsAt[i], plain, onAny = len(plain), append(plain, set), onAny|set
 		var contents Contents
 		keep(func() { contents = readContents(r, set&index != 0, set&(2*index) != 0) })
-		if set&ignored != 0 {
-			readContents(r, false, false)
-		}
 		if set&positions != 0 {
 			keep(func() { readPositions(r, contents) })
 		}
@@ -139,6 +136,7 @@ func FuzzRequests(f *testing.F) {
 	f.Add(SummaryRequest{Below: 500, Limit: 9, Near: 3}.Append(nil))
 	f.Add(SummaryRequest{Below: 500, Near: 3, Grain: 2, Positions: true}.Append(nil))
 	f.Add(Nudge{From: 1, Shards: []item.Shard{3, 900}}.Append(nil))
+	f.Add(Nudge{From: 1, Shards: []item.Shard{3}, Spare: true}.Append(nil))
 	f.Add(samplePull.Append(nil))
 	f.Add(Farewell{From: 1}.Append(nil))
 	f.Add(Appeal{Block: 700, Shard: 3}.Append(nil))

@@ -45,27 +45,38 @@ func (s *Server) groups(grain item.Grain) (store.Groups, bool) {
 	return s.store.At(grain), grain <= GrainFor(s.store.Sharding(), 0, 0)
 }
 
+// grainFlag, in the byte that ends a request, is the one flag that a summary request or a nudge may have.
+const grainFlag = 0x80
+
 // appendGrain ends a request.
-func appendGrain(b []byte, grain item.Grain) []byte {
-	if grain == 0 {
-		return b
+func appendGrain(b []byte, grain item.Grain) []byte { return appendFlaggedGrain(b, grain, false) }
+
+func appendFlaggedGrain(b []byte, grain item.Grain, flag bool) []byte {
+	if flag {
+		return append(b, grainFlag|byte(grain))
+	} else if grain != 0 {
+		return append(b, byte(grain))
 	}
-	return append(b, byte(grain))
+	return b
 }
 
 // readGrain reads the end of a request, which has named some groups.
 func readGrain(r *codec.Reader, groups ...item.Shard) item.Grain {
-	if r.Len() == 0 {
-		return 0
+	grain, flag := readFlaggedGrain(r, groups...)
+	if flag {
+		r.Fail("no such grain")
 	}
-	grain := item.Grain(r.Byte())
-	if grain == 0 {
-		r.Fail("a grain of zero is left out")
-	}
-	return checkGrain(r, grain, groups...)
+	return grain
 }
 
-func checkGrain(r *codec.Reader, grain item.Grain, groups ...item.Shard) item.Grain {
+func readFlaggedGrain(r *codec.Reader, groups ...item.Shard) (grain item.Grain, flag bool) {
+	if r.Len() == 0 {
+		return 0, false
+	}
+	last := r.Byte()
+	if grain, flag = item.Grain(last&^grainFlag), last&grainFlag != 0; last == 0 {
+		r.Fail("a grain of zero is left out")
+	}
 	if grain > item.MaxGrain {
 		r.Fail("no such grain")
 	}
@@ -74,5 +85,5 @@ func checkGrain(r *codec.Reader, grain item.Grain, groups ...item.Shard) item.Gr
 			r.Fail("no such group")
 		}
 	}
-	return grain
+	return grain, flag
 }

@@ -18,6 +18,8 @@ type Nudge struct {
 	From   transport.ID
 	Shards []item.Shard
 	Grain  item.Grain
+	// Spare says that the shards have lost no holder, so the peer may wait for spare time.
+	Spare bool
 }
 
 // Append appends the request, with its type.
@@ -27,7 +29,7 @@ func (n Nudge) Append(b []byte) []byte {
 	for _, shard := range n.Shards {
 		b = binary.AppendUvarint(b, uint64(shard))
 	}
-	return appendGrain(b, n.Grain)
+	return appendFlaggedGrain(b, n.Grain, n.Spare)
 }
 
 // ParseNudge reads what [Nudge.Append] wrote.
@@ -37,7 +39,7 @@ func ParseNudge(body []byte) (Nudge, error) {
 	for range r.Int(MaxNudged) {
 		n.Shards = append(n.Shards, readShard(r))
 	}
-	n.Grain = readGrain(r, n.Shards...)
+	n.Grain, n.Spare = readFlaggedGrain(r, n.Shards...)
 	return n, r.Finish()
 }
 

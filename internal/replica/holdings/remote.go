@@ -64,10 +64,7 @@ func awaitOverdue(ctx context.Context, reply *transport.Stream) error {
 func (r Remote) Summary(ctx context.Context, q SummaryRequest) (*Summary, error) {
 	q.Grain = r.Grain
 	body, err := r.call(ctx, transport.Ask{Body: q.Append(nil), Limit: q.replySize()})
-	if q.Positions && errors.Is(err, transport.ErrReset) { // any claim may come without them
-		q.Positions = false
-		return r.Summary(ctx, q)
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	s, err := ParseSummary(body, r.Sharding.At(r.Grain))
@@ -81,8 +78,8 @@ func (r Remote) Summary(ctx context.Context, q SummaryRequest) (*Summary, error)
 }
 
 // Nudge asks the peer to look at this one's claims to some shards.
-func (r Remote) Nudge(ctx context.Context, shards []item.Shard) error {
-	_, err := r.call(ctx, transport.Ask{Body: Nudge{r.Endpoint.ID(), shards, r.Grain}.Append(nil), Limit: 1})
+func (r Remote) Nudge(ctx context.Context, shards []item.Shard, spare bool) error {
+	_, err := r.call(ctx, transport.Ask{Body: Nudge{r.Endpoint.ID(), shards, r.Grain, spare}.Append(nil), Limit: 1})
 	return err
 }
 

@@ -160,7 +160,7 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 	queued := min(queuedAhead(class, queue), s.line.QueuedFor(s.uplink.pullers()).Upkeep())
 	admitted := s.uplink.Admit(time.Now(), speed, queued, demand)
 	s.mu.Unlock()
-	refusal := transport.Response{NoRoom: p.Bookmarks != nil} // a reset would say that they are not understood
+	refusal := transport.Response{NoRoom: p.Bookmarks != nil} // a puller of the release before takes a reset to mean that they are not understood
 	if !admitted {
 		return refusal
 	}

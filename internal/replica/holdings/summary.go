@@ -52,9 +52,6 @@ func (q SummaryRequest) maxRuns() int {
 	return 1024 + q.limit()
 }
 
-// positionsFlag, in a request's byte for the grain, asks for positions.
-const positionsFlag = 0x80
-
 // Select returns those of a peer's shards that the request asks about, in order.
 func (q SummaryRequest) Select(shards []item.Shard) []item.Shard {
 	if len(shards) > q.limit() {
@@ -69,10 +66,7 @@ func (q SummaryRequest) Select(shards []item.Shard) []item.Shard {
 func (q SummaryRequest) Append(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, byte(TypeSummary)), q.Below)
 	b = AppendBlocks(binary.AppendUvarint(binary.AppendUvarint(b, uint64(q.Limit)), uint64(q.Near)), nil)
-	if q.Positions {
-		return append(b, positionsFlag|byte(q.Grain))
-	}
-	return appendGrain(b, q.Grain)
+	return appendFlaggedGrain(b, q.Grain, q.Positions)
 }
 
 // ParseSummaryRequest reads what [SummaryRequest.Append] wrote.
@@ -80,11 +74,7 @@ func ParseSummaryRequest(body []byte) (SummaryRequest, error) {
 	r := wire.OpenRequest(body, TypeSummary)
 	q := SummaryRequest{Below: r.Uvarint(), Limit: r.Int(MaxClaims), Near: readShard(r)}
 	ReadBlocks(r, maxFresh) // unused
-	if r.Len() == 1 && body[len(body)-1] >= positionsFlag {
-		q.Positions, q.Grain = true, checkGrain(r, item.Grain(r.Byte()-positionsFlag), q.Near)
-	} else {
-		q.Grain = readGrain(r, q.Near)
-	}
+	q.Grain, q.Positions = readFlaggedGrain(r, q.Near)
 	return q, r.Finish()
 }
 
@@ -110,7 +100,7 @@ type Summary struct {
 	LogSize uint64
 	// Fresh has the newest blocks, which bridges may still be placing.
 	Fresh blockset.Set
-	// Filling says that a [Backfill] is writing to it.
+	// Filling says that a [Backfill] is writing to it. That is for those who report what is missing.
 	Filling bool
 	// Newer says that it has items in these shards which the tallies leave out.
 	Newer bool
@@ -238,10 +228,10 @@ func ParseSummary(body []byte, sharding item.Sharding) (*Summary, error) {
 		if readFlags(r, &c.Surplus, &filling, &c.Mirror, &unused, &positions, &index, &epochs); c.Mirror && !c.Surplus {
 			r.Fail("a mirror that is not surplus")
 		}
-		c.Contents, s.Filling = readContents(r, index, epochs), s.Filling || filling
 		if unused {
-			readContents(r, false, false)
+			r.Fail("unknown flag")
 		}
+		c.Contents, s.Filling = readContents(r, index, epochs), s.Filling || filling
 		if positions {
 			c.Positions = readPositions(r, c.Contents)
 		}

@@ -63,6 +63,7 @@ func (r *Repairer) local() (planner.Local, time.Time) {
 		Damaged: stats.Damaged + uint64(stats.Unread+stats.SetAside)<<32,
 		Hidden:  r.cfg.Member.Reach() == wire.Unreachable, Faulty: st.Fault() != nil, NoMirrors: r.cfg.NoMirrors || r.pastBound,
 		Downlink: r.cfg.Endpoint.Downlink(), Strained: r.cfg.Endpoint.Lateness() > strainedLateness || r.cfg.Endpoint.HeldBack(),
+		Starved:     r.cfg.Starved != nil && r.cfg.Starved(),
 		PromptHosts: r.cfg.Member.PromptHosts(strainedLateness), Uplink: r.cfg.Endpoint.LineSpeed(),
 	}
 	stale := r.service.describe(&local, r.overlay.clock)

@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"context"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -71,8 +72,29 @@ func TestABackfillIsLeftToTheBridge(t *testing.T) { backfillIsLeftToTheBridge(t,
 
 func TestABackfillOfAKnownChainIsLeftToTheBridge(t *testing.T) { backfillIsLeftToTheBridge(t, true) }
 
+// A bridge writes to a shard's eight nearest peers at least. The other owners may fetch it in their spare time.
 func backfillIsLeftToTheBridge(t *testing.T, chainIsKnown bool) {
-	simulate(t, peertest.Options{Seed: 33, Peers: 20, ShardBits: 4, Blocks: 16, Locators: 2, BundleSize: 400}, func(t *testing.T, n *peertest.Network) {
+	type pull struct {
+		by    netip.AddrPort
+		shard item.Shard
+	}
+	var mu sync.Mutex
+	bytesPulled := map[pull]uint64{}
+	o := peertest.Options{Seed: 33, Peers: 20, ShardBits: 4, Blocks: 16, Locators: 2, BundleSize: 400}
+	o.Configure = func(_ *peertest.Node, cfg *peer.Config) {
+		cfg.Wrap = func(h transport.Handler) transport.Handler {
+			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+				resp := h.Serve(ctx, req)
+				if q, err := holdings.ParsePull(req.Body); err == nil {
+					mu.Lock()
+					defer mu.Unlock()
+					bytesPulled[pull{req.From, q.Shard}] += uint64(len(resp.Body))
+				}
+				return resp
+			})
+		}
+	}
+	simulate(t, o, func(t *testing.T, n *peertest.Network) {
 		const batches, blocks = 60, 8
 		first := n.Chain.Size()
 		n.Chain.Grow(4000)
@@ -83,6 +105,9 @@ func backfillIsLeftToTheBridge(t *testing.T, chainIsKnown bool) {
 			time.Sleep(2 * time.Minute)
 		}
 		listedBefore, pulledBefore, storedBefore := n.Total(listings), n.Total(repaired), n.Total(placed)
+		mu.Lock()
+		clear(bytesPulled)
+		mu.Unlock()
 		var bridges sync.WaitGroup
 		for i := range uint64(batches) { // for longer than any wait of repair's
 			b := n.Bridge(first+i*blocks, first+(i+1)*blocks-1)
@@ -91,7 +116,20 @@ func backfillIsLeftToTheBridge(t *testing.T, chainIsKnown bool) {
 		}
 		bridges.Wait()
 		listed, copied, kept := n.Total(listings)-listedBefore, n.Total(repaired)-pulledBefore, n.Total(placed)-storedBefore
-		if t.Logf("%d listings; %d of %d new copies came by repair", listed, copied, kept); listed+copied > kept/50 {
+		mu.Lock()
+		defer mu.Unlock()
+		var all, byNearest uint64
+		for _, bytes := range bytesPulled {
+			all += bytes
+		}
+		for block := range uint64(n.Sharding.Count()) {
+			key := item.BundleKey(block)
+			for _, node := range n.Nearest(key)[:item.Copies] {
+				byNearest += bytesPulled[pull{node.Contact.Addr, n.Sharding.Of(key)}]
+			}
+		}
+		raced := copied * byNearest / max(all, 1)
+		if t.Logf("%d listings; %d of %d new copies came by repair, about %d of them to the nearest eight", listed, copied, kept, raced); raced > kept/50 || listed > copied+kept/50 {
 			t.Fail()
 		}
 	})

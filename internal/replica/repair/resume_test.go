@@ -119,25 +119,6 @@ func TestALongBlockIsRescuedFromAHolderThatResetsItsReplies(t *testing.T) {
 	})
 }
 
-func TestALongBlockIsRescuedFromAHolderThatTakesNoBookmarks(t *testing.T) {
-	refuse := func(cfg *peer.Config) {
-		slowUplink(cfg)
-		cfg.Wrap = func(h transport.Handler) transport.Handler {
-			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
-				if pull, err := holdings.ParsePull(req.Body); err == nil && pull.Bookmarks != nil {
-					return transport.Response{}
-				}
-				return h.Serve(ctx, req)
-			})
-		}
-	}
-	replaceHolders(t, 2_500_000, 1, refuse, asItIs, func(t *testing.T, n *peertest.Network) {
-		n.Kill(n.Live()[2:]...)
-		defer hiccup(t.Context(), n, 1)()
-		t.Log(n.AwaitCopies(2, 8*time.Minute))
-	})
-}
-
 func TestALongBlockWithPlentyOfCopiesHoldsUpNoLastCopy(t *testing.T) {
 	var first sync.Once // slow holders fail audits, and the block would not have plenty
 	oneSlow := func(cfg *peer.Config) { first.Do(func() { slowUplink(cfg) }) }

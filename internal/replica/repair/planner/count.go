@@ -110,7 +110,7 @@ func (c *coverage) hosts(of *target) int {
 // credits reports whether the items that a partner claims, and this peer lacks, are taken to exist. They are until they have
 // been asked for and have not come. A peer that is not about to ask goes by its own copy, which nobody can inflate.
 func (p *Planner) credits(s *shard, t *candidate) bool {
-	asks := (p.pulls(s) && p.now >= p.settledAt || s.invitedUntil > p.now) && !p.leavesToLoad(s, t) && !t.summary.Doubts
+	asks := (p.pulls(s) && p.now >= p.settledAt || s.invitedUntil > p.now) && !t.summary.Doubts
 	return asks && t.promising() && !p.hasAbsorbed(t)
 }
 
@@ -208,7 +208,7 @@ func (p *Planner) weigh(s *shard) {
 			p.await(s, t)
 		}
 	}
-	p.weighBackfill(s)
+	p.weighLosses(s)
 	m := p.measure(s)
 	var copies, likely, reported coverage
 	var kept hostSet
@@ -237,8 +237,10 @@ func (p *Planner) weigh(s *shard) {
 			theirs.known, theirs.claimed = entire, entire
 		}
 		t.complete, t.whole = theirs.known == entire && (s.mostHere || theirs.most), theirs.place || t.whole && !t.current
-		if p.keepsUpWithLoad(s, t) {
-			t.whole, theirs.known, theirs.claimed = true, entire, entire
+		if p.keepsPace(t, &m.place) {
+			if t.whole = true; p.local.Filling { // each holder is then ahead of the others in something
+				theirs.known, theirs.claimed = entire, entire
+			}
 		}
 		if t.liveness != live || t.hidden || p.bars(t) || s.near.crowds.Has(s.distance(t.partner)) {
 			continue
@@ -262,7 +264,7 @@ func (p *Planner) weigh(s *shard) {
 	if s.urgentSince = cmp.Or(s.urgentSince, p.now); !s.urgent() {
 		s.urgentSince = 0
 	}
-	p.markNeeded(s)
+	p.noteRescued(s)
 }
 
 // A lastWhole is the last plan in which a copy was whole, and how many items it had then.

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"testing"
 	"time"
@@ -25,7 +26,7 @@ func newScene() scene {
 	p := &Planner{now: Start.Add(time.Hour), round: 9, host: netip.MustParsePrefix("10.0.0.0/32"), byID: map[transport.ID]*partner{}}
 	p.ready.Wake, p.local = p.now.Add(longestPause), Local{Below: 1000, Capacity: 100 << 20, Free: 50 << 20}
 	s := &shard{state: custody.Owned, since: Start}
-	p.shards = []*shard{s}
+	p.shards, p.random = []*shard{s}, rand.New(rand.NewPCG(1, 1))
 	c := scene{Planner: p, s: s}
 	c.hold(200)
 	for range 7 {
@@ -92,6 +93,16 @@ func (rows table[A]) check(t *testing.T, rule func(scene) A) {
 			t.Errorf("%s: the rule has booked a timer", name)
 		}
 	}
+}
+
+// from makes a change to the scene before each row's own.
+func (rows table[A]) from(base func(scene)) table[A] {
+	for name, row := range rows {
+		change := row.change
+		row.change = func(c scene) { base(c); change(c) }
+		rows[name] = row
+	}
+	return rows
 }
 
 func asItIs(scene) {}

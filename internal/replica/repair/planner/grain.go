@@ -43,7 +43,7 @@ func (p *Planner) estimateBlocks() {
 	p.storedBlocks = max(p.storedBlocks, bundles*uint64(p.Sharding.Count())/max(owned, item.Copies))
 }
 
-// regroup changes the grain. What is held keeps its state, and partners their records. The rest is learnt again, as after a loss.
+// regroup changes the grain. What is held keeps its state, and partners their records. The rest is learnt again.
 func (p *Planner) regroup(grain item.Grain) {
 	before, old := p.grain, p.shards
 	p.grain, p.Sharding, p.shards = grain, p.Config.Sharding.At(grain), nil
@@ -62,7 +62,10 @@ func (p *Planner) regroup(grain item.Grain) {
 			}
 			if s, _ := p.find(id); s == nil || s.state < was.state {
 				s = p.shard(id)
-				s.state, s.regroupedAt = was.state, p.now // the same custody, under another name
+				s.state, s.regrouped = was.state, true // the same custody, under another name
+			}
+			if was.atRisk || p.before(was.lossAt.Add(lossLife)) {
+				p.shard(id).noteLoss(p.now)
 			}
 		}
 	}
@@ -72,11 +75,11 @@ func (p *Planner) regroup(grain item.Grain) {
 	p.mirrors.chosen, p.mirrors.lookedAt = nil, 0
 }
 
-// Regroup returns this planner's names for the shards of a nudge.
+// namesFor returns this planner's names for the shards of a nudge.
 //
 // A coarser nudger counts only those who have all of its group. If the parts have different
 // owners it would never find eight, so a peer that is chosen for one takes the others too.
-func (p *Planner) Regroup(now Time, n holdings.Nudge) (shards []item.Shard) {
+func (p *Planner) namesFor(n holdings.Nudge) (shards []item.Shard) {
 	for _, group := range n.Shards {
 		first := len(shards)
 		for id := range n.Grain.Overlaps(group, p.grain) {
@@ -88,7 +91,7 @@ func (p *Planner) Regroup(now Time, n holdings.Nudge) (shards []item.Shard) {
 		if parts := shards[first:]; n.Grain > p.grain && n.Grain-p.grain <= maxJoined && slices.ContainsFunc(parts, p.isChosen) {
 			for _, id := range parts {
 				s := p.shard(id)
-				s.joinedUntil, s.consideredUntil = now.Add(recordLife), now.Add(lease)
+				s.joinedUntil, s.consideredUntil = p.now.Add(recordLife), p.now.Add(lease)
 			}
 		}
 	}

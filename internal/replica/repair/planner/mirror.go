@@ -123,7 +123,7 @@ func (p *Planner) isOwnedNearby(id item.Shard) bool {
 			return false
 		}
 		claim, _ := q.summary.Claim(id)
-		return claim.Contents.Count() > 0 && !claim.Surplus && !q.filling
+		return claim.Contents.Count() > 0 && !claim.Surplus
 	})
 }
 
@@ -174,15 +174,12 @@ func (p *Planner) releaseMirrors() {
 	}
 }
 
-// pulls reports whether this peer fetches what it lacks of a shard. A mirror waits for a
-// bridge to finish. One that is no longer wanted is kept current, if it is whole.
+// pulls reports whether this peer fetches what it lacks of a shard. A mirror that is no longer wanted is kept current, if it is whole.
 func (p *Planner) pulls(s *shard) bool {
 	if s.state != custody.Mirror {
 		return s.state.Owns()
 	}
-	filling := func(t *candidate) bool { return t.claim != nil && t.filling && t.record.Sound() }
-	loaded := !slices.ContainsFunc(s.candidates, filling) || slices.ContainsFunc(s.sources, func(t *candidate) bool { return t.counts() && !t.filling })
-	return loaded && (s.mostHere || s.choice != nil && p.isLasting(s.choice))
+	return s.mostHere || s.choice != nil && p.isLasting(s.choice)
 }
 
 // idle reports whether this peer has capacity that no durable copy needs.

@@ -33,20 +33,12 @@ type neighbourhood struct {
 	// inCore are the others that should hold the shard for lying in its core, in a crowd or not.
 	// crowded are those in crowds, which are asked to hold it if the candidates are too few.
 	inCore, crowded []transport.Contact
-	// joinedAt is when a newcomer last became one of the eight nearest.
-	joinedAt Time
 }
 
 // updateNeighbourhood brings a shard's neighbourhood up to date.
 func (p *Planner) updateNeighbourhood(s *shard) {
-	if s.near.look > 0 && s.near.version == p.version && s.near.radius == p.radius {
-		return
-	}
-	before := slices.Clone(s.near.candidates)
-	p.look(s, firstLook)
-	isNew := func(c transport.Contact) bool { return !slices.Contains(before, c) }
-	if len(before) > 0 && !p.before(p.startedAt.Add(usualPatience)) && slices.ContainsFunc(s.near.candidates[:min(len(s.near.candidates), item.Copies)], isNew) {
-		s.near.joinedAt = p.now
+	if s.near.look == 0 || s.near.version != p.version || s.near.radius != p.radius {
+		p.look(s, firstLook)
 	}
 }
 

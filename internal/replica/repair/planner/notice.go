@@ -37,7 +37,7 @@ type Notice struct {
 	// Settled says that it has most of three quarters of the shards that it owns, so clients may count on it.
 	// One that owns none is settled if it has room, as all are before a network is loaded.
 	Settled bool
-	// Loading says that bridges are loading the network, so what is missing may be on its way.
+	// Loading says that a backfill is writing to the peer, or to most of its partners, so an item that nobody has may be on its way. No plan depends on it.
 	Loading bool
 	// Level says which mirrors it offers.
 	Level hint.Level
@@ -148,9 +148,19 @@ func (p *Planner) newUntil(s *shard) Time {
 	return s.since.Add(usualPatience)
 }
 
+func (p *Planner) isLoading() bool {
+	lead := 0
+	for _, q := range p.partners {
+		if q.watched == p.round && p.believed(q) && q.items > 0 {
+			lead += 2*int(bit(q.summary.Filling)) - 1
+		}
+	}
+	return p.local.Filling || lead > 0
+}
+
 // announce fills in the notice, but for its spare room.
 func (p *Planner) announce() {
-	n := Notice{Grain: p.grain, Loading: p.loading, Shards: make([]Standing, 0, len(p.shards)), Spare: p.ready.Notice.Spare, Accepts: ^uint64(0), Counts: p.counts}
+	n := Notice{Grain: p.grain, Loading: p.isLoading(), Shards: make([]Standing, 0, len(p.shards)), Spare: p.ready.Notice.Spare, Accepts: ^uint64(0), Counts: p.counts}
 	c, far, whole := &n.Counts, 0, 0
 	var fewest *shard
 	count := func(s *shard) {

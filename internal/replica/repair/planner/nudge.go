@@ -22,6 +22,8 @@ const (
 type Nudge struct {
 	Peer   transport.Contact
 	Shards []item.Shard
+	// Spare says that no loss calls for it.
+	Spare bool
 
 	candidates []*candidate
 }
@@ -31,11 +33,11 @@ type nudging struct {
 	// nudges counts those since it last needed none, and the next waits for nextNudge.
 	nudges    int
 	nextNudge Time
-	// told is what this peer held at the last one that was answered, at toldAt.
-	told   holdings.Tally
-	toldAt Time
-	// nudgedUsAt is when it last nudged this peer.
-	nudgedUsAt Time
+	// told is what this peer held at the last one that was answered. The last that told of a loss was answered at warnedAt.
+	told     holdings.Tally
+	warnedAt Time
+	// nudgedUsAt is when it last nudged this peer, and warnedUsAt when it last did so for a loss.
+	nudgedUsAt, warnedUsAt Time
 	// declined is set once it has twice been nudged for lying in the core, and has not taken the shard.
 	declined *refusal
 }
@@ -54,8 +56,9 @@ func (s *shard) isOptionalFor(t *candidate) bool {
 }
 
 // Nudged tells the planner of a nudge that has come from a proved address.
-func (p *Planner) Nudged(now Time, from transport.Contact, shards []item.Shard) {
+func (p *Planner) Nudged(now Time, from transport.Contact, n holdings.Nudge) {
 	p.now = now
+	shards := p.namesFor(n)
 	nudgers := 0
 	for _, q := range p.partners {
 		if q.nudgerUntil > now {
@@ -88,9 +91,11 @@ func (p *Planner) Nudged(now Time, from transport.Contact, shards []item.Shard) 
 			}
 		}
 		s := p.shard(id)
-		s.candidate(q).nudgedUsAt = now
-		if !s.state.Owns() {
-			s.recruitedAt = now
+		t := s.candidate(q)
+		if t.nudgedUsAt = now; !n.Spare {
+			if t.warnedUsAt = now; !s.state.Owns() { // an owner sees losses for itself, and two must not warn each other for ever
+				s.noteLoss(now)
+			}
 		}
 		s.inviter, s.invitedUntil, s.consideredUntil = q, q.nudgerUntil, q.nudgerUntil
 	}
@@ -118,10 +123,6 @@ func (p *Planner) planNudges() {
 			continue
 		}
 		for _, t := range s.candidates {
-			// Owners do not watch a holder of surplus. Once they know of it, they can pull from it after a death.
-			if s.leftToBridge && !s.state.Owns() && t.asked == p.round && t.owns() && t.liveness == live && p.now.Sub(t.nudgedAt) >= lease {
-				p.beginNudge(t.partner)
-			}
 			if t.asked != p.round || !p.believed(t.partner) || !p.needsNudge(s, t) {
 				t.nudges, t.nextNudge, t.declined = 0, 0, nil
 				continue
@@ -133,7 +134,9 @@ func (p *Planner) planNudges() {
 				t.nextNudge = p.now
 			}
 			due := t.nextNudge
-			if t.nudge == nil {
+			if spare := !p.mustWarn(s, t); t.nudge[bit(spare)] == nil && spare && t.owns() {
+				due = max(due, t.nudgedAt.Add(max(step, p.fillingPause())))
+			} else if t.nudge == [2]*Nudge{} {
 				due = max(due, t.nudgedAt.Add(step))
 			}
 			if t.liveness == live && p.before(due) {
@@ -144,7 +147,7 @@ func (p *Planner) planNudges() {
 		}
 	}
 	for _, q := range p.partners {
-		q.nudge = nil
+		q.nudge = [2]*Nudge{}
 	}
 }
 
@@ -154,7 +157,7 @@ func (p *Planner) settledFor(s *shard) Time {
 	if p.isSubstitute(s) && s.since > p.startedAt {
 		return max(p.settledAt, s.since.Add(usualPatience))
 	}
-	if s.likely <= 1 || p.loading { // owners that are filling do not show what they lack
+	if s.likely <= 1 || s.holding >= item.Quorum-1 && !p.isCommon(s, s.held.Settled) { // counts may hide one
 		return min(p.settledAt, p.startedAt.Add(partitionWait))
 	}
 	return p.settledAt
@@ -165,37 +168,44 @@ func (p *Planner) settledFor(s *shard) Time {
 // that a partition or a flood of joins has left with a copy, so that one speaks up.
 func (p *Planner) needsNudge(s *shard, t *candidate) bool {
 	switch {
-	case s.held.All.Count() == 0, t.failing(), s.leftToBridge:
-		return false
-	case p.loading && !t.placed && t.nudges == 0: // to forget the nudges of one that has run out of time would give it its place again
+	case s.held.All.Count() == 0, t.failing():
 		return false
 	case !t.owns():
 		return s.fits(t) || s.homeless && p.isRoomLeft(s) // a full peer may be able to hand another shard over
-	case p.loading:
-		return t.toldAt < s.lossAt
-	case t.has.Same(s.held.Settled), t.filling && s.state.Owns() && !s.urgent():
+	case t.has.Same(s.held.Settled):
 		return false
 	case !t.current:
 		return t.nudges > 0
+	case p.mustWarn(s, t):
+		return true
+	case p.local.Filling && t.whole && s.state.Owns():
+		return false
 	}
-	unaware := t.toldAt < s.lossAt && s.heldAtLoss.Count() > 0
-	return unaware || t.lacks(s.held.Settled, s.held.Positions) || !s.state.Owns() && !t.told.Same(s.held.Settled.Total())
+	return t.lacks(s.held.Settled, s.held.Positions) || !s.state.Owns() && !t.told.Same(s.held.Settled.Total())
 }
 
-// beginNudge starts this plan's nudge of a partner. With no shards, it only has the partner watch this peer.
-func (p *Planner) beginNudge(q *partner) {
-	if q.nudge == nil {
-		q.nudge, q.nudgedAt = &Nudge{Peer: q.Contact}, p.now
-		p.start(q.nudge)
+// mustWarn reports whether a nudge is for a loss. An owner is told of each once, and a recruit for as long as the shard is at risk.
+func (p *Planner) mustWarn(s *shard, t *candidate) bool {
+	unaware := t.warnedAt < s.lossAt && p.before(s.lossAt.Add(lossLife))
+	if t.owns() {
+		return unaware
 	}
+	return s.atRisk || p.isLeaving(s) || unaware && !p.isCommon(s, s.held.Settled)
 }
 
 func (p *Planner) nudge(s *shard, t *candidate) {
-	if p.beginNudge(t.partner); len(t.nudge.Shards) == holdings.MaxNudged {
+	spare := !p.mustWarn(s, t)
+	j := t.nudge[bit(spare)]
+	if j == nil {
+		j = &Nudge{Peer: t.Contact, Spare: spare}
+		t.nudge[bit(spare)], t.nudgedAt = j, p.now
+		p.start(j)
+	}
+	if len(j.Shards) == holdings.MaxNudged {
 		p.wakeAt(p.now.Add(step))
 		return
 	}
-	t.nudge.Shards, t.nudge.candidates = append(t.nudge.Shards, s.id), append(t.nudge.candidates, t)
+	j.Shards, j.candidates = append(j.Shards, s.id), append(j.candidates, t)
 	if t.ignoredSince == 0 && len(t.summary.Claims) == 0 {
 		t.ignoredSince = p.now
 	}
@@ -213,7 +223,9 @@ func (p *Planner) nudge(s *shard, t *candidate) {
 func (j *Nudge) finish(p *Planner, r Result) bool {
 	for i, t := range j.candidates {
 		if s, _ := p.find(j.Shards[i]); s != nil && r.Outcome == Done {
-			t.told, t.toldAt = s.held.Settled.Total(), p.now
+			if t.told = s.held.Settled.Total(); !j.Spare {
+				t.warnedAt = p.now
+			}
 			if s.isOptionalFor(t) && t.nudges > 1 {
 				t.declined = &refusal{t.polledStatus, p.radius}
 			}

@@ -14,7 +14,20 @@ import (
 )
 
 // fewestProofs may always run at once, with the releases. Each asks about eight holders.
-const fewestProofs = 4
+const fewestProofs, mostProofs = 4, 32
+
+// A burst is how many more may run. Only a plan starts a proof, and a small shard's is
+// over long before the next plan. So a burst grows with each quick proof, and halves with each slow one.
+type burst int
+
+func (b burst) size() int { return fewestProofs + int(b) }
+
+func (b burst) after(quick bool) burst {
+	if quick {
+		return min(b+1, mostProofs-fewestProofs)
+	}
+	return b / 2
+}
 
 // A Proof has each holder show that it owns a shard, that it can read and prove
 // every item of Held, and that it serves items which this peer draws from those.
@@ -106,9 +119,12 @@ func (p *Planner) planProofs() {
 		}
 		p.wakeAt(s.restUntil)
 		switch {
-		case p.proofs >= p.proofBurst.size(fewestProofs), !p.copyOf(s).Provable():
+		case p.proofs >= p.proofBurst.size(), !p.copyOf(s).Provable():
 			continue
-		case s.obstacle != 0 && len(p.due(s)) > 0 && (p.local.isPressed(shortBy) || p.atLeisure()):
+		case s.obstacle != 0 && len(p.due(s)) > 0 && p.local.isPressed(shortBy):
+			p.prove(s)
+		case s.obstacle != 0 && len(p.due(s)) > 0 && p.proofs == 0 && p.hasSpareTime():
+			p.spare.spend(s.held.All.Bytes() + item.Copies*auditCost)
 			p.prove(s)
 		case s.obstacle == 0 && !p.local.Retiring && !p.before(s.restUntil):
 			p.release([]*shard{s})
@@ -152,7 +168,6 @@ func (j *Proof) finish(p *Planner, r Result) bool {
 	s.proof, s.provingTime = nil, max(s.provingTime, alone+step/2)
 	// It is a dozen round trips to the slowest of its holders, so on busy machines a few seconds are no sign of too many.
 	p.proofBurst = p.proofBurst.after(took <= urgentPatience && r.Outcome != Late && r.Outcome != Unanswered)
-	p.restAfter(j.began)
 	var failed, copying []*candidate
 	for _, v := range r.Verdicts {
 		q := p.byID[v.ID]
@@ -167,7 +182,7 @@ func (j *Proof) finish(p *Planner, r Result) bool {
 			t.testimony = &testimony{shown: j.Held.Contents, shownAt: j.began, summoned: t.summoned}
 		} else if t.owed = v.Owed; p.blame(t, v.Outcome) {
 			// Tallies only suggest that it has this peer's items.
-			if t.failingSince = cmp.Or(t.failingSince, p.now); v.Outcome == Lacking && (!s.redundant || !t.whole || p.loading) {
+			if t.failingSince = cmp.Or(t.failingSince, p.now); v.Outcome == Lacking && (!s.redundant || !t.whole || p.local.Filling) {
 				copying = append(copying, t)
 			} else {
 				failed = append(failed, t)

@@ -77,7 +77,7 @@ func (p *Planner) planRetirement() {
 // proveSpares uses the proofs that no shard needs on the further holders of those that could go already.
 func (p *Planner) proveSpares() {
 	for _, s := range p.shards {
-		if p.proofs < p.proofBurst.size(fewestProofs) && s.obstacle == 0 && !s.handingOver() && p.copyOf(s).Owed().Count() > 0 && len(p.due(s)) > 0 {
+		if p.proofs < p.proofBurst.size() && s.obstacle == 0 && !s.handingOver() && p.copyOf(s).Owed().Count() > 0 && len(p.due(s)) > 0 {
 			p.prove(s)
 		}
 	}

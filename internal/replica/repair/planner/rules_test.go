@@ -54,7 +54,7 @@ func TestAWholeCopy(t *testing.T) {
 }
 
 func TestHowLongAPlaceIsKept(t *testing.T) {
-	scarce := func(c scene) { c.others(func(t *candidate) { t.claims(0, 10) }) }
+	scarce := func(c scene) { c.s.atRisk = true; c.others(func(t *candidate) { t.claims(0, 10) }) }
 	table[time.Duration]{
 		"for one that claims nothing": {func(c scene) { c.t.claim = nil }, usualPatience},
 		"of a scarce shard":           {func(c scene) { scarce(c); c.t.claim = nil }, urgentPatience},
@@ -117,15 +117,15 @@ func TestWhoOffersItems(t *testing.T) {
 
 func TestWhoNeedsANudge(t *testing.T) {
 	table[bool]{
-		"an owner of the same":      {asItIs, false},
-		"an owner of less":          {func(c scene) { c.t.claims(0, 199) }, true},
-		"a bridge is filling that":  {func(c scene) { c.t.claims(0, 199); c.t.filling = true }, false},
-		"an owner of more":          {func(c scene) { c.t.claims(0, 201) }, false},
-		"that, if this is surplus":  {func(c scene) { c.t.claims(0, 201); c.s.state = custody.Surplus }, true},
-		"one with room and nothing": {func(c scene) { c.t.claim = nil }, true},
-		"one with no room":          {func(c scene) { c.t.claim, c.t.summary.Spare = nil, 0 }, false},
-		"one that fails audits":     {func(c scene) { c.t.claim = nil; fail(c.t) }, false},
-		"this peer has nothing":     {func(c scene) { c.t.claim = nil; c.hold(0) }, false},
+		"an owner of the same":         {asItIs, false},
+		"an owner of less":             {func(c scene) { c.t.claims(0, 199) }, true},
+		"a bridge has just brought it": {func(c scene) { c.weigh(c.s); c.hold(201); c.local.Filling = true }, false},
+		"an owner of more":             {func(c scene) { c.besideABackfill(); c.t.claims(0, 201) }, false},
+		"that, if this is surplus":     {func(c scene) { c.t.claims(0, 201); c.s.state = custody.Surplus }, true},
+		"one with room and nothing":    {func(c scene) { c.t.claim = nil }, true},
+		"one with no room":             {func(c scene) { c.t.claim, c.t.summary.Spare = nil, 0 }, false},
+		"one that fails audits":        {func(c scene) { c.t.claim = nil; fail(c.t) }, false},
+		"this peer has nothing":        {func(c scene) { c.t.claim = nil; c.hold(0) }, false},
 	}.check(t, func(c scene) bool { return c.needsNudge(c.s, c.t) })
 }
 
@@ -169,8 +169,8 @@ func TestWhichAuditsAreExcused(t *testing.T) {
 		Unanswered: {"the first": {asItIs, true}, "the second": {func(c scene) { c.t.excuses = 1 }, false}},
 		Late: {
 			"on a free line": {asItIs, false}, "on a strained one": {func(c scene) { c.local.Strained = true }, true},
-			"it is filling":                     {func(c scene) { c.t.filling = true }, true},
-			"so it says, unproved, in a rescue": {func(c scene) { c.t.filling, c.t.needed = true, c.round; fail(c.t) }, false},
+			"in a backfill":                      {func(c scene) { c.local.Filling = true }, true},
+			"unless it is unproved, in a rescue": {func(c scene) { c.local.Filling, c.t.needed = true, c.round; fail(c.t) }, false},
 		},
 		Failed: {"on a strained line": {func(c scene) { c.local.Strained = true }, false}},
 	} {
@@ -233,17 +233,6 @@ func TestWhoIsPolled(t *testing.T) {
 	})
 }
 
-func TestWhenWorkThatCanWaitStarts(t *testing.T) {
-	table[bool]{
-		"nothing else runs":   {asItIs, true},
-		"a sync does":         {func(c scene) { c.syncs = []*Sync{{}} }, false},
-		"a load is under way": {func(c scene) { c.loading = true }, false},
-		"the machine is busy": {func(c scene) { c.local.Strained = true }, false},
-		"one has just ended":  {func(c scene) { c.restAfter(c.ago(time.Second)) }, false},
-		"and it has rested":   {func(c scene) { c.restAfter(c.ago(time.Second)); c.now = c.now.Add(restFactor * time.Second) }, true},
-	}.check(t, scene.atLeisure)
-}
-
 func TestACopyThatAStartFindsMayHaveBeenCounted(t *testing.T) {
 	c := newScene()
 	c.round, c.s.state = 1, custody.Surplus
@@ -290,14 +279,5 @@ func TestAKnownLackGoesBeforeTheCheckOfASmallerCopy(t *testing.T) {
 	awaited.likely, awaited.leaver, c.s.likely, c.s.queuedAt = 9, c.t.partner, 6, c.now
 	if c.compareNeeds(awaited, c.s) >= 0 {
 		t.Error("the check goes first")
-	}
-}
-
-func TestInALoadTheFullerSourceGoesFirst(t *testing.T) {
-	c := newScene()
-	recruit := c.add(3)
-	c.loading, c.t.whole, recruit.whole, c.t.speed = true, true, true, usualSpeed/2
-	if c.compareSources(c.s, c.t, recruit) >= 0 {
-		t.Error("another recruit is asked before an owner")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/audit"
 )
@@ -31,7 +32,34 @@ func TestOneStrikeCostsNoPlaceBeforeThisPeerMayReplaceIt(t *testing.T) {
 		"it has settled":               {strike, false},
 		"there are two strikes":        {func(c scene) { restart(c); fail(c.t) }, false},
 	}.check(t, func(c scene) bool {
-		c.s.likely = item.Quorum - 1
+		c.s.likely, c.s.atRisk = item.Quorum-1, true
 		return c.judgePlace(c.s, c.t, &walker{})
+	})
+}
+
+func TestHowManyCopiesASilenceCallsFor(t *testing.T) {
+	silence := func(owners int, ago time.Duration, missing int) func(scene) {
+		return func(c scene) {
+			c.lose(owners, ago)
+			c.others(func(t *candidate) { t.owned = true })
+			c.partition = partitionTest{
+				sample: make([]transport.Contact, sampleSize), drawnAt: c.ago(step), last: &pingRound{at: c.now},
+				silentSince: c.ago(ago), missing: missing, worst: missing,
+			}
+		}
+	}
+	table[int]{
+		"one host is silent":                    {silence(1, time.Second, 0), 7},
+		"for a patience":                        {silence(1, usualPatience, 0), 8},
+		"six are, and all others answer":        {silence(6, time.Second, 0), 8},
+		"three quarters answer":                 {silence(6, time.Second, 8), 5},
+		"those, and three copies are left":      {silence(5, time.Second, 8), 3},
+		"half answer, and one copy is left":     {silence(7, time.Second, 15), 2},
+		"a third answer":                        {silence(7, time.Second, 20), 1},
+		"that has outlasted a short partition":  {silence(7, partitionWait, 20), 5},
+		"hardly any answer, and it has gone on": {silence(7, usualPatience, 30), 5},
+	}.check(t, func(c scene) int {
+		defer func(wake Time) { c.ready.Wake = wake }(c.ready.Wake)
+		return c.want(c.s)
 	})
 }

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math/bits"
+	"time"
 
 	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
@@ -18,6 +19,9 @@ type status struct {
 	// shrunk says that the peer has since lost items, given up a shard, or gained room.
 	shrunk bool
 	spare  int64
+	// tallies is their digest, which stands until tallyAt.
+	tallies uint64
+	tallyAt Time
 }
 
 const mirrorBit, alarmBit = 16, 32
@@ -50,23 +54,27 @@ func stir(sum uint64, words ...uint64) uint64 {
 	return sum
 }
 
-// digests sum up all that a summary is made from, but for the tallies while the peer is filling.
+// digests sum up all that a summary is made from. To tell of a backfill's writes is spare-time work, since each pong would have its hearer plan and poll.
 func (p *Planner) digests(n *Notice) (mirrors, claims, verdicts uint64) {
-	newer := false
+	newer, tallies := false, uint64(0)
 	for _, s := range p.shards {
 		if h := &s.held; s.state.Owns() || h.All.Count() > 0 {
-			sum := &claims
+			sum, tallySum := &claims, &tallies
 			if s.state == custody.Mirror {
-				sum = &mirrors
+				sum, tallySum = &mirrors, &mirrors
 			}
 			*sum = stir(*sum, uint64(s.id)+1, bit(s.state.Owns()))
 			for _, tally := range h.Settled {
-				if !p.local.Filling { // or every pong would have its hearer plan and poll
-					*sum = stir(*sum, tally.Digest)
-				}
+				*tallySum = stir(*tallySum, tally.Digest)
 			}
 			newer = newer || !h.All.Same(h.Settled)
 		}
+	}
+	if !p.local.Filling || !p.before(p.status.tallyAt) || p.Urgent() {
+		stagger := time.Duration(stir(p.Seed, p.round) % uint64(p.fillingPause()/2+1))
+		p.status.tallies, p.status.tallyAt = tallies, p.now.Add(p.fillingPause()-stagger)
+	} else if tallies != p.status.tallies {
+		p.wakeAt(p.status.tallyAt)
 	}
 	for _, id := range n.Suspects {
 		verdicts = stir(verdicts, uint64(id))
@@ -76,5 +84,5 @@ func (p *Planner) digests(n *Notice) (mirrors, claims, verdicts uint64) {
 			claims = stir(claims, ^uint64(q.ID))
 		}
 	}
-	return mirrors, stir(claims, uint64(n.Spare), bit(newer)), stir(verdicts, bit(p.local.Filling))
+	return mirrors, stir(claims, p.status.tallies, uint64(n.Spare), bit(newer)), stir(verdicts, bit(p.local.Filling))
 }

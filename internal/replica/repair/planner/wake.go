@@ -19,7 +19,7 @@ func (p *Planner) planAgain() { p.ready.Wake = p.now }
 
 // bookDeadlines asks for a plan when any state of the peer, a partner or a shard runs out.
 func (p *Planner) bookDeadlines() {
-	p.wakeAt(p.settledAt, p.leisureAt, p.auditPace.restUntil, p.strainedAt.Add(usualPatience), p.faultyAt.Add(usualPatience), p.mirrors.offerAt, p.mirrors.restUntil)
+	p.wakeAt(p.settledAt, p.auditPace.restUntil, p.strainedAt.Add(usualPatience), p.faultyAt.Add(usualPatience), p.mirrors.offerAt, p.mirrors.restUntil)
 	if p.local.Retiring {
 		p.wakeAt(p.startedAt.Add(censusTime))
 	}
@@ -49,14 +49,16 @@ func (p *Planner) bookShard(s *shard) {
 		p.wakeAt(s.since.Add(checkTime), s.since.Add(urgentPatience))
 	}
 	for _, t := range s.candidates {
-		p.wakeAt(t.catchUpBy)
+		if p.wakeAt(t.catchUpBy); !t.complete {
+			p.wakeAt(t.dueBy)
+		}
 		if t.testimony != nil {
 			p.wakeAt(t.barredUntil)
 		}
-		if t.claim != nil && !p.loading && p.pulls(s) && !t.has.Same(s.held.Settled) {
-			p.wakeAt(t.syncedAt.Add(usualPatience))
+		if t.claim != nil && p.pulls(s) && !t.has.Same(s.held.Settled) {
+			p.wakeAt(t.syncedAt.Add(usualPatience), p.gapAt(t))
 		}
-		if p.loading && t.liveness == silent {
+		if t.liveness == silent {
 			p.wakeAt(t.since.Add(usualPatience))
 		}
 	}

@@ -65,12 +65,12 @@ func (p *Planner) walk(s *shard) {
 	}
 	s.walked = i
 	inCore := s.near.inCore
-	if s.bridgePlaces { // a backfill goes no further than the radius, and the rest waits until it is over
+	if p.local.Filling { // a backfill goes no further than the radius, and the rest waits until it is over
 		inCore = inCore[:sort.Search(len(inCore), func(i int) bool { return s.point^uint64(inCore[i].ID) > p.radius })]
 	}
 	if w.unsure && (s.urgent() || w.passed >= item.Copies) {
 		p.lookAhead(s, i, min(w.passed, maxPassed))
-	} else if s.bridgePlaces { // a bridge gives these what the owners are slow to take, so their deaths matter
+	} else if p.local.Filling { // a bridge gives these what the owners are slow to take, so their deaths matter
 		p.lookAhead(s, max(i, min(len(inCore)+1, placement.MaxInRadius)), item.Quorum-1)
 	}
 	needed := min(w.want, item.Copies)
@@ -106,7 +106,7 @@ func (p *Planner) hasCorePlace(s *shard, c transport.Contact) bool {
 		return true
 	case c == p.Self:
 		return distance <= s.near.inner && s.taken()
-	case s.bridgePlaces && distance > max(p.radius, s.near.inner): // a backfill passes it over
+	case p.local.Filling && distance > max(p.radius, s.near.inner): // a backfill passes it over
 		return false
 	}
 	return slices.ContainsFunc(s.candidates, func(t *candidate) bool { return t.Contact == c && t.owns() })
@@ -236,9 +236,11 @@ func (p *Planner) judgePlace(s *shard, t *candidate, w *walker) bool {
 // Growth is the peer's own word. So a holder of a scarce shard goes by its own line instead:
 // once that has carried nothing as scarce for long enough to send the shard, nobody is waiting for it.
 func (p *Planner) placeUntil(s *shard, t *candidate, doublings int) Time {
-	patience := usualPatience
+	patience := p.sparePatience(s.size * int64(bit(t.owns())))
 	if s.urgent() {
 		patience = urgentPatience
+	} else if p.isLeaving(s) {
+		patience = usualPatience
 	}
 	patience = backoff(patience, 1+doublings+int(bit(p.busy && s.urgent()))) // more recruits would only add to the load
 	since := t.waitingSince
@@ -255,7 +257,7 @@ func (p *Planner) placeUntil(s *shard, t *candidate, doublings int) Time {
 		return since.Add(patience + time.Duration(s.size/usualSpeed)*time.Second)
 	}
 	earned := mostPatiences * patience
-	if !s.scarce() {
+	if !s.urgent() {
 		share := min(float64(t.has.Bytes())/float64(max(s.size, 1)), 1)
 		earned = patience + time.Duration(share*copyPatiences*float64(patience))
 	}

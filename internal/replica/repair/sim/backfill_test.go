@@ -85,42 +85,64 @@ func TestAGapInABackfillIsFilledAfterADeathOrItsEnd(t *testing.T) {
 	}
 }
 
+// A bridge has a minute to bring each holder what the others have.
 func TestRepairDoesNotRaceABackfill(t *testing.T) {
-	for name, skew := range map[string]time.Duration{"a slow one": time.Minute, "after a death": holdings.ShortestPause / 2} {
+	for name, skew := range map[string]time.Duration{"a brisk one": time.Second, "after a death": holdings.ShortestPause / 2} {
 		t.Run(name, func(t *testing.T) {
 			each(t, 4, options{peers: 40, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
 				if name == "after a death" {
 					w.any().die()
 					w.run(90 * time.Second) // in which it is replaced
 				}
-				var filled [][]*node
+				var written int64
 				for shard := range item.Shard(len(w.shards)) {
 					const brisk = 0xffff // so that a pause no longer seems to be its end
 					owners := w.owners(shard)
-					filled = append(filled, owners)
+					written += int64(len(owners)) * w.bytes(laterBlocks)
 					w.backfill(shard, owners, laterBlocks&brisk, 5*time.Second, time.Second)
 					w.after(30*time.Second, func() { w.backfill(shard, owners, laterBlocks&^brisk, 20*time.Second, skew) })
 				}
-				for end := w.now + 6*time.Minute; w.now < end; w.run(100 * time.Millisecond) {
-					for _, n := range w.nodes {
-						for _, j := range n.jobs {
-							if sync, ok := j.Job.(*planner.Sync); ok && slices.Contains(filled[sync.Claim.Shard], n) {
-								t.Fatalf("at %v, %v syncs shard %d", w.now, n, sync.Claim.Shard)
-							}
-						}
-					}
+				w.pulled = 0
+				if w.run(6 * time.Minute); w.pulled > written/50 {
+					t.Errorf("repair pulled %d bytes of %d", w.pulled, written)
 				}
 			})
 		})
 	}
 }
 
-// Pings fail, and some holders lag by minutes.
-func TestOverloadedPeersLeaveABackfillToItsBridge(t *testing.T) {
-	each(t, 2, options{peers: 30, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {
-		for _, n := range w.nodes {
-			n.strained = true
+// keepsToItsShare does something, and fails if a peer pulls more meanwhile than its least share, with ten seconds' savings and one pull.
+func (w *world) keepsToItsShare(t *testing.T, do func()) {
+	t.Helper()
+	began := w.now
+	for _, n := range w.nodes {
+		n.pulled = 0
+	}
+	do()
+	for _, n := range w.nodes {
+		if most := int64((w.now-began+10*time.Second).Seconds()*planner.LeastShare) + holdings.PullSize; n.pulled > most {
+			t.Errorf("%v pulled %d bytes, with a share of %d", n, n.pulled, most)
 		}
+	}
+}
+
+// fillCores has every peer queue for its processor, until it has found that out.
+func (w *world) fillCores() {
+	for _, n := range w.nodes {
+		n.strained = true
+	}
+	for range 15 {
+		for _, n := range w.nodes {
+			n.planSoon(0)
+		}
+		w.run(time.Second)
+	}
+}
+
+// Pings fail, and some holders lag by minutes.
+func TestOverloadedPeersKeepToTheirShareInABackfill(t *testing.T) {
+	each(t, 2, options{peers: 30, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {
+		w.fillCores()
 		for shard := range item.Shard(len(w.shards)) {
 			if owners := w.owners(shard); shard%4 == 0 {
 				w.backfill(shard, owners[:item.Quorum], oldItem, 0, time.Second)
@@ -128,18 +150,17 @@ func TestOverloadedPeersLeaveABackfillToItsBridge(t *testing.T) {
 				w.backfill(shard, owners, laterBlocks, 20*time.Second, 10*time.Second)
 			}
 		}
-		for range 6 {
-			w.run(30 * time.Second)
-			n := w.any()
-			n.paused = true
-			n.changed()
-			w.run(30 * time.Second)
-			n.paused = false
-			n.changed()
-		}
-		if w.pulled > 0 {
-			t.Errorf("repair pulled %d bytes", w.pulled)
-		}
+		w.keepsToItsShare(t, func() {
+			for range 6 {
+				w.run(30 * time.Second)
+				n := w.any()
+				n.paused = true
+				n.changed()
+				w.run(30 * time.Second)
+				n.paused = false
+				n.changed()
+			}
+		})
 		w.strand(1)
 		w.await(t, item.Quorum, rescueTime+w.lineTime())
 	})
@@ -164,9 +185,7 @@ func TestAnItemThatOnlySurplusHasIsHandedOnDuringABackfill(t *testing.T) {
 
 // overload strains every peer, and has a bridge fill every shard for seven minutes, passing some peers over.
 func (w *world) overload(passed ...*node) {
-	for _, n := range w.nodes {
-		n.strained = true
-	}
+	w.fillCores()
 	for shard := range item.Shard(len(w.shards)) {
 		owners := slices.DeleteFunc(w.owners(shard), func(n *node) bool { return slices.Contains(passed, n) })
 		w.backfill(shard, owners, laterBlocks&0xffff, 5*time.Second, time.Second)
@@ -180,12 +199,10 @@ func (w *world) having(shard item.Shard, some items) int {
 }
 
 // A bridge stops writing to a peer that has failed a spot check.
-func TestPeersThatABridgePassesOverDoNotRaceIt(t *testing.T) {
+func TestPeersThatABridgePassesOverKeepToTheirShare(t *testing.T) {
 	each(t, 4, options{peers: 40, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		w.overload(w.nodes[:4]...)
-		if w.run(6 * time.Minute); w.pulled > 0 {
-			t.Errorf("repair pulled %d bytes", w.pulled)
-		}
+		w.keepsToItsShare(t, func() { w.run(6 * time.Minute) })
 	})
 }
 

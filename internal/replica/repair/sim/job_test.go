@@ -61,7 +61,7 @@ func (n *node) begin(started planner.Job) {
 				w.trace(j.shard(shard), "%v nudges %v", n, other)
 			}
 			if !other.deaf {
-				other.planner.Nudged(w.clock(), n.Contact, other.planner.Regroup(w.clock(), holdings.Nudge{Shards: job.Shards, Grain: j.grain}))
+				other.planner.Nudged(w.clock(), n.Contact, holdings.Nudge{Shards: job.Shards, Grain: j.grain, Spare: job.Spare})
 			}
 			other.planSoon(newsPause)
 			j.end(planner.Result{})
@@ -201,7 +201,7 @@ func (j *job) pull(sync *planner.Sync, refused int) {
 		switch {
 		case lacking == 0:
 			j.end(planner.Result{})
-		case w.now-j.began > syncTurn && w.now-j.began < audit.Allowance(j.checked):
+		case w.now-j.began > syncTurn && w.now-j.began < audit.Allowance(j.checked), sync.Turn > 0 && j.checked >= sync.Turn:
 			j.end(planner.Result{Outcome: planner.Paused})
 		case other.behaviour == junk:
 			j.end(planner.Result{Outcome: planner.Lied})
@@ -276,6 +276,7 @@ func (j *job) receive(sync *planner.Sync, from *node, batch items) {
 			j.end(planner.Result{Outcome: planner.Unwritten})
 		default:
 			j.items, j.checked, w.pulled = j.items+batch.count(), j.checked+size, w.pulled+size
+			n.pulled += size
 			j.pull(sync, 0)
 		}
 	})

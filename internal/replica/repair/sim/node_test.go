@@ -69,10 +69,12 @@ type spec struct {
 type node struct {
 	transport.Contact
 	spec
-	w     *world
-	disk  map[item.Shard]items
-	used  int64
-	hosts []transport.Contact // that it knows the network to have
+	w    *world
+	disk map[item.Shard]items
+	used int64
+	// pulled counts the bytes that repair has brought.
+	pulled int64
+	hosts  []transport.Contact // that it knows the network to have
 	// rivals are what its table says of its own host.
 	rivals []transport.Contact
 	// sizeError is how far its estimate of the network's size is off.
@@ -430,7 +432,7 @@ func (n *node) pester() {
 	w := n.w
 	n.later(w.between(time.Minute, time.Hour), func() {
 		if victim := w.nodes[w.random.IntN(len(w.nodes))]; n.reaches(victim) {
-			victim.planner.Nudged(w.clock(), n.Contact, []item.Shard{w.anyShard(), w.anyShard(), item.Shard(w.random.Uint32())})
+			victim.planner.Nudged(w.clock(), n.Contact, holdings.Nudge{Shards: []item.Shard{w.anyShard(), w.anyShard(), item.Shard(w.random.Uint32())}, Grain: victim.notice.Grain})
 			victim.planSoon(newsPause)
 		}
 		n.pester()

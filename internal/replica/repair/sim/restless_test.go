@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/repair/planner"
 )
 
 // In so small a network, nearly every peer holds one of any other's shards.
@@ -79,16 +80,23 @@ func TestAPeerShrinksAmidConstantFaults(t *testing.T) {
 }
 
 // On a growing chain every shard gains items each 20 s, so a peer that took a plan for each would never catch up.
-func TestABusyPeerCatchesUpOnManySmallShardsAtOnce(t *testing.T) {
+func TestAPeerCatchesUpOnManySmallShardsAtOnce(t *testing.T) {
 	t.Parallel()
-	each(t, 2, options{peers: 12, shardBits: 7, bundleSize: 20_000, planPause: time.Second}, func(t *testing.T, w *world) {
-		n := w.any()
-		had := n.used
-		for _, shard := range n.stored() {
-			n.damage(shard, 1)
-		}
-		if n.strained = true; !w.within(t, 40*time.Second, func() bool { return n.used >= had }) {
-			t.Errorf("it is behind on %d of %d shards", n.notice.Counts.Behind, len(n.shards))
-		}
-	})
+	for name, busy := range map[string]bool{"with time to spare": false, "busy": true} {
+		t.Run(name, func(t *testing.T) {
+			each(t, 2, options{peers: 12, shardBits: 7, bundleSize: 20_000, planPause: time.Second}, func(t *testing.T, w *world) {
+				n := w.any()
+				had, limit := n.used, 40*time.Second
+				for _, shard := range n.stored() {
+					n.damage(shard, 1)
+				}
+				if n.strained = busy; busy {
+					limit = time.Duration(had-n.used) * time.Second / planner.LeastShare
+				}
+				if !w.within(t, limit, func() bool { return n.used >= had }) {
+					t.Errorf("it is behind on %d of %d shards", n.notice.Counts.Behind, len(n.shards))
+				}
+			})
+		})
+	}
 }

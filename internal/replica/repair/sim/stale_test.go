@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
 // The halves find each other again one ping at a time, which must not pass for the death of those that come last.
@@ -29,7 +30,7 @@ func TestAClaimIsNotBelievedAfterAGapInTheWatch(t *testing.T) {
 		owner, far := w.shards[shard].holders[0], w.byID[closest(nil, w.table, ^w.shardBits.Point(shard), 0, 1)[0].ID]
 		// visit has the owner watch the far peer for a minute, and returns the most copies that it counts.
 		visit := func() (most int) {
-			owner.planner.Nudged(w.clock(), far.Contact, nil)
+			owner.planner.Nudged(w.clock(), far.Contact, holdings.Nudge{})
 			owner.planSoon(0)
 			for range 3000 {
 				w.run(50 * time.Millisecond)

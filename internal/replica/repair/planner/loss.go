@@ -1,0 +1,220 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
+)
+
+// A bridge calls an item stored only at five copies, so only a loss can leave a stored item scarce. Any other difference
+// between holders may be a write on its way, and is spare-time work. After a loss, each owner at once takes in what
+// every holder has, unless five hosts have the same. The shard stays urgent until five have what this peer had.
+
+// lossLife is how long a loss is news: the time in which a shard should have eight copies again.
+const lossLife = recordLife / 2
+
+// A loss is the last that this peer has seen of a shard.
+type loss struct {
+	lossAt Time
+	// atRisk says that five audited hosts have not been seen to have the shard since.
+	atRisk bool
+	// holding counts the other hosts that claimed items of it in the last plan, and were not failing.
+	holding int
+	// queued says that this peer waits for the line of a holder to which it owes a sync. Any other may get those items first.
+	queued bool
+}
+
+// noteClaim takes in what a partner's summary says of a shard, and notices an owner that has lost some of its items, or all.
+// Surplus may be dropped. But an owner could call its copy surplus first, so it stays one here for as long as it claims any.
+func (p *Planner) noteClaim(s *shard, t *candidate) {
+	if t.notedAt == t.summaryAt || t.claim == nil && (!p.believed(t.partner) || !p.inWindow(s, t.partner)) {
+		return
+	}
+	var has holdings.Contents
+	if t.claim != nil {
+		has = t.claim.Contents
+	}
+	if t.wasOwner && has.Fewer(t.has) {
+		s.noteLoss(p.now)
+	}
+	if has.Count() > t.has.Count() {
+		t.grewAt = p.now
+	}
+	t.notedAt, t.wasOwner, t.has = t.summaryAt, t.claim != nil && (t.wasOwner || !t.claim.Surplus), has
+}
+
+// noteLoss makes a shard urgent, if it is scarce, unless the loss is known or came long before the shard did.
+func (s *shard) noteLoss(at Time) {
+	if at <= s.lossAt || at.Add(lossLife) <= s.since {
+		return
+	}
+	s.lossAt, s.atRisk = at, true
+	for _, t := range s.candidates {
+		t.pace, t.nextNudge = pace{}, 0
+	}
+}
+
+// lastDeath returns when a holder last died or failed, or zero. One silent host may only be slow, and leaves four copies, so it gets a patience.
+func (p *Planner) lastDeath(s *shard) (last Time) {
+	var silentHosts hostSet
+	var silentAt Time
+	for _, t := range s.candidates {
+		if t.record.Failing() {
+			last = max(last, t.failedAt)
+		}
+		// A peer that never gave a summary may be a liar's invention, so it counts only while the shard is new here.
+		unheard := t.summaryAt == 0 && t.since > s.since.Add(usualPatience)
+		if t.liveness != silent || unheard || !p.before(t.since.Add(lossLife)) {
+			continue
+		}
+		silentHosts.add(t.host)
+		if silentAt = max(silentAt, t.since); !p.before(t.since.Add(usualPatience)) {
+			last = max(last, t.since)
+		}
+	}
+	if silentHosts.len > 1 {
+		return max(last, silentAt)
+	}
+	return last
+}
+
+// recountHolders reports whether a shard's holders have just dwindled to under a quorum, in whatever way. A
+// bridge may have counted one that fails its first audit here, or that gives no more summaries.
+func (s *shard) recountHolders() bool {
+	var hosts hostSet
+	for _, t := range s.candidates {
+		if t.claim != nil && !t.claim.Mirror && t.has.Count() > 0 && !t.failing() {
+			hosts.add(t.host)
+		}
+	}
+	before := s.holding
+	s.holding = hosts.len
+	return hosts.len < min(before, item.Quorum-1)
+}
+
+// weighLosses notes a shard's losses, and what this peer owes its holders for them. A copy that has to go is one, anew in each [lease].
+func (p *Planner) weighLosses(s *shard) {
+	s.noteLoss(max(p.absentUntil, p.lastDeath(s)))
+	if s.recountHolders() || p.isLeaving(s) && !p.before(s.lossAt.Add(lease)) {
+		s.noteLoss(p.now)
+	}
+	for _, t := range s.candidates {
+		if since := s.owedSince(t); t.sizedFor < since && t.summary != nil && t.summaryAt >= since {
+			t.debt = debt{blocks: t.summary.LogSize, sizedFor: since}
+		}
+		t.dueBelow = min(t.blocks, p.local.Below)
+	}
+	s.queued = slices.ContainsFunc(s.candidates, func(t *candidate) bool {
+		return t.letdowns == 0 && (t.refusals > 0 || t.slow) && p.owesSync(s, t)
+	})
+}
+
+// isLeaving reports whether this peer's copy of a shard is of no use to clients, or must soon give up its room.
+func (p *Planner) isLeaving(s *shard) bool {
+	return p.local.leaving() || p.mustGo(s) || !s.state.Owns() && (p.local.Full || s.unproved > 0 && p.local.isPressed(p.local.shortBy(0)))
+}
+
+// noteSynced records that a partner has nothing which this peer lacks, or that both have the same.
+func (p *Planner) noteSynced(s *shard, t *candidate) {
+	at := p.now
+	if t.stale || t.poll != nil || isAlarming(t.polledStatus, t.status) {
+		at = t.summaryAt
+	}
+	switch {
+	case t.claim != nil && t.has.Same(s.held.Settled):
+		t.syncedAt, t.syncedBelow, t.warnedAt = max(t.syncedAt, at), t.below, max(t.warnedAt, at)
+		t.differsSince = 0
+	case p.believed(t.partner) && (t.claim == nil || p.hasAbsorbed(t)):
+		t.syncedAt, t.syncedBelow, t.differsSince = max(t.syncedAt, at), t.below, 0
+	default:
+		t.differsSince = cmp.Or(t.differsSince, p.now)
+	}
+}
+
+// A debt is how far a partner's items are owed. A sync brings only those under the horizon, so
+// another is owed at each move of that, until it has passed the blocks that there were at the loss.
+type debt struct {
+	// blocks is the size of the partner's log in its first summary after sizedFor.
+	blocks   uint64
+	sizedFor Time
+	// dueBelow is the part of those that is under the horizon.
+	dueBelow uint64
+}
+
+func (s *shard) owedSince(t *candidate) Time { return max(s.lossAt, t.warnedUsAt) }
+
+// owesSync reports whether this peer has yet to take in what a partner had at the last loss,
+// and that may be scarce. A copy that has to go is owed in any case, since its holder waits for this one.
+func (p *Planner) owesSync(s *shard, t *candidate) bool {
+	if t.claim == nil || t.has.Count() == 0 || t.syncedAt >= s.owedSince(t) && t.syncedBelow >= t.dueBelow {
+		return false
+	}
+	return t.claim.Surplus && t.syncedAt < t.warnedUsAt || !p.isCommon(s, t.has)
+}
+
+// isCommon reports whether five live hosts claim just these items of a shard. Counts alone cannot show that no locator is scarce.
+func (p *Planner) isCommon(s *shard, items holdings.Contents) bool {
+	var hosts hostSet
+	if items.Same(s.held.Settled) {
+		hosts.add(p.host)
+	}
+	for _, t := range s.candidates {
+		if hosts.len < item.Quorum && t.claim != nil && !t.claim.Mirror && t.liveness == live && !t.discredited() && t.has.Same(items) {
+			hosts.add(t.host)
+		}
+	}
+	return hosts.len >= item.Quorum
+}
+
+// urgent reports whether a loss has left a shard scarce.
+func (s *shard) urgent() bool { return s.atRisk && s.scarce() }
+
+// isRescue reports whether a sync from a partner is called for by a loss, so that it waits for no spare time.
+func (p *Planner) isRescue(s *shard, t *candidate) bool {
+	return s.state != custody.Mirror && (s.atRisk && s.rank() < item.Quorum || s.queued || p.owesSync(s, t))
+}
+
+// standsStill reports whether this peer and every other holder give their positions, which none does while a bridge fills it.
+func (s *shard) standsStill() bool {
+	return s.held.Positions[0] != nil && !slices.ContainsFunc(s.candidates, func(t *candidate) bool {
+		return t.claim != nil && t.has.Count() > 0 && t.claim.Positions[0] == nil
+	})
+}
+
+// noteRescued ends a shard's risk once five audited hosts have it, and this peer owes no sync.
+// Until then its partners are polled and audited without waiting for spare time, as they are for a shard that comes or goes.
+func (p *Planner) noteRescued(s *shard) {
+	if !s.atRisk && s.scarce() && s.standsStill() { // no write is on its way, so a loss has gone unseen
+		s.noteLoss(p.now)
+	}
+	owes := s.state.Owns() && slices.ContainsFunc(s.candidates, func(t *candidate) bool { return p.owesSync(s, t) && t.letdowns == 0 })
+	if s.atRisk = s.atRisk && (s.copies < item.Quorum || s.scarce() || owes); s.atRisk || p.isLeaving(s) || !s.state.Owns() && p.before(s.invitedUntil) {
+		for _, t := range s.candidates {
+			t.needed = p.round
+		}
+	}
+}
+
+// A pace is how a partner keeps up with a shard that grows. Its summary is always a little
+// behind, so it is judged by whether it has by now what it should have had when it last kept up.
+type pace struct {
+	due   target
+	dueBy Time
+}
+
+// keepsPace reports whether an owner lacks only what is too new to be a gap.
+func (p *Planner) keepsPace(t *candidate, place *target) bool {
+	switch {
+	case !t.owns() || t.has.Count() == 0:
+		t.pace = pace{}
+	case t.due.counts == [len(holdings.Kinds)]int{}:
+		t.due = *place
+	}
+	if t.owns() && t.has.Count() > 0 && (t.whole || t.due.shareOf(&t.has, &t.claim.Positions, isAll) == entire) {
+		t.pace = pace{*place, p.now.Add(p.sparePatience(0))}
+	}
+	return p.before(t.dueBy)
+}

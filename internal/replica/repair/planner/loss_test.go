@@ -1,0 +1,126 @@
+package planner
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
+)
+
+// lose has some hosts fall silent.
+func (c scene) lose(hosts int, ago time.Duration) {
+	for _, t := range c.s.candidates[len(c.s.candidates)-hosts:] {
+		t.liveness, t.since, t.summaryAt, t.claim = silent, c.ago(ago), Start, nil
+	}
+}
+
+// besideABackfill has a bridge fill one holder, so that a scarce bundle may be on its way.
+func (c scene) besideABackfill() {
+	c.s.candidates[2].claim.Positions = holdings.Positions{}
+}
+
+// unevenly leaves each holder with less than this peer, and no two alike, as a backfill does.
+func (c scene) unevenly() {
+	for i, t := range c.s.candidates {
+		t.claims(0, uint64(20+i))
+		t.claim.Positions = holdings.Positions{}
+	}
+}
+
+func TestWhatMakesAScarceShardUrgent(t *testing.T) {
+	unheard := func(c scene) { c.lose(2, 0); c.others(func(t *candidate) { t.summaryAt = 0 }) }
+	rows := table[bool]{
+		"nothing has been lost":            {asItIs, false},
+		"but no holder is being filled":    {func(c scene) { c.others(func(t *candidate) { t.claims(0, 20) }) }, true},
+		"a host has fallen silent":         {func(c scene) { c.lose(1, time.Second) }, false},
+		"for a patience":                   {func(c scene) { c.lose(1, usualPatience) }, true},
+		"two have":                         {func(c scene) { c.lose(2, time.Second) }, true},
+		"long ago":                         {func(c scene) { c.lose(2, lossLife) }, false},
+		"long ago, and it is still scarce": {func(c scene) { c.lose(2, 0); c.weigh(c.s); c.now = c.now.Add(time.Hour) }, true},
+		"two that were never heard":        {unheard, false},
+		"those, when the shard is new":     {func(c scene) { unheard(c); c.s.since = c.ago(time.Second) }, true},
+		"an owner has less": {func(c scene) {
+			c.t.wasOwner, c.t.summaryAt, c.t.claim.Contents = true, c.now, holdings.Contents{}
+			c.noteClaim(c.s, c.t)
+		}, true},
+		"a new one fails audits":             {func(c scene) { fail(c.t) }, false},
+		"one that had passed does":           {func(c scene) { fail(c.t); c.t.failedAt = c.now }, true},
+		"all fail their first audits":        {func(c scene) { c.weigh(c.s); c.others(fail); c.hold(300) }, true},
+		"all stop giving summaries":          {func(c scene) { c.weigh(c.s); c.others(func(t *candidate) { t.claim = nil }) }, true},
+		"this peer is just back":             {func(c scene) { c.absentUntil = c.ago(time.Minute) }, true},
+		"it is retiring":                     {func(c scene) { c.local.Retiring = true }, true},
+		"it needs room, and a proof failed":  {func(c scene) { c.s.state, c.s.unproved, c.local.Free = custody.Counted, 1, 0 }, true},
+		"it is recruited for a loss":         {func(c scene) { c.s.state = custody.Surplus; c.nudgedBy(c.t, false) }, true},
+		"it is recruited in spare time":      {func(c scene) { c.s.state = custody.Surplus; c.nudgedBy(c.t, true) }, false},
+		"an owner does not pass warnings on": {func(c scene) { c.nudgedBy(c.t, false) }, false},
+	}
+	rows.from(scene.unevenly).check(t, func(c scene) bool { return c.s.urgent() })
+}
+
+func (c scene) nudgedBy(t *candidate, spare bool) {
+	c.Sharding, c.Self.ID = 1, 1<<62
+	c.Nudged(c.now, t.Contact, holdings.Nudge{Shards: []item.Shard{c.s.id}, Spare: spare})
+}
+
+func TestWhichSyncsWaitForNoSpareTime(t *testing.T) {
+	table[bool]{
+		"a partner is far ahead":         {func(c scene) { c.t.claims(0, 900) }, false},
+		"it has nudged this peer":        {func(c scene) { c.t.claims(0, 900); c.nudgedBy(c.t, true) }, false},
+		"for a loss":                     {func(c scene) { c.t.claims(0, 900); c.nudgedBy(c.t, false) }, true},
+		"two hosts are lost":             {func(c scene) { c.t.claims(0, 900); c.lose(2, 0) }, true},
+		"a smaller copy may have more":   {func(c scene) { c.t.claims(0, 20); c.lose(2, 0) }, true},
+		"which is checked only once":     {func(c scene) { c.t.claims(0, 20); c.lose(2, 0); c.t.syncedAt = c.now }, false},
+		"five have what a recruit lacks": {func(c scene) { c.hold(0); c.lose(2, 0) }, false},
+		"but one of them has to go":      {func(c scene) { c.hold(0); c.t.claim.Surplus = true; c.nudgedBy(c.t, false) }, true},
+		"only four have":                 {func(c scene) { c.hold(0); c.lose(3, 0) }, true},
+		"a holder that is owed is busy": {func(c scene) {
+			c.unevenly()
+			c.t.syncedAt = c.now
+			c.s.candidates[1].warnedUsAt, c.s.candidates[1].refusals = c.now, 1
+		}, true},
+		"the horizon has moved meanwhile": {func(c scene) { c.t.claims(0, 20); c.t.syncedBelow, c.t.blocks = 990, 1010 }, true},
+	}.from(scene.besideABackfill).check(t, func(c scene) bool { return c.isRescue(c.s, c.t) })
+}
+
+func TestWhoIsWarnedOfALoss(t *testing.T) {
+	table[bool]{
+		"nobody, without one":           {asItIs, false},
+		"an owner":                      {func(c scene) { c.lose(2, 0) }, true},
+		"once":                          {func(c scene) { c.lose(2, 0); c.t.warnedAt = c.now }, false},
+		"a recruit, while it is scarce": {func(c scene) { c.lose(2, 0); c.t.claim, c.t.warnedAt = nil, c.now }, true},
+	}.from(scene.unevenly).check(t, func(c scene) bool { return c.mustWarn(c.s, c.t) })
+	table[bool]{
+		"not one for the eighth copy": {func(c scene) { c.lose(1, usualPatience); c.t.claim = nil }, false},
+	}.check(t, func(c scene) bool { return c.mustWarn(c.s, c.t) })
+}
+
+func TestWhoKeepsPaceWithAGrowingShard(t *testing.T) {
+	grow := func(c scene, to uint64, wait time.Duration) {
+		c.hold(to)
+		c.weigh(c.s)
+		c.now = c.now.Add(wait)
+	}
+	table[bool]{
+		"it lacks what has just come":    {func(c scene) { grow(c, 210, time.Second) }, true},
+		"it still does after a patience": {func(c scene) { grow(c, 210, lease) }, false},
+		"which is longer in a full load": {func(c scene) { c.spare.halvings, c.local.Filling = mostHalvings, true; grow(c, 210, lease) }, true},
+		"it is always a step behind":     {func(c scene) { grow(c, 210, step); c.t.claims(0, 210); grow(c, 220, usualPatience-step) }, true},
+		"it leaves out one bundle":       {func(c scene) { grow(c, 210, step); c.t.claims(1, 215); grow(c, 220, usualPatience) }, false},
+		"a loss leaves it no time":       {func(c scene) { grow(c, 210, time.Second); c.lose(2, 0) }, false},
+	}.from(func(c scene) { c.besideABackfill(); c.weigh(c.s) }).check(t, func(c scene) bool { return c.t.whole })
+}
+
+func TestHowLongARestartedHolderWaits(t *testing.T) {
+	table[time.Duration]{
+		"others have the shard": {asItIs, usualPatience},
+		"it has the last copy":  {func(c scene) { c.others(func(t *candidate) { t.claim = nil }) }, partitionWait},
+		"larger copies may hide that": {func(c scene) {
+			c.others(func(t *candidate) { t.claims(0, 210); t.claim.Positions = holdings.Positions{} })
+		}, partitionWait},
+	}.check(t, func(c scene) time.Duration {
+		c.startedAt, c.settledAt = c.now, c.now.Add(usualPatience)
+		return c.settledFor(c.s).Sub(c.now)
+	})
+}

@@ -1,0 +1,93 @@
+package planner
+
+import (
+	"math"
+	"time"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
+)
+
+// Work that no loss calls for gets a share of the peer's time. No peer can know what the others on its machine or line are about
+// to do, so the share is found as a congestion window is: it grows slowly while nothing queues, and halves when something does.
+// It is counted in bytes, since those cost the processor and the line, and round trips do not.
+
+const (
+	// LeastShare is the bytes a second that spare-time work gets on a machine that is always full. Twenty peers on one slow core then take under a tenth of it.
+	LeastShare = 16 << 10
+	// mostHalvings separates that from the full share, which is more than a peer's other limits let it use.
+	mostHalvings = 10
+	// The share halves in each halvingTime of a queue, and doubles in each doublingTime without.
+	halvingTime, doublingTime = time.Second, 10 * time.Second
+	// auditCost is what an audit draws on it: about a bundle.
+	auditCost = leastCost
+	// leastSyncCost stands for a listing.
+	leastSyncCost = 16 << 10
+)
+
+// spareTime is the share, and what is left of it.
+type spareTime struct {
+	// halvings is how far the share is below the full one.
+	halvings float64
+	// owed is the bytes that have been spent ahead of the share, as of the time at. It is negative if some are saved.
+	owed float64
+	at   Time
+	// awaited says that the last plan has booked the next for when there is time to spare.
+	awaited bool
+}
+
+// share returns the bytes a second.
+func (s *spareTime) share() float64 { return LeastShare * math.Exp2(mostHalvings-s.halvings) }
+
+// advance accounts for the time since the last plan. A queue is known only of the last few seconds, however long that is.
+func (s *spareTime) advance(now Time, queued bool) {
+	passed := now.Sub(s.at)
+	s.owed, s.at, s.awaited = s.owed-s.share()*passed.Seconds(), now, false
+	if queued {
+		s.halvings = min(s.halvings+float64(min(passed, 2*step))/float64(halvingTime), mostHalvings)
+	} else {
+		s.halvings = max(s.halvings-float64(passed)/float64(doublingTime), 0)
+	}
+	s.owed = max(s.owed, -s.share()*doublingTime.Seconds())
+}
+
+func (s *spareTime) spend(bytes int64) { s.owed += float64(bytes) }
+
+func (s *spareTime) timeFor(bytes float64) time.Duration {
+	return time.Duration(bytes / s.share() * float64(time.Second))
+}
+
+// fillingPause returns how far the share lets a peer fall behind the news of a backfill: two minutes at the least share,
+// next to none at the full one, and none if no bridge is filling it. Partners are taken to be as busy as this peer.
+func (p *Planner) fillingPause() time.Duration {
+	return p.spare.timeFor(float64(4 * holdings.PullSize * bit(p.local.Filling)))
+}
+
+// gapAt returns when a difference from a partner is no longer left to a bridge that is filling this peer.
+func (p *Planner) gapAt(t *candidate) Time { return t.differsSince.Add(lease + 3*p.fillingPause()) }
+
+// turn returns the bytes after which a spare-time sync begins no further pull.
+func (s *spareTime) turn() int64 { return int64(s.share() * step.Seconds()) }
+
+// hasSpareTime reports whether spare-time work may start. If not, it books a plan.
+// A plan costs more than a small job, so at a low share one starts several seconds' worth.
+func (p *Planner) hasSpareTime() bool {
+	if p.spare.owed > 0 {
+		p.spare.awaited = true
+		p.wakeAt(p.now.Add(min(p.spare.timeFor(p.spare.owed+leastCost), doublingTime)))
+	}
+	return p.spare.owed <= 0
+}
+
+// sparePatience is a [usualPatience] for copying so many bytes in spare time. Without the rest, a busy network would recruit ever more peers.
+func (p *Planner) sparePatience(bytes int64) time.Duration {
+	return usualPatience + (4*p.fillingPause() + p.spare.timeFor(float64(bytes))).Truncate(time.Second)
+}
+
+// queued reports whether anything waits for this peer's processor or line. Liars that answer late cannot make it so.
+func (l *Local) queued() bool { return l.Starved || l.Strained && l.PromptHosts < item.Quorum }
+
+// isPressed reports whether the peer needs room now, and not only for comfort.
+func (l *Local) isPressed(shortBy int64) bool {
+	return l.Retiring || l.Full || l.Faulty || shortBy > l.Capacity/100*freePercent/3
+}

@@ -1,0 +1,116 @@
+package planner
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/audit"
+)
+
+func TestTheShareFallsFastAndGrowsSlowly(t *testing.T) {
+	s, now := spareTime{at: Start}, Start
+	for _, row := range []struct {
+		name   string
+		plans  int
+		gap    time.Duration
+		queued bool
+		want   float64
+	}{
+		{"at first", 1, time.Second, false, LeastShare << 10},
+		{"three seconds of a queue", 3, time.Second, true, LeastShare << 7},
+		{"one plan meets a queue after a long pause", 1, longestPause, true, LeastShare << 3},
+		{"it never ends", 100, time.Second, true, LeastShare},
+		{"twenty calm seconds", 20, time.Second, false, LeastShare << 2},
+		{"a calm hour", 40, longestPause, false, LeastShare << 10},
+	} {
+		for range row.plans {
+			now = now.Add(row.gap)
+			s.advance(now, row.queued)
+		}
+		if got := s.share(); got < 0.99*row.want || got > 1.01*row.want || -s.owed > got*doublingTime.Seconds() {
+			t.Errorf("%s: a share of %.0f, want %.0f, with %.0f saved", row.name, got, row.want, -s.owed)
+		}
+	}
+}
+
+func TestWhatCountsAsAQueue(t *testing.T) {
+	for local, want := range map[*Local]bool{{}: false, {Starved: true}: true, {Strained: true}: true, {Strained: true, PromptHosts: item.Quorum}: false} {
+		if local.queued() != want {
+			t.Errorf("%+v: not %v", *local, want)
+		}
+	}
+}
+
+// startSyncs starts the syncs that are due, and returns the number of the first one's source, or zero.
+func (c scene) startSyncs() int {
+	wake := c.ready.Wake
+	c.planSyncs()
+	if c.ready.Wake = wake; len(c.syncs) == 0 {
+		return 0
+	}
+	return int(c.syncs[0].Peer.ID)
+}
+
+func TestWhenAGapIsFilled(t *testing.T) {
+	table[int]{
+		"at once, with time to spare":    {asItIs, 1},
+		"not while the share is spent":   {func(c scene) { c.spare.spend(1) }, 0},
+		"unless hosts have died":         {func(c scene) { c.spare.spend(1); c.lose(2, 0) }, 1},
+		"not while a bridge may fill it": {func(c scene) { c.local.Filling = true }, 0},
+		"which it has a minute for":      {func(c scene) { c.local.Filling, c.t.differsSince = true, c.ago(lease+step) }, 1},
+		"or until the partner nudges":    {func(c scene) { c.local.Filling = true; c.nudgedBy(c.t, true) }, 1},
+	}.from(func(c scene) { c.besideABackfill(); c.t.claims(0, 201) }).check(t, scene.startSyncs)
+}
+
+func TestASpareTimeSyncPaysForWhatItHasReceived(t *testing.T) {
+	c := newScene()
+	c.spare = spareTime{halvings: mostHalvings, at: c.now}
+	c.besideABackfill()
+	c.t.claims(0, 900)
+	c.weigh(c.s)
+	c.startSyncs()
+	j := c.syncs[0]
+	c.Progress(j, 30*LeastShare, 30*LeastShare)
+	c.Finish(c.now, j, Result{Outcome: Paused, Items: 1})
+	for _, wait := range []time.Duration{29 * time.Second, time.Second} {
+		if c.hasSpareTime() {
+			t.Errorf("it has time to spare %v early", wait)
+		}
+		c.now = c.now.Add(wait)
+		c.spare.advance(c.now, true)
+	}
+	if !c.hasSpareTime() {
+		t.Error("it has no time to spare after 30 s")
+	}
+}
+
+func TestWhoIsAuditedOutOfTurn(t *testing.T) {
+	table[int]{
+		"a new holder":                {asItIs, 1},
+		"not without spare time":      {func(c scene) { c.spare.spend(1) }, 0},
+		"unless a rescue waits on it": {func(c scene) { c.spare.spend(1); c.lose(3, 0) }, 1},
+	}.from(func(c scene) { c.t.items, c.t.record = 1, audit.Record{} }).check(t, func(c scene) int {
+		wake := c.ready.Wake
+		c.planAudits()
+		c.ready.Wake = wake
+		return c.audits
+	})
+}
+
+func TestWhichSourceIsChosen(t *testing.T) {
+	second := func(c scene) *candidate { return c.s.candidates[1] }
+	table[int]{
+		"the faster":                   {asItIs, 1},
+		"unless it has failed to send": {func(c scene) { c.t.letdowns = 1 }, 2},
+		"or fails audits":              {func(c scene) { fail(c.t) }, 2},
+		"or rests":                     {func(c scene) { c.t.nextSync = c.now.Add(step) }, 2},
+		"or has far less":              {func(c scene) { c.t.claims(190, 201) }, 2},
+		"no salvage while it rests":    {func(c scene) { c.t.nextSync = c.now.Add(step); fail(second(c)) }, 0},
+		"one, if both fail audits":     {func(c scene) { fail(c.t); fail(second(c)) }, 1},
+	}.from(func(c scene) {
+		c.t.claims(0, 201)
+		second(c).claims(0, 201)
+		second(c).speed = usualSpeed / 2
+	}).check(t, scene.startSyncs)
+}
