@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/audit"
 	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
@@ -252,7 +253,7 @@ func (p *Planner) placeUntil(s *shard, t *candidate, doublings int) Time {
 		return t.waitingSince.Add(patience)
 	case s.urgent() && s.whole:
 		if t.placed { // or the rescue of another shard would give places back to those that have run out of time
-			since = max(since, p.local.rescueEnds[s.likely])
+			since = max(since, p.local.lineExcuses(s.likely))
 		}
 		return since.Add(patience + time.Duration(s.size/usualSpeed)*time.Second)
 	}
@@ -262,6 +263,15 @@ func (p *Planner) placeUntil(s *shard, t *candidate, doublings int) Time {
 		earned = patience + time.Duration(share*copyPatiences*float64(patience))
 	}
 	return min(max(since, t.grewAt).Add(patience), since.Add(earned))
+}
+
+// lineExcuses returns until when this peer's line may have kept a recruit waiting for a shard with so many copies. One that was refused asks
+// again within a step. So on a fast line its patience has all but run out then, or a small pull every few seconds would keep every place for ever.
+func (l *Local) lineExcuses(copies int) Time {
+	if l.Uplink < audit.LeastSpeed {
+		return l.rescueEnds[copies]
+	}
+	return l.rescueEnds[copies].Add(step - urgentPatience)
 }
 
 // lookAhead watches the peers to which a walk may come next. It would otherwise
