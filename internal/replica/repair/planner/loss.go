@@ -187,7 +187,8 @@ func (s *shard) standsStill() bool {
 // noteRescued ends a shard's risk once five audited hosts have it, and this peer owes no sync.
 // Until then its partners are polled and audited without waiting for spare time, as they are for a shard that comes or goes.
 func (p *Planner) noteRescued(s *shard) {
-	if !s.atRisk && s.scarce() && s.standsStill() { // no write is on its way, so a loss has gone unseen
+	// If no write is on its way, a loss has gone unseen. What has just been pulled may be of a backfill that only the next pongs will show.
+	if !s.atRisk && s.scarce() && s.whole && s.standsStill() && !p.before(s.pulledAt.Add(noticeTime+step)) {
 		s.noteLoss(p.now)
 	}
 	owes := s.state.Owns() && slices.ContainsFunc(s.candidates, func(t *candidate) bool { return p.owesSync(s, t) && t.letdowns == 0 })

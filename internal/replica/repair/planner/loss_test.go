@@ -32,8 +32,11 @@ func (c scene) unevenly() {
 func TestWhatMakesAScarceShardUrgent(t *testing.T) {
 	unheard := func(c scene) { c.lose(2, 0); c.others(func(t *candidate) { t.summaryAt = 0 }) }
 	rows := table[bool]{
-		"nothing has been lost":            {asItIs, false},
-		"but no holder is being filled":    {func(c scene) { c.others(func(t *candidate) { t.claims(0, 20) }) }, true},
+		"nothing has been lost": {asItIs, false},
+		"but no holder is being filled": {func(c scene) {
+			c.others(func(t *candidate) { t.claims(0, 20) })
+		}, true},
+		"and it has only just pulled that": {func(c scene) { c.others(func(t *candidate) { t.claims(0, 20) }); c.s.pulledAt = c.now }, false},
 		"a host has fallen silent":         {func(c scene) { c.lose(1, time.Second) }, false},
 		"for a patience":                   {func(c scene) { c.lose(1, usualPatience) }, true},
 		"two have":                         {func(c scene) { c.lose(2, time.Second) }, true},

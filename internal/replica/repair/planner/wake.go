@@ -38,7 +38,7 @@ func (p *Planner) bookDeadlines() {
 }
 
 func (p *Planner) bookShard(s *shard) {
-	p.wakeAt(s.joinedUntil, s.trustUntil, s.catchUpBy, p.newUntil(s))
+	p.wakeAt(s.joinedUntil, s.trustUntil, s.catchUpBy, p.newUntil(s), s.pulledAt.Add(noticeTime+step))
 	if !s.state.Owns() {
 		p.wakeAt(s.consideredUntil)
 	}
