@@ -111,7 +111,8 @@ One geth serves the whole repository, so `test/geth` moved from 1.17.10. The lat
 ## What remains
 
 - The follower, the feed, the root file's config and genesis header, and attesters that ask a node of their own. The feed must carry `Sealed.Whole` to attesters, part by part.
-- The client, evidence, the gateway and the attester still take Larchain's types. They must turn `chain.ErrNotStored` and `chain.ErrTraceTooLarge` into `too_large`, and `query.AllTransactions` is below the 4,095 that a bundle can have.
+- Call trees and the readable view take any chain's executions. `query.Block` still holds Larchain's, and so the client, evidence, `batch`, `compare`, the gateway and the attester do.
+  They must turn `chain.ErrNotStored` and `chain.ErrTraceTooLarge` into `too_large`, and `query.AllTransactions` is below the 4,095 that a bundle can have.
 - Evidence allows 16,384 blobs in a part, and one transaction before Osaka can need more.
 - The index, a fork under load, liars in the lab, and a peer's memory on such blocks.
 - geth's library is LGPL-3.0, and Go links statically. The packages need its notices before a program links it.

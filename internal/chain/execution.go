@@ -19,6 +19,8 @@ type Execution struct {
 	CumulativeGas uint64
 	// FirstLog is the number of logs that came earlier in the block.
 	FirstLog int
+	// NoPrecompiles is set on a chain where the addresses of Ethereum's precompiles are ordinary accounts.
+	NoPrecompiles bool
 	// Accounts and Slots are in the order of first touch, reverted calls included.
 	Accounts []AccountAccess
 	Slots    []SlotAccess

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/base/panics"
+	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/chain/calltree"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
@@ -143,6 +145,18 @@ func (r *Result) Executions() []*vm.Execution {
 		return r.Block.Executions
 	}
 	return r.Block.Executions[r.Index : r.Index+1]
+}
+
+// Plain yields the same in the form that every chain has.
+func (r *Result) Plain() iter.Seq[*chain.Execution] {
+	return func(yield func(*chain.Execution) bool) {
+		block := r.Block.Header.Hash()
+		for _, x := range r.Executions() {
+			if !yield(x.Plain(block)) {
+				return
+			}
+		}
+	}
 }
 
 // Work returns the work of running the result's transactions once, as a [budget.Task] counts it.

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"github.com/larchain/tracewell/internal/base/budget"
-	"github.com/larchain/tracewell/internal/larchain/vm"
+	"github.com/larchain/tracewell/internal/chain"
 )
 
 const (
@@ -41,7 +41,7 @@ type Page struct {
 var errPageDone = errors.New("page is done")
 
 // Steps returns the steps of the call at a [Call.Path], but for the first skip.
-func Steps(ctx context.Context, x *vm.Execution, path string, skip int) (Page, error) {
+func Steps(ctx context.Context, x *chain.Execution, path string, skip int) (Page, error) {
 	var want []int
 	for index := range strings.SplitSeq(path, ".") {
 		i, err := strconv.Atoi(index)
@@ -56,14 +56,14 @@ func Steps(ctx context.Context, x *vm.Execution, path string, skip int) (Page, e
 		next   int   // the index of its next call
 		inside bool
 	)
-	err := x.Rerun(vm.Hooks{
+	err := x.Rerun(chain.Hooks{
 		Tick: budget.From(ctx).Tick,
-		Enter: func(*vm.Call) error {
+		Enter: func(*chain.Call) error {
 			at, next = append(at, next), 0
 			inside = slices.Equal(at, want)
 			return nil
 		},
-		Exit: func(*vm.Result) error {
+		Exit: func(*chain.Result) error {
 			if inside {
 				return errPageDone
 			}
@@ -71,7 +71,7 @@ func Steps(ctx context.Context, x *vm.Execution, path string, skip int) (Page, e
 			inside = slices.Equal(at, want)
 			return nil
 		},
-		Step: func(s *vm.Step) error {
+		Step: func(s *chain.Step) error {
 			switch {
 			case !inside:
 			case skip > 0:
@@ -93,7 +93,7 @@ func Steps(ctx context.Context, x *vm.Execution, path string, skip int) (Page, e
 
 var errNoCall = errors.New("the transaction has no call with that path")
 
-func stepOf(s *vm.Step) Step {
+func stepOf(s *chain.Step) Step {
 	step := Step{PC: s.PC, Op: s.Op.String(), Gas: s.Gas, Cost: s.Cost, Stack: []string{}, Below: max(0, len(s.Stack)-stackShown)}
 	for _, word := range slices.Backward(s.Stack[step.Below:]) {
 		step.Stack = append(step.Stack, word.Hex())

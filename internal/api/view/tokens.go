@@ -2,20 +2,19 @@ package view
 
 import (
 	"bytes"
-	"cmp"
 	"math/big"
 	"slices"
 	"sync"
 
-	"github.com/larchain/tracewell/internal/larchain"
-	"github.com/larchain/tracewell/internal/larchain/tracer"
+	"github.com/larchain/tracewell/internal/chain"
+	"github.com/larchain/tracewell/internal/chain/calltree"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
 
 // A TokenChange is the signed sum of a token's events about an account. It is
 // what the token says, which need not be what it did.
 type TokenChange struct {
-	Token larchain.Address `json:"token"`
+	Token chain.Address `json:"token"`
 	// ID is the number of an ERC-721 token, whose Amount is +1 or -1. It is empty for other tokens.
 	ID     string `json:"id,omitempty"`
 	Amount string `json:"amount"`
@@ -30,27 +29,27 @@ var (
 
 // A movement is one event's. The zero address stands for minting and burning.
 type movement struct {
-	token, from, to larchain.Address
+	token, from, to chain.Address
 	id              string
 	amount          *big.Int
 	wraps           bool // it is a wrapped coin's Deposit or Withdrawal
 	// call is the token's call that emitted it, itself or through borrowed code.
-	call *tracer.Frame
+	call *calltree.Frame
 	// code is the account whose code that was.
-	code larchain.Address
+	code chain.Address
 	// doubtful is set if the events do not tell whether, or how, it counts.
 	doubtful bool
 }
 
 // nobody is the zero address.
-var nobody larchain.Address
+var nobody chain.Address
 
-func movementOf(l larchain.Log) (movement, bool) {
+func movementOf(l chain.Log) (movement, bool) {
 	m := movement{token: l.Address, amount: new(big.Int)}
-	const word = len(larchain.Hash{})
-	address := func(w []byte) larchain.Address { return larchain.Address(w[word-len(nobody) : word]) }
-	holder := func(i int) larchain.Address { return address(l.Topics[i][:]) }
-	is := func(topic larchain.Hash, topics, words int) bool {
+	const word = len(chain.Hash{})
+	address := func(w []byte) chain.Address { return chain.Address(w[word-len(nobody) : word]) }
+	holder := func(i int) chain.Address { return address(l.Topics[i][:]) }
+	is := func(topic chain.Hash, topics, words int) bool {
 		return len(l.Topics) == topics && l.Topics[0] == topic && len(l.Data) == words*word
 	}
 	switch {
@@ -74,24 +73,26 @@ func movementOf(l larchain.Log) (movement, bool) {
 }
 
 // borrowsCode reports whether a frame runs another's code as its caller.
-func borrowsCode(f *tracer.Frame) bool { return f.Type == vm.DELEGATECALL || f.Type == vm.CALLCODE }
+func borrowsCode(f *calltree.Frame) bool {
+	return f.Type == chain.DELEGATECALL || f.Type == chain.CALLCODE
+}
 
 // movementsIn yields the movements of a frame that is part of call, and of those below it, in order.
-func movementsIn(f, call *tracer.Frame, depth int, yield func(movement)) {
+func movementsIn(f, call *calltree.Frame, depth int, yield func(movement)) {
 	vm.Unwind(depth)
 	if !borrowsCode(f) {
 		call = f
 	}
-	inOrder(f, func(l larchain.Log) {
+	inOrder(f, func(l chain.Log) {
 		if m, ok := movementOf(l); ok {
 			m.call, m.code = call, f.To
 			yield(m)
 		}
-	}, func(_ int, below *tracer.Frame) { movementsIn(below, call, depth+1, yield) })
+	}, func(_ int, below *calltree.Frame) { movementsIn(below, call, depth+1, yield) })
 }
 
 // coinsKept returns the coins that a call brought, less those that it paid out.
-func coinsKept(f *tracer.Frame) *big.Int {
+func coinsKept(f *calltree.Frame) *big.Int {
 	kept := new(big.Int)
 	if moves(f) {
 		kept = f.Value.ToBig()
@@ -114,21 +115,21 @@ func coinsKept(f *tracer.Frame) *big.Int {
 // one that a Transfer of the same call repeats is dropped. The others count if they match the coins that their call kept, and
 // no Transfer that mints, or that burns, could stand for them. If not they are doubtful.
 // They are a token's only if its code can emit a Transfer, which that of wallets and banks cannot.
-func movements(root *tracer.Frame, canTransfer func(larchain.Address) bool) (all []movement) {
+func movements(root *calltree.Frame, canTransfer func(chain.Address) bool) (all []movement) {
 	type supply struct {
-		token larchain.Address
+		token chain.Address
 		mints bool // or else burns
 	}
 	type event struct {
-		call     *tracer.Frame
-		from, to larchain.Address
+		call     *calltree.Frame
+		from, to chain.Address
 		amount   string
 	}
 	var (
-		isToken   = map[larchain.Address]bool{}
+		isToken   = map[chain.Address]bool{}
 		supplied  = map[supply]bool{}
 		transfers = map[event]int{}
-		unbacked  = map[*tracer.Frame]*big.Int{}
+		unbacked  = map[*calltree.Frame]*big.Int{}
 	)
 	eventOf := func(m movement) event { return event{m.call, m.from, m.to, m.amount.String()} }
 	movementsIn(root, root, 0, func(m movement) {
@@ -167,18 +168,22 @@ func movements(root *tracer.Frame, canTransfer func(larchain.Address) bool) (all
 }
 
 // transferors returns a test of whether an account's code has the topic of a Transfer.
-func transferors(x *vm.Execution) func(larchain.Address) bool {
-	tests := map[larchain.Address]func() bool{}
+func transferors(x *chain.Execution) func(chain.Address) bool {
+	tests := map[chain.Address]func() bool{}
 	for _, a := range x.Accounts {
-		if code := cmp.Or(a.CodeAfter, a.CodeBefore); code != nil {
-			tests[a.Address] = sync.OnceValue(func() bool { return bytes.Contains(code.Bytes(), transferTopic[:]) })
+		code := a.After.Code
+		if len(code) == 0 {
+			code = a.Before.Code
+		}
+		if len(code) > 0 {
+			tests[a.Address] = sync.OnceValue(func() bool { return bytes.Contains(code, transferTopic[:]) })
 		}
 	}
-	return func(a larchain.Address) bool { return tests[a] != nil && tests[a]() }
+	return func(a chain.Address) bool { return tests[a] != nil && tests[a]() }
 }
 
 // slotDifferences returns the amounts by which each contract's slots have changed.
-func slotDifferences(x *vm.Execution) map[TokenChange]bool {
+func slotDifferences(x *chain.Execution) map[TokenChange]bool {
 	differences := map[TokenChange]bool{}
 	for _, s := range x.Slots {
 		if s.Before != s.After {
@@ -191,8 +196,8 @@ func slotDifferences(x *vm.Execution) map[TokenChange]bool {
 
 // addTokens adds the sums of events. A Deposit or a Withdrawal is no standard, so a sum
 // that has one is believed only if a slot of the token has changed by as much.
-func (l *changeList) addTokens(x *vm.Execution, root *tracer.Frame) {
-	type account struct{ token, holder larchain.Address }
+func (l *changeList) addTokens(x *chain.Execution, root *calltree.Frame) {
+	type account struct{ token, holder chain.Address }
 	type holding struct {
 		account
 		id string
@@ -200,7 +205,7 @@ func (l *changeList) addTokens(x *vm.Execution, root *tracer.Frame) {
 	var order []holding
 	sums, unknown, wrapped := map[holding]*big.Int{}, map[account]bool{}, map[holding]bool{}
 	stored := sync.OnceValue(func() map[TokenChange]bool { return slotDifferences(x) })
-	add := func(m movement, holder larchain.Address, amount *big.Int) {
+	add := func(m movement, holder chain.Address, amount *big.Int) {
 		h := holding{account{m.token, holder}, m.id}
 		if holder == nobody {
 			return
@@ -231,11 +236,11 @@ func (l *changeList) addTokens(x *vm.Execution, root *tracer.Frame) {
 
 // namesAnNFT reports whether the last argument in a call's input is the number in an ERC-721 event that it emitted, itself or
 // through its proxy's implementation. The selectors of transferFrom and approve are the same as ERC-20's.
-func namesAnNFT(f *tracer.Frame, input []byte) bool {
+func namesAnNFT(f *calltree.Frame, input []byte) bool {
 	for _, l := range f.Logs {
 		if len(l.Topics) == 4 && (l.Topics[0] == transferTopic || l.Topics[0] == approvalTopic) && bytes.HasSuffix(input, l.Topics[3][:]) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(f.Calls, func(below *tracer.Frame) bool { return below.Type == vm.DELEGATECALL && namesAnNFT(below, input) })
+	return slices.ContainsFunc(f.Calls, func(below *calltree.Frame) bool { return below.Type == chain.DELEGATECALL && namesAnNFT(below, input) })
 }

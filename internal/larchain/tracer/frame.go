@@ -1,7 +1,6 @@
 package tracer
 
 import (
-	"context"
 	"iter"
 
 	"github.com/larchain/tracewell/internal/chain"
@@ -11,11 +10,6 @@ import (
 
 // Frame is [calltree.Frame].
 type Frame = calltree.Frame
-
-// CallsWithin is [calltree.Of].
-func CallsWithin(ctx context.Context, x *vm.Execution) (*Frame, error) {
-	return calltree.Of(ctx, x.Plain(chain.Hash{}))
-}
 
 // frames is [calltree.Stream] within a writer's budget. It leaves any failure in w.
 func frames(w *writer, x *vm.Execution, onlyTop bool) iter.Seq[*Frame] {
@@ -35,6 +29,3 @@ func frames(w *writer, x *vm.Execution, onlyTop bool) iter.Seq[*Frame] {
 		}
 	}
 }
-
-// ErrTooLarge is [calltree.ErrTooLarge].
-var ErrTooLarge = calltree.ErrTooLarge

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/chain/calltree"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
@@ -108,7 +109,7 @@ func FuzzTracesAreJSON(f *testing.F) {
 
 func TestCallsKeepsOnlyLogsThatStand(t *testing.T) {
 	log := asm(0, 0, vm.LOG0)
-	top, err := CallsWithin(t.Context(), execute(t,
+	top, err := callsOf(t, execute(t,
 		asm(vmtest.Call(vmtest.Address(2), 0), log),
 		asm(log, vmtest.Call(vmtest.Address(3), 0), 0, 0, vm.REVERT),
 		log))
@@ -126,7 +127,7 @@ func TestCallsKeepsOnlyLogsThatStand(t *testing.T) {
 
 func TestHugeCallTreeStreams(t *testing.T) {
 	x := execute(t, repeat(200, asm(0, 0, 1<<20, 0, vmtest.Address(9), 0, vm.STATICCALL, vm.POP)))
-	if _, err := CallsWithin(t.Context(), x); !errors.Is(err, ErrTooLarge) {
+	if _, err := callsOf(t, x); !errors.Is(err, calltree.ErrTooLarge) {
 		t.Errorf("holding the tree gives %v", err)
 	}
 	for _, name := range []string{"callTracer", "flatCallTracer"} {
@@ -203,4 +204,8 @@ func BenchmarkStepsOfStorageReads(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
+}
+
+func callsOf(t *testing.T, x *vm.Execution) (*Frame, error) {
+	return calltree.Of(t.Context(), x.Plain(larchain.Hash{}))
 }
