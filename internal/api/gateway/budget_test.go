@@ -15,6 +15,7 @@ import (
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/client/light/lighttest"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/node/archive/heavy"
 )
@@ -49,6 +50,7 @@ func heavyGateway(t *testing.T, memory int, code []byte) (http.Handler, string) 
 }
 
 func TestLongAnswersNeedLittleMemory(t *testing.T) {
+	longtest.Skip(t)
 	for _, c := range []struct {
 		code  []byte
 		call  string
@@ -211,6 +213,7 @@ func TestReplaysThatDoNotFitTogetherTakeTurns(t *testing.T) {
 
 // An archive node's replays take from the same budget as its answers.
 func TestPausedReadersOfAnArchiveNodeHoldNobodyUp(t *testing.T) {
+	longtest.Skip(t)
 	for range 30 {
 		synctest.Test(t, func(t *testing.T) {
 			a, tx := heavyArchive(t, heavy.LongInputs)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/jsonrpc"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
@@ -27,6 +28,7 @@ func (p pair) requests(t *testing.T, block uint64) (requests []string, hashes []
 }
 
 func TestCallsEqualTheArchivesWhileAQuarterOfThePeersMislead(t *testing.T) {
+	longtest.Skip(t)
 	withPair(t, func(t *testing.T, p pair) {
 		for _, peer := range p.Peers[:len(p.Peers)/4] {
 			peer.Misleads.Store(true)
@@ -65,6 +67,7 @@ func TestACallInATransactionsPlaceGivesItsTrace(t *testing.T) {
 }
 
 func TestOnlyACallThatReallyReadsWithoutEndIsRefused(t *testing.T) {
+	longtest.Skip(t)
 	withPair(t, func(t *testing.T, p pair) {
 		endless := func(at int) []byte { return vmtest.Asm(vm.JUMPDEST, vm.GAS, vm.SLOAD, vm.POP, at, vm.JUMP) }
 		if got := p.same(t, fmt.Sprintf(`eth_call {"data":"%v"},"0x9"`, larchain.Bytes(endless(0)))); got.String() != "too_large" {

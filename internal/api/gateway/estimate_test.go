@@ -9,12 +9,14 @@ import (
 	"sort"
 	"testing"
 
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
 )
 
 func TestWithItsEstimateACallDoesWhatItDoesWithAmpleGas(t *testing.T) {
+	longtest.Skip(t)
 	withPair(t, func(t *testing.T, p pair) {
 		outer, inner, asm := larchain.Address{0xa1}, larchain.Address{0xa2}, vmtest.Asm
 		try := asm(0, 0, 0, 0, 0, inner, vm.GAS, vm.CALL)

@@ -11,6 +11,7 @@ import (
 	"github.com/larchain/tracewell/internal/api/gateway"
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/client/light/lighttest"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
@@ -40,6 +41,7 @@ func burnTo(offset, left int) []byte {
 
 // Each of these blocks would take one holder over 9 s to send, and the gateway's timeout is 7.5 s.
 func TestTheLargestBlocksComeFromSeveralHoldersAtOnce(t *testing.T) {
+	longtest.Skip(t)
 	synctest.Test(t, func(t *testing.T) {
 		sim := netsim.New(slowHolders{}, 1)
 		n, err := lighttest.Start(archive.Config{Seed: 1, Blocks: 1, BlockScale: 0.1, StateScale: 0.01}, lighttest.Simulated(sim, 8))

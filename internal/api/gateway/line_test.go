@@ -14,6 +14,7 @@ import (
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/client/light"
 	"github.com/larchain/tracewell/internal/client/light/lighttest"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/node/archive/heavy"
@@ -38,6 +39,7 @@ func (c *burstyConn) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) 
 
 // In one timeout, the line has time for 11 of the blocks.
 func TestOfLargeBlocksThatShareALineSomeCome(t *testing.T) {
+	longtest.Skip(t)
 	for seed := range uint64(7) {
 		callers, apart, least := 24, time.Duration(0), int32(2)
 		if seed >= 3 {

@@ -8,6 +8,7 @@ import (
 	"github.com/larchain/tracewell/internal/api/gateway"
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/client/light/lighttest"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/node/archive"
@@ -40,6 +41,7 @@ func TestUnknownHashesNearADeadPeerFailNoOtherEntry(t *testing.T) {
 }
 
 func TestHundredsOfUnknownHashesNearADeadPeerFailNoOtherEntry(t *testing.T) {
+	longtest.Skip(t)
 	synctest.Test(t, func(t *testing.T) {
 		sim := netsim.New(netsim.LAN(), 1)
 		n, err := lighttest.Start(archive.Config{Seed: 1, Blocks: 10, BlockScale: 0.01, StateScale: 0.01}, lighttest.Simulated(sim, 12))

@@ -14,10 +14,12 @@ import (
 	"github.com/larchain/tracewell/internal/api/gateway"
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/base/jsonrpc"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 )
 
 // The sockets are real, since it is the caller's system that hides its reads.
 func TestAProgramThatReadsSlowlyFromAFastLineGetsItsWholeAnswer(t *testing.T) {
+	longtest.Skip(t)
 	const held, length, timeout = 60 << 20, 16 << 20, 5 * time.Second
 	large := func(ctx context.Context, _ jsonrpc.Params) (any, error) {
 		return jsonrpc.Stream(func(_ context.Context, w io.Writer) error {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/base/jsonrpc"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 )
 
 // A site is a server on pipes, which buffer nothing: what a caller has written, the server has read.
@@ -142,6 +143,7 @@ func liveHeap() int64 {
 }
 
 func TestLongBodiesShareBoundedRoom(t *testing.T) {
+	longtest.Skip(t)
 	for _, chunked := range []bool{false, true} {
 		withSite(t, func(t *testing.T, s *site) {
 			const senders = 300

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/api/gateway"
 	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
@@ -44,6 +45,7 @@ func (p pair) same(t *testing.T, call string) answer {
 }
 
 func TestStateEqualsTheArchivesAtEveryBlock(t *testing.T) {
+	longtest.Skip(t)
 	withPair(t, func(t *testing.T, p pair) {
 		reads := slices.Concat(p.reads(t, 1), p.reads(t, 5), p.reads(t, p.Archive.Final()+1), []string{`eth_getBalance NOBODY,"%#x"`, `eth_getStorageAt NOBODY,"0x0","%#x"`})
 		for _, read := range reads {
@@ -66,6 +68,7 @@ func TestStateEqualsTheArchivesAtEveryBlock(t *testing.T) {
 }
 
 func TestWithoutAnIndexStateIsAnsweredWhereAWitnessProvesIt(t *testing.T) {
+	longtest.Skip(t)
 	withPair(t, func(t *testing.T, p pair) {
 		p.Unindexed.Store(true)
 		for _, touched := range []uint64{1, 5, p.Archive.Final()} {

@@ -12,6 +12,7 @@ import (
 	"github.com/larchain/tracewell/internal/api/gateway"
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/client/light/lighttest"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/node/archive/heavy"
@@ -70,6 +71,7 @@ func receivedFor(t *testing.T, apart time.Duration) uint64 {
 }
 
 func TestTheTriesOfTwoStaggeredCallersAddUp(t *testing.T) {
+	longtest.Skip(t)
 	if control, staggered := receivedFor(t, 0), receivedFor(t, 3*time.Second); staggered > control*5/4 {
 		t.Errorf("the line carried %d bytes for callers out of step, and %d for callers in step", staggered, control)
 	}

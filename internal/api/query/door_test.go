@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/larchain"
 )
 
@@ -46,6 +47,7 @@ func occupy() (stop func()) {
 }
 
 func TestASearchWaitsUntilTheProcessorKeepsUp(t *testing.T) {
+	longtest.Skip(t)
 	b, backend := budget.New(1, 64<<20), query.Cached(searcher{})
 	b.WatchProcessor()
 	ask := func(timeout time.Duration, want error) {

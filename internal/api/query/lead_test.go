@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
@@ -79,6 +80,7 @@ func readsSlots(count int) []byte {
 }
 
 func TestOfManyWideCallsSomeAreAnswered(t *testing.T) {
+	longtest.Skip(t)
 	for name, c := range map[string]struct {
 		places, calls, least int
 		perKey, gap          time.Duration
@@ -109,6 +111,7 @@ func TestOfManyWideCallsSomeAreAnswered(t *testing.T) {
 
 // Alone, a call takes seven or nine tenths of its time. Each caller asks four times.
 func TestOfCallsThatEachNeedMostOfTheirTimeSomeAreAnswered(t *testing.T) {
+	longtest.Skip(t)
 	for _, perKey := range []time.Duration{24 * time.Millisecond, 30 * time.Millisecond} {
 		for _, gap := range []time.Duration{time.Millisecond, 300 * time.Millisecond} {
 			synctest.Test(t, func(t *testing.T) {

@@ -10,9 +10,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/larchain/tracewell/internal/base/background"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 )
 
 func TestWorkRunsAloneAsABatchJobAndLeavesNoTrace(t *testing.T) {
+	longtest.Skip(t)
 	runtime.LockOSThread()
 	before, err := unix.SchedGetAttr(0, 0)
 	if err != nil || before.Policy != unix.SCHED_NORMAL || unix.SchedSetAttr(0, before, 0) != nil {

@@ -20,6 +20,7 @@ import (
 	"weak"
 
 	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 )
 
 const largeHeld = 60 << 20
@@ -90,6 +91,7 @@ func (s *largeServer) crowd(t *testing.T, lasts time.Duration) {
 }
 
 func TestACallerThatPausesGetsItsWholeAnswerAndHoldsNoMemory(t *testing.T) {
+	longtest.Skip(t)
 	for seed := range uint64(16) {
 		synctest.Test(t, func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))

@@ -20,6 +20,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/base/pipeline"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 )
 
 func testServer() *Server {
@@ -247,6 +248,7 @@ func TestABatchPaysForItsEntriesHoweverShortTheyAre(t *testing.T) {
 }
 
 func TestABurstOfOrdinaryBatchesIsAnswered(t *testing.T) {
+	longtest.Skip(t)
 	const batches, entries = 150, 250
 	synctest.Test(t, func(t *testing.T) {
 		s := testServer()

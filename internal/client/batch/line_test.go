@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/client/light/lighttest"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/node/archive"
@@ -17,6 +18,7 @@ import (
 // TestAuditorFillsTheLine traces a range with a new client, in simulated time.
 // Every line carries 50 Mbit/s, and every round trip takes 100 ms.
 func TestAuditorFillsTheLine(t *testing.T) {
+	longtest.Skip(t)
 	const line = 50 * netsim.Mbit
 	synctest.Test(t, func(t *testing.T) {
 		sim := netsim.New(netsim.Uniform{
@@ -61,6 +63,7 @@ func TestAuditorFillsTheLine(t *testing.T) {
 }
 
 func TestABatchLosesNothingWhenItsLineSlows(t *testing.T) {
+	longtest.Skip(t)
 	lines := func(rate netsim.Rate) netsim.Uniform {
 		return netsim.Uniform{Access: netsim.Access{Up: 50 * netsim.Mbit, Down: rate, Queue: 200 * time.Millisecond}, Path: netsim.Path{Delay: 5 * time.Millisecond}}
 	}

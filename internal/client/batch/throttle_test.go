@@ -13,6 +13,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
@@ -138,6 +139,7 @@ func (l *thinLine) Replay(ctx context.Context, number uint64, _ int) (*query.Blo
 }
 
 func TestNoBlockIsLostThatWouldComeAlone(t *testing.T) {
+	longtest.Skip(t)
 	for _, takes := range []time.Duration{time.Second, 4 * time.Second, 9 * time.Second} {
 		for kind := range 4 {
 			late, headsOnly := kind%2 == 1, kind >= 2

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
@@ -22,6 +23,7 @@ var choices = map[string][]string{
 }
 
 func TestTrueTracesAreEqualUnderEveryTracerAndOption(t *testing.T) {
+	longtest.Skip(t)
 	for seed := range uint64(25) {
 		state, txs := vmtest.Random(seed)
 		chain, block := vm.NewBlock(vm.Env{Number: 1}, state), &query.Block{}

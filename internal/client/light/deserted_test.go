@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/client/light/lighttest"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/chainindex"
@@ -18,6 +19,7 @@ import (
 
 // All holders of a page that a read asks for are first wiped, and then dead.
 func TestStateThatSurvivorsCanProveIsReadThoughAPagesHoldersAreDead(t *testing.T) {
+	longtest.Skip(t)
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -15,6 +15,7 @@ import (
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/client/light"
 	"github.com/larchain/tracewell/internal/client/light/lighttest"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -127,6 +128,7 @@ func TestBansForAFalseHistoryProofHoldUnderEveryRootFileWithThatPin(t *testing.T
 }
 
 func TestAKilledClientRejoinsWithoutTheBootstrapPeers(t *testing.T) {
+	longtest.Skip(t)
 	n, dir := onLoopback(t), t.TempDir()
 	n.Root.Bootstrap = n.Root.Bootstrap[:1]
 	killed := open(t, n, dir)
@@ -332,6 +334,7 @@ func pinAlone(t *testing.T, root *history.Root) *history.Root {
 
 // A proof of a checkpoint that is two epochs on leaves out the last blocks of both pins.
 func TestBansPassOnlyToAPinOfTheSameHistoryHoweverFarTheChainHasGone(t *testing.T) {
+	longtest.Skip(t)
 	n := onLoopback(t)
 	older, liar := n.Root, n.Peers[0].Contact
 	config := lighttest.SmallChain

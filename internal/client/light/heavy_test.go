@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/client/light"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
@@ -45,6 +46,7 @@ type onCheck struct {
 func (o onCheck) Consumed(_ context.Context, c fetch.Consumption) { o.do(c) }
 
 func TestAReplayEndsWithItsContextAndBlamesNobody(t *testing.T) {
+	longtest.Skip(t)
 	onWAN(t, func(t *testing.T, w world) {
 		number := w.heavyBlock(t)
 		block, err := w.Archive.Replay(t.Context(), number, 0)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/client/light"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -48,6 +49,7 @@ func TestBanFileThatCannotBeReadIsKept(t *testing.T) {
 }
 
 func TestClientThatOpensWhileOthersMergeHasTheirBans(t *testing.T) {
+	longtest.Skip(t)
 	n, dir := onLoopback(t), t.TempDir()
 	first := open(t, n, dir)
 	ban(t, first, 1)

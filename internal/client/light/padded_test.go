@@ -11,6 +11,7 @@ import (
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/client/light"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
@@ -76,6 +77,7 @@ func (o *till) Fetched(ctx context.Context, _ item.Key, _ fetch.Timing, _ error)
 }
 
 func TestAuditsAreWithinTheBudgetOfTheirRequests(t *testing.T) {
+	longtest.Skip(t)
 	onWAN(t, func(t *testing.T, w world) {
 		for i, peer := range w.Peers {
 			peer.Misleads.Store(i%3 == 0)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/client/light/lighttest"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -51,6 +52,7 @@ func TestStateIsReadOnceOneHolderServes(t *testing.T) { testStateRule(t, 24, 15*
 
 // In these seeds a burst of reads takes over five seconds, if each of its searches must find the holder for itself.
 func TestSearchesShareTheOneHolderThatServes(t *testing.T) {
+	longtest.Skip(t)
 	for _, seed := range []uint64{54, 146, 275, 432, 578} {
 		synctest.Test(t, func(t *testing.T) { readThroughFaults(t, seed, 5*time.Second) })
 	}

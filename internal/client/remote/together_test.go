@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/jsonrpc"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/node/archive"
 )
@@ -45,6 +46,7 @@ func (w *world) wantReceipts(p *provider, hashes []larchain.Hash) {
 }
 
 func TestReceiptsThatAreAskedForTogetherShareTheirBlock(t *testing.T) {
+	longtest.Skip(t)
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, archive.Config{Seed: 1, Blocks: 2, BlockScale: 8, StateScale: 0.01})
 		hashes, g := append(w.hashes(1), w.hashes(2)...), w.gateway(w.Root)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/chain/calltree"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
@@ -46,6 +47,7 @@ func inOrder(t *testing.T, l *Ledger, head Head, state *State, n int) (headers [
 }
 
 func TestJumpingEqualsRunningInOrder(t *testing.T) {
+	longtest.Skip(t)
 	for seed := range uint64(3) {
 		// In so small a world, balances run dry and allowances lapse many times.
 		c := Config{Seed: seed, StateScale: 0.005}
@@ -216,6 +218,7 @@ func TestHotContractsAreLargeRealCode(t *testing.T) {
 }
 
 func TestBlockScaleMultipliesTransactions(t *testing.T) {
+	longtest.Skip(t)
 	for _, scale := range []float64{0.01, 0.1, 1, 2} {
 		l, txs := start(t, Config{Seed: 1, BlockScale: scale, StateScale: 0.01}), 0
 		const blocks = 3000
@@ -229,6 +232,7 @@ func TestBlockScaleMultipliesTransactions(t *testing.T) {
 }
 
 func TestTheBusiestBlocksAreValid(t *testing.T) {
+	longtest.Skip(t)
 	headers, err := run(t.Context(), start(t, Config{Seed: 1, BlockScale: MaxScale}), 20)
 	if err != nil {
 		t.Fatal(err)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/lab/indexsim"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/chainindex"
 	"github.com/larchain/tracewell/internal/larchain/lookup"
@@ -63,6 +64,7 @@ func withFullRows(size uint64) *world {
 }
 
 func TestFullRowsMakeNoAccountUnreadable(t *testing.T) {
+	longtest.Skip(t)
 	w := withFullRows(330)
 	// No later block has the account's code. Without the tile, only the hidden one does.
 	noTile := func(key item.Key) bool { return key.Kind == item.Tile }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
 )
@@ -57,6 +58,7 @@ func hashesMuch(t *testing.T) *vm.Execution {
 }
 
 func TestTracersThatSortStream(t *testing.T) {
+	longtest.Skip(t)
 	calls := execute(t, repeat(60_000, asm(0, 0, 0, 0, vmtest.Address(9), 0, vm.STATICCALL, vm.POP)))
 	for _, c := range []struct {
 		name  string
@@ -76,6 +78,7 @@ func TestTracersThatSortStream(t *testing.T) {
 }
 
 func TestATraceIsTheSameWithNoTemporaryFolder(t *testing.T) {
+	longtest.Skip(t)
 	dir := t.TempDir()
 	for _, name := range []string{"keccak256PreimageTracer", "erc7562Tracer"} {
 		var sums []string

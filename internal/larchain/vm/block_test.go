@@ -13,6 +13,7 @@ import (
 
 	"github.com/holiman/uint256"
 
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
@@ -219,6 +220,7 @@ func TestTicksComeOftenAndCanEndARun(t *testing.T) {
 }
 
 func TestRerunRepeatsTheRun(t *testing.T) {
+	longtest.Skip(t)
 	for seed := range uint64(2000) {
 		before, txs := vmtest.Random(seed)
 		for _, x := range apply(t, vm.NewBlock(vm.Env{}, before), txs...) {

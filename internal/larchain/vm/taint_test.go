@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
@@ -24,6 +25,7 @@ func (e emptied) Value(key larchain.Key) ([]byte, error) {
 }
 
 func TestUntilAGuessShowsARunTakesTheTrueStatesSteps(t *testing.T) {
+	longtest.Skip(t)
 	type place struct {
 		pc, depth int
 		gas       uint64

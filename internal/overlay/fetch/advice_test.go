@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -58,6 +59,7 @@ func (w *world) outsiders(block uint64) []*testPeer {
 }
 
 func TestACrowdForOneTransactionIsTurnedAsideBeforeItReachesTheHolders(t *testing.T) {
+	longtest.Skip(t)
 	synctest.Test(t, func(t *testing.T) {
 		w := newPassingWorld(t)
 		const crowd = 300

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 )
@@ -24,6 +25,7 @@ func (c starvedConn) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) 
 }
 
 func TestAStarvedClientAsksLittleMoreThanAnIdleOne(t *testing.T) {
+	longtest.Skip(t)
 	synctest.Test(t, func(t *testing.T) {
 		const clients, fetches = 8, 10
 		w, _ := newRootedWorld(t, rand.New(rand.NewPCG(1, 0)))

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -155,6 +156,7 @@ func TestBansThatWereSavedWithoutKeysStillHold(t *testing.T) {
 
 // The peers here are real ones, since an appeal asks a holder's neighbours what their pings have shown.
 func TestALastHolderIsReadThoughALiarHasBorrowedItsAddressOrItsID(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 24, Blocks: 8})

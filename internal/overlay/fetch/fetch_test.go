@@ -15,6 +15,7 @@ import (
 
 	"go.uber.org/goleak"
 
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -52,6 +53,7 @@ func (w *world) mustGet(c *client, block uint64, parts int) {
 func isParts(reply []byte) bool { return wire.Status(reply[0]) == wire.StatusParts }
 
 func TestPrefixesAndWholeItems(t *testing.T) {
+	longtest.Skip(t)
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, wan, 60, listItem(0, 0), listItem(1, 100, someBlobs(3)...), listItem(2, 3000, someBlobs(50)...), listItem(3, 9000, someBlobs(300)...))
 		c := w.client()
@@ -199,6 +201,7 @@ func TestAStallerAmongLiarsDoesNotHideThem(t *testing.T) {
 }
 
 func TestStallersCostRoundTripsAndAreNotBanned(t *testing.T) {
+	longtest.Skip(t)
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, wan, 40, listItem(0, 2000, someBlobs(40)...))
 		for _, p := range w.place(0, w.ranked(0)[:8])[1:] {
@@ -362,6 +365,7 @@ func TestShortHashCollisionIsNoLie(t *testing.T) {
 }
 
 func TestHotItemSpreadsAndShrinks(t *testing.T) {
+	longtest.Skip(t)
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, wan, 80, listItem(0, 3000, someBlobs(40)...))
 		w.place(0, w.ranked(0)[:1]) // at most 100 Mbit/s, for a demand of 190
@@ -389,6 +393,7 @@ func TestHotItemSpreadsAndShrinks(t *testing.T) {
 }
 
 func TestAbandonedFetchesLeaveNothing(t *testing.T) {
+	longtest.Skip(t)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // the runtime keeps some 20 KB of heap for each processor that it has used
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, netsim.Uniform{Path: netsim.Path{Delay: time.Millisecond}}, 4, listItem(0, 1000, someBlobs(8)...), listItem(1, 0))

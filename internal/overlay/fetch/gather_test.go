@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -67,6 +68,7 @@ func TestAPhantomCostsNoOtherPartOfItsSender(t *testing.T) {
 }
 
 func TestBlobsAreGatheredPastLiars(t *testing.T) {
+	longtest.Skip(t)
 	it, blobs := gatheredItem()
 	honest := blobsOf(it)
 	for name, c := range map[string]struct {

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -44,6 +45,7 @@ func (w *world) traceByHash(c *client, block uint64) (int, error) {
 
 // The peers' lines carry about 140 traces a second.
 func TestTenfoldLoadKeepsLinesUsefulAndLeavesLittleBehind(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const peers, uplink = 24, 5 * netsim.Mbit

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -120,6 +121,7 @@ func TestANewClientOutlastsARushAtTheRootFilesPeers(t *testing.T) {
 }
 
 func TestAFetchEndsSoonAfterAPartition(t *testing.T) {
+	longtest.Skip(t)
 	for name, c := range map[string]struct {
 		warm   bool
 		inside float64 // the share of peers that the client can reach, holders aside

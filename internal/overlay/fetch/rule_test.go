@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -49,6 +50,7 @@ func (w *world) each(do func(*testPeer)) {
 // The planner has a test of this rule too. This one adds what lies around the planner: the transport's back-off, lines with
 // a speed, a locator before each bundle, searches side by side, and all that a client remembers from one to the next.
 func TestATraceEndsWithinFiveSecondsOfASpell(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	seeds := []uint64{982, 1031, 1162} // a stall just too short to swamp a client
 	for seed := range *ruleSeeds {

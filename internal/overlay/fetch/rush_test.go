@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/hint"
@@ -29,6 +30,7 @@ func wanHint(model netsim.WAN, addr netip.AddrPort) hint.Hint {
 
 // New clients want 180 Mbit/s of a block whose only holder has 10, and nobody repairs it. Tables still list the other owners.
 func TestARushForALastCopyOnASlowLine(t *testing.T) {
+	longtest.Skip(t)
 	synctest.Test(t, func(t *testing.T) { rushForALastCopy(t, rushWAN, 300, 14_000) })
 }
 

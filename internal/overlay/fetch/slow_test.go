@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -100,6 +101,7 @@ func largeItems() map[string]item.Item {
 }
 
 func TestASlowLineCarriesALargeItemAboutOnce(t *testing.T) {
+	longtest.Skip(t)
 	for shape, it := range largeItems() {
 		for _, down := range []netsim.Rate{netsim.Mbit / 4, netsim.Mbit, 7 * netsim.Mbit} {
 			for _, queue := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond} {

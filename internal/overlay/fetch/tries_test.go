@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -56,6 +57,7 @@ func triesNeeded(it item.Item, down netsim.Rate) int {
 }
 
 func TestTriesAddUpForAnyShapeOnAnyLine(t *testing.T) {
+	longtest.Skip(t)
 	lossy := clientLine(2*netsim.Mbit, 100*time.Millisecond, 600*time.Millisecond)
 	lossy.Loss = 0.02
 	lines := map[string]lastMile{
@@ -88,6 +90,7 @@ func TestTriesAddUpForAnyShapeOnAnyLine(t *testing.T) {
 func slowLine() lastMile { return clientLine(netsim.Mbit, 300*time.Millisecond, 40*time.Millisecond) }
 
 func TestNothingThatComesBetweenTriesUndoesThem(t *testing.T) {
+	longtest.Skip(t)
 	between := map[string]func(*world, *client){
 		"a read of the head": func(w *world, c *client) { w.mustGet(c, 0, 1) },
 		"a try with no memory": func(w *world, c *client) {

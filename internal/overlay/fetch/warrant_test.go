@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/hint"
@@ -269,6 +270,7 @@ func TestAFalsePusherCostsNoRoundTrip(t *testing.T) {
 
 // The holder of a locator sees a warrant, and may pass on anything to anyone.
 func TestAWarrantDrawsOnlyItsOwnBlockToItsOwnHostOnce(t *testing.T) {
+	longtest.Skip(t)
 	victim := netip.MustParseAddrPort("127.4.0.1:1")
 	for name, change := range map[string]func(*world, *wire.Pass){
 		"as it was":           nil,

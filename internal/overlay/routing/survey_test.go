@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -47,6 +48,7 @@ func (peers youngNetwork) Do(ctx context.Context, to transport.Contact, ask tran
 
 // A bridge makes two surveys before it places anything.
 func TestInventedPeersMakeASurveyNeitherSlowNorShort(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		peers := youngNetwork(scatter(rand.New(rand.NewPCG(5, 5)), 96, 0, math.MaxUint64, 0))
@@ -92,6 +94,7 @@ func (n heldNetwork) Do(_ context.Context, to transport.Contact, ask transport.A
 }
 
 func TestLiarsThatFillASliceHideNobodyFromASurvey(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	for _, honest := range []int{200, 800} {
 		synctest.Test(t, func(t *testing.T) {

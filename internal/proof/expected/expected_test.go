@@ -4,12 +4,14 @@ import (
 	"testing"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 func TestTheListsHaveEachItemOnceInTheShardOfItsKey(t *testing.T) {
+	longtest.Skip(t)
 	for _, sharding := range []item.Sharding{1, 3, 8, 16} {
 		for _, blocks := range []blockset.Range{{}, {To: 1}, {To: 63}, {To: 64}, {To: 3000}, {From: 65_000, To: 66_000}, {From: 17_999_000, To: 18_000_000}} {
 			due := map[item.Key]uint64{}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 )
 
 // crowdedPath returns one of 256 paths, many of which share long prefixes.
@@ -41,6 +42,7 @@ func recode(t *testing.T, p Piece, from Prefix) Piece {
 }
 
 func TestAPieceIsTheSubtreeAfterTheWrites(t *testing.T) {
+	longtest.Skip(t)
 	lifted := 0
 	for seed := range uint64(400) {
 		random := rand.New(rand.NewPCG(seed, 0))

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/larchain/tracewell/internal/lab/longtest"
 )
 
 // read reads the paths from a tape of one stretch, which they must use up.
@@ -122,6 +124,7 @@ func TestWriteToAnUnreadKeyIsRefused(t *testing.T) {
 // A tape is refused after any change of one byte to any value, any cut, and any
 // byte put in or taken out. No read before the refusal gives a wrong value.
 func TestEveryChangedTapeIsRefused(t *testing.T) {
+	longtest.Skip(t)
 	for _, size := range []int{0, 1, 2, 3, 24} {
 		tree := filled(size)
 		paths := []Path{key(0), key(100), key(2), key(0), key(101), key(102)}
