@@ -66,7 +66,10 @@ So the file has a third field for the time between, `count_unanchored`, and `tra
 The file's version rises with the rule. The last release refuses any unknown field anyway, and "it has version 2" tells its user what to do. Its programs keep working with the old file, since anchored IDs are ordinary ones to them.
 
 On real processes, `anchor_whole_network.py` upgraded 40 peers of the fifth release while the chain grew from 176 to 624 blocks, and then took both steps, eight peers at a time. Five peers never anchored, and were killed at the end.
-New clients of both programs traced every stored block twelve times over, and a gateway gave 1,395 answers meanwhile. Nothing was refused, and each peer changed its key once.
+New clients of both programs traced every stored block twelve times over, and a gateway gave 1,395 answers meanwhile. Nothing was refused, and each peer changed its key once. A second run, to 721 blocks and 1,799 answers, went the same.
+
+`blackbox faults -public -mode short -seed 440629304` has every honest peer begin under a provisional key. At a load of 200 to 330 on 32 cores it failed: one request of 638 was refused as overloaded, and peers had up to 67 MB resident, where 60 are allowed.
+That run took ten minutes, and stored 201 blocks. At a lower load the same seed passed with 117 blocks and 57 MB, and the program without anchoring with 133 blocks and 55 MB. So the load may explain it, but that is not shown.
 
 ## The lab
 
