@@ -3,13 +3,19 @@ package light_test
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/client/light"
 	"github.com/larchain/tracewell/internal/client/light/lighttest"
 	"github.com/larchain/tracewell/internal/lab/longtest"
+	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/node/archive"
+	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 // The client's own checkpoint covers all that it asks for, so the peers answer with bare paths.
@@ -52,4 +58,41 @@ func TestPeersOfASecondHistoryAreNotBanned(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The reader's pin is past the fork, and its evidence is from before. So the peers' links miss the pin.
+func TestPeersThatLinkToASecondHistoryAreNotBannedForGood(t *testing.T) {
+	longtest.Skip(t)
+	onWAN(t, func(t *testing.T, w world) {
+		r, err := query.FindWithin(t.Context(), timeout, w.client, query.ByBlock(w.Archive.Final()))
+		must(t, err)
+		file, err := r.Block.Evidence(r.Index)
+		must(t, errors.Join(err, w.Archive.Reorg(archive.Depth-1), w.Archive.Mine(archive.Depth)))
+		newer := w.Archive.Root(w.Root.ShardBits, w.Root.Hosts, w.Root.Bootstrap)
+		must(t, w.Close())
+		fork, err := lighttest.Start(lighttest.SmallChain, lighttest.Simulated(w.sim, len(w.Peers)))
+		must(t, err)
+		defer fork.Close()
+		must(t, errors.Join(fork.Archive.Mine(archive.Depth), fork.Publish()))
+
+		open := func(addr string) *light.Client {
+			conn, err := w.sim.Listen(netip.MustParseAddrPort(addr), netsim.Client)
+			must(t, err)
+			return light.New(light.Config{Root: newer, Conn: conn})
+		}
+		reader, next := open("127.9.0.2:1"), open("127.9.0.3:1")
+		defer next.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		if _, err := light.Verify(newer, file, func(short *history.Unlinked) (history.Proven, error) { return reader.Link(ctx, short) }); err == nil {
+			t.Error("the evidence is linked")
+		}
+		must(t, errors.Join(reader.Close(), next.Fetcher().LoadBans(fetch.ThisRoot, reader.Fetcher().SaveBans(fetch.ThisRoot))))
+		time.Sleep(11 * time.Minute) // an address's shortest shun
+		for _, p := range fork.Peers {
+			if next.Fetcher().Banned(p.Contact) {
+				t.Errorf("%v is banned", p.Addr)
+			}
+		}
+	})
 }

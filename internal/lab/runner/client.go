@@ -29,6 +29,8 @@ type client struct {
 
 	mu      sync.Mutex // also guards each of its attempts
 	dropped map[netip.AddrPort]bool
+	// doubted has those that have had a hearing. The lab signs one history, so no other call may follow it.
+	doubted map[netip.AddrPort]bool
 	// undetected has the invalid replies whose senders it has yet to drop, where a fetch's end is not the time
 	// to judge: those to errands, whose fetches overlap, and those whose senders are having a hearing.
 	undetected []pending
@@ -73,7 +75,7 @@ func (r *run) newClient(addr netip.AddrPort) (*client, error) {
 		return nil, err
 	}
 	conn.BehindRouter()
-	c := &client{run: r, addr: addr, meter: newMeter(conn), dropped: map[netip.AddrPort]bool{}}
+	c := &client{run: r, addr: addr, meter: newMeter(conn), dropped: map[netip.AddrPort]bool{}, doubted: map[netip.AddrPort]bool{}}
 	c.Client = light.New(light.Config{Root: r.root(), Conn: c.meter, Observer: c})
 	return c, nil
 }
@@ -143,8 +145,13 @@ func (c *client) contact(peer transport.Contact) record.Contact {
 func (c *client) Asked(ctx context.Context, peer transport.Contact) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.count(ctx, peer, c.dropped[peer.Addr] || c.doubted[peer.Addr])
+}
+
+// count notes a call. It needs c.mu.
+func (c *client) count(ctx context.Context, peer transport.Contact, forbidden bool) {
 	attemptOf(ctx).spent.Asked++
-	if c.dropped[peer.Addr] {
+	if forbidden {
 		c.run.history.Add(record.Entry{Reasked: new(c.contact(peer))})
 	}
 }
@@ -190,6 +197,8 @@ func (c *client) due(wait time.Duration) time.Time {
 func (c *client) Doubted(ctx context.Context, peer transport.Contact) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.count(ctx, peer, c.dropped[peer.Addr])
+	c.doubted[peer.Addr] = true
 	a, due := attemptOf(ctx), c.due(fetch.HearingTime)
 	if a.errand {
 		for i, p := range c.undetected {

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"github.com/larchain/tracewell/internal/lab/fleet"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/lab/world"
 	"github.com/larchain/tracewell/internal/larchain/chainindex"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -22,20 +24,29 @@ var (
 	someHint = chainindex.HintQuestion(index.Columns([]index.Table{{}}, 0)[0])
 )
 
-// suspectsOf returns what a machine records of one request's events.
-func suspectsOf(t *testing.T, events func(context.Context, fetch.Observer)) (suspects []record.Suspect) {
+// recordOf returns what a machine records of one request's events.
+func recordOf(t *testing.T, events func(context.Context, fetch.Observer)) (entries []record.Entry) {
 	t.Helper()
 	var file bytes.Buffer
-	r := &run{history: record.NewWriter(&file, record.Run{})}
+	r := &run{history: record.NewWriter(&file, record.Run{}), world: &world.Sim{}}
 	r.fleet = fleet.New(&plan.Plan{Workload: &workload.Workload{}, Cast: []plan.Peer{{Addr: liar.Addr, Behaviour: workload.Junk}}}, nil, r.history)
-	events(context.WithValue(t.Context(), attemptKey{}, &attempt{}), &client{run: r, dropped: map[netip.AddrPort]bool{}})
+	events(context.WithValue(t.Context(), attemptKey{}, &attempt{}), &client{run: r, dropped: map[netip.AddrPort]bool{}, doubted: map[netip.AddrPort]bool{}})
 	if err := r.history.Flush(); err != nil {
 		t.Fatal(err)
 	}
 	for e, err := range record.Read(&file) {
 		if err != nil {
 			t.Fatal(err)
-		} else if e.Suspect != nil {
+		}
+		entries = append(entries, e)
+	}
+	return entries
+}
+
+func suspectsOf(t *testing.T, events func(context.Context, fetch.Observer)) (suspects []record.Suspect) {
+	t.Helper()
+	for _, e := range recordOf(t, events) {
+		if e.Suspect != nil {
 			suspects = append(suspects, *e.Suspect)
 		}
 	}
@@ -76,5 +87,27 @@ func TestAPartIsJudgedAtTheEndOfItsOwnFetch(t *testing.T) {
 	})
 	if len(got) != 1 || !got[0].Detected {
 		t.Errorf("recorded %+v, want one that is detected", got)
+	}
+}
+
+func TestAnyCallButTheHearingCountsAsOneAfterABan(t *testing.T) {
+	doubted := func(ctx context.Context, o fetch.Observer) { o.Doubted(ctx, liar) }
+	asked := func(ctx context.Context, o fetch.Observer) { o.Asked(ctx, liar) }
+	banned := func(ctx context.Context, o fetch.Observer) { o.Banned(ctx, liar, item.ErrInvalid) }
+	for name, c := range map[string]struct {
+		first, then func(context.Context, fetch.Observer)
+		want        bool
+	}{
+		"a hearing":             {asked, doubted, false},
+		"a call in a hearing":   {doubted, asked, true},
+		"a hearing after a ban": {banned, doubted, true},
+	} {
+		entries := recordOf(t, func(ctx context.Context, o fetch.Observer) {
+			c.first(ctx, o)
+			c.then(ctx, o)
+		})
+		if got := slices.ContainsFunc(entries, func(e record.Entry) bool { return e.Reasked != nil }); got != c.want {
+			t.Errorf("%s counts: %v", name, got)
+		}
 	}
 }

@@ -232,6 +232,17 @@ func TestAttestersOutlastTheRootFilesPeers(t *testing.T) {
 		for range 3 {
 			n.wantSigning(everyone...)
 		}
+		// It forgets the others at a restart, and then needs a root file that names one.
+		n.up(0)
+		n.down(1)
+		if n.grow(1); !strings.Contains(n.attesters[0].Status().Advice, "the root file names") {
+			t.Errorf("the attester is %+v", n.attesters[0].Status())
+		}
+		renewed := *n.root
+		renewed.Bootstrap = []string{peerAddr(2).String()}
+		n.given.Store(&renewed)
+		settle()
+		n.wantSigning(0, 2, 3)
 	})
 }
 

@@ -54,6 +54,8 @@ type ban struct {
 	scope Scope
 	// surplus marks a key past its address's [savedLies].
 	surplus bool
+	// unproved marks a key that was banned with [ErrUnproved].
+	unproved bool
 }
 
 // An offence is the lies that have come from one address.
@@ -98,6 +100,9 @@ type bans struct {
 	appealed *recent.Map[transport.Contact, time.Time]
 	// served holds who last delivered a verified item from each address.
 	served *recent.Map[netip.AddrPort, transport.ID]
+	// hearings counts those under way at each address, and secondHistory is the conflict that one has proved, or nil.
+	hearings      map[netip.AddrPort]int
+	secondHistory error
 	// news counts what has been learnt at first hand.
 	news uint64
 }
@@ -107,7 +112,7 @@ func newBans() *bans {
 	return &bans{
 		ctx: ctx, stop: stop, keys: map[transport.ID][]ban{}, addrs: recent.New[netip.AddrPort, offence](maxShunned),
 		cleared: recent.New[transport.Contact, struct{}](maxCleared), appealed: recent.New[transport.Contact, time.Time](maxCleared),
-		served: recent.New[netip.AddrPort, transport.ID](maxCleared),
+		served: recent.New[netip.AddrPort, transport.ID](maxCleared), hearings: map[netip.AddrPort]int{},
 	}
 }
 
@@ -139,6 +144,7 @@ func (b *bans) addKey(id transport.ID, entry ban) {
 	list := b.keys[id]
 	if i := slices.IndexFunc(list, func(old ban) bool { return old.key == entry.key }); i >= 0 {
 		list[i].scope, list[i].surplus = min(list[i].scope, entry.scope), list[i].surplus && entry.surplus
+		list[i].unproved = list[i].unproved && entry.unproved
 	} else {
 		b.keys[id] = append(list, entry)
 	}
@@ -202,12 +208,17 @@ func (f *Fetcher) Ban(ctx context.Context, liar transport.Contact, key transport
 	if errors.Is(why, history.ErrInvalid) {
 		scope = ThisRoot
 	}
+	unproved := errors.Is(why, ErrUnproved)
 	f.bans.mu.Lock()
+	if unproved && f.bans.secondHistory != nil {
+		f.bans.mu.Unlock()
+		return
+	}
 	o, _ := f.bans.addrs.Get(liar.Addr)
 	if !slices.ContainsFunc(f.bans.keys[liar.ID], func(old ban) bool { return old.key == keyPrefix(key[:]) }) {
 		o.lies++
 	}
-	f.bans.addKey(liar.ID, ban{keyPrefix(key[:]), scope, o.lies > savedLies})
+	f.bans.addKey(liar.ID, ban{keyPrefix(key[:]), scope, o.lies > savedLies, unproved})
 	f.bans.caught(liar, scope, o.lies)
 	f.cfg.Observer.Banned(ctx, liar, why)
 	f.bans.mu.Unlock()
@@ -232,7 +243,7 @@ func (f *Fetcher) ShunIfBanned(key transport.PublicKey, from netip.AddrPort) boo
 	return banned
 }
 
-// open starts a call, unless the peer is banned. Every call of a Fetcher starts here.
+// open starts a call, unless the peer is banned or is having a hearing. Every other call of a Fetcher starts here.
 // A caller that has named a banned peer has no other in mind, so that peer gets an appeal.
 func (f *Fetcher) open(ctx context.Context, to transport.Contact, ask transport.Ask) (*transport.Stream, error) {
 	b := f.bans
@@ -246,6 +257,9 @@ func (f *Fetcher) open(ctx context.Context, to transport.Contact, ask transport.
 			return nil, ErrShunned
 		}
 		return nil, ErrBanned
+	}
+	if b.hearings[to.Addr] > 0 && b.secondHistory == nil {
+		return nil, errInHearing
 	}
 	f.cfg.Observer.Asked(ctx, to)
 	return f.cfg.Endpoint.Open(ctx, to, ask), nil

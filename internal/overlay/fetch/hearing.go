@@ -3,6 +3,9 @@ package fetch
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -12,10 +15,17 @@ import (
 
 // A path that misses the client's checkpoint has no signatures, so it may be a lie, or the truth about a second
 // history. Its sender gets one hearing: the same read, from a client that knows no checkpoint. An honest peer then
-// sends its own, and the attesters' signatures on that clear it. Anything else, silence too, gets it banned.
+// sends its own, and the attesters' signatures on that clear it. Any other proof gets it banned. No proof
+// at all settles nothing, so the sender is dropped, but only for this run, and until anyone proves a second history.
 
 // HearingTime is the longest that the sender of such a path goes unbanned.
 const HearingTime = routing.ShortWait
+
+// ErrUnproved, in the reason for a [Fetcher.Ban], says that an honest peer of a second history
+// could have sent the same. Such a ban is not saved, and the proof of a second history lifts it.
+var ErrUnproved = errors.New("and its sender has shown no signed checkpoint")
+
+var errInHearing = errors.New("the peer has yet to account for a path that misses the checkpoint")
 
 // mayBeOfSecondHistory reports whether a client's failed check calls for a hearing.
 func (a *assembly) mayBeOfSecondHistory(err error) bool {
@@ -27,25 +37,32 @@ func (a *assembly) mayBeOfSecondHistory(err error) bool {
 func (r *run) hear(suspect sender, why error) {
 	f, anchor, q := r.f, r.anchor, r.request(0, 1, nil)
 	q.Known = 0
+	unproved := fmt.Errorf("%w, %w", why, ErrUnproved)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.ctx), HearingTime)
 	opened := f.openHearing(ctx, suspect, q, func(stream *transport.Stream) {
 		defer cancel()
 		defer stream.Close()
-		_, _, err := anchor.VerifyAt(f.cfg.Root.Anchor(), 0, f.proofIn(stream))
-		if !errors.Is(err, history.ErrConflict) {
-			err = nil
+		var conflict error
+		if proof := f.proofIn(stream); len(proof) == 0 {
+			_ = r.blame(ctx, suspect, unproved)
+			conflict = f.bans.provedConflict()
+		} else if _, _, err := anchor.VerifyAt(f.cfg.Root.Anchor(), 0, proof); errors.Is(err, history.ErrConflict) {
+			f.bans.acquit(err)
+			conflict = err
+		} else {
 			_ = r.blame(ctx, suspect, why)
 		}
+		f.bans.endHearing(suspect.Addr)
 		r.post(func() error {
 			r.appeals--
-			return err
+			return conflict
 		})
 	})
 	if opened {
 		r.appeals++
 	} else {
 		cancel()
-		_ = r.blame(r.ctx, suspect, why)
+		_ = r.blame(r.ctx, suspect, unproved)
 	}
 }
 
@@ -57,12 +74,46 @@ func (f *Fetcher) openHearing(ctx context.Context, suspect sender, q wire.Read, 
 	if _, banned := b.find(suspect.key); banned || b.ctx.Err() != nil {
 		return false
 	}
+	b.hearings[suspect.Addr]++
 	f.cfg.Observer.Doubted(ctx, suspect.Contact)
-	f.cfg.Observer.Asked(ctx, suspect.Contact)
-	// An honest peer that said "busy" would be banned, so the call is one that is not turned away.
+	// An honest peer that said "busy" would be dropped, so the call is one that is not turned away.
 	stream := f.cfg.Endpoint.Open(ctx, suspect.Contact, transport.Ask{Body: q.Encode(), Class: transport.Urgent, Expect: expectLocator, Key: suspect.key})
 	b.appeals.Go(func() { judge(stream) })
 	return true
+}
+
+func (b *bans) endHearing(at netip.AddrPort) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.hearings[at]--; b.hearings[at] == 0 {
+		delete(b.hearings, at)
+	}
+}
+
+// acquit notes a signed conflict, and lifts the unproved bans. That spares no liar, which could have shown the same signatures.
+func (b *bans) acquit(conflict error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.secondHistory != nil {
+		return
+	}
+	b.secondHistory = conflict
+	for id, list := range b.keys {
+		if b.keys[id] = slices.DeleteFunc(list, func(entry ban) bool { return entry.unproved }); len(b.keys[id]) == 0 {
+			delete(b.keys, id)
+		}
+	}
+	for addr, o := range b.addrs.All {
+		if o.scope == ThisRoot && len(b.keys[o.id]) == 0 {
+			b.addrs.Delete(addr)
+		}
+	}
+}
+
+func (b *bans) provedConflict() error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.secondHistory
 }
 
 // proofIn returns the history proof that a reply begins with, or nothing.
@@ -71,6 +122,9 @@ func (f *Fetcher) proofIn(stream *transport.Stream) []byte {
 	if answer, err := r.answer(f); err != nil || answer.Status != wire.StatusParts {
 		return nil
 	}
-	proof, _ := wire.ReadFrameWithin(r.in, proofRoom) // a part of one verifies as none does
+	proof, err := wire.ReadFrameWithin(r.in, proofRoom)
+	if err != nil {
+		return nil
+	}
 	return proof
 }

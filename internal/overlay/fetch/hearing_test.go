@@ -14,6 +14,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/history/historytest"
@@ -95,5 +96,98 @@ func TestOnlyASignedSecondHistoryExcusesAPathThatMisses(t *testing.T) {
 				time.Sleep(2 * fetch.HearingTime) // for the handler that stalls
 			})
 		}
+	}
+}
+
+// stall is a hearing at which nothing comes in time.
+func stall(second, _ []byte) []byte {
+	time.Sleep(2 * fetch.HearingTime)
+	return second
+}
+
+func getWithin(t *testing.T, c *client, limit time.Duration) error {
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
+	defer cancel()
+	_, err := c.Get(ctx, fetch.Want{Key: item.BundleKey(0)})
+	return err
+}
+
+func TestAPeerIsAskedNothingElseDuringItsHearing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, hearings := hearingWorld(t, 1, stall)
+		client := w.client()
+		for range 4 {
+			if err := getWithin(t, client, 5*time.Second); err != nil {
+				t.Error(err)
+			}
+		}
+		if client.Close(); hearings.Load() != 1 || !client.Banned(w.peers[0].Contact) {
+			t.Errorf("the liar has been read, and heard, %d times. The bans are %v", hearings.Load(), client.banned)
+		}
+		time.Sleep(2 * fetch.HearingTime)
+	})
+}
+
+// All four holders have the second history, and only the last to be heard answers at its hearing.
+func TestSilenceAtAHearingBansNobodyOnceASecondHistoryIsProved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var silent atomic.Int32
+		w, _ := hearingWorld(t, 4, func(second, first []byte) []byte {
+			if silent.Add(1) < 4 {
+				return stall(second, first)
+			}
+			return second
+		})
+		client := w.client()
+		err := getWithin(t, client, 5*time.Second)
+		if client.Close(); !errors.Is(err, history.ErrConflict) || len(client.banned) > 0 {
+			t.Errorf("the error is %v, and the bans are %v", err, client.banned)
+		}
+		time.Sleep(2 * fetch.HearingTime)
+	})
+}
+
+// All four holders have the second history. They show no proof at first, and later do.
+func TestABanForSilenceAtAHearingIsNotForGood(t *testing.T) {
+	const shunIsOver = 25 * time.Hour
+	for name, c := range map[string]struct {
+		atFirst func(second, first []byte) []byte
+		lifted  bool
+	}{
+		"silence":           {stall, true},
+		"the first history": {func(_, first []byte) []byte { return first }, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var answers atomic.Bool
+			w, _ := hearingWorld(t, 4, func(second, first []byte) []byte {
+				if answers.Load() {
+					return second
+				}
+				return c.atFirst(second, first)
+			})
+			client, next, newcomer := w.client(), w.client(), w.peers[3]
+			for key := range byte(8) { // so many lies from its address that it is left for later
+				client.Ban(t.Context(), transport.Contact{ID: 1, Addr: newcomer.Addr}, transport.PublicKey{key + 1}, item.ErrInvalid)
+			}
+			_ = getWithin(t, client, 5*time.Second)
+			if err := next.LoadBans(fetch.ThisRoot, client.SaveBans(fetch.ThisRoot)); err != nil {
+				t.Fatal(err)
+			}
+			answers.Store(true)
+			time.Sleep(shunIsOver)
+			for _, p := range w.peers[:3] {
+				if !client.Banned(p.Contact) || next.Banned(p.Contact) == c.lifted {
+					t.Errorf("%s: a day later, banned is %v in that run, and %v in the next", name, client.Banned(p.Contact), next.Banned(p.Contact))
+				}
+			}
+			if err := getWithin(t, client, 5*time.Second); !errors.Is(err, history.ErrConflict) {
+				t.Fatalf("%s: the fourth holder gives %v", name, err)
+			}
+			for _, p := range w.peers[:3] {
+				if client.Banned(p.Contact) == c.lifted {
+					t.Errorf("%s: after the proof of a second history, banned is %v", name, c.lifted)
+				}
+			}
+		})
 	}
 }

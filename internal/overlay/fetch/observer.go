@@ -15,7 +15,8 @@ type Observer interface {
 	Asked(ctx context.Context, peer transport.Contact)
 	// Consumed comes before each piece of a reply is checked.
 	Consumed(ctx context.Context, c Consumption)
-	// Doubted comes for a reply whose path misses the checkpoint. Within [HearingTime], its sender proves a second history or is banned.
+	// Doubted comes for a reply whose path misses the checkpoint. It stands for the one call of its sender's hearing.
+	// Until a second history is proved, that peer is asked nothing else, and is banned within [HearingTime].
 	Doubted(ctx context.Context, peer transport.Contact)
 	// Banned comes for each invalid reply.
 	Banned(ctx context.Context, peer transport.Contact, why error)

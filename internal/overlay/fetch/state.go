@@ -67,7 +67,7 @@ func (f *Fetcher) SaveBans(scope Scope) []byte {
 	var keys []byte
 	for id, list := range f.bans.keys {
 		for _, entry := range list {
-			if entry.scope == scope && !entry.surplus {
+			if entry.scope == scope && !entry.surplus && !entry.unproved {
 				keys = append(binary.BigEndian.AppendUint64(keys, uint64(id)), entry.key[:]...)
 			}
 		}

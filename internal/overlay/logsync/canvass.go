@@ -66,7 +66,7 @@ func (c *Canvass) Newest(ctx context.Context, root *history.Root) (history.Ancho
 		c.answered.Add(peer)
 	}
 	if len(hosts) < item.Quorum {
-		return p.newest, fmt.Errorf("%d hosts have answered, and it takes %d. Start the peers, and let UDP out to them", len(hosts), item.Quorum)
+		return p.newest, fmt.Errorf("%d hosts have answered, and it takes %d. Start the peers, let UDP out to them, and see that the root file names some that still run", len(hosts), item.Quorum)
 	}
 	return p.newest, nil
 }

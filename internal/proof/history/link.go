@@ -100,7 +100,7 @@ func (l *Log) ProveLink(g Gap) ([]byte, error) {
 	return link, nil
 }
 
-// VerifyLink completes the proof with a link. One that misses the pin is [ErrInvalid]. If the link is
+// VerifyLink completes the proof with a link. One that misses the pin is [ErrInvalid] and [ErrMissed]. If the link is
 // true and the proof is not, the error is [ErrConflict], or [ErrOffPin] for a proof that nobody has signed.
 func (u *Unlinked) VerifyLink(link []byte) (Proven, error) {
 	g, r := u.Gap(), codec.NewReader(link)
@@ -114,8 +114,11 @@ func (u *Unlinked) VerifyLink(link []byte) (Proven, error) {
 			top = tlog.NodeHash(h, top)
 		}
 	}
-	if want, _ := u.pin.peak(peakOver(g.Block, g.Pin)); r.Finish() != nil || top != want {
-		return Proven{}, fmt.Errorf("%w: the link of block %d misses the pin", ErrInvalid, g.Block)
+	if err := r.Finish(); err != nil {
+		return Proven{}, fmt.Errorf("%w: the link of block %d: %w", ErrInvalid, g.Block, err)
+	}
+	if want, _ := u.pin.peak(peakOver(g.Block, g.Pin)); top != want {
+		return Proven{}, fmt.Errorf("%w: the link of block %d %w", ErrInvalid, g.Block, ErrMissed)
 	}
 	if start != climb(g.Block, u.header.hash, u.header.path) {
 		return Proven{}, u.forked(g.nodes()[0])
