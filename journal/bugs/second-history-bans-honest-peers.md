@@ -17,6 +17,6 @@ On 2,000 random pairs of histories, this cleared all 1,399 honest replies that l
 | ask nobody else while a peer is heard | searches beside it would find every holder barred, and refuse for the wrong reason |
 
 **Cost.** One more call to a liar whose path is wrong, and its ban comes up to 2 s later. The lab counts such a reply as detected only if the ban comes in that time.
-A command that ends meanwhile waits for the verdict. An honest peer of a second history that is silent for those 2 s is still banned: it cannot be told from a liar that stalls.
+A command that ends meanwhile waits for the verdict. [A later fix](silence-at-a-hearing.md) deals with a peer that is silent for those 2 s, and asks a peer nothing else while it is heard.
 
 **Tests.** `TestOnlyASignedSecondHistoryExcusesAPathThatMisses`, `TestPeersOfASecondHistoryAreNotBanned`, and `devnet_restore_client.py`.

@@ -41,10 +41,10 @@ var plants = []plant{
 		{"storage/store/journal.go", "err = j.fs.Sync(j.journalFile)", "if !PLANTED { err = j.fs.Sync(j.journalFile) }"},
 	}, "no sound honest copy"},
 	{"repair-off", "small/attrition", []edit{
-		{"peer/peer.go", "repairer.Run(ctx)", "if !PLANTED { repairer.Run(ctx) }"},
+		{"peer/session.go", "repairer.Run(ctx)", "if !PLANTED { repairer.Run(ctx) }"},
 	}, "no sound honest copy"},
 	{"no-ban", "small/junk", []edit{
-		{"overlay/fetch/bans.go", "f.bans.addKey(liar.ID, ban{keyPrefix(key[:]), scope, o.lies > savedLies})", "if !PLANTED { f.bans.addKey(liar.ID, ban{keyPrefix(key[:]), scope, o.lies > savedLies}) }"},
+		{"overlay/fetch/bans.go", "f.bans.addKey(liar.ID, ban{keyPrefix(key[:]), scope, o.lies > savedLies, unproved})", "if !PLANTED { f.bans.addKey(liar.ID, ban{keyPrefix(key[:]), scope, o.lies > savedLies, unproved}) }"},
 		{"overlay/fetch/bans.go", "f.bans.caught(liar, scope, o.lies)", "if !PLANTED { f.bans.caught(liar, scope, o.lies) }"},
 	}, "a peer that the client had dropped"},
 }

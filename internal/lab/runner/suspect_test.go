@@ -29,7 +29,9 @@ func recordOf(t *testing.T, events func(context.Context, fetch.Observer)) (entri
 	t.Helper()
 	var file bytes.Buffer
 	r := &run{history: record.NewWriter(&file, record.Run{}), world: &world.Sim{}}
-	r.fleet = fleet.New(&plan.Plan{Workload: &workload.Workload{}, Cast: []plan.Peer{{Addr: liar.Addr, Behaviour: workload.Junk}}}, nil, r.history)
+	p := plan.Make(&workload.Workload{Scenario: workload.Scenario{Peers: 1, PeersPerHost: 1}})
+	p.Cast[0].Addr, p.Cast[0].Behaviour = liar.Addr, workload.Junk
+	r.fleet = fleet.New(p, nil, r.history)
 	events(context.WithValue(t.Context(), attemptKey{}, &attempt{}), &client{run: r, dropped: map[netip.AddrPort]bool{}, doubted: map[netip.AddrPort]bool{}})
 	if err := r.history.Flush(); err != nil {
 		t.Fatal(err)

@@ -38,3 +38,18 @@ func TestAnAttesterReplaysAndSignsUnderItsFirstChainID(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEmptiedAttesterTakesItsRootFilesChainIDAndNotTheNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		n.down(1)
+		n.empty(0)
+		c := config(n.disks[0], renamed{n.Archive})
+		c.Root = n.givenRoot
+		n.attesters[0], n.stops[0] = run(t, c)
+		n.wantSigning(0, 2, 3)
+		if id := must(load(n.disks[0])).chainID(); id != n.root.ChainID {
+			t.Errorf("it signs for chain %d", id)
+		}
+	})
+}
