@@ -29,7 +29,7 @@ func recordOf(t *testing.T, events func(context.Context, fetch.Observer)) (entri
 	t.Helper()
 	var file bytes.Buffer
 	r := &run{history: record.NewWriter(&file, record.Run{}), world: &world.Sim{}}
-	p := plan.Make(&workload.Workload{Scenario: workload.Scenario{Peers: 1, PeersPerHost: 1}})
+	p := plan.Make(&workload.Workload{Scenario: workload.Scenario{Peers: 1, PeersPerHost: 1, CapacityMB: []float64{1, 1}}})
 	p.Cast[0].Addr, p.Cast[0].Behaviour = liar.Addr, workload.Junk
 	r.fleet = fleet.New(p, nil, r.history)
 	events(context.WithValue(t.Context(), attemptKey{}, &attempt{}), &client{run: r, dropped: map[netip.AddrPort]bool{}, doubted: map[netip.AddrPort]bool{}})

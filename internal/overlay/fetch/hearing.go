@@ -43,7 +43,7 @@ func (r *run) hear(suspect sender, why error) {
 		defer cancel()
 		defer stream.Close()
 		var conflict error
-		if proof := f.proofIn(stream); len(proof) == 0 {
+		if proof, err := f.proofIn(stream); err != nil && !IsLie(err) {
 			_ = r.blame(ctx, suspect, unproved)
 			conflict = f.bans.provedConflict()
 		} else if _, _, err := anchor.VerifyAt(f.cfg.Root.Anchor(), 0, proof); errors.Is(err, history.ErrConflict) {
@@ -116,15 +116,13 @@ func (b *bans) provedConflict() error {
 	return b.secondHistory
 }
 
-// proofIn returns the history proof that a reply begins with, or nothing.
-func (f *Fetcher) proofIn(stream *transport.Stream) []byte {
+// proofIn returns the history proof that a reply begins with, or why there is none.
+func (f *Fetcher) proofIn(stream *transport.Stream) ([]byte, error) {
 	r := &reply{stream: stream}
-	if answer, err := r.answer(f); err != nil || answer.Status != wire.StatusParts {
-		return nil
+	if answer, err := r.answer(f); err != nil {
+		return nil, err
+	} else if answer.Status != wire.StatusParts {
+		return nil, ErrNotFound
 	}
-	proof, err := wire.ReadFrameWithin(r.in, proofRoom)
-	if err != nil {
-		return nil
-	}
-	return proof
+	return wire.ReadFrameWithin(r.in, proofRoom)
 }

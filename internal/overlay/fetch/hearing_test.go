@@ -156,6 +156,8 @@ func TestABanForSilenceAtAHearingIsNotForGood(t *testing.T) {
 	}{
 		"silence":           {stall, true},
 		"the first history": {func(_, first []byte) []byte { return first }, false},
+		"an empty proof":    {func(_, _ []byte) []byte { return nil }, false},
+		"an endless proof":  {func(_, _ []byte) []byte { return make([]byte, 9<<10) }, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var answers atomic.Bool
