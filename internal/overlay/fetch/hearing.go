@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/netip"
 	"slices"
 
@@ -124,5 +125,9 @@ func (f *Fetcher) proofIn(stream *transport.Stream) ([]byte, error) {
 	} else if answer.Status != wire.StatusParts {
 		return nil, ErrNotFound
 	}
-	return wire.ReadFrameWithin(r.in, proofRoom)
+	proof, err := wire.ReadFrameWithin(r.in, proofRoom)
+	if errors.Is(err, io.EOF) {
+		return nil, errEndsEarly
+	}
+	return proof, err
 }
