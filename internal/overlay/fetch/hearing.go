@@ -22,7 +22,7 @@ import (
 // HearingTime is the longest that the sender of such a path goes unbanned.
 const HearingTime = routing.ShortWait
 
-// ErrUnproved, in the reason for a [Fetcher.Ban], says that an honest peer of a second history
+// ErrUnproved in the reason for a [Fetcher.Ban] says that an honest peer of a second history
 // could have sent the same. Such a ban is not saved, and the proof of a second history lifts it.
 var ErrUnproved = errors.New("and its sender has shown no signed checkpoint")
 

@@ -105,8 +105,8 @@ func stall(second, _ []byte) []byte {
 	return second
 }
 
-func getWithin(t *testing.T, c *client, limit time.Duration) error {
-	ctx, cancel := context.WithTimeout(t.Context(), limit)
+func getBlock0(t *testing.T, c *client) error {
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
 	_, err := c.Get(ctx, fetch.Want{Key: item.BundleKey(0)})
 	return err
@@ -117,7 +117,7 @@ func TestAPeerIsAskedNothingElseDuringItsHearing(t *testing.T) {
 		w, hearings := hearingWorld(t, 1, stall)
 		client := w.client()
 		for range 4 {
-			if err := getWithin(t, client, 5*time.Second); err != nil {
+			if err := getBlock0(t, client); err != nil {
 				t.Error(err)
 			}
 		}
@@ -139,7 +139,7 @@ func TestSilenceAtAHearingBansNobodyOnceASecondHistoryIsProved(t *testing.T) {
 			return second
 		})
 		client := w.client()
-		err := getWithin(t, client, 5*time.Second)
+		err := getBlock0(t, client)
 		if client.Close(); !errors.Is(err, history.ErrConflict) || len(client.banned) > 0 {
 			t.Errorf("the error is %v, and the bans are %v", err, client.banned)
 		}
@@ -171,7 +171,7 @@ func TestABanForSilenceAtAHearingIsNotForGood(t *testing.T) {
 			for key := range byte(8) { // so many lies from its address that it is left for later
 				client.Ban(t.Context(), transport.Contact{ID: 1, Addr: newcomer.Addr}, transport.PublicKey{key + 1}, item.ErrInvalid)
 			}
-			_ = getWithin(t, client, 5*time.Second)
+			_ = getBlock0(t, client)
 			if err := next.LoadBans(fetch.ThisRoot, client.SaveBans(fetch.ThisRoot)); err != nil {
 				t.Fatal(err)
 			}
@@ -182,7 +182,7 @@ func TestABanForSilenceAtAHearingIsNotForGood(t *testing.T) {
 					t.Errorf("%s: a day later, banned is %v in that run, and %v in the next", name, client.Banned(p.Contact), next.Banned(p.Contact))
 				}
 			}
-			if err := getWithin(t, client, 5*time.Second); !errors.Is(err, history.ErrConflict) {
+			if err := getBlock0(t, client); !errors.Is(err, history.ErrConflict) {
 				t.Fatalf("%s: the fourth holder gives %v", name, err)
 			}
 			for _, p := range w.peers[:3] {
