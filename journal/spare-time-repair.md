@@ -32,6 +32,7 @@ repair rose from 2 to 22 items a second a peer, and bridges fell from 14% of a c
 - The minute first ran from when two copies were last seen alike. Plans can be 90 s apart, so syncs began 3 s into a load.
 - Handing a copy over was spare-time work at first. A peer over its capacity, amid faults on busy machines, then missed its 3 minutes. A copy that must go now counts as a loss, and that takes 31 and 113 s.
 - A bundle that turned up on one host, among owners that never copy it, waited out their patiences, since no loss had been seen. Where every holder gives positions nothing is on its way, so scarcity there counts as a loss. A peer that bridges pass over then took a load's first writes for one, so what it has just pulled waits for a round of pings. That wait for all items made the rescue late.
+  Such a loss at first owed a sync with each holder too. A stale summary on a growing chain then set off 5 needless listings, in 2 runs of 5 of `TestAGrowingTipIsLeftToTheBridge`.
 - A sync first paid only 32 KB in advance, so six could start together and overdraw the share by 3 MB. It now pays for its first pull.
 - With a minute for the bridge whatever the share, repair pulled 54% of a simulated load whose last copies came 3 minutes late. With 5 minutes at the least share that was 37%, and with 7 it is 28%. The wait lifts no limit when it ends.
 - The long patience first applied whenever the share was low. On starved cores one shard then stayed at 7 copies for over 5 minutes in `blackbox faults`, with hardly anything to copy. Outside a backfill it now follows the shard's size, and that seed took 124 s.
@@ -47,6 +48,8 @@ repair rose from 2 to 22 items a second a peer, and bridges fell from 14% of a c
 | a plan for each sync; 2 or 0 loops | 3,000 | 48; 50 | 68; 68 | 0; 3 |
 | the same, with all loops | 12,000 | 287; 337 | 206; 257 | 0; 12 |
 | fewer plans; a gap still waits only a minute | 22,000 | 585; 596 | 426; 467 | 14, all after 420 s; 47, evenly |
+
+With the final rule, no busy loops, and a peer killed 25 s into a load of 3,000 blocks, all were stored after 38 s and had 8 copies after 99.
 
 So the rule costs a load some 5 to 10% of the peers' time, where the mode cost nothing until its deadline. Two bridges leave too little lag for that deadline to stall the release, so these runs do not show the stall or its cure.
 That takes many machines. The simulation shows the bound that matters: on full cores no peer pulls more than its least share, however much it lacks.

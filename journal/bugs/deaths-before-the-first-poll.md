@@ -8,3 +8,5 @@
 in [spare time](../spare-time-repair.md), which no longer waits for the backfill to end.
 
 **Test.** `TestDeathsBeforeTheFirstPollLeaveNoCopyAlone` fails on all 8 seeds on the release. `test/system/cases/backfill/deaths_before_first_poll.py` runs real processes.
+On the release it showed the fault in 5 runs of 9, and 3 more gave no verdict. On three builds with the fix it did in none of 26, and 13 more gave no verdict.
+It shows only if the kill comes within about 2 s of the first write, so its bridge first loads a short range at full speed.

@@ -51,7 +51,13 @@ func (s *shard) noteLoss(at Time) {
 	if at <= s.lossAt || at.Add(lossLife) <= s.since {
 		return
 	}
-	s.lossAt, s.atRisk = at, true
+	s.lossAt = at
+	s.endanger()
+}
+
+// endanger puts a shard at risk, and leaves its holders no time to catch up.
+func (s *shard) endanger() {
+	s.atRisk = true
 	for _, t := range s.candidates {
 		t.pace, t.nextNudge = pace{}, 0
 	}
@@ -189,7 +195,7 @@ func (s *shard) standsStill() bool {
 func (p *Planner) noteRescued(s *shard) {
 	// If no write is on its way, a loss has gone unseen. What has just been pulled may be of a backfill that only the next pongs will show.
 	if !s.atRisk && s.scarce() && s.whole && s.standsStill() && !p.before(s.pulledAt.Add(noticeTime+step)) {
-		s.noteLoss(p.now)
+		s.endanger() // the claims show what is scarce, so no sync is owed to find out
 	}
 	owes := s.state.Owns() && slices.ContainsFunc(s.candidates, func(t *candidate) bool { return p.owesSync(s, t) && t.letdowns == 0 })
 	if s.atRisk = s.atRisk && (s.copies < item.Quorum || s.scarce() || owes); s.atRisk || p.isLeaving(s) || !s.state.Owns() && p.before(s.invitedUntil) {
