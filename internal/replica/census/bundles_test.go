@@ -28,8 +28,12 @@ func TestBundlesThatOnePeerHasAreOneCopy(t *testing.T) {
 			refuse := func(_ *peertest.Node, cfg *peer.Config) {
 				cfg.Wrap = func(honest transport.Handler) transport.Handler {
 					return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
-						if q, _ := holdings.ParseSummaryRequest(req.Body); wire.Type(req.Body[0]) == holdings.TypePull || q.Positions && !c.positions {
+						if wire.Type(req.Body[0]) == holdings.TypePull {
 							return transport.Response{}
+						}
+						if q, err := holdings.ParseSummaryRequest(req.Body); err == nil && !c.positions {
+							q.Positions = false
+							req.Body = q.Append(nil)
 						}
 						return honest.Serve(ctx, req)
 					})
