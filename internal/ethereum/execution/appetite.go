@@ -30,8 +30,8 @@ const (
 
 // An appetite says what a tracer keeps. A muxTracer keeps each thing once for each of its tracers that does.
 type appetite struct {
-	calls, topCalls, preimages, states int
-	steps                              *logger.Config
+	calls, topCalls, preimages, states, accesses int
+	steps                                        *logger.Config
 }
 
 // note adds a tracer. It refuses a name that geth would take for JavaScript, even within a muxTracer.
@@ -47,7 +47,7 @@ func (a *appetite) note(name string, config json.RawMessage) error {
 	case "flatCallTracer":
 		a.calls++
 	case "erc7562Tracer":
-		a.calls, a.preimages, a.states = a.calls+1, a.preimages+1, a.states+1
+		a.calls, a.preimages, a.accesses = a.calls+1, a.preimages+1, a.accesses+1
 	case "keccak256PreimageTracer":
 		a.preimages++
 	case "prestateTracer":
@@ -77,6 +77,8 @@ type scale struct {
 	meter *replay.Meter
 	// bytes is at least the JSON so far, and logged at most that of the steps.
 	bytes, logged int
+	// largest is the most JSON of one step, and allowed that of all the steps that are counted in bytes.
+	largest, allowed int
 	// slots counts those that the transaction touches, by account.
 	slots map[common.Address]int
 }
@@ -143,8 +145,13 @@ func (a appetite) weighing(x *replay.Execution, meter *replay.Meter, inner *trac
 // step returns the most JSON that a step can add.
 func (s *scale) step(op vm.OpCode, scope tracing.OpContext, returned []byte, err error) (bytes int) {
 	stack := scope.StackData()
-	if op == vm.KECCAK256 && err == nil { // it has paid for that much memory
-		bytes = s.preimages * (slotJSON + 2*int(stack[len(stack)-2].Uint64()))
+	switch op {
+	case vm.KECCAK256:
+		if err == nil { // it has paid for that much memory
+			bytes = s.preimages * (slotJSON + 2*int(stack[len(stack)-2].Uint64()))
+		}
+	case vm.SLOAD, vm.SSTORE, vm.TLOAD, vm.TSTORE, vm.EXTCODESIZE, vm.EXTCODEHASH, vm.EXTCODECOPY, vm.CALL, vm.CALLCODE, vm.DELEGATECALL, vm.STATICCALL:
+		bytes = s.accesses * slotJSON // each call lists its own, though another has touched the same
 	}
 	o := s.steps
 	if o == nil || o.Limit != 0 && s.logged > o.Limit { // the logger stops after the step that passes its limit
@@ -160,9 +167,14 @@ func (s *scale) step(op vm.OpCode, scope tracing.OpContext, returned []byte, err
 	if o.EnableReturnData {
 		shown += 2 * len(returned)
 	}
-	bytes, s.logged = bytes+stepJSON+shown, s.logged+leastStepJSON+shown
-	if !o.DisableStorage && (op == vm.SLOAD || op == vm.SSTORE) {
-		bytes += slotJSON * s.slots[scope.Address()]
+	if s.logged += leastStepJSON + shown; !o.DisableStorage && (op == vm.SLOAD || op == vm.SSTORE) {
+		shown += slotJSON * s.slots[scope.Address()]
 	}
-	return bytes
+	more := stepJSON + shown
+	s.largest = max(s.largest, more)
+	if limit := min(o.Limit, maxTrace); limit > 0 { // which does not count the commas between steps
+		more = min(more, limit+limit/leastStepJSON+s.largest-s.allowed)
+	}
+	s.allowed += more
+	return bytes + more
 }
