@@ -106,7 +106,7 @@ They are not in the repository. Each test takes a folder, and is skipped without
 
 The test against geth's own receipts found that it fills in a log's block and a creation's address only if a hook is listening.
 
-One geth serves the whole repository, so `test/geth` moved from 1.17.10. The later one reports no cost for a step that fails, so that figure of Larchain's is now held only by the tracers' own tests. In return, the failure of each step is compared.
+One geth serves the whole repository, so `test/geth` moved from 1.17.10. The later one reports no cost for a step that fails, so that figure of Larchain's is held by [a record of 1.17.10's answers](review-of-chains.md). In return, the failure of each step is compared.
 
 ## What remains
 
