@@ -67,7 +67,7 @@ func (l *hashList) readLines(lines []string) error {
 		}
 	}
 	for i, line := range lines {
-		if isBlank(line) {
+		if isBlank(line) && (len(l.targets) > 0 || !headsSheet(line)) {
 			continue
 		} else if m := loneHashAndComment.FindStringSubmatch(line); m != nil {
 			line = m[1]
@@ -94,6 +94,12 @@ func (l *hashList) readLines(lines []string) error {
 
 func isBlank(line string) bool {
 	return !strings.ContainsFunc(line, inWord) || comment.MatchString(line)
+}
+
+// headsSheet reports whether a line is a row of headings, of which the first may begin like a comment, as "# of calls" does.
+func headsSheet(line string) bool {
+	separator, columns := headings(line)
+	return len(columns) > 0 && !sheet{separator, columns[0]}.isComment(line)
 }
 
 type hashList struct {

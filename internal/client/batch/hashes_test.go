@@ -17,6 +17,7 @@ var spell = strings.NewReplacer("<A>", hashA.String(), "<B>", hashB.String(), "<
 	"<from>", larchain.Address{1}.String(), "<short>", hashB.String()[:65], "<half>", hashB.String()[:34], "<bare>", hashB.String()[2:]).Replace
 
 var lists = []string{
+	"# of order,hash\n1,<A>\n# 2,<B>",
 	"<A>\n<B>\n",
 	"<A>\r\n\r\n  <B> \r\n<A>",
 	"<A>\r<B>",
