@@ -1,7 +1,6 @@
 package budget
 
 import (
-	"context"
 	"errors"
 	"sync"
 	"testing"
@@ -12,8 +11,7 @@ import (
 func TestDemotedPartsGiveWayToATraceAndGoInTheOrderOfTheirRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, began := New(1, 256<<20), time.Now()
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
+		ctx := t.Context() // as in a server, a task's caller has no deadline: the budget keeps that
 		work := func(task *Task, steps int) error {
 			defer task.End()
 			return task.Run(0, func() (err error) {

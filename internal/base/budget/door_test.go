@@ -86,7 +86,7 @@ func (s *server) load(host string, rate int, length time.Duration) []outcome {
 
 func TestAnOverloadCostsNoGoodputAndFewConnections(t *testing.T) {
 	longtest.Skip(t)
-	for _, roundTrip := range []time.Duration{0, 100 * time.Millisecond} {
+	for roundTrip, percent := range map[time.Duration]int{0: 95, 100 * time.Millisecond: 90} {
 		for _, times := range []int{1, 2, 10} {
 			synctest.Test(t, func(t *testing.T) {
 				s := newServer(roundTrip)
@@ -103,7 +103,7 @@ func TestAnOverloadCostsNoGoodputAndFewConnections(t *testing.T) {
 						t.Fatalf("a request took %v", o.took)
 					}
 				}
-				if answers < 16*capacity*9/10 || open > mostRequests+shortLine {
+				if answers < 16*capacity*percent/100 || open > mostRequests+shortLine {
 					t.Errorf("at %d times capacity, with round trips of %v: %d answers a second, and %d requests open", times, roundTrip, answers/16, open)
 				}
 				checkIdle(t, s.Budget)
