@@ -54,5 +54,5 @@ None of these took over 8 s. At half capacity, all was answered within 0.5 s fro
 ## What it costs
 
 - The budget has about 190 more lines than it had, where it should have shrunk. Its rules for heavy requests all stayed.
-- Callers that outnumber the connections and ask again at once make their own overload. On one core, 2,000 got a third of capacity, where the fifth release gave them 71%. 900 need no refusal, and got 79%.
+- Callers that outnumber the connections and ask again at once make their own overload. On one core, 2,000 got a third of capacity, where the fifth release gave them 71%, until [refusals were held back](review-of-answers.md#callers-that-ask-again-at-once). 900 need no refusal, and got 79%.
 - `late-refusals` stays. With a fifth of a core and a new connection for each of 600 requests a second, refusals alone fill the processor.

@@ -9,6 +9,8 @@ import (
 type conn struct {
 	net.Conn
 	reads, writes atomic.Int32 // in progress
+	// heard says that a whole request is in hand. Until the next is due, net/http reads only to notice a hang-up.
+	heard atomic.Bool
 }
 
 func (c *conn) Read(p []byte) (int, error) {
@@ -32,7 +34,7 @@ func (c *conn) CloseWrite() error {
 }
 
 func (c *conn) awaitsCaller() bool {
-	return c.writes.Load() > 0 || c.reads.Load() > 0 && !hasUnread(c.Conn)
+	return c.writes.Load() > 0 || c.reads.Load() > 0 && !c.heard.Load() && !hasUnread(c.Conn)
 }
 
 // A listener accepts conns.

@@ -30,7 +30,8 @@ const (
 // Nor do busy callers: while a newcomer waits, every other request is its connection's last. If all were,
 // each request of an overload would need a new connection, and newcomers would wait for as long as it lasted.
 type lobby struct {
-	listener  net.Listener
+	backlog   func() (waiting, limit int)
+	refusals  brake
 	stop      <-chan struct{}
 	crowded   atomic.Bool   // a newcomer waits
 	overrunAt atomic.Int64  // when one last had for too long, or the system was about to drop those behind it
@@ -38,6 +39,10 @@ type lobby struct {
 
 	mu     sync.Mutex
 	guests map[net.Conn]*guest
+}
+
+func newLobby(stop <-chan struct{}, backlog func() (waiting, limit int)) *lobby {
+	return &lobby{backlog: backlog, stop: stop, guests: map[net.Conn]*guest{}, refusals: brake{released: make(chan struct{})}}
 }
 
 type guest struct {
@@ -56,15 +61,21 @@ func (l *lobby) admit(ctx context.Context, c net.Conn) context.Context {
 	defer l.crowded.Store(false)
 	for began := time.Now(); !l.makeRoom(); {
 		l.crowded.Store(true)
-		if max(time.Since(began), unreadFor(c.(*conn).Conn)) > longestUnheard || backlogIsHalfFull(l.listener) {
+		waiting, limit := l.backlog()
+		overrun := max(time.Since(began), unreadFor(c.(*conn).Conn)) > longestUnheard || 2*waiting > limit
+		if overrun {
 			l.overrunAt.Store(time.Now().UnixNano())
 		}
+		l.refusals.ease(1+waiting, overrun)
 		select {
 		case <-time.After(leastStay / 100):
 		case <-l.stop:
 			_ = c.Close()
 			return ctx
 		}
+	}
+	if waiting, _ := l.backlog(); waiting == 0 {
+		l.refusals.ease(0, false)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	g := &guest{conn: c.(*conn), cancel: cancel, owing: time.Now()}
@@ -115,6 +126,7 @@ func (l *lobby) note(c net.Conn, state http.ConnState) {
 	case g == nil:
 	case state == http.StateIdle:
 		g.owing = time.Now()
+		g.conn.heard.Store(false)
 	case state == http.StateClosed:
 		l.dismiss(g)
 	}
@@ -130,7 +142,10 @@ func (l *lobby) watch(h http.Handler) http.Handler {
 			before, g.owing = g.owing, since
 			return before
 		}
-		arrived := func() { owes(time.Time{}) }
+		arrived := func() {
+			g.conn.heard.Store(true) // first, since a starved processor can keep this goroutine from the lock for seconds
+			owes(time.Time{})
+		}
 		if r.ContentLength == 0 {
 			arrived()
 		}
@@ -138,9 +153,13 @@ func (l *lobby) watch(h http.Handler) http.Handler {
 			w.Header().Set("Connection", "close")
 		}
 		unseen := min(unreadFor(g.conn.Conn), time.Since(g.answered))
-		watched := r.WithContext(jsonrpc.WithArrival(r.Context(), time.Now().Add(-unseen)))
+		visit := &jsonrpc.Visit{Arrival: time.Now().Add(-unseen)}
+		watched := r.WithContext(jsonrpc.WithVisit(r.Context(), visit))
 		watched.Body = watchedBody{r.Body, arrived}
 		h.ServeHTTP(watchedWriter{w, owes}, watched)
+		if visit.TurnedAway {
+			l.refusals.hold(visit.Arrival, l.stop) // a short answer stays in the server's buffer until this handler returns
+		}
 		g.answered = time.Now()
 		owes(time.Now()) // the server has yet to send what it has buffered
 	})

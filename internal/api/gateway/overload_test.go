@@ -44,7 +44,7 @@ func TestMoreRequestsThanConnectionsAreAllRefusedInTime(t *testing.T) {
 		for id := range 4000 {
 			s.callers.Go(func() {
 				began := time.Now()
-				answer := s.call(fmt.Sprintf(`{"jsonrpc":"2.0","id":%d,"method":"eth_getTransactionReceipt","params":["%v"]}`, id, larchain.Hash{}))
+				answer := s.call(receiptCall(id))
 				if time.Since(began) > 8*time.Second {
 					late.Add(1)
 				}
@@ -62,11 +62,79 @@ func TestMoreRequestsThanConnectionsAreAllRefusedInTime(t *testing.T) {
 	})
 }
 
+// slowPeers is a backend that ends 500 searches a second.
+type slowPeers struct {
+	silentPeers
+	turn chan struct{}
+}
+
+func (p slowPeers) Locate(context.Context, larchain.Hash) (query.Position, error) {
+	p.turn <- struct{}{}
+	time.Sleep(2 * time.Millisecond)
+	<-p.turn
+	return query.Position{}, query.Refuse(query.Unavailable, "no peer answers")
+}
+
+// A flood begins an overload, and callers that are a round trip of 10 ms away keep it up.
+func TestCallersThatAskAgainAtOnceAreRefusedSlowly(t *testing.T) {
+	longtest.Skip(t)
+	synctest.Test(t, func(t *testing.T) {
+		const callers, seconds = 1000, 4
+		s := &site{dialed: make(chan net.Conn), closed: make(chan struct{})}
+		ctx, stop := context.WithCancel(t.Context())
+		var serving sync.WaitGroup
+		serving.Go(func() {
+			h := New(Config{Backend: query.Cached(slowPeers{turn: make(chan struct{}, 1)}), Budget: budget.New(1, 1<<30)})
+			_ = serve(ctx, s, h, func() (int, int) { return int(s.dialing.Load()), 128 })
+		})
+		var refusals atomic.Int64
+		from := time.Now().Add(2 * time.Second)
+		for i := range callers + 200 {
+			s.callers.Go(func() {
+				for again := true; again; again = i < callers && time.Since(from) < seconds*time.Second {
+					if strings.Contains(s.call(receiptCall(i)), "busy") && time.Now().After(from) {
+						refusals.Add(1)
+					}
+					time.Sleep(10 * time.Millisecond)
+				}
+			})
+		}
+		if s.callers.Wait(); refusals.Load() == 0 || refusals.Load() > callers*seconds {
+			t.Errorf("%d refusals in %d s", refusals.Load(), seconds)
+		}
+		stop()
+		serving.Wait()
+	})
+}
+
+func TestRefusalsAreHeldUnlessTheyShortenTheBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := brake{released: make(chan struct{})}
+		for i, step := range []struct {
+			backlog          int
+			overrun, release bool
+		}{{1000, false, true}, {990, false, false}, {2000, false, false}, {2100, true, true}, {1500, false, true}, {1400, false, false}, {0, false, false}, {1, false, true}} {
+			began := time.Now()
+			time.AfterFunc(longestHold/2, func() { b.ease(step.backlog, step.overrun) })
+			if b.hold(began, nil); (time.Since(began) < longestHold) != step.release {
+				t.Errorf("step %d: held for %v", i, time.Since(began))
+			}
+			time.Sleep(longestHold)
+		}
+	})
+}
+
+func receiptCall(id int) string {
+	return fmt.Sprintf(`{"jsonrpc":"2.0","id":%d,"method":"eth_getTransactionReceipt","params":["%v"]}`, id, larchain.Hash{})
+}
+
 // call returns the answer to a request on a new connection, or nothing.
 func (s *site) call(body string) string {
 	near, far := net.Pipe()
 	defer near.Close()
+	s.dialing.Add(1)
 	s.dialed <- far
+	s.dialing.Add(-1)
 	_, _ = fmt.Fprintf(near, "POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 	response, err := http.ReadResponse(bufio.NewReader(near), nil)
 	if err != nil {

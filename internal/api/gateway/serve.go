@@ -13,7 +13,11 @@ const maxHeaderSize = 16 << 10
 // Serve answers HTTP on a listener until ctx ends, then lets the requests in
 // progress finish for a moment.
 func Serve(ctx context.Context, l net.Listener, h http.Handler) error {
-	callers := &lobby{listener: l, stop: ctx.Done(), guests: map[net.Conn]*guest{}}
+	return serve(ctx, l, h, func() (waiting, limit int) { return backlogOf(l) })
+}
+
+func serve(ctx context.Context, l net.Listener, h http.Handler, backlog func() (waiting, limit int)) error {
+	callers := newLobby(ctx.Done(), backlog)
 	server := &http.Server{
 		Handler: callers.watch(h), ConnContext: callers.admit, ConnState: callers.note, MaxHeaderBytes: maxHeaderSize,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute,

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"runtime"
 	"strings"
 	"sync"
@@ -25,6 +26,7 @@ type site struct {
 	dialed  chan net.Conn
 	closed  chan struct{}
 	callers sync.WaitGroup
+	dialing atomic.Int64 // calls that wait to be accepted
 	taken   atomic.Int64 // bytes
 	open    atomic.Int64 // connections that were accepted, and have had no answer or hang-up
 }
@@ -315,7 +317,7 @@ func TestHeadersAreBounded(t *testing.T) {
 
 func TestACallerIsNotClosedWhileTheServerHasYetToReadIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := &lobby{guests: map[net.Conn]*guest{}}
+		l := newLobby(nil, func() (int, int) { return 0, 0 })
 		var last *conn
 		for range maxConnections {
 			_, far := net.Pipe()
@@ -329,6 +331,30 @@ func TestACallerIsNotClosedWhileTheServerHasYetToReadIt(t *testing.T) {
 		if synctest.Wait(); !l.makeRoom() {
 			t.Error("a silent connection was kept")
 			last.Close()
+		}
+	})
+}
+
+// The server's read, by which it notices a hang-up, goes on while a starved processor has yet to send the answer.
+func TestACallerIsNotClosedWhileTheServerHasYetToAnswerIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLobby(nil, func() (int, int) { return 0, 0 })
+		var last *conn
+		var ctx context.Context
+		for range maxConnections {
+			_, far := net.Pipe()
+			last = &conn{Conn: far}
+			ctx = l.admit(t.Context(), last)
+		}
+		defer last.Close()
+		go func() { _, _ = last.Read(make([]byte, 1)) }()
+		l.watch(http.NotFoundHandler()).ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil))
+		if time.Sleep(2 * leastStay); l.makeRoom() {
+			t.Error("a connection was closed before its answer was sent")
+		}
+		l.note(last, http.StateIdle)
+		if time.Sleep(2 * leastStay); !l.makeRoom() {
+			t.Error("an idle connection was kept")
 		}
 	})
 }

@@ -36,11 +36,12 @@ func hasUnread(c net.Conn) (has bool) {
 	return has
 }
 
-// backlogIsHalfFull reports whether over half as many connections wait to be accepted as the system keeps.
-func backlogIsHalfFull(l net.Listener) (is bool) {
+// backlogOf returns how many connections wait to be accepted and how many the system keeps, or zeros if that is not known.
+func backlogOf(l net.Listener) (waiting, limit int) {
 	onSocket(l, func(fd int) {
-		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-		is = err == nil && 2*info.Unacked > info.Sacked // for a listener, its queue's length and limit
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			waiting, limit = int(info.Unacked), int(info.Sacked) // which is what they mean for a listener
+		}
 	})
-	return is
+	return waiting, limit
 }

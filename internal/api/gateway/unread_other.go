@@ -13,4 +13,4 @@ func lastSent(net.Conn) time.Time { return time.Time{} }
 
 func hasUnread(net.Conn) bool { return false }
 
-func backlogIsHalfFull(net.Listener) bool { return false }
+func backlogOf(net.Listener) (waiting, limit int) { return 0, 0 }

@@ -202,3 +202,35 @@ func TestASearchThatEndsInTimeKeepsItsOwnCause(t *testing.T) {
 		}
 	})
 }
+
+// On a starved processor a server ends a request before its goroutine has left the fetch that it pays for.
+func TestTheEndOfAnotherRequestIsNoAnswer(t *testing.T) {
+	for limit, want := range map[time.Duration]error{requestTime: nil, 2 * perPart: Unavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			shared, cached := budget.New(2, 64<<20), Cached(heedless{})
+			var other sync.WaitGroup
+			defer other.Wait()
+			other.Go(func() {
+				time.Sleep(perPart)
+				ctx, task := shared.Start(t.Context(), "", time.Time{})
+				time.AfterFunc(perPart/2, task.End)
+				_, _ = cached.Replay(ctx, 1, AllTransactions)
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), limit)
+			defer cancel()
+			ctx, task := shared.Start(ctx, "", time.Now().Add(limit))
+			defer task.End()
+			if _, err := cached.Replay(ctx, 1, AllTransactions); !errors.Is(err, want) {
+				t.Errorf("with %v: %v", limit, err)
+			}
+		})
+	}
+}
+
+// heedless is a backend that hears only from its task that it should stop.
+type heedless struct{ Backend }
+
+func (heedless) Replay(ctx context.Context, number uint64, _ int) (*Block, error) {
+	time.Sleep(3 * perPart)
+	return startOf(number, int(number)), budget.From(ctx).Err()
+}

@@ -165,7 +165,7 @@ func (w *waiter) late(number uint64, verdict error) error {
 	switch {
 	case errors.Is(w.ctx.Err(), context.Canceled):
 		return context.Canceled
-	case verdict == nil || errors.Is(verdict, context.Canceled) || errors.Is(verdict, context.DeadlineExceeded):
+	case verdict == nil || errors.Is(verdict, context.Canceled) || errors.Is(verdict, context.DeadlineExceeded) || errors.Is(verdict, budget.ErrEnded):
 		verdict = Refuse(Unavailable, "block %d: it did not come in time", number)
 	}
 	return trueCause(verdict, w.held, w.task.Blame())

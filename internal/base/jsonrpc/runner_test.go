@@ -32,7 +32,7 @@ func TestTheTimeoutCountsFromARequestsArrival(t *testing.T) {
 	for _, waited := range []time.Duration{3 * time.Second, time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
 			s, w, start := testServer(), httptest.NewRecorder(), time.Now()
-			ctx := WithArrival(t.Context(), start.Add(-waited))
+			ctx := WithVisit(t.Context(), &Visit{Arrival: start.Add(-waited)})
 			s.ServeHTTP(w, httptest.NewRequestWithContext(ctx, http.MethodPost, "/", strings.NewReader(request("wait", "[]"))))
 			if took, left := time.Since(start), max(s.Timeout-waited, 0); took < left/3 || took > left+time.Second/2 || !strings.Contains(w.Body.String(), "late") {
 				t.Errorf("after a wait of %v it got %s in %v", waited, w.Body, took)

@@ -71,12 +71,13 @@ type outcome struct {
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	host := hostOf(r)
+	host, visit := hostOf(r), visitOf(r)
 	if s.Budget.Overloaded(host) && s.turnAway(w, r) {
+		visit.TurnedAway = true
 		return
 	}
 	// What has held a request up will hold up its refusal. One that is late already has a moment in which to be read.
-	unseen := waitedUnseen(r)
+	unseen := time.Since(visit.Arrival)
 	wayOut := min(max(unseen, refusalTurns*s.Budget.Lag()), s.Timeout/3)
 	deadline := time.Now().Add(max(s.Timeout-unseen-wayOut, s.Timeout/32))
 	wanted, hungUp := context.WithCancel(context.WithoutCancel(r.Context()))
@@ -115,21 +116,29 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	out.close()
+	visit.TurnedAway = task.TurnedAway()
 }
 
-type arrivalKey struct{}
-
-// WithArrival returns a context for an HTTP request, which tells a [Server] when that reached the machine.
-// Its timeout then includes the wait for a connection, and for a processor.
-func WithArrival(ctx context.Context, at time.Time) context.Context {
-	return context.WithValue(ctx, arrivalKey{}, at)
+// A Visit is what a [Server] and the keeper of its connections tell each other about an HTTP request.
+type Visit struct {
+	// Arrival is when it reached the machine. Its timeout includes the wait for a connection, and for a processor.
+	Arrival time.Time
+	// TurnedAway is set by the server, if it has refused the request because too many wait.
+	TurnedAway bool
 }
 
-func waitedUnseen(r *http.Request) time.Duration {
-	if at, ok := r.Context().Value(arrivalKey{}).(time.Time); ok {
-		return time.Since(at)
+type visitKey struct{}
+
+// WithVisit returns a context for an HTTP request.
+func WithVisit(ctx context.Context, v *Visit) context.Context {
+	return context.WithValue(ctx, visitKey{}, v)
+}
+
+func visitOf(r *http.Request) *Visit {
+	if v, ok := r.Context().Value(visitKey{}).(*Visit); ok {
+		return v
 	}
-	return 0
+	return &Visit{Arrival: time.Now()}
 }
 
 // hostOf names the sender of a request: its address, or for IPv6 the /64 that one machine can have to itself.

@@ -17,7 +17,7 @@ async def ask(at, body, out):
         # This process may be late too, so the answer's time is the kernel's.
         began += struct.unpack_from("I", w.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 104), 52)[0] / 1000
         w.close()
-        kind = "answer" if b'"result"' in text else "busy" if b"this server" in text else "refused" if b"refused" in text else text[:30].decode() or f"closed, sent after {connecting:.0f} s"
+        kind = "answer" if b'"result"' in text else "busy" if b"this server" in text else "refused" if b"refused" in text else text.partition(b"\r\n\r\n")[2][-200:].decode() or f"closed, sent after {connecting:.0f} s"
     except OSError as e:
         kind = type(e).__name__
     out[kind].append(time.time() - began)
