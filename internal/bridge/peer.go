@@ -94,6 +94,9 @@ type peer struct {
 	// pingedAt is when the last ping that has ended was sent, and aliveAt the last that it has answered. pinging says that another is open.
 	pingedAt, aliveAt time.Time
 	pinging           bool
+	// absences counts the roll calls that its silence has failed since it answered a ping, and absentAt is when the last did.
+	absences int
+	absentAt time.Time
 	// signedFor has the points of the shards that it has signed for, if the bridge will take stock.
 	signedFor map[uint64]bool
 	// unknown is a kind of item that it does not know, and unknownUntil when it may be offered that and later ones again.

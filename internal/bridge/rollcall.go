@@ -82,13 +82,14 @@ func (pl *planner) enrol(l *lot) {
 // pinged takes the end of a ping.
 func (pl *planner) pinged(c ping, answered bool) {
 	if c.peer.pinging, c.peer.pingedAt = false, c.began; answered {
-		c.peer.aliveAt = c.began
+		c.peer.aliveAt, c.peer.absences = c.began, 0
 	}
 }
 
 // callRolls pings the signers that blocks wait for, new blocks' first, and ends the roll calls that are decided.
 func (pl *planner) callRolls() {
 	slices.SortStableFunc(pl.rollCalls, func(a, b *rollCall) int { return cmp.Compare(a.priority, b.priority) })
+	before := len(pl.out.decided)
 	pl.rollCalls = slices.DeleteFunc(pl.rollCalls, func(r *rollCall) bool {
 		for i := len(r.open) - 1; i >= 0 && !r.failed; i-- {
 			if r.answered(r.open[i]) {
@@ -103,6 +104,30 @@ func (pl *planner) callRolls() {
 		}
 		return decided
 	})
+	for _, r := range pl.out.decided[before:] { // only now, since planning may begin further roll calls
+		pl.markAbsent(r)
+	}
+}
+
+// markAbsent rests the signers whose silence has failed a roll call, or the block would go to the same ones for ever.
+// An outage may explain one absence. It does not explain one from a roll call that began later, since that took a new receipt.
+func (pl *planner) markAbsent(r *rollCall) {
+	var absent []*peer
+	for _, q := range slices.DeleteFunc(r.open, r.answered) {
+		for _, s := range q.signatures {
+			if p := s.peer; !s.void() && !p.pingedAt.Before(r.began) && p.aliveAt.Before(r.began) && p.absentAt.Before(r.began) {
+				if p.absentAt, p.absences = pl.now, p.absences+1; p.absences > 1 {
+					absent = append(absent, p)
+				}
+			}
+		}
+	}
+	for _, p := range absent {
+		p.standing = down
+		p.rest(pl.now, p.absences, longestRest)
+		pl.replan(p)
+	}
+	r.open = nil
 }
 
 // answered reports whether enough of a quorum's hosts have answered pings that were sent since the roll call began.

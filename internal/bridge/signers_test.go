@@ -2,6 +2,7 @@ package bridge_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -32,7 +33,7 @@ func intercept(kind wire.Type, answer func(ctx context.Context, peer int, req tr
 		cfg.Wrap = func(honest transport.Handler) transport.Handler {
 			rest := conduct(honest)
 			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
-				if (req.Proved || kind == wire.TypeRead) && bytes.HasPrefix(req.Body, []byte{byte(kind)}) {
+				if (req.Proved || kind == wire.TypeRead || kind == wire.TypePing) && bytes.HasPrefix(req.Body, []byte{byte(kind)}) {
 					if resp, answered := answer(ctx, i, req); answered {
 						return resp
 					}
@@ -300,6 +301,87 @@ func TestAnOutageWhileTakingStockIsNoLoss(t *testing.T) {
 		n.await([]*run{r}, 70*time.Second)
 		if reads := source.reads.Load(); reads != blocks || time.Since(began) < time.Minute {
 			t.Errorf("it has read %d blocks, and ended after %v", reads, time.Since(began))
+		}
+	})
+}
+
+// ignoringPings has some peers answer none of a bridge's pings, once one has been made an offer. They do all else honestly.
+func ignoringPings(l layout, ignores func(peer int) bool, silently bool) layout {
+	var offered atomic.Bool
+	l.onOffer = func(context.Context, int) (transport.Response, bool) {
+		offered.Store(true)
+		return transport.Response{}, false
+	}
+	l.amend = intercept(wire.TypePing, func(ctx context.Context, peer int, req transport.Request) (transport.Response, bool) {
+		ignored := offered.Load() && fromBridge(req) && ignores(peer)
+		if ignored && silently {
+			<-ctx.Done()
+		}
+		return transport.Response{}, ignored
+	})
+	return l
+}
+
+// They are a fifth of the peers, and the nearest to one bundle.
+func TestSignersThatIgnorePingsOnlyDelayABlock(t *testing.T) {
+	longtest.Skip(t)
+	const peers, blocks = 30, 12
+	for _, to := range []uint64{blocks, 0} {
+		for _, silently := range []bool{true, false} {
+			t.Run(fmt.Sprint("to ", to, " silently ", silently), func(t *testing.T) {
+				var ignores [peers]atomic.Bool
+				l := ignoringPings(layout{peers: peers, blocks: blocks, blockScale: 0.03}, func(peer int) bool { return ignores[peer].Load() }, silently)
+				simulate(t, l, func(_ *testing.T, n *network) {
+					sharding, contacts := item.Sharding(n.root.ShardBits), n.contacts()
+					point, nearest := sharding.Point(sharding.Of(item.BundleKey(blocks))), rand.Perm(peers)
+					slices.SortFunc(nearest, func(a, b int) int { return cmp.Compare(uint64(contacts[a].ID)^point, uint64(contacts[b].ID)^point) })
+					for _, i := range nearest[:peers/5] {
+						ignores[i].Store(true)
+					}
+					r := n.bridge(bridge.Config{To: to})
+					for block := range n.all().Values() {
+						r.until(t, block, 2*time.Minute)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAFifthSignerThatIgnoresPingsIsTriedLessAndLess(t *testing.T) {
+	longtest.Skip(t)
+	const blocks = 4
+	var mended atomic.Bool
+	l := ignoringPings(layout{peers: item.Quorum, blocks: blocks, blockScale: 0.03}, func(peer int) bool { return peer == 0 && !mended.Load() }, false)
+	simulate(t, l, func(t *testing.T, n *network) {
+		source := &countingSource{Source: n.archive}
+		r := n.bridge(bridge.Config{To: blocks, Source: source})
+		time.Sleep(100 * time.Second)
+		if s, reads := r.Status(), source.reads.Load(); s.Stored > 0 || s.State != bridge.NoPeers || reads > 20*blocks {
+			t.Errorf("it has read %d blocks, and says %+v", reads, s)
+		}
+		mended.Store(true)
+		n.await([]*run{r}, 6*time.Minute)
+	})
+}
+
+// Each liar either refuses or claims nothing, so that the set of those that answer differs in each round.
+func TestLiarsThatAnswerByTurnsCostOneMoreReadEach(t *testing.T) {
+	const blocks, honest, liars = 6, 2, 6
+	source := new(countingSource)
+	byTurns := intercept(holdings.TypeSummary, func(_ context.Context, peer int, req transport.Request) (transport.Response, bool) {
+		if !fromBridge(req) || peer < honest {
+			return transport.Response{}, false
+		} else if round := source.reads.Load() / blocks; round>>(peer-honest)&1 == 1 {
+			return transport.Response{}, true
+		}
+		return transport.Response{Body: new(holdings.Summary).Append(nil)}, true
+	})
+	simulate(t, layout{peers: honest + liars, blocks: blocks, blockScale: 0.03, amend: byTurns}, func(t *testing.T, n *network) {
+		source.Source = n.archive
+		n.await([]*run{n.bridge(bridge.Config{To: blocks, Source: source})}, time.Hour)
+		if rounds := source.reads.Load() / blocks; rounds > 2+liars {
+			t.Errorf("it has read each block %d times", rounds)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package bridge
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -39,8 +40,8 @@ type stock struct {
 	// exact is false if an earlier run has placed some of the locators. It then wants at least so many.
 	exact  bool
 	copies []stockCopy
-	// asked and heard are the XOR of the IDs of the peers that are asked about it, and of those that have answered.
-	asked, heard transport.ID
+	// asked are the peers that are asked about it, and heard those that have answered.
+	asked, heard []transport.ID
 }
 
 // A stockCopy is one peer's claim. Only the peer's contact and host may be read, which never change.
@@ -107,27 +108,25 @@ type shortfall struct {
 
 // takeStock waits until the range is settled, and then offers again whatever has under five hosts, until nothing has.
 //
-// Fresh receipts outweigh a count. So a shard is not offered again twice while the same peers answer for it, and no false count keeps the bridge from ending.
+// Fresh receipts outweigh a count. So after the first time, a shard is offered again only if another of its peers has gone missing.
+// False counts then cost one round, and each liar that falls silent one more.
 func (b *Bridge) takeStock(ctx context.Context) error {
 	select {
 	case <-b.journal.complete:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	type situation struct {
-		shard        item.Shard
-		asked, heard transport.ID
-	}
-	for met := map[situation]bool{}; ; {
+	for rosters := map[item.Shard]roster{}; ; {
 		t := b.newStocktake()
 		if err := t.ask(ctx); err != nil {
 			return err
 		}
-		maps.DeleteFunc(t.open, func(_ item.Shard, s *stock) bool {
-			now := situation{s.shard, s.asked, s.heard}
-			again := met[now]
-			met[now] = true
-			return again
+		maps.DeleteFunc(t.open, func(shard item.Shard, s *stock) bool {
+			first := rosters[shard] == nil
+			if first {
+				rosters[shard] = roster{}
+			}
+			return !rosters[shard].update(s.asked, s.heard) && !first
 		})
 		short := t.list(ctx)
 		b.placer.report(shortage{})
@@ -138,6 +137,24 @@ func (b *Bridge) takeStock(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// A roster says of each peer that has been asked about a shard whether it has ever been missing.
+type roster map[transport.ID]bool
+
+// update takes one round's answers, and reports whether a peer is missing for the first time. One that is no longer asked is missing too.
+func (r roster) update(asked, heard []transport.ID) (news bool) {
+	for _, id := range asked {
+		if _, known := r[id]; !known {
+			r[id] = false
+		}
+	}
+	for id, missed := range r {
+		if !missed && !slices.Contains(heard, id) {
+			r[id], news = true, true
+		}
+	}
+	return news
 }
 
 func (b *Bridge) newStocktake() *stocktake {
@@ -172,7 +189,7 @@ func (t *stocktake) vouchers(pl *planner) map[*peer][]*stock {
 	asked, byPoint := map[*peer][]*stock{}, map[uint64]*stock{}
 	add := func(p *peer, s *stock) {
 		if s != nil && !p.discredited() {
-			asked[p], s.asked = append(asked[p], s), s.asked^p.ID
+			asked[p], s.asked = append(asked[p], s), append(s.asked, p.ID)
 		}
 	}
 	for _, s := range t.open {
@@ -263,7 +280,7 @@ func (t *stocktake) enter(p *peer, stocks []*stock, has []counts) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for i, s := range stocks {
-		if s.heard ^= p.ID; has[i] != (counts{}) && t.open[s.shard] != nil {
+		if s.heard = append(s.heard, p.ID); has[i] != (counts{}) && t.open[s.shard] != nil {
 			if s.copies = append(s.copies, stockCopy{p, has[i]}); s.allWhole() {
 				delete(t.open, s.shard)
 				s.copies = nil
