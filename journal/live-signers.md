@@ -17,7 +17,7 @@ There are two gaps. A block's items get their receipts up to minutes apart, so t
 | **ping the signers once the block's last item has its quorum** | Chosen. Each had signed before that moment, and answers a ping sent after it, so all were alive together. This is how Raft confirms a read |
 
 An item leaves behind only the list of its signers, at 200 bytes of the bridge's budget. Signers that come later join the list, and the fastest five end the call, so no slow peer is waited for.
-If some item lacks five once all its signers have answered or timed out, the block is read and offered afresh. That needs no rule for outages or slow lines: a false alarm costs one read, and a peer that has an item fetches nothing.
+If some item lacks five once all its signers have answered or timed out, the block is read and offered afresh. That needs no rule for outages or slow lines: a false alarm costs one read, and a peer that has an item fetches nothing. It did need [one for liars](bugs/signers-that-ignore-pings.md).
 
 Pings go out on the planner's tick, 256 at most, and one serves every block that waits. A bridge with 30 peers sends at most 120 a second. A lone one among 20,000 is held to 1,024, and so needs up to 20 s for a round (computed).
 
@@ -38,7 +38,7 @@ For locators the bridge keeps one number a shard. The stocktake costs one summar
 It asks only the peers of the shards on its list. So a bridge that places one slice of the key space needs no other change than a shorter list.
 
 - **Liars.** A count is a claim. One counts only for a shard that the peer is near, or has signed for, and not after a failed spot check. Otherwise five liars anywhere could vouch for everything.
-- **It ends.** A shard is offered again only once for each set of peers that answer for it. Peers that sign, and give no counts, cost one more read of the blocks.
+- **It ends.** A shard is offered again only once for each set of peers that answer for it, which [was too many](bugs/liars-prolong-a-stocktake.md). Peers that sign, and give no counts, cost one more read of the blocks.
 - **What is left.** The counts of locators are not saved. After a restart the bridge expects the median of the peers' counts, and the census at its start finds wholly lost ones only by its sample.
   A bridge that follows the chain never ends, and its censuses still look only for items with no copy. Partners have neither the roll call nor the stocktake: each would have to call every peer.
 
