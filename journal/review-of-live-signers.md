@@ -8,7 +8,7 @@ The reviewer is a model that did not write these changes: [the roll call and the
 | --- | --- |
 | [Signers that ignore pings stop most blocks](bugs/signers-that-ignore-pings.md) | fixed |
 | [Liars can prolong a stocktake](bugs/liars-prolong-a-stocktake.md) | fixed |
-| Partners still count dead signers, and the known issue's row had gone | `dead-signers` is back, with `backfill/partners_count_dead_signers.py`. PARTNERRUNS |
+| Partners still count dead signers, and the known issue's row had gone | `dead-signers` is back, with `backfill/partners_count_dead_signers.py`. It showed the fault in 3 runs of 5. The same range without partners then brought the block back, in both runs that tried it |
 | No test in CI failed if a retiring peer skipped its census, or if `--source` was never compared with the peers | `TestAnUnlistedFolderRetiresOverALostShardOnlyWithAbandon`, and the script `bridge/check.txt` |
 | A stocktake audits no count. By the code, five liars among a shard's 16 nearest can hide its loss without having signed | The manual says so. They could as well sign, serve, and delete the data when the bridge has ended |
 | `--source` takes a node that is behind, and `--newest` a number that is too low, as vouching for the peers | The manual says so of the node. To refuse one that is behind the peers would fail checks against a replica, and miss a node that was restored with them |
