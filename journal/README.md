@@ -58,6 +58,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [repair-planner](repair-planner.md) | Repair is a pure planner, and one ranking by copies orders all its work | |
 | [epochs-as-items](epochs-as-items.md) | An epoch's header hashes are an item, which is repaired like any other | |
 | [live-signers](live-signers.md) | A block is stored only if its signers answer after its last receipt, and a bridge takes stock before it ends | |
+| [region](region.md) | A shard is kept on its whole region of 16, since no audit shows who will withhold it. What that costs, and why crowds are still detected | |
 | [custody](custody.md) | One function decides every drop and retirement, and one changes a shard's custody. Only the operator gives data up | |
 | [repair-by-change](repair-by-change.md) | In a load only a loss starts repair. Polls, the patrol and groups follow what changes and what is stored | |
 | [exact-counts](exact-counts.md) | A claim gives the positions of its bundles, and a shard has as many copies as its rarest. Medians stay for locators | |

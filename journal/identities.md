@@ -1,7 +1,7 @@
 # What one host may weigh
 
 **Decision.** Four peers of a host count, by a rule that every table applies alike, and the root file can change the number. The core is the distance within which 10.6 peers are expected,
-and no crowd moves it. [routing.md](../docs/protocol/routing.md#the-table) and [repair.md](../docs/protocol/repair.md#the-core) have the rules.
+and no crowd moves it. [routing.md](../docs/protocol/routing.md#the-table) and [repair.md](../docs/protocol/repair.md#the-region) have the rules.
 
 ## The problem
 

@@ -22,6 +22,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/reach"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/expected"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -68,6 +69,8 @@ type Config struct {
 	// share a backfill, in the same order for each. Self is this one's place among them.
 	Partners []netip.AddrPort
 	Self     int
+	// Region is [way.Whole] if it is zero.
+	Region way.Width
 
 	// OnReceipt and OnStored, if not nil, are told of each receipt and each
 	// newly stored block once it is durable here. Calls do not overlap, and a

@@ -15,7 +15,6 @@ import (
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/item"
-	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
 // Of the dials by which the bridge checks each peer, one is lost in each of the first two rounds.
@@ -60,14 +59,9 @@ func TestLostDialsMakeNoExtraCopies(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		stop()
 		running.Wait()
-		holders, core := n.Sweep(), placement.Core(routing.Radius(len(n.Nodes), item.Copies))
+		holders := n.Sweep()
 		for _, key := range n.Keys()[old:] {
-			want := item.Copies
-			for _, node := range n.Nearest(key)[item.Copies:] {
-				if n.Sharding.Point(n.Sharding.Of(key))^uint64(node.Contact.ID) <= core {
-					want++
-				}
-			}
+			want := len(n.Region(key))
 			if got := len(holders[key]); got < item.Copies || got > want {
 				t.Errorf("%v has %d copies, want %d to %d", key, got, item.Copies, want)
 			}

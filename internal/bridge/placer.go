@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -85,7 +86,7 @@ func (p *placer) run(ctx context.Context) error {
 		tick       <-chan time.Time
 		pl         = newPlanner(p.cfg.Root.Hosts, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	)
-	pl.takesStock = p.ledger != nil
+	pl.takesStock, pl.width = p.ledger != nil, cmp.Or(p.cfg.Region, pl.width)
 	defer deliveries.Wait()
 	defer close(p.ended)
 	meet := func() {

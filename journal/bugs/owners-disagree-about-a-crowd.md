@@ -20,7 +20,7 @@ The cost is traffic: the shard keeps its owners. Larger networks were not tried.
 Liars can decline too. They then raise the bar by about two identities, and move a crowd's edge in by a ninth, which is how a peer with a larger table sees it anyway (`TestLiarsThatDeclinePlacesHideNoPlainCrowd`).
 
 **A second cause.** One of the two seeds still had 18 nudges an hour. Owners asked a peer that had declined a place in the core again every 10 minutes, for ever, and each nudge has it watch, poll and audit them for a minute.
-Every peer without ample room drew those too. It is now asked again only when its status shows more room or a restart, or the asker's radius has grown (`TestAPeerThatDeclinedTheCoreIsAskedAgainOnlyOnceItHasRoom`).
+Every peer without ample room drew those too. It is now asked again only when its status shows more room or a restart, or the asker's radius has grown (`TestAPeerThatDeclinedASpareCopyIsAskedAgainOnlyOnceItHasRoom`).
 If only its own estimate falls, its place stays empty until one of those happens, or an owner changes. The shard has eight copies meanwhile.
 
 On the branch where this was first fixed, there was no nudge in the second hour on the 29 of seeds 1 to 30 that can have such a crowd.

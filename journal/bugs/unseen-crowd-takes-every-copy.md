@@ -10,7 +10,7 @@ Eight more on the point, which are seen, let the same be done just past them. A 
 
 **Cause.** Places went by rank, and a rank can be ground.
 
-**Fix.** Places also go by distance: every host in [the core](../../docs/protocol/repair.md#the-core) has one, keeps its copy as firmly as the nearest does, and must pass the proof. Nobody has to tell who is honest.
+**Fix.** Places also go by distance: every host in [the core](../../docs/protocol/repair.md#the-region) has one, keeps its copy as firmly as the nearest does, and must pass the proof. Nobody has to tell who is honest.
 A bridge waits for the core's prompt peers before it counts.
 
 | points at which the crowd has every place | before | after |

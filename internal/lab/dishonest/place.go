@@ -79,7 +79,7 @@ func (a *Actor) boast(ctx context.Context, honest transport.Handler) hint.Hint {
 
 // Boast returns the hint that would draw the most clients, if they are spread as some peers are.
 func Boast(peers []hint.Entry) hint.Hint {
-	best, most := hint.Hint{Uplink: hint.SpeedOf(boastedSpeed), Settled: true, Level: hint.AllMirrors}, 0
+	best, most := hint.Hint{Uplink: hint.SpeedOf(boastedSpeed), Settled: true, Spares: true, Level: hint.AllMirrors}, 0
 	for _, e := range peers {
 		near := 0
 		for _, other := range peers {

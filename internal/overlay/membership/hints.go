@@ -73,13 +73,13 @@ func (m *Member) Hint() hint.Hint {
 	return m.own
 }
 
-// SetStanding says whether this peer holds the shards that it should, and
-// which mirrors it keeps. Until it is called, the peer is settled and keeps none.
-func (m *Member) SetStanding(settled bool, level hint.Level) {
+// SetStanding says whether this peer holds the shards that it should, whether it has its
+// spare copies, and which mirrors it keeps. Until it is called, the peer is settled and keeps neither.
+func (m *Member) SetStanding(settled, spares bool, level hint.Level) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.own.Settled != settled || m.own.Level != level {
-		m.own.Settled, m.own.Level = settled, level
+	if m.own.Settled != settled || m.own.Spares != spares || m.own.Level != level {
+		m.own.Settled, m.own.Spares, m.own.Level = settled, spares, level
 		beat.Signal(m.remeasure)
 	}
 }

@@ -17,7 +17,7 @@ func TestAMirrorPushesOnlyIfItIsMuchNearerThanTheOwners(t *testing.T) {
 		h.Settled = true
 		return hint.Entry{Contact: transport.Contact{ID: id, Addr: addr}, Hint: h}
 	}
-	client := way.Client{Addr: addr.Addr(), Place: away(0, 1).Place}
+	client := way.Client{Addr: addr.Addr(), Place: away(0, 2).Place}
 	for ms, pushes := range map[byte]bool{70: true, 160: false} {
 		var shortlist []hint.Entry
 		for id := range transport.ID(item.Copies) {

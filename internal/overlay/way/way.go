@@ -6,6 +6,7 @@ package way
 
 import (
 	"cmp"
+	"math"
 	"net/netip"
 	"slices"
 
@@ -20,12 +21,9 @@ const (
 	LikelyHosts = item.Copies + 3
 	// perHost peers of one host are on a shortlist. Only one of them holds the shard.
 	perHost = 2
-	// searched is how many peers are expected in a region. A holder that lies
-	// beyond three quarters of that leaves pointers.
-	searched = 16
-	// MostNearest bounds the peers among whom that many hosts are counted. A holder
+	// MostNearest bounds the peers among whom the hosts of a region are counted. A holder
 	// behind three quarters of them leaves pointers too, however few their hosts are.
-	MostNearest = 8 * searched
+	MostNearest = 8 * RegionSize
 )
 
 // LongestShortlist bounds what [Shortlist] returns. It has room for the mirrors of a dozen sites.
@@ -48,8 +46,9 @@ func With(t *routing.Table, point uint64, self hint.Entry) []hint.Entry {
 func shortlist(t *routing.Table, walk []hint.Entry) []hint.Entry {
 	durable, mirrors := hint.Holders(walk, t.Host)
 	if len(durable) == item.Copies {
+		further := append(mirrors, spares(t, walk, slices.Concat(durable, mirrors))...)
 		passed := slices.DeleteFunc(walk[:slices.Index(walk, durable[item.Copies-1])], func(e hint.Entry) bool { return e.Sound() })
-		list := slices.Concat(durable, mirrors, passed[:min(len(passed), item.Copies)])
+		list := slices.Concat(durable, further, passed[:min(len(passed), item.Copies)])
 		return list[:min(len(list), LongestShortlist)]
 	}
 	var list []hint.Entry
@@ -64,13 +63,27 @@ func shortlist(t *routing.Table, walk []hint.Entry) []hint.Entry {
 	return list
 }
 
+// spares returns the peers of a region's nearest hosts that say they have filled their spare copies, and are not listed yet.
+func spares(t *routing.Table, walk, listed []hint.Entry) (found []hint.Entry) {
+	region := NewRegion(RegionSize, 0)
+	for _, e := range walk {
+		if region.EndsBefore(math.MaxUint64) {
+			break
+		}
+		if region.Admit(math.MaxUint64, t.Host(e.Contact)) && e.Spares && e.Sound() && !slices.Contains(listed, e) {
+			found = append(found, e)
+		}
+	}
+	return found
+}
+
 // Members returns the region around a point, in a network of some size: all
 // within the radius where 16 peers are expected, and all as near as the 16th host.
 // Identities that are ground to lie near the point add to it, and displace nobody.
 func Members(t *routing.Table, point uint64, size int) []transport.Contact {
-	radius, hosts := routing.Radius(size, searched), map[netip.Prefix]bool{}
+	radius, hosts := routing.Radius(size, RegionSize), map[netip.Prefix]bool{}
 	for _, c := range t.Nearest(point, MostNearest) {
-		if hosts[t.Host(c)] = true; len(hosts) > searched {
+		if hosts[t.Host(c)] = true; len(hosts) > RegionSize {
 			break
 		}
 		radius = max(radius, uint64(c.ID)^point)

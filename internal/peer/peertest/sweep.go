@@ -13,6 +13,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -144,4 +145,14 @@ func (n *Network) AskAsNewClient(key item.Key, limit time.Duration) error {
 	defer cancel()
 	_, err := f.Get(ctx, fetch.Want{Key: key})
 	return err
+}
+
+// Region returns the live nodes that should keep a key if they have ample room, nearest first.
+func (n *Network) Region(key item.Key) []*Node {
+	point, nodes := n.Sharding.Point(n.Sharding.Of(key)), n.Nearest(key)
+	width := n.options.Width()
+	region := way.NewRegion(width.Hosts, width.Radius(len(nodes)))
+	return slices.DeleteFunc(nodes, func(node *Node) bool {
+		return !region.Admit(point^uint64(node.Contact.ID), n.Root.Hosts.Of(node.Contact.Addr.Addr()))
+	})
 }

@@ -22,33 +22,39 @@ type Need struct {
 	Size int64
 }
 
-// headroom returns the bytes that must stay free with a shard on the disk.
-// Taking one needs more than keeping it, so a peer near the line does not
-// take and yield the same shard by turns.
-func (n Need) headroom(capacity int64) int64 {
-	percent := int64(4)
-	if !n.Taken {
-		percent += 2
-	}
+// These shares of the capacity, in percent, stay free beside a peer's places and beside its spare copies.
+// Taking a shard needs takePercent more, so a peer near the line does not take and yield the same one by turns.
+const (
+	placeFreePercent = 4
+	SpareFreePercent = 24
+	takePercent      = 2
+)
+
+// headroom returns the bytes that must stay free with a shard on the disk. A spare copy leaves at least those that are reserved.
+func (n Need) headroom(capacity, reserved int64) int64 {
+	free := capacity / 100 * placeFreePercent
 	if n.Duty != Chosen {
-		percent += 20
+		free = max(capacity/100*SpareFreePercent, reserved)
 	}
-	return capacity / 100 * percent
+	if !n.Taken {
+		free += capacity / 100 * takePercent
+	}
+	return free
 }
 
 // Room returns how much of a peer's free room its shards may grow into. Past that it yields some, and refuses their items.
 func Room(free, capacity int64) int64 {
-	return max(free-Need{Duty: Chosen, Taken: true}.headroom(capacity), 0)
+	return max(free-Need{Duty: Chosen, Taken: true}.headroom(capacity, 0), 0)
 }
 
 // Fit returns the needs that a peer answers for, given the room that all its
 // shards may share, and the size of the largest further shard that it would
 // take if chosen. A peer that runs short yields its farthest shards whole: a
-// part of every shard would be a copy of none.
-func Fit(needs []Need, room, capacity int64) (kept []Need, spare int64) {
-	spare = room - Need{Duty: Chosen}.headroom(capacity)
+// part of every shard would be a copy of none. Spare copies go first, and leave the room that is reserved.
+func Fit(needs []Need, room, capacity, reserved int64) (kept []Need, spare int64) {
+	spare = room - Need{Duty: Chosen}.headroom(capacity, 0)
 	for _, n := range slices.SortedFunc(slices.Values(needs), byPriority) {
-		if n.Size > room-n.headroom(capacity) {
+		if n.Size > room-n.headroom(capacity, reserved) {
 			continue
 		}
 		kept, room = append(kept, n), room-n.Size

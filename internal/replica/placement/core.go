@@ -6,28 +6,12 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// A core is measured in steps, each the space in which one peer is expected. Each
-// further step costs up to a copy, and divides by e the shards whose core has no honest peer.
-const (
-	coreSteps  = 10.6 // the widest that gives a shard under 11 places on average
-	innerSteps = 6
-)
+// innerSteps is the width of the inner core. A step is the space in which one peer is expected.
+const innerSteps = 6
 
-// MaxInCore bounds the peers that one holder asks to keep a shard for lying in its core.
+// MaxInRegion bounds the peers that one holder asks to keep a shard for lying in its region.
 // Of more, it asks the farthest. It is room for an owner of a hundred hosts beside the honest peers.
-const MaxInCore = 16 * item.Copies
-
-// Core returns the distance within which every peer that counts holds a shard, if it has ample room.
-// radius is the distance within which [item.Copies] peers are expected.
-//
-// Identities can be ground to be the nearest and still look like chance. But they cannot keep honest peers out
-// of a stretch of the space. Crowds do not move the core, or an attacker could steer it to an empty stretch.
-func Core(radius uint64) uint64 {
-	if step := radius / item.Copies; float64(step)*coreSteps < math.MaxUint64 {
-		return uint64(float64(step) * coreSteps)
-	}
-	return math.MaxUint64
-}
+const MaxInRegion = 16 * item.Copies
 
 // InnerCore returns the distance within which every host outside crowds keeps a shard as firmly as the nearest
 // does, however little room it has to spare. That is the first few steps that lie outside crowds.

@@ -1,11 +1,14 @@
 package placement_test
 
 import (
+	"math"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 
 	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/placement"
 )
@@ -15,17 +18,27 @@ func places(all []uint64) []uint64 {
 	return placesBy(all, routing.Radius(len(all), item.Copies))
 }
 
-func placesBy(all []uint64, radius uint64) []uint64 {
+// regionRadius returns a region's, given the radius within which [item.Copies] peers are expected.
+func regionRadius(radius uint64) uint64 {
+	const times = way.RegionSize / item.Copies
+	return min(radius, math.MaxUint64/times) * times
+}
+
+// placesBy takes each peer to have a host of its own.
+func placesBy(all []uint64, radius uint64) (places []uint64) {
 	crowds, outside := placement.FindCrowds(all, radius), 0
-	inner := crowds.InnerCore(radius)
-	return slices.DeleteFunc(slices.Clone(all), func(d uint64) bool {
+	inner, region := crowds.InnerCore(radius), way.NewRegion(way.RegionSize, regionRadius(radius))
+	for i, d := range all {
+		placed := region.Admit(d, netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), 32))
 		if !crowds.Has(d) {
-			if outside++; outside <= item.Copies || d <= inner {
-				return false
-			}
+			outside++
+			placed = placed || outside <= item.Copies || d <= inner
 		}
-		return d > placement.Core(radius)
-	})
+		if placed {
+			places = append(places, d)
+		}
+	}
+	return places
 }
 
 func allAmong(some, ground []uint64) bool {
@@ -83,7 +96,7 @@ func TestEightNearestIdentitiesSeldomHaveEveryPlace(t *testing.T) {
 	}
 }
 
-func TestAShardHasAtMostElevenPlacesOnAverage(t *testing.T) {
+func TestAShardHasAtMostEighteenPlacesOnAverage(t *testing.T) {
 	const points = 10_000
 	for _, peers := range []int{12, 48, 100, 160, 500, 2000} {
 		random, copies := rand.New(rand.NewPCG(8, 8)), 0
@@ -91,7 +104,7 @@ func TestAShardHasAtMostElevenPlacesOnAverage(t *testing.T) {
 			all, _ := surrounded(random, peers, 0, 1)
 			copies += len(places(all))
 		}
-		if t.Logf("%d peers: %.2f places", peers, float64(copies)/points); copies > points*11 {
+		if t.Logf("%d peers: %.2f places", peers, float64(copies)/points); copies > points*18 {
 			t.Fail()
 		}
 	}

@@ -18,9 +18,9 @@ type Duty uint8
 const (
 	// None means that the shard belongs on others.
 	None Duty = iota
-	// InCore means that the peer lies in the shard's [Core]. It holds the shard however many
-	// are nearer, so identities that were ground to surround a point displace nobody.
-	InCore
+	// InRegion means that the peer lies in the shard's [way.Region], and keeps a spare copy if it has ample room. It does
+	// so however many are nearer, since nothing shows whether those will withhold the shard one day.
+	InRegion
 	// Chosen means that the peer is needed as one of the eight, or lies in the shard's [Crowds.InnerCore].
 	Chosen
 )
@@ -33,7 +33,7 @@ const MaxInRadius = 3 * item.Copies
 // Shorter waits passed over hosts that were merely slow: see journal/write-path.md.
 const BridgeWait = 3 * time.Minute
 
-// TipDepth is how many of the newest blocks a bridge offers to the whole core, ahead of the backfill: a few
+// TipDepth is how many of the newest blocks a bridge offers to the whole region, ahead of the backfill: a few
 // seconds of a slow line, so that they do not hold up the next one.
 const TipDepth = 16
 

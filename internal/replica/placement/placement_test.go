@@ -30,14 +30,14 @@ func TestAMinorityCannotMoveTheMedian(t *testing.T) {
 
 func TestFitYieldsTheWeakestDutyAndThenTheFarthest(t *testing.T) {
 	needs := []Need{
-		{Shard: 1, Duty: InCore, Taken: true, Distance: 1, Size: 300},
+		{Shard: 1, Duty: InRegion, Taken: true, Distance: 1, Size: 300},
 		{Shard: 2, Duty: Chosen, Taken: true, Distance: 9, Size: 300},
 		{Shard: 3, Duty: Chosen, Taken: true, Distance: 5, Size: 300},
 		{Shard: 4, Duty: Chosen, Distance: 2, Copies: 7, Size: 300},
 		{Shard: 5, Duty: Chosen, Distance: 8, Copies: 1, Size: 300},
 	}
 	for room, want := range map[int64][]item.Shard{400: {3}, 700: {3, 2}, 1100: {3, 2, 5}, 1400: {3, 2, 5, 4}, 1800: {3, 2, 5, 4, 1}} {
-		kept, _ := Fit(needs, room, 1000)
+		kept, _ := Fit(needs, room, 1000, 0)
 		if !slices.EqualFunc(kept, want, func(n Need, s item.Shard) bool { return n.Shard == s }) {
 			t.Errorf("with %d bytes it keeps %v, want %v", room, kept, want)
 		}
@@ -57,7 +57,7 @@ func TestFitIsStable(t *testing.T) {
 				Distance: uint64(i), Size: rapid.Int64Range(1, 3000).Draw(t, "size"),
 			}
 		}
-		kept, spare := Fit(needs, room, capacity)
+		kept, spare := Fit(needs, room, capacity, 0)
 		var used int64
 		for i := range needs {
 			if needs[i].Taken = slices.ContainsFunc(kept, func(n Need) bool { return n.Shard == needs[i].Shard }); needs[i].Taken {
@@ -67,11 +67,20 @@ func TestFitIsStable(t *testing.T) {
 		if used > room {
 			t.Fatalf("kept %d bytes in %d", used, room)
 		}
-		if again, _ := Fit(needs, room, capacity); len(again) != len(kept) {
+		if again, _ := Fit(needs, room, capacity, 0); len(again) != len(kept) {
 			t.Fatalf("kept %d, and then %d", len(kept), len(again))
 		}
-		if more, _ := Fit(append(needs, Need{Duty: Chosen, Size: spare}), room, capacity); spare > 0 && len(more) != len(kept)+1 {
+		if more, _ := Fit(append(needs, Need{Duty: Chosen, Size: spare}), room, capacity, 0); spare > 0 && len(more) != len(kept)+1 {
 			t.Fatalf("a shard of the spare %d bytes was not taken", spare)
 		}
 	})
+}
+
+func TestOnlySpareCopiesLeaveTheRoomThatIsReserved(t *testing.T) {
+	needs := []Need{{Shard: 1, Duty: Chosen, Taken: true, Size: 300}, {Shard: 2, Duty: InRegion, Taken: true, Size: 300}}
+	for reserved, want := range map[int64]int{0: 2, 400: 2, 401: 1, 1000: 1} {
+		if kept, _ := Fit(needs, 1000, 1000, reserved); len(kept) != want || kept[0].Duty != Chosen {
+			t.Errorf("with %d bytes reserved it keeps %v", reserved, kept)
+		}
+	}
 }

@@ -9,12 +9,32 @@ import (
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // A pretence gives a liar's reply to a read, or nil for the honest one.
 type pretence func(context.Context, wire.Read, transport.Request) []byte
+
+// pretending has the liars reply to reads by a pretence, and delay their pongs, once that has begun.
+func pretending(lies func(*peertest.Node) bool, begun *atomic.Pointer[pretence], pongDelay time.Duration) func(*peertest.Node, *peer.Config) {
+	return intercepting(func(ctx context.Context, node *peertest.Node, req transport.Request) []byte {
+		if !lies(node) || begun.Load() == nil {
+			return nil
+		}
+		if q, err := wire.DecodeRead(req.Body); err == nil {
+			return (*begun.Load())(ctx, q, req)
+		} else if _, err := wire.DecodePing(req.Body); err == nil {
+			_ = beat.Sleep(ctx, pongDelay)
+		}
+		return nil
+	})
+}
+
+func denyAll(context.Context, wire.Read, transport.Request) []byte {
+	return wire.Answer{Status: wire.StatusNotHere}.Encode()
+}
 
 // mustReplace has some of 24 peers begin a pretence. It fails unless every item comes to have 8 honest copies.
 func mustReplace(t *testing.T, liars int, prepare func(*testing.T, *peertest.Network) pretence) {
@@ -26,17 +46,7 @@ func mustReplace(t *testing.T, liars int, prepare func(*testing.T, *peertest.Net
 func mustReplaceLate(t *testing.T, liars int, pongDelay time.Duration, prepare func(*testing.T, *peertest.Network) pretence) {
 	t.Helper()
 	var begun atomic.Pointer[pretence]
-	lying := intercepting(func(ctx context.Context, node *peertest.Node, req transport.Request) []byte {
-		if node.Index >= liars || begun.Load() == nil {
-			return nil
-		}
-		if q, err := wire.DecodeRead(req.Body); err == nil {
-			return (*begun.Load())(ctx, q, req)
-		} else if _, err := wire.DecodePing(req.Body); err == nil {
-			_ = beat.Sleep(ctx, pongDelay)
-		}
-		return nil
-	})
+	lying := pretending(func(node *peertest.Node) bool { return node.Index < liars }, &begun, pongDelay)
 	simulate(t, peertest.Options{Seed: 75, Peers: 24, ShardBits: 3, Blocks: 8, Configure: lying}, func(t *testing.T, n *peertest.Network) {
 		for _, node := range n.Nodes[:liars] {
 			node.Dishonest = true
@@ -50,11 +60,7 @@ func mustReplaceLate(t *testing.T, liars int, pongDelay time.Duration, prepare f
 }
 
 func TestPeersThatDenyEveryReadAreReplaced(t *testing.T) {
-	mustReplace(t, 8, func(*testing.T, *peertest.Network) pretence {
-		return func(context.Context, wire.Read, transport.Request) []byte {
-			return wire.Answer{Status: wire.StatusNotHere}.Encode()
-		}
-	})
+	mustReplace(t, 8, func(*testing.T, *peertest.Network) pretence { return denyAll })
 }
 
 func TestAMajorityThatFeignsBusyIsReplaced(t *testing.T) {

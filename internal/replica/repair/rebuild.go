@@ -12,7 +12,6 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
-	"github.com/larchain/tracewell/internal/replica/placement"
 	"github.com/larchain/tracewell/internal/replica/repair/custody"
 	"github.com/larchain/tracewell/internal/storage/store"
 )
@@ -235,12 +234,12 @@ func (b *rebuilder) remake(head fetch.Result) (locators []item.Verified, err err
 
 // lacking returns the locators that a head lists, which are this peer's concern and not on its disk.
 func (b *rebuilder) lacking(head fetch.Result) []item.Item {
-	notice, core, owed := b.service.posted(), placement.Core(b.cfg.Table.Radius(item.Copies)), b.owedShards()
+	notice, radius, owed := b.service.posted(), b.planner.Region.Radius(b.cfg.Table.Size()), b.owedShards()
 	return slices.DeleteFunc(b.maker.Locators(head.Check), func(it item.Item) bool {
 		id := b.cfg.Sharding.Of(it.Key)
-		// A shard that is lost has no owner. A crowd can be the nearest to it, but cannot fill the core.
+		// A shard that is lost has no owner. A crowd can be the nearest to it, but cannot fill the region.
 		concern := notice.StandingAt(0, id).State == custody.Owned || slices.Contains(owed, id) ||
-			b.cfg.Sharding.Point(id)^uint64(b.cfg.Self.ID) <= core || b.nearer(b.cfg.Sharding.Point(id), item.Copies) < item.Copies
+			b.cfg.Sharding.Point(id)^uint64(b.cfg.Self.ID) <= radius || b.nearer(b.cfg.Sharding.Point(id), item.Copies) < item.Copies
 		return !concern || b.cfg.Store.Has(it.Key)
 	})
 }

@@ -72,7 +72,7 @@ func (p *Planner) regroup(grain item.Grain) {
 	for _, q := range p.partners {
 		q.summary, q.expected = nil, nil
 	}
-	p.mirrors.chosen, p.mirrors.lookedAt = nil, 0
+	p.mirrors.chosen, p.mirrors.further, p.mirrors.lookedAt = nil, nil, 0
 }
 
 // namesFor returns this planner's names for the shards of a nudge.

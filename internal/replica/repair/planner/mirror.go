@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/placement"
 	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
@@ -36,8 +37,12 @@ type mirrors struct {
 	kept, offered hint.Level
 	// size is what a shard is expected to take: the mean of those that it owns.
 	size int64
+	// reserved is the room that spare copies must leave for the first mirrors of the level kept.
+	reserved int64
 	// missing counts the mirrors that it should have and has not begun.
 	missing int
+	// spares says that it tells clients to count on its spare copies.
+	spares bool
 	// pressed says that the peer has a queue, or a backfill is writing to it. That needs all it has, and queues pass for distances.
 	pressed bool
 	choosing
@@ -78,9 +83,10 @@ func (p *Planner) observeMirrors() {
 	wanted := slices.DeleteFunc(slices.Clone(m.chosen), func(c *choice) bool {
 		s, _ := p.find(c.shard)
 		// A shard that has no items yet is left for a bridge to give to its owners.
-		return s != nil && s.state.Owns() || c.standIn && (s == nil || !s.hasItems()) && !p.isOwnedNearby(c.shard)
+		return s != nil && s.state.Owns() && !s.isSpare() || c.standIn && (s == nil || !s.hasItems()) && !p.isOwnedNearby(c.shard)
 	})
-	p.fitMirrors(wanted, owned)
+	p.fitMirrors(wanted)
+	m.spares = p.hasSpares()
 	for _, c := range wanted {
 		if c.level > m.kept {
 			break
@@ -110,11 +116,17 @@ func (p *Planner) observeReceipts(s *shard) {
 
 // wantMirror makes a mirror of surplus. A copy that may have been counted waits until eight owners have all of it.
 func (p *Planner) wantMirror(s *shard) {
-	lacks := func(t *candidate) bool { return t.lacks(s.held.All, s.held.Positions) }
-	if s.held.All.Count() == 0 || s.redundant && !p.local.Filling && !p.before(s.countedUntil) && !slices.ContainsFunc(s.places, lacks) {
+	mayLack := func(t *candidate) bool { return !t.covers(&s.held) }
+	if s.held.All.Count() == 0 || s.redundant && !p.local.Filling && !p.before(s.countedUntil) && !slices.ContainsFunc(s.places, mayLack) {
 		p.apply(s, custody.Covered)
 	}
 	p.apply(s, custody.MirrorWanted)
+}
+
+// covers reports whether an owner's claim shows that it has all of a copy. A larger count does not: the owner may have
+// other blocks, which only positions tell apart. Those are not given for the newest blocks, or while a bridge fills it.
+func (t *candidate) covers(h *Holding) bool {
+	return t.has.Same(h.All) || h.All.Same(h.Settled) && t.claim.Positions[0] != nil && !t.lacks(h.All, h.Positions)
 }
 
 func (p *Planner) isOwnedNearby(id item.Shard) bool {
@@ -166,7 +178,7 @@ func (p *Planner) releaseMirrors() {
 		}
 	}
 	// Whole surplus that eight others cover is as good as a mirror, and costs less as one.
-	roomy := p.mirrors.willing && !p.local.Full && p.local.Free > p.local.Capacity/100*furtherFreePercent && shortBy <= 0
+	roomy := p.mirrors.willing && !p.local.Full && p.local.Free > p.local.Capacity/100*placement.SpareFreePercent && shortBy <= 0
 	for _, s := range p.shards {
 		if s.choice != nil || roomy && s.redundant && s.whole && s.mostHere {
 			p.wantMirror(s)
@@ -182,9 +194,20 @@ func (p *Planner) pulls(s *shard) bool {
 	return s.mostHere || s.choice != nil && p.isLasting(s.choice)
 }
 
-// idle reports whether this peer has capacity that no durable copy needs.
+// fillOrder ranks a copy by what it is for: a place, then one that clients are sent to as a mirror, and then any other.
+func (s *shard) fillOrder() int {
+	switch {
+	case s.state != custody.Mirror && (!s.isSpare() || s.atRisk):
+		return 0
+	case s.choice != nil:
+		return 1
+	}
+	return 2
+}
+
+// idle reports whether this peer has capacity that no place needs.
 func (p *Planner) idle() bool {
-	return !p.mirrors.pressed && !slices.ContainsFunc(p.syncs, func(j *Sync) bool { return !j.Mirror && !j.salvage })
+	return !p.mirrors.pressed && !slices.ContainsFunc(p.syncs, func(j *Sync) bool { return !j.Mirror && !j.salvage && j.shard.fillOrder() == 0 })
 }
 
 // countMirror enters a shard in the state [custody.Mirror] in the counts.

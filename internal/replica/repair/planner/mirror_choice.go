@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -31,6 +32,8 @@ type choice struct {
 type choosing struct {
 	// chosen is what the peer would keep at the highest level: by level, and then the nearest first.
 	chosen []*choice
+	// further has the shards for which this peer lies past the eighth nearest, and among a region's number.
+	further []item.Shard
 	// established says that most of the peers around offer mirrors.
 	established bool
 
@@ -82,13 +85,16 @@ func (p *Planner) chooseMirrors(self hint.Entry, region []hint.Entry, count item
 	for _, c := range m.chosen {
 		before[c.shard] = c.since
 	}
-	m.chosen = m.chosen[:0]
+	m.chosen, m.further = m.chosen[:0], m.further[:0]
 	expected, nearest, filled := map[transport.ID][]item.Shard{}, 0, 0
 	walk := make([]hint.Entry, 0, hint.Depth)
 	for i := range count {
 		id := item.Shard(p.Self.ID>>(64-p.Sharding)) ^ i
 		point := p.Sharding.Point(id)
 		rank := rankIn(region, point, p.Self.ID)
+		if rank >= item.Copies && rank < way.RegionSize {
+			m.further = append(m.further, id)
+		}
 		// The start of a walk rules most peers out, which spares the rest of it.
 		ruledOut := func(n int) bool {
 			return rank >= n && hint.RulesOut(appendNearest(walk, region, point, n), p.Overlay.Host, self.Hint, rank)

@@ -53,7 +53,7 @@ func (p *Planner) follow(s *shard) bool {
 		s.trustUntil = p.now
 	}
 	safe := vouched || s.held.All.Count() == 0 || len(s.sources) > 0 && p.before(s.trustUntil)
-	mayOwn := s.point^uint64(p.Self.ID) <= placement.Core(p.radius) || s.choice != nil && s.choice.standIn || p.before(s.consideredUntil)
+	mayOwn := s.near.within || s.choice != nil && s.choice.standIn || p.before(s.consideredUntil)
 	if s.followed = safe && !mayOwn; s.followed {
 		s.likely, s.places, s.duty, s.redundant, s.homeless = item.Copies, s.places[:0], placement.None, false, false
 		for _, t := range s.candidates {
@@ -114,4 +114,9 @@ func (p *Planner) findSources(s *shard) {
 // pullTime guesses how long the smallest sync takes from a peer: a listing, a pull and its blobs.
 func (p *Planner) pullTime(h hint.Hint) time.Duration {
 	return 3*cmp.Or(p.mirrors.own.Place.RTT(h.Place), step) + leastCost*time.Second/time.Duration(cmp.Or(h.Uplink.Bytes(), usualSpeed))
+}
+
+// needsNoPointer reports whether clients find all of a shard without being pointed to this peer's copy.
+func (s *shard) needsNoPointer() bool {
+	return s.followed && s.state == custody.Mirror && s.choice != nil || s.isSpare() && s.kept > item.Copies
 }

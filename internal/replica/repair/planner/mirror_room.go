@@ -1,13 +1,17 @@
 package planner
 
-import "github.com/larchain/tracewell/internal/overlay/hint"
+import (
+	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/replica/placement"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
+)
 
-// Mirrors have the room that owned shards leave, but for these shares of the capacity, in percent. What stays free
-// takes a load or a repair until mirrors have been proved and dropped. Durable copies leave less: see [placement.Fit].
+// A peer's room goes to its places, then to its site's first mirrors, then to spare copies, and last to further mirrors.
+// What stays free takes a load or a repair until copies have been proved and dropped.
 const (
-	// A site's only copy saves its clients a round trip to another continent, so it may take room that
-	// the places past the eighth leave free. Any further copy saves much less, and leaves as much as they do.
-	firstFreePercent, furtherFreePercent = 10, 24
+	// A site's only copy saves its clients a round trip to another continent, so it leaves only firstFreePercent
+	// of the capacity. Any further mirror saves much less, and leaves [placement.SpareFreePercent].
+	firstFreePercent = 10
 	// A higher level must leave raisePercent more, or a peer near the line would copy and drop the same mirrors by turns.
 	raisePercent = 2
 )
@@ -15,12 +19,12 @@ const (
 // MirrorBytes has, for each level, the size of the mirrors that it adds to the level below.
 type MirrorBytes [hint.AllMirrors + 1]int64
 
-// Fit returns the highest level whose mirrors all fit in the room that owned shards leave, for a peer that is now at some level.
+// Fit returns the highest level whose mirrors all fit in the room that places leave, for a peer that is now at some level.
 func (b *MirrorBytes) Fit(room, capacity int64, now hint.Level) (fits hint.Level) {
 	for level := hint.Level(1); level <= hint.AllMirrors; level++ {
 		free := int64(firstFreePercent)
 		if level > hint.FirstMirrors {
-			free = furtherFreePercent
+			free = placement.SpareFreePercent
 		}
 		if level > now {
 			free += raisePercent
@@ -33,25 +37,43 @@ func (b *MirrorBytes) Fit(room, capacity int64, now hint.Level) (fits hint.Level
 	return fits
 }
 
-// fitMirrors sets the level that this peer has room for, if it owns so many bytes, and the level that it offers.
-func (p *Planner) fitMirrors(wanted []*choice, owned int64) {
+// fitMirrors sets the level that this peer has room for, and the level that it offers. A spare copy that is wanted as a mirror counts as one.
+func (p *Planner) fitMirrors(wanted []*choice) {
 	m := &p.mirrors
-	if !m.willing {
+	if m.reserved = 0; !m.willing {
 		m.kept, m.offered = 0, 0
 		return
 	}
 	var bytes MirrorBytes
-	for _, c := range wanted {
-		if s, _ := p.find(c.shard); s != nil && s.size > 0 {
-			bytes[c.level] += s.size
-		} else {
-			bytes[c.level] += m.size
+	spare := &bytes[hint.FirstMirrors+1] // the levels past the first mirrors get what spare copies leave
+	room := p.room().all
+	for _, s := range p.shards {
+		if s.isSpare() {
+			*spare += s.size
+		} else if s.state.Owns() {
+			room -= s.size
 		}
 	}
-	room, _ := p.room()
-	m.kept = bytes.Fit(room-owned, p.local.Capacity, m.kept)
-	m.offered = p.filledLevel(wanted)
+	for _, c := range wanted {
+		switch s, _ := p.find(c.shard); {
+		case s == nil || s.size == 0:
+			bytes[c.level] += m.size
+		case !s.isSpare():
+			bytes[c.level] += s.size
+		case c.isFirst():
+			bytes[c.level] += s.size
+			*spare -= s.size
+		}
+	}
+	m.kept = bytes.Fit(room, p.local.Capacity, m.kept)
+	m.offered, m.reserved = p.filledLevel(wanted), p.local.Capacity/100*firstFreePercent
+	for _, size := range bytes[:min(m.kept, hint.FirstMirrors)+1] {
+		m.reserved += size
+	}
 }
+
+// isFirst reports whether a choice, which may be nil, is for a site's only copy.
+func (c *choice) isFirst() bool { return c != nil && c.level <= hint.FirstMirrors }
 
 // filledLevel returns the level to offer. It rises only as far as the mirrors are filled, or clients would ask for them in vain.
 // Peers that start together offer first, since each would otherwise fill its disk as if it were alone at its site.
@@ -74,6 +96,23 @@ func (p *Planner) filledLevel(wanted []*choice) hint.Level {
 		level--
 	}
 	return level
+}
+
+// hasSpares reports whether clients should count on this peer's spare copies. As with a level, that waits until 15 in 16 are filled.
+// It ends when over an eighth are not, and with a backfill, which passes most of them over.
+func (p *Planner) hasSpares() bool {
+	m, filled, due := &p.mirrors, 0, 0
+	if p.local.Filling || p.local.leaving() {
+		return false
+	}
+	for _, id := range m.further {
+		if s, _ := p.find(id); s != nil && s.mostHere && (s.state.Owns() || s.state == custody.Mirror) {
+			filled++
+		} else if due += int(bit(p.isOwnedNearby(id))); due > len(m.further)/8 {
+			return false
+		}
+	}
+	return filled > 0 && due <= (filled+due)>>(4-bit(m.spares))
 }
 
 // mayBeginMirror reports whether the room for mirrors is really free. Surplus may take it until it can be dropped.

@@ -5,13 +5,14 @@ import (
 
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
 const (
-	// firstLook is how many peers a shard's neighbourhood has at first: five shells' worth.
-	firstLook = 5 * item.Copies
+	// firstLook is how many peers a shard's neighbourhood has at first: six shells' worth.
+	firstLook = 6 * item.Copies
 )
 
 // A neighbourhood is the peers around a shard's point, while the table stands still.
@@ -23,16 +24,19 @@ type neighbourhood struct {
 	// crowds are those of this peer's own view, until it is outvoted. They are then those that others must see too.
 	crowds   placement.PlainCrowds
 	outvoted bool
-	// core is the farthest that a peer holds the shard for its distance alone.
-	core uint64
+	// edge is the farthest that a peer holds the shard for its distance alone, and within says that this peer does.
+	edge   uint64
+	within bool
 	// inner is the inner core by the table, and steadyInner by the size that is remembered. Between
 	// them an owner keeps its place and no other gains one, or every death would set off copying.
 	inner, steadyInner uint64
 	// candidates are those outside crowds, nearest first, this peer included.
 	candidates []transport.Contact
-	// inCore are the others that should hold the shard for lying in its core, in a crowd or not.
+	// region has the others that should hold the shard for lying in its region, in a crowd or not.
 	// crowded are those in crowds, which are asked to hold it if the candidates are too few.
-	inCore, crowded []transport.Contact
+	region, crowded []transport.Contact
+	// beyond has the nearest peer of each host after the region's, up to twice their number. This peer may be one.
+	beyond []transport.Contact
 }
 
 // updateNeighbourhood brings a shard's neighbourhood up to date.
@@ -67,8 +71,8 @@ func (p *Planner) look(s *shard, count int) {
 		n.crowds = placement.FindAgreedCrowds(distances, p.peers)
 	}
 	n.inner, n.steadyInner = n.crowds.InnerCore(shell), n.crowds.InnerCore(p.radius)
-	n.core = max(n.inner, placement.Core(p.radius))
-	n.candidates, n.inCore, n.crowded = n.candidates[:0], n.inCore[:0], n.crowded[:0]
+	p.findRegion(n, near, distances)
+	n.candidates, n.crowded = n.candidates[:0], n.crowded[:0]
 	lastShell := distances[len(distances)-1] / shell
 	for i, c := range near {
 		if !n.complete && distances[i]/shell+1 >= lastShell {
@@ -79,8 +83,25 @@ func (p *Planner) look(s *shard, count int) {
 		} else if c != p.Self {
 			n.crowded = append(n.crowded, c)
 		}
-		if distances[i] <= placement.Core(p.radius) && c != p.Self {
-			n.inCore = append(n.inCore, c)
+	}
+}
+
+// findRegion sorts the nearest peers, which are at some distances, into a neighbourhood's region and the hosts beyond.
+func (p *Planner) findRegion(n *neighbourhood, near []transport.Contact, distances []uint64) {
+	radius := p.Region.Radius(p.size.Observe(p.peers, p.now.Sub(0)))
+	region, wider := way.NewRegion(p.Region.Hosts, radius), way.NewRegion(2*p.Region.Hosts, radius)
+	n.edge, n.within, n.region, n.beyond = max(n.inner, radius), false, n.region[:0], n.beyond[:0]
+	for i, c := range near {
+		switch distance := distances[i]; {
+		case wider.EndsBefore(distance):
+			return
+		case !wider.Admit(distance, p.Overlay.Host(c)):
+		case !region.Admit(distance, p.Overlay.Host(c)):
+			n.beyond = append(n.beyond, c)
+		case c == p.Self:
+			n.edge, n.within = max(n.edge, distance), true
+		default:
+			n.edge, n.region = max(n.edge, distance), append(n.region, c)
 		}
 	}
 }

@@ -34,13 +34,15 @@ type Notice struct {
 	// Sound says, for each partner's address, whether it passes audits and has no strike.
 	Sound  map[netip.AddrPort]bool
 	Counts Counts
-	// Settled says that it has most of three quarters of the shards that it owns, so clients may count on it.
+	// Settled says that it has most of three quarters of the shards that it owns, spare copies aside, so clients may count on it.
 	// One that owns none is settled if it has room, as all are before a network is loaded.
 	Settled bool
 	// Loading says that a backfill is writing to the peer, or to most of its partners, so an item that nobody has may be on its way. No plan depends on it.
 	Loading bool
 	// Level says which mirrors it offers.
 	Level hint.Level
+	// Spares says that it has filled the spare copies of its regions.
+	Spares bool
 	// Status changes whenever the peer's summary does, and never to an earlier value.
 	Status uint64
 }
@@ -84,7 +86,7 @@ type Standing struct {
 	State custody.State
 	// Likely counts the hosts that seem to have it.
 	Likely int
-	// Followed says that it is a mirror which hints lead clients to, and that an owner is known to have all of it.
+	// Followed says that clients need no pointer to it: it is a mirror that hints lead them to and an owner has all of it, or a spare copy beside eight others.
 	Followed bool
 	// Behind says that a partner may have items of it that the peer is going to pull.
 	Behind bool
@@ -161,25 +163,25 @@ func (p *Planner) isLoading() bool {
 // announce fills in the notice, but for its spare room.
 func (p *Planner) announce() {
 	n := Notice{Grain: p.grain, Loading: p.isLoading(), Shards: make([]Standing, 0, len(p.shards)), Spare: p.ready.Notice.Spare, Accepts: ^uint64(0), Counts: p.counts}
-	c, far, whole := &n.Counts, 0, 0
+	c, far, whole, spare := &n.Counts, 0, 0, 0
 	var fewest *shard
 	count := func(s *shard) {
 		if c.Shards++; fewest == nil || cmp.Or(trueFirst(!p.isNew(s), !p.isNew(fewest)), cmp.Compare(s.reported, fewest.reported)) < 0 {
 			fewest, c.FewestCopies = s, s.reported
 		}
 	}
-	n.Level, c.MirrorsDue = p.mirrors.offered, p.mirrors.missing
+	n.Level, n.Spares, c.MirrorsDue = p.mirrors.offered, p.mirrors.spares, p.mirrors.missing
 	c.Obstacle, n.Hosts, n.Retired = p.obstacle(), p.extent.known.contacts(), p.extent.retired.contacts()
 	c.Retiring, c.CutOff, c.Partners = p.local.Retiring, p.partition.cutOff() && !p.before(p.partition.drawnAt.Add(urgentPatience)), len(p.ready.Watch)
 	for _, s := range p.shards {
 		if s.state.Claim() != custody.Surplus || s.held.any() {
-			n.Shards = append(n.Shards, Standing{s.id, s.state.Claim(), s.likely, s.followed && s.state == custody.Mirror && s.choice != nil, s.behind})
+			n.Shards = append(n.Shards, Standing{s.id, s.state.Claim(), s.likely, s.needsNoPointer(), s.behind})
 		}
 		switch {
 		case s.state.Owns():
 			c.Copies[min(s.reported, item.Copies)]++
 			c.Unchecked += int(bit(s.reported < item.Copies && p.mayHaveMore(s)))
-			whole += int(bit(s.mostHere))
+			whole, spare = whole+int(bit(s.mostHere && !s.isSpare())), spare+int(bit(s.isSpare()))
 			count(s)
 		case s.state == custody.Mirror:
 			c.countMirror(s)
@@ -226,6 +228,6 @@ func (p *Planner) announce() {
 			q.failed, q.passed, p.ready.Passed = false, true, append(p.ready.Passed, q.Contact)
 		}
 	}
-	n.Settled, n.Status = (c.Shards > 0 || n.Spare > 0) && 4*whole >= 3*c.Shards, p.status.follow(p.digests(&n))
+	n.Settled, n.Status = (c.Shards > 0 || n.Spare > 0) && 4*whole >= 3*(c.Shards-spare), p.status.follow(p.digests(&n))
 	p.ready.Notice = n
 }

@@ -38,11 +38,11 @@ type nudging struct {
 	warnedAt Time
 	// nudgedUsAt is when it last nudged this peer, and warnedUsAt when it last did so for a loss.
 	nudgedUsAt, warnedUsAt Time
-	// declined is set once it has twice been nudged for lying in the core, and has not taken the shard.
+	// declined is set once it has twice been nudged for lying in the region, and has not taken the shard.
 	declined *refusal
 }
 
-// A refusal has the partner's status, and this peer's radius. The partner lacked ample room, or lay outside the core by its
+// A refusal has the partner's status, and this peer's radius. The partner lacked ample room, or lay outside the region by its
 // own estimate. It is left alone until one of those changes, since each nudge has it watch and audit all the owners.
 type refusal struct{ status, radius uint64 }
 

@@ -34,20 +34,47 @@ func (p *Planner) farthestFirst(shards []*shard) []*shard {
 	return shards
 }
 
-// room returns the bytes that all shards may share, and those that will be left
-// once the owned ones are whole and what can go has gone.
-func (p *Planner) room() (all, unpromised int64) {
-	all, unpromised = p.local.Free, p.local.Free
+// isSpare reports whether this peer owns a shard only for lying in its region.
+func (s *shard) isSpare() bool { return s.state.Owns() && s.duty == placement.InRegion }
+
+// A room is what a peer's disk offers, in bytes.
+type room struct {
+	// all is what the shards may share.
+	all int64
+	// unpromised will be left once the owned shards are whole and what can go has gone.
+	unpromised int64
+	// yieldable is promised to spare copies that could go too, if a place needed it.
+	yieldable int64
+}
+
+// leftFor returns the room that a further shard could have.
+func (r *room) leftFor(duty placement.Duty) int64 {
+	if duty == placement.Chosen {
+		return r.unpromised + r.yieldable
+	}
+	return r.unpromised
+}
+
+func (p *Planner) room() room {
+	r := room{all: p.local.Free, unpromised: p.local.Free}
 	for _, s := range p.shards {
 		held := s.held.All.Bytes()
-		if all += held; s.state.Owns() {
-			unpromised -= s.size - held
+		if r.all += held; s.state.Owns() {
+			r.unpromised -= s.size - held
 		} else if s.redundant || s.state == custody.Mirror {
-			unpromised += held
+			r.unpromised += held
+		}
+		if s.isSpare() && s.redundant {
+			r.yieldable += s.size
+		} else if s.isSpare() {
+			r.yieldable += s.size - held
 		}
 	}
-	return all, unpromised
+	return r
 }
+
+// isPrepaid reports whether a spare copy's room is set aside already, as a first mirror's.
+func (s *shard) isPrepaid() bool { return s.duty == placement.InRegion && s.choice.isFirst() }
 
 // needs lists the shards that compete for room. A peer that has promised
 // too much gives up the parts that it cannot complete, if they could go at once.
@@ -57,7 +84,7 @@ func (p *Planner) needs(overbooked bool) []placement.Need {
 	for _, s := range p.shards {
 		held := s.held.All.Bytes()
 		lacking := s.size - held + (s.size-held)/blobShare
-		if !p.isNeeded(s) || overbooked && !s.whole && lacking > p.local.Free && p.isOutlasted(s, p.ownPart(s)) {
+		if !p.isNeeded(s) || s.isPrepaid() || overbooked && !s.whole && lacking > p.local.Free && p.isOutlasted(s, p.ownPart(s)) {
 			continue
 		}
 		needs = append(needs, placement.Need{
@@ -70,35 +97,35 @@ func (p *Planner) needs(overbooked bool) []placement.Need {
 
 // allot decides which shards this peer owns, given its duties and its room.
 func (p *Planner) allot() {
-	room, unpromised := p.room()
-	kept, spare := placement.Fit(p.needs(unpromised < 0), room, p.local.Capacity)
+	room := p.room()
+	kept, spare := placement.Fit(p.needs(room.leftFor(placement.Chosen) < 0), room.all, p.local.Capacity, p.mirrors.reserved)
 	fits := make(map[item.Shard]bool, len(kept))
 	for _, need := range kept {
 		// Surplus that cannot go yet is no room for a new shard.
 		s, _ := p.find(need.Shard)
 		if lacking := need.Size - s.held.All.Bytes(); !need.Taken && lacking > 0 {
-			if lacking > unpromised {
+			if lacking > room.leftFor(need.Duty) {
 				continue
 			}
-			unpromised -= lacking
+			room.unpromised -= lacking
 		}
 		fits[need.Shard] = true
 	}
 	for _, s := range p.shards {
-		switch {
-		case !fits[s.id] && p.mustStandIn(s):
+		switch fit := fits[s.id] || s.isPrepaid(); {
+		case !fit && p.mustStandIn(s):
 			p.apply(s, custody.StandInNeeded)
-		case !p.isNeeded(s), s.duty == placement.InCore && !fits[s.id] && s.choice != nil: // a mirror may use room that the core may not
+		case !p.isNeeded(s), s.duty == placement.InRegion && !fit && s.choice != nil: // the mirror's level has room for it
 			if p.apply(s, custody.Displaced); s.choice != nil {
 				p.wantMirror(s)
 			}
-		case p.local.Faulty && p.keepsThroughFault(s), !p.local.Faulty && fits[s.id]:
+		case p.local.Faulty && p.keepsThroughFault(s), !p.local.Faulty && fit:
 			p.apply(s, custody.Placed)
 		default:
 			p.apply(s, custody.NoRoom)
 		}
 	}
-	if spare = max(min(spare, unpromised), 0) / (blobShare + 1) * blobShare; p.local.leaving() || p.local.Faulty {
+	if spare = max(min(spare, room.leftFor(placement.Chosen)), 0) / (blobShare + 1) * blobShare; p.local.leaving() || p.local.Faulty {
 		spare = 0
 	}
 	// Three significant bits, so that the status does not change with every byte stored.

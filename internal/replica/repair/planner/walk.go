@@ -12,9 +12,6 @@ import (
 )
 
 const (
-	// maxReserves is how many newcomers beyond the core are left without a shard
-	// until it loses a holder. With more, clients would not find the holders at once.
-	maxReserves = 2
 	// A walk watches maxPassed of the peers that it passes over. It goes by its
 	// memory of further ones, so that any number of full peers costs no pings.
 	maxPassed = 4 * item.Copies
@@ -30,9 +27,8 @@ type walker struct {
 	hosts hostSet
 	// want is how many should have the shard now. Fewer than eight do while silent holders are waited for.
 	want int
-	// passed counts the peers that got no place, laggards those of them that ran
-	// out of time, and reserves those that were not needed.
-	passed, laggards, reserves int
+	// passed counts the peers that got no place, and laggards those of them that ran out of time.
+	passed, laggards int
 	// declined counts the laggards that have not begun.
 	declined int
 	// unsure says that a place has gone to a peer of which nothing is known yet.
@@ -42,7 +38,7 @@ type walker struct {
 // wants reports whether the next place is to be filled now.
 func (w *walker) wants() bool { return w.hosts.len < w.want || w.want >= item.Copies }
 
-// walk finds the peers on which a shard belongs, which are eight hosts and all in its core, and this peer's own duty.
+// walk finds the peers on which a shard belongs, which are eight hosts and all in its region, and this peer's own duty.
 func (p *Planner) walk(s *shard) {
 	w, placed, pastBound := walker{want: p.hostsFor(s)}, false, p.pastBound()
 	s.places = s.places[:0]
@@ -50,10 +46,10 @@ func (p *Planner) walk(s *shard) {
 	for ; ; i++ {
 		c, ok := p.candidate(s, i)
 		// Places that are kept for the silent send the walk no further, or a partition would have every peer meet and audit new ones.
-		if !ok || w.hosts.len >= max(w.want, item.Quorum) && s.point^uint64(c.ID) > s.near.core && (w.hosts.len >= item.Copies || i >= s.walked) {
+		if !ok || w.hosts.len >= max(w.want, item.Quorum) && s.point^uint64(c.ID) > s.near.edge && (w.hosts.len >= item.Copies || i >= s.walked) {
 			break
 		}
-		if w.hosts.len >= max(w.want, item.Copies) && !p.hasCorePlace(s, c) || c == p.Self && pastBound {
+		if w.hosts.len >= max(w.want, item.Copies) && !p.hasRegionPlace(s, c) || c == p.Self && pastBound {
 			continue
 		}
 		if c == p.Self {
@@ -65,21 +61,23 @@ func (p *Planner) walk(s *shard) {
 		}
 	}
 	s.walked = i
-	inCore := s.near.inCore
+	region := s.near.region
 	if p.local.Filling { // a backfill goes no further than the radius, and the rest waits until it is over
-		inCore = inCore[:sort.Search(len(inCore), func(i int) bool { return s.point^uint64(inCore[i].ID) > p.radius })]
+		region = region[:sort.Search(len(region), func(i int) bool { return s.point^uint64(region[i].ID) > p.radius })]
 	}
 	if w.unsure && (s.urgent() || w.passed >= item.Copies) {
 		p.lookAhead(s, i, min(w.passed, maxPassed))
 	} else if p.local.Filling { // a bridge gives these what the owners are slow to take, so their deaths matter
-		p.lookAhead(s, max(i, min(len(inCore)+1, placement.MaxInRadius)), item.Quorum-1)
+		p.lookAhead(s, max(i, min(len(region)+1, placement.MaxInRadius)), item.Quorum-1)
 	}
 	needed := min(w.want, item.Copies)
 	ranOut := w.hosts.len < needed
 	s.homeless = ranOut && p.hostsWithRoom(s, w.hosts) < needed
-	if p.ask(s, p.inTurn(inCore), placement.MaxInCore, 0); ranOut {
+	if p.ask(s, p.inTurn(region), placement.MaxInRegion, 0); ranOut {
 		p.ask(s, s.near.crowded, placement.MaxInRadius, maxPassed)
 	}
+	p.overflow(s)
+	inRegion := s.near.within || p.takesOverflow(s)
 	for _, t := range s.candidates {
 		if t.met != p.round && t.placed { // one that has run out of time gets no more if the walk returns to it
 			t.placed, t.waitingSince = false, 0
@@ -89,19 +87,19 @@ func (p *Planner) walk(s *shard) {
 		p.widen(s, s.inviter)
 	}
 	p.watchDisplaced(s)
-	if p.judgeDuty(s, placed); pastBound {
+	if p.judgeDuty(s, placed, inRegion); pastBound {
 		s.duty = placement.None
 	}
 	p.concedeCrowds(s, w.declined)
 }
 
-// hasCorePlace reports whether a peer has a place however many are nearer. Past the inner core a peer may decline
+// hasRegionPlace reports whether a peer has a place however many are nearer. Past the inner core a peer may decline
 // a shard for want of ample room, so nobody waits for it: it has its place once it owns the shard.
-func (p *Planner) hasCorePlace(s *shard, c transport.Contact) bool {
+func (p *Planner) hasRegionPlace(s *shard, c transport.Contact) bool {
 	switch distance := s.point ^ uint64(c.ID); {
 	case c == p.Self && distance <= (placement.Crowds{}).InnerCore(p.radius): // or a crowd could drive it out
 		return true
-	case distance > s.near.core || s.near.crowds.Has(distance):
+	case distance > s.near.edge || s.near.crowds.Has(distance):
 		return false
 	case distance <= s.near.steadyInner:
 		return true
@@ -130,10 +128,10 @@ func (p *Planner) watchDisplaced(s *shard) {
 	}
 }
 
-// inTurn leaves out the farthest of a core's peers that have had their turn to be asked. So a crowd at its edge keeps no nearer peer out for good.
-func (p *Planner) inTurn(inCore []transport.Contact) []transport.Contact {
-	turns := max((len(inCore)+placement.MaxInCore-1)/placement.MaxInCore, 1)
-	return inCore[:len(inCore)-int(p.now.Sub(p.startedAt)/recordLife)%turns*placement.MaxInCore]
+// inTurn leaves out the farthest of a region's peers that have had their turn to be asked. So a crowd at its edge keeps no nearer peer out for good.
+func (p *Planner) inTurn(region []transport.Contact) []transport.Contact {
+	turns := max((len(region)+placement.MaxInRegion-1)/placement.MaxInRegion, 1)
+	return region[:len(region)-int(p.now.Sub(p.startedAt)/recordLife)%turns*placement.MaxInRegion]
 }
 
 // ask has the farthest so many of some peers nudged to hold a shard, without a place.
@@ -172,11 +170,6 @@ func (p *Planner) visit(s *shard, t *candidate, w *walker) {
 		w.passed++
 		return
 	}
-	if w.reserves < maxReserves && p.inReserve(s, t, w.want) {
-		t.placed, t.waitingSince = false, 0
-		w.reserves++
-		return
-	}
 	if w.wants() {
 		t.asked = p.round
 	}
@@ -197,11 +190,6 @@ func (p *Planner) visit(s *shard, t *candidate, w *walker) {
 	t.stale = t.stale || s.urgent() && !t.whole && (t.owns() || t.nudges > 0)
 }
 
-// inReserve reports whether a peer would have to copy a shard that has all its holders without it.
-func (p *Planner) inReserve(s *shard, t *candidate, want int) bool {
-	return s.kept >= want && t.claim == nil && s.distance(t.partner) > s.near.core && !t.failing() && (t.summary == nil || s.fits(t))
-}
-
 func (s *shard) fits(t *candidate) bool { return t.summary.Spare > s.size }
 
 // judgePlace reports whether a peer holds a shard or can be expected to soon, and starts or stops the clock on it.
@@ -216,7 +204,7 @@ func (p *Planner) judgePlace(s *shard, t *candidate, w *walker) bool {
 	case t.owns() && t.whole:
 		t.waitingSince = 0
 		return true
-	case t.waitingSince == 0 && t.declined != nil: // that was only the core
+	case t.waitingSince == 0 && t.declined != nil: // that was only a spare copy
 		t.waitingSince, t.nudges, t.nextNudge, t.declined = p.now, 0, 0, nil
 	case t.waitingSince == 0, known && !t.owns() && t.nudges == 0: // its time runs from the first nudge
 		t.waitingSince = p.now
@@ -292,14 +280,14 @@ func (p *Planner) lookAhead(s *shard, from, count int) {
 //
 // A peer that was nudged, or has begun, does not wait for nearer peers that might
 // take the shard: whoever nudged it has done that. It counts only those that have.
-func (p *Planner) judgeDuty(s *shard, placed bool) {
+func (p *Planner) judgeDuty(s *shard, placed, inRegion bool) {
 	distance := s.point ^ uint64(p.Self.ID)
 	committed := s.state.Owns() && !p.isSubstitute(s) || s.invitedUntil > p.now && !p.before(s.since.Add(checkTime))
 	switch heir := p.succeeds(s, distance); {
 	case placed, p.before(s.joinedUntil), committed && !p.displaced(s, distance):
 		s.duty = placement.Chosen
-	case distance <= placement.Core(p.radius), heir:
-		s.duty = placement.InCore
+	case inRegion, heir:
+		s.duty = placement.InRegion
 	default:
 		s.duty = placement.None
 	}
@@ -324,7 +312,7 @@ func (p *Planner) displaced(s *shard, distance uint64) bool {
 			nearer.add(t.host)
 		}
 	}
-	return nearer.len >= item.Copies && !p.hasCorePlace(s, p.Self) || nearer.has(p.host)
+	return nearer.len >= item.Copies && !p.hasRegionPlace(s, p.Self) || nearer.has(p.host)
 }
 
 // suffices reports whether a nearer owner's copy makes this peer's needless: it is complete, or may soon be.

@@ -46,7 +46,7 @@ func TestARetirementDoesNotWaitAgainForAHolderThatItCouldDoWithout(t *testing.T)
 		c := newScene()
 		c.add(200)
 		c.add(200)
-		c.local.Retiring, c.s.state, c.s.near.core = true, custody.Counted, 100
+		c.local.Retiring, c.s.state, c.s.near.edge = true, custody.Counted, 100
 		c.others(func(t *candidate) { t.testimony = &testimony{shown: c.s.held.All, shownAt: c.now, summoned: true} })
 		if places := c.s.places; away {
 			c.t.liveness, c.s.places = silent, places[1:]

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/audit"
 	"github.com/larchain/tracewell/internal/replica/holdings"
@@ -119,8 +120,9 @@ func TestEveryScarceShardIsRescuedInTime(t *testing.T) {
 		options
 		onceFailed []uint64
 	}{
-		"among liars":  {options{peers: 100, shardBits: 7, bundleSize: 170_000, liars: 0.2}, nil},
-		"heavy shards": {heavyShards, lateSeeds},
+		"among liars":   {options{peers: 100, shardBits: 7, bundleSize: 170_000, liars: 0.2}, nil},
+		"whole regions": {options{peers: 100, shardBits: 5, bundleSize: 170_000, liars: 0.2, region: way.Whole}, nil},
+		"heavy shards":  {heavyShards, lateSeeds},
 	} {
 		t.Run(name, func(t *testing.T) {
 			each(t, 4, c.options, func(t *testing.T, w *world) {

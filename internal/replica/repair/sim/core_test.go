@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/placement"
 	"github.com/larchain/tracewell/internal/replica/repair/custody"
@@ -95,13 +96,13 @@ func (w *world) joinAt(shard item.Shard, steps float64) *node {
 	return w.join(s)
 }
 
-func TestANewcomerAnywhereInTheCoreGetsTheShard(t *testing.T) {
+func TestANewcomerAnywhereInTheRegionGetsTheShard(t *testing.T) {
 	for name, c := range map[string]struct {
 		crowd int
 		steps float64
-	}{"at its edge": {0, 10}, "nearer than a hundred of one owner's": {100, 0.01}} {
+	}{"at its edge": {0, 15.5}, "nearer than a hundred of one owner's": {100, 0.01}} {
 		t.Run(name, func(t *testing.T) {
-			each(t, 2, options{peers: 200, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
+			each(t, 2, options{peers: 200, shardBits: 3, bundleSize: 20_000, region: way.Whole}, func(t *testing.T, w *world) {
 				const shard = 5
 				for i := range item.Copies {
 					w.joinAt(shard, 0.5*float64(1+i))
@@ -117,13 +118,13 @@ func TestANewcomerAnywhereInTheCoreGetsTheShard(t *testing.T) {
 	}
 }
 
-func TestACrowdAtTheCoresEdgeOnlyDelaysANewcomer(t *testing.T) {
+func TestACrowdAtTheRegionsEdgeOnlyDelaysANewcomer(t *testing.T) {
 	each(t, 1, options{peers: 200, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		const shard = 5
 		for i := range item.Copies {
 			w.joinAt(shard, 0.5*float64(1+i))
 		}
-		w.surround(shard, placement.MaxInCore*5/4, 1, honest)
+		w.surround(shard, placement.MaxInRegion*5/4, 1, honest)
 		w.run(repairTime)
 		newcomer := w.joinAt(shard, 0.01)
 		if w.run(20 * time.Minute); newcomer.has(shard) != firstItems {

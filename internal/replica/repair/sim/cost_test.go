@@ -3,21 +3,26 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/way"
 )
 
-// mustCostAtMost lets some time pass, and fails if any item is copied, or a peer makes more polls or audits than so many on average.
+// mustCostAtMost lets some time pass, and fails if any item is copied, or a peer makes more polls or audits than so many for every 20 of its partners.
 func (w *world) mustCostAtMost(t *testing.T, span time.Duration, polls, audits int) {
 	t.Helper()
 	w.polls, w.audits, w.pulled = 0, 0, 0
 	w.run(span)
-	if w.pulled > 0 || w.polls > polls*w.peers || w.audits > audits*w.peers {
+	partners := 0
+	for _, n := range w.nodes {
+		partners += len(n.watch)
+	}
+	if w.pulled > 0 || w.polls > polls*partners/20 || w.audits > audits*partners/20 {
 		t.Fail()
 	}
-	t.Logf("%d bytes were copied, with %d polls and %d audits for each peer", w.pulled, w.polls/w.peers, w.audits/w.peers)
+	t.Logf("%d bytes were copied, with %d polls and %d audits for each peer, which has %d partners", w.pulled, w.polls/w.peers, w.audits/w.peers, partners/w.peers)
 }
 
-// Each peer has about 20 partners.
-var hundredPeers = options{peers: 100, shardBits: 7, bundleSize: 20_000}
+var hundredPeers = options{peers: 100, shardBits: 7, bundleSize: 20_000, region: way.Whole}
 
 func TestAPartitionOfHalfAMinuteCostsLittle(t *testing.T) {
 	each(t, 4, hundredPeers, func(t *testing.T, w *world) {

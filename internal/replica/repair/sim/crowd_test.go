@@ -87,7 +87,7 @@ func TestLiarsThatDeclinePlacesHideNoPlainCrowd(t *testing.T) {
 	})
 }
 
-func TestAPeerThatDeclinedTheCoreIsAskedAgainOnlyOnceItHasRoom(t *testing.T) {
+func TestAPeerThatDeclinedASpareCopyIsAskedAgainOnlyOnceItHasRoom(t *testing.T) {
 	each(t, 2, options{peers: 200, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		const shard = 3
 		for i := range item.Copies {

@@ -14,6 +14,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/replica/repair/custody"
@@ -78,7 +79,7 @@ func (n *node) heed(ready planner.Ready) {
 // advertise brings every table's hint of a node up to date. Two accusers are believed.
 func (n *node) advertise() {
 	h := n.Own()
-	h.Settled, h.Level, h.Failing = n.notice.Settled, n.notice.Level, len(n.accusers) >= 2
+	h.Settled, h.Spares, h.Level, h.Failing = n.notice.Settled, n.notice.Spares, n.notice.Level, len(n.accusers) >= 2
 	if h != n.hint {
 		n.hint = h
 		n.w.hints++
@@ -103,16 +104,21 @@ func (n *node) mirrors(shard item.Shard) bool {
 	return n.standing(shard).State == custody.Mirror
 }
 
-// expected returns the mirrors that a client would ask for a shard.
-func (w *world) expected(shard item.Shard) (nodes []*node) {
+// listed returns the peers that a client would ask for a shard as its mirrors. Some own it, as a spare copy.
+func (w *world) listed(shard item.Shard) (nodes []*node) {
 	client := &node{w: w}
 	durable, mirrors := hint.Holders(client.Walk(w.shardBits.Point(shard), hint.Depth), client.Host)
-	for _, e := range append(durable, mirrors...) {
-		if n := w.byID[e.ID]; e.Level > 0 && n.notice.Standing(shard).State != custody.Owned {
+	for i, e := range append(durable, mirrors...) {
+		if n := w.byID[e.ID]; e.Level > 0 && (i >= len(durable) || n.notice.Standing(shard).State != custody.Owned) {
 			nodes = append(nodes, n)
 		}
 	}
 	return nodes
+}
+
+// expected returns those of them that are only mirrors.
+func (w *world) expected(shard item.Shard) []*node {
+	return slices.DeleteFunc(w.listed(shard), func(n *node) bool { return n.notice.Standing(shard).State == custody.Owned })
 }
 
 // twiceMirrored draws a shard that has two expected mirrors at least.
@@ -124,10 +130,10 @@ func (w *world) twiceMirrored() item.Shard {
 	}
 }
 
-// lacking counts the expected mirrors that do not have all of their shard, and all of them.
+// lacking counts the listed mirrors that do not have all of their shard, and all of them.
 func (w *world) lacking() (lacking, all int) {
 	for shard, r := range w.shards {
-		for _, n := range w.expected(item.Shard(shard)) {
+		for _, n := range w.listed(item.Shard(shard)) {
 			if all++; n.has(item.Shard(shard)) != r.published {
 				lacking++
 			}
@@ -146,10 +152,14 @@ func (w *world) requireMirrors(t *testing.T) {
 var mirrored = options{peers: 200, shardBits: 8, bundleSize: 20_000, spread: true}
 
 func TestMirrorsAreWhereClientsExpectThemAndStayCurrent(t *testing.T) {
-	each(t, 1, mirrored, func(t *testing.T, w *world) {
+	o := mirrored
+	o.region = way.Whole
+	each(t, 1, o, func(t *testing.T, w *world) {
 		w.requireMirrors(t)
-		_, expected := w.lacking()
-		kept, watched := 0, 0
+		kept, expected, watched := 0, 0, 0
+		for shard := range w.shards {
+			expected += len(w.expected(item.Shard(shard)))
+		}
 		for _, n := range w.nodes {
 			kept, watched = kept+n.notice.Counts.Mirrors, watched+len(n.watch)
 			if c := n.notice.Counts; c.MirrorsDue > 0 || c.Behind > 0 {
@@ -451,6 +461,9 @@ func TestTheSuccessorOfAMirrorThatHasLeftDoesNotWait(t *testing.T) {
 		for gone.die(); slices.Contains(w.table, gone.Contact); {
 			w.run(time.Second)
 		}
+		for _, n := range w.nodes { // a far peer would see the table's change only at its next routine plan
+			n.planSoon(0)
+		}
 		w.run(30 * time.Second)
 		w.requireMirrors(t)
 	})
@@ -505,7 +518,7 @@ func TestUpkeep(t *testing.T) {
 		for _, spread := range []bool{false, true} {
 			t.Run(fmt.Sprintf("shape %v, mirrors %v", shape, spread), func(t *testing.T) {
 				t.Parallel()
-				w := newWorld(options{seed: *firstFlag, peers: 160, shardBits: 7, bundleSize: 20_000, spread: spread})
+				w := newWorld(options{seed: *firstFlag, peers: 160, shardBits: 7, bundleSize: 20_000, spread: spread, region: way.Whole})
 				for _, n := range slices.Clone(w.nodes) {
 					w.doom(n, shape, true)
 				}

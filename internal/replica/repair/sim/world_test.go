@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
@@ -56,6 +57,8 @@ type options struct {
 	codeSize int64
 	// grained gives the network [fineSharding], so that each peer chooses a grain. It needs shardBits of 6 at most.
 	grained bool
+	// region is as wide as [peertest.Narrow] if it is zero, for the same reasons.
+	region way.Width
 }
 
 // A world is a network of planners, and the clock that they share.
@@ -108,16 +111,27 @@ func (q *queue) Pop() any     { *q = (*q)[:len(*q)-1]; return nil }
 
 // newWorld returns a network that has been loaded, and has had time to settle.
 func newWorld(o options) *world {
+	w := emptyWorld(o)
+	for range o.peers {
+		w.join(w.draw())
+	}
+	w.load()
+	return w
+}
+
+func emptyWorld(o options) *world {
 	w := &world{
 		options: o, random: rand.New(rand.NewPCG(o.seed, 1)), epoch: time.Unix(1e9, 0),
 		byID: map[transport.ID]*node{}, nearest: make([][]transport.Contact, o.shardBits.Count()), traced: *traceFlag,
 		sets: map[items]blockset.Set{},
 	}
 	w.shards = make([]shardRecord, o.shardBits.Count())
-	for range o.peers {
-		w.join(w.draw())
-	}
-	if o.blind > 0 {
+	return w
+}
+
+// load publishes every shard's first items, and lets the network settle.
+func (w *world) load() {
+	if w.blind > 0 {
 		w.reshuffle()
 	}
 	w.run(tableLag)
@@ -126,7 +140,6 @@ func newWorld(o options) *world {
 	}
 	w.run(5 * time.Minute)
 	w.pulled, w.repairs, w.rescues = 0, nil, nil
-	return w
 }
 
 func (w *world) time() time.Time { return w.epoch.Add(w.now) }
