@@ -46,9 +46,10 @@ func With(t *routing.Table, point uint64, self hint.Entry) []hint.Entry {
 func shortlist(t *routing.Table, walk []hint.Entry) []hint.Entry {
 	durable, mirrors := hint.Holders(walk, t.Host)
 	if len(durable) == item.Copies {
-		further := append(mirrors, spares(t, walk, slices.Concat(durable, mirrors))...)
+		list := slices.Concat(durable, mirrors)
+		list = append(list, spares(t, walk, list)...)
 		passed := slices.DeleteFunc(walk[:slices.Index(walk, durable[item.Copies-1])], func(e hint.Entry) bool { return e.Sound() })
-		list := slices.Concat(durable, further, passed[:min(len(passed), item.Copies)])
+		list = append(list, passed[:min(len(passed), item.Copies)]...)
 		return list[:min(len(list), LongestShortlist)]
 	}
 	var list []hint.Entry
