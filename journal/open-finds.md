@@ -63,7 +63,7 @@ The scripts are in `test/system/cases`.
 | --- | --- | --- |
 | `TestARestartOfEveryPeerCopiesNothing` | was 1 run in 50 to 100 | [a cause is fixed](bugs/queue-marks-a-peer-as-failing.md), with too few runs since to prove it |
 | `TestAPartitionOfHalfAMinuteCopiesNothing` | 1 of about 100 logged runs, and once more | In the logged run a peer's measured uplink moved late, and named a new mirror. That is not counted as due between its start and its source's audit, so the wait for mirrors ended early. The wait now outlasts that gap, with too few runs since to prove it. A hint that moves after the wait can still fail the test |
-| `TestAFullRegionSpillsIntoTheNext` | once in about 30 runs | [a cause that fits](bugs/receipt-for-a-mirror.md) is fixed. Since then its load has once passed its limit of 120 s. That is not traced: 40 further loads took 60 to 94 s, and 6 were stopped before their end |
+| `TestAFullRegionSpillsIntoTheNext` | was once in about 30 runs | [Two](bugs/receipt-for-a-mirror.md) [causes](bugs/mirror-on-a-larger-count.md) that fit a count of 7 copies are fixed, with too few runs since to prove it. Its load has once passed its limit of 120 s, which is not traced. Three loads since took 52 to 71 s, and the first blocks were stored after about 30 |
 | `TestALastCopyIsRescuedWhileAnEighthIsBeingReplaced` | twice in about 30 runs, and once since [the patrol is paced](bugs/patrol-of-large-heads.md) | that was in [its set-up](bugs/mirror-due-at-one-instant.md), which is replaced |
 | `TestAPeerThatCallsEveryoneNoticesItsOpenedPort` | was 3 of 667 runs | [The cause is fixed](bugs/one-liar-hides-an-opened-port.md) |
 | `TestFullAndDeadPeersArePassedOver` | was 1 run in 230; none of 360 since | [a cause is fixed](bugs/dead-dialer-holds-up-a-load.md). Its slowest run since took 18.4 s of 20 |

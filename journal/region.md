@@ -87,6 +87,7 @@ The fifth release against this change, which came together with repair as spare-
 So a peer spends two thirds more on pings, summaries and audits. The holders of spare copies could follow two owners, as mirrors do, and be watched by nobody. That was not tried.
 
 A plan goes through each holder of each shard, and both have grown by 1.6 times. The simulation's tests take about 2.7 times the CPU at the whole width. Its profile is flat, so nothing cheap was left to gain.
+The workloads with crowds of 150 and more spend most of their time in plans, and grow in the same way.
 
 ## What clients gain
 
@@ -131,3 +132,8 @@ At that width, 21 of 223 tests failed on a first run. Most were for their set-up
 | all other holders turn deniers | 1 seed of 21 had 4 copies after 45 s |
 | a backfill into shards that spare holders already own | they copy 40% of it by repair, while it runs |
 | every peer restarts | 33 to 43 audits for each, where there were 25, since it has more partners |
+
+The lab's workloads always run at the whole width. `small/aimed` twice kills all holders of an item but one, which at 17 a time was most of its 40 peers, and 2 of 352 requests were refused. It now has 64, so the same share dies.
+
+One draw of `TestASlowLastHolderNeedsOnlyItsLinesTime` took 147 s where 136 are allowed, at the former width. The slow holder was recruited for another last copy, and passed a batch of that on before its own.
+To let it pull no last copy while it has one would stop a network in which every line is slow, so that is left as it is.
