@@ -182,6 +182,21 @@ func TestAProofOfAbsenceMayOnlyEndBeforeTheTransactionsBlock(t *testing.T) {
 	}
 }
 
+func TestAProofThatEndsBeforeAStoredBlockIsStillARefusal(t *testing.T) {
+	for through, broken := range map[uint64]bool{6: false, 7: true} {
+		absent := asked(1, 2000, 5, func(r *record.Request) {
+			r.Block, r.Through, r.Digest, r.Refusal = 7, &through, "", string(query.NotFound)
+		})
+		entries := slices.Concat(absent, asked(2, 2000, 5, func(*record.Request) {}))
+		if r := compute(t, entries...); len(r.Broken) == 0 || r.RefusedStored != 1 || r.NotFoundStored != 1 {
+			t.Errorf("through %d: broken %q, with %d refused and %d not found", through, r.Broken, r.RefusedStored, r.NotFoundStored)
+		}
+		if r := compute(t, append([]record.Entry{fault(0, workload.Partition)}, entries...)...); len(r.Broken) > 0 != broken || r.NotFoundStored != 1 {
+			t.Errorf("through %d, in a partition: broken %q, with %d not found", through, r.Broken, r.NotFoundStored)
+		}
+	}
+}
+
 func TestCostsAreOfWarmTracesAndWhatPeersDoForThem(t *testing.T) {
 	cost := func(peers int, change func(*record.Request)) []record.Entry {
 		return asked(peers, 2000, 5, func(r *record.Request) {

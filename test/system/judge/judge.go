@@ -137,9 +137,9 @@ func (h history) complete() Verdict {
 
 // Probes judges the documented behaviours that were tried one by one.
 func Probes(events []record.Event) Verdict {
-	v := Verdict{Promise: "behaviour"}
+	v, orphans := Verdict{Promise: "behaviour"}, history{events: events}.orphans()
 	tried := each(events, func(e record.Event) *record.Probe { return e.Probe }, func(e record.Event, p record.Probe) {
-		if p.Problem != "" {
+		if p.Problem != "" && !orphans[p.Block] {
 			v.breach(e, "%s: %s", p.Name, p.Problem)
 		}
 	})

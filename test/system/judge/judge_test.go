@@ -51,6 +51,12 @@ func (r run) delay(name string, d time.Duration) { r[name].To = r[name].To.Add(d
 
 func (r run) refuse(name string) { r[name].Request.Outcome = record.Outcome{Refused: "unavailable"} }
 
+func (r run) deny(name string, through uint64) {
+	r[name].Request.Outcome = record.Outcome{Refused: "not_found", Through: &through}
+}
+
+func (r run) loseLocator() { r["probe"].Probe.Block, r["probe"].Probe.Problem = 7, "unavailable" }
+
 // during adds an event that spans another, on the same host.
 func (r run) during(name string, e record.Event) {
 	e.Host, e.From, e.To = r[name].Host, r[name].From, r[name].To
@@ -70,6 +76,14 @@ func TestADoctoredRecordBreaksJustItsPromise(t *testing.T) {
 		"a wrong answer, cut off":   {func(r run) { r["answer"].Request.Digest = "wrong"; r.during("answer", partition) }, "answers"},
 		"a malformed refusal":       {func(r run) { r["refusal"].Request.Outcome = record.Outcome{Malformed: "null"} }, "refusals"},
 		"not found, cut off":        {func(r run) { r["refusal"].Request.Refused = "not_found"; r.during("refusal", partition) }, "refusals"},
+		"absent through its block":  {func(r run) { r.deny("answer", 7); r.during("answer", partition) }, "refusals"},
+		"absent before it, cut off": {func(r run) { r.deny("answer", 6); r.during("answer", partition) }, ""},
+		"absent before it":          {func(r run) { r.deny("answer", 6) }, "available"},
+		"absent, and not mistyped":  {func(r run) { r.deny("refusal", 7) }, "refusals"},
+		"absent, and mistyped":      {func(r run) { r.deny("refusal", 7); r["refusal"].Request.Mistyped = true }, ""},
+		"mistyped, with no proof":   {func(r run) { r["refusal"].Request.Refused, r["refusal"].Request.Mistyped = "not_found", true }, "refusals"},
+		"a loss behind the index":   {func(r run) { r.loseLocator() }, "behaviour"},
+		"an orphan's locator":       {func(r run) { r.loseLocator(); r["stored"].Stored.Survivors = 0 }, ""},
 		"a late refusal":            {func(r run) { r.delay("refusal", 8*time.Second) }, "refusals"},
 		"a stalled machine":         {func(r run) { r.delay("refusal", 8*time.Second); r.during("refusal", record.Event{Stall: &struct{}{}}) }, ""},
 		"a stored block refused":    {func(r run) { r.refuse("answer") }, "available"},

@@ -134,6 +134,8 @@ type Wait struct {
 type Probe struct {
 	Name    string `json:"name"`
 	Problem string `json:"problem,omitempty"`
+	// Block, unless it is zero, is the stored block that the behaviour needs.
+	Block uint64 `json:"block,omitempty"`
 }
 
 // Done ends a host's record.
@@ -178,8 +180,11 @@ func (w *Writer) Add(e Event) {
 }
 
 // Probe records whether a documented behaviour held.
-func (w *Writer) Probe(name string, problem error) {
-	p := Probe{Name: name}
+func (w *Writer) Probe(name string, problem error) { w.ProbeBlock(name, 0, problem) }
+
+// ProbeBlock is [Writer.Probe] for a behaviour that is promised only while a stored block has an honest signer left.
+func (w *Writer) ProbeBlock(name string, block uint64, problem error) {
+	p := Probe{Name: name, Block: block}
 	if problem != nil {
 		p.Problem = problem.Error()
 	}

@@ -50,7 +50,7 @@ func (v *volunteer) sweep(ctx context.Context) error {
 				}
 			}
 			if hashed.block < root.Pin.Size {
-				v.log.Probe("a stored locator is kept", v.traceWithNoIndex(ctx, hashed))
+				v.log.ProbeBlock("a stored locator is kept", hashed.block, v.traceWithNoIndex(ctx, hashed))
 			}
 			return nil
 		})

@@ -23,8 +23,9 @@ type question struct {
 	args          []string
 	block         uint64
 	stored, sweep bool
-	// mistyped marks a hash that is in no block, and nullable a call that gives null for such a hash.
-	mistyped, nullable bool
+	mistyped      bool // its hash is in no block
+	// nullThrough is set for a call that may give null. That says that no block up to this one has the hash.
+	nullThrough *uint64
 }
 
 func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
@@ -73,7 +74,9 @@ func (h *host) draw(ctx context.Context, n notice, r *rand.Rand) (question, erro
 	case kind == 3:
 		q = question{call: drive.NewCall("eth_getBlockByHash", b.Hash, true), block: number}
 	case kind == 4 && len(b.Transactions) > 0:
-		q = question{call: drive.NewCall("eth_getTransactionReceipt", pick(r, b.Transactions...)), block: number, nullable: true}
+		if newest, err := h.gatewayNewest(ctx); err == nil { // without it, a null could not be judged
+			q = question{call: drive.NewCall("eth_getTransactionReceipt", pick(r, b.Transactions...)), block: number, nullThrough: &newest}
+		}
 	case kind <= 7 && len(b.Transactions) > 0 && stored:
 		q.args[2] = fmt.Sprintf("%d:%d", number, slices.Index(b.Transactions, q.args[2]))
 	}
@@ -100,18 +103,20 @@ func (h *host) offerLoad(ctx context.Context, news func() notice, end time.Time)
 	}
 }
 
+func (h *host) gatewayNewest(ctx context.Context) (uint64, error) {
+	var number string
+	if err := h.gatewayNode().Do(ctx, drive.NewCall("eth_blockNumber"), &number); err != nil {
+		return 0, err
+	}
+	return strconv.ParseUint(number, 0, 64)
+}
+
 // ask puts a question to this host's gateway.
 func (h *host) ask(ctx context.Context, q question) record.Outcome {
-	var newest uint64
-	if q.nullable {
-		var number string
-		_ = h.gatewayNode().Do(ctx, drive.NewCall("eth_blockNumber"), &number) // if it fails, so will the question
-		newest, _ = strconv.ParseUint(number, 0, 64)
-	}
 	return h.record(q, "gateway", drive.RefusalLimit, func() record.Outcome {
 		outcome := h.gatewayNode().Ask(ctx, q.call)
-		if q.nullable && outcome.Digest == drive.Null { // which says that no block up to the gateway's newest has the hash
-			return record.Outcome{Refused: "not_found", Message: "null", Through: &newest}
+		if q.nullThrough != nil && outcome.Digest == drive.Null {
+			return record.Outcome{Refused: "not_found", Message: "null", Through: q.nullThrough}
 		}
 		return outcome
 	})

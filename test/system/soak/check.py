@@ -3,7 +3,7 @@ import json, math, re, sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
-REASONS = ("too_recent", "unavailable", "invalid_proof", "too_large")
+REASONS = ("too_recent", "unavailable", "invalid_proof", "too_large", "not_found")
 DEADLINES = {"gateway": 8.5, "js": 8, "go": 10.5, "cli": 11, "verify": 11}  # each with some time for the driver
 PEAK_BYTES = {"peer": 60e6, "anchor": 60e6, "gateway": 512e6}
 REFUSED_SHARE = 0.001  # of requests for what is stored
@@ -12,8 +12,8 @@ HEALING_SECONDS = 10
 
 def absent_only_before(q):
     """All that the soak asks for exists, so `not_found` is true only of the blocks before its own."""
-    through = re.search(r"up to block (\d+)", q.get("why", ""))
-    return q["out"] == "not_found" and through and int(through[1]) < q["block"]
+    through = re.search(r"no transaction or block up to block (\d+)", q.get("why", ""))
+    return through and int(through[1]) < q["block"]
 
 
 def role(who):
@@ -94,6 +94,9 @@ class Check:
         times, refused = defaultdict(list), []
         for q in self.events["request"]:
             took, due = q["t"] - q["began"], (self.stored if kind(q) == "trace" else self.readable).get(q["block"], math.inf) < q["began"]
+            if q["out"] == "not_found" and not absent_only_before(q):  # no fault excuses that
+                self.broken["refusals are explicit and true"].append(q)
+                continue
             if self.hit(q["who"], q):
                 self.counts["requests during a fault of the client itself"][q["out"]] += 1
                 continue
@@ -101,7 +104,7 @@ class Check:
                 self.broken["replies come in time"].append(q)
             if q["out"] == "ok":
                 times[kind(q)].append(took)
-            elif q["out"] not in REASONS and not absent_only_before(q):
+            elif q["out"] not in REASONS:
                 self.broken["refusals are explicit and true"].append(q)
             elif not due:
                 self.counts["refused before it was confirmed"][q["out"]] += 1

@@ -21,6 +21,7 @@ for promise, *record in [
     ("an answer is the archive's", changed(events, answer_of("cli0"), bytes="0"), receipts),
     ("an answer is the archive's", changed(events, answer_of("js0"), value="0"), receipts),
     ("refusals are explicit and true", changed(events, answer_of("gateway0"), out="not_found"), receipts),
+    ("refusals are explicit and true", changed(events, answer_of("gateway0"), out="not_found", block=7, why="no transaction or block up to block 7"), receipts),
     ("replies come in time", changed(events, answer_of("gateway0"), began=0), receipts),
     ("no confirmed block is lost", changed(events, answer_of("gateway3"), out="unavailable"), receipts),
     ("no honest peer is banned", changed(events, lambda e: e["event"] == "bans", ids=[honest]), receipts),
