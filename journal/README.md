@@ -175,6 +175,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [review-of-attesters](review-of-attesters.md) | An outside check of asking the peers and of chain IDs: the upgrade, bans on a second history, and the tests that changed | |
 | [review-of-chains](review-of-chains.md) | An outside check of the seam, of Ethereum's bundles, and of the tests that changed with them | |
 | [review-of-live-signers](review-of-live-signers.md) | An outside check of the roll call and stocktake, of epochs as items, and of freshness, with verdicts on the changed tests | |
+| [review-of-searches](review-of-searches.md) | Searches and proofs of absence among liars, and the checkers that changed with them | |
 | [four-sites](four-sites.md) | Today against the first release on 100 machines, and against the first version | |
 | [fewer-parts](fewer-parts.md) | One copier of tables. The size of the core, what stopped a newcomer, and where the tests' time goes | |
 | [first-version](first-version.md) | The baseline | |
