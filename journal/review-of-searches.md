@@ -18,6 +18,8 @@ It read `VerifyAll`, the reader of proofs, the walk through the tables, paging, 
 
 `null` covers the newest final block *that the gateway knows*. With no bridge, or in a partition, a transaction in a later block is `null` too, as at any node that lags. Nothing tells that from a chain that has stopped, so the manual now says it.
 
+One short run of the outside check, with the mended judge, kept every promise about answers and refusals. It failed on repair, on a machine with seven times as many busy threads as cores: 5 of 133 blocks had 7 copies after 5 minutes. The cause was not traced.
+
 JavaScript, the page and Otterscan were not run.
 
 ## The changed tests
