@@ -35,7 +35,7 @@ func (a *Actor) testify(request []byte) []byte {
 // Shut returns a socket for a peer that says it is reachable, and is not. It takes
 // no request from an address that admits refuses, but the dials of its own check.
 func Shut(conn transport.Conn, admits func(netip.AddrPort) bool) transport.Conn {
-	return shutConn{conn, admits}
+	return &shutConn{conn, admits}
 }
 
 type shutConn struct {
@@ -43,7 +43,7 @@ type shutConn struct {
 	admits func(netip.AddrPort) bool
 }
 
-func (c shutConn) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
+func (c *shutConn) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
 	for {
 		n, from, err := c.Conn.ReadFromUDPAddrPort(b)
 		request := packet.Body(b[:max(n, 0)])
