@@ -6,7 +6,7 @@ The reviewer is a model that did not write these changes: [gateway-overload](gat
 
 **Problem.** 2,000 of them got a third of a core's capacity, where the fifth release gave them 71%. A prompt refusal brings the next request at once, so refusals took the processor. They also keep the line full, so 1,000 such callers kept up for good an overload that a flood had begun.
 
-**Decision.** The refusal of a request that was turned away is held for up to a second. All are let go when a newcomer needs a connection, unless that has been tried for a second and has not shortened the backlog. No exact answer is available: nothing in a request says whether its sender will wait.
+**Decision.** The refusal of a request that was turned away is held for up to a second. All are let go when a newcomer needs a connection, unless that has been tried for a second and has not shortened the backlog. If it empties the backlog, none is held for 3 s. No exact answer is available: nothing in a request says whether its sender will wait.
 
 | option | |
 | --- | --- |
@@ -15,18 +15,19 @@ The reviewer is a model that did not write these changes: [gateway-overload](gat
 | end the overload after a time | not built. A real flood would fill the backlog again each time |
 | **hold until the connections are needed** | below |
 
-`gatewaycpu -callers 2000 -loads 10,0.5 -length 12s`, on one core with 10 peers, the builds in turns. The machine's load was about 200.
+`gatewaycpu -callers 2000 -loads 10`, on one core with 10 peers, for 10 to 15 s each. The machine's load fell from 230 to 80 meanwhile. The second build took turns with the first, and later with the third.
 
-| share of what 32 callers get | before | with the hold |
-| --- | --- | --- |
-| 2,000 callers | 37, 34% | 73, 66% |
-| ten times capacity | 73, 70% | **58**, 73% |
-| slowest at ten times, s | 2.0, 2.3 | 2.7, 2.6 |
+| share of what 32 callers get | before | with the hold | and with the 3 s |
+| --- | --- | --- | --- |
+| 2,000 callers | 37, 34% | 73, 66, 61% | 67, 72% |
+| ten times capacity | 73, 70% | **58**, 73, **55**, 71, **61**% | 81, 79, 72, 76% |
+| slowest at ten times, s | 2.3 | 3.4 | 2.0 |
 
+The second build gave **87**, 113 and 101% at 1, 2 and 5 times capacity, in one run each. At half capacity, all was normal 0.6 and 1.2 s after a stall of 3 s.
 In a first run the peers had no priority over the machine's other work, and capacity fell to a quarter during each build's turn. It gave 37% and 57% for the callers, and 109% and 32% at ten times, which say little.
-Simulated, 1,000 callers get 528 refusals in 4 s, where they got 39,900.
+Simulated, 1,000 callers that are 10 ms away got 528 refusals in 4 s with the hold, and 39,900 without.
 
-**A wrong guess** was that refusals would be cheaper when sent in bursts. Ten times capacity gained nothing, may have lost a little, and still misses 90%. Where the system does not report its backlog, every newcomer lets the refusals go.
+**A wrong guess** was that refusals would be cheaper when sent in bursts. They were dearer, probably since each burst began with a newcomer, for whom connections were closed. Hence the 3 s. Ten times capacity still misses 90%. Where the system does not report its backlog, every newcomer lets the refusals go.
 
 ## Also found
 

@@ -6,7 +6,8 @@ import (
 )
 
 // longestHold bounds the refusals of callers that ask again at once to one a second for each connection.
-const longestHold = time.Second
+// When letting them go has emptied the backlog, none is held for a respite, since each such trial costs connections.
+const longestHold, respite = time.Second, 3 * time.Second
 
 // A brake holds an overload's refusals back until their connections are needed. Otherwise callers that ask again at once
 // would fill the processor with them. Nothing in a request tells those from callers that come at their own pace, who need
@@ -17,13 +18,18 @@ type brake struct {
 	// The backlog last began, shrank or was too long at easedAt, and had this length.
 	backlog int
 	easedAt time.Time
+	// emptiedAt is when it last ended.
+	emptiedAt time.Time
 }
 
 // hold delays the refusal of a request, unless that has had to wait for long already.
 func (b *brake) hold(arrival time.Time, stop <-chan struct{}) {
 	b.mu.Lock()
-	released := b.released
+	released, emptiedAt := b.released, b.emptiedAt
 	b.mu.Unlock()
+	if time.Since(emptiedAt) < respite {
+		return
+	}
 	select {
 	case <-released:
 	case <-stop:
@@ -36,6 +42,9 @@ func (b *brake) hold(arrival time.Time, stop <-chan struct{}) {
 func (b *brake) ease(backlog int, overrun bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if backlog == 0 && b.backlog > 0 {
+		b.emptiedAt = time.Now()
+	}
 	if overrun || b.backlog == 0 || backlog <= b.backlog*7/8 {
 		b.backlog, b.easedAt = backlog, time.Now()
 	}

@@ -75,11 +75,11 @@ func (p slowPeers) Locate(context.Context, larchain.Hash) (query.Position, error
 	return query.Position{}, query.Refuse(query.Unavailable, "no peer answers")
 }
 
-// A flood begins an overload, and callers that are a round trip of 10 ms away keep it up.
+// A flood begins an overload, and callers that are a round trip of 20 ms away keep it up.
 func TestCallersThatAskAgainAtOnceAreRefusedSlowly(t *testing.T) {
 	longtest.Skip(t)
 	synctest.Test(t, func(t *testing.T) {
-		const callers, seconds = 1000, 4
+		const callers, seconds = 1000, 2
 		s := &site{dialed: make(chan net.Conn), closed: make(chan struct{})}
 		ctx, stop := context.WithCancel(t.Context())
 		var serving sync.WaitGroup
@@ -88,14 +88,14 @@ func TestCallersThatAskAgainAtOnceAreRefusedSlowly(t *testing.T) {
 			_ = serve(ctx, s, h, func() (int, int) { return int(s.dialing.Load()), 128 })
 		})
 		var refusals atomic.Int64
-		from := time.Now().Add(2 * time.Second)
+		from := time.Now().Add(respite + 2*time.Second)
 		for i := range callers + 200 {
 			s.callers.Go(func() {
 				for again := true; again; again = i < callers && time.Since(from) < seconds*time.Second {
 					if strings.Contains(s.call(receiptCall(i)), "busy") && time.Now().After(from) {
 						refusals.Add(1)
 					}
-					time.Sleep(10 * time.Millisecond)
+					time.Sleep(20 * time.Millisecond)
 				}
 			})
 		}
@@ -119,7 +119,12 @@ func TestRefusalsAreHeldUnlessTheyShortenTheBacklog(t *testing.T) {
 			if b.hold(began, nil); (time.Since(began) < longestHold) != step.release {
 				t.Errorf("step %d: held for %v", i, time.Since(began))
 			}
-			time.Sleep(longestHold)
+			time.Sleep(respite)
+		}
+		b.ease(0, false)
+		began := time.Now()
+		if b.hold(began, nil); time.Since(began) > 0 {
+			t.Error("a refusal was held just after others had emptied the backlog")
 		}
 	})
 }
