@@ -59,7 +59,7 @@ func (c *anchorCmd) Run(ctx context.Context) error {
 			return fmt.Errorf("%s is unchanged: %d of %d hosts have an anchored peer, and it takes three quarters. Restart more peers with this file", c.Root, anchored, len(hosts))
 		}
 		next.Hosts = root.Hosts.WithAnchoring(root.Hosts.PeersPerHost(), root.Hosts.AnchorBits())
-		news = fmt.Sprintf("now counts only anchored peers, which %d of %d hosts have. Publish it, and restart the peers, bridges and gateways with it", anchored, len(hosts))
+		news = fmt.Sprintf("now counts only anchored peers, which %d of %d hosts have. Publish it, and restart the peers, bridges, gateways and node with it", anchored, len(hosts))
 	} else {
 		next.Hosts = root.Hosts.WithAnchoring(c.positions(root.Hosts, hosts), int(c.AnchorBits)).Lenient()
 		news = fmt.Sprintf("now tells peers to anchor, %d to a host. Publish it, restart the peers with it a few at a time, and run this command again", next.Hosts.PeersPerHost())

@@ -62,14 +62,14 @@ func nextKey(ctx context.Context, root *history.Root, old ed25519.PrivateKey, ad
 	return routing.FindKey(ctx, seed, root.Hosts.Position(addr), root.Hosts.AnchorBits())
 }
 
-// stayAnchored keeps the peer's key fit for its host, until ctx ends.
+// stayAnchored keeps the peer's key fit for its host, until ctx ends or the peer begins to retire.
 func (p *Peer) stayAnchored(ctx context.Context, cfg Config) {
 	select {
 	case <-p.now().member.Checked():
 	case <-ctx.Done():
 	}
 	var pace keyPace
-	for ; ctx.Err() == nil; _ = beat.Sleep(ctx, beat.Align(time.Second)) {
+	for ; ctx.Err() == nil && !p.retiring.Load(); _ = beat.Sleep(ctx, beat.Align(time.Second)) {
 		s := p.now()
 		addr, host := s.reachableAddr(), netip.Prefix{}
 		if addr.IsValid() && !fits(cfg.Root, s.key, addr) {
@@ -85,8 +85,7 @@ func (p *Peer) stayAnchored(ctx context.Context, cfg Config) {
 	}
 }
 
-// changeKey ends the session and begins one under a key, unless the peer has moved while that was being found.
-// It waits for a retirement to end, since the peer's proofs and others' promises are under the present key.
+// changeKey ends the session and begins one under a key, unless the peer has moved or begun to retire while that was being found.
 func (p *Peer) changeKey(ctx context.Context, cfg Config, key ed25519.PrivateKey) {
 	select {
 	case p.keyHeld <- struct{}{}:
@@ -96,7 +95,7 @@ func (p *Peer) changeKey(ctx context.Context, cfg Config, key ed25519.PrivateKey
 	}
 	old := p.now()
 	found, own := old.member.Finding(), old.member.Hint()
-	if !found.Addr.IsValid() || !fits(cfg.Root, key, found.Addr) {
+	if p.retiring.Load() || !found.Addr.IsValid() || !fits(cfg.Root, key, found.Addr) {
 		return
 	}
 	p.saveKey(cfg.FS, key)

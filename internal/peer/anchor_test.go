@@ -24,6 +24,7 @@ import (
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
@@ -187,6 +188,58 @@ func TestARunningPeerFollowsItsAddress(t *testing.T) {
 		}
 		if same, _ := peer.Secret(node.Disk.Clone()); !bytes.Equal(same, secret) {
 			t.Error("the secret by which its router knows it has changed")
+		}
+	})
+}
+
+// The folder has lost all but its identity, so the peer gives something up. Its new key is found while it retires.
+func TestAMovedPeerThatRetiresStillListsWhatItGaveUp(t *testing.T) {
+	t.Parallel()
+	longtest.Skip(t)
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t, 12, anchored, nil)
+		w.awaitAnchored(time.Minute, w.Live()...)
+		node := w.Nodes[11]
+		w.Kill(node)
+		identity, err := disk.ReadFile(node.Disk, "identity")
+		node.Disk, node.Contact.Addr = disktest.NewMem(), farFrom(node)
+		if err := errors.Join(err, disk.Replace(node.Disk, "identity", identity)); err != nil {
+			t.Fatal(err)
+		}
+		w.Start(node)
+		node.Peer.SetAbandon(true)
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Minute)
+		defer cancel()
+		if err := node.Peer.Retire(ctx); err != nil {
+			t.Fatal(err)
+		}
+		if time.Sleep(5 * time.Second); len(node.Peer.Abandoned()) == 0 {
+			t.Error("it lists nothing as given up")
+		}
+	})
+}
+
+func TestAPeerKnowsWhyItDoesNotCount(t *testing.T) {
+	t.Parallel()
+	longtest.Skip(t)
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t, 12, anchored, nil)
+		w.awaitAnchored(time.Minute, w.Live()...)
+		first, second := w.Nodes[10], w.Nodes[11]
+		second.Contact.Addr = netip.AddrPortFrom(first.Contact.Addr.Addr(), first.Contact.Addr.Port()+1)
+		if _, err := w.routers[second].reconnect(second.Contact.Addr); err != nil {
+			t.Fatal(err)
+		}
+		for start := time.Now(); !second.Peer.Stats().Unanchored; time.Sleep(time.Second) {
+			if time.Since(start) > 10*time.Minute || isAnchored(second) {
+				t.Fatal("it never said that it waits for a key")
+			}
+		}
+		w.awaitAnchored(10*time.Minute, second)
+		time.Sleep(time.Minute)
+		a, b := first.Peer.Stats(), second.Peer.Stats()
+		if a.Rival.IsValid() == b.Rival.IsValid() || a.Rival != second.Contact.Addr && b.Rival != first.Contact.Addr || a.Unanchored || b.Unanchored {
+			t.Errorf("the rivals are %v and %v, and they are unanchored: %v and %v", a.Rival, b.Rival, a.Unanchored, b.Unanchored)
 		}
 	})
 }

@@ -20,6 +20,10 @@ type Stats struct {
 	Outside netip.AddrPort
 	// Twin is the address of another peer that runs with the same identity, if one does.
 	Twin netip.AddrPort
+	// Unanchored says that the peer does not count, since its key does not yet fit its address.
+	Unanchored bool
+	// Rival is the address of a peer that counts for its host in its stead, if one does.
+	Rival netip.AddrPort
 	// CheckAt is the earliest that it checks, if it was unreachable when it last ran.
 	CheckAt time.Time
 	// Peers counts those in the table, and Neighbours those that answer its pings.
@@ -41,7 +45,14 @@ type Stats struct {
 // Stats returns how the peer stands, without reading its disk.
 func (p *Peer) Stats() Stats {
 	s := p.now()
+	var rival netip.AddrPort
+	if rivals := s.table.Rivals(); len(rivals) > 0 {
+		rival = rivals[0].Addr
+	}
+	addr := s.reachableAddr()
 	return Stats{
+		Unanchored: addr.IsValid() && p.root.Hosts.Enforced() && !fits(p.root, s.key, addr),
+		Rival:      rival,
 		Contact:    s.contact,
 		Started:    p.started,
 		Reach:      s.member.Reach(),

@@ -119,6 +119,10 @@ func (m *Monitor) judge(s peer.Stats) (State, string) {
 		return Serving, "the network has no copy of some blocks. Its operator should run a bridge over them."
 	case scarce(s.Repair.Counts) > s.Repair.Unchecked, s.Repair.ScarceSurplus > 0:
 		return Serving, fmt.Sprintf("some of this peer's shards are on fewer than %d hosts. Keep it running while others copy them.", item.Quorum)
+	case s.Unanchored:
+		return Serving, givenNothing + fmt.Sprintf(" until it has a key that fits its address, %v. It takes one by itself, and waits longer after each change in a day.", s.Outside.Addr())
+	case s.Rival.IsValid():
+		return Serving, givenNothing + fmt.Sprintf(", since the peer at %v counts for the same host. It serves what it has. Run fewer peers there, each with more capacity.", s.Rival)
 	default:
 		return Serving, ""
 	}
@@ -151,6 +155,9 @@ func scarce(c planner.Counts) (shards int) {
 	}
 	return shards
 }
+
+// givenNothing begins the advice to a peer that does not count. The dashboard looks for these words.
+const givenNothing = "this peer is given no data"
 
 const alone = "no other peer answers. Check the network, and that the root file's bootstrap addresses are current, or pass --bootstrap. The peer keeps trying."
 

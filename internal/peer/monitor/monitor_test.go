@@ -116,6 +116,20 @@ func TestAllIsNotWellWhileCopiesAreFew(t *testing.T) {
 	}
 }
 
+func TestAllIsNotWellWithAPeerThatDoesNotCount(t *testing.T) {
+	addr := netip.MustParseAddrPort("192.0.2.1:7847")
+	for want, stats := range map[string]peer.Stats{
+		"serving: this peer is given no data until it has a key that fits its address, 192.0.2.1": {Unanchored: true, Outside: addr},
+		"serving: this peer is given no data, since the peer at 192.0.2.1:7847":                   {Rival: addr},
+	} {
+		stats.Reach, stats.Neighbours, stats.LogSize = wire.Reachable, 3, 10
+		w := get(monitor.New(func() peer.Stats { return stats }, netip.AddrPort{}, slog.Default()), "/health")
+		if w.Code != http.StatusOK || !strings.HasPrefix(w.Body.String(), want) {
+			t.Errorf("/health gives %d, %q; want %q", w.Code, w.Body, want)
+		}
+	}
+}
+
 func TestHTTP(t *testing.T) {
 	var stats peer.Stats
 	stats.Contact.ID, stats.Store.Capacity, stats.Transport.Sent, stats.Repair.Copies[7] = 0xab, 5e9, 12, 3

@@ -4,6 +4,7 @@ const states = {
   serving: "Serving",
   checking: "Serving, counting copies",
   at_risk: "Serving, data at risk",
+  uncounted: "Serving, given no data",
   joining: "Joining",
   alone: "Joining, data at risk",
   unreachable: "Not reachable",
@@ -92,6 +93,7 @@ const isAlone = (s) => s.state === "joining" && s.neighbours === 0 && s.bundles 
 
 function shownState(s) {
   if (s.state !== "serving") return isAlone(s) ? "alone" : s.state;
+  if (s.advice.startsWith("this peer is given no data")) return "uncounted";
   return s.advice ? "at_risk" : isChecking(s) ? "checking" : "serving";
 }
 
