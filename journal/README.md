@@ -174,6 +174,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [review-of-shuffle-and-certificates](review-of-shuffle-and-certificates.md) | An outside check of those, of what `retire --abandon` lists, and of the tests that changed with them | |
 | [review-of-attesters](review-of-attesters.md) | An outside check of asking the peers and of chain IDs: the upgrade, bans on a second history, and the tests that changed | |
 | [review-of-chains](review-of-chains.md) | An outside check of the seam, of Ethereum's bundles, and of the tests that changed with them | |
+| [review-of-anchoring](review-of-anchoring.md) | An outside check of anchored identities: moves, kills and retirements on real processes, and the tests that changed | |
 | [review-of-live-signers](review-of-live-signers.md) | An outside check of the roll call and stocktake, of epochs as items, and of freshness, with verdicts on the changed tests | |
 | [review-of-searches](review-of-searches.md) | Searches and proofs of absence among liars, and the checkers that changed with them | |
 | [four-sites](four-sites.md) | Today against the first release on 100 machines, and against the first version | |
