@@ -46,3 +46,5 @@ With one copy, on one peer that got it by repair alone, `TestAHolderServesUnderA
 | the fifth release | all 20 blocks are still refused after 90 s |
 | with epochs as items | all 20 blocks trace, the first after 2 s |
 | the same, on folders that the fifth release wrote | all 20, the first after 3 s |
+
+**The lab did not know them.** Its sweep called every epoch item foreign, so each workload of over 511 blocks broke a promise. On many machines it would have counted them as locators. It now makes each from the source's header hashes, and compares the disks with that.

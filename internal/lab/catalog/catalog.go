@@ -67,13 +67,15 @@ func (c *Catalog) Add(block uint64, items []item.Item) {
 	c.digests = append(c.digests, digests...)
 }
 
-// AddToIndex records a page or a tile, unless it has it. Those are none of a block's items.
-func (c *Catalog) AddToIndex(it item.Item) {
+// AddSingle records a page, a tile or an epoch's hashes, unless it has it. Those have one part, and are none of a block's items.
+func (c *Catalog) AddSingle(it item.Item) {
 	digest := c.digest(it.Parts[0])
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if _, known := c.ids[it.Key]; !known {
-		c.ids[it.Key], c.index = ID(len(c.entries)), append(c.index, ID(len(c.entries)))
+		if c.ids[it.Key] = ID(len(c.entries)); it.Key.Kind != item.Epoch {
+			c.index = append(c.index, ID(len(c.entries)))
+		}
 		c.entries, c.digests = append(c.entries, entry{it.Block, len(c.digests), len(c.digests) + 1}), append(c.digests, digest)
 	}
 }

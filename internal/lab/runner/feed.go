@@ -16,6 +16,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/larchain/chainindex"
+	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/admit"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -59,10 +60,18 @@ type catalogued struct {
 
 func (s catalogued) Items(ctx context.Context, block uint64) ([]item.Item, error) {
 	items, err := s.Source.Items(ctx, block)
-	if err == nil {
-		s.truth.Add(block, items)
+	if err != nil {
+		return nil, err
 	}
-	return items, err
+	s.truth.Add(block, items)
+	if epoch := block / history.EpochSize; block == item.EpochEnd(epoch) { // the bridge makes that item itself
+		hashes, err := s.HeaderHashes(ctx, epoch*history.EpochSize, history.EpochSize)
+		if err != nil {
+			return nil, err
+		}
+		s.truth.AddSingle(item.NewEpoch(epoch, hashes))
+	}
+	return items, nil
 }
 
 func (f *feed) start() error {

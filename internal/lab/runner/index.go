@@ -41,7 +41,7 @@ type cataloguedIndex struct {
 func (s cataloguedIndex) IndexItem(ctx context.Context, key item.Key) (item.Item, error) {
 	it, err := s.IndexSource.IndexItem(ctx, key)
 	if err == nil {
-		s.truth.AddToIndex(it)
+		s.truth.AddSingle(it)
 	}
 	return it, err
 }

@@ -93,7 +93,7 @@ func (s *share) audit(peer int, mirrors []item.Shard, log *history.Log, blobs *r
 			h.bundles = append(h.bundles, make([]byte, max(0, n/8+1-len(h.bundles)))...)
 			h.bundles[n/8] |= 1 << (n % 8)
 			h.print = h.print.Plus(catalog.PrintOf(parts))
-		} else {
+		} else if r.Key.Kind == item.Locator {
 			h.locators++
 		}
 		shards[sharding.Of(r.Key)] = h

@@ -137,8 +137,19 @@ func TestLossesAreReported(t *testing.T) {
 				t.Errorf("block %d: reported %v, lost %v", block, reported, lost)
 			}
 		}
-		if !slices.Contains(c.LostLocators, n.Sharding.Of(item.BundleKey(30))) || c.Copies[0] != len(c.LostLocators) {
-			t.Errorf("census: %s", text)
+		// A shard that survives only in mirrors is scarce, and on no host that counts until its mirrors have heard of the deaths.
+		var gone []item.Shard
+		for shard := range item.Shard(n.Sharding.Count()) {
+			if !slices.ContainsFunc(n.Keys(), func(key item.Key) bool { return n.Sharding.Of(key) == shard && len(holders[key]) > 0 }) {
+				gone = append(gone, shard)
+			}
+		}
+		var few int
+		for _, shards := range c.Copies[:item.Quorum] {
+			few += shards
+		}
+		if !slices.Contains(gone, n.Sharding.Of(item.BundleKey(30))) || !slices.Equal(c.LostLocators, gone) || c.Copies[0] < len(gone) || few != len(gone)+len(c.Scarce) {
+			t.Errorf("with the shards %v gone, %v have lost locators and %v are scarce: %s", gone, c.LostLocators, c.Scarce, text)
 		}
 
 		n.Kill(n.Live()...)
