@@ -134,6 +134,7 @@ At that width, 21 of 223 tests failed on a first run. Most were for their set-up
 | every peer restarts | 33 to 43 audits for each, where there were 25, since it has more partners |
 
 The lab's workloads always run at the whole width. `small/aimed` twice kills all holders of an item but one, which at 17 a time was most of its 40 peers, and 2 of 352 requests were refused. It now has 64, so the same share dies.
+The refusals were the product's fault, so the workload of 40 is kept as `open/aimed`. [The review](review-of-region.md) has that, and the late rescues above.
 
 One draw of `TestASlowLastHolderNeedsOnlyItsLinesTime` took 147 s where 136 are allowed, at the former width. The slow holder was recruited for another last copy, and passed a batch of that on before its own.
 To let it pull no last copy while it has one would stop a network in which every line is slow, so that is left as it is.

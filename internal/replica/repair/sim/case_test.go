@@ -244,11 +244,11 @@ func TestFarPeersWithRoomLearnOfAnEarlyHoldersShards(t *testing.T) {
 
 // Every holder but one trickles, so they could fill all the slots of each new holder.
 func TestTricklersDoNotHoldUpASlowLastHolder(t *testing.T) {
-	rescueAmongTricklers(t, audit.Allowance(0))
+	rescueAmongTricklers(t, way.Width{}, audit.Allowance(0))
 }
 
-func rescueAmongTricklers(t *testing.T, perTrickler time.Duration) {
-	each(t, 16, options{peers: 30, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
+func rescueAmongTricklers(t *testing.T, region way.Width, perTrickler time.Duration) {
+	each(t, 16, options{peers: 30, shardBits: 3, bundleSize: 170_000, region: region}, func(t *testing.T, w *world) {
 		holders := slices.Clone(w.shards[0].holders)
 		for _, n := range holders[1:] {
 			n.behaviour = trickle

@@ -8,6 +8,7 @@ import (
 )
 
 // mustCostAtMost lets some time pass, and fails if any item is copied, or a peer makes more polls or audits than so many for every 20 of its partners.
+// Those are bounded too, or a planner that watched everyone would raise its own limits.
 func (w *world) mustCostAtMost(t *testing.T, span time.Duration, polls, audits int) {
 	t.Helper()
 	w.polls, w.audits, w.pulled = 0, 0, 0
@@ -16,7 +17,7 @@ func (w *world) mustCostAtMost(t *testing.T, span time.Duration, polls, audits i
 	for _, n := range w.nodes {
 		partners += len(n.watch)
 	}
-	if w.pulled > 0 || w.polls > polls*partners/20 || w.audits > audits*partners/20 {
+	if w.pulled > 0 || partners > 40*w.peers || w.polls > polls*partners/20 || w.audits > audits*partners/20 {
 		t.Fail()
 	}
 	t.Logf("%d bytes were copied, with %d polls and %d audits for each peer, which has %d partners", w.pulled, w.polls/w.peers, w.audits/w.peers, partners/w.peers)
