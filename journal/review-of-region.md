@@ -48,6 +48,7 @@ These verdicts come from reading, except for the costs.
 | places, from 11 to 18; a newcomer at the edge, from 10 to 15.5 | they follow the width, and are as tight |
 | costs for each partner | looser: a restart makes 33 to 42 audits, where 30 were allowed, and a planner could raise its limit by watching more peers. Partners now have a bound of 40 |
 | mirrors | `lacking` covers more than before. The successor's test now makes every peer plan at once, so it no longer shows how soon a far peer notices |
+| the census's `TestLossesAreReported`, changed afterwards | sound. The shards that lost locators must now equal those gone from the disks, which is stricter. The count of shards on no host is looser: a scarce shard may be among them, and the test does not check that it survives only in mirrors |
 | the push at height 2 | heights are now even, and its thresholds are unchanged |
 
 A line of the changelog had landed under the fifth release, and was moved.
