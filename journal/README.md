@@ -197,6 +197,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [overdue-copies](overdue-copies.md) | Nothing is left to a bridge for good |
 | [roll-call](roll-call.md) | A node calls the roll before it leads attesters on, and an attester can leave a fork |
 | [steady-ci](steady-ci.md) | Tests that go by a real clock get cores of their own |
+| [quick-tests](quick-tests.md) | The README runs the core packages and three whole networks; CI runs the rest |
 
 ## Bugs
 

@@ -28,7 +28,7 @@ func TestGrudgesReorderAShortlistAndDoNotWidenIt(t *testing.T) {
 	for i := range entries {
 		e := &entries[i]
 		e.Contact = transport.Contact{ID: transport.ID(1 + i), Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 1, 0, byte(1 + i)}), 1)}
-		e.Hint = hint.From([hint.Size]byte{3: 1})
+		e.Hint = hint.From([hint.Size]byte{3: 2})
 		e.Settled = true
 		f.experience.time(timing{Contact: e.Contact, rtt: 2 * time.Millisecond, claimed: e.Place})
 		if i < len(entries)-1 {

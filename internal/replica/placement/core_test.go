@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -97,6 +98,7 @@ func TestEightNearestIdentitiesSeldomHaveEveryPlace(t *testing.T) {
 }
 
 func TestAShardHasAtMostEighteenPlacesOnAverage(t *testing.T) {
+	longtest.Skip(t)
 	const points = 10_000
 	for _, peers := range []int{12, 48, 100, 160, 500, 2000} {
 		random, copies := rand.New(rand.NewPCG(8, 8)), 0

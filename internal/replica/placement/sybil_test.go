@@ -92,11 +92,13 @@ func TestAnOwnerOfEightHostsCanTakeNoShard(t *testing.T) {
 
 // This is for a network that has not anchored its identities, or an owner that can have any address.
 func TestAnOwnerOfAHundredHostsTakesFewShardsInTheLongRun(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	large.check(t, 100, regionRadius)
 }
 
 func TestPlacesAtTheDesignSize(t *testing.T) {
+	longtest.Skip(t)
 	t.Parallel()
 	const seeds = 10
 	sum := 0
