@@ -1,6 +1,7 @@
 package runqueue
 
 import (
+	"fmt"
 	"testing"
 	"testing/fstest"
 	"testing/synctest"
@@ -10,7 +11,7 @@ import (
 func TestAProcessIsStarvedWhileItMostlyWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		threads := fstest.MapFS{}
-		g := Gauge{threads: threads}
+		g := Gauge{root: threads}
 		for _, step := range []struct {
 			name, first, second string
 			want                bool
@@ -21,7 +22,43 @@ func TestAProcessIsStarvedWhileItMostlyWaits(t *testing.T) {
 			{"that has passed", "300 150 3\n", "100 500 2\n", false},
 			{"a thread has ended", "310 2000 4\n", "", false},
 		} {
-			threads["7/schedstat"], threads["8/schedstat"] = &fstest.MapFile{Data: []byte(step.first)}, &fstest.MapFile{Data: []byte(step.second)}
+			threads["proc/self/task/7/schedstat"], threads["proc/self/task/8/schedstat"] = &fstest.MapFile{Data: []byte(step.first)}, &fstest.MapFile{Data: []byte(step.second)}
+			if time.Sleep(leastSpan); g.Starved() != step.want {
+				t.Errorf("%s: starved is not %v", step.name, step.want)
+			}
+		}
+	})
+}
+
+func TestAProcessWithAnIdleCoreIsNotStarved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		root := fstest.MapFS{"proc/self/status": {Data: []byte("Name:\ttracewell\nCpus_allowed:\t00000000,00000006\nCpus_allowed_list:\t1-2\n")}}
+		g := Gauge{root: root}
+		var idle [3]int
+		throttled := 0
+		for i, step := range []struct {
+			name      string
+			idle      [3]int
+			throttled int
+			want      bool
+		}{
+			{"all cores are full", [3]int{}, 0, true},
+			{"its cores are mostly idle", [3]int{0, 90, 90}, 0, false},
+			{"one of them is half idle", [3]int{0, 50, 0}, 0, false},
+			{"they are nearly full", [3]int{0, 10, 10}, 0, true},
+			{"only a core that it may not use is idle", [3]int{100, 0, 0}, 0, true},
+			{"a quota keeps it from idle cores", [3]int{90, 90, 90}, 3, true},
+			{"it is within the quota again", [3]int{90, 90, 90}, 0, false},
+		} {
+			stat := fmt.Appendf(nil, "cpu  1 0 0 0 %d 0 0 0 0 0\n", 1000*i)
+			for core := range idle {
+				idle[core] += step.idle[core]
+				stat = fmt.Appendf(stat, "cpu%d %d 0 0 %d 0 0 0 0 0 0\n", core, 100*(i+1)-idle[core], idle[core])
+			}
+			throttled += step.throttled
+			root["proc/stat"] = &fstest.MapFile{Data: append(stat, "intr 1 2 3\n"...)}
+			root["sys/fs/cgroup/cpu.stat"] = &fstest.MapFile{Data: fmt.Appendf(nil, "usage_usec 1\nnr_throttled %d\n", throttled)}
+			root["proc/self/task/7/schedstat"] = &fstest.MapFile{Data: fmt.Appendf(nil, "%d %d 1\n", 10*(i+1), 100*(i+1))}
 			if time.Sleep(leastSpan); g.Starved() != step.want {
 				t.Errorf("%s: starved is not %v", step.name, step.want)
 			}
