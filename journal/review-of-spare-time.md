@@ -22,6 +22,9 @@ In the simulation, on full cores during a backfill, an item was written to five 
 The last row passes the 45 s of a rescue in 4 runs of 32. No summary had shown the item, so only the four can tell, and a restarted peer first waits up to 45 s for its partners.
 It is listed under `late-rescue`. A last holder that was cut off for 90 s while the four died was copied from in time, in all 8 runs.
 
+On real processes, `deaths_before_first_poll.py` showed no fault in 6 runs, with five hosts after 10 to 14 s. One more run gave no verdict, as did its control:
+the region of 16 soon puts every bundle on all twelve peers, so only a kill during the first writes leaves a last copy.
+
 A partner that a shard needs, and whose audits all end paused, is audited again in the next plan. A real audit is paused only after it has gone unanswered or run late, and a partner has one at a time.
 So the rate of one a second, seen in a test whose audits end at once, should not arise. That is from reading the code, and nothing was changed.
 
