@@ -26,6 +26,7 @@ const laterBlocks, oldItem items = 0x7ffffe00, 1 << 8
 
 // The items in flight outnumber the one that is scarce, and its holder may have the fewest.
 func TestAnItemThatFewHoldIsRescuedDuringABackfill(t *testing.T) {
+	t.Parallel()
 	for _, holder := range []string{"an owner", "surplus", "surplus that the bridge fills too"} {
 		t.Run(holder, func(t *testing.T) {
 			each(t, 8, options{peers: 60, shardBits: 7, bundleSize: 170_000}, func(t *testing.T, w *world) {
@@ -62,6 +63,7 @@ func TestAnItemThatFewHoldIsRescuedDuringABackfill(t *testing.T) {
 
 // A bridge may write five copies of everything first, and the rest much later.
 func TestAGapInABackfillIsFilledAfterADeathOrItsEnd(t *testing.T) {
+	t.Parallel()
 	for name, wait := range map[string]func(*world){
 		"a death": func(w *world) { w.owners(0)[0].die() },
 		"its end": func(w *world) { w.run(6 * time.Minute) },
@@ -87,6 +89,7 @@ func TestAGapInABackfillIsFilledAfterADeathOrItsEnd(t *testing.T) {
 
 // A bridge has a minute to bring each holder what the others have.
 func TestRepairDoesNotRaceABackfill(t *testing.T) {
+	t.Parallel()
 	for name, skew := range map[string]time.Duration{"a brisk one": time.Second, "after a death": holdings.ShortestPause / 2} {
 		t.Run(name, func(t *testing.T) {
 			each(t, 4, options{peers: 40, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
@@ -141,6 +144,7 @@ func (w *world) fillCores() {
 
 // Pings fail, and some holders lag by minutes.
 func TestOverloadedPeersKeepToTheirShareInABackfill(t *testing.T) {
+	t.Parallel()
 	each(t, 2, options{peers: 30, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		w.fillCores()
 		for shard := range item.Shard(len(w.shards)) {
@@ -167,6 +171,7 @@ func TestOverloadedPeersKeepToTheirShareInABackfill(t *testing.T) {
 }
 
 func TestAnItemThatOnlySurplusHasIsHandedOnDuringABackfill(t *testing.T) {
+	t.Parallel()
 	each(t, 8, options{peers: 100, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		shard := w.anyShard()
 		owners := w.owners(shard)
@@ -200,6 +205,7 @@ func (w *world) having(shard item.Shard, some items) int {
 
 // A bridge stops writing to a peer that has failed a spot check.
 func TestPeersThatABridgePassesOverKeepToTheirShare(t *testing.T) {
+	t.Parallel()
 	each(t, 4, options{peers: 40, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		w.overload(w.nodes[:4]...)
 		w.keepsToItsShare(t, func() { w.run(6 * time.Minute) })
@@ -207,6 +213,7 @@ func TestPeersThatABridgePassesOverKeepToTheirShare(t *testing.T) {
 }
 
 func TestAnOverloadedBackfillPutsOffNoRescue(t *testing.T) {
+	t.Parallel()
 	each(t, 4, options{peers: 40, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		shard := w.anyShard()
 		signers := w.owners(shard)[:item.Quorum]
@@ -224,6 +231,7 @@ func TestAnOverloadedBackfillPutsOffNoRescue(t *testing.T) {
 }
 
 func TestADeadHolderIsReplacedDuringAnOverloadedBackfill(t *testing.T) {
+	t.Parallel()
 	each(t, 4, options{peers: 40, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		w.overload()
 		w.run(time.Minute)
@@ -239,6 +247,7 @@ func TestADeadHolderIsReplacedDuringAnOverloadedBackfill(t *testing.T) {
 
 // The first recruits take the shard, and stall whoever reads it. A bridge is writing to them, which makes honest peers slow too.
 func TestFillingRecruitsThatServeNothingDoNotHoldUpARescue(t *testing.T) {
+	t.Parallel()
 	each(t, 8, options{peers: 60, shardBits: 5, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		shard := w.anyShard()
 		survivor, _ := w.strand(shard)
@@ -252,6 +261,7 @@ func TestFillingRecruitsThatServeNothingDoNotHoldUpARescue(t *testing.T) {
 }
 
 func TestAGapIsFilledDuringABackfillThoughNobodyDies(t *testing.T) {
+	t.Parallel()
 	each(t, 2, options{peers: 40, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		owners := w.owners(0)
 		w.backfill(0, owners, laterBlocks, 20*time.Second, holdings.ShortestPause/2)

@@ -116,6 +116,7 @@ func (w *world) target() item.Shard {
 // The lines get time only for last copies. On the late seeds they get it for all scarce shards,
 // and last copies must go first, until they are no scarcer than the rest.
 func TestEveryScarceShardIsRescuedInTime(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		options
 		onceFailed []uint64
@@ -151,6 +152,7 @@ func TestEveryScarceShardIsRescuedInTime(t *testing.T) {
 }
 
 func TestACrowdNeverCountsAsAllEight(t *testing.T) {
+	t.Parallel()
 	for _, count := range []int{20, 300} {
 		for name, share := range map[string]float64{"packed": 1e-4, "spread": 1} {
 			t.Run(fmt.Sprint(count, " ", name), func(t *testing.T) {
@@ -173,6 +175,7 @@ func TestACrowdNeverCountsAsAllEight(t *testing.T) {
 
 // Peers that are replaced stay in the table for a while, so the network is remembered as larger than it is.
 func TestACrowdDoesNotHideBehindAnOldSize(t *testing.T) {
+	t.Parallel()
 	each(t, 4, options{peers: 48, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		const shard = 2
 		var visitors []*node
@@ -193,6 +196,7 @@ func TestACrowdDoesNotHideBehindAnOldSize(t *testing.T) {
 
 // In a small network, a crowd at the far end from a shard leaves too few hosts outside crowded shells.
 func TestAFarCrowdThatServesNothingKeepsNobodyFromBeingAsked(t *testing.T) {
+	t.Parallel()
 	each(t, 4, options{peers: 16, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		const shard, opposite = 2, 5
 		w.surround(opposite, 30, 1e-3, forget)
@@ -205,6 +209,7 @@ func TestAFarCrowdThatServesNothingKeepsNobodyFromBeingAsked(t *testing.T) {
 }
 
 func TestFullPeersUseUpNoPlace(t *testing.T) {
+	t.Parallel()
 	each(t, 2, options{peers: item.Copies, shardBits: 4, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		first := slices.Clone(w.nodes)
 		for i := range 250 + item.Copies - 1 {
@@ -225,6 +230,7 @@ func TestFullPeersUseUpNoPlace(t *testing.T) {
 
 // The first holders have more shards than a summary gives, and all who have room are far from half of them.
 func TestFarPeersWithRoomLearnOfAnEarlyHoldersShards(t *testing.T) {
+	t.Parallel()
 	each(t, 1, options{peers: item.Copies, shardBits: 10, bundleSize: 1000}, func(t *testing.T, w *world) {
 		first := slices.Clone(w.nodes)
 		for i := range 104 {
@@ -244,6 +250,7 @@ func TestFarPeersWithRoomLearnOfAnEarlyHoldersShards(t *testing.T) {
 
 // Every holder but one trickles, so they could fill all the slots of each new holder.
 func TestTricklersDoNotHoldUpASlowLastHolder(t *testing.T) {
+	t.Parallel()
 	rescueAmongTricklers(t, way.Width{}, audit.Allowance(0))
 }
 
@@ -265,6 +272,7 @@ func rescueAmongTricklers(t *testing.T, region way.Width, perTrickler time.Durat
 
 // The last holder fails audits for its speed, so the recruits that wait for it seem to have all that there is.
 func TestAPullOfASlowLastCopyIsNotGivenUp(t *testing.T) {
+	t.Parallel()
 	each(t, 8, options{peers: 24, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		survivor, killed := w.strand(w.anyShard())
 		for range killed {
@@ -290,6 +298,7 @@ func TestAPullOfASlowLastCopyIsNotGivenUp(t *testing.T) {
 }
 
 func TestAPeerWhoseDiskRefusesStopsPullingAndLosesItsPlace(t *testing.T) {
+	t.Parallel()
 	each(t, 2, options{peers: 20, shardBits: 4, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		faulty := w.nodes[0]
 		faulty.faulty = true
@@ -306,6 +315,7 @@ func TestAPeerWhoseDiskRefusesStopsPullingAndLosesItsPlace(t *testing.T) {
 
 // Every holder of a shard leaves at once, and none may count another.
 func TestPeersThatLeaveTogetherDoNotCountEachOther(t *testing.T) {
+	t.Parallel()
 	each(t, 4, options{peers: 24, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		leavers := slices.Clone(w.shards[0].holders)
 		for _, n := range leavers {
@@ -321,6 +331,7 @@ func TestPeersThatLeaveTogetherDoNotCountEachOther(t *testing.T) {
 
 // The other holders have passed their audits, and all but the nearest stop serving just as the proof begins.
 func TestNothingIsHandedToTurncoats(t *testing.T) {
+	t.Parallel()
 	each(t, 2, options{peers: 24, shardBits: 1, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		holders := slices.Clone(w.shards[0].holders)
 		holders[0].retiring = true
@@ -339,6 +350,7 @@ func TestNothingIsHandedToTurncoats(t *testing.T) {
 }
 
 func TestTheSmallSideOfAPartitionMakesTwoCopiesThenFiveAndThenAll(t *testing.T) {
+	t.Parallel()
 	each(t, 2, options{peers: 100, shardBits: 6, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		w.partition(0.85, time.Hour) // the checker counts the side that is not apart
 		for _, stage := range []struct {
@@ -361,6 +373,7 @@ func TestTheSmallSideOfAPartitionMakesTwoCopiesThenFiveAndThenAll(t *testing.T) 
 }
 
 func TestASettledNetworkOnlyAudits(t *testing.T) {
+	t.Parallel()
 	each(t, 1, options{peers: 40, shardBits: 5, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		for range 3600 {
 			w.run(time.Second)
@@ -376,6 +389,7 @@ func TestASettledNetworkOnlyAudits(t *testing.T) {
 }
 
 func TestThousandsOfPeersLoseAFifth(t *testing.T) {
+	t.Parallel()
 	each(t, 1, options{peers: *peersFlag, shardBits: 10, bundleSize: 170_000, liars: 0.2, tight: 0.1, loss: 0.002}, func(t *testing.T, w *world) {
 		w.churn(time.Hour)
 		for range w.peers / 5 {
@@ -392,6 +406,7 @@ func (w *world) owners(shard item.Shard) []*node {
 
 // The surplus lacks the newest block. So does one owner, whose disk takes no more.
 func TestStaleSurplusDoesNotMakeAPartPassForWhole(t *testing.T) {
+	t.Parallel()
 	each(t, 4, options{peers: 30, shardBits: 2, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		const shard = 1
 		for _, c := range closest(nil, w.table, w.shardBits.Point(shard), 0, w.peers) {
@@ -413,6 +428,7 @@ func TestStaleSurplusDoesNotMakeAPartPassForWhole(t *testing.T) {
 
 // A fifth of the peers lie, and one honest holder of a shard is left, on the slowest line.
 func TestASlowLastHolderSendsEachItemOnce(t *testing.T) {
+	t.Parallel()
 	each(t, 8, options{peers: 24, shardBits: 3, bundleSize: 170_000, liars: 0.2}, func(t *testing.T, w *world) {
 		survivor, killed := w.strand(w.anyShard())
 		for survivor == nil {
@@ -429,6 +445,7 @@ func TestASlowLastHolderSendsEachItemOnce(t *testing.T) {
 
 // Squatters hold other shards soundly, and always seem to be copying something.
 func TestRecruitsThatCopyNothingDoNotHoldUpARescue(t *testing.T) {
+	t.Parallel()
 	for _, squatters := range []int{4, 7} {
 		t.Run(fmt.Sprint(squatters), func(t *testing.T) {
 			each(t, 16, options{peers: 100, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {
@@ -453,6 +470,7 @@ func (w *world) squatters() []*node {
 
 // So many deaths look like a partition, and are waited out for as long as the time allows.
 func TestScarceShardsAreRescuedInTimeWhenTwoFifthsDie(t *testing.T) {
+	t.Parallel()
 	each(t, 4, options{peers: 100, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		for range 40 {
 			w.any().die()
@@ -463,6 +481,7 @@ func TestScarceShardsAreRescuedInTimeWhenTwoFifthsDie(t *testing.T) {
 
 // The survivors cannot tell this from being cut off.
 func TestAMassDeathHoldsBackNoRescue(t *testing.T) {
+	t.Parallel()
 	each(t, 4, options{peers: 100, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		survivor, _ := w.strand(w.anyShard())
 		for i, n := range w.nodes {
@@ -476,6 +495,7 @@ func TestAMassDeathHoldsBackNoRescue(t *testing.T) {
 
 // The peers that come back make it look like a partition that is healing.
 func TestAnOutageOfOthersHoldsBackNoRescue(t *testing.T) {
+	t.Parallel()
 	for _, away := range []time.Duration{12 * time.Second, 20 * time.Second} {
 		t.Run(fmt.Sprint(away), func(t *testing.T) {
 			each(t, 12, options{peers: 40, shardBits: 1, bundleSize: 20_000}, func(t *testing.T, w *world) {
@@ -495,6 +515,7 @@ func TestAnOutageOfOthersHoldsBackNoRescue(t *testing.T) {
 
 // The last honest holder fails audits for its speed, so it is a last resort like the others.
 func TestSendersOfJunkDoNotHoldUpASlowLastHolder(t *testing.T) {
+	t.Parallel()
 	each(t, 4, options{peers: 30, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		holders := slices.Clone(w.shards[0].holders)
 		for i, n := range holders[1:] {

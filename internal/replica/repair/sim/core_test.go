@@ -54,6 +54,7 @@ func (w *world) holdersBut(shard item.Shard, crowd []*node) []*node {
 
 // The honest holders are kept at a tenth of their room free, and so drop whatever does not belong on them.
 func TestAnUnseenCrowdIsNotLeftWithEveryCopy(t *testing.T) {
+	t.Parallel()
 	for name, decoys := range map[string]int{"alone": 0, "behind one that is seen": item.Copies} {
 		t.Run(name, func(t *testing.T) {
 			each(t, 4, options{peers: 200, shardBits: 5, bundleSize: 20_000}, func(t *testing.T, w *world) {
@@ -73,6 +74,7 @@ func TestAnUnseenCrowdIsNotLeftWithEveryCopy(t *testing.T) {
 }
 
 func TestNobodyRetiresOnTheProofOfAnUnseenCrowdAlone(t *testing.T) {
+	t.Parallel()
 	each(t, 4, options{peers: 200, shardBits: 5, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		shard, crowd := w.infiltrate(t, 0)
 		holders := w.holdersBut(shard, crowd)
@@ -97,6 +99,7 @@ func (w *world) joinAt(shard item.Shard, steps float64) *node {
 }
 
 func TestANewcomerAnywhereInTheRegionGetsTheShard(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		crowd int
 		steps float64
@@ -119,6 +122,7 @@ func TestANewcomerAnywhereInTheRegionGetsTheShard(t *testing.T) {
 }
 
 func TestACrowdAtTheRegionsEdgeOnlyDelaysANewcomer(t *testing.T) {
+	t.Parallel()
 	each(t, 1, options{peers: 200, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		const shard = 5
 		for i := range item.Copies {
@@ -135,6 +139,7 @@ func TestACrowdAtTheRegionsEdgeOnlyDelaysANewcomer(t *testing.T) {
 
 // Any liar can list names on an honest peer's host that rank before it.
 func TestOnlyRivalsThatAnswerTakeAPeersPlaces(t *testing.T) {
+	t.Parallel()
 	each(t, 2, options{peers: 40, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		const shard = 5
 		holder := w.joinAt(shard, 0.01)

@@ -26,6 +26,7 @@ func (w *world) mustCostAtMost(t *testing.T, span time.Duration, polls, audits i
 var hundredPeers = options{peers: 100, shardBits: 7, bundleSize: 20_000, region: way.Whole}
 
 func TestAPartitionOfHalfAMinuteCostsLittle(t *testing.T) {
+	t.Parallel()
 	each(t, 4, hundredPeers, func(t *testing.T, w *world) {
 		w.partition(0.3, 30*time.Second)
 		w.mustCostAtMost(t, 3*time.Minute, 10, 10)
@@ -33,6 +34,7 @@ func TestAPartitionOfHalfAMinuteCostsLittle(t *testing.T) {
 }
 
 func TestARestartOfAllCostsLittle(t *testing.T) {
+	t.Parallel()
 	each(t, 4, hundredPeers, func(t *testing.T, w *world) {
 		for _, n := range w.nodes {
 			n.restart(w.between(time.Second, 30*time.Second))
@@ -42,6 +44,7 @@ func TestARestartOfAllCostsLittle(t *testing.T) {
 }
 
 func TestOnlyThoseWhoShareAShardAskAboutItsGrowth(t *testing.T) {
+	t.Parallel()
 	each(t, 2, hundredPeers, func(t *testing.T, w *world) {
 		owners := w.owners(0)
 		w.give(oldItem, owners...)

@@ -10,6 +10,7 @@ import (
 
 // Two new blocks each get eight copies, but each passes over some owners. No copy but the watcher's is then whole.
 func TestTheCountHoldsUpWhileHoldersLackDifferentNewBlocks(t *testing.T) {
+	t.Parallel()
 	each(t, 8, options{peers: 30, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		const first, second = firstItems << 8, firstItems << 16
 		w.run(2 * time.Minute)
@@ -35,6 +36,7 @@ func TestTheCountHoldsUpWhileHoldersLackDifferentNewBlocks(t *testing.T) {
 }
 
 func TestTheCountFallsAtOnceForALoss(t *testing.T) {
+	t.Parallel()
 	each(t, 8, options{peers: 30, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		w.run(2 * time.Minute)
 		watcher, fewest := w.owners(0)[0], item.Copies
@@ -57,6 +59,7 @@ func TestTheCountFallsAtOnceForALoss(t *testing.T) {
 
 // No disk takes writes, so nobody can copy from the holder, and it owns nothing.
 func TestALastCopyIsReportedThoughItsHolderDoesNotOwnIt(t *testing.T) {
+	t.Parallel()
 	each(t, 4, options{peers: 24, shardBits: 1, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		for _, n := range w.nodes {
 			n.faulty = true
@@ -80,6 +83,7 @@ func TestALastCopyIsReportedThoughItsHolderDoesNotOwnIt(t *testing.T) {
 }
 
 func TestARetiringPeerCountsTheCopiesOfWhatItHasLeft(t *testing.T) {
+	t.Parallel()
 	each(t, 4, options{peers: 24, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		n := w.owners(0)[0]
 		n.retiring = true

@@ -46,6 +46,7 @@ func (w *world) addBorderlineCrowd(t *testing.T, sizeError int) item.Shard {
 
 // Three owners see a crowd, and the peers that they ask to hold the shard beyond it do not.
 func TestOwnersThatDisagreeAboutACrowdComeToRest(t *testing.T) {
+	t.Parallel()
 	each(t, 2, options{peers: 200, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		const sizeError = -6
 		shard := w.addBorderlineCrowd(t, sizeError)
@@ -69,6 +70,7 @@ func TestOwnersThatDisagreeAboutACrowdComeToRest(t *testing.T) {
 }
 
 func TestLiarsThatDeclinePlacesHideNoPlainCrowd(t *testing.T) {
+	t.Parallel()
 	each(t, 2, options{peers: 200, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		const shard, liars = 5, item.Copies + 2
 		point, edge := w.shardBits.Point(shard), routing.Radius(w.size, item.Copies)*3/2
@@ -88,6 +90,7 @@ func TestLiarsThatDeclinePlacesHideNoPlainCrowd(t *testing.T) {
 }
 
 func TestAPeerThatDeclinedASpareCopyIsAskedAgainOnlyOnceItHasRoom(t *testing.T) {
+	t.Parallel()
 	each(t, 2, options{peers: 200, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		const shard = 3
 		for i := range item.Copies {

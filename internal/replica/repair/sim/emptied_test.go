@@ -26,6 +26,7 @@ func (w *world) emptyAllBut(keep int, after behaviour) {
 }
 
 func TestALastCopyIsRescuedDuringABackfillWhenOwnersClaimNothing(t *testing.T) {
+	t.Parallel()
 	for name, after := range map[string]behaviour{"wiped": honest, "denying": deny} {
 		t.Run(name, func(t *testing.T) {
 			each(t, 4, calmBackfill, func(t *testing.T, w *world) {
@@ -37,6 +38,7 @@ func TestALastCopyIsRescuedDuringABackfillWhenOwnersClaimNothing(t *testing.T) {
 }
 
 func TestALastCopyIsAlwaysRescuedInTimeWhenAllOtherOwnersTurnDeniers(t *testing.T) {
+	t.Parallel()
 	each(t, 20, calmBackfill, func(t *testing.T, w *world) {
 		w.emptyAllBut(1, deny)
 		w.mustRescue(t, firstItems, rescueTime)
@@ -45,6 +47,7 @@ func TestALastCopyIsAlwaysRescuedInTimeWhenAllOtherOwnersTurnDeniers(t *testing.
 
 // This seed leaves three honest hosts, too few for a quorum.
 func TestALastCopyReachesEveryHonestHostInTimeAmongDeniers(t *testing.T) {
+	t.Parallel()
 	each(t, 0, calmBackfill, func(t *testing.T, w *world) {
 		w.emptyAllBut(1, deny)
 		w.run(rescueTime)
@@ -57,6 +60,7 @@ func TestALastCopyReachesEveryHonestHostInTimeAmongDeniers(t *testing.T) {
 }
 
 func TestWipedOwnersAreRefilledDuringABackfill(t *testing.T) {
+	t.Parallel()
 	each(t, 4, calmBackfill, func(t *testing.T, w *world) {
 		w.emptyAllBut(item.Quorum, honest)
 		if w.run(2 * time.Minute); w.having(0, firstItems) < item.Copies {

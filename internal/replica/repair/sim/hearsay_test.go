@@ -11,6 +11,7 @@ import (
 // The load ends for all peers within a second, when each has last heard from the others that it goes on.
 // The next pongs would tell them otherwise, but those are up to ten seconds off.
 func TestRepairBeginsAsSoonAsALoadIsOver(t *testing.T) {
+	t.Parallel()
 	each(t, 16, options{peers: 16, shardBits: 3, bundleSize: 2_000}, func(t *testing.T, w *world) {
 		for shard := range item.Shard(len(w.shards)) {
 			owners := w.owners(shard)

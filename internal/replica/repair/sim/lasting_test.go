@@ -49,6 +49,7 @@ func (w *world) failDisks(span time.Duration) {
 }
 
 func TestNothingEndsRepairWhileAShardIsShort(t *testing.T) {
+	t.Parallel()
 	for name, hinder := range map[string]func(*world){
 		"no other disk takes writes": func(w *world) { w.failDisks(w.between(6*time.Minute, 15*time.Minute)) },
 		"all regroup":                func(w *world) { w.recruit() },
@@ -74,6 +75,7 @@ func TestNothingEndsRepairWhileAShardIsShort(t *testing.T) {
 }
 
 func TestARescuedCopyIsPassedOnDuringABackfill(t *testing.T) {
+	t.Parallel()
 	each(t, 8, options{peers: 8, shardBits: 2, bundleSize: 200_000, index: true}, func(t *testing.T, w *world) {
 		w.backfillForEver(time.Minute)
 		survivor, killed := w.strand(0)
@@ -99,6 +101,7 @@ func (w *world) leaveOn(one items, holders []*node, meanwhile func()) {
 }
 
 func TestWhatABridgeLeavesOnFiveBusyHostsGetsEight(t *testing.T) {
+	t.Parallel()
 	for name, one := range oneOfEach {
 		t.Run(name, func(t *testing.T) {
 			each(t, 2, everyKind, func(t *testing.T, w *world) {
@@ -118,6 +121,7 @@ func TestWhatABridgeLeavesOnFiveBusyHostsGetsEight(t *testing.T) {
 
 // The bridge makes five copies at once, and the rest three minutes later.
 func TestRepairDoesLittleOfALongOverloadedBackfill(t *testing.T) {
+	t.Parallel()
 	each(t, 2, options{peers: 100, shardBits: 6, bundleSize: 170_000, index: true}, func(t *testing.T, w *world) {
 		var written int64
 		for shard := range item.Shard(len(w.shards)) {

@@ -28,6 +28,7 @@ func (w *world) give(more items, nodes ...*node) {
 
 // No disk takes writes, so the copies stay as they are.
 func TestCopiesAreCountedForEachBundle(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		give func(w *world, owners []*node)
 		want int
@@ -59,6 +60,7 @@ func TestCopiesAreCountedForEachBundle(t *testing.T) {
 
 // The other owners have all but one bundle in 200, and no room for that. Their places must go to peers that have.
 func TestOneBundleOfHundredsIsRescuedPastOwnersThatNeverCopyIt(t *testing.T) {
+	t.Parallel()
 	each(t, 8, longChain, func(t *testing.T, w *world) {
 		owners := w.owners(0)
 		for _, n := range owners[1:] {
@@ -71,6 +73,7 @@ func TestOneBundleOfHundredsIsRescuedPastOwnersThatNeverCopyIt(t *testing.T) {
 }
 
 func TestABundleThatIsClaimedAndNeverSentMovesNothing(t *testing.T) {
+	t.Parallel()
 	each(t, 8, longChain, func(t *testing.T, w *world) {
 		for _, n := range w.nodes[:len(w.nodes)/5] {
 			n.behaviour = invent
@@ -88,6 +91,7 @@ func TestABundleThatIsClaimedAndNeverSentMovesNothing(t *testing.T) {
 }
 
 func TestHoursOfFaultsWithLongShardsAndDifferingTables(t *testing.T) {
+	t.Parallel()
 	o := longChain
 	o.peers, o.shardBits, o.liars, o.tight, o.loss, o.blind = 24, 3, 0.2, 0.25, 0.002, 0.05
 	each(t, 4, o, func(_ *testing.T, w *world) {

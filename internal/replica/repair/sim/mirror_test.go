@@ -152,6 +152,7 @@ func (w *world) requireMirrors(t *testing.T) {
 var mirrored = options{peers: 200, shardBits: 8, bundleSize: 20_000, spread: true}
 
 func TestMirrorsAreWhereClientsExpectThemAndStayCurrent(t *testing.T) {
+	t.Parallel()
 	o := mirrored
 	o.region = way.Whole
 	each(t, 1, o, func(t *testing.T, w *world) {
@@ -178,6 +179,7 @@ func TestMirrorsAreWhereClientsExpectThemAndStayCurrent(t *testing.T) {
 }
 
 func TestMirrorsNeverCountAsCopies(t *testing.T) {
+	t.Parallel()
 	each(t, 1, mirrored, func(t *testing.T, w *world) {
 		const shard = 7
 		for _, n := range w.expected(shard) {
@@ -214,6 +216,7 @@ func TestMirrorsNeverCountAsCopies(t *testing.T) {
 }
 
 func TestAMirrorThatIsTheLastCopyIsRescued(t *testing.T) {
+	t.Parallel()
 	o := mirrored
 	o.liars = 0.2
 	each(t, 2, o, func(t *testing.T, w *world) {
@@ -239,6 +242,7 @@ func TestAMirrorThatIsTheLastCopyIsRescued(t *testing.T) {
 }
 
 func TestAnItemThatOnlyAMirrorHasIsHandedOn(t *testing.T) {
+	t.Parallel()
 	each(t, 1, mirrored, func(t *testing.T, w *world) {
 		shard := w.twiceMirrored()
 		w.expected(shard)[1].set(shard, firstItems|1<<9)
@@ -250,6 +254,7 @@ func TestAnItemThatOnlyAMirrorHasIsHandedOn(t *testing.T) {
 
 // The peer that has the item has fallen so far behind, with a mirror that the rule does not name, that it will not catch up.
 func TestAnItemThatOnlyAStaleMirrorHasIsHandedOn(t *testing.T) {
+	t.Parallel()
 	each(t, 1, mirrored, func(t *testing.T, w *world) {
 		shard := w.twiceMirrored()
 		stale := w.expected(shard)[1]
@@ -268,6 +273,7 @@ func TestAnItemThatOnlyAStaleMirrorHasIsHandedOn(t *testing.T) {
 }
 
 func TestLostMirrorsCostNoCopyAndComeBack(t *testing.T) {
+	t.Parallel()
 	each(t, 1, mirrored, func(t *testing.T, w *world) {
 		for _, n := range w.nodes {
 			for _, shard := range n.stored() {
@@ -283,6 +289,7 @@ func TestLostMirrorsCostNoCopyAndComeBack(t *testing.T) {
 }
 
 func TestWobblesAndRestartsMoveNoBytes(t *testing.T) {
+	t.Parallel()
 	each(t, 1, mirrored, func(t *testing.T, w *world) {
 		for range 5 {
 			n := w.any()
@@ -302,6 +309,7 @@ func TestWobblesAndRestartsMoveNoBytes(t *testing.T) {
 }
 
 func TestNoMirrorIsBegunDuringABackfill(t *testing.T) {
+	t.Parallel()
 	each(t, 1, options{peers: 60, shardBits: 7, bundleSize: 20_000, spread: true}, func(t *testing.T, w *world) {
 		kept := func() (sum int) {
 			for _, n := range w.nodes {
@@ -330,6 +338,7 @@ func TestNoMirrorIsBegunDuringABackfill(t *testing.T) {
 }
 
 func TestOwnersDoNotTakeThemselvesForMirrorsAfterARestart(t *testing.T) {
+	t.Parallel()
 	each(t, 1, options{peers: 60, shardBits: 7, bundleSize: 20_000, spread: true}, func(t *testing.T, w *world) {
 		for _, n := range w.nodes {
 			n.restart(time.Second)
@@ -340,6 +349,7 @@ func TestOwnersDoNotTakeThemselvesForMirrorsAfterARestart(t *testing.T) {
 }
 
 func TestMirrorsGiveWayToDurableData(t *testing.T) {
+	t.Parallel()
 	each(t, 1, options{peers: 60, shardBits: 7, bundleSize: 170_000, spread: true}, func(t *testing.T, w *world) {
 		for _, n := range w.nodes {
 			n.capacity = max(n.used, 5*(n.used-n.notice.Counts.MirrorBytes)) * 9 / 8
@@ -369,6 +379,7 @@ func TestMirrorsGiveWayToDurableData(t *testing.T) {
 }
 
 func TestAPeerThatIsShortOfRoomKeepsItsSitesOnlyCopies(t *testing.T) {
+	t.Parallel()
 	o := mirrored
 	o.bundleSize = 170_000
 	each(t, 2, o, func(t *testing.T, w *world) {
@@ -403,6 +414,7 @@ func TestAPeerThatIsShortOfRoomKeepsItsSitesOnlyCopies(t *testing.T) {
 }
 
 func TestTightDisksListNoMirrorThatTheyLack(t *testing.T) {
+	t.Parallel()
 	o := mirrored
 	o.tight = 0.3
 	each(t, 1, o, func(t *testing.T, w *world) {
@@ -433,6 +445,7 @@ func (w *world) unserved(site int) (unserved, unowned int) {
 }
 
 func TestFullDisksKeepALargeSitesFirstCopiesAndStillRepair(t *testing.T) {
+	t.Parallel()
 	each(t, 1, options{peers: 100, shardBits: 8, bundleSize: 170_000, spread: true}, func(t *testing.T, w *world) {
 		for _, n := range w.nodes {
 			n.capacity = (n.used - n.notice.Counts.MirrorBytes) * 10 / 7
@@ -456,6 +469,7 @@ func TestFullDisksKeepALargeSitesFirstCopiesAndStillRepair(t *testing.T) {
 }
 
 func TestTheSuccessorOfAMirrorThatHasLeftDoesNotWait(t *testing.T) {
+	t.Parallel()
 	each(t, 1, mirrored, func(t *testing.T, w *world) {
 		gone := slices.MaxFunc(w.nodes, func(a, b *node) int { return a.notice.Counts.Mirrors - b.notice.Counts.Mirrors })
 		for gone.die(); slices.Contains(w.table, gone.Contact); {
@@ -470,6 +484,7 @@ func TestTheSuccessorOfAMirrorThatHasLeftDoesNotWait(t *testing.T) {
 }
 
 func TestANewcomerWaitsTwoHoursToMirrorAndFillsBeforeItOffers(t *testing.T) {
+	t.Parallel()
 	each(t, 1, options{peers: 40, shardBits: 6, bundleSize: 20_000, spread: true}, func(t *testing.T, w *world) {
 		n := w.join(w.draw())
 		n.moved = 199 - uint64(n.ID)%100 // to the smallest site, which needs the most
@@ -489,6 +504,7 @@ func TestANewcomerWaitsTwoHoursToMirrorAndFillsBeforeItOffers(t *testing.T) {
 }
 
 func TestPeersThatDoNotKeepTheirMirrorsAreFoundOut(t *testing.T) {
+	t.Parallel()
 	for name, b := range map[string]behaviour{"claims none": shirk, "serves none": feign} {
 		t.Run(name, func(t *testing.T) {
 			each(t, 1, options{peers: 60, shardBits: 8, bundleSize: 20_000, spread: true}, func(t *testing.T, w *world) {
@@ -511,6 +527,7 @@ func TestPeersThatDoNotKeepTheirMirrorsAreFoundOut(t *testing.T) {
 
 // TestUpkeep prints what is copied at 15% churn, scaled to 1.35 GB of durable data a peer.
 func TestUpkeep(t *testing.T) {
+	t.Parallel()
 	if *upkeepFlag == 0 {
 		t.Skip("a measurement: give -upkeep 8h")
 	}

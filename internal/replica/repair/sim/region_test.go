@@ -44,6 +44,7 @@ var regions = options{peers: 40, shardBits: 6, bundleSize: 170_000, spread: true
 
 func TestANewcomerFillsItsPlacesFirstAndIsListedOnlyForWhatItHas(t *testing.T) {
 	longtest.Skip(t)
+	t.Parallel()
 	each(t, 2, regions, func(t *testing.T, w *world) {
 		s := w.draw()
 		s.fetchSpeed = 1 << 20
@@ -67,6 +68,7 @@ func TestANewcomerFillsItsPlacesFirstAndIsListedOnlyForWhatItHas(t *testing.T) {
 // The peer's disk shrinks to its places, its site's only copies, and what must stay free beside those.
 func TestAFirstMirrorGoesBeforeSpareCopies(t *testing.T) {
 	longtest.Skip(t)
+	t.Parallel()
 	each(t, 2, regions, func(t *testing.T, w *world) {
 		first, client := map[*node][]item.Shard{}, &node{w: w}
 		for shard := range item.Shard(len(w.shards)) {
@@ -97,6 +99,7 @@ func TestAFirstMirrorGoesBeforeSpareCopies(t *testing.T) {
 
 // The peer has a spare copy of one shard, and less free room than the other needs.
 func TestASpareCopyGivesItsRoomToAPlace(t *testing.T) {
+	t.Parallel()
 	each(t, 2, options{peers: 60, shardBits: 1, bundleSize: 170_000, region: way.Whole}, func(t *testing.T, w *world) {
 		n := w.around(0, way.RegionSize)[way.RegionSize-1]
 		n.capacity = w.bytes(firstItems) * 9 / 5
@@ -121,6 +124,7 @@ func TestASpareCopyGivesItsRoomToAPlace(t *testing.T) {
 // The small peers have room for their places, but not the ample room that a spare copy needs.
 func TestHostsBeyondARegionMakeUpForItsFullOnes(t *testing.T) {
 	longtest.Skip(t)
+	t.Parallel()
 	each(t, 2, options{peers: 60, shardBits: 5, bundleSize: 20_000, spread: true, region: way.Whole}, func(t *testing.T, w *world) {
 		for i, n := range w.nodes {
 			if i%4 == 0 {

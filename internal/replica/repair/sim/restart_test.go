@@ -10,6 +10,7 @@ import (
 
 // Nobody nudges an owner that a bridge writes to. So it may have lagged for long when others restart, and the shard turns scarce.
 func TestAnOwnerThatLaggedUnaskedIsNotReplacedWhenOthersRestart(t *testing.T) {
+	t.Parallel()
 	each(t, 8, options{peers: 60, shardBits: 5, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		shard := item.Shard(0)
 		for len(w.owners(shard)) > item.Copies {

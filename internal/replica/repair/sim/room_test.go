@@ -32,6 +32,7 @@ func (w *world) awaitRest(t *testing.T) {
 
 // The chain doubles in a minute, amid restarts and a partition, so the disks fill with parts. They have a fifth more than eight copies need.
 func TestSurplusGivesItsRoomToShardsThatAreShort(t *testing.T) {
+	t.Parallel()
 	const peers, shardBits, blocks, bundleSize = 14, 5, 16, 170_000
 	const share = item.Copies * blocks * bundleSize << shardBits / peers
 	each(t, 4, options{peers: peers, shardBits: shardBits, bundleSize: bundleSize, capacity: share * 6 / 5}, func(t *testing.T, w *world) {
@@ -43,6 +44,7 @@ func TestSurplusGivesItsRoomToShardsThatAreShort(t *testing.T) {
 
 // Seven hosts with large disks share half of the space with an eighth, which dies. The other half's disks are full.
 func TestFullPeersMakeWayForAShardThatAllWithRoomHold(t *testing.T) {
+	t.Parallel()
 	const shardBits, bundleSize = 4, 170_000
 	each(t, 4, options{peers: item.Copies, shardBits: shardBits, bundleSize: bundleSize}, func(t *testing.T, w *world) {
 		for i := range 2 * item.Copies {
@@ -64,6 +66,7 @@ func TestFullPeersMakeWayForAShardThatAllWithRoomHold(t *testing.T) {
 
 // The nearest peers have room for a shard's items, but not for what is set aside for its code as well.
 func TestAPeerOffersOnlyRoomThatItWillGive(t *testing.T) {
+	t.Parallel()
 	each(t, 2, options{peers: 16, shardBits: 1, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		for range 60 {
 			s := w.draw()
@@ -81,6 +84,7 @@ func TestAPeerOffersOnlyRoomThatItWillGive(t *testing.T) {
 
 // The chain outgrows the small disks, which fill with parts, while eight hosts have room for all of it.
 func TestSmallPeersComeToRestSoonAfterTheLastWrite(t *testing.T) {
+	t.Parallel()
 	each(t, 4, options{peers: item.Copies, shardBits: 5, bundleSize: 80_000}, func(t *testing.T, w *world) {
 		joinSmall := func(peers int) {
 			for range peers {
@@ -103,6 +107,7 @@ func TestSmallPeersComeToRestSoonAfterTheLastWrite(t *testing.T) {
 
 // Its disk takes no writes because another program has filled it.
 func TestAFaultyPeerOverItsCapacityShrinks(t *testing.T) {
+	t.Parallel()
 	each(t, 2, options{peers: 16, shardBits: 4, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		n := w.any()
 		n.faulty, n.capacity = true, n.used/2

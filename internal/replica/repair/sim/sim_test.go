@@ -50,6 +50,7 @@ func spread(times []time.Duration) string {
 }
 
 func TestDays(t *testing.T) {
+	t.Parallel()
 	defer debug.SetGCPercent(debug.SetGCPercent(800)) // a day holds a few MB
 	var total world
 	var mu sync.Mutex
@@ -82,6 +83,7 @@ func TestDays(t *testing.T) {
 
 // Each of these once left a shard short beside a crowd.
 func TestDaysThatOnceFailed(t *testing.T) {
+	t.Parallel()
 	for seed, span := range map[uint64]time.Duration{1646: 24 * time.Hour, 1851: 4 * time.Hour} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -95,6 +97,7 @@ func TestDaysThatOnceFailed(t *testing.T) {
 // On each of these a slow last holder once died with items that it had not passed on. Any change to the planner draws the days
 // afresh, and in some a holder dies sooner than its line could send them. No other loss is excused.
 func TestDaysThatOnceLostItems(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{1791, 1905, 1941, 1948, 1984} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { losesNothing(t, seed) })
 	}
@@ -108,6 +111,7 @@ func losesNothing(t *testing.T, seed uint64) {
 }
 
 func TestASeedFixesTheRun(t *testing.T) {
+	t.Parallel()
 	first, again, other := day(1, 6*time.Hour), day(1, 6*time.Hour), day(2, 6*time.Hour)
 	if first.digest != again.digest || first.pulled != again.pulled || first.digest == other.digest {
 		t.Errorf("digests %x and %x of one seed, and %x of another", first.digest, again.digest, other.digest)

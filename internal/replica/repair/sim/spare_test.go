@@ -11,6 +11,7 @@ import (
 
 // A bridge has left every shard's later blocks on five hosts, so every peer has a gap at once.
 func TestOnFullCoresEveryGapShrinksAtHalfTheLeastShareOrMore(t *testing.T) {
+	t.Parallel()
 	each(t, 2, options{peers: 24, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		w.fillCores()
 		lacking := map[*node]int64{}
@@ -39,6 +40,7 @@ func TestOnFullCoresEveryGapShrinksAtHalfTheLeastShareOrMore(t *testing.T) {
 
 // Half of the peers die when a bridge has just brought a shard its first items, so no holder has yet heard from another.
 func TestDeathsBeforeTheFirstPollLeaveNoCopyAlone(t *testing.T) {
+	t.Parallel()
 	each(t, 8, options{peers: 24, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		near := closest(nil, w.table, w.shardBits.Point(0), 0, w.peers)
 		for _, n := range w.nodes {

@@ -12,6 +12,7 @@ import (
 
 // The halves find each other again one ping at a time, which must not pass for the death of those that come last.
 func TestAHealingPartitionIsNotTakenForDeaths(t *testing.T) {
+	t.Parallel()
 	each(t, 4, options{peers: 100, shardBits: 7, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		const span = 20 * time.Second
 		w.partition(0.5, span)
@@ -25,6 +26,7 @@ func TestAHealingPartitionIsNotTakenForDeaths(t *testing.T) {
 
 // A peer that is not watched can lose its copy unseen. Its old claim would displace a true owner.
 func TestAClaimIsNotBelievedAfterAGapInTheWatch(t *testing.T) {
+	t.Parallel()
 	each(t, 2, options{peers: 100, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		const shard = 3
 		owner, far := w.shards[shard].holders[0], w.byID[closest(nil, w.table, ^w.shardBits.Point(shard), 0, 1)[0].ID]
@@ -49,6 +51,7 @@ func TestAClaimIsNotBelievedAfterAGapInTheWatch(t *testing.T) {
 
 // Those who stood in keep their copies until the owners have caught up, so no holder's count may fall.
 func TestTheCountHoldsUpWhenReplacedOwnersReturn(t *testing.T) {
+	t.Parallel()
 	each(t, 8, options{peers: 30, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		const away, missed = 3 * time.Minute, firstItems << 8
 		owners := w.owners(0)
@@ -77,6 +80,7 @@ func TestTheCountHoldsUpWhenReplacedOwnersReturn(t *testing.T) {
 
 // Three peers in a row claim the shard and copy nothing. A fourth that joins before them must not give the first two another turn.
 func TestPeersThatHaveRunOutOfTimeGetNoMoreForANewcomer(t *testing.T) {
+	t.Parallel()
 	each(t, 4, options{peers: 60, shardBits: 4, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		const patience = 45 * time.Second
 		var shard item.Shard

@@ -17,6 +17,7 @@ func (w *world) joinSlow(bitsPerSecond int) {
 }
 
 func TestALastHolderIsCopiedFromBeforeItHasCaughtUp(t *testing.T) {
+	t.Parallel()
 	for name, one := range oneOfEach {
 		t.Run(name, func(t *testing.T) {
 			each(t, 4, everyKind, func(t *testing.T, w *world) {
@@ -38,6 +39,7 @@ func TestALastHolderIsCopiedFromBeforeItHasCaughtUp(t *testing.T) {
 }
 
 func TestSlowNewcomersHoldUpNoRepair(t *testing.T) {
+	t.Parallel()
 	each(t, 8, options{peers: 24, shardBits: 5, bundleSize: 300_000, index: true, grained: true}, func(t *testing.T, w *world) {
 		for range 7 {
 			w.any().die()
@@ -50,6 +52,7 @@ func TestSlowNewcomersHoldUpNoRepair(t *testing.T) {
 }
 
 func TestASlowNewcomerHoldsUpNoRetirement(t *testing.T) {
+	t.Parallel()
 	each(t, 8, options{peers: 12, shardBits: 5, bundleSize: 300_000, index: true, grained: true}, func(t *testing.T, w *world) {
 		leaver := w.any()
 		w.joinSlow(1e6)
@@ -64,6 +67,7 @@ func TestASlowNewcomerHoldsUpNoRetirement(t *testing.T) {
 
 // Nobody can take the eighth host's place.
 func TestARetirementWaitsForASlowEighthHost(t *testing.T) {
+	t.Parallel()
 	each(t, 4, options{peers: item.Copies, shardBits: 3, bundleSize: 100_000}, func(t *testing.T, w *world) {
 		leaver := w.any()
 		w.joinSlow(1e6)
@@ -84,6 +88,7 @@ func TestARetirementWaitsForASlowEighthHost(t *testing.T) {
 }
 
 func TestOneSilentHolderIsNotTakenForALineThatIsDown(t *testing.T) {
+	t.Parallel()
 	each(t, 4, options{peers: 24, shardBits: 6, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		owners := w.owners(0)
 		for shard := range item.Shard(len(w.shards)) {

@@ -34,6 +34,7 @@ func (w *world) mustRescue(t *testing.T, some items, limit time.Duration) {
 }
 
 func TestWhatRolledBackDisksHaveLostIsRescuedDuringABackfill(t *testing.T) {
+	t.Parallel()
 	each(t, 4, calmBackfill, func(t *testing.T, w *world) {
 		w.unevenBackfill()
 		for _, n := range w.owners(0)[1:] {
@@ -46,6 +47,7 @@ func TestWhatRolledBackDisksHaveLostIsRescuedDuringABackfill(t *testing.T) {
 
 // A peer that has restarted first gives its partners a patience to do the same.
 func TestALastHolderThatReturnsDuringABackfillIsCopiedFrom(t *testing.T) {
+	t.Parallel()
 	each(t, 4, calmBackfill, func(t *testing.T, w *world) {
 		const away, patience = 200 * time.Second, 45 * time.Second
 		last := w.owners(0)[0]
@@ -59,6 +61,7 @@ func TestALastHolderThatReturnsDuringABackfillIsCopiedFrom(t *testing.T) {
 
 // The bridge's writes reach the newcomer a minute after the others.
 func TestANewcomerThatABridgeFillsGetsTheOldBlocksToo(t *testing.T) {
+	t.Parallel()
 	each(t, 4, calmBackfill, func(t *testing.T, w *world) {
 		fill := func(nodes ...*node) {
 			w.backfill(0, nodes, laterBlocks&briskBlocks, 10*time.Second, time.Second)
@@ -91,6 +94,7 @@ func rescuesOnReturn(t *testing.T, leave func(n *node, away time.Duration)) {
 }
 
 func TestAPausedLastHolderIsCopiedFromInTime(t *testing.T) {
+	t.Parallel()
 	rescuesOnReturn(t, func(n *node, away time.Duration) {
 		n.paused = true
 		n.changed()
@@ -102,6 +106,7 @@ func TestAPausedLastHolderIsCopiedFromInTime(t *testing.T) {
 }
 
 func TestABusyLastHolderIsCopiedFromInTime(t *testing.T) {
+	t.Parallel()
 	rescuesOnReturn(t, func(n *node, away time.Duration) {
 		n.restart(away)
 		n.strained = true
@@ -110,6 +115,7 @@ func TestABusyLastHolderIsCopiedFromInTime(t *testing.T) {
 
 // The shard's other holders come back without it.
 func TestALastCopyIsRescuedInTimeAfterARestartOfEveryPeer(t *testing.T) {
+	t.Parallel()
 	each(t, 4, calmBackfill, func(t *testing.T, w *world) {
 		last := w.owners(0)[0]
 		for _, n := range w.nodes {

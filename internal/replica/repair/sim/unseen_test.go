@@ -9,6 +9,7 @@ import (
 
 // On full cores partners are polled minutes apart, so no summary has shown what the holders lose.
 func TestWhatIsLostBetweenTwoPollsIsRescued(t *testing.T) {
+	t.Parallel()
 	for name, lose := range map[string]func(w *world, last *node, others []*node){
 		"they die": func(_ *world, _ *node, others []*node) {
 			for _, n := range others {

@@ -7,6 +7,7 @@ import (
 
 // An earlier release has left no count of hosts. The leaver and one other are the first to be back.
 func TestARetirementWaitsForTheRestOfAnUpgrade(t *testing.T) {
+	t.Parallel()
 	each(t, 2, options{peers: 12, shardBits: 2, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		leaver := w.nodes[0]
 		leaver.retiring = true
