@@ -96,7 +96,7 @@ linters:
             - github.com/larchain/tracewell/internal/ethereum
         without-geth:
           list-mode: lax
-          files: ["!**/internal/ethereum/**", "!**/test/geth/**", "!**/experiments/**"]
+          files: ["!**/ethereum/**", "!**/internal/node/follower/**", "!**/cmd/tracewell-follow/**", "!**/cmd/tracewell/ethereum*.go", "!**/test/geth/**", "!**/experiments/**"]
           deny:
             - {pkg: github.com/ethereum/go-ethereum, desc: it is slow to build and large to link}
             - {pkg: github.com/larchain/tracewell/internal/ethereum, desc: it imports go-ethereum}
@@ -122,6 +122,7 @@ linters:
             - github.com/larchain/tracewell/internal/chain
             - github.com/larchain/tracewell/internal/larchain
             - github.com/larchain/tracewell/internal/api
+            - github.com/larchain/tracewell/internal/ethereum
             - github.com/larchain/tracewell/internal/node
         client:
           list-mode: lax

@@ -3,7 +3,7 @@ package main
 import (
 	"strings"
 
-	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/chains"
 	"github.com/larchain/tracewell/internal/overlay/host"
 	"github.com/larchain/tracewell/internal/proof/history"
 )
@@ -40,7 +40,7 @@ func (f bootstrapFlag) loadRoots(path string) (root, joining *history.Root, err 
 	if err != nil {
 		return nil, nil, err
 	}
-	if root, err = bundle.LoadRoot(path); err != nil {
+	if root, err = chains.LoadRoot(path); err != nil {
 		return nil, nil, err
 	}
 	joining, err = root.WithBootstrap(entries...)

@@ -16,7 +16,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/occupant"
 	"github.com/larchain/tracewell/internal/base/runqueue"
-	"github.com/larchain/tracewell/internal/larchain/chainindex"
+	"github.com/larchain/tracewell/internal/chains"
 	"github.com/larchain/tracewell/internal/overlay/host"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/peer"
@@ -91,6 +91,10 @@ func (c *peerCmd) serve(ctx context.Context, adjust func(*peer.Config) error) er
 
 // run starts the peer in a folder that is locked, and returns when it has stopped.
 func (c *peerCmd) run(ctx context.Context, root *history.Root, dir disk.FS, logger *slog.Logger, adjust func(*peer.Config) error) (err error) {
+	network, err := chains.Of(root)
+	if err != nil {
+		return err
+	}
 	var web net.Listener
 	if c.HTTP != "" {
 		if web, err = host.ListenTCP(ctx, "--http", c.HTTP, logger); err != nil {
@@ -104,7 +108,7 @@ func (c *peerCmd) run(ctx context.Context, root *history.Root, dir disk.FS, logg
 	}
 	defer conn.Close()
 	config := peer.Config{
-		Root: root, Conn: conn, FS: dir, Capacity: int64(c.Capacity), Verifier: chainindex.ForHolder(root), Logger: logger,
+		Root: root, Conn: conn, FS: dir, Capacity: int64(c.Capacity), Verifier: network.Holder(), Logger: logger,
 		UploadLimit: int64(c.UploadLimit), DownloadLimit: int64(c.DownloadLimit), MaxTransfers: c.MaxTransfers, NoMirrors: !c.Mirrors,
 	}
 	config.Starved = runqueue.NewGauge().Starved

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/larchain/tracewell/internal/bridge"
-	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/chains"
 	"github.com/larchain/tracewell/internal/replica/admit"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
@@ -23,7 +23,7 @@ type receiptsCmd struct {
 }
 
 func (c *receiptsCmd) Run() error {
-	root, err := bundle.LoadRoot(c.Root)
+	root, err := chains.LoadRoot(c.Root)
 	if err != nil {
 		return err
 	}

@@ -8,9 +8,11 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/ethereum/go-ethereum/core/forkid"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 // Rules are a chain's forks and its first block. They are trusted, as the root file is. Nobody may change them.
@@ -21,7 +23,8 @@ type Rules struct {
 	// Turn it on only to replay such witnesses; a network's members must agree on it. See journal/ethereum-bundles.md.
 	OnlyRunCode bool
 
-	genesis *types.Block
+	genesis  *types.Block
+	settings []setting
 }
 
 // ParseConfig reads the "config" of a genesis file. An unknown field may be a fork or an engine, so it is an error.
@@ -49,7 +52,7 @@ func NewRules(config *params.ChainConfig, genesis *types.Header) (*Rules, error)
 	if err := config.CheckConfigForkOrder(); err != nil {
 		return nil, fmt.Errorf("the chain's config: %w", err)
 	}
-	return &Rules{Config: config, genesis: types.NewBlockWithHeader(genesis)}, nil
+	return &Rules{Config: config, genesis: types.NewBlockWithHeader(genesis), settings: settingsOf(config)}, nil
 }
 
 // ChainID returns the number that CHAINID gives.
@@ -58,10 +61,26 @@ func (r *Rules) ChainID() uint64 { return r.Config.ChainID.Uint64() }
 // Genesis returns block 0's header.
 func (r *Rules) Genesis() *types.Header { return r.genesis.Header() }
 
-// A ForkHash is EIP-2124's checksum of block 0's hash, and of the forks since then.
-type ForkHash [4]byte
+// RulesOf returns the rules in a root file, which must be of an Ethereum chain.
+func RulesOf(root *history.Root) (*Rules, error) {
+	config, err := ParseConfig(root.Ethereum.Config)
+	if err != nil {
+		return nil, err
+	}
+	genesis := new(types.Header)
+	if err := rlp.DecodeBytes(root.Ethereum.Genesis, genesis); err != nil {
+		return nil, fmt.Errorf(`"genesis_header" is damaged: %w`, err)
+	}
+	rules, err := NewRules(config, genesis)
+	if err == nil && rules.ChainID() != root.ChainID {
+		return nil, fmt.Errorf(`"chain_id" is %d, and the config's is %d`, root.ChainID, rules.ChainID())
+	}
+	return rules, err
+}
 
-// ForkHash returns the checksum that holds at a block.
-func (r *Rules) ForkHash(h *types.Header) ForkHash {
-	return forkid.NewID(r.Config, r.genesis, h.Number.Uint64(), h.Time).Hash
+// ForRoot returns the rules as a root file has them.
+func (r *Rules) ForRoot() *history.Ethereum {
+	config, _ := json.Marshal(r.Config)          // each field has a JSON form
+	genesis, _ := rlp.EncodeToBytes(r.Genesis()) // and a header that has a hash has an encoding
+	return &history.Ethereum{Config: config, Genesis: genesis}
 }

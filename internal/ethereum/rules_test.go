@@ -1,11 +1,16 @@
 package ethereum
 
 import (
+	"bytes"
+	"fmt"
 	"math/big"
 	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/history/historytest"
 )
 
 func parse(config string, genesis int64) (*Rules, error) {
@@ -44,4 +49,69 @@ func FuzzRules(f *testing.F) {
 			rules.ForkHash(rules.Genesis())
 		}
 	})
+}
+
+const cancunAt100 = `{"chainId":5,"homesteadBlock":0,"eip150Block":0,"eip155Block":0,"eip158Block":0,"byzantiumBlock":0,"constantinopleBlock":0,
+"petersburgBlock":0,"istanbulBlock":0,"berlinBlock":0,"londonBlock":7,"shanghaiTime":0,"terminalTotalDifficulty":0,
+"cancunTime":100,"blobSchedule":{"cancun":{"target":3,"max":6,"baseFeeUpdateFraction":3338477}}}`
+
+func forkHashAt(t *testing.T, config string, number int64, time uint64) ForkHash {
+	t.Helper()
+	rules, err := parse(config, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return rules.ForkHash(&types.Header{Number: big.NewInt(number), Time: time})
+}
+
+func TestAnEditOfTheConfigChangesTheForkHashFromWhereItHasEffect(t *testing.T) {
+	for _, edit := range []struct {
+		old, new string
+		// The hash is the same before this block, whose time is ten times its number.
+		from int64
+	}{
+		{`"chainId":5`, `"chainId":6`, 0},
+		{`"londonBlock":7`, `"londonBlock":8`, 7},
+		{`"cancunTime":100`, `"cancunTime":50`, 5},
+		{`3338477`, `3338478`, 10},
+		{`"shanghaiTime":0`, `"shanghaiTime":0,"depositContractAddress":"0x0000000000000000000000000000000000000001"`, 0},
+		{`"blobSchedule":{`, `"pragueTime":150,"blobSchedule":{"prague":{"target":6,"max":9,"baseFeeUpdateFraction":5007716},`, 15},
+		{`"petersburgBlock":0,`, `"petersburgBlock":0,"eip170Block":0,`, 0},
+	} {
+		edited := strings.Replace(cancunAt100, edit.old, edit.new, 1)
+		for n := range int64(20) {
+			if same := forkHashAt(t, edited, n, uint64(10*n)) == forkHashAt(t, cancunAt100, n, uint64(10*n)); same != (n < edit.from) {
+				t.Errorf("with %s, block %d has the same hash: %v", edit.new, n, same)
+			}
+		}
+	}
+}
+
+// Stored leaves have this hash, so no later go-ethereum may change it.
+func TestTheForkHashIsAsStored(t *testing.T) {
+	if got := fmt.Sprintf("%x", forkHashAt(t, cancunAt100, 10, 100)); got != "d81a1399a48f3259bd8f0d9bc2bd1067" {
+		t.Errorf("the hash is %s", got)
+	}
+}
+
+func TestARootFileCarriesTheRules(t *testing.T) {
+	rules, _ := parse(cancunAt100, 0)
+	b := history.NewBuilder(5, historytest.Attesters(4))
+	b.Append([32]byte{})
+	for _, hosts := range []history.HostRule{history.ByAddress.WithPeersPerHost(9), history.BySubnet.WithAnchoring(1, 8)} {
+		root := b.Root(8)
+		root.Ethereum, root.Hosts = rules.ForRoot(), hosts
+		read, err := history.ParseRoot(root.Marshal())
+		if err != nil || read.Hosts != hosts || !bytes.Equal(read.Marshal(), root.Marshal()) || read.Network() == b.Root(8).Network() {
+			t.Fatalf("%s reads back as %+v, %v", root.Marshal(), read, err)
+		}
+		late := &types.Header{Number: big.NewInt(10), Time: 100}
+		if again, err := RulesOf(read); err != nil || again.ForkHash(late) != rules.ForkHash(late) {
+			t.Errorf("the rules have changed: %v", err)
+		}
+		read.ChainID++
+		if _, err := RulesOf(read); err == nil {
+			t.Error("the root file may have another chain ID than its config")
+		}
+	}
 }

@@ -77,7 +77,7 @@ func readHead(rules *ethereum.Rules, leaf history.Proven, part item.Part, whole 
 	header, parent := decodeHeader(raw.header, hash), decodeHeader(raw.parent, parentHash)
 	switch {
 	case header == nil || parent == nil || rules.ForkHash(header) != raw.seal.Fork || rules.ChainID() != leaf.ChainID():
-		return nil, fmt.Errorf("%w: block %d follows other forks than the root file's", item.ErrUnsupported, leaf.Number())
+		return nil, fmt.Errorf("%w: block %d follows other rules than the root file's", item.ErrUnsupported, leaf.Number())
 	case header.ParentHash != parentHash || !header.Number.IsUint64() || header.Number.Uint64() != leaf.Number():
 		return nil, errors.New("the header has another place in the chain")
 	}

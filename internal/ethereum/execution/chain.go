@@ -16,6 +16,15 @@ import (
 // New returns the chain that follows some rules.
 func New(rules *ethereum.Rules) chain.Chain { return network{rules} }
 
+// OfRoot returns the chain of a root file, which must be of an Ethereum chain.
+func OfRoot(root *history.Root) (chain.Chain, error) {
+	rules, err := ethereum.RulesOf(root)
+	if err != nil {
+		return nil, err
+	}
+	return New(rules), nil
+}
+
 type network struct{ rules *ethereum.Rules }
 
 func (n network) ID() uint64 { return n.rules.ChainID() }

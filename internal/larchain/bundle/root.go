@@ -32,7 +32,9 @@ func DecodeRoot(file []byte) (*history.Root, error) {
 }
 
 func checkChain(root *history.Root) error {
-	if root.ChainID == 0 {
+	if root.Ethereum != nil {
+		return errors.New("the root file is of an Ethereum chain, and this works only on a Larchain")
+	} else if root.ChainID == 0 {
 		return errors.New(`not a usable root file: its "chain_id" is missing or 0`)
 	}
 	return nil

@@ -12,7 +12,11 @@ type Mark uint64
 
 // Mark returns the network's. A newer pin does not change it.
 func (r *Root) Mark() Mark {
-	chain := sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, r.ChainID), r.ShardBits))
+	name := append(binary.BigEndian.AppendUint64(nil, r.ChainID), r.ShardBits)
+	if r.Ethereum != nil {
+		name = append(name, r.Ethereum.Genesis...)
+	}
+	chain := sha256.Sum256(name)
 	mark := Mark(binary.BigEndian.Uint32(chain[:])) << 32
 	for _, key := range r.attesters {
 		mark ^= Mark(binary.BigEndian.Uint32(key) &^ 1)

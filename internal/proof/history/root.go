@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	// A root file has version 2 if it anchors identities, and version 1 if not. So a program
-	// that would ignore the rule refuses the file, and every other file is as it always was.
+	// A root file has version 2 if it anchors identities or is of an Ethereum chain, and version 1 if not. So a program
+	// that would ignore those fields refuses the file, and every other file is as it always was.
 	plainVersion, anchoredVersion = 1, 2
-	// maxRootFile leaves room for another editor's spacing around 4 KB of content.
+	// maxRootFile leaves room for another editor's spacing around 7 KB of content.
 	maxRootFile  = 16 << 10
 	maxShardBits = 24
 )
@@ -32,6 +32,8 @@ type Root struct {
 	// ShardBits is the length of a shard's name.
 	ShardBits uint8
 	Hosts     HostRule
+	// Ethereum is nil for a Larchain.
+	Ethereum *Ethereum
 	// Bootstrap holds untrusted addresses of peers, as HOST:PORT.
 	Bootstrap []string
 
@@ -40,6 +42,15 @@ type Root struct {
 	quorum    int
 	pin       *checkpoint
 	notaries  []string // only for Identity
+}
+
+// Ethereum is what a root file says of an Ethereum chain. Each leaf commits to as much of it as is in force at that block,
+// so a reader with other rules refuses the block. Nobody may change it.
+type Ethereum struct {
+	// Config is the "config" of the chain's genesis file.
+	Config json.RawMessage `json:"config"`
+	// Genesis is block 0's header, in RLP.
+	Genesis []byte `json:"genesis_header"`
 }
 
 // Anchor returns the pinned checkpoint.
@@ -60,7 +71,12 @@ func (r *Root) Network() string {
 	for _, key := range r.attesters {
 		h.Write(key)
 	}
-	return fmt.Sprintf("chain %d, %d shard bits, attesters %x", r.ChainID, r.ShardBits, h.Sum(nil)[:8])
+	name := fmt.Sprintf("chain %d, %d shard bits, attesters %x", r.ChainID, r.ShardBits, h.Sum(nil)[:8])
+	if r.Ethereum != nil { // whose ID its owner has chosen, and may have used before
+		genesis := sha256.Sum256(r.Ethereum.Genesis)
+		name += fmt.Sprintf(", Ethereum genesis %x", genesis[:8])
+	}
+	return name
 }
 
 type rootFile struct {
@@ -68,12 +84,13 @@ type rootFile struct {
 	ChainID   uint64   `json:"chain_id"`
 	ShardBits uint8    `json:"shard_bits"`
 	Hosts     HostRule `json:"hosts"`
-	// Version 1 only. The default is left out, so that releases which lack the field can read the file.
+	// Only without anchoring. The default is left out, so that releases which lack the field can read the file.
 	PeersPerHost *int `json:"peers_per_host,omitempty"`
 	// Version 2 only.
-	Positions       *int `json:"positions_per_host,omitempty"`
-	AnchorBits      *int `json:"anchor_bits,omitempty"`
-	CountUnanchored bool `json:"count_unanchored,omitempty"`
+	Positions       *int      `json:"positions_per_host,omitempty"`
+	AnchorBits      *int      `json:"anchor_bits,omitempty"`
+	CountUnanchored bool      `json:"count_unanchored,omitempty"`
+	Ethereum        *Ethereum `json:"ethereum,omitempty"`
 
 	Bootstrap []string `json:"bootstrap"`
 	Notaries  []string `json:"notaries,omitempty"` // of the fourth release, and ignored
@@ -111,6 +128,9 @@ func (r *Root) text(notaries []string) []byte {
 	} else if r.Hosts.peers != 0 {
 		f.PeersPerHost = &r.Hosts.peers
 	}
+	if f.Ethereum = r.Ethereum; r.Ethereum != nil {
+		f.Version = anchoredVersion
+	}
 	for _, key := range r.attesters {
 		f.Attesters = append(f.Attesters, fmt.Sprintf("%#x", []byte(key)))
 	}
@@ -147,7 +167,7 @@ func DecodeRoot(file []byte) (*Root, error) {
 // ParseRoot reads the text of a root file, and checks the pin's signatures.
 func ParseRoot(text []byte) (*Root, error) {
 	f, err := parseRootJSON(text)
-	r := &Root{ChainID: f.ChainID, ShardBits: f.ShardBits, Hosts: f.Hosts, notaries: f.Notaries}
+	r := &Root{ChainID: f.ChainID, ShardBits: f.ShardBits, Hosts: f.Hosts, Ethereum: f.Ethereum, notaries: f.Notaries}
 	for _, step := range []func(rootFile) error{r.readNetwork, r.readAttesters, r.readPin} {
 		if err == nil {
 			err = step(f)
@@ -191,6 +211,13 @@ func parseRootJSON(text []byte) (f rootFile, err error) {
 func (r *Root) readNetwork(f rootFile) (err error) {
 	if f.ShardBits < 1 || f.ShardBits > maxShardBits {
 		return fmt.Errorf(`"shard_bits" is %d, but must be from 1 to %d`, f.ShardBits, maxShardBits)
+	}
+	if f.Ethereum != nil {
+		if f.Version == plainVersion {
+			return errors.New(`"ethereum" belongs in a file of version 2, and this one has version 1`)
+		} else if f.Positions == nil && f.AnchorBits == nil && !f.CountUnanchored {
+			f.Version = plainVersion // its version says nothing of anchoring
+		}
 	}
 	for _, field := range []struct {
 		name    string

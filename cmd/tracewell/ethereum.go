@@ -1,0 +1,3 @@
+package main
+
+import _ "github.com/larchain/tracewell/ethereum" // every command reads an Ethereum chain's root file
