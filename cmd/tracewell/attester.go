@@ -18,6 +18,7 @@ import (
 	"github.com/larchain/tracewell/internal/larchain/ledger"
 	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/node/attester"
+	"github.com/larchain/tracewell/internal/node/feed"
 	"github.com/larchain/tracewell/internal/overlay/host"
 	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -79,7 +80,7 @@ func (c *attesterRunCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer dir.Close()
-	node := archive.NewRemote(c.Source)
+	node := feed.NewRemote(c.Source)
 	defer node.Close()
 	conn, err := transport.Listen(":0")
 	if err != nil {

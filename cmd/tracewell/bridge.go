@@ -24,6 +24,7 @@ import (
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/larchain/chainindex"
 	"github.com/larchain/tracewell/internal/node/archive"
+	"github.com/larchain/tracewell/internal/node/feed"
 	"github.com/larchain/tracewell/internal/overlay/addressbook"
 	"github.com/larchain/tracewell/internal/overlay/host"
 	"github.com/larchain/tracewell/internal/overlay/routing"
@@ -158,7 +159,7 @@ func (c *bridgeCmd) Run(ctx context.Context) error {
 			return fmt.Errorf("%s: %w", c.Source+tablesSuffix, err)
 		}
 	} else {
-		remote := archive.NewRemote(c.Source)
+		remote := feed.NewRemote(c.Source)
 		defer remote.Close()
 		cfg.Source, cfg.Index = remote, remote
 	}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
-	"github.com/larchain/tracewell/internal/node/archive"
+	"github.com/larchain/tracewell/internal/node/feed"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -28,7 +28,7 @@ func (c *pinCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	source := archive.NewRemote(c.Source)
+	source := feed.NewRemote(c.Source)
 	defer source.Close()
 	next, err := old.Renew(ctx, source)
 	if err != nil {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/client/light"
 	"github.com/larchain/tracewell/internal/larchain/chainindex"
-	"github.com/larchain/tracewell/internal/node/archive"
+	"github.com/larchain/tracewell/internal/node/feed"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/index"
@@ -126,7 +126,7 @@ func (c *statusCmd) finalSize(ctx context.Context, root *history.Root) (uint64, 
 	} else if c.Source == "" {
 		return 0, nil
 	}
-	node := archive.NewRemote(c.Source)
+	node := feed.NewRemote(c.Source)
 	defer node.Close()
 	checkpoint, err := node.Checkpoint(ctx)
 	if err != nil {

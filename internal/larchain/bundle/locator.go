@@ -15,14 +15,26 @@ import (
 // Locators returns the locator of a block's hash, and then one for each of its
 // transactions. A block's locator has no data: history proves all of it.
 func Locators(header larchain.Header, txHashes []larchain.Hash) []item.Item {
-	locator := func(hash larchain.Hash, data []byte) item.Item {
-		return item.Item{Key: item.LocatorKey(hash), Block: header.Number, Parts: []item.Part{{Data: data}}}
+	return LocatorsWithin(header, header.Hash(), txHashes, item.AllNames)
+}
+
+// LocatorsWithin returns those of [Locators] that have some names. It hashes nothing for a block with none.
+func LocatorsWithin(header larchain.Header, hash larchain.Hash, txHashes []larchain.Hash, names item.Prefixes) (items []item.Item) {
+	add := func(hash larchain.Hash, data []byte) {
+		items = append(items, item.Item{Key: item.LocatorKey(hash), Block: header.Number, Parts: []item.Part{{Data: data}}})
+	}
+	if names.Has(hash) {
+		add(hash, nil)
+	}
+	if !slices.ContainsFunc(txHashes, func(tx larchain.Hash) bool { return names.Has(tx) }) {
+		return items
 	}
 	summary := header.Summary()
-	items := append(make([]item.Item, 0, 1+len(txHashes)), locator(summary.Hash(), nil))
 	for i, path := range larchain.ListPaths(txHashes) {
-		b := appendSummary(make([]byte, 0, 40+32*len(path)), summary)
-		items = append(items, locator(txHashes[i], appendHashes(binary.AppendUvarint(b, uint64(i)), path)))
+		if names.Has(txHashes[i]) {
+			b := appendSummary(make([]byte, 0, 40+32*len(path)), summary)
+			add(txHashes[i], appendHashes(binary.AppendUvarint(b, uint64(i)), path))
+		}
 	}
 	return items
 }

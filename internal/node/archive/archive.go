@@ -11,14 +11,17 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
+	"github.com/larchain/tracewell/internal/node/feed"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -68,7 +71,7 @@ func (c Config) ledger() ledger.Config {
 type Archive struct {
 	*chain
 	attested attested
-	door     door
+	feed     *feed.Server
 	funded   []larchain.Address
 	// These are zero if the archive keeps no index.
 	indexing *indexing
@@ -112,7 +115,7 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Archive{door: newDoor(c.Attesters), funded: l.Funded(), miner: miner{ledger: l}, stopGrowth: func() {}}
+	a := &Archive{funded: l.Funded(), miner: miner{ledger: l}, stopGrowth: func() {}}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, a.Close())
@@ -160,9 +163,12 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 	if err := a.settle(event{}); err != nil {
 		return nil, err
 	}
+	served := feed.Config{Node: a, Voting: a, Attesters: c.Attesters}
 	if c.Index {
 		a.startIndexing(c.IndexFS, c.Attesters, c.Keys)
+		served.Index = a
 	}
+	a.feed = feed.NewServer(served)
 	a.SetInterval(c.Interval)
 	return a, nil
 }
@@ -276,16 +282,40 @@ func (a *Archive) EpochRoots(ctx context.Context, first uint64, count int) ([][3
 // HeaderHashes implements [history.Feed]. An attester may still be at work on what was proposed before the start, so an unconfirmed chain gives none.
 func (a *Archive) HeaderHashes(ctx context.Context, first uint64, count int) ([][32]byte, error) {
 	if !a.roll.isConfirmed() {
-		return nil, errUnconfirmed
+		return nil, feed.ErrUnconfirmed
 	}
 	return a.attested.HeaderHashes(ctx, first, count)
 }
 
 // Items returns a final block's bundle, and then its locators.
 func (a *Archive) Items(_ context.Context, block uint64) ([]item.Item, error) {
-	final := a.Final()
-	if block > final {
-		return nil, fmt.Errorf("%w: block %d is not final; the newest final block is %d", history.ErrBehind, block, final)
+	final, err := a.finalPast(block)
+	if err != nil {
+		return nil, err
 	}
 	return a.items(block, final)
 }
+
+// finalPast returns the newest final block, or [history.ErrBehind] if that is before another.
+func (a *Archive) finalPast(block uint64) (final uint64, err error) {
+	if final = a.Final(); block > final {
+		err = fmt.Errorf("%w: block %d is not final; the newest final block is %d", history.ErrBehind, block, final)
+	}
+	return final, err
+}
+
+// Blocks implements [feed.Node].
+func (a *Archive) Blocks(context.Context) (blockset.Range, error) { return feed.Whole, nil }
+
+// Locators implements [feed.Node].
+func (a *Archive) Locators(ctx context.Context, blocks blockset.Range, names item.Prefixes) ([]item.Item, uint64, error) {
+	final, err := a.finalPast(blocks.From)
+	if err != nil {
+		return nil, 0, err
+	}
+	blocks.To = min(blocks.To, final+1)
+	return a.locators(ctx, blocks, names)
+}
+
+// FeedHandler serves what bridges and attesters need.
+func (a *Archive) FeedHandler() *http.ServeMux { return a.feed.Handler() }

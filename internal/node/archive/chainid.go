@@ -5,14 +5,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"net/http"
 	"slices"
 
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/proof/history"
 )
-
-const chainIDPath = "chain-id"
 
 // newChainID returns the ID for a chain that has none yet. It is drawn from the attesters' keys, which are
 // random, so a node that has lost its folder draws it again. It has 48 bits: wallets take few more, and public chains have fewer.
@@ -39,10 +36,5 @@ func (j *journal) settleChainID(ifNew uint64, pin *history.Anchor) uint64 {
 	return id
 }
 
-// AskChainID is [Remote.AskChainID] for an attester in the same process.
+// AskChainID implements [feed.Voting].
 func (a *Archive) AskChainID(context.Context) (uint64, error) { return a.id, nil }
-
-// AskChainID returns the ID that the archive wants its checkpoints signed for.
-func (r *Remote) AskChainID(ctx context.Context) (uint64, error) {
-	return r.number(ctx, http.MethodGet, chainIDPath, nil)
-}

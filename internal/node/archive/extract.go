@@ -4,10 +4,14 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
+	"github.com/larchain/tracewell/internal/node/feed"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -16,7 +20,7 @@ import (
 const extractFile = "extract"
 
 // An Extract has the items of some blocks ready built in a file, for a bridge. Only their
-// contracts' code is in memory, where a [Range] has all the state. It is safe for concurrent use.
+// contracts' code and their hashes are in memory, where a [Range] has all the state. It is safe for concurrent use.
 type Extract struct {
 	*Index
 	fsys disk.FS
@@ -24,6 +28,8 @@ type Extract struct {
 	// offsets has where each block begins in the file, and where the last ends.
 	offsets []int64
 	blobs   map[item.BlobHash]item.Blob
+	// listed has each block's header and transactions' hashes, from which its locators are made.
+	listed []record
 	// hashes has the headers of whole epochs, from block base on.
 	base   uint64
 	hashes [][32]byte
@@ -48,6 +54,8 @@ func (x *Index) Extract(ctx context.Context, l *ledger.Ledger, from, to uint64, 
 			return nil, err
 		}
 		end := e.offsets[len(e.offsets)-1]
+		kept := r.records[block-r.base]
+		e.listed = append(e.listed, record{header: kept.header, txHashes: slices.Clone(kept.txHashes)})
 		data = codec.Seal(e.appendItems(data[:0], items))
 		if err := fsys.WriteAt(extractFile, data, end); err != nil {
 			return nil, err
@@ -82,9 +90,28 @@ func (e *Extract) HeaderHashes(ctx context.Context, first uint64, count int) ([]
 	return e.Index.HeaderHashes(ctx, first, count)
 }
 
+// Blocks implements [feed.Node].
+func (e *Extract) Blocks(context.Context) (blockset.Range, error) { return e.blocks(), nil }
+
+func (e *Extract) blocks() blockset.Range {
+	return blockset.Range{From: e.from, To: e.from + uint64(len(e.listed))}
+}
+
+// Locators implements [feed.Node].
+func (e *Extract) Locators(ctx context.Context, blocks blockset.Range, names item.Prefixes) ([]item.Item, uint64, error) {
+	if !e.blocks().Has(blocks.From) {
+		return nil, 0, fmt.Errorf("block %d: %w", blocks.From, query.ErrUnknown)
+	}
+	blocks.To = min(blocks.To, e.blocks().To)
+	return feed.GatherLocators(ctx, blocks, func(block uint64) ([]item.Item, error) {
+		r := &e.listed[block-e.from]
+		return bundle.LocatorsWithin(r.header, e.hashes[block-e.base], r.txHashes, names), nil
+	})
+}
+
 // Items returns a block's bundle, and then its locators.
 func (e *Extract) Items(_ context.Context, block uint64) (items []item.Item, err error) {
-	if !spans(e.from, e.from+uint64(len(e.offsets)-1), block, 1) {
+	if !e.blocks().Has(block) {
 		return nil, fmt.Errorf("block %d: %w", block, query.ErrUnknown)
 	}
 	at := e.offsets[block-e.from:]

@@ -1,15 +1,18 @@
 package archive
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/base/recent"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
 	"github.com/larchain/tracewell/internal/larchain/vm"
+	"github.com/larchain/tracewell/internal/node/feed"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/proof/smt"
 )
@@ -77,6 +80,19 @@ func (c *chain) items(block, final uint64) ([]item.Item, error) {
 		return nil, err
 	}
 	return append([]item.Item{it}, bundle.Locators(r.header, r.txHashes)...), nil
+}
+
+// locators is [feed.Node.Locators]. It needs no state, so it costs a hundredth of the blocks' bundles.
+func (c *chain) locators(ctx context.Context, blocks blockset.Range, names item.Prefixes) ([]item.Item, uint64, error) {
+	return feed.GatherLocators(ctx, blocks, func(block uint64) ([]item.Item, error) {
+		c.mu.RLock()
+		r, err := c.find(block)
+		c.mu.RUnlock()
+		if err != nil {
+			return nil, err
+		}
+		return bundle.LocatorsWithin(r.header, r.header.Hash(), r.txHashes, names), nil
+	})
 }
 
 func (c *chain) withParent(block, final uint64) (*record, ledger.Head, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -108,4 +109,14 @@ func spans(start, end, first uint64, count int) bool {
 // Items returns a block's bundle, and then its locators.
 func (r *Range) Items(_ context.Context, block uint64) ([]item.Item, error) {
 	return r.items(block, r.Tip())
+}
+
+// Blocks implements [feed.Node].
+func (r *Range) Blocks(context.Context) (blockset.Range, error) {
+	return blockset.Through(r.base+1, r.Tip()), nil
+}
+
+// Locators implements [feed.Node].
+func (r *Range) Locators(ctx context.Context, blocks blockset.Range, names item.Prefixes) ([]item.Item, uint64, error) {
+	return r.locators(ctx, blocks, names)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
 	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
@@ -44,6 +45,7 @@ func TestRangesMeetInTheArchivesHistory(t *testing.T) {
 		extract, err := x.Extract(t.Context(), l, ends[0], ends[1], disktest.NewMem())
 		check(t, err)
 		verifyItems(t, root, extract, ends[:]...)
+		checkLocators(t, extract, must(extract.Blocks(t.Context())), func(block uint64) []item.Item { return must(a.Items(t.Context(), block))[1:] })
 		got, err := r.TraceBlockJSON(ends[1], "prestateTracer")
 		check(t, err)
 		if want, _ := a.TraceBlockJSON(ends[1], "prestateTracer"); !bytes.Equal(got, want) {

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -15,9 +14,6 @@ const (
 	// longestLead bounds how long one attester, which may be faulty, holds back users' changes by being ahead.
 	longestLead = 10 * time.Minute
 )
-
-var errUnconfirmed = fmt.Errorf("%w: since the node's start, too few attesters have shown histories that its chain has, or one has shown a checkpoint that it lacks. "+
-	"Start those that are down. If any is ahead, let the chain grow; if any refuses, restore a newer backup", history.ErrBehind)
 
 // A rollCall finds out whether a chain from a folder, which may be an old copy, has all that was signed. Two quorums
 // overlap, so it has once a quorum's histories lie within it. Until then no attester may be led further along it.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/node/feed"
 	"github.com/larchain/tracewell/internal/proof/history"
 )
 
@@ -54,7 +55,7 @@ func (a *Archive) Cast(ctx context.Context, v history.Vote) (proposed uint64, er
 		a.growBack(a.roll.vouched())
 	}
 	if proposed, err = tally.Cast(ctx, v); !a.roll.isConfirmed() && proposed > v.Size {
-		return 0, errUnconfirmed
+		return 0, feed.ErrUnconfirmed
 	}
 	return proposed, err
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
 	"github.com/larchain/tracewell/internal/node/archive"
+	"github.com/larchain/tracewell/internal/node/feed"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -319,7 +320,7 @@ func TestANodeCountsOnlyItsAttestersOnItsHistory(t *testing.T) {
 	disks, keys := folders(2)
 	server := httptest.NewServer(node(t, small(2, keys[:1])).FeedHandler())
 	defer server.Close()
-	remote := archive.NewRemote(server.URL)
+	remote := feed.NewRemote(server.URL)
 	defer remote.Close()
 	if _, err := remote.Cast(t.Context(), history.Vote{Attester: keys[1]}); err == nil || !strings.Contains(err.Error(), "not one of this chain's attesters") {
 		t.Errorf("a stranger's vote gives %v", err)
@@ -556,7 +557,7 @@ func BenchmarkFirstQuorum(b *testing.B) {
 				disks, keys := folders(1)
 				a := node(b, archive.Config{Seed: 1, Blocks: blocks, Attesters: keys})
 				server := httptest.NewServer(a.FeedHandler())
-				c := config(disks[0], archive.NewRemote(server.URL))
+				c := config(disks[0], feed.NewRemote(server.URL))
 				c.Ledger.StateScale = 1
 				attester := must(Open(c))
 				ctx, stop := context.WithCancel(b.Context())

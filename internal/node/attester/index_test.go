@@ -13,6 +13,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/larchain/chainindex"
 	"github.com/larchain/tracewell/internal/node/archive"
+	"github.com/larchain/tracewell/internal/node/feed"
 	"github.com/larchain/tracewell/internal/node/indexer"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/index"
@@ -194,10 +195,10 @@ func TestDamageToAnyFileOfTheIndexIsMended(t *testing.T) {
 
 func TestTheIndexIsSignedAndReadOverHTTP(t *testing.T) {
 	disks, keys := folders(1)
-	remote := func(a *archive.Archive) *archive.Remote {
+	remote := func(a *archive.Archive) *feed.Remote {
 		server := httptest.NewServer(a.Handler())
 		t.Cleanup(server.Close)
-		return archive.NewRemote(server.URL)
+		return feed.NewRemote(server.URL)
 	}
 	without := remote(node(t, small(1, keys)))
 	_, unread := without.IndexSize(t.Context())

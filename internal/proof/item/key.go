@@ -8,6 +8,7 @@ package item
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"math"
 	"math/bits"
 	"strconv"
 )
@@ -77,6 +78,18 @@ func (k Key) AppendTo(b []byte) []byte {
 		return strconv.AppendUint(append(b, "epoch "...), uint64(bits.Reverse32(binary.BigEndian.Uint32(k.Name[:]))), 10)
 	}
 	return hex.AppendEncode(append(b, "locator 0x"...), k.Name[:])
+}
+
+// Prefixes are the names whose first four bytes, read big-endian, lie from First through Last.
+type Prefixes struct{ First, Last uint32 }
+
+// AllNames has every name.
+var AllNames = Prefixes{Last: math.MaxUint32}
+
+// Has reports whether a name is among them.
+func (p Prefixes) Has(name [32]byte) bool {
+	prefix := binary.BigEndian.Uint32(name[:])
+	return p.First <= prefix && prefix <= p.Last
 }
 
 // A Shard is the unit of placement, comparison and repair.

@@ -1,27 +1,28 @@
-package archive
+// Package feed is the HTTP protocol by which a node that has a chain serves bridges and attesters. Nobody trusts what it carries.
+package feed
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"strconv"
 	"sync"
 	"time"
 
-	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/base/recent"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// feedPath begins the paths at which an archive feeds bridges. It carries the feed's version.
+// feedPath begins the paths at which a node feeds bridges. It carries the feed's version.
 const feedPath = "/feed/1/"
 
-const checkpointPath, publishedPath = "checkpoint", "published"
+const checkpointPath, publishedPath, chainIDPath, blocksPath = "checkpoint", "published", "chain-id", "blocks"
 
 // statusBehind answers a request for what is not final yet.
 const statusBehind = http.StatusTooEarly
@@ -32,11 +33,60 @@ const (
 	maxVote  = 64 << 10
 )
 
-// FeedHandler serves what bridges and attesters need. Nothing there can change the chain.
-func (a *Archive) FeedHandler() *http.ServeMux {
-	mux, encoded := http.NewServeMux(), &itemCache{blocks: recent.New[uint64, func() ([]byte, error)](cachedBlocks)}
-	mux.HandleFunc("POST "+feedPath+"votes", serveVotes(a.door, a.Cast))
-	a.routeIndex(mux)
+// A Node has a chain, or a range of its blocks. What is not final there gives [history.ErrBehind]. It is safe for concurrent use.
+type Node interface {
+	history.Feed
+	// Blocks returns those that the node has, or will have once they are final.
+	Blocks(ctx context.Context) (blockset.Range, error)
+	// Items returns a block's bundle, and then perhaps its locators.
+	Items(ctx context.Context, block uint64) ([]item.Item, error)
+	// Locators returns those with some names, of the first of some blocks and of all others before next. See [GatherLocators].
+	Locators(ctx context.Context, blocks blockset.Range, names item.Prefixes) (locators []item.Item, next uint64, err error)
+}
+
+// Whole is what [Node.Blocks] gives for a node with all of a chain.
+var Whole = blockset.Range{To: math.MaxUint64}
+
+// Voting is the part of a node that gathers attesters' votes into checkpoints.
+type Voting interface {
+	// AskChainID returns the ID that the node wants its checkpoints signed for.
+	AskChainID(ctx context.Context) (uint64, error)
+	// IsPublished reports whether its attesters are known to have signed the chain.
+	IsPublished(ctx context.Context) (bool, error)
+	// Cast takes a vote, as [history.Tally.Cast] says.
+	Cast(ctx context.Context, v history.Vote) (proposed uint64, err error)
+}
+
+// ErrUnconfirmed is from a node that may have been started on an old copy of its folder.
+var ErrUnconfirmed = fmt.Errorf("%w: since the node's start, too few attesters have shown histories that its chain has, or one has shown a checkpoint that it lacks. "+
+	"Start those that are down. If any is ahead, let the chain grow; if any refuses, restore a newer backup", history.ErrBehind)
+
+// Config sets up a [Server].
+type Config struct {
+	Node Node
+	// Voting and Index are nil if the node takes no votes, or keeps no index.
+	Voting Voting
+	Index  Index
+	// Attesters wait behind nobody else's requests.
+	Attesters []ed25519.PublicKey
+}
+
+// A Server serves a node's feed. Nothing there can change the chain.
+type Server struct {
+	cfg     Config
+	door    door
+	encoded itemCache
+}
+
+// NewServer returns the server of a node. All of its handlers share its bounds.
+func NewServer(cfg Config) *Server {
+	return &Server{cfg, newDoor(cfg.Attesters), itemCache{blocks: recent.New[uint64, func() ([]byte, error)](cachedBlocks)}}
+}
+
+// Handler returns a new mux with the feed's paths.
+func (s *Server) Handler() *http.ServeMux {
+	mux, a := http.NewServeMux(), s.cfg.Node
+	s.routeIndex(mux)
 	route := func(pattern string, answer func(r *http.Request, first, n uint64) ([]byte, error)) {
 		mux.HandleFunc("GET "+feedPath+pattern, func(w http.ResponseWriter, r *http.Request) {
 			first, err1 := strconv.ParseUint("0"+r.PathValue("first"), 10, 64)
@@ -50,19 +100,30 @@ func (a *Archive) FeedHandler() *http.ServeMux {
 		})
 	}
 	mux.HandleFunc("GET "+feedPath+checkpointPath, func(w http.ResponseWriter, r *http.Request) {
-		if a.indexing != nil {
+		if s.cfg.Index != nil {
 			w.Header().Set(indexHeader, "kept")
 		}
 		body, err := a.Checkpoint(r.Context())
 		writeAnswer(w, body, err)
 	})
-	route(chainIDPath, func(*http.Request, uint64, uint64) ([]byte, error) { return strconv.AppendUint(nil, a.id, 10), nil })
-	route(publishedPath, func(r *http.Request, _, _ uint64) ([]byte, error) {
-		if published, err := a.IsPublished(r.Context()); !published {
-			return []byte("0"), err
-		}
-		return []byte("1"), nil
+	if voting := s.cfg.Voting; voting != nil {
+		mux.HandleFunc("POST "+feedPath+"votes", serveVotes(s.door, voting.Cast))
+		route(chainIDPath, func(r *http.Request, _, _ uint64) ([]byte, error) {
+			id, err := voting.AskChainID(r.Context())
+			return strconv.AppendUint(nil, id, 10), err
+		})
+		route(publishedPath, func(r *http.Request, _, _ uint64) ([]byte, error) {
+			if published, err := voting.IsPublished(r.Context()); !published {
+				return []byte("0"), err
+			}
+			return []byte("1"), nil
+		})
+	}
+	route(blocksPath, func(r *http.Request, _, _ uint64) ([]byte, error) {
+		blocks, err := a.Blocks(r.Context())
+		return fmt.Appendf(nil, "%d-%d", blocks.From, blocks.To-1), err
 	})
+	route("locators/{first}/{count}/{names}", s.locators)
 	route("epochs/{first}/{count}", func(r *http.Request, first, n uint64) ([]byte, error) {
 		hashes, err := a.EpochRoots(r.Context(), first, int(n))
 		return history.AppendHashes(nil, hashes), err
@@ -76,15 +137,19 @@ func (a *Archive) FeedHandler() *http.ServeMux {
 			items, err := a.Items(r.Context(), block)
 			return encodeItems(items), err
 		}
-		return a.door.laneOf(r).build(r.Context(), func() ([]byte, error) { return encoded.get(block, build) })
+		return s.door.laneOf(r).build(r.Context(), func() ([]byte, error) { return s.encoded.get(block, build) })
 	})
 	return mux
 }
+
+var errBadPath = errors.New("the path is not one of the feed's")
 
 func writeAnswer(w http.ResponseWriter, body []byte, err error) {
 	switch {
 	case errors.Is(err, history.ErrBehind):
 		http.Error(w, err.Error(), statusBehind)
+	case errors.Is(err, errBadPath):
+		http.Error(w, err.Error(), http.StatusBadRequest)
 	case errors.Is(err, errBusy):
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	case err != nil:
@@ -145,55 +210,4 @@ func serveVotes[Vote any](d door, cast func(context.Context, Vote) (uint64, erro
 			fmt.Fprint(w, size)
 		}
 	}
-}
-
-// encodeItems writes one block's items, each as its key and its parts, with blobs in place.
-func encodeItems(items []item.Item) []byte {
-	size := 0
-	for _, it := range items {
-		for _, p := range it.Parts {
-			size += 64 + len(p.Data)
-			for _, blob := range p.Blobs {
-				size += 4 + len(blob.Bytes())
-			}
-		}
-	}
-	b := make([]byte, 0, size)
-	for _, it := range items {
-		b = append(append(b, byte(it.Key.Kind)), it.Key.Name[:]...)
-		b = binary.AppendUvarint(b, uint64(len(it.Parts)))
-		for _, p := range it.Parts {
-			b = binary.AppendUvarint(codec.AppendBytes(b, p.Data), uint64(len(p.Blobs)))
-			for _, blob := range p.Blobs {
-				b = codec.AppendBytes(b, blob.Bytes())
-			}
-		}
-	}
-	return b
-}
-
-// decodeItems copies what it keeps. A bridge holds the data for minutes, and the code, which is nearly as long, only until it is packed.
-func decodeItems(block uint64, b []byte) ([]item.Item, error) {
-	// Bounds on the counts keep a few bytes from costing much memory.
-	const maxItems, maxPieces = item.MaxParts + 1, 1 << 16
-	r, pieces := codec.NewReader(b), maxPieces
-	var items []item.Item
-	for r.Len() > 0 && len(items) < maxItems {
-		it := item.Item{Key: item.Key{Kind: item.Kind(r.Byte()), Name: r.Hash()}, Block: block}
-		it.Parts = make([]item.Part, r.Int(min(pieces, item.MaxParts)))
-		pieces -= len(it.Parts)
-		for i := range it.Parts {
-			p := &it.Parts[i]
-			p.Data = bytes.Clone(r.Bytes())
-			for range r.Int(pieces) {
-				p.Blobs = append(p.Blobs, item.NewBlob(bytes.Clone(r.Take(r.Int(item.MaxBlobSize)))))
-				pieces--
-			}
-		}
-		items = append(items, it)
-	}
-	if err := r.Finish(); err != nil {
-		return nil, fmt.Errorf("the items of block %d: %w", block, err)
-	}
-	return items, nil
 }

@@ -1,9 +1,8 @@
-package archive
+package feed
 
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/recent"
 	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 func serve(t *testing.T, h http.Handler) *httptest.Server {
@@ -18,25 +18,6 @@ func serve(t *testing.T, h http.Handler) *httptest.Server {
 	server := httptest.NewServer(h)
 	t.Cleanup(server.Close)
 	return server
-}
-
-func TestRemote(t *testing.T) {
-	a := open(t, small(1100))
-	r := NewRemote(strings.TrimPrefix(serve(t, a.Handler()).URL, "http://") + "/")
-	defer r.Close()
-	verifyItems(t, rootOf(a), r, append(span(0, 40), 600, 1100)...)
-
-	_, items := r.Items(t.Context(), 1101)
-	_, headers := r.HeaderHashes(t.Context(), 1100, 2)
-	_, epochs := r.EpochRoots(t.Context(), 1<<63, 1)
-	for _, err := range []error{items, headers, epochs} {
-		if !errors.Is(err, history.ErrBehind) {
-			t.Errorf("asking past the final block: %v", err)
-		}
-	}
-	if _, err := r.get(t.Context(), "items/-1"); err == nil || !strings.Contains(err.Error(), "400") {
-		t.Errorf("asking for no number: %v", err)
-	}
 }
 
 func TestRemoteSaysWhenItIsNoArchive(t *testing.T) {
@@ -47,58 +28,14 @@ func TestRemoteSaysWhenItIsNoArchive(t *testing.T) {
 	}
 }
 
-// A bridge ends on a source that has another chain, so only the node's own words may say that.
-func TestAProxysPageIsOnlyAFailedCall(t *testing.T) {
-	a := open(t, small(1100))
-	for _, page := range []struct {
-		status int
-		text   string
-	}{{200, "<html>Back soon</html>"}, {200, ""}, {200, strings.Repeat(".", 32)}, {200, strings.Repeat("<p>…</p>", 16)}, {409, "Conflict"}} {
-		for _, path := range []string{"checkpoint", "epochs", "headers", "items"} {
-			r := NewRemote(serve(t, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-				if !strings.Contains(request.URL.Path, path) {
-					a.FeedHandler().ServeHTTP(w, request)
-					return
-				}
-				w.WriteHeader(page.status)
-				fmt.Fprint(w, page.text)
-			})).URL)
-			err := history.NewLog(rootOf(a)).Pull(t.Context(), r)
-			if path == "items" {
-				_, err = r.Items(t.Context(), 1)
-			}
-			if r.Close(); err == nil || errors.Is(err, history.ErrInvalid) || errors.Is(err, history.ErrConflict) {
-				t.Errorf("%+v in place of %s gives %v", page, path, err)
-			}
-		}
-	}
-}
-
 func FuzzDecodeItems(f *testing.F) {
-	items, err := open(f, small(1)).Items(f.Context(), 1)
-	check(f, err)
-	f.Add(encodeItems(items))
+	f.Add(encodeItems([]item.Item{{Key: item.BundleKey(1), Parts: []item.Part{{Data: []byte("head")}, {Data: []byte("part"), Blobs: []item.Blob{item.NewBlob([]byte("code"))}}}}}))
+	f.Add(encodeItems(madeUp{}.of(1, item.AllNames)))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if items, err := decodeItems(1, b); err == nil && !bytes.Equal(encodeItems(items), b) {
 			t.Error("the items have two encodings")
 		}
 	})
-}
-
-func TestAVoteFollowsARedirect(t *testing.T) {
-	c := inFolder(t, 2)
-	node := serve(t, open(t, c).FeedHandler())
-	for _, status := range []int{301, 302, 303, 307, 308} {
-		to := node.URL + feedPath + "votes"
-		for range 2 {
-			to = serve(t, http.RedirectHandler(to, status)).URL
-		}
-		remote := NewRemote(to)
-		if proposed, err := remote.Cast(t.Context(), history.Vote{Attester: c.Attesters[0]}); err != nil || proposed != 3 {
-			t.Errorf("behind status %d, a vote gives %d, %v", status, proposed, err)
-		}
-		remote.Close()
-	}
 }
 
 func TestOnlySmallBlocksThatWereBuiltAreCached(t *testing.T) {
@@ -140,6 +77,15 @@ func TestAKeyInTheURLIsSentAndNeverShown(t *testing.T) {
 		_, err := remote.Checkpoint(t.Context())
 		if remote.Close(); err == nil || strings.Contains(err.Error(), "SECRET") {
 			t.Errorf("at %s: %v", host, err)
+		}
+	}
+}
+
+func TestABadPathIsRefused(t *testing.T) {
+	handler := NewServer(Config{Node: madeUp{}}).Handler()
+	for _, path := range []string{"items/-1", "locators/1/0/00000000-ffffffff", "locators/1/5/all", "locators/18446744073709551615/5/00000000-ffffffff"} {
+		if got := knock(t, handler, "", http.MethodGet, path, nil); got != http.StatusBadRequest {
+			t.Errorf("%s gives status %d", path, got)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package archive
+package feed
 
 import (
 	"bytes"
@@ -10,12 +10,14 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -29,7 +31,7 @@ const longestSilence = time.Minute
 
 var errSilent = fmt.Errorf("nothing has come for %v", longestSilence)
 
-// A Remote is an archive at a URL, as a bridge's or an attester's source. It verifies nothing. But an answer
+// A Remote is a node at a URL, as a bridge's or an attester's source. It verifies nothing. But an answer
 // that does not even have the feed's form, such as a proxy's page, is a failed call, and says nothing of the chain.
 type Remote struct {
 	at     location
@@ -39,7 +41,7 @@ type Remote struct {
 	keepsIndex atomic.Bool
 }
 
-// NewRemote returns the archive at a URL, whose "http://" may be left out. It sends nothing yet.
+// NewRemote returns the node at a URL, whose "http://" may be left out. It sends nothing yet.
 func NewRemote(address string) *Remote {
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute}
 	return &Remote{at: parseLocation(address), client: &http.Client{Transport: transport, CheckRedirect: keepMethod}}
@@ -120,15 +122,35 @@ func (r *Remote) ItemsWithin(ctx context.Context, block uint64, size int) ([]ite
 func (r *Remote) Cast(ctx context.Context, v history.Vote) (proposed uint64, err error) {
 	vote, _ := json.Marshal(v) // every field has a JSON form
 	if proposed, err = r.number(ctx, http.MethodPost, "votes", vote); errors.Is(err, history.ErrBehind) {
-		err = errUnconfirmed
+		err = ErrUnconfirmed
 	}
 	return proposed, err
 }
 
-// IsPublished is [Archive.IsPublished].
+// IsPublished implements [Voting].
 func (r *Remote) IsPublished(ctx context.Context) (bool, error) {
 	n, err := r.number(ctx, http.MethodGet, publishedPath, nil)
 	return n != 0, err
+}
+
+// AskChainID implements [Voting].
+func (r *Remote) AskChainID(ctx context.Context) (uint64, error) {
+	return r.number(ctx, http.MethodGet, chainIDPath, nil)
+}
+
+// Blocks implements [Node].
+func (r *Remote) Blocks(ctx context.Context) (blockset.Range, error) {
+	body, err := r.get(ctx, blocksPath)
+	if err != nil {
+		return blockset.Range{}, err
+	}
+	from, through, _ := strings.Cut(string(body[:min(len(body), 64)]), "-")
+	first, err1 := strconv.ParseUint(from, 10, 64)
+	last, err2 := strconv.ParseUint(through, 10, 64)
+	if blocks := blockset.Through(first, last); err1 == nil && err2 == nil && blocks.Len() > 0 {
+		return blocks, nil
+	}
+	return blockset.Range{}, r.notTheFeed(blocksPath, body)
 }
 
 // number makes a call whose answer is one.

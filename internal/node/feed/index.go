@@ -1,4 +1,4 @@
-package archive
+package feed
 
 import (
 	"context"
@@ -15,16 +15,27 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// indexHeader comes with each answer about the checkpoint, from an archive that keeps an index.
+// indexHeader comes with each answer about the checkpoint, from a node that keeps an index.
 const indexHeader = "Tracewell-Index"
 
-// routeIndex adds the index to the feed. An archive that keeps none answers 404.
-func (a *Archive) routeIndex(mux *http.ServeMux) {
-	if a.indexing == nil {
+// Index is the part of a node that keeps the index. One that keeps none gives [index.ErrNone].
+type Index interface {
+	// IndexSize returns the number of blocks whose tables are signed.
+	IndexSize(ctx context.Context) (uint64, error)
+	// IndexItem returns a page of a signed table, or a tile.
+	IndexItem(ctx context.Context, key item.Key) (item.Item, error)
+	// CastIndex takes a vote, as [indexer.Signed.Count] says.
+	CastIndex(ctx context.Context, v indexer.Vote) (next uint64, err error)
+}
+
+// routeIndex adds the index to the feed. A node that keeps none answers 404.
+func (s *Server) routeIndex(mux *http.ServeMux) {
+	a := s.cfg.Index
+	if a == nil {
 		mux.Handle(feedPath+"index/", http.NotFoundHandler())
 		return
 	}
-	mux.HandleFunc("POST "+feedPath+"index/votes", serveVotes(a.door, a.CastIndex))
+	mux.HandleFunc("POST "+feedPath+"index/votes", serveVotes(s.door, a.CastIndex))
 	mux.HandleFunc("GET "+feedPath+"index/size", func(w http.ResponseWriter, r *http.Request) {
 		size, err := a.IndexSize(r.Context())
 		writeAnswer(w, strconv.AppendUint(nil, size, 10), err)
@@ -35,7 +46,7 @@ func (a *Archive) routeIndex(mux *http.ServeMux) {
 			http.Error(w, "the path has something other than a key", http.StatusBadRequest)
 			return
 		}
-		body, err := a.door.laneOf(r).build(r.Context(), func() ([]byte, error) {
+		body, err := s.door.laneOf(r).build(r.Context(), func() ([]byte, error) {
 			it, err := a.IndexItem(r.Context(), item.Key{Kind: item.Kind(key[0]), Name: [32]byte(key[1:])})
 			return encodeItems([]item.Item{it}), err
 		})
@@ -43,12 +54,12 @@ func (a *Archive) routeIndex(mux *http.ServeMux) {
 	})
 }
 
-// IndexSize is [Archive.IndexSize].
+// IndexSize implements [Index].
 func (r *Remote) IndexSize(ctx context.Context) (uint64, error) {
 	return r.indexNumber(ctx, http.MethodGet, "index/size", nil)
 }
 
-// CastIndex is [Archive.CastIndex].
+// CastIndex implements [Index].
 func (r *Remote) CastIndex(ctx context.Context, v indexer.Vote) (uint64, error) {
 	vote, _ := json.Marshal(v) // every field has a JSON form
 	return r.indexNumber(ctx, http.MethodPost, "index/votes", vote)
@@ -70,7 +81,7 @@ func (r *Remote) indexNumber(ctx context.Context, method, path string, content [
 	return n, err
 }
 
-// IndexItem is [Archive.IndexItem]. The item's Block is left zero.
+// IndexItem implements [Index]. The item's Block is left zero.
 func (r *Remote) IndexItem(ctx context.Context, key item.Key) (item.Item, error) {
 	path := fmt.Sprintf("index/items/%02x%x", key.Kind, key.Name)
 	body, err := r.get(ctx, path)
