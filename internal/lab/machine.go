@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchain/tracewell/internal/lab/gauge"
 	"github.com/larchain/tracewell/internal/lab/merge"
 	"github.com/larchain/tracewell/internal/lab/plan"
 	"github.com/larchain/tracewell/internal/lab/record"
@@ -135,6 +136,7 @@ func (m Machine) Run(ctx context.Context, log *slog.Logger) (err error) {
 	ended := make(chan struct{})
 	group.Go(func() error {
 		defer close(ended)
+		defer gauge.Watch(history, m.Addrs[m.Self])()
 		return runner.RunShare(ctx, part, place, history, log)
 	})
 	group.Go(func() error { return keepDurable(history, file, ended) })

@@ -46,6 +46,8 @@ type Figures struct {
 	// has them again. Unrepaired counts those that were still short at the end.
 	RepairS    Spread `json:"repair_s"`
 	Unrepaired int    `json:"unrepaired"`
+	// Phases says where the time went.
+	Phases []Phase `json:"phases"`
 	// Timeline counts time from the start of the traffic.
 	Timeline []Moment `json:"timeline"`
 
@@ -146,4 +148,5 @@ func (f *Figures) Summarize(w io.Writer) {
 	if f.RepairS.Count+f.Unrepaired > 0 {
 		fmt.Fprintf(w, "repair     %d watched blocks, median %.0f s, longest %.0f s; %d still short\n", f.RepairS.Count, f.RepairS.Median, f.RepairS.Max, f.Unrepaired)
 	}
+	tabulate(w, f.Phases)
 }

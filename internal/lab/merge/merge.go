@@ -72,9 +72,11 @@ func Write(in Input, out io.Writer) (*Figures, error) {
 			}
 		}
 	}
-	for _, e := range repairs(in, figures) {
+	repaired, lastCopies := repairs(in, figures)
+	for _, e := range repaired {
 		m.out.Copy(e)
 	}
+	figures.Phases = phases(in, lastCopies)
 	for _, machine := range figures.Missing {
 		m.out.Copy(record.Entry{Missing: &record.Missing{Machine: machine}})
 	}
@@ -198,7 +200,7 @@ func (m *merger) take(r *Record) error {
 			for _, shard := range spoiled {
 				m.out.Copy(record.Entry{At: e.At, Foreign: &record.Foreign{Peer: e.Holdings.Peer, Item: fmt.Sprint("a bundle of shard ", shard)}})
 			}
-		case e.Phase != nil, e.Pulse != nil, e.Watched != nil, e.Fault != nil && e.Fault.Do != record.Crash:
+		case e.Phase != nil, e.Pulse != nil, e.Gauge != nil, e.Watched != nil, e.Fault != nil && e.Fault.Do != record.Crash:
 		default:
 			m.out.Copy(e)
 		}

@@ -11,7 +11,9 @@ import (
 
 // repairs follows the copies of the blocks that the machines watched. Each time
 // that one falls below its full number, every change is written until it is back.
-func repairs(in Input, f *Figures) (entries []record.Entry) {
+// lastCopies has when each machine last gained a block that was short.
+func repairs(in Input, f *Figures) (entries []record.Entry, lastCopies map[int]record.MS) {
+	lastCopies = map[int]record.MS{}
 	var (
 		held    = map[int][]uint64{} // by host
 		copies  = map[uint64]int{}
@@ -36,6 +38,9 @@ func repairs(in Input, f *Figures) (entries []record.Entry) {
 			if !short || by == 0 {
 				continue
 			}
+			if by > 0 {
+				lastCopies[e.machine] = e.At
+			}
 			entries = append(entries, record.Entry{At: e.At, Repaired: &record.Repaired{
 				Item: item.BundleKey(block).String(), Killed: since, Copies: copies[block],
 			}})
@@ -46,24 +51,29 @@ func repairs(in Input, f *Figures) (entries []record.Entry) {
 		}
 	}
 	f.RepairS, f.Unrepaired = spreadOf(seconds), len(fell)
-	return entries
+	return entries, lastCopies
+}
+
+type sighting struct {
+	record.Entry
+	machine int
 }
 
 // sightings returns what every host was seen to serve, in order of time. The
 // hosts of a machine that died serve nothing from then on.
-func sightings(in Input) (all []record.Entry) {
+func sightings(in Input) (all []sighting) {
 	for _, r := range in.Records {
 		hosts, last := map[int]bool{}, record.MS(0)
 		die := func(at record.MS) {
 			for host := range hosts {
-				all = append(all, record.Entry{At: at, Watched: &record.Watched{Host: host}})
+				all = append(all, sighting{record.Entry{At: at, Watched: &record.Watched{Host: host}}, r.Machine.Index})
 			}
 		}
 		for _, e := range r.Entries {
 			if e.Machine != nil {
 				die(last)
 			} else if e.Watched != nil {
-				hosts[e.Watched.Host], all = true, append(all, e)
+				hosts[e.Watched.Host], all = true, append(all, sighting{e, r.Machine.Index})
 			}
 			last = e.At
 		}
@@ -77,6 +87,6 @@ func sightings(in Input) (all []record.Entry) {
 			die(last)
 		}
 	}
-	slices.SortStableFunc(all, func(a, b record.Entry) int { return cmp.Compare(a.At, b.At) })
+	slices.SortStableFunc(all, func(a, b sighting) int { return cmp.Compare(a.At, b.At) })
 	return all
 }

@@ -58,6 +58,7 @@ type Entry struct {
 	Machine   *Machine   `json:"machine,omitempty"`
 	Milestone *Milestone `json:"milestone,omitempty"`
 	Pulse     *Pulse     `json:"pulse,omitempty"`
+	Gauge     *Gauge     `json:"gauge,omitempty"`
 	Watched   *Watched   `json:"watched,omitempty"`
 	Suspect   *Suspect   `json:"suspect,omitempty"`
 	Holdings  *Holdings  `json:"holdings,omitempty"`

@@ -82,6 +82,33 @@ type Pulse struct {
 	PeerPeakMB int64 `json:"peer_peak_mb"`
 }
 
+// A Gauge is what the whole machine has used since the last one, whoever used it. Its times are milliseconds.
+type Gauge struct {
+	Span int64 `json:"span"`
+	// These four add up to the span, once for each core. Disk is idle time in which a task waited
+	// for the disk, and Stolen is time that a virtual machine's host gave to others.
+	Busy   int64 `json:"busy"`
+	Idle   int64 `json:"idle"`
+	Disk   int64 `json:"disk"`
+	Stolen int64 `json:"stolen"`
+	// Own is the lab's process's part of Busy.
+	Own int64 `json:"own"`
+	// These are the parts of the span in which some task was held up for a core, the disk, or memory.
+	CPUQueue    int64 `json:"cpu_queue"`
+	DiskQueue   int64 `json:"disk_queue"`
+	MemoryQueue int64 `json:"memory_queue"`
+	// These count what was sent to other machines.
+	SentKB      int64 `json:"sent_kb"`
+	SentPackets int64 `json:"sent_packets"`
+	// Speed is the Ed25519 signatures that a core makes in a second, while it is not interrupted.
+	Speed int64 `json:"speed"`
+}
+
+// Counts returns the fields that grow with the span.
+func (g *Gauge) Counts() []*int64 {
+	return []*int64{&g.Span, &g.Busy, &g.Idle, &g.Disk, &g.Stolen, &g.Own, &g.CPUQueue, &g.DiskQueue, &g.MemoryQueue, &g.SentKB, &g.SentPackets}
+}
+
 // Watched is recorded when there is a change in which of a sample of blocks a host serves.
 type Watched struct {
 	Host   int      `json:"host"`
