@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/larchain/tracewell/internal/api/query"
-	"github.com/larchain/tracewell/internal/larchain/vm"
+	"github.com/larchain/tracewell/internal/chain"
 )
 
 // A faultyBackend panics for block 1, and gives any other without its execution.
@@ -17,7 +17,7 @@ func (faultyBackend) Replay(_ context.Context, number uint64, _ int) (*query.Blo
 	if number == 1 {
 		panic("broken")
 	}
-	return &query.Block{TxHashes: make([]Hash, 1), Executions: make([]*vm.Execution, 1)}, nil
+	return &query.Block{TxHashes: make([]Hash, 1), Executions: make([]*chain.Execution, 1)}, nil
 }
 
 func TestBugIsARefusalAndNoPanic(t *testing.T) {

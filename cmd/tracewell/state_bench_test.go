@@ -93,7 +93,7 @@ func lastSwap(b *testing.B, a *archive.Archive) *larchain.Transaction {
 		checkBench(b, err)
 		for _, x := range block.Executions {
 			if x.Err == nil && len(x.Tx.Input) > 4 && slices.Equal(x.Tx.Input[:4], selector[:4]) {
-				return x.Tx
+				return vm.Of(x).Tx
 			}
 		}
 	}

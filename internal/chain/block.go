@@ -13,13 +13,16 @@ type Position struct {
 
 // A Header is what every chain's headers have.
 type Header struct {
-	Number  uint64
-	Time    uint64 // Unix seconds
-	GasUsed uint64
+	Number            uint64
+	Time              uint64 // Unix seconds
+	GasUsed, GasLimit uint64
+	// TxCount is zero in an unlisted block. It may be zero in a [Block]'s Parent, since Ethereum's headers do not have it.
+	TxCount int
 	// Hash is the name by which users know the block, and Leaf stands for it in the history. Larchain's two are the same.
-	Hash, Leaf Hash
-	ParentHash Hash
-	StateRoot  Hash // after the block
+	Hash, Leaf          Hash
+	ParentHash          Hash
+	StateRoot           Hash // after the block
+	TxRoot, ReceiptRoot Hash
 }
 
 // A Block is the verified start of a block. Nobody may change it.

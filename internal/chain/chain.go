@@ -26,8 +26,19 @@ var (
 	ErrTraceTooLarge = errors.New("the trace is too large to hold")
 )
 
+// A Kind is a family of chains. Its text is the name that people know.
+type Kind string
+
+// The kinds of chain.
+const (
+	Larchain Kind = "Larchain"
+	Ethereum Kind = "Ethereum"
+)
+
 // A Chain gives meaning to the items of one network. It is safe for concurrent use.
 type Chain interface {
+	// Kind says whose rules the chain follows.
+	Kind() Kind
 	// ID returns the number that CHAINID gives.
 	ID() uint64
 	// Holder returns the verifier of a peer or a bridge. It proves every byte of an item, and keeps no executions.
@@ -66,6 +77,9 @@ type Options struct {
 type Progress struct {
 	// Ran counts the transactions that were run, Of all the block's.
 	Ran, Of int
+	// Stored and Unlisted are the [Block]'s.
+	Stored   int
+	Unlisted bool
 	// Block returns all that is verified. That takes time in proportion to the block, so most callers ask only at the end.
 	Block func() Block
 }
@@ -93,7 +107,9 @@ func (o Options) Tick(work, bytes int) error {
 type Tracer interface {
 	// Name returns the name that geth has for it.
 	Name() string
-	// Write sends the trace of one of the chain's executions to dst, as one JSON value without a newline.
+	// Untimed returns the tracer without its "timeout" option, which is the tracer itself if it has none.
+	Untimed() Tracer
+	// Trace sends the trace of one of the chain's executions to dst, as one JSON value without a newline.
 	// ctx's budget pays for the run. After an error, the JSON may be unfinished.
-	Write(ctx context.Context, dst io.Writer, x *Execution) error
+	Trace(ctx context.Context, dst io.Writer, x *Execution) error
 }

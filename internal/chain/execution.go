@@ -1,6 +1,10 @@
 package chain
 
-import "github.com/holiman/uint256"
+import (
+	"unsafe"
+
+	"github.com/holiman/uint256"
+)
 
 // An Execution is a transaction that has run on proved state, with all that it read and wrote. It
 // needs nothing of its block to run again. Nothing changes it, so it is safe for concurrent use.
@@ -30,7 +34,7 @@ type Execution struct {
 type Runner interface {
 	// Rerun runs the transaction again for hooks to watch. It fails only with an error that a hook returns.
 	Rerun(Hooks) error
-	// Size returns about the bytes that the execution holds, besides the code that its block loaded.
+	// Size returns about the bytes that the runner holds, besides the code that its block loaded.
 	Size() int
 }
 
@@ -86,4 +90,9 @@ type Cost struct {
 	Work, Memory int
 	// Calls counts its calls and creations, and CallBytes their inputs and outputs.
 	Calls, CallBytes int
+}
+
+// Footprint returns about the bytes that the execution holds, besides the code that its block loaded.
+func (x *Execution) Footprint() int {
+	return x.Size() + int(unsafe.Sizeof(*x)) + len(x.Accounts)*int(unsafe.Sizeof(AccountAccess{}))
 }

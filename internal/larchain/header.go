@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/chain"
 )
 
 // A Block is a header and the transactions that it commits to.
@@ -53,6 +54,15 @@ func (h Header) Summary() Summary {
 
 // Hash returns the block's hash.
 func (h Header) Hash() Hash { return h.Summary().Hash() }
+
+// Plain returns the header in the form that every chain has.
+func (h Header) Plain() chain.Header {
+	hash := h.Hash()
+	return chain.Header{
+		Number: h.Number, Time: h.Time, GasUsed: h.GasUsed, GasLimit: MaxBlockGas, TxCount: h.TxCount,
+		Hash: hash, Leaf: hash, ParentHash: h.ParentHash, StateRoot: h.StateRoot, TxRoot: h.TxRoot, ReceiptRoot: h.ReceiptRoot,
+	}
+}
 
 // Append appends the header's encoding.
 func (h Header) Append(b []byte) []byte {

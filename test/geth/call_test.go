@@ -43,7 +43,7 @@ func newCallPair(t *testing.T, block uint64) callPair {
 	t.Cleanup(func() { node.Close() })
 	p, b := callPair{node: node, block: block}, must(node.Replay(t.Context(), block, query.AllTransactions))
 	for _, x := range b.Executions {
-		p.txs = append(p.txs, x.Tx)
+		p.txs = append(p.txs, vm.Of(x).Tx)
 	}
 	stateAfter := func(block uint64) nodeState {
 		return nodeState{must(node.State(t.Context(), query.Question{Block: larchain.Quantity(block)})), map[larchain.Hash]*vm.Code{}}

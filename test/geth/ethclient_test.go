@@ -43,7 +43,7 @@ func TestEthclientReadsAGateway(t *testing.T) {
 	}
 	for number := range must(client.BlockNumber(ctx)) + 1 {
 		want, at := must(n.Archive.Replay(ctx, number, query.AllTransactions)), new(big.Int).SetUint64(number)
-		hash := common.Hash(want.Header.Hash())
+		hash := common.Hash(want.Header.Hash)
 		block := must(client.BlockByNumber(ctx, at))
 		if block.Root() != common.Hash(want.Header.StateRoot) || len(block.Transactions()) != len(want.TxHashes) ||
 			must(client.HeaderByHash(ctx, hash)).Number.Uint64() != number {

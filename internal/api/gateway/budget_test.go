@@ -14,8 +14,10 @@ import (
 	"github.com/larchain/tracewell/internal/api/gateway"
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/client/light/lighttest"
 	"github.com/larchain/tracewell/internal/lab/longtest"
+	"github.com/larchain/tracewell/internal/larchain/execution"
 	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/node/archive/heavy"
 )
@@ -152,6 +154,8 @@ func askPastPausedReaders(t *testing.T, h http.Handler, tx string) {
 // A grindingBackend spends all its time on a core, and then blames the peers, as a light client would.
 type grindingBackend struct{ query.Backend }
 
+func (grindingBackend) Chain() chain.Chain { return execution.WithID(1) }
+
 func (grindingBackend) Replay(ctx context.Context, _ uint64, _ int) (*query.Block, error) {
 	task := budget.From(ctx)
 	_ = task.Run(0, func() (err error) {
@@ -185,6 +189,8 @@ func TestPeersAreNotBlamedForTheGatewaysOwnTime(t *testing.T) {
 
 // A growingBackend takes 40 MB for a replay, a little at a time.
 type growingBackend struct{ query.Backend }
+
+func (growingBackend) Chain() chain.Chain { return execution.WithID(1) }
 
 func (growingBackend) Replay(ctx context.Context, _ uint64, _ int) (*query.Block, error) {
 	for range 40 {

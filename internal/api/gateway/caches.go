@@ -12,11 +12,11 @@ import (
 // Tools that fork a chain keep its state on disk under its chain ID. This file has what they tell networks apart by.
 
 func (a api) chainID(_ context.Context, p jsonrpc.Params) (any, error) {
-	return quantity(a.backend.ChainID()), p.Read(0)
+	return quantity(a.backend.Chain().ID()), p.Read(0)
 }
 
 func (a api) netVersion(_ context.Context, p jsonrpc.Params) (any, error) {
-	return strconv.FormatUint(a.backend.ChainID(), 10), p.Read(0)
+	return strconv.FormatUint(a.backend.Chain().ID(), 10), p.Read(0)
 }
 
 // difficultyOf tells a block from any other of its number, for chains that share an ID: copies of one network, and all

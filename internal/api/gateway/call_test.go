@@ -20,7 +20,7 @@ func (p pair) requests(t *testing.T, block uint64) (requests []string, hashes []
 	b, err := p.Archive.Replay(t.Context(), block, query.AllTransactions)
 	must(t, err)
 	for _, x := range b.Executions {
-		request, err := json.Marshal(query.CallOf(x.Tx))
+		request, err := json.Marshal(query.CallOf(vm.Of(x).Tx))
 		must(t, err)
 		requests = append(requests, string(request))
 	}

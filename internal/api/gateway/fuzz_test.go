@@ -16,7 +16,7 @@ func FuzzArguments(f *testing.F) {
 	defer a.Close()
 	b, err := a.Replay(f.Context(), 4, 0)
 	must(f, err)
-	block, tx := `"`+b.Header.Hash().String()+`"`, `"`+b.TxHashes[1].String()+`"`
+	block, tx := `"`+b.Header.Hash.String()+`"`, `"`+b.TxHashes[1].String()+`"`
 	for _, call := range []string{
 		`eth_getBlockByNumber "latest",true`, `eth_getBlockReceipts ` + block, `eth_getTransactionReceipt ` + tx,
 		`eth_getTransactionByBlockNumberAndIndex "0x4","0x1"`, `debug_traceBlockByNumber "0x2",{"tracer":"callTracer"}`,

@@ -8,6 +8,7 @@ import (
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/base/jsonrpc"
+	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
@@ -91,18 +92,18 @@ func (a api) blockPage(ctx context.Context, p jsonrpc.Params) (any, error) {
 	}
 	end := max(0, block.Count-int(page)*int(size))
 	xs := b.Executions[max(0, end-int(size)):end]
-	txs := list(mapped(xs, func(x *vm.Execution) transactionShape {
+	txs := list(mapped(xs, func(x *chain.Execution) transactionShape {
 		const selector = 4
 		tx := transactionOf(placeIn(b, x.Index))
 		tx.Input = tx.Input[:min(selector, len(tx.Input))]
 		return tx
 	}))
-	receipts := list(mapped(xs, func(x *vm.Execution) receiptShape { return outcomeOf(placeIn(b, x.Index)) }))
+	receipts := list(mapped(xs, func(x *chain.Execution) receiptShape { return outcomeOf(placeIn(b, x.Index)) }))
 	return object(member{"fullblock", withList(block, "transactions", txs)}, member{"receipts", receipts}), nil
 }
 
 // writing returns a method whose argument is a transaction's hash.
-func (a api) writing(write func(context.Context, io.Writer, *vm.Execution) error) jsonrpc.Method {
+func (a api) writing(write func(context.Context, io.Writer, *chain.Execution) error) jsonrpc.Method {
 	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
 		var tx hash
 		if err := p.Read(1, &tx); err != nil {
@@ -120,10 +121,10 @@ func rerunning(r *query.Result, write jsonrpc.Stream) jsonrpc.Stream {
 	}
 }
 
-func writeRevertData(ctx context.Context, w io.Writer, x *vm.Execution) (err error) {
+func writeRevertData(ctx context.Context, w io.Writer, x *chain.Execution) (err error) {
 	var data larchain.Bytes
 	if x.Receipt.Failed {
-		if data, err = x.Output(vm.Hooks{Tick: budget.From(ctx).Tick}); err != nil {
+		if data, err = vm.Of(x).Output(vm.Hooks{Tick: budget.From(ctx).Tick}); err != nil {
 			return err
 		}
 	}
@@ -153,7 +154,7 @@ func (a api) replayTransaction(ctx context.Context, p jsonrpc.Params) (any, erro
 	}
 	r, err := a.traceableTransaction(ctx, tx)
 	return rerunning(r, func(ctx context.Context, w io.Writer) error {
-		return replay.Write(ctx, w, r.Block.Header.Hash(), r.Executions()[0])
+		return replay.Write(ctx, w, r.Executions()[0])
 	}), err
 }
 

@@ -16,14 +16,16 @@ import (
 
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/execution"
 )
 
 // silentPeers is a backend whose searches last until their deadlines.
 type silentPeers struct{ query.Backend }
 
-func (silentPeers) ChainID() uint64 { return 1 }
+func (silentPeers) Chain() chain.Chain { return execution.WithID(1) }
 
 func (silentPeers) Locate(ctx context.Context, _ larchain.Hash) (query.Position, error) {
 	<-ctx.Done()

@@ -77,7 +77,7 @@ func (a api) filterTraces(ctx context.Context, p jsonrpc.Params) (any, error) {
 	for found, err := range a.backend.Search(ctx, query.Search{Filter: filter}) {
 		for _, m := range found.Matches {
 			if err == nil && !full() {
-				err = text.task.Run(m.Execution.Work, func() error { return frames.Add(found.Header.Hash(), m.Execution) })
+				err = text.task.Run(m.Execution.Work, func() error { return frames.Add(m.Execution) })
 			}
 		}
 		if err != nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
@@ -52,7 +53,7 @@ func (l *lineBackend) Replay(ctx context.Context, number uint64, txs int) (*Bloc
 func (*lineBackend) Newest(context.Context) (uint64, error) { return hugeBlock, nil }
 
 func startOf(number uint64, ran int) *Block {
-	return &Block{TxHashes: make([]larchain.Hash, number), Executions: slices.Repeat([]*vm.Execution{{Tx: new(larchain.Transaction)}}, ran)}
+	return &Block{TxHashes: make([]larchain.Hash, number), Executions: slices.Repeat([]*chain.Execution{(&vm.Execution{Tx: new(larchain.Transaction)}).Plain(chain.Hash{})}, ran)}
 }
 
 // An asker makes a request with a budget, and returns how long that took.

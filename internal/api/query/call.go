@@ -12,9 +12,9 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/chain/calltree"
 	"github.com/larchain/tracewell/internal/larchain"
-	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
 
@@ -101,7 +101,7 @@ func (o *BlockOverrides) UnmarshalJSON(text []byte) error {
 	return readOverrides(text, (*fields)(o))
 }
 
-func (o BlockOverrides) env(chainID uint64, h larchain.Header) vm.Env {
+func (o BlockOverrides) env(chainID uint64, h chain.Header) vm.Env {
 	words := map[vm.Op]uint256.Int{}
 	for op, word := range map[vm.Op]*larchain.Amount{vm.GASLIMIT: o.GasLimit, vm.PREVRANDAO: o.PrevRandao, vm.BASEFEE: o.BaseFee, vm.BLOBBASEFEE: o.BlobBaseFee} {
 		if word != nil {
@@ -189,6 +189,6 @@ func (a *Answer) Output(ctx context.Context) (output []byte, err error) {
 }
 
 // WriteTrace streams the JSON that debug_traceCall gives for the answer's call.
-func (a *Answer) WriteTrace(ctx context.Context, w io.Writer, t *tracer.Tracer) error {
-	return (&Result{Block: &Block{Executions: []*vm.Execution{a.Execution}}}).WriteTrace(ctx, w, t)
+func (a *Answer) WriteTrace(ctx context.Context, w io.Writer, t chain.Tracer) error {
+	return (&Result{Block: &Block{Executions: []*chain.Execution{a.Execution.Plain(chain.Hash{})}}}).WriteTrace(ctx, w, t)
 }

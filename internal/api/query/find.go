@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"math"
 	"slices"
 	"time"
@@ -15,9 +14,6 @@ import (
 	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/chain/calltree"
-	"github.com/larchain/tracewell/internal/larchain"
-	"github.com/larchain/tracewell/internal/larchain/tracer"
-	"github.com/larchain/tracewell/internal/larchain/vm"
 )
 
 // ErrGenesis refuses to trace block 0, which has no parent state.
@@ -53,7 +49,7 @@ const genesisWait = 2 * time.Second
 
 // Locate is [Backend.Locate], but it also knows block 0, for which peers have no locator.
 // A search may take all the time, so block 1 is then read beside its last part.
-func Locate(ctx context.Context, b Backend, hash larchain.Hash) (Position, error) {
+func Locate(ctx context.Context, b Backend, hash chain.Hash) (Position, error) {
 	var reading panics.Group
 	defer reading.Wait()
 	ctx, end := context.WithCancel(ctx)
@@ -118,7 +114,7 @@ func At(ctx context.Context, b Backend, at Position) (*Result, error) {
 func (r *Result) String() string {
 	h := r.Block.Header
 	if r.Index == WholeBlock {
-		return fmt.Sprintf("block %d (%v)", h.Number, h.Hash())
+		return fmt.Sprintf("block %d (%v)", h.Number, h.Hash)
 	}
 	return fmt.Sprintf("transaction %d:%d (%v)", h.Number, r.Index, r.Block.TxHashes[r.Index])
 }
@@ -129,7 +125,7 @@ func (r *Result) Narrow(t Target) (*Result, bool) {
 	if t.byHash {
 		if i := slices.Index(r.Block.TxHashes, t.hash); i >= 0 {
 			at = Position{number, i}
-		} else if at = (Position{number, WholeBlock}); t.hash != r.Block.Header.Hash() {
+		} else if at = (Position{number, WholeBlock}); t.hash != r.Block.Header.Hash {
 			return nil, false
 		}
 	}
@@ -140,23 +136,11 @@ func (r *Result) Narrow(t Target) (*Result, bool) {
 }
 
 // Executions returns the one transaction of the result, or all of its block.
-func (r *Result) Executions() []*vm.Execution {
+func (r *Result) Executions() []*chain.Execution {
 	if r.Index == WholeBlock {
 		return r.Block.Executions
 	}
 	return r.Block.Executions[r.Index : r.Index+1]
-}
-
-// Plain yields the same in the form that every chain has.
-func (r *Result) Plain() iter.Seq[*chain.Execution] {
-	return func(yield func(*chain.Execution) bool) {
-		block := r.Block.Header.Hash()
-		for _, x := range r.Executions() {
-			if !yield(x.Plain(block)) {
-				return
-			}
-		}
-	}
 }
 
 // Work returns the work of running the result's transactions once, as a [budget.Task] counts it.
@@ -168,8 +152,8 @@ func (r *Result) Work() (work int) {
 }
 
 // WriteTrace streams the JSON that debug_traceTransaction gives, or for a whole
-// block debug_traceBlockByNumber. [tracer.ErrTimeout] comes before any output.
-func (r *Result) WriteTrace(ctx context.Context, w io.Writer, t *tracer.Tracer) error {
+// block debug_traceBlockByNumber. [chain.ErrTimeout] comes before any output.
+func (r *Result) WriteTrace(ctx context.Context, w io.Writer, t chain.Tracer) error {
 	return budget.From(ctx).Run(r.Work(), func() error {
 		// Output cannot be taken back, and a slow reader is not the tracer's fault. So a
 		// trace that has a timeout is made once against the clock, and again if it is long.
@@ -207,10 +191,9 @@ func (b *shortBuffer) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func (r *Result) writeTrace(ctx context.Context, w io.Writer, t *tracer.Tracer) error {
-	blockHash := r.Block.Header.Hash()
+func (r *Result) writeTrace(ctx context.Context, w io.Writer, t chain.Tracer) error {
 	if r.Index != WholeBlock {
-		return t.Write(ctx, w, blockHash, r.Block.Executions[r.Index])
+		return t.Trace(ctx, w, r.Block.Executions[r.Index])
 	}
 	if _, err := io.WriteString(w, "["); err != nil {
 		return err
@@ -219,7 +202,7 @@ func (r *Result) writeTrace(ctx context.Context, w io.Writer, t *tracer.Tracer) 
 		if _, err := fmt.Fprintf(w, `%s{"txHash":"%v","result":`, ","[:min(i, 1)], r.Block.TxHashes[i]); err != nil {
 			return err
 		}
-		if err := t.Write(ctx, w, blockHash, x); err != nil {
+		if err := t.Trace(ctx, w, x); err != nil {
 			return err
 		}
 		if _, err := io.WriteString(w, "}"); err != nil {

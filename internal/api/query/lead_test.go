@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/execution"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
 )
@@ -37,7 +39,7 @@ func (p keyPeers) State(_ context.Context, q Question) (State, error) {
 	return &keyState{peers: p, stuck: q.Block == stuckBlock}, nil
 }
 
-func (keyPeers) ChainID() uint64 { return larchain.DefaultChainID }
+func (keyPeers) Chain() chain.Chain { return execution.WithID(larchain.DefaultChainID) }
 
 func (*keyState) Header() (larchain.Header, bool) { return larchain.Header{}, true }
 

@@ -35,7 +35,7 @@ func Origin(ctx context.Context, b Backend, who larchain.Address, holds func(lar
 		return nil, err
 	}
 	for _, x := range block.Executions {
-		if slices.ContainsFunc(x.Accounts, func(a vm.AccountAccess) bool { return a.Address == who && !holds(a.Before) && holds(a.After) }) {
+		if slices.ContainsFunc(vm.Of(x).Accounts, func(a vm.AccountAccess) bool { return a.Address == who && !holds(a.Before) && holds(a.After) }) {
 			return &Result{block, x.Index}, nil
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
@@ -73,7 +74,7 @@ func (s *slowBackend) Replay(ctx context.Context, number uint64, txs int) (*Bloc
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	b := &Block{TxHashes: make([]larchain.Hash, 50), Executions: slices.Repeat([]*vm.Execution{{Tx: new(larchain.Transaction)}}, min(txs, 50)), Size: cacheBytes / 10}
+	b := &Block{TxHashes: make([]larchain.Hash, 50), Executions: slices.Repeat([]*chain.Execution{(&vm.Execution{Tx: new(larchain.Transaction)}).Plain(chain.Hash{})}, min(txs, 50)), Size: cacheBytes / 10}
 	for i := range b.TxHashes {
 		b.TxHashes[i] = larchain.Hash{byte(number), byte(i)}
 	}
@@ -100,7 +101,7 @@ func withCache(t *testing.T, wantAsked string, test func(t *testing.T, find func
 }
 
 func TestCacheFetchesABlockTwiceAtMost(t *testing.T) {
-	withCache(t, "7/1 7/4000", func(t *testing.T, find func(context.Context, Target)) {
+	withCache(t, "7/1 7/4096", func(t *testing.T, find func(context.Context, Target)) {
 		var askers sync.WaitGroup
 		for i := range 50 {
 			askers.Go(func() { find(t.Context(), ByPosition(7, i)) })

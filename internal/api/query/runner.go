@@ -13,6 +13,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/base/panics"
+	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
@@ -36,7 +37,7 @@ type runner struct {
 
 	state State
 	// header and earlier are the block's, and what its transactions before the call have touched. Both are nil without a TxIndex.
-	header  *larchain.Header
+	header  *chain.Header
 	earlier map[larchain.Key][]byte
 	logs    int // of those transactions
 	// codes has all that the call may ask for by hash, and overriding the hash of each account's override.
@@ -119,7 +120,7 @@ func (r *runner) replayEarlier(ctx context.Context, b Backend, count int) error 
 	r.header, r.earlier = &block.Header, map[larchain.Key][]byte{}
 	for _, x := range block.Executions[:count] {
 		r.logs += len(x.Receipt.Logs)
-		for _, a := range x.Accounts {
+		for _, a := range vm.Of(x).Accounts {
 			r.earlier[larchain.AccountKey(a.Address)], r.codes[a.After.CodeHash] = a.After.Value(), a.CodeAfter
 		}
 		for _, s := range x.Slots {
@@ -139,11 +140,12 @@ func (r *runner) run(tx *larchain.Transaction) (*vm.Execution, error) {
 	defer r.pace.leave()
 	task := budget.From(r.ctx)
 	for {
-		header, sure := r.state.Header()
+		own, sure := r.state.Header()
+		header := chain.Header{Time: own.Time}
 		if header.Number = uint64(r.q.Block); r.header != nil {
 			header, sure = *r.header, true
 		}
-		env := r.q.Call.BlockOverrides.env(r.backend.ChainID(), header)
+		env := r.q.Call.BlockOverrides.env(r.backend.Chain().ID(), header)
 		x, err := r.try(env, tx, nil)
 		switch {
 		case task.Err() != nil:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
@@ -72,7 +73,7 @@ func (q Question) String() string {
 // An Answer has the fields that its [Question] asks for. All rest on the state root of Header.
 type Answer struct {
 	Question
-	Header larchain.Header
+	Header chain.Header
 
 	Account larchain.Account
 	Code    *vm.Code // nil for none
@@ -157,5 +158,5 @@ func prove(ctx context.Context, b Backend, q Question) (*Answer, error) {
 
 func answerFrom(s State, q Question, keys []larchain.Key) *Answer {
 	header, _ := s.Header()
-	return &Answer{Question: q, Header: header, Keys: keys, Evidence: func() ([]byte, error) { return s.Evidence(q, keys) }}
+	return &Answer{Question: q, Header: header.Plain(), Keys: keys, Evidence: func() ([]byte, error) { return s.Evidence(q, keys) }}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/base/panics"
+	"github.com/larchain/tracewell/internal/larchain/vm"
 )
 
 // readKey answers a question about one key. The next block's witness proves every key that it read, with no index.
@@ -55,7 +56,8 @@ func witnessed(next *Block, q Question) *Answer {
 		return nil
 	}
 	a := &Answer{Question: q, Header: next.Parent}
-	for _, x := range next.Executions {
+	for _, plain := range next.Executions {
+		x := vm.Of(plain)
 		for i := range x.Slots {
 			if s := &x.Slots[i]; q.Slot != nil && s.Slot == *q.Slot && s.Address == q.Address {
 				a.Word = s.Before

@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/api/abi"
 	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
@@ -36,7 +37,7 @@ func run(t testing.TB, programs ...[]byte) *query.Result {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &query.Result{Block: &query.Block{Header: larchain.Header{Number: 1, TxCount: 1}, Executions: []*vm.Execution{x}}}
+	return &query.Result{Block: &query.Block{Header: chain.Header{Number: 1, TxCount: 1}, Executions: []*chain.Execution{x.Plain(chain.Hash{})}}}
 }
 
 func revertWith(signature string, words ...larchain.Hash) []byte {
@@ -151,7 +152,7 @@ Net changes
 `)
 	// The same message, made anew after the first was read.
 	x := run(t, asm(call(b, 0), vm.RETURNDATASIZE, 0, 512, vm.RETURNDATACOPY, revertText("no")), revertText("no")).Executions()[0]
-	if tx, err := Explain(t.Context(), x.Plain(larchain.Hash{}), names); err != nil || tx.Root.origin() != tx.Root || tx.Root.Origin {
+	if tx, err := Explain(t.Context(), x, names); err != nil || tx.Root.origin() != tx.Root || tx.Root.Origin {
 		t.Errorf("got %+v, %v", tx.Root, err)
 	}
 }
@@ -167,13 +168,13 @@ func TestNoOriginIsClaimedThatTheStepsDoNotShow(t *testing.T) {
 		"passed up after another call":       asm(call(b, 0), copyAll, call(user, 0), revert),
 		"handed back by a call that caught":  asm(call(c, 0), passUp),
 	} {
-		tx, err := Explain(t.Context(), run(t, code, overflow, handBack).Executions()[0].Plain(larchain.Hash{}), names)
+		tx, err := Explain(t.Context(), run(t, code, overflow, handBack).Executions()[0], names)
 		if err != nil || tx.Root.Reason == nil || tx.Root.PassedUp || tx.Root.Origin {
 			t.Errorf("%s: got %+v, %v", name, tx.Root, err)
 		}
 	}
 	beside := asm(call(b, 0), 36, 0, 64, vm.RETURNDATACOPY, 36, 32, vm.MSTORE, 0, 100, vm.MSTORE, 36, 64, vm.REVERT)
-	if tx, err := Explain(t.Context(), run(t, beside, overflow).Executions()[0].Plain(larchain.Hash{}), names); err != nil || !tx.Root.PassedUp {
+	if tx, err := Explain(t.Context(), run(t, beside, overflow).Executions()[0], names); err != nil || !tx.Root.PassedUp {
 		t.Errorf("with writes beside the copy, got %+v, %v", tx.Root, err)
 	}
 }
@@ -237,7 +238,7 @@ Net changes
 // tokensOf returns the sums of the user's tokens, with a question mark for each that is unknown.
 func tokensOf(t *testing.T, r *query.Result) (sums string) {
 	t.Helper()
-	tx, err := Explain(t.Context(), r.Executions()[0].Plain(larchain.Hash{}), names)
+	tx, err := Explain(t.Context(), r.Executions()[0], names)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -376,16 +377,16 @@ func TestStepsArePagedByCall(t *testing.T) {
 		skip, steps int
 		more        bool
 	}{{"0.0", 0, 9, false}, {"0.0.0", 0, pageSize, true}, {"0.1", pageSize, 2, false}, {"0", 1000, 0, false}} {
-		page, err := Steps(t.Context(), x.Plain(larchain.Hash{}), want.path, want.skip)
+		page, err := Steps(t.Context(), x, want.path, want.skip)
 		if err != nil || len(page.Steps) != want.steps || page.More != want.more {
 			t.Errorf("%+v: got %d steps, more %v, error %v", want, len(page.Steps), page.More, err)
 		}
 	}
-	if page, _ := Steps(t.Context(), x.Plain(larchain.Hash{}), "0.1", 6); !slices.Equal(page.Steps[0].Stack, []string{"0x5", "0x4", "0x3", "0x2"}) || page.Steps[0].Below != 2 {
+	if page, _ := Steps(t.Context(), x, "0.1", 6); !slices.Equal(page.Steps[0].Stack, []string{"0x5", "0x4", "0x3", "0x2"}) || page.Steps[0].Below != 2 {
 		t.Errorf("step 6 is %+v", page.Steps[0])
 	}
 	for _, path := range []string{"", "1", "0.2", "0.x"} {
-		if _, err := Steps(t.Context(), x.Plain(larchain.Hash{}), path, 0); err == nil {
+		if _, err := Steps(t.Context(), x, path, 0); err == nil {
 			t.Errorf("path %q has steps", path)
 		}
 	}
@@ -398,7 +399,7 @@ func TestRandomProgramsAreExplained(t *testing.T) {
 		r := &query.Result{Block: &query.Block{}, Index: query.WholeBlock}
 		for _, tx := range txs {
 			if x, err := block.Apply(tx); err == nil {
-				r.Block.Executions = append(r.Block.Executions, x)
+				r.Block.Executions = append(r.Block.Executions, x.Plain(chain.Hash{}))
 			}
 		}
 		var out strings.Builder

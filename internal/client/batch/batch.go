@@ -14,7 +14,7 @@ import (
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/base/pipeline"
-	"github.com/larchain/tracewell/internal/larchain/tracer"
+	"github.com/larchain/tracewell/internal/chain"
 )
 
 const (
@@ -28,7 +28,7 @@ const (
 // A Job says how to trace each target of a list.
 type Job struct {
 	Backend query.Backend
-	Tracer  *tracer.Tracer
+	Tracer  chain.Tracer
 	// Label is the tracer's name and options. Each line repeats it, so that
 	// lines of different tracers are never mixed by resuming.
 	Label string
@@ -38,7 +38,7 @@ type Job struct {
 	Timeout time.Duration
 	// Done holds the targets to skip.
 	Done map[query.Target]bool
-	// Report hears of each target in order, with its refusal or [tracer.ErrTimeout] if it got no line.
+	// Report hears of each target in order, with its refusal or [chain.ErrTimeout] if it got no line.
 	Report func(query.Target, error)
 }
 
@@ -136,7 +136,7 @@ func lineStart(t query.Target, label string) string {
 const linePrefix = `{"target":"`
 
 func (j Job) writeLine(ctx context.Context, out *bufio.Writer, f fetched) error {
-	start := lineStart(f.target, j.Label) + fmt.Sprintf(`"block":%d,"blockHash":"%v",`, f.result.Block.Header.Number, f.result.Block.Header.Hash())
+	start := lineStart(f.target, j.Label) + fmt.Sprintf(`"block":%d,"blockHash":"%v",`, f.result.Block.Header.Number, f.result.Block.Header.Hash)
 	if f.result.Index != query.WholeBlock {
 		start += fmt.Sprintf(`"index":%d,`, f.result.Index)
 	}

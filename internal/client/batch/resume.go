@@ -87,7 +87,7 @@ func (j *Job) checkChain(ctx context.Context, found contents) error {
 	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
 	defer cancel()
 	b, err := j.Backend.Replay(ctx, found.newest, 0)
-	if err == nil && b.Header.Hash() != found.hash {
+	if err == nil && b.Header.Hash != found.hash {
 		return fmt.Errorf("its block %d is of another chain than the root file's", found.newest)
 	}
 	return err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
@@ -51,7 +52,7 @@ type largeBlocks struct {
 func (b *largeBlocks) Replay(_ context.Context, number uint64, _ int) (*query.Block, error) {
 	time.Sleep(2 * patience)
 	b.fetched.Add(1)
-	return &query.Block{Header: larchain.Header{Number: number}, Size: 4 << 20}, nil
+	return &query.Block{Header: chain.Header{Number: number}, Size: 4 << 20}, nil
 }
 
 func TestAStalledReaderStopsTheFetching(t *testing.T) {
@@ -86,7 +87,7 @@ func (b *loggingBlocks) Replay(ctx context.Context, number uint64, txs int) (*qu
 	block, err := b.largeBlocks.Replay(ctx, number, txs)
 	if block.Size = 1000; number > 1 {
 		receipt := larchain.Receipt{Logs: []larchain.Log{{Data: make([]byte, 4<<20)}}}
-		block.Executions = []*vm.Execution{{Tx: &larchain.Transaction{}, Receipt: receipt}}
+		block.Executions = []*chain.Execution{(&vm.Execution{Tx: &larchain.Transaction{}, Receipt: receipt}).Plain(chain.Hash{})}
 	}
 	return block, err
 }
@@ -135,7 +136,7 @@ func (l *thinLine) Replay(ctx context.Context, number uint64, _ int) (*query.Blo
 			query.Reporter(ctx)(query.Progress{})
 		}
 	}
-	return &query.Block{Header: larchain.Header{Number: number}}, nil
+	return &query.Block{Header: chain.Header{Number: number}}, nil
 }
 
 func TestNoBlockIsLostThatWouldComeAlone(t *testing.T) {

@@ -106,7 +106,7 @@ func (c Claim) Compare(ctx context.Context, r *query.Result, t *tracer.Tracer) (
 func (c Claim) CompareByShape(ctx context.Context, r *query.Result) (label string, _ Report, _ error) {
 	if c.isParity(r) {
 		var text boundedBuffer
-		if err := tracer.WriteParity(ctx, &text, r.Block.Header.Hash(), r.Executions()); err != nil {
+		if err := tracer.WriteParity(ctx, &text, r.Executions()); err != nil {
 			return "", Report{}, err
 		}
 		report, err := c.compare(ctx, r, &text, flatFrames, nil)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
@@ -29,7 +30,7 @@ func sample(t testing.TB, index, calls int) *query.Result {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &query.Result{Block: &query.Block{Header: larchain.Header{Number: 1}, TxHashes: []larchain.Hash{tx.Hash()}, Executions: []*vm.Execution{x}}, Index: index}
+	return &query.Result{Block: &query.Block{Header: chain.Header{Number: 1}, TxHashes: []larchain.Hash{tx.Hash()}, Executions: []*chain.Execution{x.Plain(chain.Hash{})}}, Index: index}
 }
 
 func newTracer(t testing.TB, name, config string) *tracer.Tracer {
@@ -100,7 +101,7 @@ func TestALineOfABatchIsComparedWithItsBlock(t *testing.T) {
 	line := func(block any) string {
 		return fmt.Sprintf(`{"target":"1:0","tracer":"callTracer","block":1,"blockHash":"%v","index":0,"result":%s}`, block, trace(t, r, "callTracer", ""))
 	}
-	if d := first(t, r, line(r.Block.Header.Hash())); d != nil {
+	if d := first(t, r, line(r.Block.Header.Hash)); d != nil {
 		t.Errorf("a true line differs: %+v", d)
 	}
 	if first(t, r, line(vmtest.Word(1))) == nil {
@@ -112,7 +113,7 @@ func TestALineMustNameWhatItHolds(t *testing.T) {
 	for index, names := range map[int]string{0: `"target":"1:0","index":0`, query.WholeBlock: `"target":"1"`} {
 		r := sample(t, index, 1)
 		line := fmt.Sprintf(`{%s,"tracer":"callTracer{\"onlyTopCall\":true}","block":1,"result":%s}`, names, trace(t, r, "callTracer", `{"onlyTopCall":true}`))
-		own, other := r.Block.TxHashes[0], r.Block.Header.Hash()
+		own, other := r.Block.TxHashes[0], r.Block.Header.Hash
 		if index == query.WholeBlock {
 			own, other = other, own
 		}

@@ -17,7 +17,7 @@ func (c Claim) compareEnvelope(ctx context.Context, w *walk, r *query.Result) (*
 	verified := object{
 		"target":    query.ByPosition(header.Number, r.Index).String(),
 		"block":     json.Number(strconv.FormatUint(header.Number, 10)),
-		"blockHash": header.Hash().String(),
+		"blockHash": header.Hash.String(),
 	}
 	if r.Index != query.WholeBlock {
 		verified["index"] = json.Number(strconv.Itoa(r.Index))
@@ -53,7 +53,7 @@ func targetIn(r *query.Result) scalar {
 func (c Claim) isBy(ctx context.Context, r *query.Result, label string) (bool, error) {
 	name, _, _ := strings.Cut(strings.TrimSuffix(label, "null"), "{")
 	if t, err := tracer.New(name, json.RawMessage(label[len(name):])); err == nil {
-		report, err := Claim{trace: c.trace}.Compare(ctx, r, t.Untimed())
+		report, err := Claim{trace: c.trace}.Compare(ctx, r, t.Untimed().(*tracer.Tracer))
 		return report.Difference == nil, err
 	}
 	return false, nil

@@ -37,7 +37,7 @@ func (c Claim) isParity(r *query.Result) bool {
 	}
 	tx := r.Executions()[0].Tx
 	claimed, _ := quantity(field(field(frames[0], "action"), "gas"))
-	return claimed == strings.TrimLeft(strconv.FormatUint(tx.Gas-vm.IntrinsicGas(tx), 16), "0")
+	return claimed == strings.TrimLeft(strconv.FormatUint(tx.Gas-vm.IntrinsicGas((*larchain.Transaction)(tx)), 16), "0")
 }
 
 // tracerOf returns the tracer that gives traces of this shape. An empty object has no shape to go by.

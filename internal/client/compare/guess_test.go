@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
@@ -26,16 +27,16 @@ func TestTrueTracesAreEqualUnderEveryTracerAndOption(t *testing.T) {
 	longtest.Skip(t)
 	for seed := range uint64(25) {
 		state, txs := vmtest.Random(seed)
-		chain, block := vm.NewBlock(vm.Env{Number: 1}, state), &query.Block{}
+		running, block := vm.NewBlock(vm.Env{Number: 1}, state), &query.Block{}
 		for _, tx := range txs {
-			if x, err := chain.Apply(tx); err == nil {
-				block.TxHashes, block.Executions = append(block.TxHashes, tx.Hash()), append(block.Executions, x)
+			if x, err := running.Apply(tx); err == nil {
+				block.TxHashes, block.Executions = append(block.TxHashes, tx.Hash()), append(block.Executions, x.Plain(chain.Hash{}))
 			}
 		}
 		for _, index := range []int{query.WholeBlock, 0, len(block.Executions) - 1} {
 			r := &query.Result{Block: block, Index: index}
 			var parity strings.Builder
-			if err := tracer.WriteParity(t.Context(), &parity, block.Header.Hash(), r.Executions()); err != nil {
+			if err := tracer.WriteParity(t.Context(), &parity, r.Executions()); err != nil {
 				t.Fatal(err)
 			}
 			if d := first(t, r, parity.String()); d != nil {

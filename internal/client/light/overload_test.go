@@ -45,7 +45,7 @@ func TestNoIndexIsSearchedForALocatorThatAnOverloadKeepsBack(t *testing.T) {
 			if try == 3 { // it has noticed by now
 				calls.Store(0)
 			}
-			wantRefusal(t, client, query.ByHash(found.Block.Header.Hash()), query.Unavailable, timeout)
+			wantRefusal(t, client, query.ByHash(found.Block.Header.Hash), query.Unavailable, timeout)
 		}
 		if calls.Load() > 30 { // with the index, about 360
 			t.Errorf("three refusals made %d calls", calls.Load())

@@ -37,7 +37,7 @@ func TestPeersOfASecondHistoryAreNotBanned(t *testing.T) {
 			b, err := fork.Archive.Replay(t.Context(), last-3, 0)
 			must(t, err)
 			var requests sync.WaitGroup
-			for _, target := range []query.Target{query.ByBlock(last - 3), query.ByBlock(last - 4), query.ByHash(b.TxHashes[0]), query.ByHash(b.Header.Hash())} {
+			for _, target := range []query.Target{query.ByBlock(last - 3), query.ByBlock(last - 4), query.ByHash(b.TxHashes[0]), query.ByHash(b.Header.Hash)} {
 				requests.Go(func() { wantRefusal(t, w.client, target, query.ConflictingCheckpoints, timeout/2) })
 			}
 			requests.Wait()

@@ -88,7 +88,7 @@ func (ls *lookups) release(l *lookup, step int) {
 
 // answer ends the lookups whose hashes a block has.
 func (ls *lookups) answer(b *query.Block) {
-	indexes := map[larchain.Hash]int{b.Header.Hash(): query.WholeBlock}
+	indexes := map[larchain.Hash]int{b.Header.Hash: query.WholeBlock}
 	for i, hash := range b.TxHashes {
 		indexes[hash] = i
 	}

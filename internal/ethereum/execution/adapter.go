@@ -21,6 +21,7 @@ func (n network) blockOf(b bundle.Block) chain.Block {
 		Header: headerOf(env.Header, env.Hash, head.Seal), Parent: headerOf(head.Parent, env.Header.ParentHash, head.ParentSeal),
 		Unlisted: head.Seal.Kept == 0, Stored: b.Stored(), Parts: b.Parts(),
 	}
+	out.Header.TxCount = len(head.Block.Transactions())
 	out.Shapes = shapes{env, head.Block, out.Unlisted}
 	for _, tx := range head.Block.Transactions() {
 		out.TxHashes = append(out.TxHashes, chain.Hash(tx.Hash()))
@@ -36,8 +37,9 @@ func (n network) blockOf(b bundle.Block) chain.Block {
 
 func headerOf(h *types.Header, hash common.Hash, seal bundle.Seal) chain.Header {
 	return chain.Header{
-		Number: h.Number.Uint64(), Time: h.Time, GasUsed: h.GasUsed,
+		Number: h.Number.Uint64(), Time: h.Time, GasUsed: h.GasUsed, GasLimit: h.GasLimit,
 		Hash: chain.Hash(hash), Leaf: seal.Leaf(hash), ParentHash: chain.Hash(h.ParentHash), StateRoot: chain.Hash(h.Root),
+		TxRoot: chain.Hash(h.TxHash), ReceiptRoot: chain.Hash(h.ReceiptHash),
 	}
 }
 

@@ -27,6 +27,8 @@ func OfRoot(root *history.Root) (chain.Chain, error) {
 
 type network struct{ rules *ethereum.Rules }
 
+func (network) Kind() chain.Kind { return chain.Ethereum }
+
 func (n network) ID() uint64 { return n.rules.ChainID() }
 
 func (n network) Holder() item.LocatorMaker { return bundle.ForHolder(n.rules) }
@@ -35,7 +37,10 @@ func (n network) Reader(o chain.Options) item.Verifier {
 	v := bundle.Verifier{Rules: n.rules, Options: o}
 	if o.Passed != nil {
 		v.Passed = func(leaf history.Proven, b bundle.Block) {
-			o.Passed(leaf, chain.Progress{Ran: len(b.Executions()), Of: len(b.Head().Block.Transactions()), Block: func() chain.Block { return n.blockOf(b) }})
+			o.Passed(leaf, chain.Progress{
+				Ran: len(b.Executions()), Of: len(b.Head().Block.Transactions()), Stored: b.Stored(), Unlisted: b.Head().Seal.Kept == 0,
+				Block: func() chain.Block { return n.blockOf(b) },
+			})
 		}
 	}
 	return v

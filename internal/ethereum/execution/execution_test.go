@@ -59,7 +59,7 @@ func whole(n *Node, number uint64) chain.Block {
 
 func trace(ctx context.Context, c chain.Chain, options string, x *chain.Execution) ([]byte, error) {
 	var out bytes.Buffer
-	err := Must(c.Tracer([]byte(options))).Write(ctx, &out, x)
+	err := Must(c.Tracer([]byte(options))).Trace(ctx, &out, x)
 	return out.Bytes(), err
 }
 
@@ -242,7 +242,7 @@ func TestATraceIsStoppedBeforeItHoldsTooMuch(t *testing.T) {
 			t.Errorf("%s gives %d bytes, and %v", options, len(got), err)
 		}
 		ctx, task := budget.New(1, 32<<20).Start(t.Context(), "", time.Time{})
-		err := task.Run(0, func() error { return Must(c.Tracer([]byte(options))).Write(ctx, io.Discard, x) })
+		err := task.Run(0, func() error { return Must(c.Tracer([]byte(options))).Trace(ctx, io.Discard, x) })
 		if task.End(); budget.Refusal(err) == nil {
 			t.Errorf("%s within a small budget gives %v", options, err)
 		}
@@ -321,7 +321,7 @@ func FuzzTracerOptions(f *testing.F) {
 	f.Fuzz(func(t *testing.T, options string) {
 		var out bytes.Buffer
 		if tracer, err := c.Tracer([]byte(options)); err == nil {
-			if err := tracer.Write(t.Context(), &out, x); !errors.Is(err, chain.ErrTimeout) && (err != nil || !json.Valid(out.Bytes())) {
+			if err := tracer.Trace(t.Context(), &out, x); !errors.Is(err, chain.ErrTimeout) && (err != nil || !json.Valid(out.Bytes())) {
 				t.Errorf("it gives %s, %v", &out, err)
 			}
 		}

@@ -79,6 +79,15 @@ func parseOptions(text json.RawMessage, into any) error {
 
 func (t *tracer) Name() string { return t.name }
 
+func (t *tracer) Untimed() chain.Tracer {
+	if t.timeout == 0 {
+		return t
+	}
+	untimed := *t
+	untimed.timeout = 0
+	return &untimed
+}
+
 func (t *tracer) start(at *tracers.Context) (*tracers.Tracer, error) {
 	if t.name != structLogger {
 		return tracers.DefaultDirectory.New(t.name, at, t.config, t.forks)
@@ -87,9 +96,9 @@ func (t *tracer) start(at *tracers.Context) (*tracers.Tracer, error) {
 	return &tracers.Tracer{Hooks: l.Hooks(), GetResult: l.GetResult}, nil
 }
 
-// Write sends nothing until the trace is whole. Besides dst's and ctx's, its errors are [chain.ErrTraceTooLarge],
+// Trace sends nothing until the trace is whole. Besides dst's and ctx's, its errors are [chain.ErrTraceTooLarge],
 // [chain.ErrTimeout], and that of [replay.Execution.Watch] for a tracer which reads more than the transaction.
-func (t *tracer) Write(ctx context.Context, dst io.Writer, plain *chain.Execution) error {
+func (t *tracer) Trace(ctx context.Context, dst io.Writer, plain *chain.Execution) error {
 	x, limits, began := plain.Runner.(runner).Execution, chain.Within(ctx), time.Now()
 	if err := limits.Task.Expect(x.Cost.Memory); err != nil {
 		return err

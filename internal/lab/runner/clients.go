@@ -143,7 +143,7 @@ func (r *run) firstHash(block uint64) (hash larchain.Hash, index int, err error)
 		return hash, 0, err
 	}
 	if len(b.TxHashes) == 0 {
-		return b.Header.Hash(), query.WholeBlock, nil
+		return b.Header.Hash, query.WholeBlock, nil
 	}
 	return b.TxHashes[0], 0, nil
 }

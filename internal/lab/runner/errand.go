@@ -7,10 +7,10 @@ import (
 	"io"
 
 	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/larchain"
-	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
 
@@ -25,13 +25,13 @@ type errand func(context.Context, query.Backend) (result, error)
 
 // A result is an answer, which is compared with the archive's by what it writes.
 type result interface {
-	WriteTrace(context.Context, io.Writer, *tracer.Tracer) error
+	WriteTrace(context.Context, io.Writer, chain.Tracer) error
 }
 
 // text is a result that no tracer changes.
 type text string
 
-func (t text) WriteTrace(_ context.Context, w io.Writer, _ *tracer.Tracer) error {
+func (t text) WriteTrace(_ context.Context, w io.Writer, _ chain.Tracer) error {
 	_, err := io.WriteString(w, string(t))
 	return err
 }
@@ -71,7 +71,7 @@ type listed struct {
 	query.Match
 }
 
-func (l listing) WriteTrace(_ context.Context, w io.Writer, _ *tracer.Tracer) error {
+func (l listing) WriteTrace(_ context.Context, w io.Writer, _ chain.Tracer) error {
 	for _, e := range l {
 		if _, err := fmt.Fprintln(w, e.Block, e.Index, e.Hash, e.Tx.Hash(), e.Receipt.Hash()); err != nil {
 			return err
@@ -88,7 +88,7 @@ func historyErrand(s query.Search) errand {
 				return nil, err
 			}
 			for _, m := range found.Matches {
-				list = append(list, listed{found.Header.Hash(), m})
+				list = append(list, listed{found.Header.Hash, m})
 			}
 		}
 		return list, nil

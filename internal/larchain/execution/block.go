@@ -2,15 +2,14 @@ package execution
 
 import (
 	"github.com/larchain/tracewell/internal/chain"
-	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 )
 
 // BlockOf returns a verified block in the form that every chain has.
 func BlockOf(b bundle.Block) chain.Block {
-	out := chain.Block{Header: HeaderOf(b.Header()), TxHashes: b.TxHashes(), Stored: len(b.TxHashes()), Parts: b.Parts()}
+	out := chain.Block{Header: b.Header().Plain(), TxHashes: b.TxHashes(), Stored: len(b.TxHashes()), Parts: b.Parts()}
 	if out.Header.Number > 0 {
-		out.Parent = HeaderOf(b.Parent())
+		out.Parent = b.Parent().Plain()
 	}
 	out.Executions = make([]*chain.Execution, len(b.Executions()))
 	for i, x := range b.Executions() {
@@ -19,10 +18,4 @@ func BlockOf(b bundle.Block) chain.Block {
 		}
 	}
 	return out
-}
-
-// HeaderOf returns a header in the form that every chain has.
-func HeaderOf(h larchain.Header) chain.Header {
-	hash := h.Hash()
-	return chain.Header{Number: h.Number, Time: h.Time, GasUsed: h.GasUsed, Hash: hash, Leaf: hash, ParentHash: h.ParentHash, StateRoot: h.StateRoot}
 }

@@ -6,14 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"iter"
 
 	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/larchain/chainindex"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
-	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -21,7 +19,12 @@ import (
 // New returns the Larchain of a root file.
 func New(root *history.Root) chain.Chain { return network{root} }
 
+// WithID returns a Larchain for those who have no root file, and so verify no index.
+func WithID(id uint64) chain.Chain { return network{&history.Root{ChainID: id}} }
+
 type network struct{ root *history.Root }
+
+func (network) Kind() chain.Kind { return chain.Larchain }
 
 func (n network) ID() uint64 { return n.root.ChainID }
 
@@ -31,7 +34,7 @@ func (network) Reader(o chain.Options) item.Verifier {
 	v := bundle.Verifier{TraceFrom: o.TraceFrom, Task: o.Task, Halt: o.Halt}
 	if o.Passed != nil {
 		v.Passed = func(header history.Proven, b bundle.Block) {
-			o.Passed(header, chain.Progress{Ran: len(b.Executions()), Of: len(b.TxHashes()), Block: func() chain.Block { return BlockOf(b) }})
+			o.Passed(header, chain.Progress{Ran: len(b.Executions()), Of: len(b.TxHashes()), Stored: len(b.TxHashes()), Block: func() chain.Block { return BlockOf(b) }})
 		}
 	}
 	return v
@@ -80,13 +83,7 @@ func (network) Tracer(options json.RawMessage) (chain.Tracer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return ownTracer{t}, nil
-}
-
-type ownTracer struct{ *tracer.Tracer }
-
-func (t ownTracer) Write(ctx context.Context, dst io.Writer, x *chain.Execution) error {
-	return t.Tracer.Write(ctx, dst, x.BlockHash, x.Runner.(*vm.Execution))
+	return t, nil
 }
 
 func (network) UsualPartSize(index int) int { return UsualPartSize(index) }

@@ -46,7 +46,7 @@ func TestAReaderGetsLarchainsOwnTraces(t *testing.T) {
 	flat := []byte(`{"tracer":"flatCallTracer"}`)
 	for i, x := range b.Executions[1:] {
 		var got, want bytes.Buffer
-		must(0, must(network.Tracer(flat)).Write(t.Context(), &got, x))
+		must(0, must(network.Tracer(flat)).Trace(t.Context(), &got, x))
 		must(0, must(tracer.FromRPC(flat)).Write(t.Context(), &want, tour.Header.Hash(), tour.Executions[i+1]))
 		if x.Hash != tour.TxHashes[i+1] || got.String() != want.String() {
 			t.Errorf("transaction %v has the trace %s, want %s", x.Hash, &got, &want)

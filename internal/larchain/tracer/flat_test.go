@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"testing"
 
+	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
@@ -34,7 +35,7 @@ func TestParitysListHasParitysNameForEachFailure(t *testing.T) {
 		"an empty stack":              {viewed(asm(vm.POP)), "Stack underflow"},
 	} {
 		var text bytes.Buffer
-		if err := WriteParity(t.Context(), &text, larchain.Hash{}, []*vm.Execution{execute(t, c.codes...)}); err != nil {
+		if err := WriteParity(t.Context(), &text, []*chain.Execution{execute(t, c.codes...).Plain(chain.Hash{})}); err != nil {
 			t.Fatal(err)
 		}
 		var frames []struct{ Error string }

@@ -4,21 +4,22 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
 
 // Omits says in words what the traces of xs lack that other options would add.
-func (t *Tracer) Omits(xs []*vm.Execution) []string {
+func (t *Tracer) Omits(xs []*chain.Execution) []string {
 	var omitted []string
 	note := func(is bool, what string) {
 		if is {
 			omitted = append(omitted, what)
 		}
 	}
-	hasLogs := slices.ContainsFunc(xs, func(x *vm.Execution) bool { return len(x.Receipt.Logs) > 0 })
+	hasLogs := slices.ContainsFunc(xs, func(x *chain.Execution) bool { return len(x.Receipt.Logs) > 0 })
 	switch f := t.format.(type) {
 	case *callTracer:
-		note(f.OnlyTopCall && slices.ContainsFunc(xs, func(x *vm.Execution) bool { return x.Calls > 1 }), "inner calls")
+		note(f.OnlyTopCall && slices.ContainsFunc(xs, func(x *chain.Execution) bool { return x.Calls > 1 }), "inner calls")
 		note(!f.WithLog && hasLogs, "logs")
 	case *erc7562Tracer:
 		note(!f.WithLog && hasLogs, "logs")
@@ -36,7 +37,7 @@ func (t *Tracer) Omits(xs []*vm.Execution) []string {
 	case *prestateTracer:
 		some := func(test func(touched) bool) bool {
 			whole := prestateTracer{DiffMode: f.DiffMode}
-			return slices.ContainsFunc(xs, func(x *vm.Execution) bool { return slices.ContainsFunc(whole.gather(x), test) })
+			return slices.ContainsFunc(xs, func(x *chain.Execution) bool { return slices.ContainsFunc(whole.gather(vm.Of(x)), test) })
 		}
 		note(f.DisableCode && some(func(a touched) bool { return a.CodeBefore != nil || a.CodeAfter != nil }), "code")
 		note(f.DisableStorage && some(func(a touched) bool { return len(a.slots) > 0 }), "storage")

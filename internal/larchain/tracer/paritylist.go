@@ -4,7 +4,7 @@ import (
 	"context"
 	"io"
 
-	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
 
@@ -22,8 +22,8 @@ func NewParityList(ctx context.Context, dst io.Writer, pick func(*Frame) bool) *
 }
 
 // Add offers each frame of a transaction, parents first.
-func (l *ParityList) Add(blockHash larchain.Hash, x *vm.Execution) error {
-	l.t.writeFrames(l.w, blockHash, x)
+func (l *ParityList) Add(x *chain.Execution) error {
+	l.t.writeFrames(l.w, x.BlockHash, vm.Of(x))
 	return l.w.spill()
 }
 

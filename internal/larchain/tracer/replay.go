@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 
+	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
@@ -12,8 +13,8 @@ import (
 type Replay struct{ Trace, StateDiff bool }
 
 // Write streams that method's result. It fails as [Tracer.Write] does.
-func (r Replay) Write(ctx context.Context, dst io.Writer, blockHash larchain.Hash, x *vm.Execution) error {
-	w := newWriter(ctx, dst)
+func (r Replay) Write(ctx context.Context, dst io.Writer, plain *chain.Execution) error {
+	w, x := newWriter(ctx, dst), vm.Of(plain)
 	for outermost := range frames(w, x, true) {
 		w.hex(`{"output":`, outermost.Output)
 	}
@@ -23,7 +24,7 @@ func (r Replay) Write(ctx context.Context, dst io.Writer, blockHash larchain.Has
 		w.raw("null")
 	}
 	if w.raw(`,"trace":[`); r.Trace {
-		parityTracer.writeFrames(w, blockHash, x)
+		parityTracer.writeFrames(w, plain.BlockHash, x)
 	}
 	w.raw(`],"vmTrace":null}`)
 	return w.flush()

@@ -64,8 +64,8 @@ func (d *duration) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// Untimed returns the tracer without its timeout, which is t itself if it has none.
-func (t *Tracer) Untimed() *Tracer {
+// Untimed implements [chain.Tracer].
+func (t *Tracer) Untimed() chain.Tracer {
 	if t.Timeout == 0 {
 		return t
 	}
@@ -189,6 +189,11 @@ func parseOptions(text json.RawMessage, into any) error {
 		return fmt.Errorf("tracer options: %w", err)
 	}
 	return nil
+}
+
+// Trace implements [chain.Tracer].
+func (t *Tracer) Trace(ctx context.Context, dst io.Writer, x *chain.Execution) error {
+	return t.Write(ctx, dst, x.BlockHash, vm.Of(x))
 }
 
 // Write streams the trace of x to dst as one JSON value, without a newline.

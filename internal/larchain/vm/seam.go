@@ -18,6 +18,9 @@ func (x *Execution) Plain(block chain.Hash) *chain.Execution {
 	}
 }
 
+// Of undoes [Execution.Plain]. It panics for another chain's execution.
+func Of(plain *chain.Execution) *Execution { return plain.Runner.(*Execution) }
+
 func plainAccount(a larchain.Account, code *Code) chain.Account {
 	return chain.Account{Nonce: a.Nonce, Balance: a.Balance, Code: code.Bytes()}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
+	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/history/historytest"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -121,8 +122,8 @@ func TestReplayGivesTheReceiptsInTheHeader(t *testing.T) {
 		check(t, err)
 		var receipts []larchain.Hash
 		for i, x := range b.Executions {
-			receipts = append(receipts, x.Receipt.Hash())
-			if at, err := a.Locate(t.Context(), x.Tx.Hash()); err != nil || at != (query.Position{Block: block, Index: i}) {
+			receipts = append(receipts, vm.Of(x).Receipt.Hash())
+			if at, err := a.Locate(t.Context(), x.Hash); err != nil || at != (query.Position{Block: block, Index: i}) {
 				t.Fatalf("transaction %d:%d is found at %v; error: %v", block, i, at, err)
 			}
 		}

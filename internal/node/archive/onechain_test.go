@@ -76,7 +76,7 @@ func TestAHashIsAnsweredAboutThatHashAcrossAReorg(t *testing.T) {
 		tip, err := node.Replay(t.Context(), node.Tip(), 0)
 		check(t, err)
 		ask := func() string {
-			result, failure := c.try(method, params(tip.Header.Hash(), tip.TxHashes[len(tip.TxHashes)-1])...)
+			result, failure := c.try(method, params(tip.Header.Hash, tip.TxHashes[len(tip.TxHashes)-1])...)
 			return fmt.Sprintf("%s %v", result, failure)
 		}
 		before := ask()

@@ -51,7 +51,17 @@ func (c *chain) indexThrough(ctx context.Context, b *indexer.Builder, size uint6
 		if err != nil {
 			return larchain.Header{}, nil, nil, err
 		}
-		return replayed.Header, replayed.TxHashes, replayed.Executions, nil
+		executions := make([]*vm.Execution, len(replayed.Executions))
+		for i, x := range replayed.Executions {
+			executions[i] = vm.Of(x)
+		}
+		c.mu.RLock()
+		defer c.mu.RUnlock()
+		r, err := c.see(ctx, block) // it is final, so it is the one that was replayed
+		if err != nil {
+			return larchain.Header{}, nil, nil, err
+		}
+		return r.header, r.txHashes, executions, nil
 	}
 	for {
 		next := min(size, b.Size()+history.EpochSize)
