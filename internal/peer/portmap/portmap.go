@@ -42,11 +42,14 @@ func DefaultRouter() (Router, error) {
 	if err != nil {
 		return Router{}, err
 	}
-	local, err := gateway.DiscoverInterface()
-	r := Router{Search: netip.MustParseAddrPort("239.255.255.250:1900")}
+	// A card can have several addresses. Connecting a socket asks the kernel from which it reaches the router.
+	conn, err := net.DialUDP("udp4", nil, &net.UDPAddr{IP: ip, Port: 1})
+	if err != nil {
+		return Router{}, err
+	}
+	r := Router{Local: conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap(), Search: netip.MustParseAddrPort("239.255.255.250:1900")}
 	r.Addr, _ = netip.AddrFromSlice(ip.To4())
-	r.Local, _ = netip.AddrFromSlice(local.To4())
-	return r, err
+	return r, conn.Close()
 }
 
 // A Mapping is one UDP port that a router is asked to forward. It is safe for concurrent use.

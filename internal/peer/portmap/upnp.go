@@ -24,6 +24,14 @@ var (
 	permanentFaults = []int{402, 501, 725}
 )
 
+// direct goes by no proxy, and follows no redirect: the router is the only one to ask.
+var direct = http.Client{
+	Transport:     &http.Transport{DisableKeepAlives: true},
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+}
+
+func init() { goupnp.HTTPClientDefault = &direct } // the library has no other way to take it
+
 // errGivenBack says that a mapping was deleted in order to renew it, and has not been made again.
 var errGivenBack = errors.New("the port was given back for its renewal")
 
@@ -161,7 +169,8 @@ func findServices(ctx context.Context, r Router) ([]service, error) {
 		var connected, others []service
 		for _, kind := range []string{internetgateway2.URN_WANIPConnection_2, internetgateway2.URN_WANIPConnection_1, internetgateway2.URN_WANPPPConnection_1} {
 			for _, found := range device.Device.FindService(kind) {
-				switch s := (service{found.NewSOAPClient(), kind}); {
+				s := service{found.NewSOAPClient(), kind}
+				switch s.soap.HTTPClient = direct; {
 				case found.ControlURL.URL.Hostname() != r.Addr.String():
 				case s.connected(ctx):
 					connected = append(connected, s)

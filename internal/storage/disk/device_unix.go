@@ -94,3 +94,9 @@ func fileLimit() int {
 	}
 	return int(min(limit.Cur, math.MaxInt32))
 }
+
+// inheritOwner sets the two apart, since anybody may give a file a group of their own, and only root an owner.
+func inheritOwner(file *os.File, old fs.FileInfo) {
+	owner := old.Sys().(*syscall.Stat_t)
+	_, _ = file.Chown(-1, int(owner.Gid)), file.Chown(int(owner.Uid), -1)
+}

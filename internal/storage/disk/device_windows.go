@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 )
 
@@ -16,3 +17,5 @@ func (*Dir) available() (int64, error) { return 0, errWindows }
 func measureUnit(*os.Root) int64 { return blockSize }
 
 func fileLimit() int { return 1 << 24 }
+
+func inheritOwner(*os.File, fs.FileInfo) {}

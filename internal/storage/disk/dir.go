@@ -225,11 +225,11 @@ func (d *Dir) SyncDir() error { return d.call(d.dir.Sync) }
 // Size implements [FS].
 func (d *Dir) Size(name string) (size int64, err error) {
 	err = d.call(func() error {
-		info, err := d.root.Stat(name)
+		info, err := d.stat(name)
 		if err == nil {
 			size = info.Size()
 		}
-		return d.withPath(err)
+		return err
 	})
 	return size, err
 }
@@ -268,7 +268,7 @@ func (d *Dir) visitEntry(e fs.DirEntry, visit func(name string, size int64)) err
 		visit(e.Name(), info.Size())
 	} else if e.Type() == fs.ModeSymlink {
 		var size int64
-		if target, err := d.root.Stat(e.Name()); err == nil {
+		if target, err := d.stat(e.Name()); err == nil {
 			size = target.Size()
 		}
 		visit(e.Name(), size)

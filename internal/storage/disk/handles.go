@@ -103,6 +103,9 @@ func (d *Dir) openFile(name string, need access) (*handle, error) {
 		// A failing disk is often remounted read-only, and can still be served from.
 		f, err = d.root.Open(name)
 	}
+	if d.leadsOut(name, err) {
+		err = &fs.PathError{Op: "open", Path: name, Err: errLeadsOut}
+	}
 	if err != nil {
 		return nil, d.withPath(err)
 	}

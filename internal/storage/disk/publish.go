@@ -10,7 +10,7 @@ import (
 )
 
 // Publish is [Replace] for a file that others read, in a folder that this process does not own.
-// The file keeps its mode, and a link to it stays a link.
+// The file keeps its mode, and its owner, group and extended attributes as far as this process may set them. A link to it stays a link.
 func Publish(path string, data []byte) error {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return os.WriteFile(path, data, 0o644) // a pipe or a device has nothing to lose, and must stay what it is
@@ -25,6 +25,7 @@ func Publish(path string, data []byte) error {
 	}
 	_, err = file.Write(data)
 	if old, missing := os.Stat(path); missing == nil {
+		inherit(file, path, old)
 		err = errors.Join(err, file.Chmod(old.Mode().Perm()))
 	}
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {

@@ -106,16 +106,30 @@ func TestALinkToAnotherDiskDoesNotPassForNoFile(t *testing.T) {
 	dir, err := disk.Open(path)
 	must(t, err)
 	s := open(t, dir, roomy)
-	must(t, errors.Join(s.Put(newMaker(41).blocks(0, 1, 100, 0)), s.Close(), dir.Close()))
+	items := newMaker(41).blocks(0, 8, 100, 0)
+	must(t, errors.Join(s.Put(items), indexAll(s), s.Close(), dir.Close()))
 	name := s.table(tableOf(item.Bundle, 0)).dataFile
 	here, there := filepath.Join(path, name), filepath.Join(t.TempDir(), name)
-	must(t, errors.Join(os.Rename(here, there), os.Symlink(there, here)))
+	must(t, errors.Join(os.Rename(here, there+".unmounted"), os.Symlink(there, here)))
 	dir, err = disk.Open(path)
 	must(t, err)
 	defer dir.Close()
 	if _, err := tryOpen(dir, roomy, testConfig); err == nil || !strings.Contains(err.Error(), name) {
-		t.Errorf("Open = %v", err)
+		t.Errorf("with the other disk away, Open = %v", err)
 	}
+
+	must(t, os.Rename(there+".unmounted", there))
+	s = open(t, dir, roomy)
+	scrubAll(t, s)
+	if st := s.Stats(); st.Unread == 0 || !strings.Contains(st.ReadError, "leads out") || len(s.Doubts()) != 1 {
+		t.Errorf("with the other disk there, the doubts are %+v, and the stats %+v", s.Doubts(), st)
+	}
+	refusesToDrop(t, s, 0)
+	must(t, errors.Join(s.Close(), dir.Close(), os.Rename(there, here)))
+	dir, err = disk.Open(path)
+	must(t, err)
+	defer dir.Close()
+	holdsExactly(t, open(t, dir, roomy), items)
 }
 
 func TestAPassingErrorEndsAtTheNextTidy(t *testing.T) {
