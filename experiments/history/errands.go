@@ -1,7 +1,6 @@
 //go:build ignore
 
-// To run this, copy it to internal/lab/runner without the line above, have errandOf return r.searchErrand(req, newest)
-// for workload.ByState, and simulate a workload from "tracewell lab generate --variant state".
+// The script "wan" in this folder adds this file to a copy of internal/lab/runner, where it makes every read of state a search.
 
 package runner
 
@@ -20,7 +19,7 @@ import (
 
 var matchCounts sync.Map
 
-// searchErrand returns one of six kinds, and names it in req.Selector.
+// searchErrand returns one of seven kinds, and names it in req.Selector.
 func (r *run) searchErrand(req *record.Request, newest uint64) errand {
 	random := r.plan.Random("search", req.ID)
 	draw := func() *larchain.Transaction {
@@ -31,7 +30,9 @@ func (r *run) searchErrand(req *record.Request, newest uint64) errand {
 			}
 		}
 	}
-	switch req.Selector = []string{"absent", "quiet", "slot10", "history", "history100", "logs100"}[random.IntN(6)]; req.Selector {
+	switch req.Selector = []string{"absent", "quiet", "slot10", "history", "history100", "logs100", "account"}[random.IntN(7)]; req.Selector {
+	case "account":
+		return balanceErrand(query.Question{Block: larchain.Quantity(random.Uint64N(newest + 1)), Address: draw().From})
 	case "absent":
 		return func(ctx context.Context, b query.Backend) (result, error) {
 			_, err := query.Locate(ctx, b, vm.Keccak(fmt.Append(nil, req.ID)))

@@ -4,6 +4,14 @@ import program from "../dist/program.js";
 import { codes, ProviderRpcError } from "./error.js";
 import { startThread } from "./thread.js";
 
+/**
+ * @typedef {import("./index.d.ts").SubscriptionMessage["data"]} SubscriptionEvent
+ * @typedef {object} Listeners
+ * @property {(index: number, message: string) => void} dropped
+ * @property {(event: SubscriptionEvent) => void} event
+ * @property {(error: ProviderRpcError) => void} unsubscribed is called if subscriptions end with the verifier
+ */
+
 /** The ID under which the start is awaited. */
 const starting = 0;
 
@@ -23,19 +31,24 @@ export class Verifier {
   #pending = new Map();
   #lastID = starting;
   #thread;
+  /** @type {Set<string>} */
+  #subscriptions = new Set();
+  #listeners;
   /** @type {ProviderRpcError | undefined} */
   ended;
 
   /**
    * @param {import("./engine.js").Setup} setup
-   * @param {(index: number, message: string) => void} dropped
+   * @param {Listeners} listeners
    */
-  constructor(setup, dropped) {
+  constructor(setup, listeners) {
+    this.#listeners = listeners;
     this.#thread = startThread((report) => {
       if (report.type === "ready") this.#pending.get(starting)?.resolve(undefined);
       else if (report.type === "failed") this.end(new ProviderRpcError({ code: codes.refused, message: `refused: unavailable: ${report.message}`, data: { reason: "unavailable" } }));
       else if (report.type === "unusable") this.end(new ProviderRpcError({ code: codes.invalidParams, message: report.message }));
-      else if (report.type === "dropped") dropped(report.index, report.message);
+      else if (report.type === "dropped") listeners.dropped(report.index, report.message);
+      else if (report.type === "event") this.#pass(JSON.parse(report.json));
       else if (report.ok) this.#pending.get(report.id)?.resolve(parse(report.json));
       else this.#pending.get(report.id)?.reject(new ProviderRpcError(parse(report.json)));
     });
@@ -48,7 +61,20 @@ export class Verifier {
   /** @type {(method: string, params: string) => Promise<any>} */
   async request(method, params) {
     await this.ready;
-    return this.#send(method, params);
+    const result = await this.#send(method, params);
+    if (method === "eth_subscribe") this.#subscriptions.add(result);
+    else if (method === "eth_unsubscribe") this.#subscriptions.delete(JSON.parse(params)[0].toLowerCase());
+    this.#keepAlive();
+    return result;
+  }
+
+  /** @param {SubscriptionEvent} event */
+  #pass(event) {
+    if (this.#subscriptions.has(event.subscription)) this.#listeners.event(event);
+  }
+
+  #keepAlive() {
+    this.#thread.keepAlive?.(this.#pending.size + this.#subscriptions.size > 0);
   }
 
   /** @type {(method: string, params: string) => Promise<any>} */
@@ -63,10 +89,10 @@ export class Verifier {
   #outcome(id) {
     return new Promise((resolve, reject) => {
       this.#pending.set(id, { resolve, reject });
-      this.#thread.keepAlive?.(true);
+      this.#keepAlive();
     }).finally(() => {
       this.#pending.delete(id);
-      this.#thread.keepAlive?.(this.#pending.size > 0);
+      this.#keepAlive();
     });
   }
 
@@ -75,5 +101,7 @@ export class Verifier {
     this.ended ??= error;
     this.#thread.stop?.();
     for (const { reject } of this.#pending.values()) reject(this.ended);
+    if (this.#subscriptions.size > 0) this.#listeners.unsubscribed(this.ended);
+    this.#subscriptions.clear();
   }
 }

@@ -51,6 +51,8 @@ type guest struct {
 	// answered is when its last request ended. One that was sent earlier has its time counted from then.
 	answered time.Time
 	owing    time.Time // since when the server has waited for it; zero while the server works
+	// upgraded says that it has become a WebSocket, which the server has forgotten.
+	upgraded bool
 }
 
 type guestKey struct{}
@@ -129,6 +131,19 @@ func (l *lobby) note(c net.Conn, state http.ConnState) {
 		g.conn.heard.Store(false)
 	case state == http.StateClosed:
 		l.dismiss(g)
+	case state == http.StateHijacked:
+		g.upgraded, g.owing = true, time.Time{}
+	}
+}
+
+// dismissSockets closes the WebSockets that match.
+func (l *lobby) dismissSockets(match func(*guest) bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, g := range l.guests {
+		if g.upgraded && match(g) {
+			l.dismiss(g)
+		}
 	}
 }
 
@@ -156,6 +171,9 @@ func (l *lobby) watch(h http.Handler) http.Handler {
 		visit := &jsonrpc.Visit{Arrival: time.Now().Add(-unseen)}
 		watched := r.WithContext(jsonrpc.WithVisit(r.Context(), visit))
 		watched.Body = watchedBody{r.Body, arrived}
+		if asksForSocket(r) {
+			defer l.dismissSockets(func(other *guest) bool { return other == g })
+		}
 		h.ServeHTTP(watchedWriter{w, owes}, watched)
 		if visit.TurnedAway {
 			l.refusals.hold(visit.Arrival, l.stop) // a short answer stays in the server's buffer until this handler returns

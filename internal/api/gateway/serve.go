@@ -22,6 +22,7 @@ func serve(ctx context.Context, l net.Listener, h http.Handler, backlog func() (
 		Handler: callers.watch(h), ConnContext: callers.admit, ConnState: callers.note, MaxHeaderBytes: maxHeaderSize,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute,
 	}
+	defer callers.dismissSockets(func(*guest) bool { return true })
 	ended := make(chan error, 1)
 	go func() { ended <- server.Serve(listener{l}) }()
 	select {

@@ -142,7 +142,7 @@ func (b *batch) park(ctx context.Context, index int, p *place, o outcome) entry 
 	}
 	o.task.End()
 	p.leaveWindow()
-	return entry{outcome: outcome{o.id, keeper, Stream(text.writeTo), o.err, o.again}, dropped: text.overflowed, long: text.long}
+	return entry{outcome: outcome{o.id, keeper, Stream(text.writeTo), o.err, o.again, o.attempt}, dropped: text.overflowed, long: text.long}
 }
 
 // keep lets a result wait as it is. It leaves the window, unless the batch holds a whole response already.

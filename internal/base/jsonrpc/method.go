@@ -1,4 +1,4 @@
-// Package jsonrpc serves JSON-RPC 2.0 over HTTP, with go-ethereum's limits and
+// Package jsonrpc serves JSON-RPC 2.0 over HTTP and WebSocket, with go-ethereum's limits and
 // error codes. A result may be streamed, so its size costs no memory.
 package jsonrpc
 

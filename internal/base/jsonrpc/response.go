@@ -153,7 +153,7 @@ func (r *response) write(o outcome) error {
 		}
 		r.held = append(append(r.held[:mark], `,"error":`...), text...)
 	}
-	r.held = append(r.held, '}')
+	r.held, o.attempt.written = append(r.held, '}'), o.err == nil
 	if !r.batch {
 		r.held = append(r.held, '\n')
 	}

@@ -16,6 +16,7 @@ const lastWord = 150 * time.Millisecond
 // A runner makes the calls of one HTTP request.
 type runner struct {
 	*Server
+	attempts *attempts
 	// stuck says that a method has let its last word pass. No other is then begun, since it would be later still.
 	stuck atomic.Bool
 	// renewed, unless it is zero, takes the place of the request's deadline.
@@ -28,7 +29,8 @@ func (r *runner) call(ctx context.Context, c call, aside func() (back func())) o
 	if task.OnAside(aside); !r.renewed.IsZero() {
 		task.Renew(r.renewed)
 	}
-	o := outcome{id: c.ID, task: task, err: c.err}
+	ctx, attempt := r.attempts.begin(ctx, c)
+	o := outcome{id: c.ID, task: task, err: c.err, attempt: attempt}
 	switch method := r.Methods[c.Method]; {
 	case o.err != nil:
 		return o
@@ -43,8 +45,8 @@ func (r *runner) call(ctx context.Context, c call, aside func() (back func())) o
 	}
 }
 
-func (s *Server) callAgain(ctx context.Context, c call) outcome {
-	r := &runner{Server: s, renewed: time.Now().Add(s.Timeout)}
+func (r *runner) callAgain(ctx context.Context, c call) outcome {
+	r = &runner{Server: r.Server, attempts: r.attempts, renewed: time.Now().Add(r.Timeout)}
 	ctx, cancel := context.WithDeadline(ctx, r.renewed)
 	defer cancel()
 	return r.call(ctx, c, nil)

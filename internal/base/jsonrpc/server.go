@@ -39,7 +39,7 @@ type Server struct {
 	Budget  *budget.Budget
 	// Timeout is how long the methods of one HTTP request have, between them, to begin their answers.
 	Timeout time.Duration
-	// Window is how many entries of a batch run at once. Above 1, a call may be made twice or left unfinished, and a [Stream] written twice, so none may have effects.
+	// Window is how many entries of a batch run at once. Above 1, a call may be made twice or left unfinished, and a [Stream] written twice, so none may have effects but by [OnAnswer].
 	Window int
 	// Describe, if it is set, gives errors their JSON-RPC form.
 	Describe func(error) error
@@ -52,6 +52,7 @@ type call struct {
 	Method  string          `json:"method"`
 	Params  json.RawMessage `json:"params"`
 
+	index     int // in its batch
 	arguments Params
 	err       error
 }
@@ -67,11 +68,12 @@ type outcome struct {
 	result any
 	err    error
 	// again makes the call once more, with a timeout of its own. It is nil if calls may have effects.
-	again func(context.Context) outcome
+	again   func(context.Context) outcome
+	attempt *attempt
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	host, visit := hostOf(r), visitOf(r)
+	host, visit := HostOf(r), visitOf(r)
 	if s.Budget.Overloaded(host) && s.turnAway(w, r) {
 		visit.TurnedAway = true
 		return
@@ -104,7 +106,8 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		out: &sender{w: w, request: task, compress: acceptsGzip(r.Header.Get("Accept-Encoding"))},
 	}
 	defer out.out.watch(r, hungUp)()
-	run := &runner{Server: s}
+	run, sent := &runner{Server: s, attempts: &attempts{host: host}}, false
+	defer func() { run.attempts.settle(sent) }()
 	if batch && s.Window > 1 {
 		run.runBatch(ctx, calls, out)
 	} else {
@@ -116,6 +119,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	out.close()
+	sent = wanted.Err() == nil
 	visit.TurnedAway = task.TurnedAway()
 }
 
@@ -141,8 +145,8 @@ func visitOf(r *http.Request) *Visit {
 	return &Visit{Arrival: time.Now()}
 }
 
-// hostOf names the sender of a request: its address, or for IPv6 the /64 that one machine can have to itself.
-func hostOf(r *http.Request) string {
+// HostOf names the sender of a request: its address, or for IPv6 the /64 that one machine can have to itself.
+func HostOf(r *http.Request) string {
 	from, _ := netip.ParseAddrPort(r.RemoteAddr)
 	host, _ := from.Addr().Unmap().Prefix(min(from.Addr().Unmap().BitLen(), 64))
 	return host.String()
@@ -159,11 +163,12 @@ func (s *Server) Call(ctx context.Context, w io.Writer, method string, params js
 	}
 	limited, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
-	o := (&runner{Server: s}).call(limited, c, nil)
+	o := (&runner{Server: s, attempts: &attempts{}}).call(limited, c, nil)
 	if o.err == nil {
 		o.err = panics.Catch(func() error { return Encode(budget.With(ctx, o.task), &holding{to: w, task: o.task}, o.result) })
 	}
-	if o.err != nil {
+	o.attempt.written = true
+	if o.attempt.settle(o.err == nil); o.err != nil {
 		return s.describe(o.err)
 	}
 	return nil
@@ -227,8 +232,9 @@ func parse(body []byte) (calls []call, batch bool) {
 	} else if len(entries) == 0 {
 		return []call{invalid(CodeInvalidRequest, "empty batch")}, false
 	}
-	for _, entry := range entries {
+	for i, entry := range entries {
 		calls = append(calls, parseCall(entry))
+		calls[i].index = i
 	}
 	return calls, true
 }

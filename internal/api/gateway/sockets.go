@@ -1,0 +1,93 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/base/jsonrpc"
+)
+
+// maxSockets leaves most connections to HTTP, since a socket that waits for events is not closed for being idle.
+const maxSockets = maxConnections / 4
+
+// sockets serves JSON-RPC over WebSocket, and passes other requests on. A [guard] must come before it.
+type sockets struct {
+	server *jsonrpc.Server
+	events *events
+	others http.Handler
+
+	mu sync.Mutex
+	// open has each host's sockets, oldest first.
+	open  map[string][]*jsonrpc.Socket
+	count int
+}
+
+func asksForSocket(r *http.Request) bool {
+	return strings.EqualFold(r.Header.Get("Upgrade"), "websocket")
+}
+
+func (s *sockets) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if !asksForSocket(r) {
+		s.others.ServeHTTP(w, r)
+		return
+	}
+	host, socket := jsonrpc.HostOf(r), jsonrpc.NewSocket(r)
+	defer socket.Close()
+	if !s.admit(host, socket) {
+		http.Error(w, "this gateway has no room for another WebSocket from your address", http.StatusServiceUnavailable)
+		return
+	}
+	defer s.leave(host, socket)
+	ctx, cancel := context.WithCancel(r.Context())
+	session := s.events.newSession(ctx, host, func(ctx context.Context, params []byte) error {
+		return socket.Notify(ctx, []byte(`{"jsonrpc":"2.0","method":"eth_subscription","params":`), params, []byte("}"))
+	})
+	defer session.pushing.Wait()
+	defer cancel()
+	socket.Serve(w, s.server, func(ctx context.Context) context.Context {
+		return query.WithSharedPoll(context.WithValue(ctx, sessionKey{}, session), 0)
+	})
+}
+
+// admit finds a place for a socket. If none is free, it takes that of the newest socket of the host with the most, if that is fairer.
+func (s *sockets) admit(host string, socket *jsonrpc.Socket) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.count == maxSockets {
+		richest := host
+		for other, held := range s.open {
+			if len(held) > len(s.open[richest]) {
+				richest = other
+			}
+		}
+		held := s.open[richest]
+		if len(held) <= len(s.open[host])+1 {
+			return false
+		}
+		s.drop(richest, held[len(held)-1])
+	}
+	if s.open == nil {
+		s.open = map[string][]*jsonrpc.Socket{}
+	}
+	s.open[host], s.count = append(s.open[host], socket), s.count+1
+	return true
+}
+
+func (s *sockets) leave(host string, socket *jsonrpc.Socket) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.drop(host, socket)
+}
+
+func (s *sockets) drop(host string, socket *jsonrpc.Socket) {
+	if i := slices.Index(s.open[host], socket); i >= 0 {
+		socket.Close()
+		if s.open[host], s.count = slices.Delete(s.open[host], i, i+1), s.count-1; len(s.open[host]) == 0 {
+			delete(s.open, host)
+		}
+	}
+}

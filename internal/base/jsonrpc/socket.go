@@ -1,0 +1,249 @@
+package jsonrpc
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/base/budget"
+	"github.com/larchain/tracewell/internal/base/panics"
+)
+
+const (
+	// socketWindow is how many of a socket's messages are answered at once. The next is not read meanwhile.
+	socketWindow = 16
+	// pingEvery keeps a proxy from taking a quiet socket for a dead one.
+	pingEvery = 30 * time.Second
+	// refusalHold is how long a refusal in an overload keeps its place, so that a caller who asks again at once cannot fill the processor.
+	refusalHold = time.Second
+)
+
+// A Socket is a WebSocket. Each of its messages is served as an HTTP request would be, within the same limits and budget.
+type Socket struct {
+	conn    *websocket.Conn
+	request *http.Request
+	// ctx ends with the socket.
+	ctx context.Context
+	// Close ends it at once. Any goroutine may call it.
+	Close context.CancelFunc
+}
+
+// NewSocket returns the socket that a request asks for. It does not look at the request's origin.
+func NewSocket(r *http.Request) *Socket {
+	s := &Socket{request: r}
+	s.ctx, s.Close = context.WithCancel(r.Context())
+	return s
+}
+
+// Serve accepts the socket, and answers its messages until it is closed. Prepare gives each message's context.
+func (s *Socket) Serve(w http.ResponseWriter, server *Server, prepare func(context.Context) context.Context) {
+	defer s.Close()
+	var err error
+	if s.conn, err = websocket.Accept(w, s.request, &websocket.AcceptOptions{InsecureSkipVerify: true}); err != nil {
+		return // it has said why
+	}
+	s.conn.SetReadLimit(-1) // the server has its own
+	var running panics.Group
+	defer running.Wait()
+	defer s.Close()
+	running.Go(func() {
+		for beat.Sleep(s.ctx, pingEvery) == nil {
+			ctx, cancel := context.WithTimeout(s.ctx, pingEvery)
+			_ = s.conn.Ping(ctx) // a busy socket is not read, so a missing pong says nothing
+			cancel()
+		}
+		_ = s.conn.CloseNow()
+	})
+	for window := make(chan struct{}, socketWindow); beat.Send(s.ctx, window, struct{}{}); {
+		m, err := s.next(server.Timeout)
+		if err != nil {
+			return
+		}
+		running.Go(func() {
+			defer func() { <-window }()
+			if err := panics.Catch(func() error { return m.answer(prepare(s.ctx), server) }); err != nil {
+				if bug, ok := errors.AsType[*panics.Error](err); ok && bug.Value != any(http.ErrAbortHandler) {
+					log.Print(bug)
+				}
+				s.Close()
+			}
+		})
+		select {
+		case <-m.read:
+		case <-s.ctx.Done():
+		}
+	}
+}
+
+// Notify sends a message that answers none, while ctx's task waits. A caller that does not read loses the socket, as it would a response.
+func (s *Socket) Notify(ctx context.Context, pieces ...[]byte) error {
+	out := &message{socket: s}
+	err := budget.From(ctx).AwaitCaller(s.Close, func() error {
+		for _, p := range pieces {
+			if _, err := out.Write(p); err != nil {
+				return err
+			}
+		}
+		return out.end()
+	})
+	if err != nil {
+		s.Close()
+	}
+	return err
+}
+
+// within closes the socket unless f returns in time.
+func (s *Socket) within(limit time.Duration, f func() error) error {
+	defer time.AfterFunc(limit, s.Close).Stop()
+	return f()
+}
+
+// next waits for a message, and reads it if it is short.
+func (s *Socket) next(timeout time.Duration) (*message, error) {
+	_, rest, err := s.conn.Reader(s.ctx)
+	if err != nil {
+		return nil, err
+	}
+	m := &message{socket: s, read: make(chan struct{}), header: http.Header{}}
+	err = s.within(timeout, func() (err error) {
+		m.start, err = io.ReadAll(io.LimitReader(rest, shortBody+1))
+		return err
+	})
+	if m.rest = rest; len(m.start) <= shortBody {
+		m.endReading()
+	}
+	return m, err
+}
+
+// A message is the body of one request, and the [http.ResponseWriter] of its answer.
+type message struct {
+	socket *Socket
+
+	start   []byte
+	rest    io.Reader     // nil once it has been read
+	read    chan struct{} // closed then
+	reading sync.Mutex    // for readBy
+	readBy  *time.Timer
+
+	header http.Header
+	status int
+	out    io.WriteCloser // nil until the answer has the socket to itself
+}
+
+// answer fails if the socket can be used no more.
+func (m *message) answer(ctx context.Context, server *Server) error {
+	visit := &Visit{Arrival: time.Now()}
+	request := func() *http.Request {
+		r := &http.Request{RemoteAddr: m.socket.request.RemoteAddr, ContentLength: -1, Body: io.NopCloser(io.MultiReader(bytes.NewReader(m.start), m))}
+		if len(m.start) <= shortBody {
+			r.ContentLength = int64(len(m.start))
+		}
+		return r.WithContext(WithVisit(ctx, visit))
+	}
+	server.ServeHTTP(m, request())
+	if status := m.status; status != 0 {
+		if m.status = 0; status != http.StatusServiceUnavailable || !server.turnAway(m, request()) {
+			return m.refuse(status)
+		}
+	}
+	err := m.end()
+	if visit.TurnedAway {
+		_ = beat.Sleep(ctx, refusalHold)
+	}
+	return err
+}
+
+// refuse closes the socket, since a message that was not read has no ID to answer to.
+func (m *message) refuse(status int) error {
+	code, why := websocket.StatusTryAgainLater, error(budget.ErrBusy)
+	if status == http.StatusRequestEntityTooLarge {
+		code, why = websocket.StatusMessageTooBig, errTooLong
+	}
+	return errors.Join(why, m.socket.conn.Close(code, why.Error()))
+}
+
+func (m *message) endReading() {
+	_ = m.SetReadDeadline(time.Time{})
+	m.rest = nil
+	close(m.read)
+}
+
+// Read gives what follows the message's start. Once the message is refused it gives nothing, since the socket will be closed.
+func (m *message) Read(p []byte) (int, error) {
+	if m.rest == nil || m.status != 0 {
+		return 0, io.EOF
+	}
+	n, err := m.rest.Read(p)
+	if errors.Is(err, io.EOF) {
+		if err != io.EOF { //nolint:errorlint // wrapped, it is the end of the connection
+			return n, io.ErrUnexpectedEOF
+		}
+		m.endReading()
+	}
+	return n, err
+}
+
+// SetReadDeadline is for [http.ResponseController].
+func (m *message) SetReadDeadline(deadline time.Time) error {
+	m.reading.Lock()
+	defer m.reading.Unlock()
+	if m.readBy != nil {
+		m.readBy.Stop()
+	}
+	select {
+	case <-m.read:
+	default:
+		if !deadline.IsZero() {
+			m.readBy = time.AfterFunc(time.Until(deadline), m.socket.Close)
+		}
+	}
+	return nil
+}
+
+// SetWriteDeadline heeds only a deadline that has passed, which hangs up. A write's own time begins with its turn.
+func (m *message) SetWriteDeadline(deadline time.Time) error {
+	if !deadline.After(time.Now()) {
+		m.socket.Close()
+	}
+	return nil
+}
+
+func (m *message) Header() http.Header { return m.header }
+
+// WriteHeader is called only to refuse a body. What is then written is no JSON, and is dropped.
+func (m *message) WriteHeader(status int) { m.status = status }
+
+func (m *message) Write(p []byte) (n int, err error) {
+	if err = m.socket.ctx.Err(); err != nil || m.status != 0 || len(p) == 0 {
+		return len(p), err
+	}
+	if m.out == nil {
+		if m.out, err = m.socket.conn.Writer(m.socket.ctx, websocket.MessageText); err != nil {
+			return 0, err
+		}
+	}
+	for len(p) > n && err == nil {
+		err = m.socket.within(writeTimeout, func() error {
+			more, err := m.out.Write(p[n:min(n+2*sendSize, len(p))])
+			n += more
+			return err
+		})
+	}
+	return n, err
+}
+
+// end ends the answer, if there is one.
+func (m *message) end() error {
+	if m.out == nil {
+		return nil
+	}
+	return m.socket.within(writeTimeout, m.out.Close)
+}
