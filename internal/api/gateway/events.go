@@ -146,7 +146,7 @@ func (e *events) newLogs(ctx context.Context, w watch, first, last uint64) iter.
 	return func(yield func(page, error) bool) {
 		for found, err := range search {
 			h := found.Header
-			block, blockHash := page{cursor: cursor{next: h.Number + 1}}, h.Hash()
+			block, blockHash := page{cursor: cursor{next: h.Number + 1}}, h.Hash
 			for _, m := range found.Matches {
 				for _, l := range m.Logs {
 					block.events = append(block.events, logOf(where{blockHash, quantity(h.Number), quantity(m.Index)}, m.Hash, h.Time, l))
@@ -180,7 +180,7 @@ func (e *events) heads(ctx context.Context, w watch, first, last uint64) iter.Se
 		if err != nil {
 			return head{nil, err}
 		} else if w.kind == hashEvents {
-			return head{b.Header.Hash(), nil}
+			return head{b.Header.Hash, nil}
 		}
 		shape, err := blockOf(task, b)
 		return head{shape, err}
