@@ -46,7 +46,9 @@ type pipeFrom struct {
 	host byte
 }
 
-func (p pipeFrom) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, p.host), Port: 1} }
+func (p pipeFrom) RemoteAddr() net.Addr {
+	return &net.TCPAddr{IP: net.IPv4(127, 0, 0, p.host), Port: 1}
+}
 
 // listen serves h until stop is called, which the test must do.
 func listen(t *testing.T, h http.Handler) *pipes {
@@ -100,7 +102,9 @@ func (p *pipes) open(t *testing.T, host byte) *socket {
 	return s
 }
 
-func (s *socket) send(text string) { must(s.t, s.Write(s.t.Context(), websocket.MessageText, []byte(text))) }
+func (s *socket) send(text string) {
+	must(s.t, s.Write(s.t.Context(), websocket.MessageText, []byte(text)))
+}
 
 // next reads a message, and returns it unless it is an event.
 func (s *socket) next() []byte {
