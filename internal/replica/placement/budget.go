@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -54,7 +55,12 @@ func Room(free, capacity int64) int64 {
 func Fit(needs []Need, room, capacity, reserved int64) (kept []Need, spare int64) {
 	spare = room - Need{Duty: Chosen}.headroom(capacity, 0)
 	for _, n := range slices.SortedFunc(slices.Values(needs), byPriority) {
-		if n.Size > room-n.headroom(capacity, reserved) {
+		left := room - n.headroom(capacity, reserved)
+		// Holders ask only a peer that offers the room. One that took more would do so whenever it next happened to look.
+		if !n.Taken && !n.Homeless {
+			left = Offer(left)
+		}
+		if n.Size > left {
 			continue
 		}
 		kept, room = append(kept, n), room-n.Size
@@ -62,7 +68,14 @@ func Fit(needs []Need, room, capacity, reserved int64) (kept []Need, spare int64
 			spare -= n.Size
 		}
 	}
-	return kept, max(spare, 0)
+	return kept, Offer(spare)
+}
+
+// Offer rounds free room down to three significant bits, so that what a peer says of it does not change with every byte stored.
+func Offer(room int64) int64 {
+	room = max(room, 0)
+	rough := max(bits.Len64(uint64(room))-3, 0)
+	return room >> rough << rough
 }
 
 // claim ranks a need among those of its duty. Greater is stronger. All who have room

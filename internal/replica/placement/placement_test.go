@@ -45,7 +45,7 @@ func TestFitYieldsTheWeakestDutyAndThenTheFarthest(t *testing.T) {
 }
 
 // What fits stays within the room; taking it changes nothing in the next plan;
-// and a peer does take a shard of the size that it advertises.
+// and a peer takes a shard of the size that it offers, but none larger.
 func TestFitIsStable(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const capacity = 10_000
@@ -72,6 +72,9 @@ func TestFitIsStable(t *testing.T) {
 		}
 		if more, _ := Fit(append(needs, Need{Duty: Chosen, Size: spare}), room, capacity, 0); spare > 0 && len(more) != len(kept)+1 {
 			t.Fatalf("a shard of the spare %d bytes was not taken", spare)
+		}
+		if more, _ := Fit(append(needs, Need{Duty: Chosen, Distance: 99, Size: spare + 1}), room, capacity, 0); len(more) > len(kept) {
+			t.Fatalf("a shard of over the spare %d bytes was taken", spare)
 		}
 	})
 }

@@ -52,7 +52,7 @@ func (p *Planner) watchHints() {
 	if self.Settled, self.Level = true, 0; m.willing {
 		self.Level = hint.AllMirrors
 	}
-	version, stands := p.Hints.HintsVersion(), self.Hint == m.own && p.now.Sub(m.lookedAt) < recordLife
+	version, stands := p.Hints.HintsVersion(), self.Hint == m.own && p.now.Sub(m.lookedAt) < recordLife && !slices.ContainsFunc(m.seen, p.isGone)
 	// Nothing signals a change, and one is likely soon after another.
 	if stands && (p.before(m.restUntil) || version == m.version) {
 		return
@@ -75,6 +75,13 @@ func (p *Planner) watchHints() {
 	}
 	p.succeedTheGone(former, region)
 	m.established = 2*offering > len(region)
+}
+
+// isGone reports whether a peer has been silent for so long that its places have gone to others. Its mirrors
+// go then too. The table keeps it for twice as long, and tight disks would make room a second time.
+func (p *Planner) isGone(e hint.Entry) bool {
+	q := p.byID[e.ID]
+	return q != nil && q.liveness == silent && !p.before(q.since.Add(usualPatience))
 }
 
 // chooseMirrors applies [hint.Duties] to so many shards around this peer. It
@@ -151,7 +158,7 @@ func (p *Planner) region(self hint.Entry) (region []hint.Entry, depth int) {
 		depth = shared(region[hint.Depth-1])
 		region = slices.DeleteFunc(region, func(e hint.Entry) bool { return shared(e) < depth })
 	}
-	region = append(region, self)
+	region = append(slices.DeleteFunc(region, p.isGone), self)
 	slices.SortFunc(region, func(a, b hint.Entry) int { return cmp.Compare(a.ID, b.ID) })
 	return region, depth
 }

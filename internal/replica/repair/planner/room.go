@@ -2,7 +2,6 @@ package planner
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -125,13 +124,11 @@ func (p *Planner) allot() {
 			p.apply(s, custody.NoRoom)
 		}
 	}
-	if spare = max(min(spare, room.leftFor(placement.Chosen)), 0) / (blobShare + 1) * blobShare; p.local.leaving() || p.local.Faulty {
+	if spare = placement.Offer(min(spare, room.leftFor(placement.Chosen))) / (blobShare + 1) * blobShare; p.local.leaving() || p.local.Faulty {
 		spare = 0
 	}
-	// Three significant bits, so that the status does not change with every byte stored.
-	rough := max(bits.Len64(uint64(spare))-3, 0)
-	p.ready.Notice.Spare = spare >> rough << rough
-	p.status.noteSpare(p.ready.Notice.Spare)
+	p.ready.Notice.Spare = spare
+	p.status.noteSpare(spare)
 }
 
 // hasRoomFor reports whether a partner whose copies count could take a shard of this size.
