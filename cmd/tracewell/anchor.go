@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/node/rootfile"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -29,7 +30,7 @@ func (c *anchorCmd) Validate() error {
 	if c.AnchorBits == 0 {
 		return errors.New("--anchor-bits must be at least 1")
 	}
-	return rootFlags{ShardBits: 1, PeersPerHost: c.PeersPerHost, AnchorBits: c.AnchorBits}.validate()
+	return rootfile.Flags{ShardBits: 1, PeersPerHost: c.PeersPerHost, AnchorBits: c.AnchorBits}.Check()
 }
 
 func (c *anchorCmd) Run(ctx context.Context) error {

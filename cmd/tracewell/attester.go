@@ -27,7 +27,7 @@ import (
 )
 
 func init() {
-	register("attester", "Check an archive node's blocks, and sign for them.", &attesterCmd{})
+	register("attester", "Check a chain's final blocks, and sign for them.", &attesterCmd{})
 }
 
 type attesterCmd struct {
@@ -59,19 +59,20 @@ func (c *attesterInitCmd) Run() error {
 }
 
 type attesterRunCmd struct {
-	Data       string  `required:"" type:"path" placeholder:"DIR" help:"The folder from \"attester init\"."`
-	Source     string  `required:"" placeholder:"URL" help:"The archive node's --feed, or its --listen."`
-	Root       string  `env:"TRACEWELL_ROOT" type:"path" placeholder:"FILE" help:"The network's root file, by which it finds the peers. Only a new network's first checkpoint is signed without it."`
-	Seed       uint64  `default:"1" help:"The node's seed, which fixes block 0."`
-	StateScale float64 `default:"1" help:"The node's state scale, which does too."`
-	HTTP       string  `name:"http" placeholder:"HOST:PORT" help:"Serve /health, /metrics and /status here."`
+	Data       string        `required:"" type:"path" placeholder:"DIR" help:"The folder from \"attester init\"."`
+	Source     string        `required:"" placeholder:"URL" help:"The --feed of the archive node or the follower."`
+	Root       string        `env:"TRACEWELL_ROOT" type:"path" placeholder:"FILE" help:"The network's root file, by which it finds the peers. Only a new network's first checkpoint is signed without it."`
+	Seed       uint64        `default:"1" help:"The node's seed, which fixes block 0."`
+	StateScale float64       `default:"1" help:"The node's state scale, which does too."`
+	Ethereum   ethereumFlags `embed:""`
+	HTTP       string        `name:"http" placeholder:"HOST:PORT" help:"Serve /health, /metrics and /status here."`
 }
 
 func (c *attesterRunCmd) Validate() error {
 	if c.Source != "" && !isURL(c.Source) {
 		return errors.New("--source: write a URL such as http://127.0.0.1:8547") // its text may hold a key
 	}
-	return errors.Join(ledgerFlags{BlockScale: 1, StateScale: c.StateScale}.validate(), host.CheckAddress("--http", cmp.Or(c.HTTP, ":0")))
+	return errors.Join(c.Ethereum.check(), ledgerFlags{BlockScale: 1, StateScale: c.StateScale}.validate(), host.CheckAddress("--http", cmp.Or(c.HTTP, ":0")))
 }
 
 func (c *attesterRunCmd) Run(ctx context.Context) error {
@@ -88,8 +89,12 @@ func (c *attesterRunCmd) Run(ctx context.Context) error {
 	}
 	endpoint := transport.New(conn, transport.Config{})
 	defer endpoint.Close()
+	own, err := c.Ethereum.forAttester(node)
+	if err != nil {
+		return err
+	}
 	a, err := attester.Open(attester.Config{
-		FS: dir, Source: node, Ledger: ledger.Config{Seed: c.Seed, StateScale: c.StateScale}, Version: version(), Logger: slog.Default(),
+		FS: dir, Ethereum: own, Source: node, Ledger: ledger.Config{Seed: c.Seed, StateScale: c.StateScale}, Version: version(), Logger: slog.Default(),
 		Root: c.root, Peers: logsync.NewCanvass(endpoint),
 	})
 	if err != nil {

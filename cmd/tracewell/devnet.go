@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,12 +28,13 @@ func init() { register("devnet", "Run a whole network on this machine.", &devnet
 type devnetCmd struct {
 	Dir           string        `type:"path" placeholder:"DIR" help:"Keep everything here, and carry on from an earlier run. Without it, a temporary folder is used and removed."`
 	Peers         int           `default:"24" help:"Number of peers."`
-	Blocks        uint64        `default:"1000" help:"Blocks to store before the network is ready."`
+	Blocks        uint64        `default:"1000" help:"Blocks of a Larchain to store before the network is ready."`
 	Seed          uint64        `default:"1" help:"Seed of the chain."`
 	BlockInterval time.Duration `default:"1s" help:"Time between new blocks; 0 stops the chain's growth."`
 	Capacity      disk.Bytes    `default:"5GB" help:"Disk that each peer offers."`
 	Dishonest     shares        `placeholder:"junk=0.1,stall=0.1" help:"Shares of peers that misbehave: junk, stall, drip, deny, misroute, forget."`
 	Once          bool          `help:"End after showing one verified trace."`
+	Ethereum      ethereumFlags `embed:""`
 }
 
 func (c *devnetCmd) Validate() error {
@@ -44,7 +46,20 @@ func (c *devnetCmd) Validate() error {
 	case c.BlockInterval < 0:
 		return errors.New("--block-interval cannot be negative")
 	}
-	return nil
+	return c.Ethereum.check()
+}
+
+// follow has a devnet follow the flags' Ethereum chain, if they name one.
+func (c *devnetCmd) follow(ctx context.Context, config *devnet.Config) error {
+	_, node, err := c.Ethereum.open()
+	if node == nil || err != nil {
+		return err
+	}
+	config.Ethereum = &devnet.Ethereum{Genesis: c.Ethereum.Genesis, Node: node.URL(), Depth: c.Ethereum.Depth}
+	if config.Blocks, err = node.Final(ctx); err == nil && config.Blocks == 0 {
+		err = errors.New(`the node has no final block after block 0. "geth --dev" finalizes only every 32nd: send it a transaction, and give --depth 0`)
+	}
+	return err
 }
 
 // shares is a flag such as "junk=0.1,stall=0.1".
@@ -76,6 +91,12 @@ func (c *devnetCmd) Run(ctx context.Context) (err error) {
 	}
 	ctx, stop := signal.NotifyContext(ctx, hangups...)
 	defer stop()
+	config := devnet.Config{
+		Peers: c.Peers, Blocks: c.Blocks, Seed: c.Seed, BlockInterval: c.BlockInterval, Capacity: c.Capacity, Dishonest: workload.Shares(c.Dishonest), Progress: os.Stderr,
+	}
+	if err := c.follow(ctx, &config); err != nil {
+		return err
+	}
 	if c.Dir == "" {
 		if c.Dir, err = os.MkdirTemp("", "tracewell-devnet-"); err != nil {
 			return err
@@ -91,10 +112,8 @@ func (c *devnetCmd) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	net, err := devnet.Start(ctx, devnet.Config{
-		Program: program, Dir: c.Dir, Peers: c.Peers, Blocks: c.Blocks, Seed: c.Seed,
-		BlockInterval: c.BlockInterval, Capacity: c.Capacity, Dishonest: workload.Shares(c.Dishonest), Progress: os.Stderr,
-	})
+	config.Program, config.Dir = program, c.Dir
+	net, err := devnet.Start(ctx, config)
 	if err != nil {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
@@ -103,8 +122,9 @@ func (c *devnetCmd) Run(ctx context.Context) (err error) {
 	}
 	defer net.Close()
 
-	fmt.Fprintf(os.Stderr, "\n$ tracewell trace --root %s %s\n", net.Root, net.SampleTx)
-	err = showTrace(program, net.Root, filepath.Join(c.Dir, "client"), net.SampleTx)
+	sample := cmp.Or(net.SampleTx, fmt.Sprint(config.Blocks)) // an Ethereum chain may have only empty blocks
+	fmt.Fprintf(os.Stderr, "\n$ tracewell trace --root %s %s\n", net.Root, sample)
+	err = showTrace(program, net.Root, filepath.Join(c.Dir, "client"), sample)
 	if c.Once {
 		return err
 	}

@@ -7,28 +7,29 @@ import (
 	"os"
 
 	"github.com/larchain/tracewell/internal/node/archive"
+	"github.com/larchain/tracewell/internal/node/rootfile"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 type larchainIndexCmd struct {
-	Ledger ledgerFlags `embed:""`
-	Out    string      `required:"" type:"path" placeholder:"FILE" help:"Where to write the index."`
-	Tables bool        `help:"Also build the tables from which clients read state, in the folder FILE.tables. They take 15 KB a block."`
-	Root   rootFlags   `embed:""`
+	Ledger ledgerFlags    `embed:""`
+	Out    string         `required:"" type:"path" placeholder:"FILE" help:"Where to write the index."`
+	Tables bool           `help:"Also build the tables from which clients read state, in the folder FILE.tables. They take 15 KB a block."`
+	Root   rootfile.Flags `embed:""`
 }
 
 func (c *larchainIndexCmd) Validate() error {
-	return errors.Join(c.Ledger.validate(), c.Root.validate())
+	return errors.Join(c.Ledger.validate(), c.Root.Check())
 }
 
 func (c *larchainIndexCmd) Run(ctx context.Context) error {
-	published, found, err := c.Root.published()
+	published, found, err := c.Root.Published()
 	if found {
-		err = c.Root.checkRules(published)
+		err = c.Root.CheckRules(published)
 		if pinned := published.Anchor().Size() - 1; pinned != c.Ledger.Blocks {
-			err = c.Root.otherNetwork(fmt.Sprintf("it needs --blocks %d", pinned))
+			err = c.Root.OtherNetwork(fmt.Sprintf("it needs --blocks %d", pinned))
 		} else if c.Tables {
-			err = c.Root.otherNetwork("the keys that signed it were not kept, and --tables needs them")
+			err = c.Root.OtherNetwork("the keys that signed it were not kept, and --tables needs them")
 		}
 	}
 	if err != nil {
@@ -48,7 +49,7 @@ func (c *larchainIndexCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if found && index.Adopt(published) != nil {
-		return c.Root.otherNetwork("it pins another history; check --seed and the scales")
+		return c.Root.OtherNetwork("it pins another history; check --seed and the scales")
 	}
 	if c.Tables {
 		if err := c.buildTables(ctx, index); err != nil {
@@ -58,7 +59,7 @@ func (c *larchainIndexCmd) Run(ctx context.Context) error {
 	if err := disk.Publish(c.Out, index.Marshal()); err != nil {
 		return err
 	}
-	return c.Root.write(*index.Root(c.Root.ShardBits, c.Root.hostRule(nil), nil), published)
+	return c.Root.Write(*index.Root(c.Root.ShardBits, c.Root.HostRule(nil), nil), published)
 }
 
 // tablesSuffix turns the path of an index's file into that of its tables' folder.

@@ -8,29 +8,28 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchain/tracewell/internal/api/gateway"
-	"github.com/larchain/tracewell/internal/base/textfile"
 	"github.com/larchain/tracewell/internal/node/archive"
+	"github.com/larchain/tracewell/internal/node/rootfile"
 	"github.com/larchain/tracewell/internal/overlay/host"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
 type larchainNodeCmd struct {
-	Ledger        ledgerFlags   `embed:""`
-	BlockInterval time.Duration `default:"1s" help:"The time between new blocks; 0 stops the chain's growth."`
-	Listen        string        `default:"127.0.0.1:8546" help:"Where to serve JSON-RPC and bridges. Whoever reaches it can change the chain."`
-	AllowHost     []string      `placeholder:"NAME" help:"Names by which the node may be called, besides localhost and addresses."`
-	Data          string        `type:"path" placeholder:"DIR" help:"A folder from which a restart carries on with the same chain. It needs --attesters."`
-	Feed          string        `placeholder:"HOST:PORT" help:"A second address, for bridges and attesters on other machines. It cannot change the chain."`
-	Attesters     string        `type:"path" placeholder:"FILE" help:"The attesters' public keys, one a line. Without it, the node signs with random keys that end with it."`
-	NoIndex       bool          `help:"Build no index. The network then gives traces, but no state."`
-	Root          rootFlags     `embed:""`
+	Ledger        ledgerFlags    `embed:""`
+	BlockInterval time.Duration  `default:"1s" help:"The time between new blocks; 0 stops the chain's growth."`
+	Listen        string         `default:"127.0.0.1:8546" help:"Where to serve JSON-RPC and bridges. Whoever reaches it can change the chain."`
+	AllowHost     []string       `placeholder:"NAME" help:"Names by which the node may be called, besides localhost and addresses."`
+	Data          string         `type:"path" placeholder:"DIR" help:"A folder from which a restart carries on with the same chain. It needs --attesters."`
+	Feed          string         `placeholder:"HOST:PORT" help:"A second address, for bridges and attesters on other machines. It cannot change the chain."`
+	Attesters     string         `type:"path" placeholder:"FILE" help:"The attesters' public keys, one a line. Without it, the node signs with random keys that end with it."`
+	NoIndex       bool           `help:"Build no index. The network then gives traces, but no state."`
+	Root          rootfile.Flags `embed:""`
 }
 
 func (c *larchainNodeCmd) Validate() error {
@@ -41,7 +40,7 @@ func (c *larchainNodeCmd) Validate() error {
 		return errors.New(`--data needs --attesters, since a node with a folder holds no key. "tracewell attester init" makes a key, ` +
 			`and "tracewell larchain move-keys" gives attesters the keys of a folder that has them`)
 	}
-	return errors.Join(c.Ledger.validate(), c.Root.validate(), host.CheckAddress("--listen", c.Listen), checkHosts(c.AllowHost),
+	return errors.Join(c.Ledger.validate(), c.Root.Check(), host.CheckAddress("--listen", c.Listen), checkHosts(c.AllowHost),
 		host.CheckAddress("--feed", cmp.Or(c.Feed, ":0")))
 }
 
@@ -50,16 +49,9 @@ func (c *larchainNodeCmd) attesters() ([]ed25519.PublicKey, error) {
 	if c.Attesters == "" {
 		return nil, nil
 	}
-	text, err := textfile.Read(c.Attesters, maxListFile)
+	keys, err := rootfile.LoadAttesters(c.Attesters)
 	if err != nil {
 		return nil, err
-	}
-	keys, err := history.ParseAttesters(textfile.Words(string(text)))
-	switch {
-	case err != nil:
-		return nil, fmt.Errorf("%s: %w", c.Attesters, err)
-	case len(keys) == 0:
-		return nil, fmt.Errorf(`%s is empty; it needs a line from each "tracewell attester init"`, c.Attesters)
 	}
 	if archive.ArePublic(c.Ledger.Seed, keys) {
 		slog.Warn("the attesters' keys are public: they follow from the seed, so anyone can sign for this chain")
@@ -125,7 +117,7 @@ func (c *larchainNodeCmd) open(ctx context.Context) (*archive.Archive, *history.
 	if err != nil {
 		return nil, nil, err
 	}
-	published, err := c.lastRoot(attesters)
+	published, err := c.Root.Last(c.Data, attesters)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -151,45 +143,18 @@ func (c *larchainNodeCmd) open(ctx context.Context) (*archive.Archive, *history.
 	return a, published, err
 }
 
-// rootCopy describes the folder's copy of the root file.
-func (c *larchainNodeCmd) rootCopy() rootFlags {
-	kept := c.Root
-	if kept.RootOut = filepath.Join(c.Data, "published.json"); c.Data == "" || c.Root.RootOut == "" {
-		kept.RootOut = ""
-	}
-	return kept
-}
-
-// lastRoot returns the file at --root-out or, if that is gone, the folder's copy under today's flags. A newer pin would
-// hide blocks that their holders cannot link to it, so only "tracewell pin" makes one. Other attesters have no root yet.
-func (c *larchainNodeCmd) lastRoot(attesters []ed25519.PublicKey) (*history.Root, error) {
-	root, found, err := c.Root.published()
-	if found || err != nil {
-		return root, err
-	}
-	if root, found, err = c.rootCopy().published(); !found || !root.HasAttesters(attesters) {
-		return nil, err
-	}
-	root.ShardBits, root.Hosts = c.Root.ShardBits, c.Root.hostRule(root)
-	return root, nil
-}
-
 // checkRoot refuses a root file that is not this node's.
 func (c *larchainNodeCmd) checkRoot(published *history.Root, attesters []ed25519.PublicKey) error {
 	switch {
 	case c.Data == "":
-		return c.Root.otherNetwork("its attesters have signed for a chain, and there is no --data")
+		return c.Root.OtherNetwork("its attesters have signed for a chain, and there is no --data")
 	case !published.HasAttesters(attesters):
-		return c.Root.otherNetwork("it names other attesters than " + c.Attesters + ", or in another order")
+		return c.Root.OtherNetwork("it names other attesters than " + c.Attesters + ", or in another order")
 	}
-	return c.Root.checkRules(published)
+	return c.Root.CheckRules(published)
 }
 
 // publish writes the root file, in place of old unless that is nil.
 func (c *larchainNodeCmd) publish(a *archive.Archive, old *history.Root) error {
-	root := *a.Root(c.Root.ShardBits, c.Root.hostRule(old), nil)
-	if err := c.rootCopy().write(root, old); err != nil {
-		return err
-	}
-	return c.Root.write(root, old)
+	return c.Root.Publish(c.Data, *a.Root(c.Root.ShardBits, c.Root.HostRule(old), nil), old)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/node/attester"
+	"github.com/larchain/tracewell/internal/node/rootfile"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
@@ -47,7 +48,7 @@ func smallNode(t *testing.T) larchainNodeCmd {
 func nodeIn(dir string) larchainNodeCmd {
 	return larchainNodeCmd{
 		Ledger: ledgerFlags{Seed: 1, Blocks: 5, BlockScale: 0.01, StateScale: 0.01}, Data: filepath.Join(dir, "chain"), Attesters: filepath.Join(dir, "attesters.txt"),
-		Root: rootFlags{RootOut: filepath.Join(dir, "root.json"), ShardBits: 8, Hosts: history.ByAddress},
+		Root: rootfile.Flags{RootOut: filepath.Join(dir, "root.json"), ShardBits: 8, Hosts: history.ByAddress},
 	}
 }
 
@@ -131,7 +132,7 @@ func TestARemovedRootFileComesBackWithItsPin(t *testing.T) {
 			noError(t, os.Remove(node.Root.RootOut))
 			_, err := runNode(t, node, func(a *archive.Archive) { noError(t, a.Mine(20)) })
 			noError(t, err)
-			if root, err := history.LoadRoot(node.Root.RootOut); err != nil || root.Anchor().Size() != size || root.Hosts != node.Root.hostRule(nil) {
+			if root, err := history.LoadRoot(node.Root.RootOut); err != nil || root.Anchor().Size() != size || root.Hosts != node.Root.HostRule(nil) {
 				t.Fatalf("got %+v, %v; want a pin of %d blocks", root, err, size)
 			}
 		}
@@ -143,7 +144,7 @@ func TestARemovedRootFileComesBackWithItsPin(t *testing.T) {
 
 		a, err := startNode(t, node)
 		noError(t, err)
-		renewed := a.Root(node.Root.ShardBits, node.Root.hostRule(nil), nil)
+		renewed := a.Root(node.Root.ShardBits, node.Root.HostRule(nil), nil)
 		noError(t, os.WriteFile(node.Root.RootOut, renewed.Marshal(), 0o600))
 		_, err = runNode(t, node, func(a *archive.Archive) { noError(t, a.Mine(20)) })
 		noError(t, err)

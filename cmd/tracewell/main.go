@@ -10,13 +10,14 @@ import (
 	"log"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/larchain/tracewell/internal/base/release"
 )
 
 // Exit codes. An error chooses its own with an ExitCode method.
@@ -119,16 +120,4 @@ func misused(err error) string {
 	return "tracewell"
 }
 
-// packaged is the version of a package or an archive. Their build sets it with the linker's -X.
-var packaged string
-
-// version is the package's, or what the go command has made of the commit or its tag.
-func version() string {
-	if packaged != "" {
-		return "tracewell " + packaged
-	}
-	if info, ok := debug.ReadBuildInfo(); ok {
-		return "tracewell " + info.Main.Version
-	}
-	return "tracewell"
-}
+var version = release.Version

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larchain/tracewell/internal/chains"
 	"github.com/larchain/tracewell/internal/client/light"
 	"github.com/larchain/tracewell/internal/larchain/chainindex"
 	"github.com/larchain/tracewell/internal/node/feed"
@@ -58,13 +59,21 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var verifier item.Verifier = chainindex.Verifier{Trust: index.TrustOf(root)}
+	if root.Ethereum != nil { // which has no index
+		network, err := chains.Of(root)
+		if err != nil {
+			return err
+		}
+		verifier, c.NoIndex = network.Holder(), true
+	}
 	conn, err := transport.Listen(":0")
 	if err != nil {
 		return err
 	}
 	endpoint := transport.New(conn, transport.Config{})
 	defer endpoint.Close()
-	taker := census.New(joining, endpoint, chainindex.Verifier{Trust: index.TrustOf(root)})
+	taker := census.New(joining, endpoint, verifier)
 	defer taker.Close()
 	if c.Block != nil {
 		err = c.printHolders(ctx, taker)

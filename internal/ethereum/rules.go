@@ -39,20 +39,27 @@ func ParseConfig(text []byte) (*params.ChainConfig, error) {
 
 // NewRules refuses a chain whose blocks this program could not replay.
 func NewRules(config *params.ChainConfig, genesis *types.Header) (*Rules, error) {
-	switch {
-	case config.ChainID == nil || config.ChainID.Sign() <= 0 || !config.ChainID.IsUint64():
-		return nil, errors.New("the chain's ID must be above 0, and have at most 64 bits")
-	case config.Clique != nil:
-		return nil, errors.New("the chain uses Clique, and this program knows only Ethereum's own consensus")
-	case config.BogotaTime != nil || config.PBTTime != nil:
-		return nil, errors.New("the chain has a fork after Amsterdam, which is the last that this program knows")
-	case genesis.Number.Sign() != 0:
+	if err := checkConfig(config); err != nil {
+		return nil, err
+	} else if genesis.Number.Sign() != 0 {
 		return nil, fmt.Errorf("the chain must begin at block 0, not %v", genesis.Number)
 	}
-	if err := config.CheckConfigForkOrder(); err != nil {
-		return nil, fmt.Errorf("the chain's config: %w", err)
-	}
 	return &Rules{Config: config, genesis: types.NewBlockWithHeader(genesis), settings: settingsOf(config)}, nil
+}
+
+func checkConfig(config *params.ChainConfig) error {
+	switch {
+	case config.ChainID == nil || config.ChainID.Sign() <= 0 || !config.ChainID.IsUint64():
+		return errors.New("the chain's ID must be above 0, and have at most 64 bits")
+	case config.Clique != nil:
+		return errors.New("the chain uses Clique, and this program knows only Ethereum's own consensus")
+	case config.BogotaTime != nil || config.PBTTime != nil:
+		return errors.New("the chain has a fork after Amsterdam, which is the last that this program knows. \"geth --dev\" turns one on, unless it starts from a genesis file without it")
+	}
+	if err := config.CheckConfigForkOrder(); err != nil {
+		return fmt.Errorf("the chain's config: %w", err)
+	}
+	return nil
 }
 
 // ChainID returns the number that CHAINID gives.

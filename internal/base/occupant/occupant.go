@@ -22,6 +22,7 @@ const (
 	Peer     Kind = "a peer"
 	Bridge   Kind = "a bridge"
 	Node     Kind = "an archive node"
+	Follower Kind = "a follower"
 	Attester Kind = "an attester"
 	Client   Kind = "a client"
 	Devnet   Kind = "a devnet"
@@ -44,6 +45,7 @@ var marks = []mark{
 	{[]Kind{Peer}, []string{"identity", "*.v[0-9]*-*-*.data", "*.v[0-9]*-*-*.index", "measured", "unreachable", "retire", "rebuild"}},
 	{[]Kind{Bridge}, []string{"progress.json", "receipts.[0-9]*"}},
 	{[]Kind{Node}, []string{"chain.jsonl", "attester-[1-4].key"}},
+	{[]Kind{Follower}, []string{"bundles/MANIFEST-*"}},
 	{[]Kind{Attester}, []string{"attester.key", "history.json"}},
 	{[]Kind{Devnet}, []string{"layout.json", "devnet.json", "peers/peer-[0-9][0-9][0-9]", "logs/archive.log"}},
 	{[]Kind{Client}, []string{clientFolder + "/*"}},

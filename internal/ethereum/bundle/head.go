@@ -154,3 +154,13 @@ func (v trieValues) EncodeIndex(i int, w *bytes.Buffer) { w.Write(v[i]) }
 func (Verifier) ParentHash(_ uint64, head []byte) [32]byte {
 	return readSeal(codec.NewReader(head)).Parent
 }
+
+// DecodeOwnHead reads the first of a [Sealed.Whole], as the follower that cut it has stored it. It proves nothing.
+func DecodeOwnHead(part item.Part) (*Head, error) {
+	raw, err := splitHead(part.Data)
+	header, parent, body := new(types.Header), new(types.Header), new(types.Body)
+	if err = errors.Join(err, rlp.DecodeBytes(raw.header, header), rlp.DecodeBytes(raw.parent, parent), rlp.DecodeBytes(raw.body, body)); err != nil {
+		return nil, err
+	}
+	return &Head{raw.seal, raw.parentSeal, parent, types.NewBlockWithHeader(header).WithBody(*body)}, nil
+}

@@ -30,8 +30,9 @@ import (
 
 // A Node is an archive node in memory, with the bundle of each of its blocks. Its methods panic where a test has asked the impossible.
 type Node struct {
-	Rules *ethereum.Rules
-	Chain *core.BlockChain
+	Genesis *core.Genesis
+	Rules   *ethereum.Rules
+	Chain   *core.BlockChain
 	// Blocks begins with block 0, which has only a seal and a leaf.
 	Blocks []bundle.Sealed
 	db     ethdb.Database
@@ -44,7 +45,7 @@ func NewNode(genesis *core.Genesis) *Node {
 	chain := Must(core.NewBlockChain(db, genesis, beacon.New(ethash.NewFullFaker()), config))
 	rules := Must(ethereum.NewRules(chain.Config(), chain.Genesis().Header()))
 	seal := bundle.GenesisSeal(rules)
-	return &Node{Rules: rules, Chain: chain, Blocks: []bundle.Sealed{{Seal: seal, Leaf: seal.Leaf(chain.Genesis().Hash())}}, db: db}
+	return &Node{Genesis: genesis, Rules: rules, Chain: chain, Blocks: []bundle.Sealed{{Seal: seal, Leaf: seal.Leaf(chain.Genesis().Hash())}}, db: db}
 }
 
 // Close stops the node.

@@ -47,14 +47,18 @@ func (n *Net) startAttesters(ctx context.Context, seed uint64, node *child, feed
 	}, node); err != nil {
 		return nil, err
 	}
+	chain := []string{"--seed", fmt.Sprint(seed)}
+	if n.config.Ethereum != nil {
+		chain = n.config.Ethereum.flags()
+	}
 	for i := range archive.UsualAttesters {
 		dir := attester.Folder(n.path("attesters"), i)
 		web, err := n.ports.next()
 		if err != nil {
 			return nil, err
 		}
-		c, err := n.spawn(filepath.Base(dir), nil, "attester", "run", "--data", dir, "--source", "http://"+feed.String(), "--seed", fmt.Sprint(seed),
-			"--root", n.Root, "--http", web.String())
+		c, err := n.spawn(filepath.Base(dir), nil, append([]string{"attester", "run", "--data", dir, "--source", "http://" + feed.String(),
+			"--root", n.Root, "--http", web.String()}, chain...)...)
 		if err != nil {
 			return nil, err
 		}

@@ -24,11 +24,15 @@ type child struct {
 
 // spawn starts the program with args. Its log goes to logs/NAME.log.
 func (n *Net) spawn(name string, stdout io.Writer, args ...string) (*child, error) {
+	return n.spawnOther(n.config.Program, name, stdout, args...)
+}
+
+func (n *Net) spawnOther(program, name string, stdout io.Writer, args ...string) (*child, error) {
 	if err := os.MkdirAll(n.path("logs"), 0o755); err != nil {
 		return nil, err
 	}
 	c := &child{name: name, log: n.path("logs", name+".log")}
-	cmd := exec.Command(n.config.Program, args...)
+	cmd := exec.Command(program, args...)
 	cmd.Stdout = stdout
 	var err error
 	if c.Process, err = proc.StartLogged(cmd, c.log); err != nil {

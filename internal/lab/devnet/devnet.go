@@ -1,4 +1,4 @@
-// Package devnet runs a whole network on one machine: an archive node, its
+// Package devnet runs a whole network on one machine: an archive node or a follower, its
 // attesters, a bridge, peers and a gateway, each a process of its own on loopback.
 package devnet
 
@@ -32,6 +32,8 @@ type Config struct {
 	BlockInterval time.Duration
 	Capacity      disk.Bytes // of each peer
 	Dishonest     workload.Shares
+	// Ethereum is nil for a Larchain. With it, Blocks must be final on its node, and BlockInterval means nothing.
+	Ethereum *Ethereum
 	// Progress is told how the start is going.
 	Progress io.Writer
 }
@@ -72,6 +74,7 @@ type Net struct {
 	ports    webPorts
 	claim    net.Listener // of its keys, or nil
 	children []*child
+	source   string // the URL that the bridge reads
 }
 
 // Start returns when blocks 1 to config.Blocks are stored, with their index if the peers have room, and the manifest is
@@ -117,10 +120,12 @@ func (n *Net) start(ctx context.Context) error {
 	if err := n.startGateway(ctx); err != nil {
 		return err
 	}
-	if n.SampleTx, err = sampleTransaction(ctx, n.ArchiveRPC, n.config.Blocks); err != nil {
-		return err
+	if n.config.Ethereum != nil {
+		n.SampleTx, err = sampleEthereum(ctx, n.ArchiveRPC, n.config.Blocks)
+	} else if n.SampleTx, err = sampleTransaction(ctx, n.ArchiveRPC, n.config.Blocks); err == nil {
+		err = n.growChain(ctx)
 	}
-	if err := n.growChain(ctx); err != nil {
+	if err != nil {
 		return err
 	}
 	return writeJSON(n.folder, ManifestFile, n.Manifest)

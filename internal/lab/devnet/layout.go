@@ -20,6 +20,7 @@ type layout struct {
 	Version   int    `json:"version"`
 	Seed      uint64 `json:"seed"`
 	ShardBits uint8  `json:"shard_bits"`
+	Ethereum  bool   `json:"ethereum,omitempty"`
 	// Subnet is the second byte of the peers' addresses. It is drawn at
 	// random, which keeps two devnets on one machine apart.
 	Subnet byte             `json:"subnet"`
@@ -38,12 +39,18 @@ func loadLayout(fsys disk.FS, config Config) (layout, error) {
 	text, err := disk.ReadFile(fsys, layoutFile)
 	if err == nil {
 		err = json.Unmarshal(text, &l)
+	} else {
+		l.Ethereum = config.Ethereum != nil
 	}
 	switch {
 	case disk.IgnoreMissing(err) != nil:
 		return l, fmt.Errorf("reading %s in %s: %w", layoutFile, config.Dir, err)
 	case l.Version != 1:
 		return l, fmt.Errorf("%s holds a devnet of another version of this program", config.Dir)
+	case l.Ethereum && config.Ethereum == nil:
+		return l, fmt.Errorf("%s holds a devnet of an Ethereum chain: pass --genesis and --node, or choose another --dir", config.Dir)
+	case !l.Ethereum && config.Ethereum != nil:
+		return l, fmt.Errorf("%s holds a devnet of a Larchain: choose another --dir", config.Dir)
 	case l.Seed != config.Seed:
 		return l, fmt.Errorf("%s holds a devnet with seed %d: pass --seed %[2]d, or choose another --dir", config.Dir, l.Seed)
 	}

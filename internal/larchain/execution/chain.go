@@ -71,8 +71,10 @@ func (n network) Attest(ctx context.Context, leaf history.Proven, parts iter.Seq
 			return chain.Block{}, err
 		}
 	}
-	if check == nil || count != check.Parts() {
-		return chain.Block{}, fmt.Errorf("%w: block %d ends after %d parts", item.ErrInvalid, leaf.Number(), count)
+	if check == nil {
+		return chain.Block{}, fmt.Errorf("%w: block %d has no parts", item.ErrInvalid, leaf.Number())
+	} else if count != check.Parts() {
+		return chain.Block{}, fmt.Errorf("%w: block %d has %d parts, not %d", item.ErrInvalid, leaf.Number(), count, check.Parts())
 	}
 	b, _ := n.Replayed(check)
 	return b, nil

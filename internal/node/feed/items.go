@@ -25,10 +25,7 @@ func encodeItems(items []item.Item) []byte {
 		b = append(append(b, byte(it.Key.Kind)), it.Key.Name[:]...)
 		b = binary.AppendUvarint(b, uint64(len(it.Parts)))
 		for _, p := range it.Parts {
-			b = binary.AppendUvarint(codec.AppendBytes(b, p.Data), uint64(len(p.Blobs)))
-			for _, blob := range p.Blobs {
-				b = codec.AppendBytes(b, blob.Bytes())
-			}
+			b = appendPart(b, p)
 		}
 	}
 	return b
@@ -37,7 +34,7 @@ func encodeItems(items []item.Item) []byte {
 // decodeItems copies what it keeps. A bridge holds the data for minutes, and the code, which is nearly as long, only until it is packed.
 func decodeItems(block uint64, b []byte) ([]item.Item, error) {
 	// Bounds on the counts keep a few bytes from costing much memory.
-	const maxItems, maxPieces = item.MaxParts + 1, 1 << 16
+	const maxItems, maxPieces = item.MaxParts + 1, 1 << 17
 	r, pieces := codec.NewReader(b), maxPieces
 	var items []item.Item
 	for r.Len() > 0 && len(items) < maxItems {
@@ -45,12 +42,8 @@ func decodeItems(block uint64, b []byte) ([]item.Item, error) {
 		it.Parts = make([]item.Part, r.Int(min(pieces, item.MaxParts)))
 		pieces -= len(it.Parts)
 		for i := range it.Parts {
-			p := &it.Parts[i]
-			p.Data = bytes.Clone(r.Bytes())
-			for range r.Int(pieces) {
-				p.Blobs = append(p.Blobs, item.NewBlob(bytes.Clone(r.Take(r.Int(item.MaxBlobSize)))))
-				pieces--
-			}
+			it.Parts[i] = readPart(r, pieces)
+			pieces -= len(it.Parts[i].Blobs)
 		}
 		items = append(items, it)
 	}
@@ -58,4 +51,20 @@ func decodeItems(block uint64, b []byte) ([]item.Item, error) {
 		return nil, fmt.Errorf("the items of block %d: %w", block, err)
 	}
 	return items, nil
+}
+
+func appendPart(b []byte, p item.Part) []byte {
+	b = binary.AppendUvarint(codec.AppendBytes(b, p.Data), uint64(len(p.Blobs)))
+	for _, blob := range p.Blobs {
+		b = codec.AppendBytes(b, blob.Bytes())
+	}
+	return b
+}
+
+func readPart(r *codec.Reader, mostBlobs int) item.Part {
+	p := item.Part{Data: bytes.Clone(r.Bytes())}
+	for range r.Int(mostBlobs) {
+		p.Blobs = append(p.Blobs, item.NewBlob(bytes.Clone(r.Take(r.Int(item.MaxBlobSize)))))
+	}
+	return p
 }

@@ -183,19 +183,19 @@ func (r *Remote) get(ctx context.Context, path string) ([]byte, error) {
 	return r.call(ctx, http.MethodGet, path, nil, new(bytes.Buffer), maxAnswer)
 }
 
-// call reads the answer into body. Past some bytes that are fewer than any answer may have, it gives [item.ErrTooLarge].
-func (r *Remote) call(ctx context.Context, method, path string, content []byte, body *bytes.Buffer, most int) ([]byte, error) {
+// exchange makes a request, and gives the answer to read, with the URL as it may be shown. Only a silence while read waits ends it.
+func (r *Remote) exchange(ctx context.Context, method, path string, content []byte, read func(_ *http.Response, body io.Reader, shown string) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	silence := time.AfterFunc(longestSilence, func() { cancel(errSilent) })
 	defer silence.Stop()
 	whole, shown, err := r.at.of(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	request, err := http.NewRequestWithContext(ctx, method, whole, bytes.NewReader(content))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if r.pass != "" {
 		request.Header.Set(passHeader, r.pass)
@@ -205,48 +205,64 @@ func (r *Remote) call(ctx context.Context, method, path string, content []byte, 
 		failed.URL = shown
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer response.Body.Close()
+	return read(response, watched{response.Body, silence}, shown)
+}
+
+// call reads the answer into body. Past some bytes that are fewer than any answer may have, it gives [item.ErrTooLarge].
+func (r *Remote) call(ctx context.Context, method, path string, content []byte, body *bytes.Buffer, most int) ([]byte, error) {
+	err := r.exchange(ctx, method, path, content, func(response *http.Response, from io.Reader, shown string) error {
+		return r.readAnswer(response, from, shown, method, path, body, most)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return body.Bytes(), nil
+}
+
+func (r *Remote) readAnswer(response *http.Response, from io.Reader, shown, method, path string, body *bytes.Buffer, most int) error {
 	if path == checkpointPath && (response.StatusCode == http.StatusOK || response.StatusCode == statusBehind) {
 		r.keepsIndex.Store(response.Header.Get(indexHeader) != "")
 	}
 	if most < maxAnswer && response.ContentLength > int64(most) {
-		return nil, item.ErrTooLarge
+		return item.ErrTooLarge
 	}
 	body.Grow(int(min(max(response.ContentLength, 0), maxAnswer)) + bytes.MinRead)
-	_, err = body.ReadFrom(io.LimitReader(watched{response.Body, silence}, int64(most)+1))
+	_, err := body.ReadFrom(io.LimitReader(from, int64(most)+1))
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("reading %s: %w", shown, err)
+		return fmt.Errorf("reading %s: %w", shown, err)
 	case response.StatusCode == statusBehind:
-		return nil, fmt.Errorf("%w: the archive has no %s yet", history.ErrBehind, path)
+		return fmt.Errorf("%w: the archive has no %s yet", history.ErrBehind, path)
 	case response.StatusCode == http.StatusConflict && method == http.MethodPost:
-		return nil, fmt.Errorf("%w: the archive has another history", history.ErrConflict)
+		return fmt.Errorf("%w: the archive has another history", history.ErrConflict)
 	case response.StatusCode == http.StatusForbidden:
-		return nil, fmt.Errorf("%s refuses: %.200q", shown, r.at.masked(body.Bytes()))
+		return fmt.Errorf("%s refuses: %.200q", shown, r.at.masked(body.Bytes()))
 	case response.StatusCode != http.StatusOK:
 		err = fmt.Errorf("%s answered with status %d, %.200q; is it a Larchain archive node?",
 			shown, response.StatusCode, r.at.masked(body.Bytes()))
 		if response.StatusCode == http.StatusNotFound {
 			err = noSuchPath{err}
 		}
-		return nil, err
+		return err
 	case body.Len() > maxAnswer:
-		return nil, fmt.Errorf("%s answered with more than %d bytes", shown, maxAnswer)
+		return fmt.Errorf("%s answered with more than %d bytes", shown, maxAnswer)
 	case body.Len() > most:
-		return nil, item.ErrTooLarge
+		return item.ErrTooLarge
 	}
-	return body.Bytes(), nil
+	return nil
 }
 
-// A watched reader puts a timer back whenever something comes.
+// A watched reader runs a timer while it waits.
 type watched struct {
 	io.Reader
 	silence *time.Timer
 }
 
 func (w watched) Read(p []byte) (int, error) {
-	defer w.silence.Reset(longestSilence)
+	w.silence.Reset(longestSilence)
+	defer w.silence.Stop()
 	return w.Reader.Read(p)
 }

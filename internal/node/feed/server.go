@@ -59,7 +59,7 @@ type Voting interface {
 
 // ErrUnconfirmed is from a node that may have been started on an old copy of its folder.
 var ErrUnconfirmed = fmt.Errorf("%w: since the node's start, too few attesters have shown histories that its chain has, or one has shown a checkpoint that it lacks. "+
-	"Start those that are down. If any is ahead, let the chain grow; if any refuses, restore a newer backup", history.ErrBehind)
+	"Start those that are down. If any is ahead, let the chain grow; if any refuses, restore a newer backup. A follower may just be executing its first blocks", history.ErrBehind)
 
 // Config sets up a [Server].
 type Config struct {
@@ -67,6 +67,8 @@ type Config struct {
 	// Voting and Index are nil if the node takes no votes, or keeps no index.
 	Voting Voting
 	Index  Index
+	// Parts is nil for a chain whose bundles are always whole.
+	Parts Parts
 	// Attesters wait behind nobody else's requests.
 	Attesters []ed25519.PublicKey
 }
@@ -118,6 +120,9 @@ func (s *Server) Handler() *http.ServeMux {
 			}
 			return []byte("1"), nil
 		})
+	}
+	if s.cfg.Parts != nil {
+		mux.HandleFunc("GET "+feedPath+"parts/{block}", s.serveParts)
 	}
 	route(blocksPath, func(r *http.Request, _, _ uint64) ([]byte, error) {
 		blocks, err := a.Blocks(r.Context())

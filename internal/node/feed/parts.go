@@ -1,0 +1,98 @@
+package feed
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"strconv"
+
+	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+// Parts yields every part of a final block, even those that do not fit into its bundle. An attester must replay them all.
+type Parts func(ctx context.Context, block uint64) iter.Seq2[item.Part, error]
+
+// maxPart is the code that a transaction of 100 Mgas can load. No more than one part is held at a time.
+const maxPart = 1 << 30
+
+// serveParts sends each part after its length, and then a length of 0.
+func (s *Server) serveParts(w http.ResponseWriter, r *http.Request) {
+	block, err := strconv.ParseUint(r.PathValue("block"), 10, 64)
+	if err != nil {
+		writeAnswer(w, nil, errBadPath)
+		return
+	}
+	begun := false
+	_, err = s.door.laneOf(r).build(r.Context(), func() ([]byte, error) {
+		for part, err := range s.cfg.Parts(r.Context(), block) {
+			if err == nil {
+				w.Header().Set("Content-Type", "application/octet-stream")
+				begun = true
+				_, err = w.Write(codec.AppendBytes(nil, appendPart(nil, part)))
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		_, err := w.Write([]byte{0})
+		return nil, err
+	})
+	if err != nil && !begun {
+		writeAnswer(w, nil, err)
+	}
+}
+
+// Parts implements [Parts].
+func (r *Remote) Parts(ctx context.Context, block uint64) iter.Seq2[item.Part, error] {
+	return func(yield func(item.Part, error) bool) {
+		path := fmt.Sprintf("parts/%d", block)
+		err := r.exchange(ctx, http.MethodGet, path, nil, func(response *http.Response, body io.Reader, shown string) error {
+			switch response.StatusCode {
+			case http.StatusOK:
+				return readParts(bufio.NewReader(body), func(p item.Part) bool { return yield(p, nil) })
+			case statusBehind:
+				return fmt.Errorf("%w: the follower has no %s yet", history.ErrBehind, path)
+			}
+			text, _ := io.ReadAll(io.LimitReader(body, 4096))
+			return fmt.Errorf("%s answered with status %d, %.200q; is it tracewell-follow?", shown, response.StatusCode, r.at.masked(text))
+		})
+		if err != nil {
+			yield(item.Part{}, err)
+		}
+	}
+}
+
+// readParts returns nil at the end, or once yield has returned false. Its memory follows the bytes that come, and not the lengths that they claim.
+func readParts(from *bufio.Reader, yield func(item.Part) bool) error {
+	for {
+		size, err := binary.ReadUvarint(from)
+		var frame bytes.Buffer
+		switch {
+		case err != nil:
+		case size == 0:
+			return nil
+		case size > maxPart:
+			err = errors.New("a part is too long")
+		default:
+			_, err = io.CopyN(&frame, from, int64(size))
+		}
+		if err != nil {
+			return fmt.Errorf("reading a block's parts: %w", err)
+		}
+		r := codec.NewReader(frame.Bytes())
+		part := readPart(r, frame.Len()/32) // the part's data names each blob by its hash
+		if err := r.Finish(); err != nil {
+			return fmt.Errorf("reading a block's parts: %w", err)
+		} else if !yield(part) {
+			return nil
+		}
+	}
+}
