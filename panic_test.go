@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/chain"
+	"github.com/larchain/tracewell/internal/larchain/execution"
 )
 
 // A faultyBackend panics for block 1, and gives any other without its execution.
@@ -17,7 +18,7 @@ func (faultyBackend) Replay(_ context.Context, number uint64, _ int) (*query.Blo
 	if number == 1 {
 		panic("broken")
 	}
-	return &query.Block{TxHashes: make([]Hash, 1), Executions: make([]*chain.Execution, 1)}, nil
+	return &query.Block{Chain: execution.WithID(1), TxHashes: make([]Hash, 1), Executions: make([]*chain.Execution, 1)}, nil
 }
 
 func TestBugIsARefusalAndNoPanic(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/client/light"
 	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/execution"
 	"github.com/larchain/tracewell/internal/proof/history"
 )
 
@@ -133,7 +134,7 @@ func (c *Client) EstimateGas(ctx context.Context, block uint64, m Message) (uint
 
 // WriteJSON streams the result of debug_traceCall, as [Trace.WriteJSON] does that of a transaction.
 func (o *Outcome) WriteJSON(ctx context.Context, w io.Writer, with Tracer) error {
-	return with.write(ctx, w, o.answer.WriteTrace)
+	return with.write(ctx, w, execution.WithID(o.answer.Execution.ChainID), o.answer.WriteTrace)
 }
 
 // VerifyAnswer is [Config.Verify] for the evidence of an [Answer]. Check that the result is of the block and the address that you expect.

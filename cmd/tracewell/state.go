@@ -123,7 +123,7 @@ func (f *askFlags) Validate() error {
 }
 
 func (f *askFlags) output() (*output, error) {
-	return outputFlags{JSON: f.JSON, Names: f.Names, Full: f.Full}.prepare()
+	return outputFlags{JSON: f.JSON, Names: f.Names, Full: f.Full}.prepare(&f.Client.Root)
 }
 
 func (f *askFlags) ask(ctx context.Context, out *output, q query.Question) (err error) {

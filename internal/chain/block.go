@@ -45,9 +45,12 @@ type Block struct {
 type Shapes interface {
 	// Block lists whole transactions if full is set, and otherwise their hashes. An unlisted block is [ErrNotStored].
 	Block(full bool) (any, error)
+	// HeaderOnly is what a subscription to newHeads gives.
+	HeaderOnly() any
 	// Transaction takes an index in TxHashes.
 	Transaction(index int) (any, error)
-	// Receipt and Logs take one of the block's executions.
+	// Receipt takes one of the block's executions.
 	Receipt(*Execution) any
-	Logs(*Execution) []any
+	// Genesis returns those of block 0, which has no bundle.
+	Genesis() Shapes
 }

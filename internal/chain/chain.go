@@ -7,7 +7,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"io"
 	"iter"
 
 	"github.com/larchain/tracewell/internal/base/budget"
@@ -34,6 +33,14 @@ const (
 	Larchain Kind = "Larchain"
 	Ethereum Kind = "Ethereum"
 )
+
+// Finality ends the sentence "a block can be traced".
+func (k Kind) Finality() string {
+	if k == Larchain {
+		return "once 128 blocks have followed it"
+	}
+	return "once it is final"
+}
 
 // A Chain gives meaning to the items of one network. It is safe for concurrent use.
 type Chain interface {
@@ -101,15 +108,4 @@ func (o Options) Tick(work, bytes int) error {
 		return err
 	}
 	return o.Halt()
-}
-
-// A Tracer is one of a chain's tracers, with its options. It is safe for concurrent use.
-type Tracer interface {
-	// Name returns the name that geth has for it.
-	Name() string
-	// Untimed returns the tracer without its "timeout" option, which is the tracer itself if it has none.
-	Untimed() Tracer
-	// Trace sends the trace of one of the chain's executions to dst, as one JSON value without a newline.
-	// ctx's budget pays for the run. After an error, the JSON may be unfinished.
-	Trace(ctx context.Context, dst io.Writer, x *Execution) error
 }

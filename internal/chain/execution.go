@@ -23,8 +23,10 @@ type Execution struct {
 	CumulativeGas uint64
 	// FirstLog is the number of logs that came earlier in the block.
 	FirstLog int
-	// NoPrecompiles is set on a chain where the addresses of Ethereum's precompiles are ordinary accounts.
-	NoPrecompiles bool
+	// Precompiles has the addresses at which the block's rules run one. Larchain has none.
+	Precompiles []Address
+	// Fee is what the sender paid for gas and blobs. It is nil where gas is free.
+	Fee *uint256.Int
 	// Accounts and Slots are in the order of first touch, reverted calls included.
 	Accounts []AccountAccess
 	Slots    []SlotAccess

@@ -149,7 +149,7 @@ func (e *events) newLogs(ctx context.Context, w watch, first, last uint64) iter.
 			block, blockHash := page{cursor: cursor{next: h.Number + 1}}, h.Hash
 			for _, m := range found.Matches {
 				for _, l := range m.Logs {
-					block.events = append(block.events, logOf(where{blockHash, quantity(h.Number), quantity(m.Index)}, m.Hash, h.Time, l))
+					block.events = append(block.events, e.inOwnOrder(logOf(where{blockHash, quantity(h.Number), quantity(m.Index)}, m.Hash, h.Time, l)))
 					block.size += eventSize + len(l.Data)
 				}
 			}
@@ -174,13 +174,15 @@ func (e *events) heads(ctx context.Context, w watch, first, last uint64) iter.Se
 		}
 		txs := 0
 		if w.kind == headEvents {
-			txs = query.AllTransactions // for the bloom
+			txs = e.shapeNeeds(query.AllTransactions) // for the bloom
 		}
 		b, err := e.backend.Replay(ctx, number, txs)
 		if err != nil {
 			return head{nil, err}
 		} else if w.kind == hashEvents {
 			return head{b.Header.Hash, nil}
+		} else if b.Shapes != nil {
+			return head{b.Shapes.HeaderOnly(), nil}
 		}
 		shape, err := blockOf(task, b)
 		return head{shape, err}

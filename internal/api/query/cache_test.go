@@ -13,6 +13,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/execution"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
 
@@ -171,6 +172,8 @@ func TestLateCallersNeitherDoubleNorProlongAFetch(t *testing.T) {
 
 // A denyingBackend is told at once that nobody has a hash or a block.
 type denyingBackend struct{ Backend }
+
+func (denyingBackend) Chain() chain.Chain { return execution.WithID(1) }
 
 func (denyingBackend) Locate(context.Context, larchain.Hash) (Position, error) {
 	return Position{}, RefuseHash("nobody has it")

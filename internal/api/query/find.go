@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/chain/calltree"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // ErrGenesis refuses to trace block 0, which has no parent state.
@@ -191,18 +193,22 @@ func (b *shortBuffer) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// writeTrace gives a transaction of a block an "error" in place of its "result", as geth does, if the tracer refuses just that one.
 func (r *Result) writeTrace(ctx context.Context, w io.Writer, t chain.Tracer) error {
 	if r.Index != WholeBlock {
-		return t.Trace(ctx, w, r.Block.Executions[r.Index])
+		return refuseTrace(t.Trace(ctx, w, r.Block.Executions[r.Index]))
 	}
 	if _, err := io.WriteString(w, "["); err != nil {
 		return err
 	}
 	for i, x := range r.Block.Executions {
-		if _, err := fmt.Fprintf(w, `%s{"txHash":"%v","result":`, ","[:min(i, 1)], r.Block.TxHashes[i]); err != nil {
-			return err
+		start := fmt.Sprintf(`%s{"txHash":"%v",`, ","[:min(i, 1)], r.Block.TxHashes[i])
+		err := t.Trace(ctx, Prefixed(w, start+`"result":`), x)
+		if errors.Is(err, chain.ErrTraceTooLarge) || errors.Is(err, item.ErrUnsupported) {
+			why, _ := json.Marshal(refuseTrace(err).Error()) // a string always encodes
+			_, err = fmt.Fprintf(w, `%s"error":%s`, start, why)
 		}
-		if err := t.Trace(ctx, w, x); err != nil {
+		if err != nil {
 			return err
 		}
 		if _, err := io.WriteString(w, "}"); err != nil {
@@ -210,6 +216,17 @@ func (r *Result) writeTrace(ctx context.Context, w io.Writer, t chain.Tracer) er
 		}
 	}
 	_, err := io.WriteString(w, "]")
+	return err
+}
+
+// refuseTrace turns the errors with which a [chain.Tracer] declines a transaction into refusals.
+func refuseTrace(err error) error {
+	switch {
+	case errors.Is(err, chain.ErrTraceTooLarge):
+		return Refuse(TooLarge, "%v", err)
+	case errors.Is(err, item.ErrUnsupported):
+		return Refuse(Unsupported, "%v", err)
+	}
 	return err
 }
 

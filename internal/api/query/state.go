@@ -25,6 +25,10 @@ type State interface {
 	Evidence(q Question, keys []larchain.Key) ([]byte, error)
 }
 
+// ErrNoState refuses state, calls and estimates on a chain that is not Larchain.
+var ErrNoState = Refuse(Unsupported, "on an Ethereum chain, peers prove only what past transactions read, so state, calls and estimates need a full node. "+
+	"prestateTracer shows the state that a transaction met")
+
 // ErrReplaced says that a block has left the chain while it was being read. A final block never does.
 var ErrReplaced = errors.New("the block was replaced")
 
@@ -108,7 +112,7 @@ func (a *Answer) AccountInfo() AccountInfo {
 
 // Ask answers a question. Besides a backend's errors, it can fail with the answer's Invalid.
 func Ask(ctx context.Context, b Backend, q Question) (*Answer, error) {
-	if q.Call == nil {
+	if q.Call == nil && b.Chain().Kind() == chain.Larchain {
 		return readKey(ctx, b, q)
 	}
 	a, err := Prove(ctx, b, q)
@@ -120,6 +124,9 @@ func Ask(ctx context.Context, b Backend, q Question) (*Answer, error) {
 
 // Prove answers a question with evidence.
 func Prove(ctx context.Context, b Backend, q Question) (a *Answer, err error) {
+	if b.Chain().Kind() != chain.Larchain {
+		return nil, ErrNoState
+	}
 	for err = ErrReplaced; errors.Is(err, ErrReplaced); {
 		a, err = prove(ctx, b, q)
 	}

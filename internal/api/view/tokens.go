@@ -218,6 +218,9 @@ func (l *changeList) addTokens(x *chain.Execution, root *calltree.Frame) {
 		wrapped[h] = wrapped[h] || m.wraps
 	}
 	for _, m := range movements(root, transferors(x)) {
+		if m.token == etherLogger {
+			continue
+		}
 		add(m, m.from, new(big.Int).Neg(m.amount))
 		add(m, m.to, m.amount)
 	}
@@ -244,3 +247,6 @@ func namesAnNFT(f *calltree.Frame, input []byte) bool {
 	}
 	return slices.ContainsFunc(f.Calls, func(below *calltree.Frame) bool { return below.Type == chain.DELEGATECALL && namesAnNFT(below, input) })
 }
+
+// etherLogger emits a Transfer for each payment of ether, by EIP-7708. Balances show those.
+var etherLogger = chain.Address(append(bytes.Repeat([]byte{0xff}, 19), 0xfe))

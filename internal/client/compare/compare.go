@@ -17,6 +17,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/textfile"
+	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 )
 
@@ -89,22 +90,45 @@ type Report struct {
 	NotCompared []string
 }
 
-// Compare compares the claim with the result's trace under t.
-func (c Claim) Compare(ctx context.Context, r *query.Result, t *tracer.Tracer) (Report, error) {
+// Compare compares the claim with the result's trace under a tracer and its options.
+func (c Claim) Compare(ctx context.Context, r *query.Result, name string, config json.RawMessage) (Report, error) {
+	t, err := tracerFor(r, name, config)
+	if err != nil {
+		return Report{}, err
+	}
+	return c.compareUnder(ctx, r, t, config)
+}
+
+// tracerFor refuses a tracer that the result's chain lacks.
+func tracerFor(r *query.Result, name string, config json.RawMessage) (chain.Tracer, error) {
+	t, err := chain.TracerNamed(r.Block.Chain, name, config)
+	if errors.Is(err, chain.ErrUnknownTracer) {
+		err = query.Refuse(query.Unsupported, "%v", err)
+	}
+	return t, err
+}
+
+func (c Claim) compareUnder(ctx context.Context, r *query.Result, t chain.Tracer, config json.RawMessage) (Report, error) {
+	options, err := tracer.New(t.Name(), config) // they are geth's on any chain
+	if err != nil {
+		return Report{}, err
+	}
 	var text boundedBuffer
 	if err := r.WriteTrace(ctx, &text, t); err != nil {
 		return Report{}, err
 	}
-	compare := traceRule(t)
+	compare := traceRule(t.Name())
 	if r.Index == query.WholeBlock {
 		compare = blockRule(compare)
 	}
-	return c.compare(ctx, r, &text, compare, t.Omits(r.Executions()))
+	return c.compare(ctx, r, &text, compare, options.Omits(r.Executions()))
 }
 
 // CompareByShape is [Claim.Compare] under the tracer and options that give a trace of the claim's shape, which it names.
 func (c Claim) CompareByShape(ctx context.Context, r *query.Result) (label string, _ Report, _ error) {
-	if c.isParity(r) {
+	if c.isParity(r) && r.Block.Chain.Kind() != chain.Larchain {
+		return "", Report{}, query.Refuse(query.Unsupported, "the other trace is of Parity's trace module, which is not served on an Ethereum chain; compare one of flatCallTracer")
+	} else if c.isParity(r) {
 		var text boundedBuffer
 		if err := tracer.WriteParity(ctx, &text, r.Executions()); err != nil {
 			return "", Report{}, err
@@ -124,7 +148,7 @@ func (c Claim) CompareByShape(ctx context.Context, r *query.Result) (label strin
 	if label = name; len(options) > 0 {
 		label += " " + string(encode(options))
 	}
-	report, err := c.Compare(ctx, r, mustTracer(name, options))
+	report, err := c.Compare(ctx, r, name, encode(options))
 	return label, report, err
 }
 
@@ -136,6 +160,11 @@ func (c Claim) compare(ctx context.Context, r *query.Result, text *boundedBuffer
 		verified, err := text.decode()
 		if err != nil {
 			return Report{}, err
+		}
+		if entries, _ := verified.(list); r.Index == query.WholeBlock {
+			if i := slices.IndexFunc(entries, func(entry any) bool { return has(entry, "txHash") && has(entry, "error") }); i >= 0 {
+				return Report{}, query.Refuse(query.Unsupported, "the block cannot be compared, since transaction %d has no trace (%v)", i, field(entries[i], "error"))
+			}
 		}
 		d = compare(w, "", verified, c.trace)
 	}

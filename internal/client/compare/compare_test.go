@@ -12,6 +12,7 @@ import (
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/larchain"
+	"github.com/larchain/tracewell/internal/larchain/execution"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
@@ -30,7 +31,7 @@ func sample(t testing.TB, index, calls int) *query.Result {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &query.Result{Block: &query.Block{Header: chain.Header{Number: 1}, TxHashes: []larchain.Hash{tx.Hash()}, Executions: []*chain.Execution{x.Plain(chain.Hash{})}}, Index: index}
+	return &query.Result{Block: &query.Block{Chain: execution.WithID(1), Header: chain.Header{Number: 1}, TxHashes: []larchain.Hash{tx.Hash()}, Executions: []*chain.Execution{x.Plain(chain.Hash{})}}, Index: index}
 }
 
 func newTracer(t testing.TB, name, config string) *tracer.Tracer {
@@ -271,7 +272,7 @@ func TestOtherTracersMustBeIdentical(t *testing.T) {
 		strings.Replace(text, `{`, `{"noopTracer":{},`, 1): "noopTracer",
 	} {
 		claim, _ := Parse([]byte(changed))
-		got, err := claim.Compare(t.Context(), r, newTracer(t, "muxTracer", config))
+		got, err := claim.Compare(t.Context(), r, "muxTracer", json.RawMessage(config))
 		if where := cmp.Or(got.Difference, &Difference{}).Where; err != nil || where != want {
 			t.Errorf("differs at %q, want %q: %v", where, want, err)
 		}

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/larchain/tracewell/internal/api/query"
-	"github.com/larchain/tracewell/internal/larchain/tracer"
 )
 
 // compareEnvelope compares the members beside the trace. In a line from "tracewell trace --out", they say what it is a trace of.
@@ -52,8 +51,9 @@ func targetIn(r *query.Result) scalar {
 // isBy reports whether the trace is that of the tracer whose name and options a label joins.
 func (c Claim) isBy(ctx context.Context, r *query.Result, label string) (bool, error) {
 	name, _, _ := strings.Cut(strings.TrimSuffix(label, "null"), "{")
-	if t, err := tracer.New(name, json.RawMessage(label[len(name):])); err == nil {
-		report, err := Claim{trace: c.trace}.Compare(ctx, r, t.Untimed().(*tracer.Tracer))
+	config := json.RawMessage(label[len(name):])
+	if t, err := tracerFor(r, name, config); err == nil {
+		report, err := Claim{trace: c.trace}.compareUnder(ctx, r, t.Untimed(), config)
 		return report.Difference == nil, err
 	}
 	return false, nil

@@ -182,8 +182,12 @@ func ignoredOpcodes(ctx context.Context, r *query.Result, traces list) ([]larcha
 	if !slices.ContainsFunc(counted, func(op larchain.Quantity) bool { return tracer.IgnoredByDefault(vm.Op(op)) }) {
 		return nil, nil
 	}
+	t, err := tracerFor(r, "erc7562Tracer", encode(object{"ignoredOpcodes": list{}}))
+	if err != nil {
+		return nil, err
+	}
 	var text boundedBuffer
-	if err := r.WriteTrace(ctx, &text, mustTracer("erc7562Tracer", object{"ignoredOpcodes": list{}})); err != nil {
+	if err := r.WriteTrace(ctx, &text, t); err != nil {
 		return nil, err
 	}
 	all, err := text.decode()

@@ -8,6 +8,7 @@ import (
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/lab/longtest"
+	"github.com/larchain/tracewell/internal/larchain/execution"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
@@ -27,7 +28,7 @@ func TestTrueTracesAreEqualUnderEveryTracerAndOption(t *testing.T) {
 	longtest.Skip(t)
 	for seed := range uint64(25) {
 		state, txs := vmtest.Random(seed)
-		running, block := vm.NewBlock(vm.Env{Number: 1}, state), &query.Block{}
+		running, block := vm.NewBlock(vm.Env{Number: 1}, state), &query.Block{Chain: execution.WithID(1)}
 		for _, tx := range txs {
 			if x, err := running.Apply(tx); err == nil {
 				block.TxHashes, block.Executions = append(block.TxHashes, tx.Hash()), append(block.Executions, x.Plain(chain.Hash{}))
@@ -75,7 +76,7 @@ func compareWithItself(t *testing.T, r *query.Result, name, config string) *Diff
 	}
 	_, report, err := claim.CompareByShape(t.Context(), r)
 	if !strings.ContainsAny(string(encode(claim.traces())), `"0123456789`) {
-		report, err = claim.Compare(t.Context(), r, with)
+		report, err = claim.Compare(t.Context(), r, name, json.RawMessage(config))
 	}
 	if err != nil {
 		t.Fatal(err)

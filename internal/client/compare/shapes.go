@@ -5,15 +5,13 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-
-	"github.com/larchain/tracewell/internal/larchain/tracer"
 )
 
 // The shape of each tracer's JSON. Members are listed in the order in which they are compared.
 
 // traceRule returns the rule for what a tracer gives for one transaction.
-func traceRule(t *tracer.Tracer) rule {
-	switch t.Name() {
+func traceRule(name string) rule {
+	switch name {
 	case "callTracer":
 		return func(w *walk, where string, v, c any) *Difference { return call(where, "0")(w, where, v, c) }
 	case "flatCallTracer":

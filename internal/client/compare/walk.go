@@ -63,11 +63,25 @@ func (w *walk) members(where string, verified, claimed any, members []member) *D
 			return d
 		}
 	}
+	unlisted := func(name string) bool {
+		return !slices.ContainsFunc(members, func(m member) bool { return m.name == name })
+	}
+	for name := range v { // geth's tracers have more members than Larchain's, and forks add others
+		if c[name] == nil && unlisted(name) {
+			w.leftOut[name] = true
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(c)) {
-		if !slices.ContainsFunc(members, func(m member) bool { return m.name == name }) {
-			if d := w.passOver(where, name, c[name]); d != nil {
-				return d
-			}
+		var d *Difference
+		switch {
+		case !unlisted(name):
+		case v[name] != nil && c[name] != nil:
+			d = identical(w, within(where, show(name)), v[name], c[name])
+		default:
+			d = w.passOver(where, name, c[name])
+		}
+		if d != nil {
+			return d
 		}
 	}
 	return nil

@@ -14,6 +14,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/occupant"
 	"github.com/larchain/tracewell/internal/base/panics"
+	"github.com/larchain/tracewell/internal/chains"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -48,6 +49,9 @@ const (
 //
 // The client also joins through the peers in bootstrap, given as HOST:PORT.
 func Open(root *history.Root, stateDir string, bootstrap ...string) (*Client, error) {
+	if _, err := chains.Of(root); err != nil {
+		return nil, err
+	}
 	joining, err := root.WithBootstrap(bootstrap...)
 	if err != nil {
 		return nil, err

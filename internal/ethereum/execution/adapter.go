@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/tracing"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/holiman/uint256"
 
 	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/ethereum/bundle"
@@ -27,9 +28,10 @@ func (n network) blockOf(b bundle.Block) chain.Block {
 		out.TxHashes = append(out.TxHashes, chain.Hash(tx.Hash()))
 	}
 	out.Executions = make([]*chain.Execution, len(b.Executions()))
+	precompiles := precompilesOf(env)
 	for i, x := range b.Executions() {
 		if x != nil {
-			out.Executions[i] = Of(x)
+			out.Executions[i] = plain(x, precompiles)
 		}
 	}
 	return out
@@ -44,7 +46,25 @@ func headerOf(h *types.Header, hash common.Hash, seal bundle.Seal) chain.Header 
 }
 
 // Of returns an execution in the form that every chain has.
-func Of(x *replay.Execution) *chain.Execution {
+func Of(x *replay.Execution) *chain.Execution { return plain(x, precompilesOf(x.Env)) }
+
+func precompilesOf(env *replay.Env) (addresses []chain.Address) {
+	h := env.Header
+	for _, address := range vm.ActivePrecompiles(env.Rules.Config.Rules(h.Number, h.Difficulty.Sign() == 0, h.Time)) {
+		addresses = append(addresses, chain.Address(address))
+	}
+	return addresses
+}
+
+func feeOf(x *replay.Execution) *uint256.Int {
+	fee := new(big.Int).Mul(gasPrice(x.Header, x.Tx), new(big.Int).SetUint64(x.Receipt.GasUsed))
+	if price := x.Receipt.BlobGasPrice; price != nil {
+		fee.Add(fee, new(big.Int).Mul(price, new(big.Int).SetUint64(x.Receipt.BlobGasUsed)))
+	}
+	return uint256.MustFromBig(fee) // it came out of a balance
+}
+
+func plain(x *replay.Execution, precompiles []chain.Address) *chain.Execution {
 	tx := &chain.Transaction{From: chain.Address(x.From), To: (*chain.Address)(x.Tx.To()), Nonce: x.Tx.Nonce(), Gas: x.Tx.Gas(), Input: x.Tx.Data()}
 	tx.Value.SetFromBig(x.Tx.Value())
 	receipt := chain.Receipt{Failed: x.Err != nil, GasUsed: x.Receipt.GasUsed}
@@ -55,6 +75,7 @@ func Of(x *replay.Execution) *chain.Execution {
 		Runner: runner{x}, Hash: chain.Hash(x.Tx.Hash()), BlockHash: chain.Hash(x.Hash), Number: x.Header.Number.Uint64(), Time: x.Header.Time,
 		Index: x.Index, Tx: tx, Receipt: receipt, Cost: x.Cost, Err: failureOf(x.Err),
 		CumulativeGas: x.Receipt.CumulativeGasUsed, FirstLog: x.FirstLog, Accounts: x.Accounts, Slots: x.Slots,
+		Precompiles: precompiles, Fee: feeOf(x),
 	}
 }
 

@@ -2,6 +2,7 @@ package execution
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/big"
 	"strings"
@@ -36,7 +37,10 @@ type appetite struct {
 
 // note adds a tracer. It refuses a name that geth would take for JavaScript, even within a muxTracer.
 func (a *appetite) note(name string, config json.RawMessage) error {
-	var o struct{ OnlyTopCall bool }
+	var o struct {
+		OnlyTopCall       bool
+		StackTopItemsSize int
+	}
 	switch name {
 	case "callTracer":
 		if _ = json.Unmarshal(config, &o); o.OnlyTopCall { // geth reports a wrong config
@@ -47,6 +51,9 @@ func (a *appetite) note(name string, config json.RawMessage) error {
 	case "flatCallTracer":
 		a.calls++
 	case "erc7562Tracer":
+		if _ = json.Unmarshal(config, &o); o.StackTopItemsSize < 0 {
+			return errors.New("tracer option stackTopItemsSize cannot be negative")
+		}
 		a.calls, a.preimages, a.accesses = a.calls+1, a.preimages+1, a.accesses+1
 	case "keccak256PreimageTracer":
 		a.preimages++
@@ -55,7 +62,7 @@ func (a *appetite) note(name string, config json.RawMessage) error {
 	case "4byteTracer", "noopTracer":
 	case "muxTracer":
 		var inner map[string]json.RawMessage
-		if err := parseOptions(config, &inner); err != nil {
+		if err := chain.ParseOptions(config, &inner); err != nil {
 			return err
 		} else if inner[name] != nil {
 			return fmt.Errorf("a %s cannot hold another", name)

@@ -51,6 +51,8 @@ func (s shapes) Block(full bool) (any, error) {
 	return fields, nil
 }
 
+func (s shapes) HeaderOnly() any { return s.Header }
+
 type transactionShape struct {
 	BlockHash      common.Hash                  `json:"blockHash"`
 	BlockNumber    *hexutil.Big                 `json:"blockNumber"`
@@ -90,7 +92,7 @@ func (s shapes) Transaction(index int) (any, error) {
 	shape := transactionShape{
 		BlockHash: s.Hash, BlockNumber: quantity(s.Header.Number), BlockTimestamp: hexutil.Uint64(s.Header.Time), Index: hexutil.Uint64(index),
 		Hash: tx.Hash(), Type: hexutil.Uint64(tx.Type()), From: from, To: tx.To(), Nonce: hexutil.Uint64(tx.Nonce()), Value: quantity(tx.Value()),
-		Input: tx.Data(), Gas: hexutil.Uint64(tx.Gas()), GasPrice: quantity(s.gasPrice(tx)), V: quantity(v), R: quantity(r), S: quantity(sig),
+		Input: tx.Data(), Gas: hexutil.Uint64(tx.Gas()), GasPrice: quantity(gasPrice(s.Header, tx)), V: quantity(v), R: quantity(r), S: quantity(sig),
 		MaxBlobFee: quantity(tx.BlobGasFeeCap()), BlobHashes: tx.BlobHashes(), Authorizations: tx.SetCodeAuthorizations(),
 	}
 	if tx.Protected() {
@@ -106,9 +108,9 @@ func (s shapes) Transaction(index int) (any, error) {
 }
 
 // gasPrice returns what a transaction paid for each gas. Both caps of an older type are its one price.
-func (s shapes) gasPrice(tx *types.Transaction) *big.Int {
+func gasPrice(h *types.Header, tx *types.Transaction) *big.Int {
 	price := tx.GasTipCap()
-	if s.Header.BaseFee != nil && price.Add(price, s.Header.BaseFee).Cmp(tx.GasFeeCap()) > 0 {
+	if h.BaseFee != nil && price.Add(price, h.BaseFee).Cmp(tx.GasFeeCap()) > 0 {
 		return tx.GasFeeCap()
 	}
 	return price
@@ -119,8 +121,8 @@ func (s shapes) Receipt(plain *chain.Execution) any {
 	r := x.Receipt
 	fields := map[string]any{
 		"blockHash": s.Hash, "blockNumber": quantity(s.Header.Number), "transactionHash": x.Tx.Hash(), "transactionIndex": hexutil.Uint64(x.Index),
-		"type": hexutil.Uint64(x.Tx.Type()), "from": x.From, "to": x.Tx.To(), "contractAddress": nil, "logs": s.Logs(plain), "logsBloom": r.Bloom,
-		"gasUsed": hexutil.Uint64(r.GasUsed), "cumulativeGasUsed": hexutil.Uint64(r.CumulativeGasUsed), "effectiveGasPrice": quantity(s.gasPrice(x.Tx)),
+		"type": hexutil.Uint64(x.Tx.Type()), "from": x.From, "to": x.Tx.To(), "contractAddress": nil, "logs": append([]*types.Log{}, r.Logs...), "logsBloom": r.Bloom,
+		"gasUsed": hexutil.Uint64(r.GasUsed), "cumulativeGasUsed": hexutil.Uint64(r.CumulativeGasUsed), "effectiveGasPrice": quantity(gasPrice(s.Header, x.Tx)),
 	}
 	if r.PostState != nil {
 		fields["root"] = hexutil.Bytes(r.PostState)
@@ -136,10 +138,11 @@ func (s shapes) Receipt(plain *chain.Execution) any {
 	return fields
 }
 
-func (shapes) Logs(plain *chain.Execution) []any {
-	logs := []any{}
-	for _, l := range plain.Runner.(runner).Receipt.Logs {
-		logs = append(logs, l)
+func (s shapes) Genesis() chain.Shapes {
+	header, body := s.Rules.Genesis(), types.Body{}
+	if header.WithdrawalsHash != nil {
+		body.Withdrawals = []*types.Withdrawal{}
 	}
-	return logs
+	block := types.NewBlockWithHeader(header).WithBody(body)
+	return shapes{Env: replay.NewEnv(s.Rules, block), block: block}
 }

@@ -43,22 +43,26 @@ func newTracer(forks *params.ChainConfig, options json.RawMessage) (chain.Tracer
 		Tracer, Timeout string
 		TracerConfig    json.RawMessage
 	}
-	if err := parseOptions(options, &o); err != nil {
+	if err := chain.ParseOptions(options, &o); err != nil {
 		return nil, err
 	}
 	t := &tracer{forks: forks, name: cmp.Or(o.Tracer, structLogger), config: o.TracerConfig, logger: o.Config}
 	if i := slices.IndexFunc(Tracers, func(known string) bool { return strings.EqualFold(known, t.name) }); i >= 0 {
 		t.name = Tracers[i]
 	}
-	var err error
-	if o.Timeout != "" {
+	var inner struct{ Timeout string } // the command line and Go give it there
+	err := chain.ParseOptions(t.config, &inner)
+	if err != nil {
+		return nil, err
+	}
+	if o.Timeout = cmp.Or(o.Timeout, inner.Timeout); o.Timeout != "" {
 		if t.timeout, err = time.ParseDuration(o.Timeout); err != nil || t.timeout <= 0 {
 			return nil, fmt.Errorf(`timeout %.40q is not a time such as "10s"`, o.Timeout)
 		}
 	}
 	if t.name == structLogger {
 		// Its options may stand beside "tracer", as geth has them, or in "tracerConfig" like those of the others.
-		err, t.steps = parseOptions(t.config, &t.logger), &t.logger
+		err, t.steps = chain.ParseOptions(t.config, &t.logger), &t.logger
 	} else if err = t.note(t.name, t.config); err == nil {
 		_, err = t.start(&tracers.Context{BlockNumber: new(big.Int)})
 	}
@@ -66,15 +70,6 @@ func newTracer(forks *params.ChainConfig, options json.RawMessage) (chain.Tracer
 		return nil, err
 	}
 	return t, nil
-}
-
-func parseOptions(text json.RawMessage, into any) error {
-	if len(text) == 0 {
-		return nil
-	} else if err := json.Unmarshal(text, into); err != nil {
-		return fmt.Errorf("tracer options: %w", err)
-	}
-	return nil
 }
 
 func (t *tracer) Name() string { return t.name }

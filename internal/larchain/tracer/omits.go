@@ -35,12 +35,13 @@ func (t *Tracer) Omits(xs []*chain.Execution) []string {
 			omitted = append(omitted, inner.Omits(xs)...)
 		}
 	case *prestateTracer:
-		some := func(test func(touched) bool) bool {
-			whole := prestateTracer{DiffMode: f.DiffMode}
-			return slices.ContainsFunc(xs, func(x *chain.Execution) bool { return slices.ContainsFunc(whole.gather(vm.Of(x)), test) })
+		var code, storage bool
+		for _, x := range xs {
+			code = code || slices.ContainsFunc(x.Accounts, func(a chain.AccountAccess) bool { return len(a.Before.Code)+len(a.After.Code) > 0 })
+			storage = storage || slices.ContainsFunc(x.Slots, func(s chain.SlotAccess) bool { return !s.PriceOnly && (!f.DiffMode || s.Before != s.After) })
 		}
-		note(f.DisableCode && some(func(a touched) bool { return a.CodeBefore != nil || a.CodeAfter != nil }), "code")
-		note(f.DisableStorage && some(func(a touched) bool { return len(a.slots) > 0 }), "storage")
+		note(f.DisableCode && code, "code")
+		note(f.DisableStorage && storage, "storage")
 	case *structLogger:
 		note(f.Limit != 0, "steps past the limit")
 		note(f.DisableStack, "each step's stack")

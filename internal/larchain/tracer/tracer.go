@@ -118,7 +118,7 @@ func New(name string, config json.RawMessage) (*Tracer, error) {
 		return nil, fmt.Errorf("%w %.40q: there are %s", ErrUnknown, name, strings.Join(Names, ", "))
 	}
 	t := &Tracer{name: name, format: f}
-	if err := cmp.Or(parseOptions(config, f), parseOptions(config, &t.common)); err != nil {
+	if err := cmp.Or(chain.ParseOptions(config, f), chain.ParseOptions(config, &t.common)); err != nil {
 		return nil, err
 	}
 	if p, ok := f.(*prestateTracer); ok && p.DiffMode && p.IncludeEmpty {
@@ -161,7 +161,7 @@ func FromRPC(options json.RawMessage) (*Tracer, error) {
 		Tracer       string
 		TracerConfig json.RawMessage
 	}
-	if err := parseOptions(options, &o); err != nil {
+	if err := chain.ParseOptions(options, &o); err != nil {
 		return nil, err
 	}
 	t, err := New(o.Tracer, o.TracerConfig)
@@ -169,26 +169,9 @@ func FromRPC(options json.RawMessage) (*Tracer, error) {
 		return nil, err
 	}
 	if logger, ok := t.format.(*structLogger); ok {
-		err = parseOptions(options, logger)
+		err = chain.ParseOptions(options, logger)
 	}
-	return t, cmp.Or(err, parseOptions(options, &t.common))
-}
-
-func parseOptions(text json.RawMessage, into any) error {
-	if len(text) == 0 {
-		return nil
-	}
-	err := json.Unmarshal(text, into)
-	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		if wrong.Field == "" {
-			return fmt.Errorf("tracer options must be a JSON object, not a JSON %s", wrong.Value)
-		}
-		return fmt.Errorf("tracer option %s cannot be a JSON %s", wrong.Field, wrong.Value)
-	}
-	if err != nil {
-		return fmt.Errorf("tracer options: %w", err)
-	}
-	return nil
+	return t, cmp.Or(err, chain.ParseOptions(options, &t.common))
 }
 
 // Trace implements [chain.Tracer].

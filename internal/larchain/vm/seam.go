@@ -14,7 +14,7 @@ func (x *Execution) Plain(block chain.Hash) *chain.Execution {
 	return &chain.Execution{
 		Runner: x, Hash: x.Tx.Hash(), BlockHash: block, Number: x.Number, Time: x.Time, Index: x.Index,
 		Tx: (*chain.Transaction)(x.Tx), Receipt: chain.Receipt(x.Receipt), Cost: x.Cost, Err: x.Err,
-		CumulativeGas: x.CumulativeGas, FirstLog: x.FirstLog, NoPrecompiles: true, Accounts: accounts, Slots: x.Slots,
+		CumulativeGas: x.CumulativeGas, FirstLog: x.FirstLog, Accounts: accounts, Slots: x.Slots,
 	}
 }
 

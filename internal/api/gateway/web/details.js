@@ -1,6 +1,6 @@
 // All there is to know of one call or log, uncut.
 
-import { el, fields, fullAddress, grouped, slowButton, table } from "./dom.js";
+import { el, fields, fullAddress, grouped, onEthereum, slowButton, table } from "./dom.js";
 import { logArgs } from "./format.js";
 import { call } from "./rpc.js";
 
@@ -14,7 +14,7 @@ export function details({ call: c, log }, position) {
     ["Call", c.path],
     ["From", code(fullAddress(c.from))],
     ["To", code(fullAddress(c.to))],
-    ["Value", code(c.value)],
+    ["Value", code(c.value && onEthereum() ? `${c.value} wei` : c.value)],
     ["Gas", `${grouped(c.gasUsed)} used of ${grouped(c.gas)}; ${grouped(c.ownGas)} in its own code`],
     ...named(c.function?.args, "→ "),
     ...named(c.returns ?? c.reason?.args, "← "),

@@ -15,12 +15,13 @@ import (
 
 // awaitIndex waits until the archive has signed the tables of all published blocks.
 func (n *Network) awaitIndex(ctx context.Context) error {
-	for {
+	for n.Archive != nil {
 		if size, err := n.Archive.IndexSize(ctx); err != nil || size >= n.published {
 			return err
 		}
 		time.Sleep(time.Millisecond)
 	}
+	return nil
 }
 
 // record returns an item as peers keep it. Pages and tiles are made when they are first read, since few tests need many.
@@ -29,6 +30,8 @@ func (n *Network) record(key item.Key) (*item.Record, error) {
 		return nil, fs.ErrNotExist
 	} else if stored, ok := n.records.Load(key); ok {
 		return stored.(*item.Record), nil
+	} else if n.Archive == nil {
+		return nil, fs.ErrNotExist
 	}
 	it, err := n.Archive.IndexItem(context.Background(), key)
 	if err != nil {

@@ -25,10 +25,12 @@ import (
 // SmallChain has twenty final blocks of a few transactions each.
 var SmallChain = archive.Config{Seed: 1, Blocks: 20, BlockScale: 0.2, StateScale: 0.01, Keys: historytest.Attesters(4)}
 
-const shardBits = 8
+// ShardBits is that of every network here.
+const ShardBits = 8
 
 // A Network is an archive, and peers that hold its published blocks.
 type Network struct {
+	// Archive is nil in a network from [Serve].
 	Archive *archive.Archive
 	// Root pins the blocks that were final at the start.
 	Root  *history.Root
@@ -36,6 +38,7 @@ type Network struct {
 	// Unindexed makes every peer lack all pages and tiles.
 	Unindexed atomic.Bool
 
+	source    Source
 	log       *history.Log
 	published uint64
 	records   sync.Map // item.Key to *item.Record
@@ -81,11 +84,25 @@ func Start(chain archive.Config, conns []transport.Conn) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	var bootstrap []string
+	return start(&Network{Archive: a, source: a, Root: a.Root(ShardBits, history.ByAddress, nil)}, conns)
+}
+
+// A Source has a chain's history, and each block's bundle and locators.
+type Source interface {
+	history.Feed
+	Items(ctx context.Context, block uint64) ([]item.Item, error)
+}
+
+// Serve is [Start] for any chain, which then has no index. It completes the root, which must have [ShardBits].
+func Serve(source Source, root *history.Root, conns []transport.Conn) (*Network, error) {
+	root.Hosts = history.ByAddress
+	return start(&Network{source: source, Root: root}, conns)
+}
+
+func start(n *Network, conns []transport.Conn) (*Network, error) {
 	for _, conn := range conns[:min(len(conns), 8)] {
-		bootstrap = append(bootstrap, conn.LocalAddr().String())
+		n.Root.Bootstrap = append(n.Root.Bootstrap, conn.LocalAddr().String())
 	}
-	n := &Network{Archive: a, Root: a.Root(shardBits, history.ByAddress, bootstrap)}
 	n.log = history.NewLog(n.Root)
 	for i, conn := range conns {
 		n.Peers = append(n.Peers, newPeer(n, i, conn))
@@ -102,13 +119,13 @@ func Start(chain archive.Config, conns []transport.Conn) (*Network, error) {
 // Publish gives the peers the blocks that have become final.
 func (n *Network) Publish() error {
 	ctx := context.Background()
-	if err := n.log.Pull(ctx, n.Archive); err != nil {
+	if err := n.log.Pull(ctx, n.source); err != nil {
 		return err
 	}
 	for ; n.published < n.log.Size(); n.published++ {
 		header, err := n.log.Header(n.published)
 		if errors.Is(err, history.ErrBehind) {
-			if err = n.log.Fill(ctx, n.Archive, n.published/history.EpochSize); err == nil {
+			if err = n.log.Fill(ctx, n.source, n.published/history.EpochSize); err == nil {
 				header, err = n.log.Header(n.published)
 			}
 		}
@@ -118,7 +135,7 @@ func (n *Network) Publish() error {
 		if n.stubs.Store(n.published, header.Stub()); n.published == 0 {
 			continue
 		}
-		items, err := n.Archive.Items(ctx, n.published)
+		items, err := n.source.Items(ctx, n.published)
 		if err != nil {
 			return err
 		}
@@ -152,6 +169,9 @@ func (n *Network) Close() error {
 	for _, p := range n.Peers {
 		p.Stop()
 	}
+	if n.Archive == nil {
+		return nil
+	}
 	return n.Archive.Close()
 }
 
@@ -165,7 +185,7 @@ func (n *Network) contacts() []transport.Contact {
 
 // Holds reports whether a peer is among those nearest to an item.
 func (n *Network) Holds(p *Peer, key item.Key) bool {
-	const sharding = item.Sharding(shardBits)
+	const sharding = item.Sharding(ShardBits)
 	nearest := n.contacts()
 	routing.SortByDistance(nearest, sharding.Point(sharding.Of(key)))
 	return slices.Index(nearest, p.Contact) < item.Copies
