@@ -11,7 +11,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -20,14 +19,12 @@ import (
 	"github.com/larchain/tracewell/internal/base/metrics"
 	"github.com/larchain/tracewell/internal/base/occupant"
 	"github.com/larchain/tracewell/internal/base/progress"
-	"github.com/larchain/tracewell/internal/base/textfile"
 	"github.com/larchain/tracewell/internal/bridge"
-	"github.com/larchain/tracewell/internal/larchain/chainindex"
+	"github.com/larchain/tracewell/internal/chains"
 	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/node/feed"
 	"github.com/larchain/tracewell/internal/overlay/addressbook"
 	"github.com/larchain/tracewell/internal/overlay/host"
-	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
@@ -35,18 +32,16 @@ import (
 func init() { register("bridge", "Publish an archive node's blocks to the peers.", &bridgeCmd{}) }
 
 type bridgeCmd struct {
-	Root   string  `required:"" env:"TRACEWELL_ROOT" type:"path" placeholder:"FILE" help:"The network's root file."`
-	Data   string  `required:"" type:"path" placeholder:"DIR" help:"The folder for receipts and progress."`
-	Source string  `required:"" type:"path" placeholder:"URL" help:"The archive node to read blocks from, or a file from \"larchain index\"."`
-	From   uint64  `default:"1" placeholder:"N" help:"The first block to publish."`
-	To     *uint64 `placeholder:"N" help:"The last block to publish, after which the bridge exits. Without it, the bridge follows the chain."`
-	Listen string  `placeholder:"HOST:PORT" help:"The UDP address from which peers and partners fetch. The default is any port, or this bridge's in --partners."`
-	HTTP   string  `name:"http" placeholder:"HOST:PORT" help:"Serve /health, /metrics and /status here."`
+	Root    string   `required:"" env:"TRACEWELL_ROOT" type:"path" placeholder:"FILE" help:"The network's root file."`
+	Data    string   `required:"" type:"path" placeholder:"DIR" help:"The folder for receipts and progress."`
+	Sources []string `name:"source" required:"" type:"path" placeholder:"URL" help:"An archive node to read blocks from, or a file from \"larchain index\". Repeat it for several, each of which may have only a range."`
+	From    uint64   `default:"1" placeholder:"N" help:"The first block to publish."`
+	To      *uint64  `placeholder:"N" help:"The last block to publish, after which the bridge exits. Without it, the bridge follows the chain."`
+	Slice   string   `default:"0/1" placeholder:"I/N" help:"Place only part I of N of the key space, from 0. \"tracewell tally\" says which blocks the slices have stored together."`
+	Listen  string   `placeholder:"HOST:PORT" help:"The UDP address from which peers fetch. The default is any port."`
+	HTTP    string   `name:"http" placeholder:"HOST:PORT" help:"Serve /health, /metrics and /status here."`
 
 	NoIndex bool `help:"Publish only what traces need, and not the index from which clients read state."`
-
-	Partners string `and:"partners" type:"path" placeholder:"FILE" help:"A list of all the bridges that share a backfill, as one HOST:PORT a line. They pool their blocks, which saves the peers much work."`
-	Self     *int   `and:"partners" placeholder:"N" help:"This bridge's place in --partners, from 0."`
 
 	Entries bootstrapFlag `embed:""`
 }
@@ -55,39 +50,51 @@ func (c *bridgeCmd) Validate() error {
 	if first := max(c.From, 1); c.To != nil && *c.To < first {
 		return fmt.Errorf("--to %d is before the first block, %d", *c.To, first)
 	}
-	if c.Partners != "" && c.To == nil {
-		return errors.New("--partners needs --to: each bridge reads a range of its own")
+	if _, err := bridge.ParseSlice(c.Slice); err != nil {
+		return fmt.Errorf("--slice: %w", err)
 	}
 	return errors.Join(host.CheckAddress("--listen", cmp.Or(c.Listen, ":0")), host.CheckAddress("--http", cmp.Or(c.HTTP, ":0")))
 }
 
-// readPartners fills in a bridge's partners, if it has any.
-func (c *bridgeCmd) readPartners(ctx context.Context, cfg *bridge.Config) error {
-	if c.Partners == "" {
-		return nil
+// openSource returns one of the bridge's sources, and a function that closes it. A file's last block is the default for --to.
+func (c *bridgeCmd) openSource(ctx context.Context, source string, cfg *bridge.Config) (bridge.Node, func(), error) {
+	if isURL(source) {
+		remote := feed.NewRemote(source)
+		return bridge.Node{Name: hostOf(source), Source: remote, Index: remote, OnIdle: remote.Close}, remote.Close, nil
 	}
-	text, err := textfile.Read(c.Partners, maxListFile)
+	node, closeNode := bridge.Node{Name: source}, func() {}
+	if len(c.Sources) > 1 {
+		return node, nil, errors.New("each of several sources must be an archive node's URL, such as http://127.0.0.1:8546")
+	}
+	index, err := loadIndex(source)
 	if err != nil {
-		return err
+		return node, nil, err
 	}
-	for _, entry := range textfile.Words(string(text)) {
-		if err := host.CheckRemote(c.Partners+" has", entry); err != nil {
-			return err
-		}
-		switch found := routing.Resolve(ctx, []string{entry}); {
-		case len(found) == 0:
-			return fmt.Errorf("%s has %q, whose address cannot be found", c.Partners, entry)
-		case slices.Contains(cfg.Partners, found[0].Addr):
-			return fmt.Errorf("%s has %v twice", c.Partners, found[0].Addr)
-		default:
-			cfg.Partners = append(cfg.Partners, found[0].Addr)
-		}
+	cfg.To = cmp.Or(cfg.To, index.Blocks())
+	if node.Source, err = index.Open(ctx, cfg.From, cfg.To); err != nil {
+		return node, nil, err
 	}
-	if cfg.Self = *c.Self; cfg.Self < 0 || cfg.Self >= len(cfg.Partners) {
-		return fmt.Errorf("--self %d: %s lists %d bridges, which count from 0", cfg.Self, c.Partners, len(cfg.Partners))
+	tables, err := disk.Inspect(source + tablesSuffix)
+	if err == nil {
+		closeNode = func() { _ = tables.Close() } // it is only read
+		node.Index, err = index.OpenTables(tables)
 	}
-	c.Listen = cmp.Or(c.Listen, fmt.Sprintf(":%d", cfg.Partners[cfg.Self].Port()))
-	return nil
+	if disk.IgnoreMissing(err) != nil {
+		closeNode()
+		return node, nil, fmt.Errorf("%s: %w", source+tablesSuffix, err)
+	}
+	return node, closeNode, nil
+}
+
+// hostOf leaves out the parts of a URL that may hold a key.
+func hostOf(source string) string {
+	if source = strings.TrimSpace(source); !strings.Contains(source, "://") {
+		source = "//" + source
+	}
+	if u, err := url.Parse(source); err == nil {
+		return u.Host
+	}
+	return "a mistyped URL"
 }
 
 // listen opens a bridge's two sockets.
@@ -126,6 +133,10 @@ func (c *bridgeCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	network, err := chains.Of(root)
+	if err != nil {
+		return err
+	}
 	folder, err := disk.Occupy(c.Data, occupant.Bridge)
 	if err != nil {
 		return err
@@ -135,36 +146,20 @@ func (c *bridgeCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("%s lists no bootstrap address, so no peer can be found; name one with --bootstrap", c.Root)
 	}
 	cfg := bridge.Config{
-		Root: root, FS: folder, Verifier: chainindex.ForHolder(root),
+		Root: root, FS: folder, Verifier: network.Holder(),
 		From: max(c.From, 1), To: *cmp.Or(c.To, new(uint64)), Version: version(), Logger: slog.Default(),
 	}
-	if err := c.readPartners(ctx, &cfg); err != nil {
-		return err
-	}
-	if !isURL(c.Source) {
-		index, err := loadIndex(c.Source)
+	cfg.Slice, _ = bridge.ParseSlice(c.Slice) // Validate has passed it
+	for _, source := range c.Sources {
+		node, closeNode, err := c.openSource(ctx, source, &cfg)
 		if err != nil {
 			return err
 		}
-		cfg.To = cmp.Or(cfg.To, index.Blocks())
-		if cfg.Source, err = index.Open(ctx, cfg.From, cfg.To); err != nil {
-			return err
+		defer closeNode()
+		if c.NoIndex || root.Ethereum != nil {
+			node.Index = nil
 		}
-		tables, err := disk.Inspect(c.Source + tablesSuffix)
-		if err == nil {
-			defer tables.Close()
-			cfg.Index, err = index.OpenTables(tables)
-		}
-		if disk.IgnoreMissing(err) != nil {
-			return fmt.Errorf("%s: %w", c.Source+tablesSuffix, err)
-		}
-	} else {
-		remote := feed.NewRemote(c.Source)
-		defer remote.Close()
-		cfg.Source, cfg.Index = remote, remote
-	}
-	if c.NoIndex {
-		cfg.Index = nil
+		cfg.Sources = append(cfg.Sources, node)
 	}
 	var monitor net.Listener
 	if c.HTTP != "" {
@@ -212,7 +207,11 @@ func runBridge(ctx context.Context, cfg bridge.Config, monitor net.Listener) err
 	err = watchBridge(b, cfg, done)
 	p := b.Progress()
 	if last := cmp.Or(cfg.To, p.Final); last >= cfg.From && (err == nil || errors.Is(err, context.Canceled)) {
-		fmt.Fprintf(stdout, "stored %d of blocks %d to %d\n", p.Stored.Within(blockset.Through(cfg.From, last)).Len(), cfg.From, last)
+		if placed := p.Placed.Within(blockset.Through(cfg.From, last)).Len(); cfg.Slice.Count > 1 {
+			fmt.Fprintf(stdout, "placed slice %v of %d of blocks %d to %d\n", cfg.Slice, placed, cfg.From, last)
+		} else {
+			fmt.Fprintf(stdout, "stored %d of blocks %d to %d\n", placed, cfg.From, last)
+		}
 	}
 	switch {
 	case !errors.Is(err, context.Canceled):
@@ -228,11 +227,15 @@ func watchBridge(b *bridge.Bridge, cfg bridge.Config, done <-chan error) error {
 	tick := time.NewTicker(250 * time.Millisecond)
 	defer tick.Stop()
 	var bar *progress.Bar
+	title := "blocks stored"
+	if cfg.Slice.Count > 1 {
+		title = fmt.Sprintf("blocks placed for slice %v", cfg.Slice)
+	}
 	for last := cfg.To; ; {
 		select {
 		case err := <-done:
 			if bar != nil {
-				bar.Set(int64(b.Progress().Stored.Within(blockset.Through(cfg.From, last)).Len()))
+				bar.Set(int64(b.Progress().Placed.Within(blockset.Through(cfg.From, last)).Len()))
 				bar.Stop()
 			}
 			return err
@@ -243,16 +246,14 @@ func watchBridge(b *bridge.Bridge, cfg bridge.Config, done <-chan error) error {
 			last = 0
 			continue
 		}
-		stored, total := p.Stored.Within(blockset.Through(cfg.From, last)).Len(), last-cfg.From+1
+		stored, total := p.Placed.Within(blockset.Through(cfg.From, last)).Len(), last-cfg.From+1
 		if bar == nil {
-			bar = progress.Start(barOutput(), "blocks stored", int64(total))
+			bar = progress.Start(barOutput(), title, int64(total))
 		}
 		if bar.Set(int64(stored)); stored == total {
 			bar.Stop()
 			if cfg.To == 0 {
 				cfg.Logger.Info("following the chain", "from", last+1)
-			} else if len(cfg.Partners) > 1 {
-				cfg.Logger.Info("staying for as long as partners have blocks to hand over")
 			}
 			return <-done
 		}

@@ -22,7 +22,7 @@ import (
 
 // TestBridgeScripts runs each script beside five empty peers. Their root file is
 // root.json, and $SOURCE is an archive of 12 blocks, at $ADDRESS. The first is at
-// $PEER, and partners.txt lists the free addresses $PARTNER0 and $PARTNER1.
+// $PEER.
 func TestBridgeScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
 		Dir: filepath.Join("testdata", "bridge"), RequireExplicitExec: true, Setup: startEmptyPeers,
@@ -54,19 +54,6 @@ func startEmptyPeers(env *testscript.Env) error {
 	env.Setenv("ADDRESS", source.Listener.Addr().String())
 	root := a.Root(4, history.ByAddress, nil)
 	if err := os.WriteFile(filepath.Join(env.WorkDir, "lonely.json"), root.Marshal(), 0o600); err != nil {
-		return err
-	}
-	var partners string
-	for i := range 2 {
-		free, err := transport.Listen(fmt.Sprintf("127.0.1.%d:0", 1+i))
-		if err != nil {
-			return err
-		}
-		env.Setenv(fmt.Sprint("PARTNER", i), free.LocalAddr().String())
-		partners += fmt.Sprintf(" %s\r\n\r\n", free.LocalAddr())
-		free.Close()
-	}
-	if err := os.WriteFile(filepath.Join(env.WorkDir, "partners.txt"), []byte(partners), 0o600); err != nil {
 		return err
 	}
 	for i := range 5 {

@@ -7,7 +7,7 @@ import (
 	"os"
 
 	"github.com/larchain/tracewell/internal/bridge"
-	"github.com/larchain/tracewell/internal/larchain/bundle"
+	"github.com/larchain/tracewell/internal/chains"
 	"github.com/larchain/tracewell/internal/node/feed"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -24,7 +24,7 @@ type pinCmd struct {
 }
 
 func (c *pinCmd) Run(ctx context.Context) error {
-	old, err := bundle.LoadRoot(c.Root)
+	old, err := chains.LoadRoot(c.Root)
 	if err != nil {
 		return err
 	}
@@ -58,7 +58,7 @@ func publishPin(ctx context.Context, old, next *history.Root, source bridge.Sour
 		return err
 	}
 	defer folder.Close()
-	cfg := bridge.Config{Root: next, FS: folder, Source: source}
+	cfg := bridge.Config{Root: next, FS: folder, Sources: []bridge.Node{{Source: source}}}
 	if cfg.Conn, err = transport.Listen(":0"); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/larchain/tracewell/internal/base/beat"
@@ -12,17 +13,23 @@ import (
 // length doubles from tipDepth. At maxStretch the jumps back cost a few percent.
 const maxStretch = 2048
 
-// A backlog is the blocks that wait for the backfill. It is safe for concurrent use.
+// A backlog is the blocks that wait to be read. It is safe for concurrent use.
 type backlog struct {
 	added chan struct{} // is signalled by add
+	// runLength is a power of two. No run that is taken goes across a multiple of it.
+	runLength uint64
 
 	mu      sync.Mutex
 	blocks  blockset.Set
-	current blockset.Range // what is left of a stretch
 	stretch uint64
+	out     int // runs that have been taken, and not yet ended
 }
 
-func newBacklog() *backlog { return &backlog{added: make(chan struct{}, 1)} }
+func newBacklog(runLength uint64, blocks blockset.Set) *backlog {
+	b := &backlog{added: make(chan struct{}, 1), runLength: runLength}
+	b.add(blocks)
+	return b
+}
 
 // add enters blocks, which go before all older ones that have not been taken.
 func (b *backlog) add(blocks blockset.Set) {
@@ -31,31 +38,46 @@ func (b *backlog) add(blocks blockset.Set) {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.blocks.Add(b.current)
-	b.blocks, b.current, b.stretch = b.blocks.Union(blocks), blockset.Range{}, tipDepth
+	b.blocks, b.stretch = b.blocks.Union(blocks), tipDepth
 	beat.Signal(b.added)
 }
 
-// take removes the next block, if there is one.
-func (b *backlog) take() (uint64, bool) {
+// take removes the next run within some blocks, if there is one.
+func (b *backlog) take(within blockset.Range) (run blockset.Range, ok bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.current.Len() == 0 {
-		if len(b.blocks) == 0 {
-			return 0, false
-		}
-		run := b.blocks[len(b.blocks)-1]
-		b.current, b.stretch = blockset.Range{From: run.To - min(run.Len(), b.stretch), To: run.To}, min(2*b.stretch, maxStretch)
-		b.blocks = b.blocks.Minus(blockset.Of(b.current))
+	mine := b.blocks.Within(within)
+	if len(mine) == 0 {
+		return run, false
 	}
-	b.current.From++
-	return b.current.From - 1, true
+	if run = mine[len(mine)-1]; run.Len() > b.stretch {
+		run.From, b.stretch = max(run.From, (run.To-b.stretch)&-b.runLength), min(2*b.stretch, maxStretch)
+	}
+	run.To = min(run.To, run.From&-b.runLength+b.runLength)
+	b.blocks, b.out = b.blocks.Minus(blockset.Set{run}), b.out+1
+	return run, true
 }
 
-// drain takes and yields blocks until there are none.
-func (b *backlog) drain(yield func(uint64) bool) {
-	for {
-		if block, ok := b.take(); !ok || !yield(block) {
+// end follows each take. It puts back a run that has not been read.
+func (b *backlog) end(run blockset.Range, read bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.out--; !read {
+		b.blocks.Add(run)
+	}
+}
+
+// left returns the blocks that have not been taken, and whether every block has been read.
+func (b *backlog) left() (blocks blockset.Set, done bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.Clone(b.blocks), len(b.blocks)+b.out == 0
+}
+
+// drain takes and yields runs until there are none.
+func (b *backlog) drain(yield func(blockset.Range) bool) {
+	for run, ok := b.take(blockset.All); ok; run, ok = b.take(blockset.All) {
+		if b.end(run, true); !yield(run) {
 			return
 		}
 	}

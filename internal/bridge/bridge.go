@@ -7,14 +7,14 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"net/netip"
+	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/base/recent"
 	"github.com/larchain/tracewell/internal/overlay/addressbook"
@@ -36,7 +36,7 @@ import (
 const (
 	// maxTransfers leaves room for the pulls of every open offer.
 	maxTransfers = 4096
-	// replyMemory gives a backfill 48 pulls on their way, which is one for each of an owner's peers: a busy one reads for seconds.
+	// replyMemory gives a backfill 48 pulls on their way, which is one for each of a slice's peers: a busy one reads for seconds.
 	replyMemory = 48 << 20
 	// peersRemembered lets a second offer find the key and token of the first, in a large network too.
 	peersRemembered = 32 << 10
@@ -56,26 +56,23 @@ type Config struct {
 	// come from it, so a router that admits only answers fails them. The bridge closes it too.
 	Stranger transport.Conn
 	// FS is the folder for receipts, progress, history and addresses.
-	FS     disk.FS
-	Source Source
-	// Index, if not nil, gives the index, which the bridge places beside the blocks.
-	Index IndexSource
+	FS disk.FS
+	// Sources are one node or more. Each block is read from any that has it.
+	Sources []Node
 	// Verifier checks the source's bundles before any peer is offered them, and makes their locators.
 	Verifier item.LocatorMaker
 	// From and To are the first and last block to publish. From is at least 1.
 	// If To is zero, the bridge follows the chain for as long as it runs.
 	From, To uint64
-	// Partners, if there are several, are the addresses of all the bridges that
-	// share a backfill, in the same order for each. Self is this one's place among them.
-	Partners []netip.AddrPort
-	Self     int
+	// Slice is the part of the key space that the bridge places. The zero one is all of it.
+	Slice Slice
 	// Region is [way.Whole] if it is zero.
 	Region way.Width
 
-	// OnReceipt and OnStored, if not nil, are told of each receipt and each
-	// newly stored block once it is durable here. Calls do not overlap, and a
-	// block comes after its receipts.
+	// OnReceipt, OnPlaced and OnStored, if not nil, are told of each receipt, each run of which the slice's items are newly stored, and
+	// each newly stored block, once it is durable here. Calls do not overlap, and receipts come first. Only a whole slice stores blocks.
 	OnReceipt func(admit.Receipt)
+	OnPlaced  func(Run)
 	OnStored  func(block uint64)
 	// Version is the program's, for [Status].
 	Version string
@@ -83,19 +80,37 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// form returns that of the bridge's receipts. Only partners need to cut them.
-func (c *Config) form() admit.Form {
-	if len(c.Partners) > 1 {
-		return admit.Tree
+// hasIndex reports whether the bridge places the index. With no attesters, no page could be verified.
+func (c *Config) hasIndex() bool { return c.Sources[0].Index != nil && c.Root.Anchor().Advances() }
+
+func (c *Config) check() error {
+	shards := item.Sharding(c.Root.ShardBits).Count()
+	switch {
+	case len(c.Sources) == 0:
+		return errors.New("a bridge needs a source")
+	case c.To != 0 && c.To < c.From:
+		return fmt.Errorf("the last block, %d, is before the first, %d", c.To, c.From)
+	case !c.Slice.valid() || c.Slice.Count > int(shards):
+		return fmt.Errorf("there is no slice %v: slices count from 0, and this network has %d shards to divide", c.Slice, shards)
 	}
-	return admit.Flat
+	for _, node := range c.Sources {
+		if _, ok := node.Source.(SliceSource); !ok && (len(c.Sources) > 1 || !c.Slice.whole()) {
+			return fmt.Errorf("the source %s can serve only a whole bridge, by itself", node.Name)
+		} else if (node.Index == nil) != (c.Sources[0].Index == nil) {
+			return fmt.Errorf("only one of the sources %s and %s has an index", node.Name, c.Sources[0].Name)
+		}
+	}
+	return nil
 }
 
-// A Bridge publishes one range of blocks. Any number may run at once, on the
-// same blocks or others.
+// A Bridge publishes one slice of a range of blocks. Any number may run at once, on the
+// same items or others, and none hears from another.
 type Bridge struct {
 	cfg       Config
 	sharding  item.Sharding
+	sources   []*source // in an order of this bridge's own
+	epochs    *epochs
+	replays   chan struct{} // has a value for each old run that is being verified
 	journal   *journal
 	log       *history.Log
 	table     *routing.Table
@@ -119,29 +134,31 @@ type Bridge struct {
 	signed    atomic.Uint64            // the blocks whose tables the source has last had signed
 	sawIndex  atomic.Bool              // the source has said that it keeps one
 	indexGone atomic.Bool              // see [errIndexGone]
-	// ledger is nil unless the bridge has a last block, and no partners.
+	// ledger is nil unless the bridge has a last block.
 	ledger *ledger
-	// These are nil without partners.
-	shuffler *shuffler
-	depot    *depot
 }
 
 // Open reads the bridge's folder. The caller must then call Run.
 func Open(cfg Config) (*Bridge, error) {
 	cfg.From = max(cfg.From, 1)
-	if !cfg.Root.Anchor().Advances() {
-		cfg.Index = nil // no page could be verified
-	}
+	cfg.Slice.Count = cmp.Or(cfg.Slice.Count, 1)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	if cfg.OnReceipt == nil {
 		cfg.OnReceipt = func(admit.Receipt) {}
+	}
+	if cfg.OnPlaced == nil {
+		cfg.OnPlaced = func(Run) {}
 	}
 	if cfg.OnStored == nil {
 		cfg.OnStored = func(uint64) {}
 	}
 	folder := disk.NewTimed(cfg.FS)
 	cfg.FS = folder
-	b := &Bridge{cfg: cfg, sharding: item.Sharding(cfg.Root.ShardBits), backlog: newBacklog(), unsettled: newBacklog(), packer: newPacker(), warner: warner{logger: cfg.Logger}}
+	b := &Bridge{cfg: cfg, sharding: item.Sharding(cfg.Root.ShardBits), packer: newPacker(), warner: warner{logger: cfg.Logger}}
+	b.backlog, b.unsettled, b.replays = b.newBacklog(nil), b.newBacklog(nil), make(chan struct{}, readers())
+	for _, i := range rand.Perm(len(cfg.Sources)) {
+		b.sources = append(b.sources, &source{Node: cfg.Sources[i], alone: len(cfg.Sources) == 1})
+	}
 	b.lostIndex, b.indexers.known = make(chan expected.Set), recent.New[transport.Contact, item.Kind](maxIndexers)
 	now := time.Now()
 	b.vitals = &vitals{
@@ -150,15 +167,12 @@ func Open(cfg Config) (*Bridge, error) {
 	}
 	b.log = historydisk.Open(cfg.Root, cfg.FS)
 	b.faults, b.spool = make(chan error, 1), &spool{fsys: cfg.FS, fail: b.fail}
-	var err error
+	b.epochs = newEpochs(b.log)
+	err := cfg.check()
 	switch {
 	case b.log.Fault() != nil:
 		err = fmt.Errorf("%w: use that chain's root file, or another folder", b.log.Fault())
-	case cfg.To != 0 && cfg.To < cfg.From:
-		err = fmt.Errorf("the last block, %d, is before the first, %d", cfg.To, cfg.From)
-	case len(cfg.Partners) > 0 && (cfg.To == 0 || cfg.Self < 0 || cfg.Self >= len(cfg.Partners)):
-		err = errors.New("a bridge with partners needs a last block, and a place among them")
-	default:
+	case err == nil:
 		if b.journal, err = openJournal(&b.cfg, b.vitals); err == nil {
 			err = b.spool.clear()
 		}
@@ -171,22 +185,31 @@ func Open(cfg Config) (*Bridge, error) {
 	}
 	b.table = routing.NewTable(0, cfg.Root.Hosts)
 	b.dialers = reach.NewDialers(b.table)
-	b.syncer = logsync.New(logsync.Config{Log: b.log, Table: b.table, Source: cfg.Source, Logger: cfg.Logger})
+	b.syncer = logsync.New(logsync.Config{Log: b.log, Table: b.table, Source: anySource{b.log, b}, Logger: cfg.Logger})
 	b.sender = admit.NewSender(cfg.Root.ChainID, b.log)
 	b.sender.Cached = b.packer.blob
-	if b.placer = newPlacer(b); len(cfg.Partners) > 1 {
-		b.shuffler, b.depot = newShuffler(b), newDepot(b)
-	} else if cfg.To != 0 {
+	if b.placer = newPlacer(b); cfg.To != 0 {
 		b.ledger = newLedger(b.sharding)
 	}
 	return b, nil
 }
 
+// readers returns how many blocks keep the processors at work.
+func readers() int { return min(2*runtime.GOMAXPROCS(0), 32) }
+
+// newBacklog returns one that is read in runs, each of which has about as much for the slice as one block has in all.
+func (b *Bridge) newBacklog(blocks blockset.Set) *backlog {
+	return newBacklog(b.cfg.Slice.runLength(), blocks)
+}
+
+// owns reports whether an item is in the bridge's slice.
+func (b *Bridge) owns(key item.Key) bool { return b.cfg.Slice.Has(b.sharding, key) }
+
 // Progress returns what the bridge has durably achieved. It is safe at any time.
 func (b *Bridge) Progress() Progress { return b.journal.durable.Load().clone() }
 
-// Run publishes until the range is settled, the peers show that they hold it, and no partner needs it, and returns
-// nil; or until ctx ends, and returns its error. It fails if the source is not of the root file's
+// Run publishes until the range is settled or has been stored for a [settleTime], and the peers show that they hold it, and returns
+// nil; or until ctx ends, and returns its error. It fails if no source is of the root file's
 // chain or gives up the index of the range, or the folder cannot be written. Anything else it waits out.
 func (b *Bridge) Run(ctx context.Context) error {
 	defer func() { _ = b.spool.clear() }() // the next start tries again
@@ -195,17 +218,7 @@ func (b *Bridge) Run(ctx context.Context) error {
 	mux.Handle(b.sender, admit.SenderTypes...)
 	running, stop := context.WithCancel(ctx)
 	tasks, running := errgroup.WithContext(running)
-	ready := make(chan struct{})
-	if b.depot != nil {
-		mux.Handle(transport.HandlerFunc(func(_ context.Context, req transport.Request) transport.Response {
-			<-ready
-			return b.depot.serve(running, req)
-		}), depotTypes...)
-		defer b.shuffler.tasks.Wait()
-		defer b.depot.receiver.Close()
-	}
 	defer b.listen(&mux)()
-	close(ready)
 	defer stop()
 
 	start := func(task func(context.Context) error) {
@@ -216,24 +229,9 @@ func (b *Bridge) Run(ctx context.Context) error {
 			return nil
 		})
 	}
-	rechecked := make(chan struct{}) // is closed once the peers have shown that they have what is settled
+	finished := false // the peers have shown that they have the range
 	tasks.Go(func() error { return b.journal.run(running) })
 	tasks.Go(func() error { b.watchFolder(running); return nil })
-	tasks.Go(func() error {
-		defer stop()
-		for _, done := range []chan struct{}{b.journal.complete, rechecked} {
-			select {
-			case <-done:
-			case <-running.Done():
-				return nil
-			}
-		}
-		if b.depot != nil {
-			b.shuffler.farewell(running)
-			b.depot.drain(running)
-		}
-		return nil
-	})
 	tasks.Go(func() error {
 		b.syncer.Run(running, b.endpoint)
 		return nil
@@ -252,8 +250,12 @@ func (b *Bridge) Run(ctx context.Context) error {
 		}
 	})
 	start(func(ctx context.Context) error {
-		if err := b.meetSource(ctx); err != nil {
-			return err
+		met := make(chan struct{})
+		start(func(ctx context.Context) error { return b.followSources(ctx, sync.OnceFunc(func() { close(met) })) })
+		select {
+		case <-met:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 		earlier, tip := b.Progress(), b.log.Size()
 		if b.cfg.To != 0 {
@@ -266,7 +268,6 @@ func (b *Bridge) Run(ctx context.Context) error {
 			start(func(ctx context.Context) error { return b.republish(ctx, rescans) })
 			start(func(ctx context.Context) error { return rescans.run(ctx, newLane(b, backfill, againShare/2)) })
 		}
-		start(b.followSource)
 		formed := make(chan struct{})
 		start(func(ctx context.Context) error { return b.followPeers(ctx, sync.OnceFunc(func() { close(formed) })) })
 		select {
@@ -274,40 +275,32 @@ func (b *Bridge) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		start(b.backfill)
+		start(func(ctx context.Context) error { return newLane(b, backfill, backfillShare).follow(ctx, b.backlog) })
 		start(b.publishIndex)
 		start(b.settleLate)
 		if b.cfg.To != 0 {
 			start(func(ctx context.Context) error {
 				err := b.recheck(ctx, earlier)
-				if err == nil && b.ledger != nil {
+				if err == nil {
 					err = b.takeStock(ctx)
 				}
-				if err == nil {
-					close(rechecked)
+				if finished = err == nil; finished {
+					stop()
 				}
 				return err
 			})
 		}
-		if b.depot != nil {
-			start(b.depot.run)
-			start(b.depot.followDeputy)
-		}
 		return b.followTip(ctx, max(tip, b.cfg.From), earlier.Settled)
 	})
-	if err := tasks.Wait(); err != nil {
+	switch err := tasks.Wait(); {
+	case err != nil:
 		return err
+	case !finished:
+		return ctx.Err()
+	case b.indexGone.Load():
+		return errIndexGone
 	}
-	select {
-	case <-rechecked:
-		if b.journal.finished() && b.indexGone.Load() {
-			return errIndexGone
-		} else if b.journal.finished() {
-			return nil
-		}
-	default:
-	}
-	return ctx.Err()
+	return nil
 }
 
 // listen opens the bridge's endpoints, and returns a function that closes them.
@@ -342,7 +335,7 @@ func (b *Bridge) followTip(ctx context.Context, next uint64, settled blockset.Se
 		grown, last := b.log.Grown(), b.last()
 		tip := max(next, last+1-min(last, tipDepth))
 		b.backlog.add(lacking(settled, next, tip-1))
-		if err := l.publish(ctx, lacking(settled, tip, last).Values(), everything); err != nil {
+		if err := l.publish(ctx, newBacklog(1, lacking(settled, tip, last)), everything); err != nil {
 			return err
 		}
 		next = max(next, last+1)
@@ -352,16 +345,6 @@ func (b *Bridge) followTip(ctx context.Context, next uint64, settled blockset.Se
 			return ctx.Err()
 		}
 	}
-}
-
-// backfill publishes the backlog, newest first.
-func (b *Bridge) backfill(ctx context.Context) error {
-	if b.shuffler == nil {
-		return newLane(b, backfill, backfillShare+partnersShare).follow(ctx, b.backlog)
-	}
-	l := newLane(b, backfill, backfillShare)
-	l.shuffles = true
-	return l.follow(ctx, b.backlog)
 }
 
 // settleLate offers again the blocks that were let go, at the slow peers' pace, with memory of its own.
@@ -379,42 +362,7 @@ func (l *lane) follow(ctx context.Context, blocks *backlog) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if err := l.publish(ctx, blocks.drain, everything); err != nil {
-			return err
-		}
-	}
-}
-
-// meetSource returns once the log has caught up with the source and the pin.
-func (b *Bridge) meetSource(ctx context.Context) error {
-	giveUp := time.Now().Add(firstContact)
-	return b.persist(ctx, "read the source's checkpoint", func(ctx context.Context) error {
-		err := b.log.Pull(ctx, promptFeed{b.cfg.Source})
-		// Partners' parcels fill the log too, but only the source's answer is recorded as progress.
-		firstStart := !b.log.Pinned() || b.depot != nil && b.Progress().Final == 0
-		if err != nil && !errors.Is(err, history.ErrBehind) && firstStart && !time.Now().Before(giveUp) {
-			return fatal{err}
-		}
-		return err
-	})
-}
-
-func (b *Bridge) followSource(ctx context.Context) error {
-	for recorded := uint64(0); ; {
-		if final := b.log.Size() - 1; final > recorded {
-			recorded = final
-			b.journal.record(ctx, entry{final: final})
-		}
-		if err := beat.Sleep(ctx, pollEvery); err != nil {
-			return err
-		}
-		// Past the range's end, the checkpoint only tells a source that is slow over a block from one that is silent.
-		if b.cfg.To != 0 && recorded >= b.cfg.To && b.reads.Load() == 0 {
-			continue
-		}
-		if err := b.persist(ctx, "read the source's checkpoint", func(ctx context.Context) error {
-			return b.log.Pull(ctx, promptFeed{b.cfg.Source})
-		}); err != nil {
+		if err := l.publish(ctx, blocks, everything); err != nil {
 			return err
 		}
 	}

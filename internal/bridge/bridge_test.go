@@ -56,7 +56,7 @@ func TestBackfillGoesToTheNearestHostsInAboutOneCopy(t *testing.T) {
 
 func TestOnlyTheRangeIsPublished(t *testing.T) {
 	simulate(t, layout{peers: 10, blocks: 30}, func(t *testing.T, n *network) {
-		r := n.bridge(bridge.Config{From: 20, To: 35})
+		r := n.bridge(setup{From: 20, To: 35})
 		if err := r.wait(10 * time.Second); !errors.Is(err, errRunning) {
 			t.Fatalf("the bridge did not wait for block 35: %v", err)
 		}
@@ -74,7 +74,7 @@ func TestFourHostsStoreNothingUntilAFifthJoins(t *testing.T) {
 		for i := 12; i < 15; i++ {
 			n.stopPeer(i)
 		}
-		r := n.bridge(bridge.Config{To: 10})
+		r := n.bridge(setup{To: 10})
 		if err := r.wait(time.Minute); !errors.Is(err, errRunning) || len(r.stored()) > 0 {
 			t.Fatalf("with four hosts: %v, and %d blocks stored", err, len(r.stored()))
 		}
@@ -109,7 +109,7 @@ func TestBundlesDoNotRestOnPeersThatDrip(t *testing.T) {
 func TestReceiptsOfPeersThatFailTheirSpotChecksNeverCount(t *testing.T) {
 	liars := slices.Repeat([]workload.Behaviour{workload.Junk, workload.Stall, workload.Deny, workload.Forget}, 2)
 	simulate(t, layout{peers: item.Quorum - 1 + len(liars), blocks: 10, behaviours: liars}, func(t *testing.T, n *network) {
-		r := n.bridge(bridge.Config{To: 10})
+		r := n.bridge(setup{To: 10})
 		if err := r.wait(3 * time.Minute); !errors.Is(err, errRunning) || len(r.stored()) > 0 {
 			t.Fatalf("with four honest peers: %v, and %d blocks stored", err, len(r.stored()))
 		}
@@ -131,7 +131,7 @@ func TestLiarsAloneStoreNothingWhileHonestPeersAreFull(t *testing.T) {
 	}
 	liars := slices.Repeat([]workload.Behaviour{workload.Junk, workload.Stall, workload.Deny}, 2)
 	simulate(t, layout{peers: honest + len(liars), blocks: 10, behaviours: liars, onOffer: onOffer}, func(t *testing.T, n *network) {
-		r := n.bridge(bridge.Config{To: 10})
+		r := n.bridge(setup{To: 10})
 		if err := r.wait(2 * time.Minute); !errors.Is(err, errRunning) || len(r.stored()) > 0 {
 			t.Fatalf("with no room on honest peers: %v, and %d blocks stored", err, len(r.stored()))
 		}
@@ -150,7 +150,7 @@ func TestPeersThatFailedASpotCheckAreCheckedAgain(t *testing.T) {
 		return transport.Response{Body: []byte{statusFull}}, peer == 0
 	}
 	simulate(t, layout{peers: 9, blocks: 10, onOffer: onOffer, unreadable: unreadable.Load}, func(t *testing.T, n *network) {
-		r := n.bridge(bridge.Config{To: 10})
+		r := n.bridge(setup{To: 10})
 		if err := r.wait(30 * time.Second); !errors.Is(err, errRunning) || len(r.stored()) > 0 {
 			t.Fatalf("while no peer can be read: %v, and %d blocks stored", err, len(r.stored()))
 		}
@@ -182,7 +182,7 @@ func TestPowerLossEverywhereLosesNothingThatWasCounted(t *testing.T) {
 		n.archive.SetInterval(200 * time.Millisecond)
 		var before blockset.Set
 		for range 4 {
-			r := n.bridge(bridge.Config{FS: folder})
+			r := n.bridge(setup{FS: folder})
 			r.until(t, n.archive.Final()+3, time.Minute)
 			time.Sleep(time.Duration(random.Int64N(int64(time.Second))))
 			folder = folder.PowerLoss(random)
@@ -202,7 +202,7 @@ func TestPowerLossEverywhereLosesNothingThatWasCounted(t *testing.T) {
 				n.startPeer(i)
 			}
 		}
-		if err := n.bridge(bridge.Config{FS: folder, To: n.archive.Final()}).wait(time.Minute); err != nil {
+		if err := n.bridge(setup{FS: folder, To: n.archive.Final()}).wait(time.Minute); err != nil {
 			t.Fatal(err)
 		}
 	})
@@ -212,7 +212,7 @@ func TestRestartSkipsWhatIsSettledAndRedoesDamagedProgress(t *testing.T) {
 	simulate(t, layout{peers: 10, blocks: 30}, func(t *testing.T, n *network) {
 		folder := disktest.NewMem()
 		life := func(to uint64) *run {
-			r := n.bridge(bridge.Config{FS: folder, To: to})
+			r := n.bridge(setup{FS: folder, To: to})
 			if err := r.wait(10 * time.Second); err != nil {
 				t.Fatal(err)
 			}
@@ -233,7 +233,7 @@ func TestRestartSkipsWhatIsSettledAndRedoesDamagedProgress(t *testing.T) {
 
 func TestTwoBridgesAtOnce(t *testing.T) {
 	simulate(t, layout{peers: 16, blocks: 60}, func(t *testing.T, n *network) {
-		a, b := n.bridge(bridge.Config{To: 60}), n.bridge(bridge.Config{To: 60})
+		a, b := n.bridge(setup{To: 60}), n.bridge(setup{To: 60})
 		if err := errors.Join(a.wait(10*time.Second), b.wait(10*time.Second)); err != nil {
 			t.Fatal(err)
 		}
@@ -243,7 +243,7 @@ func TestTwoBridgesAtOnce(t *testing.T) {
 
 func TestTipGoesBeforeBackfill(t *testing.T) {
 	simulate(t, layout{peers: 12, blocks: 500, model: slow}, func(t *testing.T, n *network) {
-		r := n.bridge(bridge.Config{})
+		r := n.bridge(setup{})
 		time.Sleep(2 * time.Second)
 		if err := n.archive.Mine(1); err != nil {
 			t.Fatal(err)
@@ -257,7 +257,7 @@ func TestTipGoesBeforeBackfill(t *testing.T) {
 
 func TestTipThroughReorgsAndAnEpochsEnd(t *testing.T) {
 	simulate(t, layout{peers: 20, blocks: 500, model: netsim.WAN{Seed: 1}}, func(t *testing.T, n *network) {
-		r := n.bridge(bridge.Config{From: 501})
+		r := n.bridge(setup{From: 501})
 		n.archive.SetInterval(time.Second)
 		for _, depth := range []int{127, 3, 60} {
 			time.Sleep(7 * time.Second)
@@ -280,7 +280,7 @@ func TestTipThroughReorgsAndAnEpochsEnd(t *testing.T) {
 
 func TestTipCatchesUpAfterAPartition(t *testing.T) {
 	simulate(t, layout{peers: 16, blocks: 5}, func(t *testing.T, n *network) {
-		r := n.bridge(bridge.Config{})
+		r := n.bridge(setup{})
 		r.until(t, 5, 10*time.Second)
 		n.sim.Partition(func(a netip.AddrPort) bool { return a == r.addr || a == n.addr(7) || a == n.addr(8) })
 		n.archive.SetInterval(2 * time.Second)
@@ -307,7 +307,7 @@ func publishesAgain(t *testing.T, peers int) {
 	for name, interval := range map[string]time.Duration{"still chain": 0, "growing chain": 5 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, layout{peers: peers, blocks: 130, shardBits: 4}, func(t *testing.T, n *network) {
-				r := n.bridge(bridge.Config{})
+				r := n.bridge(setup{})
 				n.archive.SetInterval(interval)
 				time.Sleep(20 * time.Second)
 				for i, d := range n.disks {
@@ -360,7 +360,7 @@ func TestSourcesAndFoldersThatFail(t *testing.T) {
 			return items, nil
 		}}
 		used := disktest.NewMem()
-		if err := n.bridge(bridge.Config{Source: flaky, FS: used, To: 10}).wait(time.Minute); err != nil {
+		if err := n.bridge(setup{Source: flaky, FS: used, To: 10}).wait(time.Minute); err != nil {
 			t.Errorf("a source that comes back: %v", err)
 		}
 
@@ -373,7 +373,7 @@ func TestSourcesAndFoldersThatFail(t *testing.T) {
 			}
 			return nil
 		})
-		for want, cfg := range map[string]bridge.Config{
+		for want, cfg := range map[string]setup{
 			"does not have the chain": {Source: other},
 			"connection refused":      {Source: unreachable{n.archive}},
 			"saving receipts":         {FS: broken},
@@ -387,7 +387,7 @@ func TestSourcesAndFoldersThatFail(t *testing.T) {
 			}
 		}
 		_, err := bridge.Open(bridge.Config{
-			Root: other.Root(6, history.ByAddress, nil), FS: used, Source: other, Verifier: bundle.Verifier{},
+			Root: other.Root(6, history.ByAddress, nil), FS: used, Sources: []bridge.Node{{Source: other}}, Verifier: bundle.Verifier{},
 			Conn: must(n.sim.Listen(netip.MustParseAddrPort("10.8.0.1:1"), netsim.Peer)),
 		})
 		if err == nil || !strings.Contains(err.Error(), "a folder of its own") {
@@ -428,7 +428,7 @@ func BenchmarkBackfillOnWAN(b *testing.B) {
 				liars := slices.Repeat(liars, 12/max(len(liars), 1))
 				n := start(b, layout{peers: 60, blocks: 300, blockScale: 1, shardBits: 8, model: netsim.WAN{Seed: 1}, behaviours: liars})
 				folder, began := must(disk.Open(b.TempDir())), time.Now()
-				r := n.bridge(bridge.Config{FS: folder, To: uint64(n.blocks)})
+				r := n.bridge(setup{FS: folder, To: uint64(n.blocks)})
 				for block := range uint64(n.blocks) {
 					r.until(b, block+1, 10*time.Minute)
 				}
@@ -445,24 +445,29 @@ func BenchmarkBackfillOnWAN(b *testing.B) {
 	}
 }
 
-// The first release wrote this folder, after it had stored two blocks.
+// Releases wrote these folders, after they had stored two blocks. The second was one of two partners, whose receipts are cut from trees.
 func TestAReleasedFolderOpensWhole(t *testing.T) {
 	var attesters []ed25519.PrivateKey
 	for i := range 4 {
 		secret := sha256.Sum256(fmt.Appendf(nil, "larchain 1 attester %d", i))
 		attesters = append(attesters, ed25519.NewKeyFromSeed(secret[:]))
 	}
-	simulate(t, layout{peers: 5, blocks: 2, attesters: attesters}, func(t *testing.T, n *network) {
-		folder := disktest.NewMem()
-		for _, path := range must(filepath.Glob("testdata/v1/*")) {
-			if err := disk.Replace(folder, filepath.Base(path), must(os.ReadFile(path))); err != nil {
-				t.Fatal(err)
-			}
-		}
-		r := n.bridge(bridge.Config{FS: folder, To: 3})
-		if err := errors.Join(n.archive.Mine(1), r.wait(10*time.Second)); err != nil || len(r.stored()) != 1 {
-			t.Fatalf("it stored %v: %v", r.stored(), err)
-		}
-		n.wantHosts("saved receipts", n.savedReceipts(folder), blockset.Of(blockset.Through(1, 3)), item.Quorum)
-	})
+	for name, blocks := range map[string]int{"v1": 2, "partner": 4} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, layout{peers: 5, blocks: blocks, attesters: attesters}, func(t *testing.T, n *network) {
+				folder := disktest.NewMem()
+				for _, path := range must(filepath.Glob(filepath.Join("testdata", name, "*"))) {
+					if err := disk.Replace(folder, filepath.Base(path), must(os.ReadFile(path))); err != nil {
+						t.Fatal(err)
+					}
+				}
+				n.wantHosts("receipts of the release", n.savedReceipts(folder), blockset.Of(blockset.Through(1, 2)), item.Quorum)
+				r := n.bridge(setup{FS: folder, To: 3})
+				if err := errors.Join(n.archive.Mine(1), r.wait(10*time.Second)); err != nil || len(r.stored()) != 1 {
+					t.Fatalf("it stored %v: %v", r.stored(), err)
+				}
+				n.wantHosts("saved receipts", n.savedReceipts(folder), blockset.Of(blockset.Through(1, 3)), item.Quorum)
+			})
+		})
+	}
 }

@@ -6,20 +6,17 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/larchain/tracewell/internal/proof/item"
-	"github.com/larchain/tracewell/internal/replica/admit"
 )
 
 // Every item that a bridge has in hand takes some of one budget of memory, until it is settled. The shares are
-// fixed, so that no kind of work waits for another: two partners could otherwise each fill it with parcels for the other.
+// fixed, so that no kind of work waits for another.
 const (
 	memoryBudget = 304 << 20
 
 	tipShare = 24 << 20
 	// againShare is for blocks that were let go, and as much again for those that the peers have lost.
-	againShare = 8 << 20
-	// partnersShare is for partners' items. Without partners the backfill has it.
-	partnersShare = 160 << 20
-	backfillShare = memoryBudget - tipShare - 2*againShare - partnersShare
+	againShare    = 8 << 20
+	backfillShare = memoryBudget - tipShare - 2*againShare
 
 	// HeapLimit is the limit to give the collector for one bridge: its budget, the
 	// table and the calls under way, and room for garbage. journal/load-redesign.md has the measurements.
@@ -32,10 +29,6 @@ const (
 	placedOverhead = 650 + quorumOverhead
 	// quorumOverhead is the part of that for the lot's signers, which are kept until its block is stored.
 	quorumOverhead = 200
-	// handedOverhead is that of one which a partner places, with its signers.
-	handedOverhead = 250
-	// receivedOverhead is that of a partner's item. Its lot is a large one, but it has a stub of its own, and is in nine receipts.
-	receivedOverhead = 450 + 9*admit.CutterBytes
 )
 
 // heapOf returns the memory that a record takes, without its stub.

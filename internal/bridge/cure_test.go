@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -94,34 +93,30 @@ func (n *network) codeOf(block uint64) (item.Key, harm) {
 
 // A mode is the bridges that load the blocks from first to last, and are run again as the cure.
 type mode struct {
-	bridges     func(first, last uint64) []bridge.Config
+	bridges     func(first, last uint64) []setup
 	emptyFolder bool
 }
 
-func alone(to func(last uint64) uint64) func(first, last uint64) []bridge.Config {
-	return func(first, last uint64) []bridge.Config { return []bridge.Config{{From: first, To: to(last)}} }
+func alone(to func(last uint64) uint64) func(first, last uint64) []setup {
+	return func(first, last uint64) []setup { return []setup{{From: first, To: to(last)}} }
 }
 
 var modes = map[string]mode{
 	"following":               {bridges: alone(func(uint64) uint64 { return 0 })},
 	"to a block":              {bridges: alone(func(last uint64) uint64 { return last })},
 	"to a block, from afresh": {bridges: alone(func(last uint64) uint64 { return last }), emptyFolder: true},
-	"following a backfill": {bridges: func(first, _ uint64) []bridge.Config {
-		return []bridge.Config{{From: first, To: first}, {From: first + 1}}
+	"following a backfill": {bridges: func(first, _ uint64) []setup {
+		return []setup{{From: first, To: first}, {From: first + 1}}
 	}},
-	"with a partner": {bridges: func(first, last uint64) []bridge.Config {
-		return []bridge.Config{{From: first, To: first + 1, Partners: []netip.AddrPort{}}, {From: first + 2, To: last, Partners: []netip.AddrPort{}, Self: 1}}
+	"in slices": {bridges: func(first, last uint64) []setup {
+		return []setup{{From: first, To: last, Slice: bridge.Slice{Index: 0, Count: 2}}, {From: first, To: last, Slice: bridge.Slice{Index: 1, Count: 2}}}
 	}},
 }
 
 // runAll runs some bridges until those with a last block have ended, and the others for some time.
-func (n *network) runAll(configs []bridge.Config, following time.Duration) {
-	addrs := []netip.AddrPort{bridgeAddr(n.bridges + 1), bridgeAddr(n.bridges + 2)}
+func (n *network) runAll(configs []setup, following time.Duration) {
 	var ending []*run
 	for _, cfg := range configs {
-		if cfg.Partners != nil {
-			cfg.Partners = addrs
-		}
 		if r := n.bridge(cfg); cfg.To != 0 {
 			ending = append(ending, r)
 		} else {
@@ -168,7 +163,9 @@ func TestEachLostItemFailsTheCheckUntilABridgeHasRun(t *testing.T) {
 					n.runAll(configs, 20*time.Second)
 					if loss.first > 1 { // The first blocks need their epoch's hashes once it has ended.
 						_ = must(0, n.archive.Mine(3*history.EpochSize))
-						configs[len(configs)-1].To = m.bridges(loss.first, n.archive.Final())[len(configs)-1].To
+						for i, longer := range m.bridges(loss.first, n.archive.Final()) {
+							configs[i].To = longer.To
+						}
 						n.runAll(configs, 20*time.Second)
 						time.Sleep(2 * time.Minute)
 					}
@@ -199,14 +196,14 @@ func TestEachLostItemFailsTheCheckUntilABridgeHasRun(t *testing.T) {
 
 func TestABridgeThatFollowsFromALaterBlockGivesTheEarlierOnesTheirIndex(t *testing.T) {
 	simulate(t, layout{peers: 9, blocks: 70, index: true}, func(_ *testing.T, n *network) {
-		n.runAll([]bridge.Config{{To: 65}, {From: 66, Index: n.archive}}, 90*time.Second)
+		n.runAll([]setup{{To: 65}, {From: 66, Index: n.archive}}, 90*time.Second)
 		n.wantIndex("copies", n.copies())
 	})
 }
 
 func TestBlocksBeforeALateStartThatNobodyStoredNeedNoIndex(t *testing.T) {
 	simulate(t, layout{peers: 9, blocks: 70, index: true}, func(t *testing.T, n *network) {
-		n.runAll([]bridge.Config{{To: 5}, {From: 66, Index: n.archive}}, 90*time.Second)
+		n.runAll([]setup{{To: 5}, {From: 66, Index: n.archive}}, 90*time.Second)
 		if page := (index.PageID{Table: index.Table{Number: 30}}); len(n.copies()[page.Key()]) > 0 {
 			t.Errorf("%v was placed", page)
 		}
@@ -218,7 +215,7 @@ func TestBlocksBeforeALateStartThatNobodyStoredNeedNoIndex(t *testing.T) {
 
 func TestAnIndexThatIsWhollyLostFailsTheCheck(t *testing.T) {
 	simulate(t, layout{peers: 8, blocks: 5, index: true}, func(t *testing.T, n *network) {
-		n.runAll([]bridge.Config{{To: 5, Index: n.archive}}, 0)
+		n.runAll([]setup{{To: 5, Index: n.archive}}, 0)
 		n.harmAll(func(d disk.FS, name string) error {
 			return errors.Join(removal("pages-")(d, name), removal("tiles-")(d, name))
 		})
@@ -229,7 +226,7 @@ func TestAnIndexThatIsWhollyLostFailsTheCheck(t *testing.T) {
 		if found := n.problems(census.Limits{NoIndex: true, Final: n.archive.Final() + 1}); len(found) > 0 {
 			t.Errorf("with no index expected, the check finds %v", found)
 		}
-		n.runAll([]bridge.Config{{To: 5, Index: n.archive}}, 0)
+		n.runAll([]setup{{To: 5, Index: n.archive}}, 0)
 		if found := n.problems(census.Limits{}); len(found) > 0 {
 			t.Errorf("after a bridge has run, the check finds %v", found)
 		}

@@ -26,14 +26,10 @@ const (
 
 // deliver makes an offer, records its receipt, and makes the spot check that it calls for.
 func (p *placer) deliver(ctx context.Context, o *offer) outcome {
-	if wrong := p.shuffler.vet(ctx, o, false); len(wrong) > 0 {
-		return outcome{offer: o, answer: withdrawn, wrong: wrong}
-	}
 	result, err := p.offerTo(ctx, o.peer.Contact, o.batch, o.timeout)
 	out := outcome{offer: o, answer: answerFor(err), brokeOff: errors.Is(err, admit.ErrUnreachable), held: result.Held, poor: result.Poor}
 	if len(result.Receipt.Keys) > 0 {
-		out.receipt = result.Cutter
-		p.keep(ctx, o, result)
+		p.journal.record(ctx, entry{receipt: &result.Receipt})
 	}
 	loaded := time.Since(o.began) > minPatience
 	if rec := sample(o, result.Held); rec != nil && p.tell(ctx, func(pl *planner, now time.Time) { pl.answered(o, now) }) {
@@ -43,11 +39,6 @@ func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 		out.verdict, out.shown = p.check(ctx, o.peer.Contact, rec, readBack), proofFor(rec.Key)
 		if out.verdict == withheld && loaded { // it may have been as slow over everything
 			out.verdict = p.check(ctx, o.peer.Contact, rec, readBack)
-		}
-	}
-	if errors.Is(err, admit.ErrRejected) || out.verdict > passed {
-		if out.wrong = p.shuffler.vet(ctx, o, true); len(out.wrong) > 0 {
-			out.answer = withdrawn
 		}
 	}
 	out.cutOff = out.unheard() && p.cutOff(ctx)
@@ -81,7 +72,7 @@ func (b *Bridge) offerTo(ctx context.Context, peer transport.Contact, batch admi
 	defer cancel()
 	quiet := time.AfterFunc(timeout, cancel)
 	defer quiet.Stop()
-	batch.Form, batch.Heard = b.cfg.form(), func() { quiet.Reset(timeout) }
+	batch.Heard = func() { quiet.Reset(timeout) }
 	if err = b.indexers.confirm(ctx, b.endpoint, peer, batch); err == nil {
 		result, err = b.sender.Offer(ctx, b.endpoint, peer, batch)
 	}
@@ -91,25 +82,6 @@ func (b *Bridge) offerTo(ctx context.Context, peer transport.Contact, batch admi
 		err = errStalled
 	}
 	return result, err
-}
-
-// keep records a receipt, without the items that partners answer for.
-func (p *placer) keep(ctx context.Context, o *offer, result admit.Result) {
-	receipt := result.Receipt
-	if p.depot != nil {
-		var own []item.Key
-		for _, l := range o.lots {
-			for i, t := range l.tickets {
-				if t.group.delivery == nil {
-					own = append(own, l.records[i].Key)
-				}
-			}
-		}
-		receipt = result.Cutter.Cut(own)
-	}
-	if len(receipt.Keys) > 0 {
-		p.journal.record(ctx, entry{receipt: &receipt})
-	}
 }
 
 // sample returns the record for an offer's spot check: one that the peer has signed for, and a bundle if there is one. It returns nil if none is due.

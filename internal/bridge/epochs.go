@@ -2,17 +2,43 @@ package bridge
 
 import (
 	"context"
+	"sync"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
+	"github.com/larchain/tracewell/internal/base/recent"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/census"
 )
 
-// epochItem returns the item of a closed epoch that the bridge's log keeps.
-func (b *Bridge) epochItem(ctx context.Context, epoch uint64) (item.Item, error) {
-	hashes, err := b.log.HeaderHashes(ctx, epoch*history.EpochSize, history.EpochSize)
-	return item.NewEpoch(epoch, hashes), err
+// epochs has the header hashes of the last few closed epochs that were read. A slice reads
+// every epoch of the chain for a few locators, so the log must not keep them. It is safe for concurrent use.
+type epochs struct {
+	log *history.Log
+
+	mu     sync.Mutex
+	recent *recent.Map[uint64, history.Epoch]
+}
+
+func newEpochs(log *history.Log) *epochs {
+	return &epochs{log: log, recent: recent.New[uint64, history.Epoch](2 * maxTurns)}
+}
+
+// of returns the epoch of a final block.
+func (x *epochs) of(ctx context.Context, from history.Feed, block uint64) (history.Epoch, error) {
+	index := block / history.EpochSize
+	x.mu.Lock()
+	e, ok := x.recent.Get(index)
+	if x.mu.Unlock(); ok {
+		return e, nil
+	}
+	e, err := x.log.ReadEpoch(ctx, from, block)
+	if err == nil && len(e.Hashes()) == history.EpochSize {
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		x.recent.Put(index, e)
+	}
+	return e, err
 }
 
 // epochsDue returns blocks whose epochs' items a census should find, if they end one. A bridge that follows the chain answers

@@ -17,17 +17,17 @@ import (
 )
 
 func TestNoFlippedBitInProgressCountsABlock(t *testing.T) {
-	p := Progress{Version: progressVersion, Network: "n", Final: 30, Stored: blockset.Of(blockset.Through(1, 12), blockset.Through(15, 15)), Settled: blockset.Of(blockset.Through(1, 10))}
-	sealed, _ := p.encode()
-	released, _ := json.Marshal(savedProgress{p.Version, p.Network, p.Final, toRuns(p.Stored), toRuns(p.Settled), nil})
+	p := Progress{Network: "n", Final: 30, Stored: blockset.Of(blockset.Through(1, 12), blockset.Through(15, 15)), Settled: blockset.Of(blockset.Through(1, 10))}
+	sealed, _ := p.Encode()
+	released, _ := json.Marshal(savedProgress{Version: 1, Network: p.Network, Final: p.Final, Stored: toRuns(p.Stored), Settled: toRuns(p.Settled)})
 	for _, text := range [][]byte{sealed, append(released, '\n')} {
-		if got, err := parseProgress(text); err != nil || !slices.Equal(got.Settled, p.Settled) {
+		if got, err := ParseProgress(text); err != nil || !slices.Equal(got.Settled, p.Settled) {
 			t.Fatalf("%s reads as %+v: %v", text, got, err)
 		}
 		for bit := range 8 * len(text) {
 			damaged := slices.Clone(text)
 			damaged[bit/8] ^= 1 << (bit % 8)
-			got, err := parseProgress(damaged)
+			got, err := ParseProgress(damaged)
 			if !p.Stored.Covers(got.Stored) || !p.Stored.Covers(got.Settled) || got.Final > p.Final || bytes.Equal(text, sealed) && !errors.Is(err, errDamaged) {
 				t.Errorf("%s reads as %+v: %v", damaged, got, err)
 			}
@@ -59,15 +59,18 @@ func TestOldestReceiptsMakeWay(t *testing.T) {
 
 func FuzzFolder(f *testing.F) {
 	f.Add([]byte(`{"version":1,"final":9,"stored":[[1,3],[5,9]],"settled":[]}`))
+	slice, _ := Progress{Slice: Slice{1, 3}, Runs: []Run{{blockset.Through(1, 3), 1, 20, 50}}}.Encode()
+	f.Add(slice)
 	unsigned := admit.Receipt{Keys: []item.Key{item.BundleKey(1)}}
 	copy(unsigned.Signer[:], ed25519.NewKeyFromSeed(make([]byte, 32))[32:])
 	unsigned.Holder.ID = unsigned.Signer.ID()
 	f.Add(codec.AppendBytes([]byte{byte(admit.Flat)}, unsigned.Append(nil)))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if p, err := parseProgress(data); err == nil {
-			p.Stored.Add(blockset.One(4))
-			text, _ := p.encode()
-			if again, err := parseProgress(text); err != nil || !again.equal(p) {
+		if p, err := ParseProgress(data); err == nil {
+			p.place(Run{Blocks: blockset.One(4)})
+			p.joinRuns()
+			text, _ := p.Encode()
+			if again, err := ParseProgress(text); err != nil || !again.equal(p) {
 				t.Fatalf("%s does not read back: %v", text, err)
 			}
 		}

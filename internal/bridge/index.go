@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"runtime"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -39,8 +39,7 @@ func (c *Config) indexRange(last uint64) blockset.Range { return expected.Indexe
 // publishIndex places the pages of each table once it is signed, and the tiles, until ctx ends. It also places what a census has missed, epochs too.
 func (b *Bridge) publishIndex(ctx context.Context) error {
 	older, tip := newLane(b, backfill, indexShare), newLane(b, urgent, indexTipShare)
-	older.shuffles = b.shuffler != nil
-	backlog := newBacklog()
+	backlog := b.newBacklog(nil)
 	tasks, placing := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
 		for ctx := placing; ; {
@@ -57,7 +56,7 @@ func (b *Bridge) publishIndex(ctx context.Context) error {
 			}
 		}
 	})
-	if b.cfg.Index != nil {
+	if b.cfg.hasIndex() {
 		tasks.Go(func() error { return b.followIndex(placing, tip, backlog) })
 	}
 	return b.outliveIndex(ctx, tasks.Wait())
@@ -75,20 +74,25 @@ func (b *Bridge) outliveIndex(ctx context.Context, err error) error {
 	return nil
 }
 
-// persistIndex is [Bridge.persist] for the index. A bridge that follows the chain also waits for a source that has none.
-func (b *Bridge) persistIndex(ctx context.Context, call func(context.Context) error) error {
-	return b.persist(ctx, "read the index", func(ctx context.Context) error {
+// persistIndex repeats a call to a source that has a block, until it works or ctx ends. Nothing that is wrong with the index
+// is a reason to stop storing blocks. A bridge that follows the chain also waits for a source that has none.
+func (b *Bridge) persistIndex(ctx context.Context, block uint64, call func(*source) error) error {
+	r := retry{Bridge: b}
+	defer r.clear()
+	for {
+		began := time.Now()
 		b.reads.Add(1)
-		defer b.reads.Add(-1)
-		switch err := call(ctx); {
-		case err == nil:
-			return nil
-		case errors.Is(err, index.ErrNone) && b.cfg.To != 0:
-			return fatal{err}
-		default:
-			return errors.New(err.Error()) // nothing that is wrong with the index is a reason to stop storing blocks
+		err := b.withSource(ctx, blockset.One(max(block, 1)), call)
+		if b.reads.Add(-1); err == nil || ctx.Err() != nil {
+			return ctx.Err()
+		} else if errors.Is(err, index.ErrNone) && b.cfg.To != 0 {
+			return err
 		}
-	})
+		_ = r.failed("read the index", began, errors.New(err.Error())) // as text, it is not fatal
+		if err := beat.Sleep(ctx, r.pause); err != nil {
+			return err
+		}
+	}
 }
 
 // followIndex publishes the newest blocks' pages, and leaves the others in a backlog.
@@ -113,7 +117,7 @@ func (b *Bridge) followIndex(ctx context.Context, tip *lane, older *backlog) err
 			}
 			older.add(due.Minus(newest))
 			if len(newest) > 0 {
-				if err := tip.dispatch(ctx, tip.loadIndex(ctx, tip.indexJobs(ctx, newest.Values()))); err != nil {
+				if err := tip.dispatch(ctx, tip.loadIndex(ctx, tip.indexJobs(ctx, newBacklog(1, newest).drain))); err != nil {
 					return err
 				}
 			}
@@ -130,8 +134,8 @@ func (b *Bridge) followIndex(ctx context.Context, tip *lane, older *backlog) err
 
 // indexSize returns the number of first blocks whose tables are signed. For a bridge that follows the chain, no index is an empty one.
 func (b *Bridge) indexSize(ctx context.Context) (size uint64, err error) {
-	err = b.persistIndex(ctx, func(ctx context.Context) (err error) {
-		if size, err = b.cfg.Index.IndexSize(ctx); errors.Is(err, index.ErrNone) && b.cfg.To == 0 {
+	err = b.persistIndex(ctx, b.last(), func(s *source) (err error) {
+		if size, err = s.Index.IndexSize(ctx); errors.Is(err, index.ErrNone) && b.cfg.To == 0 {
 			return nil
 		} else if err == nil {
 			b.sawIndex.Store(true)
@@ -143,21 +147,26 @@ func (b *Bridge) indexSize(ctx context.Context) (size uint64, err error) {
 
 // An indexJob is one page, tile or epoch to place.
 type indexJob struct {
-	loaded
-	key item.Key
+	block uint64
+	key   item.Key
+	group *group
 }
 
-// indexJobs yields the items of the index that some blocks prove.
-func (l *lane) indexJobs(ctx context.Context, blocks iter.Seq[uint64]) iter.Seq[indexJob] {
+// indexJobs yields the slice's items of the index that some blocks prove.
+func (l *lane) indexJobs(ctx context.Context, runs iter.Seq[blockset.Range]) iter.Seq[indexJob] {
 	return func(yield func(indexJob) bool) {
-		for block := range blocks {
-			count := 0
-			for range index.KeysOf(block) {
-				count++
+		for run := range runs {
+			var jobs []indexJob
+			for block := run.From; block < run.To; block++ {
+				for key := range index.KeysOf(block) {
+					if l.owns(key) {
+						jobs = append(jobs, indexJob{block: block, key: key})
+					}
+				}
 			}
-			all := newGroup(count, l.room, func() {}, func() { l.journal.record(ctx, entry{indexed: &block}) })
-			for key := range index.KeysOf(block) {
-				if !yield(indexJob{loaded{number: block, group: all}, key}) {
+			all := l.newGroup(len(jobs), func() { l.journal.record(ctx, entry{indexStored: run}) }, func() { l.journal.record(ctx, entry{indexed: run}) })
+			for _, j := range jobs {
+				if j.group = all; !yield(j) {
 					return
 				}
 			}
@@ -170,7 +179,7 @@ func (l *lane) lostJobs(lost expected.Set) iter.Seq[indexJob] {
 	l.cfg.Logger.Warn("publishing pages, tiles or epochs that the peers lack", "items", lost.Len())
 	return func(yield func(indexJob) bool) {
 		for block, key := range lost.Items() {
-			if !yield(indexJob{loaded{number: block, group: newGroup(1, l.room, func() {}, func() {})}, key}) {
+			if !yield(indexJob{block, key, l.newGroup(1, func() {}, func() {})}) {
 				return
 			}
 		}
@@ -190,36 +199,31 @@ func (b *Bridge) restoreIndex(lost expected.Set) {
 
 // loadIndex yields items one at a time, since a large table would not fit in memory.
 func (l *lane) loadIndex(ctx context.Context, jobs iter.Seq[indexJob]) iter.Seq[loaded] {
-	return pipeline.Map(ctx, jobs, min(2*runtime.GOMAXPROCS(0), 32), func(ctx context.Context, j indexJob) loaded {
-		j.err = l.persistIndex(ctx, func(ctx context.Context) error {
-			it, header, err := l.readIndex(ctx, j.number, j.key)
-			if err == nil {
-				j.items = []held{{record: it.Pack(header.Stub(), l.packer.pack)}}
-			}
+	return pipeline.Map(ctx, jobs, readers(), func(ctx context.Context, j indexJob) loaded {
+		next := loaded{group: j.group}
+		next.err = l.persistIndex(ctx, j.block, func(s *source) (err error) {
+			next.items, err = l.readIndex(ctx, s, j.block, j.key)
 			return err
 		})
-		return j.loaded
+		return next
 	})
 }
 
-// readIndex asks the source for a page, a tile or an epoch once, and verifies it.
-func (b *Bridge) readIndex(ctx context.Context, block uint64, key item.Key) (it item.Item, header history.Proven, err error) {
-	if err = b.log.Fill(ctx, b.cfg.Source, block/history.EpochSize); err != nil {
-		return it, header, err
-	}
-	if header, err = b.log.Header(block); err != nil {
-		return it, header, err
-	}
-	if key.Kind == item.Epoch {
-		it, err = b.epochItem(ctx, block/history.EpochSize)
-		return it, header, err
-	}
-	if it, err = b.cfg.Index.IndexItem(ctx, key); err != nil {
-		return it, header, err
-	}
-	verified, err := item.Verify(b.cfg.Verifier, key, header, it.Parts)
+// readIndex asks a source for a page, a tile or an epoch once, and verifies it.
+func (b *Bridge) readIndex(ctx context.Context, from *source, block uint64, key item.Key) ([]held, error) {
+	epoch, err := b.epochs.of(ctx, from.Source, block)
 	if err != nil {
-		return it, header, fmt.Errorf("the source gave a wrong %v: %w", key, err)
+		return nil, err
 	}
-	return verified.Item(), header, nil
+	var it item.Item
+	if key.Kind == item.Epoch {
+		it = item.NewEpoch(block/history.EpochSize, epoch.Hashes())
+	} else if it, err = from.Index.IndexItem(ctx, key); err != nil {
+		return nil, err
+	} else if verified, err := item.Verify(b.cfg.Verifier, key, epoch.Header(block), it.Parts); err != nil {
+		return nil, fmt.Errorf("the source gave a wrong %v: %w", key, err)
+	} else {
+		it = verified.Item()
+	}
+	return []held{{record: it.Pack(epoch.Header(block).Stub(), b.packer.pack)}}, nil
 }

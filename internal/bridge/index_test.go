@@ -3,7 +3,6 @@ package bridge_test
 import (
 	"context"
 	"errors"
-	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -64,8 +63,8 @@ func (n *network) wantIndex(what string, at hostsByKey) {
 func TestAStoredChainGainsTheIndexWithNoBlockOfferedAgain(t *testing.T) {
 	simulate(t, layout{peers: 16, blocks: 70, index: true}, func(t *testing.T, n *network) {
 		folder, source := disktest.NewMem(), n.watchIndex()
-		n.await([]*run{n.bridge(bridge.Config{FS: folder, To: 70})}, time.Minute)
-		second := n.bridge(bridge.Config{FS: folder, To: 70, Index: source})
+		n.await([]*run{n.bridge(setup{FS: folder, To: 70})}, time.Minute)
+		second := n.bridge(setup{FS: folder, To: 70, Index: source})
 		n.await([]*run{second}, time.Minute)
 		n.wantIndex("copies", n.copies())
 		n.wantIndex("saved receipts", n.savedReceipts(folder))
@@ -80,21 +79,18 @@ func TestAStoredChainGainsTheIndexWithNoBlockOfferedAgain(t *testing.T) {
 			t.Errorf("a census finds %d items of the index, and %d failing peers", c.IndexItems, c.Failing)
 		}
 		clear(source.reads)
-		if n.await([]*run{n.bridge(bridge.Config{FS: folder, To: 70, Index: source})}, time.Minute); len(source.reads) > 0 {
+		if n.await([]*run{n.bridge(setup{FS: folder, To: 70, Index: source})}, time.Minute); len(source.reads) > 0 {
 			t.Errorf("a third run read %d items again", len(source.reads))
 		}
 	})
 }
 
-func TestPartnersPlaceEachPageOnce(t *testing.T) {
-	const partners, each = 4, 33
+func TestSlicesPlaceEachPageOnce(t *testing.T) {
+	const count, each = 4, 33
 	liars := []workload.Behaviour{workload.Forget, workload.Stall, workload.Junk, workload.Deny}
-	simulate(t, layout{peers: 32, blocks: partners * each, index: true, behaviours: liars}, func(t *testing.T, n *network) {
-		addrs, source := []netip.AddrPort{bridgeAddr(1), bridgeAddr(2), bridgeAddr(3), bridgeAddr(4)}, n.watchIndex()
-		var runs []*run
-		for i := range uint64(partners) {
-			runs = append(runs, n.bridge(bridge.Config{From: i*each + 1, To: (i + 1) * each, Partners: addrs, Self: int(i), Index: source}))
-		}
+	simulate(t, layout{peers: 32, blocks: count * each, index: true, behaviours: liars}, func(t *testing.T, n *network) {
+		source := n.watchIndex()
+		runs := n.slices(count, setup{Index: source})
 		n.await(runs, 3*time.Minute)
 		n.wantIndex("honest copies", n.copies())
 		for key, reads := range source.reads {
@@ -109,7 +105,7 @@ func TestBlocksAreStoredWhileTheSourcesIndexIsWrong(t *testing.T) {
 	simulate(t, layout{peers: 12, blocks: 60, index: true}, func(t *testing.T, n *network) {
 		source := n.watchIndex()
 		source.spoiled.Store(true)
-		r := n.bridge(bridge.Config{Index: source})
+		r := n.bridge(setup{Index: source})
 		grow := func() uint64 {
 			if err := n.archive.Mine(5); err != nil {
 				t.Fatal(err)
@@ -134,7 +130,7 @@ func TestBlocksAreStoredWhileTheSourcesIndexIsWrong(t *testing.T) {
 
 func TestABridgeEndsIfItsSourceHasNoIndex(t *testing.T) {
 	simulate(t, layout{peers: 9, blocks: 5}, func(t *testing.T, n *network) {
-		r := n.bridge(bridge.Config{To: 5, Index: n.archive})
+		r := n.bridge(setup{To: 5, Index: n.archive})
 		if n.await([]*run{r}, time.Minute); len(r.Progress().Indexed) > 0 {
 			t.Errorf("the progress is %+v", r.Progress())
 		}
@@ -144,7 +140,7 @@ func TestABridgeEndsIfItsSourceHasNoIndex(t *testing.T) {
 func TestLostPagesAndTilesArePlacedAgain(t *testing.T) {
 	simulate(t, layout{peers: 12, blocks: 70, index: true}, func(t *testing.T, n *network) {
 		source := n.watchIndex()
-		n.bridge(bridge.Config{Index: source})
+		n.bridge(setup{Index: source})
 		time.Sleep(3 * time.Minute)
 		for i := range n.peers {
 			n.stopPeer(i)
@@ -184,8 +180,8 @@ func (r resigned) IndexItem(ctx context.Context, key item.Key) (item.Item, error
 func TestPagesWithOtherSignersPassSpotChecks(t *testing.T) {
 	simulate(t, layout{peers: 9, blocks: 70, index: true, attesters: historytest.Attesters(4)}, func(_ *testing.T, n *network) {
 		folder := disktest.NewMem()
-		n.await([]*run{n.bridge(bridge.Config{FS: folder, To: 70}), n.bridge(bridge.Config{From: 2, To: 70, Index: n.archive})}, time.Minute)
-		again := n.bridge(bridge.Config{FS: folder, From: 2, To: 70, Index: resigned{n.archive, must(indexdisk.Inspect(n.indexDisk))}})
+		n.await([]*run{n.bridge(setup{FS: folder, To: 70}), n.bridge(setup{From: 2, To: 70, Index: n.archive})}, time.Minute)
+		again := n.bridge(setup{FS: folder, From: 2, To: 70, Index: resigned{n.archive, must(indexdisk.Inspect(n.indexDisk))}})
 		n.await([]*run{again}, 10*time.Second)
 		if hosts := again.receipts[index.PageID{Table: index.Table{Number: 9}}.Key()]; len(hosts) < item.Copies {
 			n.tb.Errorf("a page has receipts from %d hosts", len(hosts))
@@ -211,7 +207,7 @@ func (f *failingIndex) IndexItem(ctx context.Context, key item.Key) (item.Item, 
 
 func TestABackfillFailsOnceItsBlocksAreSettledIfTheSourceGivesUpItsIndex(t *testing.T) {
 	simulate(t, layout{peers: 9, blocks: 10, index: true}, func(t *testing.T, n *network) {
-		r := n.bridge(bridge.Config{To: 10, Index: &failingIndex{IndexSource: n.archive, err: index.ErrNone}})
+		r := n.bridge(setup{To: 10, Index: &failingIndex{IndexSource: n.archive, err: index.ErrNone}})
 		if err := r.wait(time.Minute); err == nil || !strings.Contains(err.Error(), "no longer keeps an index") || !r.Progress().Settled.Covers(n.all()) {
 			t.Errorf("%v, at %+v", err, r.Progress())
 		}
@@ -221,7 +217,7 @@ func TestABackfillFailsOnceItsBlocksAreSettledIfTheSourceGivesUpItsIndex(t *test
 func TestHealthSaysThatTheSourceFailsThoughOnlyTheIndexIsLeft(t *testing.T) {
 	simulate(t, layout{peers: 9, blocks: 10, index: true}, func(t *testing.T, n *network) {
 		source := &failingIndex{IndexSource: n.archive, err: errors.New("connection refused")}
-		r := n.bridge(bridge.Config{To: 10, Index: source})
+		r := n.bridge(setup{To: 10, Index: source})
 		if time.Sleep(45 * time.Second); r.Status().State != bridge.NoSource {
 			t.Errorf("%+v", r.Status())
 		}
@@ -237,7 +233,7 @@ func (unsignedIndex) IndexSize(context.Context) (uint64, error) { return 0, nil 
 
 func TestHealthSaysThatTheIndexStandsStill(t *testing.T) {
 	simulate(t, layout{peers: 5, blocks: 3}, func(t *testing.T, n *network) {
-		r := n.bridge(bridge.Config{To: 3, Index: unsignedIndex{}})
+		r := n.bridge(setup{To: 3, Index: unsignedIndex{}})
 		time.Sleep(29 * time.Minute)
 		if line, well := r.Status().Health(); !well {
 			t.Error(line)

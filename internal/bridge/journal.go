@@ -23,9 +23,10 @@ const (
 
 // An entry is one thing to record. Exactly one field is set.
 type entry struct {
-	receipt                *admit.Receipt
-	stored, settled, final uint64
-	indexed                *uint64
+	receipt                       *admit.Receipt
+	placed                        []Run
+	settled, indexStored, indexed blockset.Range
+	final                         uint64
 	// noIndex says that the source has no index to wait for.
 	noIndex bool
 }
@@ -38,29 +39,35 @@ type journal struct {
 	receipts receiptLog
 	entries  chan entry
 	durable  atomic.Pointer[Progress]
-	// complete is closed once the bridge's whole range is settled.
-	complete chan struct{}
-	noIndex  atomic.Bool
+	// stored and settled are closed once the bridge's whole range is, with its index.
+	stored, settled chan struct{}
+	// indexStored says that the range's pages and tiles are. Only run touches the others.
+	indexStored atomic.Bool
+	pagesStored blockset.Set
+	noIndex     bool
 }
 
 func openJournal(cfg *Config, v *vitals) (*journal, error) {
 	text, err := disk.ReadFile(cfg.FS, progressFile)
 	var p Progress
 	if err == nil {
-		p, err = parseProgress(text)
+		p, err = ParseProgress(text)
 	}
 	switch network := cfg.Root.Network(); {
 	case errors.Is(err, errDamaged):
 		cfg.Logger.Warn("offering every block again", "why", err)
 		fallthrough
 	case errors.Is(err, fs.ErrNotExist):
-		p = Progress{Version: progressVersion, Network: network}
+		p = Progress{Network: network, Slice: cfg.Slice}
 	case err != nil:
 		return nil, err
 	case p.Network != network:
 		return nil, fmt.Errorf("the folder is for %q, and the root file for %q; give this network a folder of its own", p.Network, network)
+	case p.Slice != cfg.Slice:
+		return nil, fmt.Errorf("the folder is for slice %v; give slice %v a folder of its own", p.Slice, cfg.Slice)
 	}
-	j := &journal{cfg: cfg, vitals: v, receipts: receiptLog{fsys: cfg.FS, form: cfg.form()}, entries: make(chan entry, maxEntries), complete: make(chan struct{})}
+	j := &journal{cfg: cfg, vitals: v, receipts: receiptLog{fsys: cfg.FS}, entries: make(chan entry, maxEntries)}
+	j.stored, j.settled = make(chan struct{}), make(chan struct{})
 	j.durable.Store(&p)
 	return j, nil
 }
@@ -82,9 +89,18 @@ func (j *journal) run(ctx context.Context) error {
 		waiting []entry
 		due     <-chan time.Time
 	)
-	for complete := sync.OnceFunc(func() { close(j.complete) }); ctx.Err() == nil; {
-		if j.finished() {
-			complete()
+	stored, settled := sync.OnceFunc(func() { close(j.stored) }), sync.OnceFunc(func() { close(j.settled) })
+	for changed := true; ctx.Err() == nil; changed = len(waiting) == 0 {
+		if p := j.durable.Load(); changed && j.cfg.To != 0 {
+			blocks, pages := blockset.Of(blockset.Through(j.cfg.From, j.cfg.To)), blockset.Of(j.cfg.indexRange(j.cfg.To))
+			j.indexStored.Store(p.Indexed.Union(j.pagesStored).Covers(pages))
+			unindexed := !j.cfg.hasIndex() || j.noIndex
+			if p.Placed.Covers(blocks) && (unindexed || j.indexStored.Load()) {
+				stored()
+			}
+			if p.Settled.Covers(blocks) && (unindexed || p.Indexed.Covers(pages)) {
+				settled()
+			}
 		}
 		select {
 		case e := <-j.entries:
@@ -105,32 +121,39 @@ func (j *journal) run(ctx context.Context) error {
 	return nil
 }
 
-func (j *journal) finished() bool {
-	p := j.durable.Load()
-	indexed := j.cfg.Index == nil || j.noIndex.Load() || p.Indexed.Covers(blockset.Of(j.cfg.indexRange(j.cfg.To)))
-	return j.cfg.To != 0 && indexed && p.Settled.Covers(blockset.Of(blockset.Through(j.cfg.From, j.cfg.To)))
+// awaitEnd returns once the range is settled, or has been stored for a [settleTime].
+func (j *journal) awaitEnd(ctx context.Context) error {
+	select {
+	case <-j.stored:
+	case <-ctx.Done():
+	}
+	select {
+	case <-j.settled:
+	case <-time.After(settleTime):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
 }
 
 func (j *journal) flush(entries []entry) error {
 	var (
 		p        = j.durable.Load().clone()
 		receipts []admit.Receipt
-		stored   []uint64
+		placed   []Run
 	)
 	for _, e := range entries {
-		switch {
-		case e.receipt != nil:
+		if e.receipt != nil {
 			receipts = append(receipts, *e.receipt)
-		case e.stored != 0 && !p.Stored.Has(e.stored):
-			p.Stored.Add(blockset.One(e.stored))
-			stored = append(stored, e.stored)
-		case e.settled != 0:
-			p.Settled.Add(blockset.One(e.settled))
-		case e.indexed != nil:
-			p.Indexed.Add(blockset.One(*e.indexed))
-		case e.noIndex:
-			j.noIndex.Store(true)
 		}
+		for _, run := range e.placed {
+			if p.place(run) {
+				placed = append(placed, run)
+			}
+		}
+		p.Settled.Add(e.settled)
+		p.Indexed.Add(e.indexed)
+		j.pagesStored.Add(e.indexStored)
+		j.noIndex = j.noIndex || e.noIndex
 		p.Final = max(p.Final, e.final)
 	}
 	if err := j.receipts.write(receipts); err != nil {
@@ -143,7 +166,8 @@ func (j *journal) flush(entries []entry) error {
 	if p.equal(*j.durable.Load()) {
 		return nil
 	}
-	text, err := p.encode()
+	p.joinRuns()
+	text, err := p.Encode()
 	if err == nil {
 		err = disk.Replace(j.cfg.FS, progressFile, text)
 	}
@@ -161,12 +185,15 @@ func (j *journal) flush(entries []entry) error {
 		if p.Final > before.Final {
 			v.finalAt = now
 		}
-		if len(stored) > 0 {
+		if len(placed) > 0 {
 			v.storedAt = now
 		}
 	})
-	for _, block := range stored {
-		j.cfg.OnStored(block)
+	for _, run := range placed {
+		j.cfg.OnPlaced(run)
+		for block := run.Blocks.From; block < run.Blocks.To && p.Slice.whole(); block++ {
+			j.cfg.OnStored(block)
+		}
 	}
 	return nil
 }

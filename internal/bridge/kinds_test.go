@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
-	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
@@ -52,7 +51,7 @@ func TestNewBlocksReachPeersThatCannotTakeTheIndex(t *testing.T) {
 		}
 	}
 	simulate(t, layout{peers: 10, blocks: 20, index: true, amend: earlier}, func(t *testing.T, n *network) {
-		r := n.bridge(bridge.Config{Index: n.archive})
+		r := n.bridge(setup{Index: n.archive})
 		for range 6 {
 			time.Sleep(15 * time.Second)
 			if err := n.archive.Mine(2); err != nil {
@@ -86,7 +85,7 @@ func TestAnEpochsLastBlockWaitsForFivePeersThatKnowEpochs(t *testing.T) {
 		return transport.Response{}, err == nil && q.Key.Kind == item.Epoch && peer >= int(upgraded.Load())
 	})
 	simulate(t, layout{peers: item.Copies, blocks: last + 1, blockScale: 0.01, amend: earlier}, func(t *testing.T, n *network) {
-		r := n.bridge(bridge.Config{From: last - 1, To: last + 1})
+		r := n.bridge(setup{From: last - 1, To: last + 1})
 		time.Sleep(time.Minute)
 		if s := r.Status(); s.Stored != 2 || r.Progress().Stored.Has(last) || !strings.Contains(s.Advice, "4 must be upgraded") {
 			t.Errorf("the bridge says %+v", s)

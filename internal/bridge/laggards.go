@@ -17,7 +17,7 @@ func (pl *planner) markLaggards() {
 	}
 	var (
 		atWork []*peer
-		others int // an owner has dealings with few of the table's peers
+		others int // a slice has dealings with few of the table's peers
 	)
 	for _, p := range pl.listing {
 		if !p.idleAt(backfill) && p.standing == working {

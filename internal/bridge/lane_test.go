@@ -34,7 +34,7 @@ func TestTheLargestBlocksAreReadOneAtATime(t *testing.T) {
 	const blocks = 6
 	simulate(t, layout{peers: 8, blocks: blocks, blockScale: 0.02}, func(t *testing.T, n *network) {
 		source := &hugeSource{Source: n.archive}
-		r := n.bridge(bridge.Config{To: blocks, Source: source})
+		r := n.bridge(setup{To: blocks, Source: source})
 		time.Sleep(time.Minute)
 		if stored := r.Progress().Stored; stored.Len() != blocks || source.overlaps.Load() > 0 {
 			t.Errorf("it has stored %v, and %d reads overlapped", stored, source.overlaps.Load())

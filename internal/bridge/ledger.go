@@ -21,19 +21,19 @@ func newLedger(sharding item.Sharding) *ledger {
 	return &ledger{sharding: sharding, locators: map[item.Shard]int{}}
 }
 
-// note counts a block's locators, unless it has before. A nil ledger counts nothing.
-func (l *ledger) note(block uint64, locators []item.Item) {
+// note counts the locators of some blocks, unless it has before. A nil ledger counts nothing.
+func (l *ledger) note(blocks blockset.Range, locators []item.Item) {
 	if l == nil {
 		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.blocks.Has(block) {
-		l.blocks.Add(blockset.One(block))
-		for _, it := range locators {
+	for _, it := range locators {
+		if !l.blocks.Has(it.Block) {
 			l.locators[l.sharding.Of(it.Key)]++
 		}
 	}
+	l.blocks.Add(blocks)
 }
 
 // count returns a shard's locators, and whether those are all that some blocks have there.

@@ -80,7 +80,7 @@ func TestALongBlockTakesLittleMoreThanFiveCopiesOfASlowUplink(t *testing.T) {
 			model := thinUplink{netsim.Uniform{Path: netsim.Path{Delay: 10 * time.Millisecond}}, 1, up}
 			simulate(t, layout{peers: 12, blocks: 1, model: model}, func(t *testing.T, n *network) {
 				block, fiveCopies := n.mineLong(size), 5*8*size*time.Second/time.Duration(up)
-				r, began := n.bridge(bridge.Config{From: block}), time.Now()
+				r, began := n.bridge(setup{From: block}), time.Now()
 				others := n.mineEvery(r, 12*time.Second, func() bool {
 					return r.Progress().Stored.Has(block) || time.Since(began) > 3*fiveCopies
 				})
@@ -99,7 +99,7 @@ func TestALongBlockIsStoredOverAnUplinkOfUnderAMegabit(t *testing.T) {
 	model := thinUplink{netsim.Uniform{Path: netsim.Path{Delay: 10 * time.Millisecond}}, 1, up}
 	simulate(t, layout{peers: 12, blocks: 1, model: model}, func(t *testing.T, n *network) {
 		block, patience := n.mineLong(size), 2*5*8*size*time.Second/time.Duration(up)
-		r, began := n.bridge(bridge.Config{From: block}), time.Now()
+		r, began := n.bridge(setup{From: block}), time.Now()
 		n.mineEvery(r, 24*time.Second, func() bool { return r.Progress().Stored.Has(block) || time.Since(began) > patience })
 		if !r.Progress().Stored.Has(block) {
 			t.Errorf("it is not stored in the time of 10 copies, %v: %+v", patience, r.Status())
@@ -111,7 +111,7 @@ func TestSlowPeersStoreALongBlockAndLaterOnesMeanwhile(t *testing.T) {
 	const size, limit = 2_300_000, 100_000 / 8
 	simulate(t, layout{peers: 6, blocks: 1, blockScale: 0.02, configure: func(_ int, cfg *peer.Config) { cfg.DownloadLimit = limit }}, func(t *testing.T, n *network) {
 		block, oneCopy := n.mineLong(size), size*time.Second/limit
-		r, began := n.bridge(bridge.Config{From: block}), time.Now()
+		r, began := n.bridge(setup{From: block}), time.Now()
 		others := n.mineEvery(r, 30*time.Second, func() bool {
 			s := r.Status()
 			if waited := time.Since(began); waited > 80*time.Second && waited < oneCopy && s.State != bridge.Slow {
@@ -166,7 +166,7 @@ func backfillPast(t *testing.T, slow int) {
 	const blocks, patience = 700, 10 * time.Minute
 	const longestPause = 20 // seconds: the whole of the control takes about that
 	simulate(t, thinLines(layout{peers: 12, blocks: blocks, blockScale: 0.5, shardBits: 4}, slow, 3*netsim.Mbit/10), func(t *testing.T, n *network) {
-		r, began, worst := n.bridge(bridge.Config{To: blocks}), time.Now(), bridge.Status{}
+		r, began, worst := n.bridge(setup{To: blocks}), time.Now(), bridge.Status{}
 		for len(r.stored()) < blocks && time.Since(began) < patience {
 			time.Sleep(time.Second)
 			if s := r.Status(); s.StoredAge > worst.StoredAge {
@@ -188,7 +188,7 @@ func TestALongBlockIsStoredOnPeersWithSlowLines(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, thinLines(layout{peers: 6, blocks: 1, blockScale: 0.3, shardBits: 3}, slow, rate), func(t *testing.T, n *network) {
 				block, oneCopy := n.mineLong(size), 8*size*time.Second/time.Duration(rate)
-				r, began := n.bridge(bridge.Config{From: block}), time.Now()
+				r, began := n.bridge(setup{From: block}), time.Now()
 				r.until(t, block, 3*oneCopy)
 				t.Logf("it took %v, where a slow line needs %v", time.Since(began), oneCopy)
 			})
@@ -233,7 +233,7 @@ func TestAPeerThatNeverFetchesIsWaitedForOnlyIfNoneCanStandIn(t *testing.T) {
 func TestAPeerThatFetchesAgainGetsNewBlocks(t *testing.T) {
 	var mended atomic.Bool
 	simulate(t, unfetching(item.Copies+1, &mended), func(t *testing.T, n *network) {
-		r, began := n.bridge(bridge.Config{}), time.Now()
+		r, began := n.bridge(setup{}), time.Now()
 		time.AfterFunc(time.Minute, func() { mended.Store(true) })
 		n.mineEvery(r, 10*time.Second, func() bool { return time.Since(began) > 2*time.Minute })
 		r.stop()
@@ -251,7 +251,7 @@ func eightHosts() layout {
 // storeAndThenSettle wants all blocks stored while a peer is slow, and settled only once it has been sped up.
 func (n *network) storeAndThenSettle(slowFor time.Duration, speedUp func()) {
 	last := uint64(n.blocks)
-	r := n.bridge(bridge.Config{To: last})
+	r := n.bridge(setup{To: last})
 	if time.Sleep(slowFor); len(r.stored()) < n.blocks || r.Progress().Settled.Within(blockset.Through(1, last)).Len() == last {
 		n.tb.Fatalf("after %v: %+v", slowFor, r.Progress())
 	}

@@ -31,12 +31,6 @@ type lot struct {
 	direct bool
 	// patient says that no unstored block waits for its memory.
 	patient bool
-	// stray says that it lies outside this bridge's part of the key space, and counted that its groups know it as stored.
-	stray, counted bool
-	// owned says that this bridge places it as its owner.
-	owned bool
-	// vetting is the one field that those who deliver it may change.
-	vetting vetting
 
 	placings        []placing
 	stored, settled bool
@@ -44,11 +38,8 @@ type lot struct {
 	quorum *quorum
 	// letGo says that it is settled only for the planner: a slow peer still lacks it.
 	letGo bool
-	// promised says that its receipts and open offers make a quorum, and as many hosts as are wanted.
+	// promised says that its receipts and open offers make a quorum.
 	promised bool
-	// wanted is on how many hosts some parcels' builders need it, beyond the receipts that they have had.
-	wanted   int
-	wantedBy []*delivery
 	// misses counts its offers that got no answer.
 	misses int
 	// short is when it ran out of peers to try, and parked says that it waits to be planned again.
@@ -98,11 +89,7 @@ func (l *lot) awaitsCore(now time.Time) bool {
 
 func (l *lot) awaits(at placing, now time.Time) bool {
 	p := at.peer
-	excused := !p.behind.IsZero()
-	if l.owned {
-		excused = p.trails && p.excused
-	}
-	soon := at.pending() && p.prompt() && !excused && !p.lags(now)
+	soon := at.pending() && p.prompt() && p.behind.IsZero() && !p.lags(now)
 	return soon && l.resort == crowdsPassed && l.inCore(p)
 }
 
@@ -119,8 +106,6 @@ func (l *lot) fansOut() bool { return !l.direct && l.size <= admit.BatchBytes }
 type placing struct {
 	peer  *peer
 	stage stage
-	// batch has the peer's receipt, once it has signed.
-	batch *admit.Cutter
 	// lapses is the peer's count when it signed. Its next lapse voids the receipt.
 	lapses int
 }
@@ -175,9 +160,9 @@ func (l *lot) markStale() {
 	}
 }
 
-func (l *lot) sign(p *peer, batch *admit.Cutter) {
+func (l *lot) sign(p *peer) {
 	l.move(p, sound)
-	l.placings[l.find(p)] = placing{p, sound, batch, p.lapses}
+	l.placings[l.find(p)] = placing{p, sound, p.lapses}
 	l.noteSigners()
 }
 

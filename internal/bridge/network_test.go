@@ -81,7 +81,8 @@ type network struct {
 	peers   []*peer.Peer
 	disks   []*disktest.Mem
 	bridges int
-	logger  *slog.Logger // if not nil, is that of the builder in besideTeam
+	// omits says that some source leaves locators out.
+	omits bool
 
 	indexDisk *disktest.Mem
 }
@@ -269,8 +270,21 @@ func bridgeAddr(n int) netip.AddrPort {
 // strangerAddr returns that of its second socket.
 func strangerAddr(n int) netip.AddrPort { return bridgeAddr(128<<8 + n) }
 
-// bridge starts one, with the rest of cfg filled in.
-func (n *network) bridge(cfg bridge.Config) *run {
+// A setup is what a test says of a bridge. Its sources are by default one, with Index, and that by default the network's archive.
+type setup struct {
+	FS       disk.FS
+	Source   bridge.Source
+	Index    bridge.IndexSource
+	Sources  []bridge.Node
+	From, To uint64
+	Slice    bridge.Slice
+	Version  string
+	Logger   *slog.Logger
+}
+
+// bridge starts one.
+func (n *network) bridge(s setup) *run {
+	cfg := bridge.Config{FS: s.FS, Sources: s.Sources, From: s.From, To: s.To, Slice: s.Slice, Version: s.Version, Logger: s.Logger}
 	n.bridges++
 	r := &run{done: make(chan error, 1), receipts: hostsByKey{}, storedAt: map[uint64]time.Time{}}
 	r.addr = bridgeAddr(n.bridges)
@@ -280,8 +294,8 @@ func (n *network) bridge(cfg bridge.Config) *run {
 	if cfg.FS == nil {
 		cfg.FS = disktest.NewMem()
 	}
-	if cfg.Source == nil {
-		cfg.Source = n.archive
+	if cfg.Sources == nil {
+		cfg.Sources = []bridge.Node{{Source: cmp.Or(s.Source, bridge.Source(n.archive)), Index: s.Index}}
 	}
 	if _, timed := n.tb.(*testing.B); !timed {
 		cfg.OnReceipt = func(receipt admit.Receipt) {
@@ -291,14 +305,29 @@ func (n *network) bridge(cfg bridge.Config) *run {
 				r.receipts.add(key, receipt.Holder.Addr)
 			}
 		}
-		cfg.OnStored = func(block uint64) {
+		cfg.OnPlaced = func(placed bridge.Run) {
 			r.mu.Lock()
 			defer r.mu.Unlock()
-			r.storedAt[block] = time.Now()
-			for _, key := range n.keys(block) {
-				if len(r.receipts[key]) < item.Quorum {
-					n.tb.Errorf("block %d was counted with %d hosts for %v", block, len(r.receipts[key]), key)
+			var owed, signed uint64
+			for block := range (blockset.Set{placed.Blocks}).Values() {
+				r.storedAt[block] = time.Now()
+				for _, key := range n.keys(block) {
+					if !cfg.Slice.Has(item.Sharding(n.shardBits), key) {
+						continue
+					} else if owed++; len(r.receipts[key]) >= item.Quorum {
+						signed++
+					} else if !n.omits {
+						n.tb.Errorf("block %d was counted with %d hosts for %v", block, len(r.receipts[key]), key)
+					}
 				}
+			}
+			if counted := placed.Bundles + placed.Locators; counted > signed {
+				n.tb.Errorf("blocks %v were counted with %d items, where %d of %d have their receipts", placed.Blocks, counted, signed, owed)
+			}
+		}
+		cfg.OnStored = func(block uint64) {
+			if _, ok := r.stored()[block]; !ok || cfg.Slice.Count > 1 {
+				n.tb.Errorf("slice %v has called block %d stored", cfg.Slice, block)
 			}
 		}
 	}
@@ -316,7 +345,7 @@ func (n *network) bridge(cfg bridge.Config) *run {
 // load runs a bridge over all the blocks, which must be done within a time.
 func (n *network) load(within time.Duration) *run {
 	n.tb.Helper()
-	r := n.bridge(bridge.Config{To: uint64(n.blocks)})
+	r := n.bridge(setup{To: uint64(n.blocks)})
 	if err := r.wait(within); err != nil {
 		n.tb.Fatal(err)
 	}
@@ -337,7 +366,7 @@ func (r *run) wait(limit time.Duration) error {
 // until waits for a block to be stored.
 func (r *run) until(tb testing.TB, block uint64, limit time.Duration) {
 	tb.Helper()
-	for giveUp := time.Now().Add(limit); !r.Progress().Stored.Has(block); time.Sleep(10 * time.Millisecond) {
+	for giveUp := time.Now().Add(limit); !r.Progress().Placed.Has(block); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(giveUp) {
 			tb.Fatalf("block %d is not stored after %v: %+v", block, limit, r.Progress())
 		}

@@ -16,7 +16,6 @@ import (
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
-	"github.com/larchain/tracewell/internal/replica/admit"
 )
 
 // The line goes down before new blocks come, or while they are being placed.
@@ -26,7 +25,7 @@ func TestAnOutageOfTheBridgesLineLeavesEachItemOnItsOwnHosts(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			simulate(t, layout{peers: 12 + 12*int(seed%2), blocks: 4, blockScale: 0.03, model: slow}, func(t *testing.T, n *network) {
 				const last = 44
-				r := n.bridge(bridge.Config{To: last})
+				r := n.bridge(setup{To: last})
 				time.Sleep(10 * time.Second)
 				if err := n.archive.Mine(last - 4); err != nil {
 					t.Fatal(err)
@@ -52,7 +51,7 @@ func TestPeersAtABridgesOwnSiteDoNotHideAnOutage(t *testing.T) {
 	for seed := range 6 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			simulate(t, layout{peers: 12, blocks: 60, blockScale: 0.03, model: slow}, func(_ *testing.T, n *network) {
-				r := n.bridge(bridge.Config{To: 60})
+				r := n.bridge(setup{To: 60})
 				for r.signers(item.BundleKey(60)) < item.Quorum+seed%2 {
 					time.Sleep(time.Millisecond)
 				}
@@ -76,10 +75,10 @@ func TestAnOutageIsOutlastedForAPeerBesideADeadSigner(t *testing.T) {
 			var cut atomic.Bool
 			signsFirst := func(peer int) bool { return peer%2 == (peer/2+seed)%2 }
 			busy := func(_ context.Context, peer int) (transport.Response, bool) {
-				return admit.Busy(), !signsFirst(peer) && !cut.Load()
+				return bridge.Busy, !signsFirst(peer) && !cut.Load()
 			}
 			simulate(t, layout{peers: 2 * hosts, perHost: 2, blocks: blocks, blockScale: 0.03, onOffer: busy}, func(t *testing.T, n *network) {
-				r := n.bridge(bridge.Config{To: blocks})
+				r := n.bridge(setup{To: blocks})
 				for block := range uint64(blocks) {
 					r.until(t, block+1, time.Minute)
 				}
@@ -107,7 +106,7 @@ func TestABridgeIsCutOffUnlessFiveHostsAnswer(t *testing.T) {
 	for _, c := range []struct{ peers, perHost, hostsLeft int }{{24, 1, 5}, {30, 3, 4}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			simulate(t, layout{peers: c.peers, perHost: c.perHost, blocks: 1, blockScale: 0.03}, func(t *testing.T, n *network) {
-				r := n.bridge(bridge.Config{})
+				r := n.bridge(setup{})
 				time.Sleep(30 * time.Second)
 				for i := c.hostsLeft * c.perHost; i < c.peers; i++ {
 					n.stopPeer(i)

@@ -75,8 +75,8 @@ type peer struct {
 	proof    proof
 	// sheds says that it turned a client away at its last spot check, and aloof that most others did not.
 	sheds, aloof bool
-	// signs says that it has answered an offer with a receipt, and declines that it has had no room for some lot.
-	signs, declines bool
+	// signs says that it has answered an offer with a receipt.
+	signs bool
 	// pace is the most bytes a second at which it has taken an offer, since it was last slow over one.
 	pace float64
 	// brokeOffAt is when it last said that it could not fetch a batch. Its line may lose answers too. From then on, mostBytes bounds its batches.
@@ -116,10 +116,6 @@ type peer struct {
 	behind time.Time
 	// overdue says that this has outlasted patience and a pause.
 	overdue bool
-	// trails says that it has been behind, and excused that this bridge's deputy lets builders count items without it.
-	trails, excused bool
-	// yieldsUntil is when it may be offered last copies again.
-	yieldsUntil time.Time
 	// lagsUntil is when it ceases to be a laggard: one of a few slow peers that have brought a backfill to a stop.
 	lagsUntil time.Time
 }
@@ -207,9 +203,6 @@ func (p *peer) afterBreak() standing {
 	}
 	return down
 }
-
-// stallsAgain reports whether a peer that has never signed is late with its trial too. That may stay open for minutes.
-func (p *peer) stallsAgain() bool { return p.standing == down && p.late > 0 && !p.signs }
 
 func (p *peer) rest(now time.Time, failures int, longest time.Duration) {
 	p.restUntil = now.Add(min(firstRest<<min(failures, 16), longest))

@@ -34,7 +34,7 @@ func PublishPin(ctx context.Context, cfg Config, old history.Anchor) error {
 	mux.Handle(b.syncer, logsync.Types...)
 	mux.Handle(b.sender, admit.SenderTypes...)
 	defer b.listen(&mux)()
-	if err := b.log.Pull(ctx, promptFeed{cfg.Source}); err != nil {
+	if err := b.log.Pull(ctx, promptFeed{b.sources[0].Source}); err != nil {
 		return fmt.Errorf("reading the new checkpoint: %w", err)
 	}
 	running, stop := context.WithCancel(ctx)
@@ -73,11 +73,9 @@ func (b *Bridge) link(ctx context.Context, old history.Anchor) error {
 	l := newLane(b, backfill, backfillShare)
 	if err := l.dispatch(ctx, func(yield func(loaded) bool) {
 		for epoch := old.Size() / history.EpochSize; item.EpochEnd(epoch) < b.log.Size(); epoch++ {
-			next := loaded{group: newGroup(1, l.room, func() {}, func() {})}
-			if it, header, err := b.readIndex(ctx, item.EpochEnd(epoch), item.EpochKey(epoch)); err != nil {
-				next.err = fmt.Errorf("reading the header hashes of epoch %d: %w", epoch, err)
-			} else {
-				next.items = []held{{record: it.Pack(header.Stub(), l.packer.pack)}}
+			next := loaded{group: l.newGroup(1, func() {}, func() {})}
+			if next.items, next.err = b.readIndex(ctx, b.sources[0], item.EpochEnd(epoch), item.EpochKey(epoch)); next.err != nil {
+				next.err = fmt.Errorf("reading the header hashes of epoch %d: %w", epoch, next.err)
 			}
 			if !yield(next) {
 				return

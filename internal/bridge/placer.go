@@ -13,7 +13,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/routing"
 )
 
-// roundEvents is how many may wait for a round: one of every open offer, and as many of partners.
+// roundEvents is how many may wait for a round: one of every open offer, and of its checks and pings.
 const roundEvents = 4 * maxOffers
 
 // A placer runs a [planner]: it feeds it events, and carries out its actions.
@@ -138,19 +138,11 @@ func (p *placer) run(ctx context.Context) error {
 		for _, r := range do.decided {
 			r.done(!r.failed)
 		}
-		if len(do.stored) > 0 && p.shuffler != nil {
-			p.shuffler.placed.Store(int64(time.Since(p.shuffler.started)))
-		}
 		for _, l := range do.stored {
-			if l.countStored(); l.stray {
-				p.shuffler.strays.Release(1)
-			}
+			l.countStored()
 		}
 		for _, l := range do.settled {
 			l.countSettled()
-		}
-		for _, parcel := range do.news {
-			beat.Signal(parcel.news)
 		}
 		if tick == nil && pl.busy() {
 			tick = time.After(firstRest) // the shortest time that the planner waits
@@ -167,13 +159,7 @@ func (p *placer) tick(pl *planner, line *uplink, now time.Time) {
 	for pr := range priorities {
 		pl.press(pr, p.cramped[pr].Load() > 0)
 	}
-	if p.shuffler != nil {
-		_, unstored := p.journal.durable.Load().count(&p.cfg)
-		pl.yields = (unstored > 0 || pl.unstored[backfill] > 0) && !pl.pressed[backfill]
-	}
-	if pl.tick(now); p.shuffler != nil {
-		p.shuffler.noteLate(pl.offers, waiting, congested)
-	}
+	pl.tick(now)
 	p.report(pl.shortage())
 }
 
@@ -181,8 +167,6 @@ func (p *placer) tick(pl *planner, line *uplink, now time.Time) {
 func (p *placer) report(stuck shortage) {
 	p.vitals.update(func(v *vitals) { v.stuck = stuck })
 	if stuck.state != "" {
-		if p.warner.warn("waiting for peers to take an item", "why", stuck.advice); p.shuffler != nil {
-			p.shuffler.excuse()
-		}
+		p.warner.warn("waiting for peers to take an item", "why", stuck.advice)
 	}
 }

@@ -7,14 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
 // The first event keeps the placer busy while the others come. See journal/bugs/starved-placer.md.
 func TestEventsThatHaveWaitedShareOnePassOverTheQueues(t *testing.T) {
 	simulate(t, layout{peers: 8, blocks: 1}, func(t *testing.T, n *network) {
-		r := n.bridge(bridge.Config{})
+		r := n.bridge(setup{})
 		time.Sleep(10 * time.Second)
 		var calls sync.WaitGroup
 		places := make([]int, 200)
@@ -38,7 +37,7 @@ func TestAPeerIsNotSlowBecauseItsAnswerHasWaitedForThePlacer(t *testing.T) {
 		return transport.Response{}, false
 	}}, func(t *testing.T, n *network) {
 		offered = make(chan struct{})
-		r := n.bridge(bridge.Config{})
+		r := n.bridge(setup{})
 		<-offered
 		must(r.InRound(t.Context(), func() { time.Sleep(time.Minute) }))
 		if timeout := must(r.Patience(t.Context())); timeout > 5*time.Second {

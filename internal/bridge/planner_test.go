@@ -328,11 +328,14 @@ func TestFiveHostsWithRoomAreFoundAmongThousands(t *testing.T) {
 }
 
 func TestTheBacklogGivesNewerStretchesFirstAndEachBlockOnce(t *testing.T) {
-	b := newBacklog()
-	b.add(blockset.Of(blockset.Through(1, 5000)))
-	first, _ := b.take()
+	b := newBacklog(1, blockset.Of(blockset.Through(1, 5000)))
+	run, _ := b.take(blockset.All)
+	first := run.From
 	b.add(blockset.Of(blockset.Through(5001, 5003), blockset.Through(5010, 5010)))
-	got := slices.Collect(b.drain)
+	var got []uint64
+	for run := range b.drain {
+		got = slices.AppendSeq(got, blockset.Set{run}.Values())
+	}
 	if first != 5001-tipDepth || got[0] != 5010 || slices.Index(got, 5001) > 2*tipDepth || slices.Index(got, 1) < 5000-maxStretch {
 		t.Errorf("after %d came %v...", first, got[:2*tipDepth])
 	}
@@ -390,8 +393,8 @@ func TestALotWaitsForALaggardThatNobodyCanStandInFor(t *testing.T) {
 	}
 }
 
-// An owner offers to a few dozen of the table's peers. If all of those are slow, that is the network's pace.
-func TestAnOwnerOutOfRoomLeavesBehindOnlyAFewOfItsOwnPeers(t *testing.T) {
+// A slice offers to a few dozen of the table's peers. If all of those are slow, that is the network's pace.
+func TestASliceOutOfRoomLeavesBehindOnlyAFewOfItsOwnPeers(t *testing.T) {
 	const peers = 2000
 	m := newModel(1)
 	for i := range peers {

@@ -16,19 +16,26 @@ import (
 )
 
 const (
-	progressFile    = "progress.json"
-	progressVersion = 1
+	progressFile = "progress.json"
+	// A whole bridge's progress has version 1, and a slice's 2.
+	progressVersion = 2
+	// Runs are joined up to the multiples of joinedRun, so that the file stays short and all slices' runs end alike.
+	joinedRun = 2048
 )
 
 // Progress is what a bridge has durably achieved.
 type Progress struct {
-	Version int
 	// Network is that of the root file.
 	Network string
+	Slice   Slice
 	// Final is the newest block that the attesters have signed.
 	Final uint64
-	// Stored holds the blocks of which every item has receipts from [item.Quorum] hosts.
+	// Stored holds the blocks of which every item has receipts from [item.Quorum] hosts. Only a whole slice knows of any: see [AddUp].
 	Stored blockset.Set
+	// Placed holds the blocks of which the slice's items have those, unless a source has left some locators out.
+	Placed blockset.Set
+	// Runs has the counts of the placed blocks, in order. A whole slice needs none.
+	Runs []Run
 	// Settled holds the blocks that the bridge has finished with: every item
 	// is on eight hosts, or on all that would take it.
 	Settled blockset.Set
@@ -36,12 +43,66 @@ type Progress struct {
 	Indexed blockset.Set
 }
 
+// A Run is what one slice, or several together, have stored of some blocks.
+type Run struct {
+	Blocks blockset.Range
+	// Locators counts distinct ones, and CalledFor those that the bundles have in all slices.
+	Bundles, Locators, CalledFor uint64
+}
+
+// add adds another run's counts.
+func (r *Run) add(other Run) {
+	r.Bundles, r.Locators, r.CalledFor = r.Bundles+other.Bundles, r.Locators+other.Locators, r.CalledFor+other.CalledFor
+}
+
+func byFirstBlock(a, b Run) int { return cmp.Compare(a.Blocks.From, b.Blocks.From) }
+
+// Bundles returns how many of the slice's are stored.
+func (p Progress) Bundles() uint64 {
+	all := Run{Bundles: p.Stored.Len()}
+	for _, r := range p.Runs {
+		all.add(r)
+	}
+	return all.Bundles
+}
+
+// place enters a run, unless some of its blocks are placed.
+func (p *Progress) place(r Run) bool {
+	if p.Placed.Overlaps(blockset.Set{r.Blocks}) {
+		return false
+	}
+	if p.Placed.Add(r.Blocks); p.Slice.whole() {
+		p.Stored.Add(r.Blocks)
+	} else {
+		p.Runs = append(p.Runs, r)
+	}
+	return true
+}
+
+// joinRuns puts the runs in order, and joins neighbours. The newest stay apart, since slices that follow the chain are never at the same block.
+func (p *Progress) joinRuns() {
+	slices.SortFunc(p.Runs, byFirstBlock)
+	joined := p.Runs[:0]
+	for _, r := range p.Runs {
+		if last := len(joined) - 1; last >= 0 && joined[last].Blocks.To == r.Blocks.From && r.Blocks.From%joinedRun != 0 && r.Blocks.From/joinedRun+1 < p.Final/joinedRun {
+			joined[last].add(r)
+			joined[last].Blocks.To = r.Blocks.To
+		} else {
+			joined = append(joined, r)
+		}
+	}
+	p.Runs = joined
+}
+
 // savedProgress is [Progress] in its file, where a set is runs of first and last.
 type savedProgress struct {
 	Version int         `json:"version"`
 	Network string      `json:"network"`
+	Slice   string      `json:"slice,omitempty"`
 	Final   uint64      `json:"final"`
-	Stored  [][2]uint64 `json:"stored"`
+	Stored  [][2]uint64 `json:"stored,omitzero"`
+	// Runs have their first and last blocks, and then their counts.
+	Runs    [][5]uint64 `json:"runs,omitempty"`
 	Settled [][2]uint64 `json:"settled"`
 	Indexed [][2]uint64 `json:"indexed,omitempty"`
 }
@@ -69,13 +130,14 @@ func lacking(s blockset.Set, first, last uint64) blockset.Set {
 
 func (p Progress) clone() Progress {
 	p.Stored, p.Settled, p.Indexed = slices.Clone(p.Stored), slices.Clone(p.Settled), slices.Clone(p.Indexed)
+	p.Placed, p.Runs = slices.Clone(p.Placed), slices.Clone(p.Runs)
 	return p
 }
 
-// count returns how many blocks of a bridge's range are stored, and how many are final but not stored.
+// count returns how many blocks of a bridge's range are placed, and how many are final but not placed.
 func (p Progress) count(cfg *Config) (stored, waiting uint64) {
 	final := blockset.Through(cfg.From, min(p.Final, cmp.Or(cfg.To, p.Final)))
-	stored = p.Stored.Within(final).Len()
+	stored = p.Placed.Within(final).Len()
 	return stored, blockset.Of(final).Len() - stored
 }
 
@@ -85,17 +147,20 @@ func (p Progress) unindexed(cfg *Config) uint64 {
 }
 
 func (p Progress) equal(q Progress) bool {
-	return p.Final == q.Final && slices.Equal(p.Stored, q.Stored) && slices.Equal(p.Settled, q.Settled) && slices.Equal(p.Indexed, q.Indexed)
+	return p.Final == q.Final && slices.Equal(p.Placed, q.Placed) && slices.Equal(p.Settled, q.Settled) && slices.Equal(p.Indexed, q.Indexed)
 }
 
-// ReadProgress reads the progress in a bridge's folder, even while the bridge
+// ReadProgress reads the progress in a bridge's folder, or a copy of its file, even while the bridge
 // runs. Before the first is written, the error matches [os.ErrNotExist].
-func ReadProgress(dir string) (Progress, error) {
-	text, err := os.ReadFile(filepath.Join(dir, progressFile))
+func ReadProgress(path string) (Progress, error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		path = filepath.Join(path, progressFile)
+	}
+	text, err := os.ReadFile(path)
 	if err != nil {
 		return Progress{}, err
 	}
-	return parseProgress(text)
+	return ParseProgress(text)
 }
 
 // ForgetProgress has the next bridge in a folder offer every block again. None may be running there.
@@ -113,12 +178,21 @@ func seal(fields []byte) []byte {
 	return fmt.Appendf(slices.Clip(fields), "%s\"%08x\"}\n", checksumField, crc32.ChecksumIEEE(fields))
 }
 
-func (p Progress) encode() ([]byte, error) {
-	text, err := json.Marshal(savedProgress{p.Version, p.Network, p.Final, toRuns(p.Stored), toRuns(p.Settled), toRuns(p.Indexed)})
+// Encode returns the text of the progress file.
+func (p Progress) Encode() ([]byte, error) {
+	saved := savedProgress{Version: 1, Network: p.Network, Final: p.Final, Stored: toRuns(p.Stored), Settled: toRuns(p.Settled), Indexed: toRuns(p.Indexed)}
+	if !p.Slice.whole() {
+		saved.Version, saved.Slice, saved.Stored = progressVersion, p.Slice.String(), nil
+	}
+	for _, r := range p.Runs {
+		saved.Runs = append(saved.Runs, [5]uint64{r.Blocks.From, r.Blocks.To - 1, r.Bundles, r.Locators, r.CalledFor})
+	}
+	text, err := json.Marshal(saved)
 	return seal(bytes.TrimSuffix(text, []byte("}"))), err
 }
 
-func parseProgress(text []byte) (Progress, error) {
+// ParseProgress reads what [Progress.Encode] writes.
+func ParseProgress(text []byte) (Progress, error) {
 	fields, _, sealed := bytes.Cut(text, []byte(checksumField))
 	if sealed {
 		if !bytes.Equal(text, seal(fields)) {
@@ -130,16 +204,25 @@ func parseProgress(text []byte) (Progress, error) {
 	strict := json.NewDecoder(bytes.NewReader(text))
 	strict.DisallowUnknownFields() // such as a checksum whose name is damaged
 	err := strict.Decode(&saved)
-	p := Progress{saved.Version, saved.Network, saved.Final, fromRuns(saved.Stored), fromRuns(saved.Settled), fromRuns(saved.Indexed)}
+	p := Progress{Network: saved.Network, Slice: Slice{0, 1}, Final: saved.Final, Stored: fromRuns(saved.Stored), Settled: fromRuns(saved.Settled), Indexed: fromRuns(saved.Indexed)}
+	sound := err == nil && saved.Version == 1 && saved.Slice == "" && saved.Runs == nil
+	if p.Placed = slices.Clone(p.Stored); err == nil && saved.Version == progressVersion {
+		p.Slice, err = ParseSlice(saved.Slice)
+		sound = err == nil && sealed && !p.Slice.whole() && saved.Stored == nil
+		for _, r := range saved.Runs {
+			run := Run{blockset.Range{From: r[0], To: r[1] + 1}, r[2], r[3], r[4]}
+			sound = sound && p.Placed.Span().To <= run.Blocks.From && run.Blocks.From < run.Blocks.To && p.place(run)
+		}
+	}
 	switch {
-	case p.Version > progressVersion:
-		return Progress{}, fmt.Errorf("%s has version %d, and this program reads version %d", progressFile, p.Version, progressVersion)
-	case err != nil, p.Version != progressVersion, !p.Stored.Valid(), !p.Settled.Valid(), !p.Indexed.Valid(), !p.Stored.Covers(p.Settled):
+	case saved.Version > progressVersion:
+		return Progress{}, fmt.Errorf("%s has version %d, and this program reads up to version %d", progressFile, saved.Version, progressVersion)
+	case !sound, !p.Placed.Valid(), !p.Settled.Valid(), !p.Indexed.Valid(), !p.Placed.Covers(p.Settled):
 		return Progress{}, errDamaged
 	}
 	if !sealed {
 		// Without a checksum, only what both lists say is believed. The rest was to be offered again anyway.
-		p.Stored, p.Final = slices.Clone(p.Settled), min(p.Final, max(p.Settled.Span().To, 1)-1)
+		p.Stored, p.Placed, p.Final = slices.Clone(p.Settled), slices.Clone(p.Settled), min(p.Final, max(p.Settled.Span().To, 1)-1)
 	}
 	return p, nil
 }

@@ -88,7 +88,6 @@ func firstReceipt(data []byte, valid func(admit.Receipt) bool) (admit.Receipt, i
 // A receiptLog appends to the newest file.
 type receiptLog struct {
 	fsys    disk.FS
-	form    admit.Form
 	file    receiptFile // of size zero before the first write
 	holders holders     // of that file
 }
@@ -104,7 +103,7 @@ func (l *receiptLog) write(receipts []admit.Receipt) error {
 		if err := l.rotate(); err != nil {
 			return err
 		}
-		data = append(data, byte(l.form))
+		data = append(data, byte(admit.Flat))
 	}
 	known := len(l.holders)
 	for _, r := range receipts {

@@ -18,7 +18,7 @@ import (
 func TestADamagedByteCostsAtMostOneReceipt(t *testing.T) {
 	simulate(t, layout{peers: 5, blocks: 1}, func(t *testing.T, n *network) {
 		folder := disktest.NewMem()
-		if err := n.bridge(bridge.Config{FS: folder, To: 1}).wait(time.Minute); err != nil {
+		if err := n.bridge(setup{FS: folder, To: 1}).wait(time.Minute); err != nil {
 			t.Fatal(err)
 		}
 		read := func(data []byte) (receipts int, warned bool) {
@@ -46,7 +46,7 @@ func TestADamagedByteCostsAtMostOneReceipt(t *testing.T) {
 func TestNoFlippedBitChangesAListedReceipt(t *testing.T) {
 	simulate(t, layout{peers: 5, blocks: 1}, func(t *testing.T, n *network) {
 		folder := disktest.NewMem()
-		if err := n.bridge(bridge.Config{FS: folder, To: 1}).wait(time.Minute); err != nil {
+		if err := n.bridge(setup{FS: folder, To: 1}).wait(time.Minute); err != nil {
 			t.Fatal(err)
 		}
 		read := func(data []byte) (receipts []admit.Receipt) {
@@ -83,7 +83,7 @@ func (d badSector) ReadAt(name string, p []byte, off int64) error {
 func TestAnUnreadableSectorCostsOnlyItsReceipts(t *testing.T) {
 	simulate(t, layout{peers: 12, blocks: 30}, func(t *testing.T, n *network) {
 		folder, all, left := disktest.NewMem(), 0, 0
-		n.await([]*run{n.bridge(bridge.Config{FS: folder, To: 30})}, time.Minute)
+		n.await([]*run{n.bridge(setup{FS: folder, To: 30})}, time.Minute)
 		must(bridge.ReadReceipts(folder, n.root.ChainID, func(admit.Receipt) { all++ }))
 		_, err := bridge.ReadReceipts(badSector{folder}, n.root.ChainID, func(admit.Receipt) { left++ })
 		if left < all*3/4 || left == all || !errors.Is(err, syscall.EIO) {

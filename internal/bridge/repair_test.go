@@ -19,7 +19,7 @@ func TestALoadThatOutlastsRepairsPatience(t *testing.T) {
 	if *longSeed == 0 {
 		t.Skip("it needs -long")
 	}
-	const hosts, perHost, partners = 14, 1, 4
+	const hosts, perHost, count = 14, 1, 4
 	random, processors := rand.New(rand.NewPCG(*longSeed, 0)), make([]processor, hosts)
 	simulate(t, layout{
 		peers: hosts * perHost, perHost: perHost, blocks: 1200, shardBits: 4, age: time.Minute, tick: 20 * time.Millisecond,
@@ -31,17 +31,17 @@ func TestALoadThatOutlastsRepairsPatience(t *testing.T) {
 			cfg.Verifier, cfg.NoMirrors = processors[i/perHost], true
 		},
 	}, func(t *testing.T, n *network) {
-		began, runs := time.Now(), n.share(partners, partners)
+		began, runs := time.Now(), n.slices(count, setup{})
 		for time.Since(began) < time.Hour && slices.ContainsFunc(runs, func(r *run) bool { return errors.Is(r.wait(time.Minute), errRunning) }) {
 			var stored, held, pulled uint64
 			for _, r := range runs {
-				stored += r.Status().Stored
+				stored += r.Status().Bundles
 			}
 			for _, p := range n.peers {
 				s := p.Stats()
 				held, pulled = held+uint64(s.Store.Bundles.Count+s.Store.Locators.Count), pulled+s.Repair.ItemsPulled
 			}
-			t.Logf("%v: %d blocks are stored; repair has pulled %d of %d copies", time.Since(began).Round(time.Second), stored, pulled, held)
+			t.Logf("%v: %d bundles are stored; repair has pulled %d of %d copies", time.Since(began).Round(time.Second), stored, pulled, held)
 		}
 		n.await(runs, time.Second)
 		t.Logf("stored in %v, ended in %v", lastStored(runs).Sub(began).Round(time.Second), time.Since(began).Round(time.Second))

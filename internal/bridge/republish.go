@@ -79,7 +79,7 @@ func (b *Bridge) republish(ctx context.Context, rescans rescanQueue) error {
 func (b *Bridge) recheck(ctx context.Context, earlier Progress) error {
 	earlier.Settled = earlier.Settled.Within(blockset.Through(b.cfg.From, b.cfg.To))
 	earlier.Indexed = earlier.Indexed.Within(b.cfg.indexRange(b.cfg.To))
-	if len(earlier.Settled)+len(earlier.Indexed) == 0 {
+	if len(earlier.Settled)+len(earlier.Indexed) == 0 || !b.cfg.Slice.whole() { // a slice's progress has counts for its stocktake
 		return nil
 	}
 	w, l := newWatch(b), newLane(b, backfill, againShare)
@@ -128,7 +128,11 @@ func (w *watch) restore(ctx context.Context, l *lane, lost loss) (rescan, error)
 	for _, shard := range lost.shards {
 		w.rescanned[shard] = time.Now()
 	}
-	return rescan{lost.shards, anyShard}, l.publish(ctx, slices.Values(lost.blocks), everything)
+	var blocks blockset.Set
+	for _, block := range lost.blocks {
+		blocks.Add(blockset.One(block))
+	}
+	return rescan{lost.shards, anyShard}, l.publish(ctx, l.newBacklog(blocks), everything)
 }
 
 // common returns what two rising lists share.
@@ -159,12 +163,13 @@ func (w *watch) look(ctx context.Context, placed Progress, again ...uint64) (l l
 	}
 	w.expected, l.index = c.Peers, c.MissingIndex(w.indexDue(c, placed.Indexed))
 	maps.Copy(l.index, c.MissingEpochs(w.epochsDue(c, settled)))
+	maps.DeleteFunc(l.index, func(list expected.List, _ blockset.Set) bool { return !w.cfg.Slice.hasShard(w.sharding, list.Shard) })
 	// A census sees no block past the peers' checkpoint, and those that are back with old disks hear of no newer one by themselves.
 	if whole = settled.Union(placed.Indexed).Span().To <= c.Newest+1; !whole {
 		w.announce(ctx)
 	}
 	for block := range settled.Values() {
-		if block <= c.Newest && (!c.Stored.Has(block) || c.Lost.Has(block)) {
+		if block <= c.Newest && (!c.Stored.Has(block) || c.Lost.Has(block)) && w.owns(item.BundleKey(block)) {
 			l.blocks = append(l.blocks, block)
 		}
 	}
@@ -183,7 +188,7 @@ func (w *watch) look(ctx context.Context, placed Progress, again ...uint64) (l l
 				return true
 			}
 		}
-		return !w.rescanned[shard].IsZero()
+		return !w.rescanned[shard].IsZero() || !w.cfg.Slice.hasShard(w.sharding, shard)
 	})
 	return l, whole
 }
@@ -191,7 +196,7 @@ func (w *watch) look(ctx context.Context, placed Progress, again ...uint64) (l l
 // indexDue returns the blocks whose pages and tiles the bridge looks for in a census. State at one block is read through those of all
 // before it. So beside the ones that it has placed, a bridge that follows the chain answers for the earlier ones that are stored, unless a backfill is at work.
 func (w *watch) indexDue(c *census.Census, indexed blockset.Set) blockset.Set {
-	if w.cfg.Index == nil {
+	if !w.cfg.hasIndex() {
 		return nil
 	}
 	if below := min(w.cfg.From, w.signed.Load()); w.cfg.To == 0 && !c.Loading && c.First() > 0 && c.First() < below {

@@ -24,7 +24,7 @@ func (r rescan) run(ctx context.Context, l *lane, blocks blockset.Set) error {
 	if len(r.shards) == 0 && !r.all {
 		return nil
 	}
-	return l.publish(ctx, blocks.Values(), func(key item.Key) bool {
+	return l.publish(ctx, l.newBacklog(blocks), func(key item.Key) bool {
 		_, found := slices.BinarySearch(r.shards, l.sharding.Of(key))
 		return key.Kind == item.Locator && (found || r.all)
 	})

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/proof/history"
 )
 
@@ -26,29 +25,35 @@ type fatal struct{ error }
 
 func (f fatal) Unwrap() error { return f.error }
 
-// persist repeats a call to the source until it works, fails for good, or ctx ends.
-func (b *Bridge) persist(ctx context.Context, what string, call func(context.Context) error) error {
-	var failure *sourceFailure
-	defer b.vitals.update(func(v *vitals) { delete(v.failing, failure) })
-	for pause := 100 * time.Millisecond; ; pause = min(2*pause, maxRetryPause) {
-		began := time.Now()
-		err := call(ctx)
-		switch {
-		case err == nil || ctx.Err() != nil:
-			return ctx.Err()
-		case errors.Is(err, history.ErrInvalid), errors.Is(err, history.ErrConflict):
-			return fmt.Errorf("the source does not have the chain that the root file names: %w", err)
-		case errors.As(err, &fatal{}):
-			return fmt.Errorf("cannot %s: %w", what, err)
-		}
-		if failure == nil {
-			failure = &sourceFailure{since: began}
-		}
-		b.vitals.update(func(v *vitals) { failure.err, v.failing[failure] = err, struct{}{} })
-		b.warner.warn("waiting for the source", "to", what, "err", err)
-		if err := beat.Sleep(ctx, pause); err != nil {
-			return err
-		}
+// A retry follows the failures of one repeated call to a source, for the status and the log. The caller must clear it.
+type retry struct {
+	*Bridge
+	// poll says that the call is for the checkpoint, which any source may give.
+	poll    bool
+	failure *sourceFailure
+	pause   time.Duration
+}
+
+// failed takes the error of a call. It sets the pause before the next, or returns an error if none would work.
+func (r *retry) failed(what string, began time.Time, err error) error {
+	switch {
+	case errors.Is(err, history.ErrInvalid), errors.Is(err, history.ErrConflict):
+		return fmt.Errorf("the source does not have the chain that the root file names: %w", err)
+	case errors.As(err, &fatal{}):
+		return err
+	case r.failure == nil:
+		r.failure = &sourceFailure{since: began, poll: r.poll}
+	}
+	r.pause = min(max(2*r.pause, 100*time.Millisecond), maxRetryPause)
+	r.vitals.update(func(v *vitals) { r.failure.err, v.failing[r.failure] = err, struct{}{} })
+	r.warner.warn("waiting for the source", "to", what, "err", err)
+	return nil
+}
+
+func (r *retry) clear() {
+	if r.failure != nil {
+		r.vitals.update(func(v *vitals) { delete(v.failing, r.failure) })
+		r.failure, r.pause = nil, 0
 	}
 }
 

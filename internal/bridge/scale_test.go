@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
@@ -57,7 +56,7 @@ func TestABackfillWaitsForABusyHostAndAsksItSeldom(t *testing.T) {
 		return transport.Response{Body: []byte{1}}, true
 	}}, func(t *testing.T, n *network) {
 		free = time.Now().Add(time.Minute)
-		r := n.bridge(bridge.Config{To: 60})
+		r := n.bridge(setup{To: 60})
 		r.until(t, 60, 5*time.Second)
 		if err := r.wait(3 * time.Minute); err != nil || refused.Load() > 20 {
 			t.Fatalf("%v, after %d refusals", err, refused.Load())
@@ -74,7 +73,7 @@ func TestBusyHostsDelayNoBlockAndGetTheirShareSoonAfter(t *testing.T) {
 		return transport.Response{Body: []byte{1}}, busy(peer) && time.Now().Before(free)
 	}}, func(t *testing.T, n *network) {
 		free = time.Now().Add(100 * time.Second)
-		r := n.bridge(bridge.Config{To: 60})
+		r := n.bridge(setup{To: 60})
 		if time.Sleep(30 * time.Second); len(r.stored()) != 60 {
 			t.Errorf("after 30 s, %d of 60 blocks are stored", len(r.stored()))
 		}

@@ -24,19 +24,6 @@ func TestPeersThatTurnEveryClientAwayAreNoCopies(t *testing.T) {
 	})
 }
 
-func TestAPartnersSignersMustServeClients(t *testing.T) {
-	const good = 12
-	simulate(t, layout{peers: good + item.Quorum, blocks: 6, shedding: item.Quorum}, func(t *testing.T, n *network) {
-		n.lyingOwner(bridgeAddr(2), []int{good, good + 1, good + 2, good + 3, good + 4})
-		r := n.share(1, 2)[0]
-		for block := range uint64(n.blocks) {
-			r.until(t, block+1, 30*time.Second)
-		}
-		r.stop()
-		n.wantHosts("receipts of peers that serve", n.below(good, r), n.all(), item.Quorum)
-	})
-}
-
 func TestAnOverloadStopsNoStoringAndMultipliesNoCopies(t *testing.T) {
 	for name, c := range map[string]struct{ peers, good int }{"all of 40": {40, 0}, "2 of 6": {6, 4}} {
 		t.Run(name, func(t *testing.T) {

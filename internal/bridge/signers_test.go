@@ -21,7 +21,6 @@ import (
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
-	"github.com/larchain/tracewell/internal/replica/admit"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
@@ -80,10 +79,10 @@ func TestNothingIsSettledOnSignersThatHaveDiedUnnoticed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var killed atomic.Bool
 			busy := func(_ context.Context, peer int) (transport.Response, bool) {
-				return admit.Busy(), peer%2 == 1 && !killed.Load()
+				return bridge.Busy, peer%2 == 1 && !killed.Load()
 			}
 			simulate(t, layout{peers: 2 * hosts, perHost: 2, blocks: blocks, blockScale: 0.03, onOffer: busy, amend: amend}, func(t *testing.T, n *network) {
-				r := n.bridge(bridge.Config{To: blocks})
+				r := n.bridge(setup{To: blocks})
 				for block := range uint64(blocks) {
 					r.until(t, block+1, time.Minute)
 				}
@@ -116,13 +115,13 @@ func TestABlockIsStoredOnlyOnSignersThatAreAlive(t *testing.T) {
 				isBusy [peers]atomic.Bool
 			)
 			busy := func(_ context.Context, peer int) (transport.Response, bool) {
-				return admit.Busy(), isBusy[peer].Load() && !killed.Load()
+				return bridge.Busy, isBusy[peer].Load() && !killed.Load()
 			}
 			simulate(t, layout{peers: peers, blocks: blocks, blockScale: 0.05, onOffer: busy, amend: noRepair}, func(t *testing.T, n *network) {
 				for i, c := range n.contacts() {
 					isBusy[i].Store(uint64(c.ID)>>63 == half)
 				}
-				cfg := bridge.Config{To: blocks}
+				cfg := setup{To: blocks}
 				if seed%2 == 1 { // it follows the chain, so the newest blocks are urgent, and it never takes stock
 					cfg.To = 0
 				}
@@ -161,7 +160,7 @@ func (s *countingSource) Items(ctx context.Context, block uint64) ([]item.Item, 
 }
 
 // loadAllBut starts a bridge whose last block is the one that the chain gains next, and returns once the others are settled.
-func (n *network) loadAllBut(cfg bridge.Config) (finish func()) {
+func (n *network) loadAllBut(cfg setup) (finish func()) {
 	cfg.To = uint64(n.blocks) + 1
 	r := n.bridge(cfg)
 	time.Sleep(time.Minute)
@@ -196,15 +195,15 @@ func TestABridgeEndsWithEveryItemOnFiveLiveHosts(t *testing.T) {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 				simulate(t, layout{peers: 20, blocks: blocks, blockScale: 0.03, index: seed == 0, amend: noRepair}, func(t *testing.T, n *network) {
-					cfg := bridge.Config{From: 1, FS: disktest.NewMem()}
+					cfg := setup{From: 1, FS: disktest.NewMem()}
 					switch seed {
 					case 0:
 						cfg.Index = n.archive
 					case 1: // another bridge has the earlier blocks
 						cfg.From = 10
-						n.await([]*run{n.bridge(bridge.Config{To: 9})}, time.Minute)
+						n.await([]*run{n.bridge(setup{To: 9})}, time.Minute)
 					case 2: // an earlier run has them
-						n.await([]*run{n.bridge(bridge.Config{To: 9, FS: cfg.FS})}, time.Minute)
+						n.await([]*run{n.bridge(setup{To: 9, FS: cfg.FS})}, time.Minute)
 					}
 					finish := n.loadAllBut(cfg)
 					harm(n, rand.New(rand.NewPCG(seed, 0)))
@@ -243,7 +242,7 @@ func TestTakingStockReadsNoBlockAndWaitsForNoSlowPeer(t *testing.T) {
 	})
 	simulate(t, layout{peers: peers, blocks: blocks, blockScale: 0.03, amend: stall}, func(t *testing.T, n *network) {
 		source := &countingSource{Source: n.archive}
-		n.await([]*run{n.bridge(bridge.Config{To: blocks, Source: source})}, 5*time.Second)
+		n.await([]*run{n.bridge(setup{To: blocks, Source: source})}, 5*time.Second)
 		if source.reads.Load() != blocks || summaries.Load() == 0 || summaries.Load() > peers {
 			t.Errorf("it has read %d blocks, and asked for %d summaries", source.reads.Load(), summaries.Load())
 		}
@@ -257,7 +256,7 @@ func TestPeersThatGiveNoCountsCostOneMoreReadOfEachBlock(t *testing.T) {
 	})
 	simulate(t, layout{peers: item.Copies, blocks: blocks, blockScale: 0.03, amend: refuse}, func(t *testing.T, n *network) {
 		source := &countingSource{Source: n.archive}
-		n.await([]*run{n.bridge(bridge.Config{To: blocks, Source: source})}, time.Minute)
+		n.await([]*run{n.bridge(setup{To: blocks, Source: source})}, time.Minute)
 		if reads := source.reads.Load(); reads != 2*blocks {
 			t.Errorf("it has read %d blocks", reads)
 		}
@@ -270,7 +269,7 @@ func TestLiarsCountsHideNoLoss(t *testing.T) {
 	const honest, blocks = 14, 12
 	liars := slices.Repeat([]workload.Behaviour{workload.Forget}, item.Quorum)
 	simulate(t, layout{peers: honest + len(liars), behaviours: liars, blocks: blocks, blockScale: 0.03, amend: noRepair}, func(_ *testing.T, n *network) {
-		finish := n.loadAllBut(bridge.Config{})
+		finish := n.loadAllBut(setup{})
 		n.killHolders(item.BundleKey(1))
 		finish()
 		n.wantHosts("live copies", n.liveCopies(), n.all(), item.Quorum)
@@ -294,7 +293,7 @@ func TestAnOutageWhileTakingStockIsNoLoss(t *testing.T) {
 			time.AfterFunc(time.Minute, n.sim.Heal)
 		}))
 		source, began := &countingSource{Source: n.archive}, time.Now()
-		r := n.bridge(bridge.Config{To: blocks, Source: source})
+		r := n.bridge(setup{To: blocks, Source: source})
 		if time.Sleep(50 * time.Second); r.Status().State != bridge.NoPeers {
 			t.Errorf("the bridge says %+v", r.Status())
 		}
@@ -338,7 +337,7 @@ func TestSignersThatIgnorePingsOnlyDelayABlock(t *testing.T) {
 					for _, i := range nearest[:peers/5] {
 						ignores[i].Store(true)
 					}
-					r := n.bridge(bridge.Config{To: to})
+					r := n.bridge(setup{To: to})
 					for block := range n.all().Values() {
 						r.until(t, block, 2*time.Minute)
 					}
@@ -355,7 +354,7 @@ func TestAFifthSignerThatIgnoresPingsIsTriedLessAndLess(t *testing.T) {
 	l := ignoringPings(layout{peers: item.Quorum, blocks: blocks, blockScale: 0.03}, func(peer int) bool { return peer == 0 && !mended.Load() }, false)
 	simulate(t, l, func(t *testing.T, n *network) {
 		source := &countingSource{Source: n.archive}
-		r := n.bridge(bridge.Config{To: blocks, Source: source})
+		r := n.bridge(setup{To: blocks, Source: source})
 		time.Sleep(100 * time.Second)
 		if s, reads := r.Status(), source.reads.Load(); s.Stored > 0 || s.State != bridge.NoPeers || reads > 20*blocks {
 			t.Errorf("it has read %d blocks, and says %+v", reads, s)
@@ -379,7 +378,7 @@ func TestLiarsThatAnswerByTurnsCostOneMoreReadEach(t *testing.T) {
 	})
 	simulate(t, layout{peers: honest + liars, blocks: blocks, blockScale: 0.03, amend: byTurns}, func(t *testing.T, n *network) {
 		source.Source = n.archive
-		n.await([]*run{n.bridge(bridge.Config{To: blocks, Source: source})}, time.Hour)
+		n.await([]*run{n.bridge(setup{To: blocks, Source: source})}, time.Hour)
 		if rounds := source.reads.Load() / blocks; rounds > 2+liars {
 			t.Errorf("it has read each block %d times", rounds)
 		}

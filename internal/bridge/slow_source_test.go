@@ -27,7 +27,7 @@ func (s delayed) Items(ctx context.Context, block uint64) ([]item.Item, error) {
 func TestALostBlockIsPublishedAgainWhileTheChainIsReadForLocators(t *testing.T) {
 	simulate(t, layout{peers: 8, blocks: 5, shardBits: 4}, func(t *testing.T, n *network) {
 		var readsOfFirst atomic.Int32
-		n.bridge(bridge.Config{Source: delayed{n.archive, func(block uint64) time.Duration {
+		n.bridge(setup{Source: delayed{n.archive, func(block uint64) time.Duration {
 			if block == 1 && readsOfFirst.Add(1) > 1 {
 				return time.Hour
 			}
@@ -46,7 +46,7 @@ func TestALostBlockIsPublishedAgainWhileTheChainIsReadForLocators(t *testing.T) 
 
 func TestBlocksFromASlowSourceAreStoredAsTheyCome(t *testing.T) {
 	simulate(t, layout{peers: 8, blocks: 130}, func(t *testing.T, n *network) {
-		r := n.bridge(bridge.Config{To: 110, Source: delayed{n.archive, func(uint64) time.Duration { return 20 * time.Second }}})
+		r := n.bridge(setup{To: 110, Source: delayed{n.archive, func(uint64) time.Duration { return 20 * time.Second }}})
 		if time.Sleep(55 * time.Second); r.Status().Stored == 0 {
 			t.Errorf("some blocks have come, and the status is %+v", r.Status())
 		}
@@ -55,7 +55,7 @@ func TestBlocksFromASlowSourceAreStoredAsTheyCome(t *testing.T) {
 
 func TestHealthSaysThatTheSourceIsSlow(t *testing.T) {
 	simulate(t, layout{peers: 8, blocks: 3}, func(t *testing.T, n *network) {
-		r := n.bridge(bridge.Config{Source: delayed{n.archive, func(uint64) time.Duration { return 3 * time.Minute }}})
+		r := n.bridge(setup{Source: delayed{n.archive, func(uint64) time.Duration { return 3 * time.Minute }}})
 		if time.Sleep(2 * time.Minute); r.Status().State != bridge.Slow {
 			t.Errorf("while nothing comes, the status is %+v", r.Status())
 		}

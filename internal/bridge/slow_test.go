@@ -130,7 +130,7 @@ func TestALongBlockGoesToItsCoreFirst(t *testing.T) {
 }
 
 // The nearest peer has stalled over its first offer, and does so again over its trial.
-func TestAnOwnerDoesNotWaitOutAStallersTrial(t *testing.T) {
+func TestABackfillDoesNotWaitOutAStallersTrial(t *testing.T) {
 	m := newModel(1)
 	for i := range item.Copies + 1 {
 		m.addPeer(uint64(i)<<60, i, honestly)
@@ -139,7 +139,7 @@ func TestAnOwnerDoesNotWaitOutAStallersTrial(t *testing.T) {
 	l, pl, now := m.lots[0], newPlanner(history.ByAddress, m.random), time.Unix(1e9, 0)
 	pl.meet(newDirectory(m.contacts, len(m.contacts)), now)
 	staller := pl.listing[0]
-	l.owned, staller.standing, staller.strikes = true, down, 1
+	staller.standing, staller.strikes = down, 1
 	pl.add(m.lots, now)
 	for end := now.Add(grace); now.Before(end); now = now.Add(firstRest) {
 		for _, o := range pl.take(wideBudget(4 << 20)).offers {

@@ -27,7 +27,7 @@ const (
 
 // A spool keeps a backfill's large records in the bridge's folder, until they are settled. So batches can be
 // large and slow peers can be waited for, in little memory. The source would not do: a node builds
-// an old block anew each time, and an owner has none for its partners' blocks.
+// an old block anew each time.
 //
 // Nothing in it is synced or outlives the run. It is safe for concurrent use.
 type spool struct {

@@ -10,7 +10,6 @@ import (
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
-	"github.com/larchain/tracewell/internal/replica/admit"
 	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
@@ -28,9 +27,9 @@ func spoolFiles(fsys disk.FS) (names []string) {
 func spooling(t *testing.T, folder disk.FS, test func(*testing.T, *network, *run)) {
 	var free atomic.Bool
 	simulate(t, layout{peers: 8, blocks: 20, blockScale: 0.5, onOffer: func(context.Context, int) (transport.Response, bool) {
-		return admit.Busy(), !free.Load()
+		return bridge.Busy, !free.Load()
 	}}, func(t *testing.T, n *network) {
-		r := n.bridge(bridge.Config{To: 20, FS: folder})
+		r := n.bridge(setup{To: 20, FS: folder})
 		time.Sleep(10 * time.Second)
 		free.Store(true)
 		test(t, n, r)
@@ -44,7 +43,7 @@ func TestTheSpoolOutlivesNeitherARunNorTheStartAfterACrash(t *testing.T) {
 		if err := r.wait(time.Minute); err != nil || len(spoolFiles(crashed)) == 0 || len(spoolFiles(folder)) > 0 {
 			t.Fatalf("%v; the spool was %v, and is %v", err, spoolFiles(crashed), spoolFiles(folder))
 		}
-		if n.bridge(bridge.Config{From: 21, FS: crashed}); len(spoolFiles(crashed)) > 0 {
+		if n.bridge(setup{From: 21, FS: crashed}); len(spoolFiles(crashed)) > 0 {
 			t.Errorf("%v is left", spoolFiles(crashed))
 		}
 	})
@@ -57,7 +56,7 @@ func TestADamagedSpoolStopsTheBridgeAndIsNotSent(t *testing.T) {
 		if err := r.wait(time.Minute); err == nil || !strings.Contains(err.Error(), "back from spool.1") {
 			t.Fatalf("it ended with %v", err)
 		}
-		must(0, n.bridge(bridge.Config{To: 20, FS: folder}).wait(10*time.Second)) // no peer shuns it
+		must(0, n.bridge(setup{To: 20, FS: folder}).wait(10*time.Second)) // no peer shuns it
 		n.wantHosts("copies", n.copies(), n.all(), item.Copies)
 	})
 }

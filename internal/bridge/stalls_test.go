@@ -47,11 +47,11 @@ func (n *network) backUp() (restore func()) {
 func TestABridgeOverSettledBlocksEndsOnlyOnceTheyAreThere(t *testing.T) {
 	simulate(t, layout{peers: 8, blocks: 10}, func(t *testing.T, n *network) {
 		restore, folder := n.backUp(), disktest.NewMem()
-		if err := n.bridge(bridge.Config{FS: folder, To: 10}).wait(time.Minute); err != nil {
+		if err := n.bridge(setup{FS: folder, To: 10}).wait(time.Minute); err != nil {
 			t.Fatal(err)
 		}
 		n.stopAll()
-		r := n.bridge(bridge.Config{FS: folder, From: 4, To: 6})
+		r := n.bridge(setup{FS: folder, From: 4, To: 6})
 		if err := r.wait(2 * time.Minute); !errors.Is(err, errRunning) {
 			t.Fatalf("with no peer, the bridge ended with %v", err)
 		}
@@ -71,7 +71,7 @@ func TestABridgeOverALostBlockBringsBackOtherBlocksLocators(t *testing.T) {
 	const sharding = item.Sharding(16)
 	simulate(t, layout{peers: 8, blocks: 6, shardBits: uint8(sharding)}, func(t *testing.T, n *network) {
 		folder := disktest.NewMem()
-		if err := n.bridge(bridge.Config{FS: folder, To: 6}).wait(time.Minute); err != nil {
+		if err := n.bridge(setup{FS: folder, To: 6}).wait(time.Minute); err != nil {
 			t.Fatal(err)
 		}
 		n.stopAll()
@@ -84,7 +84,7 @@ func TestABridgeOverALostBlockBringsBackOtherBlocksLocators(t *testing.T) {
 			}
 		}
 		n.startAll()
-		if err := n.bridge(bridge.Config{FS: folder, To: 6}).wait(3 * time.Minute); err != nil {
+		if err := n.bridge(setup{FS: folder, To: 6}).wait(3 * time.Minute); err != nil {
 			t.Fatal(err)
 		}
 		n.wantHosts("copies", n.copies(), n.all(), item.Quorum)
@@ -93,7 +93,7 @@ func TestABridgeOverALostBlockBringsBackOtherBlocksLocators(t *testing.T) {
 
 func TestPeersThatAreAllRestoredAreRefilledOnAStillChain(t *testing.T) {
 	simulate(t, layout{peers: 8, blocks: 10}, func(t *testing.T, n *network) {
-		r := n.bridge(bridge.Config{})
+		r := n.bridge(setup{})
 		time.Sleep(20 * time.Second)
 		restore := n.backUp()
 		if err := n.archive.Mine(5); err != nil {
@@ -109,7 +109,7 @@ func TestPeersThatAreAllRestoredAreRefilledOnAStillChain(t *testing.T) {
 
 func TestABridgeFindsPeersThatHaveAllTradedAddresses(t *testing.T) {
 	simulate(t, layout{peers: 12, blocks: 3}, func(t *testing.T, n *network) {
-		r := n.bridge(bridge.Config{})
+		r := n.bridge(setup{})
 		time.Sleep(20 * time.Second)
 		n.stopAll()
 		n.configure = func(i int, cfg *peer.Config) {
@@ -127,7 +127,7 @@ func TestABridgeFindsPeersThatHaveAllTradedAddresses(t *testing.T) {
 func TestARestartedBridgeFindsPeersThatHaveAllMoved(t *testing.T) {
 	simulate(t, layout{peers: 12, blocks: 3}, func(t *testing.T, n *network) {
 		folder := disktest.NewMem()
-		r := n.bridge(bridge.Config{FS: folder})
+		r := n.bridge(setup{FS: folder})
 		time.Sleep(20 * time.Second)
 		r.stop()
 		n.stopAll()
@@ -141,7 +141,7 @@ func TestARestartedBridgeFindsPeersThatHaveAllMoved(t *testing.T) {
 		if err := n.archive.Mine(1); err != nil {
 			t.Fatal(err)
 		}
-		n.bridge(bridge.Config{FS: folder}).until(t, 4, 3*time.Minute)
+		n.bridge(setup{FS: folder}).until(t, 4, 3*time.Minute)
 	})
 }
 
@@ -168,7 +168,7 @@ func (s *halting) Items(ctx context.Context, block uint64) ([]item.Item, error) 
 
 func TestABlockThatIsSlowToReadIsStoredAndHoldsUpNoOther(t *testing.T) {
 	simulate(t, layout{peers: 8, blocks: 3}, func(t *testing.T, n *network) {
-		r := n.bridge(bridge.Config{Source: &halting{Source: n.archive, takes: map[uint64]time.Duration{4: 7 * time.Minute}}})
+		r := n.bridge(setup{Source: &halting{Source: n.archive, takes: map[uint64]time.Duration{4: 7 * time.Minute}}})
 		r.until(t, 3, time.Minute)
 		if err := n.archive.Mine(2); err != nil {
 			t.Fatal(err)
@@ -182,7 +182,7 @@ func TestABlockThatIsSlowToReadIsStoredAndHoldsUpNoOther(t *testing.T) {
 func TestASilentSourceIsNoticedInTime(t *testing.T) {
 	simulate(t, layout{peers: 8, blocks: 3}, func(t *testing.T, n *network) {
 		source := &halting{Source: n.archive, takes: map[uint64]time.Duration{2: time.Hour}}
-		running := []*run{n.bridge(bridge.Config{Source: source, From: 3}), n.bridge(bridge.Config{Source: source, To: 3})}
+		running := []*run{n.bridge(setup{Source: source, From: 3}), n.bridge(setup{Source: source, To: 3})}
 		time.Sleep(time.Minute)
 		want := func(silent bool) {
 			for i, r := range running {
@@ -195,7 +195,7 @@ func TestASilentSourceIsNoticedInTime(t *testing.T) {
 		source.silent.Store(true)
 		time.Sleep(31 * time.Second)
 		want(true)
-		if err := n.bridge(bridge.Config{Source: source}).wait(11 * time.Second); err == nil || errors.Is(err, errRunning) {
+		if err := n.bridge(setup{Source: source}).wait(11 * time.Second); err == nil || errors.Is(err, errRunning) {
 			t.Errorf("a first start: %v", err)
 		}
 	})

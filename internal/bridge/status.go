@@ -57,13 +57,14 @@ type Status struct {
 	Final     uint64 `json:"final_block" gauge:"The newest block that the attesters have signed."`
 	FinalAge  int64  `json:"final_age_seconds" gauge:"How long ago that block came, or the bridge started."`
 	Stored    uint64 `json:"stored_blocks" gauge:"Blocks of its range with receipts from five hosts."`
-	Waiting   uint64 `json:"waiting_blocks" gauge:"Final blocks of its range that are not stored."`
+	Placed    uint64 `json:"placed_blocks" gauge:"Blocks of its range whose items in its slice have those."`
+	Bundles   uint64 `json:"stored_bundles" gauge:"Bundles of its slice that have those."`
+	Waiting   uint64 `json:"waiting_blocks" gauge:"Final blocks of its range that are not placed."`
 	Indexed   uint64 `json:"indexed_blocks" gauge:"Blocks whose pages of the index it has placed, with block 0."`
 	StoredAge int64  `json:"stored_age_seconds" gauge:"How long ago a block was stored, or the bridge started."`
 	Peers     int    `json:"peers" gauge:"Peers that it knows of."`
 	Receipts  uint64 `json:"receipts" counter:"Receipts that it has saved."`
 	Lost      uint64 `json:"lost_blocks" counter:"Blocks that it has published again, since no copy was left."`
-	Returned  uint64 `json:"returned_items" counter:"Items that a partner was handed and left unsettled, for another to place."`
 }
 
 // Health implements [metrics.Status].
@@ -87,8 +88,8 @@ type vitals struct {
 	// waitingSince is when a block last came while none was waiting.
 	finalAt, storedAt, waitingSince time.Time
 	// indexedAt is when a block was last indexed, or came while none was waiting for that.
-	indexedAt                time.Time
-	receipts, lost, returned uint64
+	indexedAt      time.Time
+	receipts, lost uint64
 	// failing holds the last error of each call to the source that is being repeated.
 	failing map[*sourceFailure]struct{}
 	// reading holds the start of each read of a block that is under way.
@@ -98,6 +99,7 @@ type vitals struct {
 
 type sourceFailure struct {
 	since time.Time
+	poll  bool // see [retry]
 	err   error
 }
 
@@ -128,17 +130,24 @@ func (b *Bridge) Status() Status {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	s := Status{
-		Version: b.cfg.Version, State: Storing, Final: p.Final, Peers: b.table.Len(), Receipts: v.receipts, Lost: v.lost, Returned: v.returned,
+		Version: b.cfg.Version, State: Storing, Final: p.Final, Peers: b.table.Len(), Receipts: v.receipts, Lost: v.lost,
 		FinalAge: int64(time.Since(v.finalAt).Seconds()), StoredAge: int64(time.Since(v.storedAt).Seconds()),
 	}
 	s.Indexed = p.Indexed.Len()
-	s.Stored, s.Waiting = p.count(&b.cfg)
+	if s.Placed, s.Waiting = p.count(&b.cfg); b.cfg.Slice.whole() {
+		s.Stored = s.Placed
+	}
+	s.Bundles = p.Bundles()
 	if err := v.folder.Stalled(); err != nil { // the figures are those that were saved, and no longer move
 		s.State, s.Advice = DiskFailing, fmt.Sprintf("%v, so no receipt or progress is saved; check the disk", err)
 		return s
 	}
+	polls := 0
 	for f := range v.failing {
-		if time.Since(f.since) >= sourceGrace {
+		if f.poll && time.Since(f.since) >= sourceGrace {
+			polls++
+		}
+		if time.Since(f.since) >= sourceGrace && (!f.poll || polls == len(b.sources)) {
 			s.State, s.Advice = NoSource, fmt.Sprintf("the archive node fails: %.300q", f.err.Error())
 			return s
 		}
@@ -162,7 +171,7 @@ func (b *Bridge) Status() Status {
 
 // awaitsIndex reports whether some blocks lack an index that the source has, or has had.
 func (b *Bridge) awaitsIndex(p *Progress) bool {
-	return b.cfg.Index != nil && (b.sawIndex.Load() || len(p.Indexed) > 0) && p.unindexed(&b.cfg) > 0
+	return b.cfg.hasIndex() && (b.sawIndex.Load() || len(p.Indexed) > 0) && p.unindexed(&b.cfg) > 0
 }
 
 // watchFolder logs each time that the folder stalls, until ctx ends.

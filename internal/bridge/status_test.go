@@ -46,7 +46,7 @@ func (f frozen) WriteAt(name string, p []byte, off int64) error {
 func TestHealthSaysThatTheDiskHangs(t *testing.T) {
 	simulate(t, layout{peers: 6, blocks: 3}, func(t *testing.T, n *network) {
 		var hangs atomic.Bool
-		r := n.bridge(bridge.Config{FS: frozen{disktest.NewMem(), &hangs}})
+		r := n.bridge(setup{FS: frozen{disktest.NewMem(), &hangs}})
 		time.Sleep(10 * time.Second)
 		hangs.Store(true)
 		if err := n.archive.Mine(1); err != nil {
@@ -69,7 +69,7 @@ func TestHealthSaysWhyStoringHasStopped(t *testing.T) {
 	simulate(t, layout{peers: 6, blocks: 3, onOffer: func(context.Context, int) (transport.Response, bool) {
 		return transport.Response{Body: []byte{statusFull}}, full.Load()
 	}}, func(t *testing.T, n *network) {
-		r := n.bridge(bridge.Config{Source: switched{n.archive, &off}, Version: "v1.2.3"})
+		r := n.bridge(setup{Source: switched{n.archive, &off}, Version: "v1.2.3"})
 		get := func(path string) *httptest.ResponseRecorder {
 			w := httptest.NewRecorder()
 			metrics.Handler(r.Status).ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))

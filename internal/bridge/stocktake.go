@@ -89,6 +89,7 @@ type stocktake struct {
 	*Bridge
 	// blocks are those that prove the bridge's items.
 	blocks blockset.Range
+	all    []*stock
 
 	mu sync.Mutex
 	// open has the shards that lack five whole copies so far.
@@ -111,16 +112,15 @@ type shortfall struct {
 // Fresh receipts outweigh a count. So after the first time, a shard is offered again only if another of its peers has gone missing.
 // False counts then cost one round, and each liar that falls silent one more.
 func (b *Bridge) takeStock(ctx context.Context) error {
-	select {
-	case <-b.journal.complete:
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := b.journal.awaitEnd(ctx); err != nil {
+		return err
 	}
 	for rosters := map[item.Shard]roster{}; ; {
 		t := b.newStocktake()
 		if err := t.ask(ctx); err != nil {
 			return err
 		}
+		lost := len(rosters) == 0 && t.lacksLocators()
 		maps.DeleteFunc(t.open, func(shard item.Shard, s *stock) bool {
 			first := rosters[shard] == nil
 			if first {
@@ -129,6 +129,11 @@ func (b *Bridge) takeStock(ctx context.Context) error {
 			return !rosters[shard].update(s.asked, s.heard) && !first
 		})
 		short := t.list(ctx)
+		for _, s := range t.all {
+			if lost { // the sum does not tell in which shards
+				short.unlisted, short.shards[s.shard], rosters[s.shard] = true, true, roster{}
+			}
+		}
 		b.placer.report(shortage{})
 		if ctx.Err() != nil || len(short.bundles)+len(short.shards)+len(short.index) == 0 {
 			return ctx.Err()
@@ -159,9 +164,12 @@ func (r roster) update(asked, heard []transport.ID) (news bool) {
 
 func (b *Bridge) newStocktake() *stocktake {
 	t := &stocktake{Bridge: b, blocks: b.cfg.indexRange(b.cfg.To), open: map[item.Shard]*stock{}}
-	indexed := b.cfg.Index != nil && b.Progress().Indexed.Covers(blockset.Set{t.blocks})
+	indexed := b.cfg.hasIndex() && b.journal.indexStored.Load()
 	for shard := range item.Shard(b.sharding.Count()) {
-		s := stock{shard: shard}
+		if !b.cfg.Slice.hasShard(b.sharding, shard) {
+			continue
+		}
+		s := &stock{shard: shard}
 		for k, kind := range holdings.Kinds {
 			if kind == item.Locator {
 				s.want[k], s.exact = b.ledger.count(shard, blockset.Through(b.cfg.From, b.cfg.To))
@@ -169,11 +177,25 @@ func (b *Bridge) newStocktake() *stocktake {
 				s.want[k] = int(t.expected(shard, kind).Of(t.blocks).Len())
 			}
 		}
-		if s.want != (counts{}) {
-			t.open[shard] = new(s)
+		if t.all = append(t.all, s); s.want != (counts{}) || !s.exact && !b.cfg.Slice.whole() {
+			t.open[shard] = s
 		}
 	}
 	return t
+}
+
+// lacksLocators reports whether the slice's shards have fewer in all than its progress says. That shows what every holder has lost of an earlier run's.
+func (t *stocktake) lacksLocators() bool {
+	var placed, found uint64
+	for _, r := range t.Progress().Runs {
+		if t.blocks.Covers(r.Blocks) {
+			placed += r.Locators
+		}
+	}
+	for _, s := range t.all {
+		found += uint64(s.wanted(slices.Index(holdings.Kinds[:], item.Locator)))
+	}
+	return found < placed
 }
 
 func (t *stocktake) expected(shard item.Shard, kind item.Kind) expected.List {
@@ -283,7 +305,6 @@ func (t *stocktake) enter(p *peer, stocks []*stock, has []counts) bool {
 		if s.heard = append(s.heard, p.ID); has[i] != (counts{}) && t.open[s.shard] != nil {
 			if s.copies = append(s.copies, stockCopy{p, has[i]}); s.allWhole() {
 				delete(t.open, s.shard)
-				s.copies = nil
 			}
 		}
 	}
@@ -373,12 +394,12 @@ func (f *shortfall) add(list expected.List, blocks blockset.Range, wanted int, h
 // offerAgain returns once a shortfall has been read from the source, and is settled.
 func (b *Bridge) offerAgain(ctx context.Context, short shortfall) error {
 	b.cfg.Logger.Warn("offering again what is on under 5 hosts", "bundles", short.bundles.Len(), "locator_shards", len(short.shards), "index_items", short.index.Len())
-	l := newLane(b, backfill, backfillShare+partnersShare) // the backfill has ended
+	l := newLane(b, backfill, backfillShare/2) // the backfill has only last copies left
 	blocks := short.bundles.Union(short.located)
 	if short.unlisted {
 		blocks = blockset.Of(blockset.Through(b.cfg.From, b.cfg.To))
 	}
-	if err := l.publish(ctx, blocks.Values(), func(key item.Key) bool {
+	if err := l.publish(ctx, b.newBacklog(blocks), func(key item.Key) bool {
 		if key.Kind == item.Bundle {
 			return short.bundles.Has(key.Block())
 		}

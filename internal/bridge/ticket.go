@@ -2,7 +2,7 @@ package bridge
 
 import "sync/atomic"
 
-// A group is items that count only together: a block's, or a parcel's. It is safe for concurrent use.
+// A group is items that count only together: those of one run of blocks. It is safe for concurrent use.
 type group struct {
 	unstored, unsettled atomic.Int32
 	// letGo says that some item has been let go before it was settled.
@@ -11,22 +11,8 @@ type group struct {
 	onStored, onSettled func()
 	// room, if not nil, is taken by the weights of its unsettled items.
 	room *room
-	// delivery is nil unless the items are a partner's.
-	delivery *delivery
 	// rollCall, if not nil, is what a block needs beside its items' quorums.
 	rollCall *rollCall
-}
-
-func newGroup(items int, r *room, onStored, onSettled func()) *group {
-	g := &group{onStored: onStored, onSettled: onSettled, room: r}
-	g.grow(items)
-	return g
-}
-
-// grow adds items, before any has been placed.
-func (g *group) grow(items int) {
-	g.unstored.Add(int32(items))
-	g.unsettled.Add(int32(items))
 }
 
 // keeps returns the part of an item's weight that the group holds until its roll call is decided.
@@ -43,12 +29,8 @@ type ticket struct {
 	weight weight
 }
 
-// countStored tells the groups of a lot's items that it is stored, unless they have been told.
+// countStored tells the groups of a lot's items that it is stored.
 func (l *lot) countStored() {
-	if l.counted {
-		return
-	}
-	l.counted = true
 	for _, t := range l.tickets {
 		if t.group.unstored.Add(-1) == 0 {
 			t.group.onStored()

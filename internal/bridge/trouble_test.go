@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
-	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/peer"
@@ -29,7 +28,7 @@ func TestNewestBlocksGoFirstAfterARestart(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, layout{peers: 8, blocks: 1500, model: slow}, func(t *testing.T, n *network) {
 				folder := disktest.NewMem()
-				r := n.bridge(bridge.Config{FS: folder})
+				r := n.bridge(setup{FS: folder})
 				time.Sleep(2 * time.Second)
 				// It sees these become final, and cannot place them.
 				n.sim.Partition(func(a netip.AddrPort) bool { return a == r.addr })
@@ -42,7 +41,7 @@ func TestNewestBlocksGoFirstAfterARestart(t *testing.T) {
 				if !keepFolder {
 					folder = disktest.NewMem()
 				}
-				r = n.bridge(bridge.Config{FS: folder})
+				r = n.bridge(setup{FS: folder})
 				for block := uint64(1501); block <= 1503; block++ {
 					r.until(t, block, 15*time.Second)
 				}
@@ -79,7 +78,7 @@ func TestPeersThatStallOffersCostLittle(t *testing.T) {
 		stalled.Add(1)
 		return stall(ctx)
 	}}, func(t *testing.T, n *network) {
-		r := n.bridge(bridge.Config{To: 100})
+		r := n.bridge(setup{To: 100})
 		if time.Sleep(15 * time.Second); len(r.stored()) != 100 {
 			t.Errorf("after 15 s, %d of 100 blocks are stored", len(r.stored()))
 		}
@@ -122,7 +121,7 @@ func TestACrowdTakesNoPlaceAndDelaysNothing(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) {
 			simulate(t, l, func(t *testing.T, n *network) {
-				r := n.bridge(bridge.Config{To: 4})
+				r := n.bridge(setup{To: 4})
 				r.until(t, 1, 15*time.Second)
 				if err := r.wait(30 * time.Second); err != nil {
 					t.Fatal(err)
@@ -170,7 +169,7 @@ func TestReceiptsOfPeersThatNoStrangerCanReadDoNotCount(t *testing.T) {
 			cfg.Conn = walled{cfg.Conn, &up}
 		}
 	}}, func(t *testing.T, n *network) {
-		r := n.bridge(bridge.Config{To: 5})
+		r := n.bridge(setup{To: 5})
 		if err := r.wait(2 * time.Minute); !errors.Is(err, errRunning) || len(r.stored()) > 0 {
 			t.Fatalf("with four peers in a stranger's reach: %v, and %d blocks stored", err, len(r.stored()))
 		}
@@ -184,7 +183,7 @@ func TestReceiptsOfPeersThatNoStrangerCanReadDoNotCount(t *testing.T) {
 func TestARestartedBridgeRejoinsWithoutTheBootstrapPeers(t *testing.T) {
 	simulate(t, layout{peers: 12, blocks: 5}, func(t *testing.T, n *network) {
 		folder := disktest.NewMem()
-		r := n.bridge(bridge.Config{FS: folder})
+		r := n.bridge(setup{FS: folder})
 		time.Sleep(5 * time.Second)
 		folder = folder.PowerLoss(nil)
 		r.stop()
@@ -193,14 +192,14 @@ func TestARestartedBridgeRejoinsWithoutTheBootstrapPeers(t *testing.T) {
 		if err := n.archive.Mine(1); err != nil {
 			t.Fatal(err)
 		}
-		n.bridge(bridge.Config{FS: folder}).until(t, 6, 30*time.Second)
+		n.bridge(setup{FS: folder}).until(t, 6, 30*time.Second)
 	})
 }
 
 func TestABurstIsNotTakenForLostData(t *testing.T) {
 	simulate(t, layout{peers: 12, blocks: 10, model: slow}, func(t *testing.T, n *network) {
 		var log lockedBuffer
-		r := n.bridge(bridge.Config{Logger: slog.New(slog.NewTextHandler(&log, nil))})
+		r := n.bridge(setup{Logger: slog.New(slog.NewTextHandler(&log, nil))})
 		time.Sleep(40 * time.Second) // the first census is about to begin
 		if err := n.archive.Mine(300); err != nil {
 			t.Fatal(err)

@@ -36,7 +36,7 @@ func TestALoadOnUnevenProcessors(t *testing.T) {
 	if *unevenSeed == 0 {
 		t.Skip("it needs -uneven")
 	}
-	const hosts, perHost, partners = 24, 2, 6
+	const hosts, perHost, count = 24, 2, 6
 	random, processors := rand.New(rand.NewPCG(*unevenSeed, 0)), make([]processor, hosts)
 	simulate(t, layout{
 		peers: hosts * perHost, perHost: perHost, blocks: 480, blockScale: 1, shardBits: 7,
@@ -48,7 +48,7 @@ func TestALoadOnUnevenProcessors(t *testing.T) {
 			cfg.Verifier, cfg.NoMirrors = processors[i/perHost], true
 		},
 	}, func(t *testing.T, n *network) {
-		began, runs := time.Now(), n.share(partners, partners)
+		began, runs := time.Now(), n.slices(count, setup{})
 		n.await(runs, 6*time.Minute)
 		ended, held := time.Since(began), 0
 		for _, p := range n.peers[:n.layout.peers-len(n.behaviours)] {

@@ -32,7 +32,7 @@ type uplink struct {
 	adjusted uint64 // the bytes that had been sent when that last changed
 }
 
-// mostSlack is two batches for each of an owner's peers.
+// mostSlack is two batches for each of a slice's peers.
 const mostSlack = 96 * admit.BatchBytes
 
 // adjust takes whether peers wait for the line, whether offers wait for the budget, and all the bytes that have been sent.

@@ -20,8 +20,11 @@ const (
 	maxLot = admit.MaxKeys / 8
 )
 
-// waveSize returns the bytes of a full wave.
-func (b *Bridge) waveSize() int { return min(max(wavePerPeer*b.table.Len(), minWave), maxWave) }
+// roomyWave returns the bytes of a full wave for the whole network. A lane has room for two of those, whatever its slice.
+func (b *Bridge) roomyWave() int { return min(max(wavePerPeer*b.table.Len(), minWave), maxWave) }
+
+// waveSize returns the bytes of a full wave for the peers of the bridge's slice.
+func (b *Bridge) waveSize() int { return max(b.roomyWave()/b.cfg.Slice.Count, minWave) }
 
 // A held item is one that the bridge has in hand.
 type held struct {
@@ -71,11 +74,10 @@ type wave struct {
 }
 
 func (b *Bridge) newWave(p priority) *wave {
-	return &wave{sharding: b.sharding, priority: p, directLocators: p == urgent || len(b.cfg.Partners) >= item.Copies, filling: map[item.Shard]*lot{}}
+	return &wave{sharding: b.sharding, priority: p, directLocators: p == urgent || b.cfg.Slice.Count >= item.Copies, filling: map[item.Shard]*lot{}}
 }
 
-// add returns the item's lot.
-func (w *wave) add(it held, t ticket) *lot {
+func (w *wave) add(it held, t ticket) {
 	key, size := it.record.Key, it.size()
 	shard := w.sharding.Of(key)
 	l := w.filling[shard]
@@ -87,11 +89,10 @@ func (w *wave) add(it held, t ticket) *lot {
 	}
 	l.records, l.tickets, l.size = append(l.records, it.record), append(l.tickets, t), l.size+size
 	w.size, w.weight = w.size+size, w.weight.plus(t.weight)
-	return l
 }
 
-// inOrder returns a backfill's locators as they came, so that a parcel's are in few batches, each of which costs
-// its sender a signature to check. The bundles follow by shard, so that a batch has much for few of a peer's files.
+// inOrder returns a backfill's locators first, since every block waits for those.
+// The bundles follow by shard, so that a batch has much for few of a peer's files.
 func (w *wave) inOrder() []*lot {
 	rank := func(l *lot) uint64 {
 		if l.records[0].Key.Kind == item.Locator {

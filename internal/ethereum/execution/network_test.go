@@ -64,7 +64,7 @@ func TestPeersStoreAndServeBlocksPastTheLimits(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Minute)
 		defer cancel()
 		Must(0, Must(bridge.Open(bridge.Config{
-			Root: root, Conn: Must(sim.Listen(address(100), netsim.Peer)), FS: disktest.NewMem(), Source: source, Verifier: c.Holder(), To: uint64(len(large)),
+			Root: root, Conn: Must(sim.Listen(address(100), netsim.Peer)), FS: disktest.NewMem(), Sources: []bridge.Node{{Source: source}}, Verifier: c.Holder(), To: uint64(len(large)),
 		})).Run(ctx))
 
 		endpoint := transport.New(Must(sim.Listen(address(101), netsim.Client)), transport.Config{})

@@ -85,8 +85,8 @@ func (f *feed) start() error {
 		return errors.Join(err, conn.Close())
 	}
 	b, err := bridge.Open(bridge.Config{
-		Root: r.root(), Conn: conn, FS: f.disk, Source: catalogued{f.source, r.truth}, Verifier: chainindex.ForHolder(r.root()),
-		Stranger: stranger, From: f.from, To: f.to, Partners: f.partners, Self: f.self, Index: r.indexSource(),
+		Root: r.root(), Conn: conn, FS: f.disk, Sources: []bridge.Node{{Source: catalogued{f.source, r.truth}, Index: r.indexSource()}}, Verifier: chainindex.ForHolder(r.root()),
+		Stranger: stranger, From: f.from, To: f.to,
 		OnReceipt: f.onReceipt, OnStored: f.onStored, Logger: r.log.With("in", "bridge"),
 	})
 	if err != nil {

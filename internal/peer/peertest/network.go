@@ -142,7 +142,7 @@ func (n *Network) Socket() *netsim.Conn {
 // Bridge returns a bridge for some blocks. If to is zero, it follows the chain.
 func (n *Network) Bridge(from, to uint64) *bridge.Bridge {
 	b, err := bridge.Open(bridge.Config{
-		Root: n.Root, Conn: n.Socket(), FS: disktest.NewMem(), Source: n.Chain, Verifier: n.Chain, From: from, To: to, Region: n.options.Width(),
+		Root: n.Root, Conn: n.Socket(), FS: disktest.NewMem(), Sources: []bridge.Node{{Source: n.Chain}}, Verifier: n.Chain, From: from, To: to, Region: n.options.Width(),
 	})
 	if err != nil {
 		n.t.Fatal(err)

@@ -187,16 +187,54 @@ func (l *Log) Fill(ctx context.Context, feed Feed, index uint64) error {
 		l.shelf.forget(index)
 		return nil
 	}
+	e, err := s.readEpoch(ctx, feed, index)
+	if err == nil {
+		l.shelf.add(index, e)
+	}
+	return err
+}
+
+func (s *state) readEpoch(ctx context.Context, feed Feed, index uint64) (epoch, error) {
 	headers, err := read(ctx, feed.HeaderHashes, index*EpochSize, (index+1)*EpochSize)
 	if err != nil {
-		return err
+		return epoch{}, err
 	}
 	e := epoch{}.grow(headers)
 	if !s.hasEpoch(index, e) {
-		return fmt.Errorf("%w: the headers of epoch %d miss its root", ErrInvalid, index)
+		return epoch{}, fmt.Errorf("%w: the headers of epoch %d miss its root", ErrInvalid, index)
 	}
-	l.shelf.add(index, e)
-	return nil
+	return e, nil
+}
+
+// An Epoch proves the headers of one epoch, as far as a log had them.
+type Epoch struct {
+	leaves  epoch
+	chainID uint64
+}
+
+// ReadEpoch returns the epoch of a block that the log covers. Unlike [Log.Fill], it keeps nothing.
+func (l *Log) ReadEpoch(ctx context.Context, feed Feed, block uint64) (_ Epoch, err error) {
+	s := l.state.Load()
+	if block >= s.size() {
+		return Epoch{}, fmt.Errorf("%w: block %d is past the checkpoint", ErrBehind, block)
+	}
+	e, ok := s.recent(block / EpochSize)
+	if !ok {
+		e, err = s.readEpoch(ctx, feed, block/EpochSize)
+	}
+	return Epoch{e, l.pin.policy.chainID}, err
+}
+
+// Hashes returns those of its headers, which the caller must not change.
+func (e Epoch) Hashes() [][32]byte { return e.leaves.headers }
+
+// Header returns that of a block which is among them.
+func (e Epoch) Header(block uint64) Proven {
+	p := Proven{number: block, hash: e.leaves.headers[block%EpochSize], chainID: e.chainID}
+	if e.leaves.closed() {
+		p.path = e.leaves.path(block)
+	}
+	return p
 }
 
 // Checkpoint implements [Feed].

@@ -85,11 +85,7 @@ func (l *Log) header(s *state, block uint64) (Proven, error) {
 	if !ok {
 		return Proven{}, fmt.Errorf("%w: the headers around block %d are not kept here", ErrBehind, block)
 	}
-	p := Proven{number: block, hash: e.headers[block%EpochSize], chainID: l.pin.policy.chainID}
-	if e.closed() {
-		p.path = e.path(block)
-	}
-	return p, nil
+	return Epoch{e, l.pin.policy.chainID}.Header(block), nil
 }
 
 // Complete returns a held item's stub with as much of its path as there is, for

@@ -275,8 +275,7 @@ func TestCodeThatAPeerHasIsNotSentAgain(t *testing.T) {
 }
 
 func TestTheLongestRequestsFitADatagram(t *testing.T) {
-	for _, body := range [][]byte{make(wire.Blobs, wire.MaxBlobsAsked).Encode(), encodePull(slices.Repeat([]entry{{key: item.LocatorKey([32]byte{})}}, pullKeys)), encodePick([]entry{{place: MaxKeys - 1}}),
-		handover{wanted: slices.Repeat([]item.Shard{1<<31 - 1}, maxWanted)}.encode()} {
+	for _, body := range [][]byte{make(wire.Blobs, wire.MaxBlobsAsked).Encode(), encodePull(slices.Repeat([]entry{{key: item.LocatorKey([32]byte{})}}, pullKeys)), encodePick([]entry{{place: MaxKeys - 1}})} {
 		if size := len(ticket{}.request(TypeCollect)) + len(body); size > transport.MaxRequest {
 			t.Errorf("a request of type %#x takes %d bytes of %d", body[0], size, transport.MaxRequest)
 		}
@@ -466,12 +465,11 @@ func FuzzMessages(f *testing.F) {
 	keys := []item.Key{item.BundleKey(300), item.LocatorKey([32]byte{1})}
 	m := manifest{[]transport.Contact{{}, source}, []entry{{keys[0], 0, 1, true}, {keys[1], 1, 0, false}}}
 	f.Add(m.encode())
-	f.Add(offer{form: Flat, size: 9}.encode())
-	f.Add(handover{offer{form: Flat, size: 9}, 3, 900, 2, []item.Shard{7}}.encode()[1:])
+	f.Add(offer{size: 9}.encode())
 	f.Add(encodePull(m.entries))
 	f.Add(answer{held: bitmap{3}, poor: bitmap{2}}.encode())
 	f.Add(Receipt{Holder: source, Keys: keys}.Append(nil))
-	f.Add(Receipt{Holder: source, Keys: keys, leaves: 2}.Cutter().Cut(keys[1:]).Append(nil))
+	f.Add(Receipt{Holder: source, Keys: keys[1:], leaves: 2, places: []int{1}, siblings: []hash{{}}}.Append(nil))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		same := func(again []byte, want []byte) {
 			if !bytes.Equal(again, want) {
@@ -494,9 +492,6 @@ func FuzzMessages(f *testing.F) {
 		}
 		if o, err := decodeOffer(codec.NewReader(message)); err == nil {
 			same(o.encode()[1:], message)
-		}
-		if h, err := decodeHandover(append([]byte{byte(TypeHandOver)}, message...)); err == nil {
-			same(h.encode()[1:], message)
 		}
 		if keys, err := DecodePull(message); err == nil {
 			same(appendKeys([]byte{byte(TypePull)}, keys), message)

@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -22,7 +21,7 @@ import (
 )
 
 // SenderTypes lists the requests that a [Sender] serves.
-var SenderTypes = []wire.Type{TypeManifest, TypeCollect, TypeRecall}
+var SenderTypes = []wire.Type{TypeManifest, TypeCollect}
 
 // ErrBadReceipt means that a peer's signature does not cover what it claims to hold.
 var ErrBadReceipt = errors.New("peer's receipt is not valid")
@@ -37,8 +36,6 @@ type Batch struct {
 	Patience time.Duration
 	// Heard, if not nil, is called whenever the peer fetches some of the batch, or says that it is making headway. It must not block.
 	Heard func()
-	// Form is that of the receipt to ask for. Zero means [Flat].
-	Form Form
 }
 
 // Size returns the sum of its records' [Size].
@@ -86,8 +83,6 @@ func (l Lot) size(rec *item.Record) int {
 type Result struct {
 	// Receipt is valid, and may cover nothing.
 	Receipt Receipt
-	// Cutter is nil unless the receipt is a [Tree] of some keys.
-	Cutter *Cutter
 	// Held says for each lot whether the receipt covers all of it.
 	Held []bool
 	// Poor lists the sources that the peer says failed it.
@@ -122,9 +117,7 @@ type openBatch struct {
 	class    transport.Class
 	heard    atomic.Pointer[func()] // once it is on offer
 	long     longSlot
-	// These are signalled by a recall, and by a pull of nothing.
-	recalled, fetched chan struct{}
-	credit            atomic.Int64 // the bytes that may still be sent
+	credit   atomic.Int64 // the bytes that may still be sent
 }
 
 // A listed record is one of a batch's, with the indexes of its lot and source.
@@ -147,10 +140,10 @@ func (s *Sender) open(e *transport.Endpoint, to netip.AddrPort, batch Batch) (o 
 			o.size = max(o.size, rec.Block+1)
 		}
 	}
-	o.form, o.invitation = cmp.Or(batch.Form, Flat), e.Invite(to)
+	o.invitation = e.Invite(to)
 	o.patience = byte(min(batch.Patience, senderPatience) / time.Second)
 	_, _ = rand.Read(o.ticket[:]) // it never fails
-	b = &openBatch{lots: batch.Lots, class: batch.class(), recalled: make(chan struct{}, 1), fetched: make(chan struct{}, 1)}
+	b = &openBatch{lots: batch.Lots, class: batch.class()}
 	b.prepare = sync.OnceFunc(func() { s.prepare(b, batch) })
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -163,8 +156,7 @@ func (s *Sender) open(e *transport.Endpoint, to netip.AddrPort, batch Batch) (o 
 	}
 }
 
-// prepare lists a batch. Locators go first, by block: neighbours then share most of a stub, and one
-// builder's keys lie together in a receipt's tree, so that a cut needs few hashes.
+// prepare lists a batch. Locators go first, by block: neighbours then share most of a stub.
 func (s *Sender) prepare(b *openBatch, batch Batch) {
 	count := 0
 	for _, lot := range batch.Lots {
@@ -198,7 +190,7 @@ func (s *Sender) prepare(b *openBatch, batch Batch) {
 }
 
 // preface returns a batch's manifest, and some of its locators: they are small, so sending some that
-// the peer has is cheaper than a call for the rest. It is not kept, since a parcel may be out for many minutes.
+// the peer has is cheaper than a call for the rest.
 func (s *Sender) preface(b *openBatch) []byte {
 	enclosed := wire.NewItemWriter()
 	for _, rec := range b.records {
@@ -240,19 +232,14 @@ func (s *Sender) Offer(ctx context.Context, e *transport.Endpoint, to transport.
 			result.Held[rec.lot] = false
 		}
 	}
-	result.Receipt = newReceipt(o.form, keys)
+	result.Receipt = Receipt{Keys: keys}
 	result.Receipt.Holder, result.Receipt.Signer, result.Receipt.Signature = reply.From, reply.Key, a.signature
 	for i, source := range b.manifest.sources {
 		if i > 0 && a.poor.has(i) {
 			result.Poor = append(result.Poor, source)
 		}
 	}
-	root := result.Receipt.root
-	if o.form == Tree && len(keys) > 0 {
-		result.Cutter = result.Receipt.Cutter()
-		root = result.Cutter.root
-	}
-	if !result.Receipt.signs(s.chainID, root) {
+	if !result.Receipt.Valid(s.chainID) {
 		return Result{}, ErrBadReceipt
 	}
 	return result, nil
@@ -282,10 +269,6 @@ func (s *Sender) Serve(_ context.Context, req transport.Request) transport.Respo
 	if b == nil {
 		return transport.Response{}
 	}
-	if kind == TypeRecall {
-		beat.Signal(b.recalled)
-		return transport.Response{Body: []byte{}}
-	}
 	if b.prepare(); b.credit.Load() <= 0 {
 		return transport.Response{}
 	}
@@ -314,8 +297,7 @@ func (s *Sender) collect(req transport.Request, b *openBatch, body []byte) trans
 	picked := bitmap(r.Take(r.Len()))
 	if r.Err() != nil {
 		return transport.Response{}
-	} else if len(picked) == 0 { // from a peer, a sign of life; from a bridge, the end of its fetch
-		beat.Signal(b.fetched)
+	} else if len(picked) == 0 { // a sign of life
 		return transport.Response{Body: []byte{}}
 	}
 	var records []listed

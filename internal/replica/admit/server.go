@@ -293,8 +293,8 @@ func (s *Server) take(ctx context.Context, req transport.Request, o offer) (answ
 	if err := s.cfg.Log.Sync(); err != nil {
 		return answer{}, diskRefusal(err)
 	}
-	receipt := newReceipt(o.form, keys)
-	a.poor, a.signature = in.poor, [ed25519.SignatureSize]byte(ed25519.Sign(s.cfg.Key, receipt.statement(s.cfg.Root.ChainID, receipt.root)))
+	receipt := Receipt{Keys: keys}
+	a.poor, a.signature = in.poor, [ed25519.SignatureSize]byte(ed25519.Sign(s.cfg.Key, receipt.statement(s.cfg.Root.ChainID)))
 	return a, nil
 }
 

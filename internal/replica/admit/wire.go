@@ -28,16 +28,6 @@ const (
 	TypePull wire.Type = 0x2a
 	// TypeCollect asks a sender for items or blobs of a batch that it has offered.
 	TypeCollect wire.Type = 0x2b
-	// TypeHandOver asks another bridge to place a batch, and is answered with receipts.
-	TypeHandOver wire.Type = 0x2c
-	// TypeFarewell tells another bridge that no more will be handed over.
-	TypeFarewell wire.Type = 0x2d
-	// TypeRecall tells a sender that a handover has news.
-	TypeRecall wire.Type = 0x2e
-	// TypeInquiry asks another bridge how some peers have done with its offers.
-	TypeInquiry wire.Type = 0x2f
-	// TypeReferral asks another bridge to try one peer.
-	TypeReferral wire.Type = 0x60
 )
 
 // Limits on a batch.
@@ -98,7 +88,6 @@ type ticket [16]byte
 
 type offer struct {
 	ticket   ticket
-	form     Form // of the receipt
 	patience byte // with a source, in seconds
 	// size is the least size of history that covers the batch.
 	size uint64
@@ -106,17 +95,16 @@ type offer struct {
 	invitation transport.Invitation
 }
 
-func (o offer) encode() []byte { return o.append([]byte{byte(TypeOffer)}) }
-
-func (o offer) append(b []byte) []byte {
-	return append(binary.AppendUvarint(append(append(b, o.ticket[:]...), byte(o.form), o.patience), o.size), o.invitation[:]...)
+func (o offer) encode() []byte {
+	b := append(o.ticket.request(TypeOffer), byte(Flat), o.patience)
+	return append(binary.AppendUvarint(b, o.size), o.invitation[:]...)
 }
 
 func (t ticket) request(as wire.Type) []byte { return append([]byte{byte(as)}, t[:]...) }
 
 func decodeOffer(r *codec.Reader) (o offer, err error) {
 	r.Fill(o.ticket[:])
-	if o.form = Form(r.Byte()); o.form != Flat && o.form != Tree {
+	if Form(r.Byte()) != Flat {
 		r.Fail("unknown form of receipt")
 	}
 	o.patience, o.size = r.Byte(), r.Uvarint()

@@ -153,7 +153,7 @@ func TestABridgeOnASlowLinePublishesNothingAgain(t *testing.T) {
 		defer running.Wait()
 		defer stop()
 		conn := n.Socket()
-		b, err := bridge.Open(bridge.Config{Root: n.Root, Conn: conn, FS: disktest.NewMem(), Source: n.Chain, Verifier: n.Chain, From: 1})
+		b, err := bridge.Open(bridge.Config{Root: n.Root, Conn: conn, FS: disktest.NewMem(), Sources: []bridge.Node{{Source: n.Chain}}, Verifier: n.Chain, From: 1})
 		if err != nil {
 			t.Fatal(err)
 		}
