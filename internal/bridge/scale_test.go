@@ -7,11 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
 // A bridge with a block for every ten peers has a few locators for each, and a bundle for most.
@@ -85,11 +87,41 @@ func TestBusyHostsDelayNoBlockAndGetTheirShareSoonAfter(t *testing.T) {
 	})
 }
 
+// settle runs a bridge that follows the chain, until it has settled all the blocks. One with a last block would end sooner.
+func (n *network) settle(within time.Duration) *run {
+	n.tb.Helper()
+	r, began := n.bridge(setup{}), time.Now()
+	defer r.stop()
+	for !r.Progress().Settled.Covers(n.all()) {
+		if time.Sleep(time.Second); time.Since(began) > within {
+			n.tb.Fatalf("after %v: %+v", within, r.Progress())
+		}
+	}
+	return r
+}
+
+func TestABridgeEndsWithinTwoMinutesOfStoringAndARerunMakesTheLastCopies(t *testing.T) {
+	var busy atomic.Bool
+	busy.Store(true)
+	simulate(t, layout{peers: item.Copies, blocks: 10, onOffer: func(_ context.Context, peer int) (transport.Response, bool) {
+		return bridge.Busy, peer == 3 && busy.Load()
+	}}, func(t *testing.T, n *network) {
+		s := setup{To: 10, FS: disktest.NewMem()}
+		r := n.bridge(s)
+		if err := r.wait(3 * time.Minute); err != nil || time.Since(lastStored([]*run{r})) > 2*time.Minute || len(r.Progress().Settled) > 0 {
+			t.Fatalf("it ended %v after storing, at %+v: %v", time.Since(lastStored([]*run{r})), r.Progress(), err)
+		}
+		busy.Store(false)
+		n.await([]*run{n.bridge(s)}, 10*time.Second)
+		n.wantHosts("receipts", n.savedReceipts(s.FS), n.all(), item.Copies)
+	})
+}
+
 func TestABackfillGoesPastAHostThatIsAlwaysBusy(t *testing.T) {
 	simulate(t, layout{peers: 24, perHost: 2, blocks: 30, onOffer: func(_ context.Context, peer int) (transport.Response, bool) {
 		return transport.Response{Body: []byte{1}}, peer/2 == 3
 	}}, func(_ *testing.T, n *network) {
-		n.wantHosts("receipts", n.load(4*time.Minute).receipts, n.all(), item.Copies)
+		n.wantHosts("receipts", n.settle(4*time.Minute).receipts, n.all(), item.Copies)
 	})
 }
 
@@ -97,7 +129,7 @@ func TestABackfillGoesPastAllOfABusyHostsPeersAtOnce(t *testing.T) {
 	simulate(t, layout{peers: 72, perHost: 8, blocks: 10, onOffer: func(_ context.Context, peer int) (transport.Response, bool) {
 		return transport.Response{Body: []byte{1}}, peer/8 == 3
 	}}, func(_ *testing.T, n *network) {
-		n.wantHosts("receipts", n.load(4*time.Minute).receipts, n.all(), item.Copies)
+		n.wantHosts("receipts", n.settle(4*time.Minute).receipts, n.all(), item.Copies)
 	})
 }
 
