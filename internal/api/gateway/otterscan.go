@@ -28,7 +28,6 @@ func (a api) otterscanMethods() jsonrpc.Methods {
 		"ots_traceTransaction":               a.writing(tracer.WriteOtterscanCalls),
 		"ots_getInternalOperations":          a.writing(tracer.WriteOtterscanOperations),
 		"ots_getTransactionError":            a.writing(writeRevertData),
-		"trace_replayTransaction":            a.replayTransaction,
 		"ots_searchTransactionsBefore":       a.otterscanSearch(true),
 		"ots_searchTransactionsAfter":        a.otterscanSearch(false),
 		"ots_hasCode":                        a.hasCode,
@@ -129,33 +128,6 @@ func writeRevertData(ctx context.Context, w io.Writer, x *chain.Execution) (err 
 		}
 	}
 	return jsonrpc.Encode(ctx, w, data)
-}
-
-func (a api) replayTransaction(ctx context.Context, p jsonrpc.Params) (any, error) {
-	var (
-		tx    hash
-		parts []string
-	)
-	if err := p.Read(2, &tx, &parts); err != nil {
-		return nil, err
-	}
-	var replay tracer.Replay
-	for _, part := range parts {
-		switch part {
-		case "trace":
-			replay.Trace = true
-		case "stateDiff":
-			replay.StateDiff = true
-		case "vmTrace":
-			return nil, query.Refuse(query.Unsupported, "vmTrace is not served; debug_traceTransaction gives every step")
-		default:
-			return nil, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, `invalid argument 1: %.40q is neither "trace" nor "stateDiff"`, part)
-		}
-	}
-	r, err := a.traceableTransaction(ctx, tx)
-	return rerunning(r, func(ctx context.Context, w io.Writer) error {
-		return replay.Write(ctx, w, r.Executions()[0])
-	}), err
 }
 
 func hasCode(a larchain.Account) bool { return a.CodeHash != hash{} }

@@ -17,6 +17,7 @@ func (a api) stateMethods() jsonrpc.Methods {
 		"eth_getStorageAt":        a.storage,
 		"eth_call":                a.call(false),
 		"eth_estimateGas":         a.call(true),
+		"eth_createAccessList":    a.accessList,
 		"debug_traceCall":         a.traceCall,
 	}
 }

@@ -3,6 +3,7 @@ package tracer
 import (
 	"context"
 	"io"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/larchain/vm"
@@ -31,4 +32,19 @@ func (l *ParityList) Add(x *chain.Execution) error {
 func (l *ParityList) Close() error {
 	l.w.raw("]")
 	return l.w.flush()
+}
+
+// WriteParityAt streams the frame that has a traceAddress, or null. It fails as [Tracer.Write] does.
+func WriteParityAt(ctx context.Context, dst io.Writer, x *chain.Execution, address []int) error {
+	w, t, found := newWriter(ctx, dst), parityTracer, false
+	w.lastSent = '[' // so that no comma comes first
+	t.at = func(path []int) bool {
+		here := slices.Equal(path, address)
+		found = found || here
+		return here
+	}
+	if t.writeFrames(w, x.BlockHash, vm.Of(x)); !found {
+		w.raw("null")
+	}
+	return w.flush()
 }

@@ -10,7 +10,11 @@ import (
 )
 
 // Replay says which parts of Parity's trace_replayTransaction are wanted.
-type Replay struct{ Trace, StateDiff bool }
+type Replay struct {
+	Trace, StateDiff bool
+	// Named adds the transaction's hash, as trace_replayBlockTransactions does.
+	Named bool
+}
 
 // Write streams that method's result. It fails as [Tracer.Write] does.
 func (r Replay) Write(ctx context.Context, dst io.Writer, plain *chain.Execution) error {
@@ -26,7 +30,11 @@ func (r Replay) Write(ctx context.Context, dst io.Writer, plain *chain.Execution
 	if w.raw(`,"trace":[`); r.Trace {
 		parityTracer.writeFrames(w, plain.BlockHash, x)
 	}
-	w.raw(`],"vmTrace":null}`)
+	if w.raw("]"); r.Named {
+		hash := x.Tx.Hash()
+		w.hex(`,"transactionHash":`, hash[:])
+	}
+	w.raw(`,"vmTrace":null}`)
 	return w.flush()
 }
 
