@@ -136,6 +136,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [ledger](ledger.md) | A model beside the contracts lets a small machine start at any block |
 | [index-format](index-format.md) | Signed tables of terms, cut into pages, give state, histories and absence at any block |
 | [histories](histories.md) | A history, logs and an absence are one search, checked by excerpts. Rows prove their own chain |
+| [events](events.md) | A filter or a subscription is a cursor over the final blocks, and its ID holds the filter |
 | [otterscan](otterscan.md) | A creator or a nonce is found by reading the account at 8 blocks at once |
 | [storage-names](storage-names.md) | A slot is named from the hashes that its transaction computed |
 | [state-and-calls](state-and-calls.md) | A question goes to one holder at a time, and a call runs again on guesses whenever more is known |
