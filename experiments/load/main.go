@@ -7,17 +7,11 @@
 // Build that with CGO_ENABLED=0. Keep it to so few threads that any build fills
 // them, since a thread does less in a second while its twin is busy.
 //
-// At full size a bridge has 2,000 blocks for 20,000 peers. With 60 peers that
-// is 6 blocks, so 333 bridges with fresh keys make as many offers as one machine
-// gets. Bridges that shuffle have 2 blocks for each of 1,000 partners, and 32 of
-// 64 blocks each make as many handovers. No one shape has both proportions, so
-// a build gets the second if it can shuffle, and otherwise the first.
-// With -peers 20 -bridges 8 there are too few handovers, but each peer has its full weight.
+// With -peers 20 -bridges 8 each peer has its full weight. A build that has no slices gives each bridge a range of blocks.
 package main
 
 import (
 	"bufio"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -41,11 +35,9 @@ var (
 	network = flag.String("net", "127.77", "the first two bytes of the loopback addresses to use")
 	peers   = flag.Int("peers", 60, "each on a host of its own")
 	blocks  = flag.Int("blocks", 1998, "in all")
-	bridges = flag.Int("bridges", 0, "with equal ranges; by default 32 if they shuffle, and 333 if not")
+	bridges = flag.Int("bridges", 32, "that share the load")
 	seed    = flag.Int("seed", 1, "of the peers' keys, on which the number of copies depends")
-	atOnce  = flag.Int("at-once", 16, "bridges that run together, unless they shuffle")
 	extra   = flag.String("peer-flags", "", "more options for each peer, such as --no-mirrors")
-	shuffle = flag.Bool("shuffle", true, "make the bridges partners, if the build can")
 )
 
 func main() {
@@ -69,15 +61,15 @@ func main() {
 // blocksOnly has the options that make a node and a bridge do no more than earlier releases did.
 var blocksOnly []string
 
+// sliced says that the build has slices.
+var sliced bool
+
 func chooseShape() {
 	if strings.Contains(*program, "/") {
 		*program, _ = filepath.Abs(*program) // if it is wrong, nothing starts
 	}
 	help, _ := exec.Command(*program, "bridge", "--help").Output()
-	if *shuffle = *shuffle && strings.Contains(string(help), "--partners"); *shuffle {
-		*bridges = cmp.Or(*bridges, 32)
-	}
-	*bridges = cmp.Or(*bridges, 333)
+	sliced = strings.Contains(string(help), "--slice")
 	if strings.Contains(string(help), "--no-index") {
 		blocksOnly = []string{"--no-index"}
 	}
@@ -194,30 +186,18 @@ func (r *run) publish() (cpu float64, err error) {
 	var (
 		running sync.WaitGroup
 		mu      sync.Mutex
-		slots   = make(chan struct{}, *atOnce)
-		list    strings.Builder
 	)
-	if *shuffle {
-		slots = make(chan struct{}, *bridges)
-	}
 	for i := range *bridges {
-		fmt.Fprintln(&list, bridgeAddr(i))
-	}
-	err = os.WriteFile(filepath.Join(r.dir, "partners.txt"), []byte(list.String()), 0o600)
-	for i := range *bridges {
-		args := []any{
-			"bridge", "--root", "root.json", "--data", fmt.Sprint("bridge", i), "--source", r.source,
-			"--listen", bridgeAddr(i), "--from", i**blocks / *bridges + 1, "--to", (i + 1) * *blocks / *bridges,
+		args := []any{"bridge", "--root", "root.json", "--data", fmt.Sprint("bridge", i), "--source", r.source, "--listen", bridgeAddr(i)}
+		if sliced {
+			args = append(args, "--to", *blocks, "--slice", fmt.Sprint(i, "/", *bridges))
+		} else {
+			args = append(args, "--from", i**blocks / *bridges + 1, "--to", (i+1)**blocks / *bridges)
 		}
-		if *shuffle {
-			args = append(args, "--partners", "partners.txt", "--self", i)
-		}
-		slots <- struct{}{}
 		running.Go(func() {
 			cmd := r.command(args...)
 			cmd.Args = append(cmd.Args, blocksOnly...)
 			out, failure := cmd.CombinedOutput()
-			<-slots
 			mu.Lock()
 			defer mu.Unlock()
 			if failure != nil {

@@ -2,18 +2,16 @@ package drills
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
-	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/test/system/drive"
-	"github.com/larchain/tracewell/test/system/folder"
 	"github.com/larchain/tracewell/test/system/machine"
 )
 
-// Deaths has two partner bridges share a backfill. As it advances, four waves of peers die and are replaced by
+// Deaths has two slices share a backfill. As it advances, four waves of peers die and are replaced by
 // empty ones, and one bridge is killed and started again.
 func Deaths(ctx context.Context, c drive.Setup) error {
 	const backfill, waves, wave, sample = 1600, 4, 12, 10
@@ -26,12 +24,11 @@ func Deaths(ctx context.Context, c drive.Setup) error {
 	defer stop()
 
 	var bridges [2]*machine.Process
-	startPartner := func(i int) (err error) {
-		bridges[i], err = n.start(fmt.Sprint("partner-", i), "bridge --root root.json --data partner-%d --source %s --from %d --to %d --partners partners.txt --self %[1]d",
-			i, archive, i*backfill/2+1, (i+1)*backfill/2)
+	startSlice := func(i int) (err error) {
+		bridges[i], err = n.start(fmt.Sprint("slice-", i), "bridge --root root.json --data slice-%d --source %s --to %d --slice %[1]d/2", i, archive, backfill)
 		return err
 	}
-	if err := errors.Join(os.WriteFile("partners.txt", []byte("127.0.0.1:7840\n127.0.0.1:7841\n"), 0o644), startPartner(0), startPartner(1)); err != nil {
+	if err := errors.Join(startSlice(0), startSlice(1)); err != nil {
 		return err
 	}
 	// A block that has just been counted must be on 5 hosts that serve, or that did until they died.
@@ -39,9 +36,14 @@ func Deaths(ctx context.Context, c drive.Setup) error {
 	var short []error
 	awaitCounted := func(blocks int) error {
 		var fresh []uint64
-		for i := range bridges {
-			progress, _ := folder.ReadProgress(fmt.Sprint("partner-", i))
-			fresh = append(fresh, slices.DeleteFunc(progress.Stored, func(block uint64) bool { return counted[block] })...)
+		var tally struct{ Stored [][2]uint64 }
+		_ = json.Unmarshal([]byte(n.run(ctx, "tally --json slice-0 slice-1").Stdout), &tally) // it prints nothing until both have begun
+		for _, run := range tally.Stored {
+			for block := run[0]; block <= run[1]; block++ {
+				if !counted[block] {
+					fresh = append(fresh, block)
+				}
+			}
 		}
 		if len(fresh) > 0 {
 			ever := network{peers: n.designed}
@@ -68,7 +70,7 @@ func Deaths(ctx context.Context, c drive.Setup) error {
 			return err
 		}
 		if i == 1 {
-			if err := errors.Join(bridges[1].Kill(), startPartner(1)); err != nil {
+			if err := errors.Join(bridges[1].Kill(), startSlice(1)); err != nil {
 				return err
 			}
 		}
@@ -87,6 +89,6 @@ func Deaths(ctx context.Context, c drive.Setup) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	n.Log.Probe("the partners exit with 0", errors.Join(bridges[0].Wait(ctx), bridges[1].Wait(ctx)))
+	n.Log.Probe("the slices exit with 0", errors.Join(bridges[0].Wait(ctx), bridges[1].Wait(ctx)))
 	return nil
 }

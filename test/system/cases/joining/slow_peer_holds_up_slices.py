@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""Three honest partner bridges, 12 peers, one of which receives at RATE (default 1mbit). The fault: blocks take over 45 s to count as stored,
-though 11 fast peers have them. CONTROL=1 leaves the line fast. N is the blocks of each bridge. It needs tc with htb."""
+"""Three slices, 12 peers, one of which receives at RATE (default 1mbit). The fault: blocks take over 45 s to count as stored,
+though 11 fast peers have them. CONTROL=1 leaves the line fast. N is the bundles of each bridge. It needs tc with htb."""
 from lib import *
 N, RATE = int(os.environ.get("N", 100)), os.environ.get("RATE", "1mbit")
 
@@ -12,16 +12,16 @@ def body():
         peer(i)
     ready(peers)
     time.sleep(3)
-    open("partners.txt", "w").write("".join("127.0.0.%d:7850\n" % (100 + k) for k in range(3)))
     if not CONTROL:
         subprocess.run("tc qdisc add dev lo root handle 1: htb && tc class add dev lo parent 1: classid 1:1 htb rate %s && tc qdisc add dev lo parent 1:1 bfifo limit 30000"
                        " && tc filter add dev lo parent 1: protocol ip u32 match ip dst 127.0.0.22 flowid 1:1" % RATE, shell=True, check=True)
     began, seen = time.time(), {}
     for k in range(3):
-        bridge("--from", N * k + 1, "--to", N * k + N, "--partners", "partners.txt", "--self", k, "--listen", "127.0.0.%d:7850" % (100 + k), name="bridge%d" % k, port=7860 + k)
+        bridge("--to", 3 * N, "--slice", "%d/3" % k, "--listen", "127.0.0.%d:7850" % (100 + k), name="bridge%d" % k, port=7860 + k)
 
     def stored():
-        n = sum(b - a + 1 for k in range(3) for a, b in progress("bridge%d" % k)["stored"] or [])
+        tally = subprocess.run([TW, "tally", "--json", "bridge0", "bridge1", "bridge2"], capture_output=True).stdout  # nothing, until each has begun
+        n = sum(b - a + 1 for a, b in json.loads(tally)["stored"]) if tally else 0
         seen[int(time.time() - began) // 10 * 10 + 10] = n
         return n == 3 * N
     done = wait("", stored, 130, must=False)
