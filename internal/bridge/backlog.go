@@ -73,12 +73,3 @@ func (b *backlog) left() (blocks blockset.Set, done bool) {
 	defer b.mu.Unlock()
 	return slices.Clone(b.blocks), len(b.blocks)+b.out == 0
 }
-
-// drain takes and yields runs until there are none.
-func (b *backlog) drain(yield func(blockset.Range) bool) {
-	for run, ok := b.take(blockset.All); ok; run, ok = b.take(blockset.All) {
-		if b.end(run, true); !yield(run) {
-			return
-		}
-	}
-}

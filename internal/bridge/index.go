@@ -1,10 +1,12 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -43,15 +45,16 @@ func (b *Bridge) publishIndex(ctx context.Context) error {
 	tasks, placing := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
 		for ctx := placing; ; {
-			jobs := older.indexJobs(ctx, backlog.drain)
+			var err error
 			select {
 			case <-backlog.added:
+				err = older.publishPages(ctx, backlog)
 			case lost := <-b.lostIndex:
-				jobs = older.lostJobs(lost)
+				err = older.restorePages(ctx, lost)
 			case <-ctx.Done():
-				return ctx.Err()
+				err = ctx.Err()
 			}
-			if err := older.dispatch(ctx, older.loadIndex(ctx, jobs)); err != nil {
+			if err != nil {
 				return err
 			}
 		}
@@ -74,21 +77,29 @@ func (b *Bridge) outliveIndex(ctx context.Context, err error) error {
 	return nil
 }
 
-// persistIndex repeats a call to a source that has a block, until it works or ctx ends. Nothing that is wrong with the index
-// is a reason to stop storing blocks. A bridge that follows the chain also waits for a source that has none.
+// indexFailure returns an error as mere text, since nothing that is wrong with the index is a reason
+// to stop storing blocks. Only a bridge with a last block keeps [index.ErrNone], and waits no longer.
+func (b *Bridge) indexFailure(err error) error {
+	if errors.Is(err, index.ErrNone) && b.cfg.To != 0 {
+		return err
+	}
+	return errors.New(err.Error())
+}
+
+// persistIndex repeats a call to a source that has a block, until it works or ctx ends.
 func (b *Bridge) persistIndex(ctx context.Context, block uint64, call func(*source) error) error {
 	r := retry{Bridge: b}
 	defer r.clear()
 	for {
 		began := time.Now()
 		b.reads.Add(1)
-		err := b.withSource(ctx, blockset.One(max(block, 1)), call)
+		err := b.withSource(ctx, blockset.One(block), call)
 		if b.reads.Add(-1); err == nil || ctx.Err() != nil {
 			return ctx.Err()
-		} else if errors.Is(err, index.ErrNone) && b.cfg.To != 0 {
+		} else if err = b.indexFailure(err); errors.Is(err, index.ErrNone) {
 			return err
 		}
-		_ = r.failed("read the index", began, errors.New(err.Error())) // as text, it is not fatal
+		_ = r.failed("read the index", began, err) // it is not fatal
 		if err := beat.Sleep(ctx, r.pause); err != nil {
 			return err
 		}
@@ -117,7 +128,7 @@ func (b *Bridge) followIndex(ctx context.Context, tip *lane, older *backlog) err
 			}
 			older.add(due.Minus(newest))
 			if len(newest) > 0 {
-				if err := tip.dispatch(ctx, tip.loadIndex(ctx, tip.indexJobs(ctx, newBacklog(1, newest).drain))); err != nil {
+				if err := tip.publishPages(ctx, newBacklog(1, newest)); err != nil {
 					return err
 				}
 			}
@@ -145,45 +156,44 @@ func (b *Bridge) indexSize(ctx context.Context) (size uint64, err error) {
 	return size, err
 }
 
+// publishPages returns once the placer has been given the slice's pages and tiles that a backlog's blocks prove.
+func (l *lane) publishPages(ctx context.Context, blocks *backlog) error {
+	record := func(e entry) func() { return func() { l.journal.record(ctx, e) } }
+	return l.dispatch(ctx, l.read(ctx, blocks, func(ctx context.Context, from *source, run blockset.Range, _ int, ahead chan<- loaded) loaded {
+		var jobs []indexJob
+		for block := run.From; block < run.To; block++ {
+			for key := range index.KeysOf(block) {
+				if l.owns(key) {
+					jobs = append(jobs, indexJob{block, key})
+				}
+			}
+		}
+		all := l.newGroup(len(jobs), record(entry{indexStored: run}), record(entry{indexed: run}))
+		for next := range l.loadIndex(ctx, slices.Values(jobs), from) {
+			if next.group = all; next.err != nil || !beat.Send(ctx, ahead, next) {
+				return loaded{blocks: run, err: cmp.Or(next.err, ctx.Err())}
+			}
+		}
+		return loaded{blocks: run, left: true}
+	}))
+}
+
 // An indexJob is one page, tile or epoch to place.
 type indexJob struct {
 	block uint64
 	key   item.Key
-	group *group
 }
 
-// indexJobs yields the slice's items of the index that some blocks prove.
-func (l *lane) indexJobs(ctx context.Context, runs iter.Seq[blockset.Range]) iter.Seq[indexJob] {
-	return func(yield func(indexJob) bool) {
-		for run := range runs {
-			var jobs []indexJob
-			for block := run.From; block < run.To; block++ {
-				for key := range index.KeysOf(block) {
-					if l.owns(key) {
-						jobs = append(jobs, indexJob{block: block, key: key})
-					}
-				}
-			}
-			all := l.newGroup(len(jobs), func() { l.journal.record(ctx, entry{indexStored: run}) }, func() { l.journal.record(ctx, entry{indexed: run}) })
-			for _, j := range jobs {
-				if j.group = all; !yield(j) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// lostJobs yields some items that a census has missed.
-func (l *lane) lostJobs(lost expected.Set) iter.Seq[indexJob] {
+// restorePages returns once the placer has been given some pages, tiles and epochs that the peers lack.
+func (l *lane) restorePages(ctx context.Context, lost expected.Set) error {
 	l.cfg.Logger.Warn("publishing pages, tiles or epochs that the peers lack", "items", lost.Len())
-	return func(yield func(indexJob) bool) {
+	return l.dispatch(ctx, l.loadIndex(ctx, func(yield func(indexJob) bool) {
 		for block, key := range lost.Items() {
-			if !yield(indexJob{block, key, l.newGroup(1, func() {}, func() {})}) {
+			if !yield(indexJob{block, key}) {
 				return
 			}
 		}
-	}
+	}, nil))
 }
 
 // restoreIndex has some pages, tiles and epochs placed again. If the index's lane is busy, a later census finds them again.
@@ -197,14 +207,19 @@ func (b *Bridge) restoreIndex(lost expected.Set) {
 	}
 }
 
-// loadIndex yields items one at a time, since a large table would not fit in memory.
-func (l *lane) loadIndex(ctx context.Context, jobs iter.Seq[indexJob]) iter.Seq[loaded] {
-	return pipeline.Map(ctx, jobs, readers(), func(ctx context.Context, j indexJob) loaded {
-		next := loaded{group: j.group}
-		next.err = l.persistIndex(ctx, j.block, func(s *source) (err error) {
+// loadIndex yields items one at a time, since a large table would not fit in memory. It asks one of several sources
+// only once, since the run then goes back. It waits for a source that is alone, or for any if it is given none.
+func (l *lane) loadIndex(ctx context.Context, jobs iter.Seq[indexJob], from *source) iter.Seq[loaded] {
+	return pipeline.Map(ctx, jobs, readers(), func(ctx context.Context, j indexJob) (next loaded) {
+		read := func(s *source) (err error) {
 			next.items, err = l.readIndex(ctx, s, j.block, j.key)
 			return err
-		})
+		}
+		if from == nil || from.alone {
+			next.err = l.persistIndex(ctx, j.block, read)
+		} else if err := read(from); err != nil {
+			next.err = l.indexFailure(err)
+		}
 		return next
 	})
 }

@@ -73,7 +73,7 @@ func (b *Bridge) link(ctx context.Context, old history.Anchor) error {
 	l := newLane(b, backfill, backfillShare)
 	if err := l.dispatch(ctx, func(yield func(loaded) bool) {
 		for epoch := old.Size() / history.EpochSize; item.EpochEnd(epoch) < b.log.Size(); epoch++ {
-			next := loaded{group: l.newGroup(1, func() {}, func() {})}
+			var next loaded
 			if next.items, next.err = b.readIndex(ctx, b.sources[0], item.EpochEnd(epoch), item.EpochKey(epoch)); next.err != nil {
 				next.err = fmt.Errorf("reading the header hashes of epoch %d: %w", epoch, next.err)
 			}

@@ -333,7 +333,7 @@ func TestTheBacklogGivesNewerStretchesFirstAndEachBlockOnce(t *testing.T) {
 	first := run.From
 	b.add(blockset.Of(blockset.Through(5001, 5003), blockset.Through(5010, 5010)))
 	var got []uint64
-	for run := range b.drain {
+	for run, ok := b.take(blockset.All); ok; run, ok = b.take(blockset.All) {
 		got = slices.AppendSeq(got, blockset.Set{run}.Values())
 	}
 	if first != 5001-tipDepth || got[0] != 5010 || slices.Index(got, 5001) > 2*tipDepth || slices.Index(got, 1) < 5000-maxStretch {

@@ -107,7 +107,7 @@ func (l *lane) endWithIndex(ctx context.Context, lost expected.Set) error {
 		return err
 	}
 	l = newLane(l.Bridge, backfill, againShare)
-	if err := l.dispatch(ctx, l.loadIndex(ctx, l.lostJobs(lost))); err != nil {
+	if err := l.restorePages(ctx, lost); err != nil {
 		return l.outliveIndex(ctx, err)
 	}
 	return l.drain(ctx)

@@ -241,6 +241,40 @@ func (s *ranged) Locators(ctx context.Context, blocks blockset.Range, names item
 	return locators, next, err
 }
 
+// A rangedIndex is down with its source.
+type rangedIndex struct {
+	bridge.IndexSource
+	of *ranged
+}
+
+func (x rangedIndex) IndexItem(ctx context.Context, key item.Key) (item.Item, error) {
+	if err := x.of.answer(ctx, x.of.blocks); err != nil {
+		return item.Item{}, err
+	}
+	return x.IndexSource.IndexItem(ctx, key)
+}
+
+func TestADeadSourceDelaysOnlyItsOwnPages(t *testing.T) {
+	simulate(t, layout{peers: 8, blocks: 60, index: true}, func(t *testing.T, n *network) {
+		sources := n.ranges(3)
+		for i, node := range sources {
+			sources[i].Index = rangedIndex{n.archive, node.Source.(*ranged)}
+		}
+		dead := sources[1].Source.(*ranged)
+		dead.down.Store(true)
+		runs := n.slices(2, setup{Sources: sources})
+		time.Sleep(30 * time.Second)
+		for _, r := range runs {
+			if got := r.Progress().Indexed; !slices.Equal(got, blockset.Of(blockset.Through(0, 60)).Minus(blockset.Set{dead.blocks})) {
+				t.Errorf("it has placed the pages of blocks %v", got)
+			}
+		}
+		dead.down.Store(false)
+		n.await(runs, 30*time.Second)
+		n.wantIndex("copies", n.copies())
+	})
+}
+
 // More sources are down than are read at once.
 func TestDeadSourcesDelayOnlyTheirOwnBlocks(t *testing.T) {
 	for _, hangs := range []bool{false, true} {

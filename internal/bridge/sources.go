@@ -17,6 +17,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/base/pipeline"
 	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -58,6 +59,9 @@ func (s *source) ask(ctx context.Context) (blockset.Range, error) {
 		blocks, err := s.Source.(SliceSource).Blocks(ctx)
 		if err != nil {
 			return blocks, err
+		}
+		if blocks.From == 1 { // block 0 has tiles, and no bundle
+			blocks.From = 0
 		}
 		s.blocks.Store(&blocks)
 	}
@@ -167,7 +171,8 @@ func (b *Bridge) followSources(ctx context.Context, met func()) error {
 }
 
 // A loader reads one run from a source, once. It may give [item.ErrTooLarge] for a bundle that is not within some bytes.
-type loader func(ctx context.Context, from *source, run blockset.Range, within int) loaded
+// What would not fit in memory together, it sends ahead.
+type loader func(ctx context.Context, from *source, run blockset.Range, within int, ahead chan<- loaded) loaded
 
 // A reading empties one backlog. Each source has turns, in which it reads all that it has, until it fails.
 // A run that fails goes back, for any source to take. So a slow or dead source delays only what it has.
@@ -190,7 +195,7 @@ type reader struct {
 	restUntil time.Time
 }
 
-// read yields every run of a backlog, in any order, and a zero one after each lull.
+// read yields every run of a backlog, in any order, and tells of each lull.
 func (b *Bridge) read(ctx context.Context, todo *backlog, load loader) iter.Seq[loaded] {
 	return func(yield func(loaded) bool) {
 		r := &reading{Bridge: b, todo: todo, load: load, window: max(readers()/len(b.sources), 1), out: make(chan loaded), large: make(chan struct{}, 1)}
@@ -209,7 +214,7 @@ func (b *Bridge) read(ctx context.Context, todo *backlog, load loader) iter.Seq[
 					<-r.large
 				}
 			case <-time.After(lull):
-				if !yield(loaded{}) {
+				if !yield(loaded{lull: true}) {
 					return
 				}
 			case err := <-ended:
@@ -292,9 +297,9 @@ func (r *reading) turn(ctx context.Context, s *reader) error {
 			}
 		}
 		within := readAhead / (r.window * min(len(r.sources), maxTurns))
-		for next := range pipeline.Map(ctx, runs, r.window, func(ctx context.Context, run blockset.Range) loaded { return r.load(ctx, s.source, run, within) }) {
+		for next := range pipeline.Map(ctx, runs, r.window, func(ctx context.Context, run blockset.Range) loaded { return r.load(ctx, s.source, run, within, r.out) }) {
 			if errors.Is(next.err, item.ErrTooLarge) && beat.Send(ctx, r.large, struct{}{}) {
-				if next = r.load(ctx, s.source, next.blocks, anySize); next.err != nil {
+				if next = r.load(ctx, s.source, next.blocks, anySize, r.out); next.err != nil {
 					<-r.large
 				}
 				next.large = next.err == nil
@@ -314,7 +319,9 @@ func (r *reading) turn(ctx context.Context, s *reader) error {
 		}
 		return ctx.Err()
 	}
-	if err := s.retry.failed(what, began, s.failed(err)); err != nil {
+	if errors.Is(err, index.ErrNone) {
+		return err
+	} else if err := s.retry.failed(what, began, s.failed(err)); err != nil {
 		return r.drop(s.source, err)
 	}
 	s.restUntil = time.Now().Add(s.retry.pause)
