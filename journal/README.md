@@ -75,8 +75,9 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [large-items](large-items.md) | A peer's audits and pulls of large items take turns | |
 | [shuffle](shuffle.md) | Bridges that share a backfill each own a part of the key space | its handover, by [load-roofline](load-roofline.md) and [thousand-bridges](thousand-bridges.md) |
 | [thousand-bridges](thousand-bridges.md) | Only new parcels wait their turn, farewells go early, and slow peers get first what lacks a quorum | its farewells and checks of signers, by [load-redesign](load-redesign.md) |
-| [load-redesign](load-redesign.md) | Partners work in pairs and bear each other out, bundles wait on disk, and stand-ins are rationed. The tail is not cut | its tail, by [quorums-first](quorums-first.md) |
-| [referees](referees.md) | A third bridge tries each peer that an owner and its deputy leave out | |
+| [load-redesign](load-redesign.md) | Partners work in pairs and bear each other out, bundles wait on disk, and stand-ins are rationed. The tail is not cut | its tail, by [quorums-first](quorums-first.md); partners, by [slices](slices.md) |
+| [referees](referees.md) | A third bridge tries each peer that an owner and its deputy leave out | all, by [slices](slices.md) |
+| [slices](slices.md) | A bridge places a slice of the key space from any sources, and hears from no other. Sums show a missing locator | |
 | [quorums-first](quorums-first.md) | A backfill makes five copies of everything before the rest, on whichever hosts are free. A tenth loads in 372 s | |
 | [receipts](receipts.md) | A crowd counts only once all of it has the item, and a partner is checked by whole quorums | |
 | [newcomers](newcomers.md) | A shard is copied to every nearer newcomer | |

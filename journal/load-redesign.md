@@ -1,7 +1,7 @@
 # A bridge whose work does not grow with the network
 
 **Decision.** Partners work in pairs on the same peers, and a builder weighs one's receipts by the other's opinions. Bundles wait on disk, and one budget bounds the rest.
-Stand-ins are paid for by receipts. [writing.md](../docs/protocol/writing.md#partners) has the rules.
+Stand-ins are paid for by receipts. [Slices](slices.md) have replaced partners.
 
 **In a model, offers no longer grow, and memory is bounded. The tail is not cut, and an attempt to cut it stalled 100 real machines.**
 

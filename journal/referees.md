@@ -1,7 +1,7 @@
 # A third bridge tries each peer that a team leaves out
 
 **Decision.** No lot is settled without a peer on its owner's and deputy's word alone. The peer's ID picks a third bridge, which tries it once for all builders.
-[writing.md](../docs/protocol/writing.md#referees) has the rules.
+[Slices](slices.md) have replaced partners and their referees.
 
 ## The problem
 
