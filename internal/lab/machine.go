@@ -92,9 +92,11 @@ func (m Machine) Run(ctx context.Context, log *slog.Logger) (err error) {
 	if earlier.Lives > 0 && (earlier.Machine.Index != self.Index || earlier.Machine.Of != self.Of) {
 		return fmt.Errorf("%s belongs to another run or machine: give this one an empty folder", m.Dir)
 	}
-	first, _ := part.Spread.Range(m.Self)
-	part.From = earlier.FirstUnstored(first)
-	// The history says where to carry on. A bridge's own progress could be ahead of it, and those blocks would never be counted.
+	part.Published = earlier.Has(record.Published)
+	for _, addr := range m.Addrs {
+		part.Feeds = append(part.Feeds, netip.AddrPortFrom(addr, m.FirstPort))
+	}
+	// A slice that was cut short is run afresh. Its own progress could be ahead of the history, and those items would never be counted.
 	bridgeDir := filepath.Join(m.Dir, "bridge")
 	if err := os.RemoveAll(bridgeDir); err != nil {
 		return err

@@ -183,6 +183,18 @@ func TestMachines(t *testing.T) {
 	})); r.LostBlocks != 40 || r.ForeignItems == 0 {
 		t.Errorf("with false bundles on every disk, %v blocks are lost and %d items foreign", r.LostBlocks, r.ForeignItems)
 	}
+	if r, _ := merged(eachEntry(func(e record.Entry) {
+		if e.Placed != nil {
+			for shard := range e.Placed.Locators {
+				e.Placed.Locators[shard]--
+			}
+		}
+	})); r.StoredUnderFive != 40 {
+		t.Errorf("with a locator of each shard unsigned, %d blocks were stored under five", r.StoredUnderFive)
+	}
+	if r, _ := merged(func(r *merge.Record) { clear(r.Stored[:]) }); r.StoredUnderFive != 40 {
+		t.Errorf("with no bundle signed, %d blocks were stored under five", r.StoredUnderFive)
+	}
 	in.Records = slices.DeleteFunc(in.Records, func(r *merge.Record) bool { return r.Machine.Index == 1 })
 	if r, _ := merged(func(*merge.Record) {}); r.MissingMachines != 1 || len(r.Broken) == 0 {
 		t.Errorf("without one machine's record, %d are missing, and the verdict is %q", r.MissingMachines, r.Broken)

@@ -17,7 +17,7 @@ import (
 // Bundles are counted one by one. Locators are too many for that, but every one
 // that a sweep counted was verified and distinct, so a peer that has as many of
 // a shard as the chain has, has them all. A peer with fewer counts for none, which
-// makes the figure a lower bound, provided that every block was stored.
+// makes the figure a lower bound.
 type copies struct {
 	sharding item.Sharding
 	// hosts has the durable copies, and mirrors the others, by shard.

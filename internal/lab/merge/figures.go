@@ -28,7 +28,7 @@ type Figures struct {
 	// LoadMB is the most that a pulse saw the lab process have while its bridge ran. Building the blocks beforehand can take more.
 	LoadMB Spread `json:"lab_load_mb"`
 	// JoinS runs from the start of a machine's peers until they know nearly all others,
-	// and PublishS from the start of its bridge until that has settled its range.
+	// and PublishS from the start of its bridge until that has ended.
 	JoinS    Spread `json:"join_s"`
 	PublishS Spread `json:"publish_s"`
 	// ReadyS runs from the start of a machine's peers until it has built its range too.
@@ -38,9 +38,10 @@ type Figures struct {
 	// BackfillS runs from the start of the first bridge until the last block counted as stored.
 	BackfillS  report.Figure `json:"backfill_s"`
 	BlocksPerS report.Figure `json:"backfill_blocks_per_s"`
-	// Unstored counts the blocks that never did. Unless it is zero, the last three have no value, and a peer's locators
-	// of those may hide its lack of others, so locators' copies are estimates.
+	// Unstored counts the blocks that never did, which is all unless every slice has ended. The last three then have no value.
+	// Bundles counts those that five hosts signed for.
 	Unstored int `json:"unstored"`
+	Bundles  int `json:"bundles_stored"`
 	Receipts int `json:"receipts"`
 	// RepairS runs from a watched block's fall below its full copies until it
 	// has them again. Unrepaired counts those that were still short at the end.
@@ -68,7 +69,7 @@ func spreadOf(samples []float64) Spread {
 func measure(in Input) *Figures {
 	f := &Figures{Machines: in.Records[0].Machine.Of, Recorded: len(in.Records), Destroyed: in.Destroyed, began: never}
 	var joins, readies, publishes []float64
-	firstBridge, lastStored, stored := never, -never, map[uint64]bool{}
+	firstBridge, lastStored, stored := never, storedAt(in.Records), map[uint64]bool{}
 	line, swept := timeline{}, map[int]bool{}
 	var ownPeaks, loadPeaks, peerPeaks []float64
 	for _, r := range in.Records {
@@ -104,8 +105,8 @@ func measure(in Input) *Figures {
 		if loadPeaks = append(loadPeaks, float64(loadPeak)); r.Killed {
 			f.Killed = append(f.Killed, r.Machine.Index)
 		}
-		for at, s := range r.stored {
-			lastStored, stored[s.Block] = max(lastStored, at), true
+		for block := range r.stored {
+			stored[block] = true
 		}
 	}
 	f.Swept = len(swept)
@@ -115,8 +116,8 @@ func measure(in Input) *Figures {
 		}
 	}
 	f.JoinS, f.ReadyS, f.PublishS = spreadOf(joins), spreadOf(readies), spreadOf(publishes)
-	if f.Unstored = int(in.Workload.Blocks) - len(stored); f.Unstored > 0 {
-		lastStored = record.MS(math.NaN())
+	if f.Bundles = len(stored); lastStored == never {
+		f.Unstored, lastStored = int(in.Workload.Blocks), record.MS(math.NaN())
 	}
 	f.LoadS = report.Figure(lastStored-f.began) / 1000
 	f.BackfillS = report.Figure(lastStored-firstBridge) / 1000
@@ -143,7 +144,7 @@ func (f *Figures) Summarize(w io.Writer) {
 		fmt.Fprintf(w, "backfill   %.0f s, %.1f blocks a second; %.0f s from the start\n", f.BackfillS, f.BlocksPerS, f.LoadS)
 	}
 	if f.Unstored > 0 {
-		fmt.Fprintf(w, "unstored   %d blocks, so the copies of locators are estimates\n", f.Unstored)
+		fmt.Fprintf(w, "unstored   all %d blocks, since a slice has not ended; %d bundles are stored\n", f.Unstored, f.Bundles)
 	}
 	if f.RepairS.Count+f.Unrepaired > 0 {
 		fmt.Fprintf(w, "repair     %d watched blocks, median %.0f s, longest %.0f s; %d still short\n", f.RepairS.Count, f.RepairS.Median, f.RepairS.Max, f.Unrepaired)

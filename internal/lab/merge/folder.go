@@ -57,18 +57,14 @@ func Collect(dir string) (*Record, error) {
 	}
 	r := &Record{Version: record.Version, Started: !start.IsZero(), Killed: errors.Is(Failure(dir), ErrKilled)}
 	if !r.Started {
-		start = time.Now().Truncate(time.Second) // so that tables of whole seconds can be shifted
+		start = time.Now()
 	}
 	for _, path := range lives {
 		if err := r.addLife(path, start); err != nil {
 			return nil, err
 		}
 	}
-	for _, column := range [][]int64{r.Answers[answerID], r.Stored[storedBlock], r.Stored[storedSecond]} {
-		for i := len(column) - 1; i > 0; i-- {
-			column[i] -= column[i-1]
-		}
-	}
+	r.finishTables()
 	return r, nil
 }
 

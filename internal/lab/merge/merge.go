@@ -13,6 +13,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/reference"
 	"github.com/larchain/tracewell/internal/lab/runner"
 	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // Input is what a merge needs.
@@ -34,14 +35,16 @@ type merger struct {
 	out   *record.Writer
 	lines []workload.Request // see [reference.Lines]
 
-	storedAt []record.MS // by block
+	// storedAt is when every block counted as stored. locators counts those of each shard that had five signers by then.
+	storedAt record.MS
+	locators map[item.Shard]int
 	copies   *copies
 }
 
 func newMerger(in Input, lines []workload.Request, out io.Writer) *merger {
 	return &merger{
 		Input: in, lines: lines, out: record.NewWriter(out, record.Run{Scenario: in.Workload.Scenario}),
-		storedAt: slices.Repeat([]record.MS{never}, int(in.Workload.Blocks)+1), copies: newCopies(in.Workload),
+		storedAt: storedAt(in.Records), locators: map[item.Shard]int{}, copies: newCopies(in.Workload),
 	}
 }
 
@@ -65,13 +68,14 @@ func Write(in Input, out io.Writer) (*Figures, error) {
 	m, figures := newMerger(in, lines, out), measure(in)
 	m.writePhases(figures)
 	m.writeFaults()
-	for _, take := range []func(*Record) error{m.takeStored, m.take} {
+	for _, take := range []func(*Record) error{m.takeSlice, m.take} {
 		for _, r := range m.Records {
 			if err := take(r); err != nil {
 				return nil, fmt.Errorf("machine %d's record is not of this workload: %w", r.Machine.Index, err)
 			}
 		}
 	}
+	m.writeStored()
 	repaired, lastCopies := repairs(in, figures)
 	for _, e := range repaired {
 		m.out.Copy(e)
@@ -80,7 +84,7 @@ func Write(in Input, out io.Writer) (*Figures, error) {
 	for _, machine := range figures.Missing {
 		m.out.Copy(record.Entry{Missing: &record.Missing{Machine: machine}})
 	}
-	if figures.Swept > 0 {
+	if figures.Swept > 0 && m.storedAt != never {
 		m.writeCopies()
 	}
 	return figures, m.out.Flush()
@@ -119,16 +123,9 @@ func (r *Record) end() record.MS {
 }
 
 func (m *merger) writeCopies() {
-	for block, at := range m.storedAt {
-		if at != never {
-			m.copies.expect(m.Reference.Shards[block])
-		}
-	}
 	swept := record.Millis(runner.SweepAt(m.Workload))
-	for block, at := range m.storedAt {
-		if at != never {
-			m.out.Copy(record.Entry{At: swept, Copies: new(m.copies.of(uint64(block), m.Reference.Shards[block]))})
-		}
+	for block := uint64(1); block <= m.Workload.Blocks; block++ {
+		m.out.Copy(record.Entry{At: swept, Copies: new(m.copies.of(block, m.Reference.Shards[block]))})
 	}
 }
 
@@ -154,19 +151,7 @@ func (m *merger) writeFaults() {
 	}
 }
 
-func (m *merger) takeStored(r *Record) error {
-	for at, stored := range r.stored {
-		if stored.Block > m.Workload.Blocks {
-			return fmt.Errorf("it has block %d", stored.Block)
-		}
-		m.copies.prints[stored.Block] = stored.Print
-		m.storedAt[stored.Block] = min(m.storedAt[stored.Block], at)
-		m.out.Copy(record.Entry{At: at, Stored: &stored})
-	}
-	return nil
-}
-
-// take passes on the rest of a record, once every stored block is known.
+// take passes on the rest of a record.
 func (m *merger) take(r *Record) error {
 	for q := range r.answers {
 		line, err := m.complete(q)
@@ -200,7 +185,7 @@ func (m *merger) take(r *Record) error {
 			for _, shard := range spoiled {
 				m.out.Copy(record.Entry{At: e.At, Foreign: &record.Foreign{Peer: e.Holdings.Peer, Item: fmt.Sprint("a bundle of shard ", shard)}})
 			}
-		case e.Phase != nil, e.Pulse != nil, e.Gauge != nil, e.Watched != nil, e.Fault != nil && e.Fault.Do != record.Crash:
+		case e.Phase != nil, e.Placed != nil, e.Pulse != nil, e.Gauge != nil, e.Watched != nil, e.Fault != nil && e.Fault.Do != record.Crash:
 		default:
 			m.out.Copy(e)
 		}
@@ -223,7 +208,7 @@ func (m *merger) complete(q *record.Request) (workload.Request, error) {
 // writeRequest writes a complete request, and what its answer should have been.
 func (m *merger) writeRequest(e record.Entry) {
 	q := e.Request
-	q.Stored = q.Block <= m.Workload.Blocks && m.storedAt[q.Block] <= q.Due
+	q.Stored = 0 < q.Block && q.Block <= m.Workload.Blocks && m.storedAt <= q.Due
 	if m.out.Copy(e); q.Digest != "" {
 		m.out.Copy(record.Entry{At: e.At, Check: &record.Check{ID: q.ID, Digest: m.Reference.Answers[q.ID-1].Digest}})
 	}

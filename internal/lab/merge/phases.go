@@ -81,18 +81,6 @@ func (r *Record) reached(m record.Milestone) record.MS {
 	return r.first(func(e record.Entry) bool { return e.Milestone != nil && *e.Milestone == m })
 }
 
-// loaded returns when the machine's bridge counted its last block as stored, if it has no more to count.
-func (r *Record) loaded() record.MS {
-	last := -never
-	for at := range r.stored {
-		last = max(last, at)
-	}
-	if last == -never || r.reached(record.Published) == never && !slices.ContainsFunc(r.Entries, func(e record.Entry) bool { return e.Pulse != nil && e.Pulse.Signed >= 1000 }) {
-		return never
-	}
-	return last
-}
-
 // phases goes by the milestones. Repair runs from the first deaths until a machine's last copy of a watched block that was short.
 func phases(in Input, lastCopies map[int]record.MS) (all []Phase) {
 	deaths := never
@@ -114,7 +102,7 @@ func phases(in Input, lastCopies map[int]record.MS) (all []Phase) {
 		}
 		add("join", r.reached(record.Joining), r.reached(record.Joined))
 		add("join and build", r.reached(record.Joining), r.reached(record.Ready))
-		add("load, until stored", r.reached(record.Publishing), r.loaded())
+		add("load, until stored", r.reached(record.Publishing), r.placed())
 		add("load, until the bridge ends", r.reached(record.Publishing), r.reached(record.Published))
 		add("mirrors", r.reached(record.Mirroring), r.reached(record.Mirrored))
 		add("traffic", r.reached(record.Running), r.reached(record.Settling))

@@ -16,8 +16,8 @@ const (
 
 // A level is how far a load had come at some time, in thousandths.
 type level struct {
-	at             record.MS
-	placed, signed int
+	at      record.MS
+	bundles int
 }
 
 // Progress says in one line how the machine stands, given its [Failure]. The
@@ -36,7 +36,7 @@ func (r *Record) Progress(now time.Time, failure error) string {
 				load = []level{{at: e.At}}
 			}
 		case e.Pulse != nil:
-			pulse, load = *e.Pulse, append(load, level{e.At, e.Pulse.Placed, e.Pulse.Signed})
+			pulse, load = *e.Pulse, append(load, level{e.At, e.Pulse.Bundles})
 		}
 	}
 	at, peers := record.Millis(now.Sub(time.UnixMilli(r.Machine.Zero))), int64(max(pulse.Serving, 1))
@@ -52,7 +52,7 @@ func (r *Record) Progress(now time.Time, failure error) string {
 	case record.Joining, record.Joined, record.Ready:
 		return line + fmt.Sprintf("%s, knows %d", state, pulse.Known/peers)
 	case record.Publishing:
-		return line + fmt.Sprintf("%d blocks stored, %d%% signed, %d%% placed, %s", len(r.Stored[storedBlock]), pulse.Signed/10, pulse.Placed/10, outlook(load, at))
+		return line + fmt.Sprintf("%d bundles stored, %d%%, %s", len(r.Stored[storedBlock]), pulse.Bundles/10, r.outlook(load, at))
 	case record.Published:
 		return line + "published"
 	case record.Mirroring, record.Mirrored:
@@ -62,7 +62,7 @@ func (r *Record) Progress(now time.Time, failure error) string {
 }
 
 // outlook says whether a load is fast enough. It goes by the present time, so a machine whose pulses have ceased has stalled too.
-func outlook(load []level, now record.MS) string {
+func (r *Record) outlook(load []level, now record.MS) string {
 	from, last := load[0], load[len(load)-1]
 	for _, l := range load {
 		if now-l.at >= record.Millis(rateSpan) {
@@ -71,9 +71,9 @@ func outlook(load []level, now record.MS) string {
 	}
 	spans := float64(record.Millis(longestLoad) / (now - from.at))
 	switch {
-	case last.signed >= 1000:
+	case r.placed() != never:
 		return "last copies"
-	case spans*float64(last.placed-from.placed) >= 1000, spans*float64(last.signed-from.signed) >= float64(1000-last.signed):
+	case last.bundles > from.bundles && spans*float64(last.bundles-from.bundles) >= float64(1000-last.bundles):
 		return "moving"
 	case now-from.at < record.Millis(rateSpan):
 		return "starting"

@@ -11,28 +11,33 @@ import (
 )
 
 func TestProgressTellsAStalledLoad(t *testing.T) {
-	// Each load has a pulse every 10 s, with these thousandths placed and signed.
+	// Each load has a pulse every 10 s, with these thousandths of its bundles stored.
 	for _, c := range []struct {
-		placed, signed []int
-		nowS           int64
-		want           string
+		bundles []int
+		placed  bool
+		nowS    int64
+		want    string
 	}{
-		{nil, nil, 5, "0% placed, starting"},
-		{[]int{0, 0, 0}, []int{0, 0, 0}, 30, "starting"},
-		{[]int{0, 0, 0, 0, 0, 0}, []int{0, 0, 0, 0, 0, 0}, 60, "STALLED"},
-		{[]int{50, 100, 150, 200, 250, 300, 350}, []int{1, 1, 1, 1, 1, 1, 1}, 70, "0% signed, 35% placed, moving"},
-		{[]int{600, 605, 610, 615, 620, 625, 630}, []int{1, 1, 1, 1, 1, 1, 1}, 70, "STALLED"},
-		{[]int{990, 990, 990, 990, 990, 990, 990}, []int{900, 900, 900, 900, 900, 905, 910}, 70, "moving"},
-		{[]int{990, 990, 990, 990, 990, 990, 990}, []int{900, 900, 900, 900, 900, 900, 901}, 70, "STALLED"},
-		{[]int{300, 600}, []int{300, 600}, 90, "STALLED"},
-		{[]int{500, 1000}, []int{500, 1000}, 200, "last copies"},
+		{nil, false, 5, "0%, starting"},
+		{[]int{0, 0, 0}, false, 30, "starting"},
+		{[]int{0, 0, 0, 0, 0, 0}, false, 60, "STALLED"},
+		{[]int{50, 100, 150, 200, 250, 300, 350}, false, 70, "35%, moving"},
+		{[]int{600, 602, 604, 606, 608, 610, 612}, false, 70, "STALLED"},
+		{[]int{900, 900, 900, 900, 900, 905, 910}, false, 70, "moving"},
+		{[]int{900, 900, 900, 900, 900, 900, 901}, false, 70, "STALLED"},
+		{[]int{300, 600}, false, 90, "STALLED"},
+		{[]int{500, 1000}, false, 200, "STALLED"},
+		{[]int{500, 1000}, true, 200, "last copies"},
 	} {
 		r := &Record{Entries: []record.Entry{{At: -5000, Pulse: &record.Pulse{}}, {Milestone: new(record.Publishing)}}}
-		for i, signed := range c.signed {
-			r.add(record.Entry{At: record.MS(10_000 * (i + 1)), Pulse: &record.Pulse{Placed: c.placed[i], Signed: signed}})
+		for i, bundles := range c.bundles {
+			r.add(record.Entry{At: record.MS(10_000 * (i + 1)), Pulse: &record.Pulse{Bundles: bundles}})
+		}
+		if c.placed {
+			r.add(record.Entry{At: 20_000, Placed: &record.Placed{}})
 		}
 		if got := r.Progress(time.Unix(c.nowS, 0), nil); !strings.HasSuffix(got, c.want) {
-			t.Errorf("%v at %d s gave %q, want %q", c.signed, c.nowS, got, c.want)
+			t.Errorf("%v at %d s gave %q, want %q", c.bundles, c.nowS, got, c.want)
 		}
 	}
 }

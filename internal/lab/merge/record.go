@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 
@@ -39,7 +40,7 @@ type Record struct {
 	// Reasons has each reason for a refusal, and Details the words of its first.
 	Reasons []string `json:"reasons"`
 	Details []string `json:"details"`
-	// Stored has the blocks that the bridge counted as stored.
+	// Stored has the slice's bundles that five hosts had signed for by the time that it counted as stored, in order.
 	Stored [storedColumns][]int64 `json:"stored"`
 }
 
@@ -60,9 +61,7 @@ const (
 )
 
 const (
-	storedBlock  = iota // step
-	storedSecond        // step
-	storedHosts
+	storedBlock = iota // step
 	storedPrint
 	storedColumns
 )
@@ -85,7 +84,7 @@ func (r *Record) add(e record.Entry) {
 	case e.Receipt != nil:
 		r.Receipts, r.Signed = r.Receipts+1, r.Signed+e.Receipt.Items
 	case e.Stored != nil:
-		addRow(r.Stored[:], int64(e.Stored.Block), int64(math.Ceil(float64(e.At)/1000)), int64(e.Stored.Hosts), int64(e.Stored.Print))
+		addRow(r.Stored[:], int64(e.Stored.Block), int64(e.Stored.Print))
 	case e.Request != nil && !e.Request.Probe:
 		q := e.Request
 		row := []int64{
@@ -132,26 +131,11 @@ func flag(b bool) int64 {
 	return 0
 }
 
-// FirstUnstored returns the first block, from one on, that the machine has not counted as stored.
-func (r *Record) FirstUnstored(from uint64) uint64 {
-	stored := map[uint64]bool{}
-	for _, s := range r.stored {
-		stored[s.Block] = true
-	}
-	for stored[from] {
-		from++
-	}
-	return from
-}
-
-// rebase has the record's times count from another moment, a whole number of seconds away.
+// rebase has the record's times count from another moment.
 func (r *Record) rebase(zero int64) {
 	shift := r.Machine.Zero - zero
 	for i := range r.Entries {
 		r.Entries[i].At += record.MS(shift)
-	}
-	if seconds := r.Stored[storedSecond]; len(seconds) > 0 {
-		seconds[0] += shift / 1000
 	}
 	r.Machine.Zero = zero
 }
@@ -183,13 +167,29 @@ func (r *Record) answers(yield func(*record.Request) bool) {
 	}
 }
 
-// stored yields the table of stored blocks.
-func (r *Record) stored(yield func(record.MS, record.Stored) bool) {
-	var block, second int64
-	for i, hosts := range r.Stored[storedHosts] {
-		block, second = block+r.Stored[storedBlock][i], second+r.Stored[storedSecond][i]
-		if !yield(record.MS(1000*second), record.Stored{Block: uint64(block), Hosts: int(hosts), Print: catalog.Print(r.Stored[storedPrint][i])}) {
+// stored yields the block and the print of each stored bundle.
+func (r *Record) stored(yield func(uint64, catalog.Print) bool) {
+	var block int64
+	for i, step := range r.Stored[storedBlock] {
+		if block += step; !yield(uint64(block), catalog.Print(r.Stored[storedPrint][i])) {
 			return
+		}
+	}
+}
+
+// finishTables is called once, after the last add. A slice's blocks lie at regular steps, so they take less room in order.
+func (r *Record) finishTables() {
+	prints := map[int64]int64{}
+	for i, block := range r.Stored[storedBlock] {
+		prints[block] = r.Stored[storedPrint][i]
+	}
+	clear(r.Stored[:])
+	for _, block := range slices.Sorted(maps.Keys(prints)) {
+		addRow(r.Stored[:], block, prints[block])
+	}
+	for _, column := range [][]int64{r.Answers[answerID], r.Stored[storedBlock]} {
+		for i := len(column) - 1; i > 0; i-- {
+			column[i] -= column[i-1]
 		}
 	}
 }
@@ -233,3 +233,6 @@ func Decode(in io.Reader) (*Record, error) {
 	}
 	return r, nil
 }
+
+// Has reports whether the machine has reached a milestone, in any of its lives.
+func (r *Record) Has(m record.Milestone) bool { return r.reached(m) != never }

@@ -116,7 +116,7 @@ func TestRepairIsTimedFromTheDeathOfAMachine(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(`{"version":3,"machine":{"of":1},"stored":[[1],[2],[5],[0]],"entries":[{"holdings":{"shards":[1],"locators":[1],"bundles":["01"],"prints":[0]}}]}`)
+	f.Add(`{"version":3,"machine":{"of":1},"stored":[[1],[0]],"entries":[{"holdings":{"shards":[1],"locators":[1],"bundles":["01"],"prints":[0]}}]}`)
 	f.Fuzz(func(t *testing.T, text string) {
 		var file bytes.Buffer
 		packed, _ := gzip.NewWriterLevel(&file, gzip.NoCompression)
@@ -134,7 +134,7 @@ func FuzzDecode(f *testing.F) {
 		}
 		m := newMerger(in, in.Workload.Requests, &file)
 		repairs(in, measure(in))
-		_ = errors.Join(m.takeStored(r), m.take(r)) // they may refuse, and must not panic
+		_ = errors.Join(m.takeSlice(r), m.take(r)) // they may refuse, and must not panic
 	})
 }
 
@@ -149,19 +149,19 @@ func TestAThousandRecordsFitIn64MiB(t *testing.T) {
 	}
 	ms := func(mean float64) record.MS { return record.MS(mean * random.ExpFloat64()) }
 	r := &Record{Version: record.Version, Machine: record.Machine{Of: 1000}}
-	for range 700 {
+	for i := range 700 {
 		r.add(record.Entry{Request: &record.Request{
-			ID: random.IntN(2000), Digest: hex.EncodeToString(bytesOf(digestBytes)), Late: ms(20),
+			ID: 1000*i + random.IntN(1000), Digest: hex.EncodeToString(bytesOf(digestBytes)), Late: ms(20),
 			Cost:  record.Cost{Peers: random.IntN(30), SentBytes: random.IntN(20_000), ArrivedBytes: random.IntN(400_000)},
 			Spent: record.Spent{Lag: ms(3), Locator: ms(80), Holders: ms(80), FirstByte: ms(50), Transfer: ms(40), Verify: ms(7), Bytes: random.IntN(300_000), Asked: random.IntN(30)},
 		}})
 	}
-	for range 2000 {
-		r.add(record.Entry{At: ms(300), Stored: &record.Stored{Block: random.Uint64N(64), Hosts: 5 + random.IntN(4), Print: catalog.Print(random.IntN(1 << 24))}})
+	for _, i := range random.Perm(2000) { // 66 shards of 16 bits
+		r.add(record.Entry{Stored: &record.Stored{Block: uint64(i/66<<16) + item.Sharding(16).FirstBlock(item.Shard(4000+i%66)), Print: catalog.Print(random.IntN(1 << 24))}})
 	}
 	for i := range 240 {
 		r.add(record.Entry{At: record.MS(10_000*i) + ms(50), Pulse: &record.Pulse{
-			Serving: 17, Items: random.Int64N(1e6), Known: 340_000 + random.Int64N(100), Signed: min(7*i, 1000), Placed: 5 * i, Span: 10_000 + random.Int64N(200), UpkeepKB: random.Int64N(80_000),
+			Serving: 17, Items: random.Int64N(1e6), Known: 340_000 + random.Int64N(100), Bundles: min(7*i, 1000), Span: 10_000 + random.Int64N(200), UpkeepKB: random.Int64N(80_000),
 			Repaired: random.Int64N(500), PeersCPU: random.Int64N(6000), OwnCPU: random.Int64N(2000), OwnMB: random.Int64N(500), PeersMB: 800 + random.Int64N(100), OwnPeakMB: 500, PeerPeakMB: 60,
 		}})
 	}
@@ -173,6 +173,7 @@ func TestAThousandRecordsFitIn64MiB(t *testing.T) {
 		}
 		r.add(record.Entry{Holdings: h})
 	}
+	r.finishTables()
 	const others = 6000 // bans, suspects, probes and the peers' usage took 5,500 bytes on a real machine
 	var file bytes.Buffer
 	if err := r.Encode(&file); err != nil || file.Len()+others > 60_000 {

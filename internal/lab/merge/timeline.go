@@ -24,11 +24,11 @@ type Moment struct {
 	RepairedPerS  report.Figure `json:"repaired_items_per_s"`
 	CutOffPercent report.Figure `json:"cut_off_percent"`
 	// These are for one machine.
-	SignedPercent report.Figure `json:"signed_percent"`
-	PeersCPU      report.Figure `json:"peers_cpu_percent"`
-	OwnCPU        report.Figure `json:"lab_cpu_percent"`
-	PeersMB       report.Figure `json:"peers_mb"`
-	OwnMB         report.Figure `json:"lab_mb"`
+	BundlesPercent report.Figure `json:"bundles_stored_percent"`
+	PeersCPU       report.Figure `json:"peers_cpu_percent"`
+	OwnCPU         report.Figure `json:"lab_cpu_percent"`
+	PeersMB        report.Figure `json:"peers_mb"`
+	OwnMB          report.Figure `json:"lab_mb"`
 }
 
 // A timeline has the sums of each step, by its number. A pulse counts in every step that its span
@@ -37,9 +37,9 @@ type timeline map[int]*sums
 
 // sums has levels, and rates for each millisecond, each times the milliseconds for which they held.
 type sums struct {
-	ms, serving                                                report.Figure
-	items, known, mirrors, due, cutOff, signed, peersMB, ownMB report.Figure
-	upkeepKB, repaired, peersCPU, ownCPU                       report.Figure
+	ms, serving                                                 report.Figure
+	items, known, mirrors, due, cutOff, bundles, peersMB, ownMB report.Figure
+	upkeepKB, repaired, peersCPU, ownCPU                        report.Figure
 }
 
 // longestSpan bounds the steps that a damaged pulse can fill.
@@ -60,7 +60,7 @@ func (t timeline) add(end record.MS, p *record.Pulse) {
 		s := t[n]
 		for sum, level := range map[*report.Figure]int64{
 			&s.ms: 1, &s.serving: int64(p.Serving), &s.items: p.Items, &s.known: p.Known, &s.mirrors: p.Mirrors, &s.due: p.MirrorsDue,
-			&s.cutOff: p.CutOff, &s.signed: int64(p.Signed), &s.peersMB: p.PeersMB, &s.ownMB: p.OwnMB,
+			&s.cutOff: p.CutOff, &s.bundles: int64(p.Bundles), &s.peersMB: p.PeersMB, &s.ownMB: p.OwnMB,
 		} {
 			*sum += ms * report.Figure(level)
 		}
@@ -78,7 +78,7 @@ func (t timeline) moments(peersEach float64) (all []Moment) {
 			AtS: n * int(runner.PulseEvery.Seconds()), Machines: s.ms / report.Figure(record.Millis(runner.PulseEvery)),
 			Items: s.items / s.serving, Known: s.known / s.serving, Mirrors: s.mirrors / s.serving, MirrorsDue: s.due / s.serving,
 			UpkeepKbit: 8 * s.upkeepKB / peerSeconds, RepairedPerS: s.repaired / peerSeconds, CutOffPercent: 100 * s.cutOff / s.serving,
-			SignedPercent: s.signed / s.ms / 10, PeersCPU: 100 * s.peersCPU / s.ms, OwnCPU: 100 * s.ownCPU / s.ms,
+			BundlesPercent: s.bundles / s.ms / 10, PeersCPU: 100 * s.peersCPU / s.ms, OwnCPU: 100 * s.ownCPU / s.ms,
 			PeersMB: s.peersMB / s.ms, OwnMB: s.ownMB / s.ms,
 		})
 	}

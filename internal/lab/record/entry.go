@@ -57,6 +57,7 @@ type Entry struct {
 
 	Machine   *Machine   `json:"machine,omitempty"`
 	Milestone *Milestone `json:"milestone,omitempty"`
+	Placed    *Placed    `json:"placed,omitempty"`
 	Pulse     *Pulse     `json:"pulse,omitempty"`
 	Gauge     *Gauge     `json:"gauge,omitempty"`
 	Watched   *Watched   `json:"watched,omitempty"`
@@ -183,7 +184,7 @@ type Receipt struct {
 	Items int            `json:"items"`
 }
 
-// Stored says that the bridge counted a block as stored.
+// Stored says that the bridge counted a block as stored. From one of several machines, it says only that five hosts have signed for the bundle.
 type Stored struct {
 	Block uint64 `json:"block"`
 	// Hosts is the fewest distinct hosts that had signed for any of its items.

@@ -34,9 +34,9 @@ type Milestone string
 const (
 	Joining    Milestone = "joining"    // its peers have started
 	Joined     Milestone = "joined"     // they know nearly all the others
-	Ready      Milestone = "ready"      // it has built its range of blocks too
+	Ready      Milestone = "ready"      // it has built its range of blocks too, and serves them
 	Publishing Milestone = "publishing" // its bridge has started
-	Published  Milestone = "published"  // its bridge has ended, with every block settled
+	Published  Milestone = "published"  // its bridge has ended
 	Mirroring  Milestone = "mirroring"  // the scenario's delays apply, so its peers can measure their places
 	Mirrored   Milestone = "mirrored"   // they have filled nearly all of their mirrors
 	Running    Milestone = "running"    // its traffic has begun
@@ -49,6 +49,12 @@ func Milestones() []Milestone {
 	return []Milestone{Joining, Joined, Ready, Publishing, Published, Mirroring, Mirrored, Running, Settling, Swept}
 }
 
+// Placed says that a machine's bridge has counted all of its slice as stored.
+type Placed struct {
+	// Locators counts, by shard, those that five hosts had signed for by then.
+	Locators map[item.Shard]int `json:"locators"`
+}
+
 // A Pulse is how a machine stands. The counts sum up its serving peers.
 type Pulse struct {
 	Serving int   `json:"serving"`
@@ -59,11 +65,8 @@ type Pulse struct {
 	MirrorsDue int64 `json:"mirrors_due,omitempty"`
 	// CutOff counts those that take most of the network for silent.
 	CutOff int64 `json:"cut_off,omitempty"`
-	// Signed is how many thousandths its bridge has of the receipts that would make its whole range stored.
-	// Most of them come only when partners have placed all their share, so Placed shows a load sooner. It is
-	// the items that a peer holds, in thousandths of an even share of eight copies. It ends over 1,000, since others stand in for liars.
-	Signed int `json:"signed,omitempty"`
-	Placed int `json:"placed,omitempty"`
+	// Bundles is the thousandths of its slice's bundles that five hosts have signed for.
+	Bundles int `json:"bundles,omitempty"`
 
 	// Span is the milliseconds since the last pulse. A busy machine's pulses come late.
 	Span int64 `json:"span_ms"`

@@ -26,7 +26,7 @@ import (
 
 // aim returns the key that an event names, and notes its block for the sweep.
 func (r *run) aim(e *workload.Event) (item.Key, error) {
-	block := r.feed.resolve(e.Block)
+	block := r.publisher.resolve(e.Block)
 	r.named = append(r.named, block)
 	if e.Of != workload.AtLocator {
 		return item.BundleKey(block), nil

@@ -63,8 +63,8 @@ func (cs *clients) aim(line workload.Request, req *record.Request) goal {
 		}
 		return goal{target: query.ByHash(hash)}
 	}
-	req.Block = r.feed.resolve(line.Block)
-	req.Stored = r.feed.isStored(req.Block)
+	req.Block = r.publisher.resolve(line.Block)
+	req.Stored = r.publisher.isStored(req.Block)
 	hashes, _ := r.hashes.TxHashes(req.Block) // a block that does not exist yet has none
 	g := goal{target: Aim(line, hashes, req)}
 	if req.By.NeedsIndex() {
@@ -126,7 +126,7 @@ func (cs *clients) newID() int {
 func (cs *clients) probeRequest(block uint64, index int, by workload.By) *record.Request {
 	return &record.Request{
 		ID: cs.newID(), Probe: true, Due: cs.run.history.Time(time.Now()),
-		Block: block, Index: index, By: by, Tracer: workload.CallTracer, Stored: cs.run.feed.isStored(block),
+		Block: block, Index: index, By: by, Tracer: workload.CallTracer, Stored: cs.run.publisher.isStored(block),
 	}
 }
 

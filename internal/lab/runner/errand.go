@@ -46,7 +46,7 @@ func (g goal) ask(ctx context.Context, b query.Backend) (result, error) {
 // errandOf returns that of a request which starts from one transaction, and notes in req what it has drawn.
 func (r *run) errandOf(req *record.Request) errand {
 	tx, random := r.archive.Transaction(req.Block, req.Index), r.plan.Random("errand", req.ID)
-	switch newest := r.feed.resolve(-1); req.By {
+	switch newest := r.publisher.resolve(-1); req.By {
 	case workload.ByState:
 		req.After, req.Stored = random.Uint64N(newest+1), true
 		return balanceErrand(query.Question{Block: larchain.Quantity(req.After), Address: tx.From})

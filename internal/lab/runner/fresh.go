@@ -40,7 +40,7 @@ func (r *run) watchFreshness(stopped <-chan struct{}) {
 		givingUp := beat.Sleep(r.watching, freshPoll) != nil
 		rest := waiting[:0]
 		for _, block := range waiting {
-			if givingUp || r.feed.isStored(block) {
+			if givingUp || r.publisher.isStored(block) {
 				probes.Go(func() { r.timeBlock(block) })
 			} else {
 				rest = append(rest, block)
@@ -82,7 +82,7 @@ func (cs *clients) traceAsNewcomer(ctx context.Context, block uint64) (bool, err
 
 // awaitTip gives a running bridge time to store the chain's last blocks.
 func (r *run) awaitTip(ctx context.Context) error {
-	if r.feed.kill == nil {
+	if r.publisher.kill == nil {
 		return nil
 	}
 	select {

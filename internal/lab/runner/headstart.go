@@ -53,7 +53,7 @@ func (r *run) headStart(ctx context.Context) error {
 	}
 	r.log.Info("peers have started with full tables and disks", "peers", len(first))
 	if r.plan.BlockInterval() > 0 {
-		if err := r.feed.start(); err != nil {
+		if err := r.publisher.start(); err != nil {
 			return err
 		}
 	}
@@ -95,7 +95,7 @@ func (r *run) deal(ctx context.Context, peers []int) ([][]item.Verified, error) 
 		}
 	}
 	for block := uint64(1); block <= r.plan.Blocks; block++ {
-		r.feed.stored[block], r.feed.newest = true, block // no bridge runs yet
+		r.publisher.stored[block], r.publisher.newest = true, block // no bridge runs yet
 		r.history.Add(record.Entry{Stored: &record.Stored{Block: block, Hosts: fewest[block]}})
 	}
 	duties := r.settleLevels(table, entries, peers, shards, room)

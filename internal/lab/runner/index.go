@@ -49,11 +49,11 @@ func (s cataloguedIndex) IndexItem(ctx context.Context, key item.Key) (item.Item
 // awaitIndex returns once the bridge has placed the index of the first blocks, if the workload needs one.
 func (r *run) awaitIndex(ctx context.Context) error {
 	var placed int
-	for grew := time.Now(); r.indexed && r.feed.bridge.Progress().Indexed.Len() <= r.plan.Blocks; {
+	for grew := time.Now(); r.indexed && r.publisher.bridge.Progress().Indexed.Len() <= r.plan.Blocks; {
 		if now := r.truth.Len(); now > placed {
 			placed, grew = now, time.Now()
 		} else if time.Since(grew) > loadPatience {
-			return fmt.Errorf("the load is stuck with the index of blocks %v", r.feed.bridge.Progress().Indexed)
+			return fmt.Errorf("the load is stuck with the index of blocks %v", r.publisher.bridge.Progress().Indexed)
 		}
 		if err := beat.Sleep(ctx, poll); err != nil {
 			return err

@@ -36,12 +36,12 @@ type run struct {
 	hashes  interface {
 		TxHashes(block uint64) ([][32]byte, error)
 	}
-	truth   *catalog.Catalog
-	headers *catalog.Headers
-	roots   []*history.Root // by edition
-	fleet   *fleet.Fleet
-	feed    *feed
-	clients *clients
+	truth     *catalog.Catalog
+	headers   *catalog.Headers
+	roots     []*history.Root // by edition
+	fleet     *fleet.Fleet
+	publisher *publisher
+	clients   *clients
 
 	start time.Time     // of the traffic
 	timed chan struct{} // closed when the freshness of the last new block is known
@@ -77,10 +77,9 @@ func Run(ctx context.Context, w *workload.Workload, place world.World, out io.Wr
 	r.headers = catalog.NewHeaders(r.roots[0], r.archive)
 	r.fleet = fleet.New(r.plan, place, r.history)
 	defer r.fleet.Close()
-	r.feed = newFeed(r)
-	r.feed.source = r.archive
+	r.publisher = newPublisher(r)
 	place.SetWeather(world.Weather{Links: plan.Links{Seed: w.Seed}, FirstPacket: w.FirstPacket.Duration()})
-	defer r.feed.stop()
+	defer r.publisher.stop()
 	r.clients = newClients(r)
 	defer r.clients.close()
 	r.watching, r.unwatch = context.WithCancel(ctx)

@@ -42,7 +42,7 @@ func (r *run) load(ctx context.Context) error {
 	if err := r.awaitJoins(ctx); err != nil {
 		return err
 	}
-	if err := r.feed.start(); err != nil {
+	if err := r.publisher.start(); err != nil {
 		return err
 	}
 	if err := r.awaitStored(ctx); err != nil {
@@ -55,7 +55,7 @@ func (r *run) load(ctx context.Context) error {
 		return err
 	}
 	if r.plan.BlockInterval() == 0 {
-		r.feed.stop()
+		r.publisher.stop()
 	}
 	return r.awaitMirrors(ctx)
 }
@@ -110,10 +110,10 @@ func (r *run) awaitStored(ctx context.Context) error {
 		if err := beat.Sleep(ctx, poll); err != nil {
 			return err
 		}
-		if err := r.feed.failure(); err != nil {
+		if err := r.publisher.failure(); err != nil {
 			return err
 		}
-		if now := uint64(len(r.feed.storedBlocks())); now > stored {
+		if now := uint64(len(r.publisher.storedBlocks())); now > stored {
 			stored, grew = now, time.Now()
 		} else if time.Since(grew) > loadPatience {
 			return fmt.Errorf("the load is stuck at %d of %d blocks: have the peers room for them?", stored, r.plan.Blocks)
@@ -158,19 +158,19 @@ func (r *run) settleAndSweep(ctx context.Context) error {
 	if err := r.awaitTip(ctx); err != nil {
 		return err
 	}
-	stored := r.feed.storedBlocks()
+	stored := r.publisher.storedBlocks()
 	census, err := r.awaitCopies(ctx, r.plan.Settle.Duration()-time.Since(began), forever)
 	if err != nil {
 		return err
 	}
-	r.feed.stop()
+	r.publisher.stop()
 	r.stopWatching()
-	if err := r.feed.failure(); err != nil {
+	if err := r.publisher.failure(); err != nil {
 		return err
 	}
 
 	r.enter(record.Sweep)
-	if now := r.feed.storedBlocks(); len(now) > len(stored) {
+	if now := r.publisher.storedBlocks(); len(now) > len(stored) {
 		if census, err = r.fleet.Census(r.truth); err != nil {
 			return err
 		}

@@ -81,9 +81,9 @@ func (r *run) take(number int, s plan.Step) error {
 	case workload.Reorg:
 		return r.archive.Reorg(s.Event.Depth)
 	case workload.StopBridges:
-		r.feed.beginOutage()
+		r.publisher.beginOutage()
 	case plan.StartBridges:
-		return r.feed.endOutage()
+		return r.publisher.endOutage()
 	}
 	return nil
 }

@@ -58,13 +58,14 @@ func verifyItems(t *testing.T, root *history.Root, s source, blocks ...uint64) {
 	t.Helper()
 	ctx, log := t.Context(), history.NewLog(root)
 	check(t, log.Pull(ctx, s))
+	_, isExtract := s.(*Extract) // which gives locators only when it is asked for them
 	for _, block := range blocks {
 		check(t, log.Fill(ctx, s, block/history.EpochSize))
 		header, err := log.Header(block)
 		check(t, err)
 		items, err := s.Items(ctx, block)
 		check(t, err)
-		if items[0].Key != item.BundleKey(block) || len(items) != 1+len(items[0].Parts) {
+		if items[0].Key != item.BundleKey(block) || len(items) != 1+len(items[0].Parts) && !(isExtract && len(items) == 1) {
 			t.Fatalf("block %d has %d items, the first of them %v", block, len(items), items[0].Key)
 		}
 		for _, it := range items {

@@ -56,7 +56,7 @@ func (x *Index) Extract(ctx context.Context, l *ledger.Ledger, from, to uint64, 
 		end := e.offsets[len(e.offsets)-1]
 		kept := r.records[block-r.base]
 		e.listed = append(e.listed, record{header: kept.header, txHashes: slices.Clone(kept.txHashes)})
-		data = codec.Seal(e.appendItems(data[:0], items))
+		data = codec.Seal(e.appendItems(data[:0], items[:1]))
 		if err := fsys.WriteAt(extractFile, data, end); err != nil {
 			return nil, err
 		}
@@ -109,7 +109,7 @@ func (e *Extract) Locators(ctx context.Context, blocks blockset.Range, names ite
 	})
 }
 
-// Items returns a block's bundle, and then its locators.
+// Items returns a block's bundle.
 func (e *Extract) Items(_ context.Context, block uint64) (items []item.Item, err error) {
 	if !e.blocks().Has(block) {
 		return nil, fmt.Errorf("block %d: %w", block, query.ErrUnknown)

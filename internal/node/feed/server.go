@@ -142,7 +142,12 @@ func (s *Server) Handler() *http.ServeMux {
 			items, err := a.Items(r.Context(), block)
 			return encodeItems(items), err
 		}
-		return s.door.laneOf(r).build(r.Context(), func() ([]byte, error) { return s.encoded.get(block, build) })
+		return s.door.laneOf(r).build(r.Context(), func() ([]byte, error) {
+			if len(s.cfg.Attesters) == 0 { // nobody will ask again
+				return build()
+			}
+			return s.encoded.get(block, build)
+		})
 	})
 	return mux
 }

@@ -23,15 +23,15 @@ import (
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
-// A feed runs the product's bridge, and counts its receipts again for itself.
-type feed struct {
-	run    *run
-	source bridge.Source
-	addr   netip.AddrPort
-	// These are as in a [bridge.Config].
-	from, to uint64
-	partners []netip.AddrPort
-	self     int
+// A publisher runs the product's bridge, and counts its receipts again for itself.
+type publisher struct {
+	run  *run
+	addr netip.AddrPort
+	// to is as in a [bridge.Config], and self is the machine.
+	to   uint64
+	self int
+	// configure gives a bridge its sources, and whom it tells of its progress.
+	configure func(*bridge.Config)
 
 	// One goroutine at a time starts and stops the bridge.
 	bridge  *bridge.Bridge // the latest
@@ -43,13 +43,16 @@ type feed struct {
 	mu      sync.Mutex
 	signers map[catalog.ID][]netip.Addr // for blocks that are not stored yet
 	stored  map[uint64]bool
-	signed  int // counts up to a quorum of signers for each item
 	newest  uint64
 	err     error
 }
 
-func newFeed(r *run) *feed {
-	return &feed{run: r, addr: plan.BridgeAddr(), disk: disktest.NewMem(), signers: map[catalog.ID][]netip.Addr{}, stored: map[uint64]bool{}}
+func newPublisher(r *run) *publisher {
+	f := &publisher{run: r, addr: plan.BridgeAddr(), disk: disktest.NewMem(), signers: map[catalog.ID][]netip.Addr{}, stored: map[uint64]bool{}}
+	f.configure = func(c *bridge.Config) {
+		c.Sources, c.OnReceipt, c.OnStored = []bridge.Node{{Source: catalogued{r.archive, r.truth}, Index: r.indexSource()}}, f.onReceipt, f.onStored
+	}
+	return f
 }
 
 // catalogued is a source whose items are all entered in a catalog.
@@ -74,7 +77,7 @@ func (s catalogued) Items(ctx context.Context, block uint64) ([]item.Item, error
 	return items, nil
 }
 
-func (f *feed) start() error {
+func (f *publisher) start() error {
 	r := f.run
 	conn, err := r.world.Listen(f.addr, netsim.Peer)
 	if err != nil {
@@ -84,11 +87,11 @@ func (f *feed) start() error {
 	if err != nil {
 		return errors.Join(err, conn.Close())
 	}
-	b, err := bridge.Open(bridge.Config{
-		Root: r.root(), Conn: conn, FS: f.disk, Sources: []bridge.Node{{Source: catalogued{f.source, r.truth}, Index: r.indexSource()}}, Verifier: chainindex.ForHolder(r.root()),
-		Stranger: stranger, From: f.from, To: f.to,
-		OnReceipt: f.onReceipt, OnStored: f.onStored, Logger: r.log.With("in", "bridge"),
-	})
+	config := bridge.Config{
+		Root: r.root(), Conn: conn, FS: f.disk, Verifier: chainindex.ForHolder(r.root()), Stranger: stranger, To: f.to, Logger: r.log.With("in", "bridge"),
+	}
+	f.configure(&config)
+	b, err := bridge.Open(config)
 	if err != nil {
 		return fmt.Errorf("starting the bridge: %w", err)
 	}
@@ -115,53 +118,56 @@ func (f *feed) start() error {
 }
 
 // stop ends the bridge as SIGKILL would: it sends and writes nothing more.
-func (f *feed) stop() {
+func (f *publisher) stop() {
 	if f.kill != nil {
 		f.kill()
 		f.kill = nil
 	}
 }
 
-func (f *feed) beginOutage() {
+func (f *publisher) beginOutage() {
 	f.outages++
 	f.stop()
 }
 
 // endOutage brings the bridge back, if it is to run during the traffic at all.
-func (f *feed) endOutage() error {
+func (f *publisher) endOutage() error {
 	if f.outages--; f.outages > 0 || f.run.plan.BlockInterval() == 0 {
 		return nil
 	}
 	return f.start()
 }
 
-func (f *feed) failure() error {
+func (f *publisher) failure() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.err
 }
 
-func (f *feed) onReceipt(receipt admit.Receipt) {
+// signer records a sound receipt, and returns its host. That does not count if no stranger can read its copy.
+func (f *publisher) signer(receipt admit.Receipt) (host netip.Addr, counts bool) {
 	if !receipt.Valid(f.run.roots[0].ChainID) {
-		return
+		return host, false
 	}
 	f.run.history.Add(record.Entry{Receipt: &record.Receipt{Peer: receipt.Holder.Addr, Items: len(receipt.Keys)}})
-	if f.run.fleet.IsUnreachable(receipt.Holder.Addr) {
-		return // no stranger can read its copy
+	return receipt.Holder.Addr.Addr(), !f.run.fleet.IsUnreachable(receipt.Holder.Addr)
+}
+
+func (f *publisher) onReceipt(receipt admit.Receipt) {
+	host, counts := f.signer(receipt)
+	if !counts {
+		return
 	}
-	host := receipt.Holder.Addr.Addr()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, key := range receipt.Keys {
 		if id, block, ok := f.run.truth.Find(key); ok && key.Kind <= item.Locator && !f.stored[block] && !slices.Contains(f.signers[id], host) {
-			if f.signers[id] = append(f.signers[id], host); len(f.signers[id]) <= item.Quorum {
-				f.signed++
-			}
+			f.signers[id] = append(f.signers[id], host)
 		}
 	}
 }
 
-func (f *feed) onStored(block uint64) {
+func (f *publisher) onStored(block uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if block == 0 || f.stored[block] {
@@ -179,21 +185,21 @@ func (f *feed) onStored(block uint64) {
 	f.run.history.Add(record.Entry{Stored: &record.Stored{Block: block, Hosts: hosts, Print: f.run.truth.Print(block)}})
 }
 
-func (f *feed) isStored(block uint64) bool {
+func (f *publisher) isStored(block uint64) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.stored[block]
 }
 
 // storedBlocks returns the stored blocks in order.
-func (f *feed) storedBlocks() []uint64 {
+func (f *publisher) storedBlocks() []uint64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return slices.Sorted(maps.Keys(f.stored))
 }
 
 // resolve turns a workload's block, which may count back from the newest stored one, into a number.
-func (f *feed) resolve(block int64) uint64 {
+func (f *publisher) resolve(block int64) uint64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return workload.Request{Block: block}.Resolve(f.newest)

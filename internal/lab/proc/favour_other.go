@@ -1,0 +1,6 @@
+//go:build !linux
+
+package proc
+
+// Favour does nothing here.
+func Favour() (undo func()) { return func() {} }
