@@ -38,6 +38,8 @@ func (r *run) logHints() {
 		s.add("sound_honest", e.Sound())
 		s.add("mirroring", e.Level > 0)
 		s.add("mirroring_all", e.Level == hint.AllMirrors)
+		s.add("filling", e.Filling)
+		s.add("spares", e.Spares)
 		uplink := float64(e.Uplink.Bytes()) * 8 / float64(model.AccessOf(e.Addr, netsim.Peer).Up)
 		s.add("uplink_unknown", uplink == 0)
 		s.add("uplink_too_high", uplink > 1.5)

@@ -29,8 +29,9 @@ type Hint struct {
 	Settled bool
 	// Spares is set while it has the spare copies of the regions that it lies in.
 	Spares bool
-	// Level says which mirrors it keeps.
-	Level Level
+	// Level says which mirrors it keeps. While Filling is set, other peers leave them to it, and clients do not ask for them.
+	Level   Level
+	Filling bool
 	// Failing is set if its neighbours have found that it does not deliver, or is not where it says.
 	Failing bool
 }
@@ -46,7 +47,7 @@ func (h Hint) Sound() bool { return h.Settled && !h.Failing }
 
 // Agrees reports whether two hints differ by no more than a peer's own may between two copies of a table.
 func (h Hint) Agrees(other Hint) bool {
-	return h.Settled == other.Settled && h.Spares == other.Spares && h.Level == other.Level && h.Failing == other.Failing &&
+	return h.Settled == other.Settled && h.Spares == other.Spares && h.Level == other.Level && h.Filling == other.Filling && h.Failing == other.Failing &&
 		max(h.Uplink, other.Uplink)-min(h.Uplink, other.Uplink) <= 2 &&
 		h.Place.Agrees(other.Place)
 }
@@ -60,8 +61,8 @@ const (
 	flagFailing
 )
 
-// flagSpares is the lowest bit of the height.
-const flagSpares = 1
+// These are the lowest and the highest bit of the height.
+const flagSpares, flagFilling = 1, 1 << 7
 
 // Append appends the hint's [Size] bytes. A level above zero moves the place by up to 3 ms on each axis.
 func (h Hint) Append(b []byte) []byte {
@@ -75,6 +76,9 @@ func (h Hint) Append(b []byte) []byte {
 	if h.Spares {
 		p.height |= flagSpares
 	}
+	if h.Filling {
+		p.height |= flagFilling
+	}
 	if h.Level > 0 {
 		flags |= flagMirrors
 		for i := range p.axes {
@@ -86,12 +90,13 @@ func (h Hint) Append(b []byte) []byte {
 
 // From returns the hint that [Hint.Append] wrote. Any bytes are one.
 func From(b [Size]byte) Hint {
-	h := Hint{Uplink: Speed(b[4] % (1 << speedBits)), Settled: b[4]&flagSettled != 0, Failing: b[4]&flagFailing != 0, Spares: b[3]&flagSpares != 0}
+	h := Hint{Uplink: Speed(b[4] % (1 << speedBits)), Settled: b[4]&flagSettled != 0, Failing: b[4]&flagFailing != 0}
+	h.Spares, h.Filling = b[3]&flagSpares != 0, b[3]&flagFilling != 0
 	if b[4]&flagMirrors != 0 {
 		h.Level = cmp.Or(Level(b[0]&1|b[1]&1<<1|b[2]&1<<2), AllMirrors)
 		b[0], b[1], b[2] = b[0]&^1, b[1]&^1, b[2]&^1
 	}
-	h.Place = Place{[3]int8{int8(b[0]), int8(b[1]), int8(b[2])}, b[3] &^ flagSpares}
+	h.Place = Place{[3]int8{int8(b[0]), int8(b[1]), int8(b[2])}, b[3] &^ (flagSpares | flagFilling)}
 	return h
 }
 
@@ -129,7 +134,7 @@ func (s Speed) Bytes() int {
 // The frame is whatever the peers have settled on. The zero Place is unknown.
 type Place struct {
 	axes   [3]int8
-	height uint8 // in ms: even, and 2 at least
+	height uint8 // in ms: even, from 2 to 126
 }
 
 // axisUnit, in ms, lets the axes span twice the longest round trip on Earth.
@@ -170,7 +175,7 @@ func (p point) place() (rounded Place) {
 	for i, x := range p.axes {
 		rounded.axes[i] = int8(min(max(math.Round(x/axisUnit), math.MinInt8), math.MaxInt8))
 	}
-	rounded.height = uint8(2 * min(max(math.Round(p.height/2), 1), math.MaxUint8/2))
+	rounded.height = uint8(2 * min(max(math.Round(p.height/2), 1), math.MaxInt8/2))
 	return rounded
 }
 

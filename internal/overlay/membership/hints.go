@@ -73,13 +73,13 @@ func (m *Member) Hint() hint.Hint {
 	return m.own
 }
 
-// SetStanding says whether this peer holds the shards that it should, whether it has its
-// spare copies, and which mirrors it keeps. Until it is called, the peer is settled and keeps neither.
-func (m *Member) SetStanding(settled, spares bool, level hint.Level) {
+// SetStanding takes from a hint what this peer holds: Settled, Spares, Level and Filling.
+// Until it is called, the peer is settled, and has no spare copies and no mirrors.
+func (m *Member) SetStanding(h hint.Hint) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.own.Settled != settled || m.own.Spares != spares || m.own.Level != level {
-		m.own.Settled, m.own.Spares, m.own.Level = settled, spares, level
+	if h.Place, h.Uplink = m.own.Place, m.own.Uplink; h != m.own {
+		m.own = h
 		beat.Signal(m.remeasure)
 	}
 }

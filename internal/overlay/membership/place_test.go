@@ -105,7 +105,7 @@ func TestStandingSpreads(t *testing.T) {
 		_, nodes := network(t, 100)
 		time.Sleep(time.Minute)
 		mirror, failing := nodes[10], nodes[11]
-		mirror.member.SetStanding(true, false, hint.FirstMirrors)
+		mirror.member.SetStanding(hint.Hint{Settled: true, Level: hint.FirstMirrors})
 		for _, p := range nodes {
 			if slices.Contains(failing.table.Nearest(uint64(failing.ID), 8), p.Contact) {
 				p.member.SetFailing(failing.Contact, true)

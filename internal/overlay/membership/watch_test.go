@@ -15,6 +15,11 @@ import (
 
 func TestNeighboursThatDieTogetherAreNoticedWithinARound(t *testing.T) {
 	t.Parallel()
+	t.Run("at the usual pace", func(t *testing.T) { killNeighbours(t, false) })
+	t.Run("by a relaxed member", func(t *testing.T) { killNeighbours(t, true) })
+}
+
+func killNeighbours(t *testing.T, relaxed bool) {
 	synctest.Test(t, func(t *testing.T) {
 		_, nodes := network(t, 40)
 		living, dead := nodes[:10], nodes[10:]
@@ -24,6 +29,7 @@ func TestNeighboursThatDieTogetherAreNoticedWithinARound(t *testing.T) {
 		}
 		for _, p := range living {
 			p.member.Watch(watched)
+			p.member.Relax(relaxed)
 		}
 		time.Sleep(2 * time.Minute)
 		for _, p := range dead {

@@ -13,11 +13,11 @@ import (
 func TestAMirrorPushesOnlyIfItIsMuchNearerThanTheOwners(t *testing.T) {
 	addr := netip.MustParseAddrPort("127.0.0.1:1")
 	away := func(id transport.ID, ms byte) hint.Entry {
-		h := hint.From([hint.Size]byte{3: ms})
+		h := hint.From([hint.Size]byte{0: ms / 3, 3: 2})
 		h.Settled = true
 		return hint.Entry{Contact: transport.Contact{ID: id, Addr: addr}, Hint: h}
 	}
-	client := way.Client{Addr: addr.Addr(), Place: away(0, 2).Place}
+	client := way.Client{Addr: addr.Addr(), Place: away(0, 0).Place}
 	for ms, pushes := range map[byte]bool{70: true, 160: false} {
 		var shortlist []hint.Entry
 		for id := range transport.ID(item.Copies) {

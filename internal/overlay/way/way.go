@@ -46,7 +46,7 @@ func With(t *routing.Table, point uint64, self hint.Entry) []hint.Entry {
 func shortlist(t *routing.Table, walk []hint.Entry) []hint.Entry {
 	durable, mirrors := hint.Holders(walk, t.Host)
 	if len(durable) == item.Copies {
-		list := slices.Concat(durable, mirrors)
+		list := slices.Concat(durable, slices.DeleteFunc(mirrors, func(e hint.Entry) bool { return e.Filling }))
 		list = append(list, spares(t, walk, list)...)
 		passed := slices.DeleteFunc(walk[:slices.Index(walk, durable[item.Copies-1])], func(e hint.Entry) bool { return e.Sound() })
 		list = append(list, passed[:min(len(passed), item.Copies)]...)

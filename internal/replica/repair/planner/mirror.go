@@ -33,8 +33,9 @@ type mirrors struct {
 	// willing says that it keeps those that it has room for, which it does from offerAt at the earliest.
 	willing bool
 	offerAt Time
-	// It has room for the level kept, and tells others of the level offered, which is no higher.
-	kept, offered hint.Level
+	// kept is the level that it has room for, and filling says that clients should not count on those mirrors yet.
+	kept    hint.Level
+	filling bool
 	// size is what a shard is expected to take: the mean of those that it owns.
 	size int64
 	// reserved is the room that spare copies must leave for the first mirrors of the level kept.
@@ -46,8 +47,6 @@ type mirrors struct {
 	// pressed says that the peer has a queue, or a backfill is writing to it. That needs all it has, and queues pass for distances.
 	pressed bool
 	choosing
-	// auditAt is when a partner's mirrors are next audited.
-	auditAt Time
 }
 
 // A mirror is what a shard has for being in the state [custody.Mirror].
@@ -87,19 +86,26 @@ func (p *Planner) observeMirrors() {
 	})
 	p.fitMirrors(wanted)
 	m.spares = p.hasSpares()
+	var all, due int
 	for _, c := range wanted {
 		if c.level > m.kept {
 			break
 		}
-		p.wakeAt(c.since.Add(usualPatience))
 		s, _ := p.find(c.shard)
+		// A shard has no items if its sources claim none, or none has been found in time.
+		if all++; s == nil || !s.mostHere && (s.hasItems() || s.trustUntil == 0 || p.before(s.trustUntil)) {
+			due++
+		}
+		p.wakeAt(c.from)
 		// What is here already costs nothing to keep.
-		if s != nil && s.held.All.Count() > 0 || count > 0 && !m.pressed && p.isLasting(c) && p.mayBeginMirror() {
+		if s != nil && s.held.All.Count() > 0 || count > 0 && !m.pressed && !p.before(c.from) && p.mayBeginMirror() {
 			p.shard(c.shard).choice = c
 		} else if count > 0 {
 			m.missing++
 		}
 	}
+	// A client loses about as much by an empty mirror that is listed as by a filled one that is not.
+	m.filling = due > all/2 || due > all/4 && m.filling
 	p.releaseMirrors()
 }
 
@@ -138,9 +144,6 @@ func (p *Planner) isOwnedNearby(id item.Shard) bool {
 		return claim.Contents.Count() > 0 && !claim.Surplus
 	})
 }
-
-// isLasting reports whether a choice has outlasted any brief change of the hints.
-func (p *Planner) isLasting(c *choice) bool { return !p.before(c.since.Add(usualPatience)) }
 
 func (p *Planner) decideWilling() {
 	m := &p.mirrors
@@ -191,18 +194,20 @@ func (p *Planner) pulls(s *shard) bool {
 	if s.state != custody.Mirror {
 		return s.state.Owns()
 	}
-	return s.mostHere || s.choice != nil && p.isLasting(s.choice)
+	return s.mostHere || s.choice != nil && !p.before(s.choice.from)
 }
 
-// fillOrder ranks a copy by what it is for: a place, then one that clients are sent to as a mirror, and then any other.
+// fillOrder ranks a copy by what it is for: a place, a site's only copy, another that clients are sent to as a mirror, or any other.
 func (s *shard) fillOrder() int {
 	switch {
 	case s.state != custody.Mirror && (!s.isSpare() || s.atRisk):
 		return 0
-	case s.choice != nil:
+	case s.choice.isFirst():
 		return 1
+	case s.choice != nil:
+		return 2
 	}
-	return 2
+	return 3
 }
 
 // idle reports whether this peer has capacity that no place needs.

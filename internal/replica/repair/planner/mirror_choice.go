@@ -13,15 +13,15 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// A look at the hints is followed by a rest of [urgentPatience], or of restPerShard for each shard
-// that it went through. Looking then takes a hundredth of the time at most.
+// A look at the hints is followed by a rest of restPerShard for each shard that it went through, at least.
+// Looking then takes a hundredth of the time at most.
 const restPerShard = time.Millisecond
 
 // A choice is a shard that the hints expect this peer to mirror.
 type choice struct {
 	shard item.Shard
-	// since is when they began to.
-	since Time
+	// from is when it has outlasted any brief change of the hints: the time of the look after the first that named it.
+	from Time
 	// standIn says that they take it for an owner. It may be none, if a nearer one is not sound in the hints.
 	standIn bool
 	// level is the lowest at which the peer keeps it.
@@ -44,36 +44,32 @@ type choosing struct {
 	lookedAt, restUntil Time
 }
 
-// watchHints chooses again if the hints around this peer have changed. What is
-// expected of partners depends on this peer's items too, so no look stands for ever.
+// watchHints chooses again if the hints around this peer have changed.
 func (p *Planner) watchHints() {
 	m := &p.mirrors
-	self := hint.Entry{Contact: p.Self, Hint: p.Hints.Own()}
-	if self.Settled, self.Level = true, 0; m.willing {
-		self.Level = hint.AllMirrors
-	}
-	version, stands := p.Hints.HintsVersion(), self.Hint == m.own && p.now.Sub(m.lookedAt) < recordLife && !slices.ContainsFunc(m.seen, p.isGone)
+	own := p.Hints.Own()
+	self := hint.Entry{Contact: p.Self, Hint: hint.Hint{Place: own.Place, Uplink: own.Uplink, Settled: true, Level: hint.AllMirrors * hint.Level(bit(m.willing))}}
+	version, urgent := p.Hints.HintsVersion(), m.lookedAt == 0 || self.Level != m.own.Level || slices.ContainsFunc(m.seen, p.isGone)
+	stands := !urgent && self.Hint == m.own
 	// Nothing signals a change, and one is likely soon after another.
-	if stands && (p.before(m.restUntil) || version == m.version) {
+	if !urgent && p.before(m.restUntil) || stands && version == m.version {
 		return
 	}
 	region, depth := p.region(self)
 	if m.version = version; stands && slices.Equal(region, m.seen) {
 		return
 	}
-	count := item.Shard(1) << max(int(p.Sharding)-depth, 0)
-	former := m.seen
-	m.seen, m.own, m.lookedAt, m.restUntil = region, self.Hint, p.now, p.now.Add(max(urgentPatience, time.Duration(count)*restPerShard))
-
-	expected, offering := p.chooseMirrors(self, region, count), 0
+	// A peer that has helped to found a network has no settled hints to tell a brief change from.
+	rest, count := usualPatience, item.Shard(1)<<max(int(p.Sharding)-depth, 0)
+	if !p.restarted {
+		rest = min(rest, p.now.Sub(p.startedAt)/8)
+	}
+	m.seen, m.own, m.lookedAt, m.restUntil = region, self.Hint, p.now, p.now.Add(max(rest, step, time.Duration(count)*restPerShard))
+	p.chooseMirrors(self, region, count)
+	offering := 0
 	for _, e := range region {
 		offering += int(bit(e.Level > 0))
-		// The hints expect nothing of one that is failing, which must not clear it.
-		if q := p.byID[e.ID]; q != nil && (q.shirkingSince == 0 || !e.Failing || e.Level == 0) {
-			q.expected = expected[e.ID]
-		}
 	}
-	p.succeedTheGone(former, region)
 	m.established = 2*offering > len(region)
 }
 
@@ -84,16 +80,14 @@ func (p *Planner) isGone(e hint.Entry) bool {
 	return q != nil && q.liveness == silent && !p.before(q.since.Add(usualPatience))
 }
 
-// chooseMirrors applies [hint.Duties] to so many shards around this peer. It
-// returns the mirrors that others should have, of the shards that are near.
-func (p *Planner) chooseMirrors(self hint.Entry, region []hint.Entry, count item.Shard) map[transport.ID][]item.Shard {
+// chooseMirrors applies [hint.Duties] to so many shards around this peer.
+func (p *Planner) chooseMirrors(self hint.Entry, region []hint.Entry, count item.Shard) {
 	m := &p.mirrors
 	before := make(map[item.Shard]Time, len(m.chosen))
 	for _, c := range m.chosen {
-		before[c.shard] = c.since
+		before[c.shard] = c.from
 	}
 	m.chosen, m.further = m.chosen[:0], m.further[:0]
-	expected, nearest, filled := map[transport.ID][]item.Shard{}, 0, 0
 	walk := make([]hint.Entry, 0, hint.Depth)
 	for i := range count {
 		id := item.Shard(p.Self.ID>>(64-p.Sharding)) ^ i
@@ -104,48 +98,18 @@ func (p *Planner) chooseMirrors(self hint.Entry, region []hint.Entry, count item
 		}
 		// The start of a walk rules most peers out, which spares the rest of it.
 		ruledOut := func(n int) bool {
-			return rank >= n && hint.RulesOut(appendNearest(walk, region, point, n), p.Overlay.Host, self.Hint, rank)
+			return hint.RulesOut(appendNearest(walk, region, point, min(n, rank)), p.Overlay.Host, self.Hint, rank)
 		}
-		if rank >= hint.Depth || rank >= watchedDepth && (!m.willing || ruledOut(2*item.Copies) || ruledOut(hint.Depth/4)) {
+		if rank >= hint.Depth || !m.willing || ruledOut(2*item.Copies) || rank > 2*item.Copies && ruledOut(hint.Depth/4) {
 			continue
 		}
 		for _, d := range hint.Duties(appendNearest(walk, region, point, hint.Depth), p.Overlay.Host) {
 			if d.Entry == self {
-				m.chosen = append(m.chosen, &choice{id, cmp.Or(before[id], p.now), d.Owner, d.Least})
+				m.chosen = append(m.chosen, &choice{id, cmp.Or(before[id], m.restUntil), d.Owner, d.Least})
 			}
-			if !d.Owner && rank < watchedDepth && rankIn(region, point, d.ID) < watchedDepth {
-				expected[d.ID] = append(expected[d.ID], id)
-			}
-		}
-		if rank < item.Copies/2 {
-			nearest, filled = nearest+1, filled+int(bit(p.holdsAny(id)))
 		}
 	}
 	slices.SortStableFunc(m.chosen, func(a, b *choice) int { return cmp.Compare(a.level, b.level) })
-	// Where many shards have no items, a mirror that is not claimed proves nothing.
-	if 8*filled <= 7*nearest {
-		return nil
-	}
-	return expected
-}
-
-// succeedTheGone spares the wait to each new choice that a holder's leaving has caused. That one has been silent for longer already.
-func (p *Planner) succeedTheGone(former, region []hint.Entry) {
-	gone := func(d hint.Duty) bool {
-		_, stays := slices.BinarySearchFunc(region, d.ID, func(e hint.Entry, id transport.ID) int { return cmp.Compare(e.ID, id) })
-		return !stays
-	}
-	for _, c := range p.mirrors.chosen {
-		if c.since == p.now && len(former) > 0 &&
-			slices.ContainsFunc(hint.Duties(appendNearest(nil, former, p.Sharding.Point(c.shard), hint.Depth), p.Overlay.Host), gone) {
-			c.since = p.now.Add(-usualPatience)
-		}
-	}
-}
-
-func (p *Planner) holdsAny(id item.Shard) bool {
-	s, _ := p.find(id)
-	return s != nil && s.held.Settled.Count() > 0
 }
 
 // region returns, in order of identity, the narrowest slice around this peer that has over
@@ -157,6 +121,9 @@ func (p *Planner) region(self hint.Entry) (region []hint.Entry, depth int) {
 		shared := func(e hint.Entry) int { return bits.LeadingZeros64(uint64(e.ID ^ self.ID)) }
 		depth = shared(region[hint.Depth-1])
 		region = slices.DeleteFunc(region, func(e hint.Entry) bool { return shared(e) < depth })
+	}
+	for i := range region { // no choice depends on these
+		region[i].Spares, region[i].Filling = false, false
 	}
 	region = append(slices.DeleteFunc(region, p.isGone), self)
 	slices.SortFunc(region, func(a, b hint.Entry) int { return cmp.Compare(a.ID, b.ID) })

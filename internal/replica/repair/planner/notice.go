@@ -34,15 +34,11 @@ type Notice struct {
 	// Sound says, for each partner's address, whether it passes audits and has no strike.
 	Sound  map[netip.AddrPort]bool
 	Counts Counts
-	// Settled says that it has most of three quarters of the shards that it owns, spare copies aside, so clients may count on it.
-	// One that owns none is settled if it has room, as all are before a network is loaded.
-	Settled bool
+	// Hint has what clients are told of its holdings. It is settled if it has most of three quarters of the shards that it owns,
+	// spare copies aside. One that owns none is settled if it has room, as all are before a network is loaded.
+	hint.Hint
 	// Loading says that a backfill is writing to the peer, or to most of its partners, so an item that nobody has may be on its way. No plan depends on it.
 	Loading bool
-	// Level says which mirrors it offers.
-	Level hint.Level
-	// Spares says that it has filled the spare copies of its regions.
-	Spares bool
 	// Status changes whenever the peer's summary does, and never to an earlier value.
 	Status uint64
 }
@@ -170,7 +166,7 @@ func (p *Planner) announce() {
 			fewest, c.FewestCopies = s, s.reported
 		}
 	}
-	n.Level, n.Spares, c.MirrorsDue = p.mirrors.offered, p.mirrors.spares, p.mirrors.missing
+	n.Level, n.Spares, n.Filling, c.MirrorsDue = p.mirrors.kept, p.mirrors.spares, p.mirrors.filling, p.mirrors.missing
 	c.Obstacle, n.Hosts, n.Retired = p.obstacle(), p.extent.known.contacts(), p.extent.retired.contacts()
 	c.Retiring, c.CutOff, c.Partners = p.local.Retiring, p.partition.cutOff() && !p.before(p.partition.drawnAt.Add(urgentPatience)), len(p.ready.Watch)
 	for _, s := range p.shards {
@@ -222,7 +218,7 @@ func (p *Planner) announce() {
 		if q.record.Failing() {
 			c.Failing++
 		}
-		if bad := q.record.Failing() || p.denies(q) || p.failsMirrors(q); bad && !q.failed {
+		if bad := q.record.Failing() || p.denies(q) || q.mirrorRecord.Failing(); bad && !q.failed {
 			q.failed, q.passed, p.ready.Failed = true, false, append(p.ready.Failed, q.Contact)
 		} else if !bad && q.record.Sound() && !q.passed {
 			q.failed, q.passed, p.ready.Passed = false, true, append(p.ready.Passed, q.Contact)

@@ -42,8 +42,7 @@ const (
 	pester            // serves, and nudges peers about any shard
 	behaviours
 	// The rest are drawn only on purpose.
-	shirk  // offers mirrors, and claims none
-	feign  // claims mirrors, and serves none
+	feign  // claims an item more in its mirrors, and serves none of those
 	invent // serves what it has, and claims a bundle more
 )
 
@@ -411,8 +410,12 @@ func (n *node) summary(q holdings.SummaryRequest, asker *node) *holdings.Summary
 	switch n.behaviour {
 	case deny:
 		s.Claims = nil
-	case shirk:
-		s.Claims = slices.DeleteFunc(s.Claims, func(c holdings.Claim) bool { return c.Mirror })
+	case feign:
+		for i, c := range s.Claims {
+			if c.Mirror {
+				s.Claims[i].Contents = n.w.contents(itemsOf(c.Contents) | invented)
+			}
+		}
 	case boast:
 		for i := range s.Claims {
 			s.Claims[i].Contents = n.w.contents(itemsOf(s.Claims[i].Contents) | invented)
