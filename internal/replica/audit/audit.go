@@ -100,11 +100,12 @@ func (a Audit) Run(ctx context.Context, f *fetch.Fetcher, remote holdings.Remote
 			continue
 		}
 		for p, position := range a.draws(p) {
-			parts, err := a.read(ctx, &g, f, remote, p, position)
+			came, err := a.read(ctx, &g, f, remote, p, position)
 			if err != nil {
 				return err
 			}
-			if p.Section.Kind != item.Bundle || a.Parts > 0 || showsSpeed(parts) {
+			// Any peer sends a few KB within transport.MaxSilence. Claimed and listed sizes are its own word.
+			if p.Section.Kind != item.Bundle || a.Parts > 0 || came >= spotBytes {
 				break
 			}
 		}
@@ -141,11 +142,11 @@ func (a Audit) draws(first Probe) iter.Seq2[Probe, int] {
 	}
 }
 
-// read returns the first parts of the item at a position, or of any from Own, if the peer sends them in time.
-func (a Audit) read(ctx context.Context, g *guise, f *fetch.Fetcher, remote holdings.Remote, p Probe, position int) ([]item.Part, error) {
+// read fetches the first parts of the item at a position, or of any from Own, and returns the bytes that came, if they did in time.
+func (a Audit) read(ctx context.Context, g *guise, f *fetch.Fetcher, remote holdings.Remote, p Probe, position int) (int64, error) {
 	entry, own, err := p.entry(ctx, remote, position)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	if own {
 		entry = WithCode(p.Own, entry)
@@ -173,9 +174,10 @@ func WithCode(own holdings.Stock, e store.Entry) store.Entry {
 	return e
 }
 
-func (g *guise) read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, entry store.Entry, patient bool, parts int) ([]item.Part, error) {
+func (g *guise) read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, entry store.Entry, patient bool, parts int) (came int64, _ error) {
 	// A listed size is the peer's own word, and so are bytes that have yet to pass their check.
 	allowance := func(received, checked int64) time.Duration {
+		came = received
 		size := max(int64(entry.Size), min(received, checked+Credit)) // since a listed size leaves out code
 		if patient {
 			checked = received
@@ -185,13 +187,12 @@ func (g *guise) read(ctx context.Context, f *fetch.Fetcher, peer transport.Conta
 	waiting, cancel := context.WithTimeout(ctx, turnPatience)
 	defer cancel()
 	for {
-		var result fetch.Result
-		err := g.try(ctx, func(upkeep bool) (err error) {
-			result, err = f.From(ctx, peer, fetch.Want{Key: entry.Key, Parts: parts, Upkeep: upkeep, Disguised: !upkeep, Allowance: allowance})
+		err := g.try(ctx, func(upkeep bool) error {
+			_, err := f.From(ctx, peer, fetch.Want{Key: entry.Key, Parts: parts, Upkeep: upkeep, Disguised: !upkeep, Allowance: allowance})
 			return err
 		})
 		if !errors.Is(err, fetch.ErrNoTurn) || !outwaitLarge(waiting, f) {
-			return result.Parts, err
+			return came, err
 		}
 	}
 }
@@ -201,19 +202,6 @@ func outwaitLarge(ctx context.Context, f *fetch.Fetcher) bool {
 	turn := fetch.Turn{Of: f.Large()}
 	defer turn.End()
 	return turn.Await(ctx) == nil && ctx.Err() == nil
-}
-
-// showsSpeed reports whether reading some parts has tested a peer's speed. Any peer sends
-// a few KB within transport.MaxSilence. It goes by what came, since claimed and listed sizes are the peer's word.
-func showsSpeed(parts []item.Part) bool {
-	size := 0
-	for _, part := range parts {
-		size += len(part.Data)
-		for i := 0; i < len(part.Blobs) && size < spotBytes; i++ {
-			size += len(part.Blobs[i].Pack().Packed)
-		}
-	}
-	return size >= spotBytes
 }
 
 func (p Probe) entry(ctx context.Context, remote holdings.Remote, position int) (entry store.Entry, own bool, err error) {
