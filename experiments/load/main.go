@@ -107,6 +107,9 @@ func (r *run) start() error {
 	node := r.command("larchain", "node", "--blocks", *blocks, "--block-interval", 0, "--listen", "127.0.0.1:0",
 		"--root-out", "root.json", "--shard-bits", bits.Len(uint(3**peers)), "--hosts", "address", "--bootstrap", peerAddr(0)+","+peerAddr(1))
 	node.Args = append(node.Args, blocksOnly...)
+	if sliced { // or the peers would search for new keys, and take them, during the load
+		node.Args = append(node.Args, "--anchor-bits", "0")
+	}
 	out, err := node.StdoutPipe()
 	if err = errors.Join(err, r.serve(node)); err != nil {
 		return err

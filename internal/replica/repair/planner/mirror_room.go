@@ -66,7 +66,7 @@ func (p *Planner) fitMirrors(wanted []*choice) {
 		}
 	}
 	m.kept = bytes.Fit(room, p.local.Capacity, m.kept)
-	m.reserved = p.local.Capacity/100*firstFreePercent
+	m.reserved = p.local.Capacity / 100 * firstFreePercent
 	for _, size := range bytes[:min(m.kept, hint.FirstMirrors)+1] {
 		m.reserved += size
 	}
