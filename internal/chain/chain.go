@@ -70,6 +70,9 @@ type Chain interface {
 type Options struct {
 	// TraceFrom is the first transaction whose execution is kept.
 	TraceFrom int
+	// CheckSignatures recovers each sender, where the leaf would vouch for it. The replay then follows from the block's hash alone.
+	// It is off because it triples the work of a light block. Evidence turns it on. See journal/ethereum-clients.md.
+	CheckSignatures bool
 	// Task, if not nil, pays for the cores and the memory of the checks, but not for the parts. If it
 	// is refused, a check fails with its error, which blames no sender.
 	Task *budget.Task

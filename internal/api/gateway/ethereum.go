@@ -45,18 +45,15 @@ func (a api) refuseOnEthereum(methods jsonrpc.Methods) {
 	}
 }
 
-// senderWork is the work of recovering a transaction's sender, as the EVM prices it.
-const senderWork = 3000
-
 // shaped streams a shape that has at most so many bytes of data, and whose JSON is held whole.
-func shaped(bytes int, shape func(*budget.Task) (any, error)) jsonrpc.Stream {
+func shaped(bytes int, shape func() (any, error)) jsonrpc.Stream {
 	return func(ctx context.Context, w io.Writer) error {
 		task := budget.From(ctx)
 		return task.Run(bytes, func() error {
 			if err := task.Expect(hexCopies * bytes); err != nil {
 				return err
 			}
-			value, err := shape(task)
+			value, err := shape()
 			if err != nil {
 				return err
 			}
@@ -71,21 +68,12 @@ func ethereumBlock(b *query.Block, full bool) jsonrpc.Stream {
 	if full {
 		bytes = b.HeadSize + fieldBytes*(1+len(b.TxHashes))
 	}
-	return shaped(bytes, func(task *budget.Task) (any, error) {
-		for i := 0; full && i < len(b.TxHashes); i++ { // a transaction keeps its sender, so the budget can stop this between two
-			if _, err := b.Shapes.Transaction(i); err != nil {
-				return nil, err
-			} else if err := task.Tick(senderWork, hexCopies*bytes); err != nil {
-				return nil, err
-			}
-		}
-		return b.Shapes.Block(full)
-	})
+	return shaped(bytes, func() (any, error) { return b.Shapes.Block(full) })
 }
 
 // ethereumTransaction needs only the block's head, so it also gives a transaction that is not stored.
 func ethereumTransaction(b *query.Block, index int) jsonrpc.Stream {
-	return shaped(b.HeadSize, func(*budget.Task) (any, error) { return b.Shapes.Transaction(index) })
+	return shaped(b.HeadSize, func() (any, error) { return b.Shapes.Transaction(index) })
 }
 
 func ethereumReceipt(b *query.Block, index int) jsonrpc.Stream {
@@ -93,7 +81,7 @@ func ethereumReceipt(b *query.Block, index int) jsonrpc.Stream {
 	for _, l := range x.Receipt.Logs {
 		bytes += fieldBytes/4 + len(l.Data)
 	}
-	return shaped(bytes, func(*budget.Task) (any, error) { return b.Shapes.Receipt(x), nil })
+	return shaped(bytes, func() (any, error) { return b.Shapes.Receipt(x), nil })
 }
 
 // A gethLog is a [logShape] with the fields in geth's order, so that the bytes are the same as a node's.

@@ -28,11 +28,13 @@ type Seal struct {
 	Fork ethereum.ForkHash
 	// Kept counts the parts that are stored. If it is 0, the bundle is a head without the block's body.
 	Kept uint16
+	// Senders is the SHA-256 of the head's list of them.
+	Senders chain.Hash
 	// Parent is the leaf before. No header proves that, and peers rebuild a lost stretch of history from it.
 	Parent chain.Hash
 }
 
-const sealSize = len(Seal{}.Fork) + 2 + len(Seal{}.Parent)
+const sealSize = len(Seal{}.Fork) + 2 + len(Seal{}.Senders) + len(Seal{}.Parent)
 
 // GenesisSeal returns the seal of block 0, which has no bundle.
 func GenesisSeal(rules *ethereum.Rules) Seal { return Seal{Fork: rules.ForkHash(rules.Genesis())} }
@@ -46,14 +48,15 @@ func (s Seal) Leaf(block common.Hash) chain.Hash {
 func (s Seal) stored(txs int) int { return min(max(int(s.Kept)-1, 0), txs) }
 
 func (s Seal) append(b []byte) []byte {
-	return append(binary.BigEndian.AppendUint16(append(b, s.Fork[:]...), s.Kept), s.Parent[:]...)
+	b = binary.BigEndian.AppendUint16(append(b, s.Fork[:]...), s.Kept)
+	return append(append(b, s.Senders[:]...), s.Parent[:]...)
 }
 
 func readSeal(r *codec.Reader) (s Seal) {
 	var kept [2]byte
 	r.Fill(s.Fork[:])
 	r.Fill(kept[:])
-	s.Kept, s.Parent = binary.BigEndian.Uint16(kept[:]), r.Hash()
+	s.Kept, s.Senders, s.Parent = binary.BigEndian.Uint16(kept[:]), r.Hash(), r.Hash()
 	return s
 }
 

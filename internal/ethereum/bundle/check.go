@@ -5,12 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"runtime"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/ethereum"
 	"github.com/larchain/tracewell/internal/ethereum/replay"
@@ -69,6 +67,9 @@ func (v Verifier) openBundle(leaf history.Proven, part item.Part, whole bool) (*
 	if whole {
 		c.parts = head.allParts()
 	}
+	if !v.CheckSignatures {
+		head.takeSenders()
+	}
 	c.pass(part)
 	return c, nil
 }
@@ -118,7 +119,11 @@ func (c *bundleCheck) feed(index int, part item.Part) (*replay.Execution, error)
 	if index+1 == c.parts {
 		return nil, errors.New("the bundle has no such part")
 	}
-	c.recoverSenders(index)
+	if c.CheckSignatures {
+		if err := c.checkSignature(index); err != nil {
+			return nil, err
+		}
+	}
 	if c.run == nil {
 		// Wrong parts are rare and get their sender banned, so it is cheaper to start again after one than to keep a way back.
 		c.run = c.newRun()
@@ -129,30 +134,6 @@ func (c *bundleCheck) feed(index int, part item.Part) (*replay.Execution, error)
 		}
 	}
 	return c.run.part(index, part, !c.forHolder && index >= c.TraceFrom)
-}
-
-// recoverSenders does two thirds of a light block's replay on all cores, unless those are shared with other checks.
-// A reader may stop at any transaction from TraceFrom on, so past that it does at most twice the work that was needed.
-func (c *bundleCheck) recoverSenders(index int) {
-	head := c.verified.head
-	txs := head.Block.Transactions()[:c.verified.Stored()]
-	if c.forHolder || c.Task != nil || index < c.recovered || index >= len(txs) {
-		return
-	}
-	next := min(max(min(c.TraceFrom, len(txs))+1, 2*index), len(txs))
-	signer, due := replay.NewEnv(c.Rules, head.Block).Signer(), txs[index:next]
-	var group panics.Group
-	for share := range slices.Chunk(due, 1+len(due)/runtime.GOMAXPROCS(0)) {
-		group.Go(func() {
-			for _, tx := range share {
-				if c.Halted() == nil {
-					_, _ = types.Sender(signer, tx) // the transaction keeps it, and its replay meets any error again
-				}
-			}
-		})
-	}
-	group.Wait()
-	c.recovered = next
 }
 
 // A run is one replay of a bundle's parts, in order.
@@ -202,7 +183,7 @@ func (r *run) part(index int, part item.Part, keep bool) (x *replay.Execution, e
 // The result has only the head: a block's parts can come to hundreds of megabytes.
 func Attest(ctx context.Context, rules *ethereum.Rules, leaf history.Proven, parts iter.Seq2[item.Part, error]) (Block, error) {
 	v := ForHolder(rules)
-	v.Halt = ctx.Err
+	v.Halt, v.CheckSignatures = ctx.Err, true
 	var c *bundleCheck
 	var fit fitting
 	for part, err := range parts {

@@ -2,6 +2,7 @@ package bundle
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
@@ -27,7 +28,12 @@ func Cut(ctx context.Context, rules *ethereum.Rules, parent *types.Header, block
 	if err != nil {
 		return nil, fmt.Errorf("cutting bundle %d: %w", block.NumberU64(), err)
 	}
-	d := &Draft{head: Head{Seal: Seal{Fork: rules.ForkHash(block.Header())}, Parent: parent, Block: block}}
+	senders, err := listSenders(replay.NewEnv(rules, block).Signer(), block.Transactions())
+	if err != nil {
+		return nil, fmt.Errorf("cutting bundle %d: %w", block.NumberU64(), err)
+	}
+	seal := Seal{Fork: rules.ForkHash(block.Header()), Senders: sha256.Sum256(senders)}
+	d := &Draft{head: Head{Seal: seal, Parent: parent, Block: block, senders: senders}}
 	var fit fitting
 	fit.add(d.head.encode(true))
 	for _, set := range sets {

@@ -2,6 +2,7 @@ package bundle
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -19,12 +20,13 @@ import (
 
 // A Head is a bundle's first part: all that the later parts are checked against. Nobody may change it.
 //
-// Its bytes are the seal, the parent's seal, and then in RLP the header, the parent's header and the body.
+// Its bytes are the seal, the parent's seal, and then in RLP the header, the parent's header and the body. Each transaction's sender follows the body.
 type Head struct {
 	Seal, ParentSeal Seal
 	Parent           *types.Header
 	// Block has only a header if no part is kept.
-	Block *types.Block
+	Block   *types.Block
+	senders []byte
 }
 
 func (h *Head) encode(withBody bool) item.Part {
@@ -36,13 +38,16 @@ func (h *Head) encode(withBody bool) item.Part {
 	for _, v := range values {
 		_ = rlp.Encode(data, v) // a block that has a hash has an encoding
 	}
+	if withBody {
+		data.Write(h.senders)
+	}
 	return item.Part{Data: data.Bytes()}
 }
 
 // A rawHead is a head of any fork, past or future.
 type rawHead struct {
-	seal, parentSeal     Seal
-	header, parent, body []byte
+	seal, parentSeal              Seal
+	header, parent, body, senders []byte
 }
 
 func splitHead(data []byte) (h rawHead, err error) {
@@ -53,6 +58,9 @@ func splitHead(data []byte) (h rawHead, err error) {
 	}
 	if h.header, h.body, err = cutList(r.Rest()); err == nil {
 		h.parent, h.body, err = cutList(h.body)
+	}
+	if err == nil && len(h.body) > 0 {
+		h.body, h.senders, err = cutList(h.body)
 	}
 	return h, err
 }
@@ -81,7 +89,7 @@ func readHead(rules *ethereum.Rules, leaf history.Proven, part item.Part, whole 
 	case header.ParentHash != parentHash || !header.Number.IsUint64() || header.Number.Uint64() != leaf.Number():
 		return nil, errors.New("the header has another place in the chain")
 	}
-	h := &Head{raw.seal, raw.parentSeal, parent, types.NewBlockWithHeader(header)}
+	h := &Head{raw.seal, raw.parentSeal, parent, types.NewBlockWithHeader(header), raw.senders}
 	if raw.seal.Kept == 0 && !whole {
 		return h, codec.NewReader(raw.body).Finish()
 	}
@@ -90,7 +98,7 @@ func readHead(rules *ethereum.Rules, leaf history.Proven, part item.Part, whole 
 	if err == nil && int(raw.seal.Kept) > h.allParts() {
 		err = errors.New("the seal counts more parts than the block has")
 	}
-	return h, err
+	return h, cmp.Or(err, h.checkSenders())
 }
 
 // allParts counts the block's parts, stored or not.
@@ -162,5 +170,5 @@ func DecodeOwnHead(part item.Part) (*Head, error) {
 	if err = errors.Join(err, rlp.DecodeBytes(raw.header, header), rlp.DecodeBytes(raw.parent, parent), rlp.DecodeBytes(raw.body, body)); err != nil {
 		return nil, err
 	}
-	return &Head{raw.seal, raw.parentSeal, parent, types.NewBlockWithHeader(header).WithBody(*body)}, nil
+	return &Head{raw.seal, raw.parentSeal, parent, types.NewBlockWithHeader(header).WithBody(*body), raw.senders}, nil
 }
