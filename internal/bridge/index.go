@@ -77,29 +77,21 @@ func (b *Bridge) outliveIndex(ctx context.Context, err error) error {
 	return nil
 }
 
-// indexFailure returns an error as mere text, since nothing that is wrong with the index is a reason
-// to stop storing blocks. Only a bridge with a last block keeps [index.ErrNone], and waits no longer.
-func (b *Bridge) indexFailure(err error) error {
-	if errors.Is(err, index.ErrNone) && b.cfg.To != 0 {
-		return err
-	}
-	return errors.New(err.Error())
-}
-
-// persistIndex repeats a call to a source that has a block, until it works or ctx ends.
-func (b *Bridge) persistIndex(ctx context.Context, block uint64, call func(*source) error) error {
+// persistIndex repeats a call to a source that has some of the blocks, until it works or ctx ends. Nothing that is wrong with
+// the index is a reason to stop storing blocks. A bridge that follows the chain also waits for sources that have none.
+func (b *Bridge) persistIndex(ctx context.Context, blocks blockset.Range, call func(*source) error) error {
 	r := retry{Bridge: b}
 	defer r.clear()
 	for {
 		began := time.Now()
 		b.reads.Add(1)
-		err := b.withSource(ctx, blockset.One(block), call)
+		err := b.withSource(ctx, blocks, call)
 		if b.reads.Add(-1); err == nil || ctx.Err() != nil {
 			return ctx.Err()
-		} else if err = b.indexFailure(err); errors.Is(err, index.ErrNone) {
+		} else if errors.Is(err, index.ErrNone) && b.cfg.To != 0 {
 			return err
 		}
-		_ = r.failed("read the index", began, err) // it is not fatal
+		_ = r.failed("read the index", began, errors.New(err.Error())) // as text, it is not fatal
 		if err := beat.Sleep(ctx, r.pause); err != nil {
 			return err
 		}
@@ -145,7 +137,7 @@ func (b *Bridge) followIndex(ctx context.Context, tip *lane, older *backlog) err
 
 // indexSize returns the number of first blocks whose tables are signed. For a bridge that follows the chain, no index is an empty one.
 func (b *Bridge) indexSize(ctx context.Context) (size uint64, err error) {
-	err = b.persistIndex(ctx, b.last(), func(s *source) (err error) {
+	err = b.persistIndex(ctx, blockset.All, func(s *source) (err error) {
 		if size, err = s.Index.IndexSize(ctx); errors.Is(err, index.ErrNone) && b.cfg.To == 0 {
 			return nil
 		} else if err == nil {
@@ -216,9 +208,9 @@ func (l *lane) loadIndex(ctx context.Context, jobs iter.Seq[indexJob], from *sou
 			return err
 		}
 		if from == nil || from.alone {
-			next.err = l.persistIndex(ctx, j.block, read)
+			next.err = l.persistIndex(ctx, blockset.One(j.block), read)
 		} else if err := read(from); err != nil {
-			next.err = l.indexFailure(err)
+			next.err = errors.New(err.Error()) // as in persistIndex
 		}
 		return next
 	})

@@ -17,6 +17,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
@@ -273,6 +274,23 @@ func TestADeadSourceDelaysOnlyItsOwnPages(t *testing.T) {
 		n.await(runs, 30*time.Second)
 		n.wantIndex("copies", n.copies())
 	})
+}
+
+func TestOneSourceWithoutAnIndexHidesNoOthers(t *testing.T) {
+	simulate(t, layout{peers: 8, blocks: 20, index: true}, func(_ *testing.T, n *network) {
+		sources := slices.Concat(n.ranges(1), n.ranges(1), n.ranges(1))
+		sources[0].Index, sources[1].Index, sources[2].Index = noIndex{}, n.archive, noIndex{}
+		n.await(n.slices(2, setup{Sources: sources}), time.Minute)
+		n.wantIndex("copies", n.copies())
+	})
+}
+
+type noIndex struct{}
+
+func (noIndex) IndexSize(context.Context) (uint64, error) { return 0, index.ErrNone }
+
+func (noIndex) IndexItem(context.Context, item.Key) (item.Item, error) {
+	return item.Item{}, index.ErrNone
 }
 
 // More sources are down than are read at once.

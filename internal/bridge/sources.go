@@ -1,11 +1,11 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -86,25 +86,32 @@ func (b *Bridge) drop(s *source, why error) error {
 	return nil
 }
 
-// withSource makes one call to a source that has some of the blocks.
+// withSource makes a call to each source that has some of the blocks, until one works. If none does, it returns all their errors.
 func (b *Bridge) withSource(ctx context.Context, blocks blockset.Range, call func(*source) error) error {
-	err := fmt.Errorf("no source has blocks %v", blocks)
-	for _, known := range []bool{true, false} {
-		for i, first := 0, rand.IntN(len(b.sources)); i < len(b.sources) && ctx.Err() == nil; i++ {
-			s := b.sources[(first+i)%len(b.sources)]
-			if known != (s.blocks.Load() != nil) {
-				continue
-			} else if has, failure := s.ask(ctx); failure != nil {
-				err = s.failed(failure)
-			} else if has.Len() > 0 && has.Overlaps(blocks) {
-				if err = call(s); err != nil {
-					return s.failed(err)
-				}
-				return nil
-			}
+	var (
+		known, unknown []*source
+		failures       []error
+	)
+	for _, s := range b.sources {
+		if s.blocks.Load() != nil {
+			known = append(known, s)
+		} else {
+			unknown = append(unknown, s)
 		}
 	}
-	return err
+	for _, s := range append(known, unknown...) {
+		has, err := s.ask(ctx)
+		if err == nil && (has.Len() == 0 || !has.Overlaps(blocks)) {
+			continue
+		} else if err == nil {
+			err = call(s)
+		}
+		if err == nil || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		failures = append(failures, s.failed(err))
+	}
+	return cmp.Or(errors.Join(failures...), fmt.Errorf("no source has blocks %v", blocks))
 }
 
 // anySource is the bridge's log as a feed, with the header hashes of every epoch.
