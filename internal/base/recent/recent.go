@@ -36,13 +36,16 @@ func (m *Map[K, V]) Put(k K, v V) {
 	m.new[k] = v
 }
 
+// Len returns the number of entries.
+func (m *Map[K, V]) Len() int { return len(m.new) + len(m.old) }
+
 // Delete forgets k.
 func (m *Map[K, V]) Delete(k K) {
 	delete(m.new, k)
 	delete(m.old, k)
 }
 
-// All yields every entry, in no order, and counts as no use.
+// All yields every entry, the lately used first, and counts as no use.
 func (m *Map[K, V]) All(yield func(K, V) bool) {
 	for _, generation := range [...]map[K]V{m.new, m.old} {
 		for k, v := range generation {

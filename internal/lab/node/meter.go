@@ -43,7 +43,7 @@ func (m *meter) WriteTrain(train []byte, size int, to netip.AddrPort) bool {
 func (m *meter) wrap(h transport.Handler) transport.Handler {
 	return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
 		resp := h.Serve(ctx, req)
-		if len(req.Body) > 0 && wire.Type(req.Body[0]) == wire.TypePass {
+		if len(req.Body) > 0 && (wire.Type(req.Body[0]) == wire.TypePass || wire.Type(req.Body[0]) == wire.TypeStandBy) {
 			m.relayed.Add(uint64(len(req.Body) + netsim.HeaderBytes + transport.MaxDatagram - transport.MaxRequest))
 		}
 		if len(resp.Body) > 0 && wire.Type(req.Body[0]) == wire.TypeRead && !plan.IsClient(req.From) {

@@ -54,6 +54,7 @@ type directory struct {
 	seconded [sliceCount]map[transport.ID]bool
 	// heardOf are the peers that the latest searches were told of, while the table is not complete.
 	heardOf []transport.Contact
+	metAt   time.Time // see [directory.meet]
 }
 
 func newDirectory(f *Fetcher) *directory {
@@ -152,6 +153,9 @@ func (d *directory) afterFetch(key item.Key, point uint64, met acquaintances, su
 		return
 	} else if !succeeded && met.busy >= len(met.answered)+len(entries) {
 		return // a table costs as much as several traces, so peers that turn those away are not asked for one
+	}
+	if succeeded {
+		d.meet()
 	}
 	delay := linger
 	if d.sparse() {

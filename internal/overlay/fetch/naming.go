@@ -90,7 +90,7 @@ func (r *run) gather() {
 
 func (r *run) considerNaming() {
 	for id, c := range r.calls {
-		if p := c.stream.Progress(); c.reply.partial.Load() > provenLong && p.Total-p.Received > veryLong && r.want.class() == transport.Client {
+		if p := c.stream.Progress(); c.reply.partial.Load() > provenLong && p.Total-p.Received > veryLong && r.want.class() == transport.Client && !r.planner.Overran(id) {
 			r.startNaming()
 			r.planner.Led(id)
 			r.stop(r.planner.Restart()...)

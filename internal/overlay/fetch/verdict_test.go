@@ -322,3 +322,26 @@ func TestAHashIsFoundThoughItsOnlyHolderIsAwayForMostOfTheTime(t *testing.T) {
 		})
 	}
 }
+
+// The holder has yet to learn of the deaths, so it has left no pointers.
+func TestAHashIsFoundPastARegionThatHasJustDied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		locator := listItem(0, 0)
+		locator.Key = item.LocatorKey(sha256.Sum256(nil))
+		w := newWorld(t, delayed(10*time.Millisecond), 200, locator, listItem(1, 4000, someBlobs(3)...))
+		w.place(1, w.ranked(1)[:8])
+		c, ranked := w.client(), w.rankedFor(locator.Key)
+		w.mustGet(c, 1, 0)
+		time.Sleep(time.Minute)
+		for _, p := range ranked[:26] {
+			p.ep.Close()
+		}
+		for rank := 30; rank < 120; rank += 15 {
+			holder := w.place(0, ranked[rank:rank+1])[0]
+			if err := refusalAfter(t, c, locator.Key, 10*time.Second); err != nil {
+				t.Errorf("with its holder at rank %d: %v", rank, err)
+			}
+			holder.ep.Close()
+		}
+	})
+}

@@ -39,12 +39,14 @@ func (listVerifier) PartsAfter(uint64, []byte) int { return passedParts }
 // newPassingWorld has fast peers at one site, and two blocks with their locators.
 func newPassingWorld(t *testing.T) *world { return newPassingWorldOf(t, 2) }
 
-func newPassingWorldOf(t *testing.T, blocks uint64) *world {
+func newPassingWorldOf(t *testing.T, blocks uint64) *world { return newPassingWorldWith(t, blocks, 40) }
+
+func newPassingWorldWith(t *testing.T, blocks uint64, peers int) *world {
 	var items []item.Item
 	for block := range blocks {
 		items = append(items, listItem(block, 4000, someBlobs(30)...))
 	}
-	w := newWorld(t, delayed(oneWay), 40, items...)
+	w := newWorld(t, delayed(oneWay), peers, items...)
 	near := hint.From([hint.Size]byte{3: byte(oneWay / time.Millisecond)})
 	near.Settled, near.Uplink = true, hint.SpeedOf(100_000_000/8)
 	for _, p := range w.peers {

@@ -22,6 +22,7 @@ const (
 	TypePass    Type = 0x06
 	TypeKeep    Type = 0x07
 	TypeChanges Type = 0x09
+	TypeStandBy Type = 0x10
 )
 
 // A Mux is a handler that routes requests by their first byte, which it leaves

@@ -51,18 +51,28 @@ type Pass struct {
 	Client netip.AddrPort
 	Block  uint64
 	Read   Read
+	// StandBy asks only for a challenge. The read then needs no blobs.
+	StandBy bool
+}
+
+func (p Pass) kind() Type {
+	if p.StandBy {
+		return TypeStandBy
+	}
+	return TypePass
 }
 
 // Encode returns the request.
 func (p Pass) Encode() []byte {
 	ip := p.Client.Addr().As16()
-	b := binary.BigEndian.AppendUint16(append([]byte{byte(TypePass)}, ip[:]...), p.Client.Port())
+	b := binary.BigEndian.AppendUint16(append([]byte{byte(p.kind())}, ip[:]...), p.Client.Port())
 	return append(binary.AppendUvarint(b, p.Block), p.Read.Encode()...)
 }
 
 // DecodePass reads a request.
 func DecodePass(body []byte) (p Pass, err error) {
-	r := OpenRequest(body, TypePass)
+	p.StandBy = len(body) > 0 && Type(body[0]) == TypeStandBy
+	r := OpenRequest(body, p.kind())
 	var ip [16]byte
 	r.Fill(ip[:])
 	p.Client, p.Block = netip.AddrPortFrom(netip.AddrFrom16(ip).Unmap(), r.Uint16()), r.Uvarint()

@@ -37,6 +37,8 @@ type Flow struct {
 	Flight int
 	// Admitted is when the request went out, if it had to wait for a token first. The peer's time counts from then.
 	Admitted time.Time
+	// Challenged is set once the peer has sent a token beside a push.
+	Challenged bool
 	// First and Last are when the first and the latest of them came.
 	First, Last time.Time
 	// Held is set while the asker's own line or memory keeps them back.
@@ -127,6 +129,8 @@ func (p *Planner) Flowed(id CallID, flow Flow) {
 	if c := p.call(id); c != nil {
 		p.bottleneck.bytes += flow.Received - c.flow.Received
 		c.flow, c.peer.squeezed = flow, c.peer.squeezed || flow.Lossy
+		c.peer.overran = c.peer.overran || c.peer.offer.Sizes != nil && flow.Total > 2*p.size(c.peer, c.Parts)+transport.FirstFlight
+		c.peer.Proved = c.peer.Proved || flow.Challenged || !flow.Admitted.IsZero()
 	}
 }
 
@@ -218,6 +222,12 @@ func (p *Planner) Led(id CallID) {
 		q := c.peer
 		q.standing, q.trouble, q.shown, q.delivered = holds, trouble{}, 0, true
 	}
+}
+
+// Overran reports whether the sender of a call has begun a reply that is far longer than its offer.
+func (p *Planner) Overran(id CallID) bool {
+	c := p.call(id)
+	return c != nil && c.peer.overran
 }
 
 // Restart gives up every transfer, so that the parts are asked for anew. It returns the calls to stop.

@@ -125,8 +125,11 @@ func (p *Planner) outlook(c *call) outlook {
 	if f.Received == 0 {
 		o.flight = p.flight(q)
 		o.delay = max(c.sent.Add(max(p.rtt(q), c.ahead)).Sub(p.now), 0)
-		if c.Pushed {
+		if c.Pushed && f.Admitted.IsZero() {
 			o.delay = max(o.delay-p.rtt(q)/2, 0)
+		}
+		if wait := p.tokenWait(q); wait > 0 {
+			o.delay = wait + p.rtt(q)
 		}
 		return o
 	}
@@ -213,9 +216,24 @@ type bid struct {
 	flight flight
 }
 
-func (p *Planner) bid(q *peer) bid {
-	b := bid{q, max(p.rtt(q)+q.offer.Wait, p.freeIn(q)), p.speed(q), p.flight(q)}
+// tokenWait returns how long a read of a peer must wait for a token. Those that are asked beside a push send theirs unasked.
+func (p *Planner) tokenWait(q *peer) time.Duration {
 	switch {
+	case q.Proved, sum(p.goal.Sizes, Span{0, len(p.goal.Sizes)}) <= transport.ShortReply:
+		return 0
+	case p.pusher != nil:
+		return p.rtt(q) / 2
+	case q.tries == 0:
+		return p.rtt(q)
+	}
+	return max(q.firstAsked.Add(p.rtt(q)).Sub(p.now), margin)
+}
+
+func (p *Planner) bid(q *peer) bid {
+	b := bid{q, max(p.tokenWait(q)+p.rtt(q)+q.offer.Wait, p.freeIn(q)), p.speed(q), p.flight(q)}
+	switch {
+	case q.overran:
+		b.start += crawl
 	case q.Doubtful && !q.delivered:
 		b.start += p.rtt(q) // it will probably cost another round trip
 	case q.standing != holds:

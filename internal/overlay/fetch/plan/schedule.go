@@ -7,13 +7,11 @@ import (
 )
 
 const (
-	// farRTT is the mean round trip of the best two holders from which both are asked for the same
-	// parts at once. Nearer, it costs less to find out first whether the one will deliver.
+	// farRTT is the wait for a holder's first byte from which a second is asked for the same
+	// parts at once. Sooner, it costs less to find out first whether the one will deliver.
 	farRTT = 100 * time.Millisecond
-	// The parts must also take under a farShare of the second's round trip, since they will take twice as long.
-	farShare = 6
-	// Past thirdTryRTT, a third try would put a trace among the slowest. So two holders stand in for a missed push.
-	thirdTryRTT = 60 * time.Millisecond
+	// The parts must also take under a farShare of that wait, since they will take twice as long.
+	farShare = 4
 )
 
 // trim moves each call past the parts that have come, and stops those with none left.
@@ -183,15 +181,16 @@ func (p *Planner) fill(gap Span) bool {
 		}
 		return cmp.Compare(a.finish(size), b.finish(size))
 	})
+	// Among strangers the pusher goes first: its token is the surest to come, and it was chosen for its line too.
+	if i := slices.IndexFunc(bids, func(b bid) bool { return b.peer == p.pusher }); i > 0 && !bids[0].peer.Proved {
+		bids = slices.Concat(bids[i:i+1], bids[:i], bids[i+1:])
+	}
 	best := bids[0]
 	if p.read(best, gap); p.bottleneck.full {
 		return true
 	}
 	// As many more are tried as have let the fetch down, which gets past a crowd of them in a few round trips.
 	copies := p.letDowns
-	if slices.ContainsFunc(p.calls, (*call).missing) && p.rtt(best.peer) > thirdTryRTT {
-		copies = max(copies, 2)
-	}
 	if len(bids) > 1 && p.worthRacing(best.peer, bids[1].peer, size) {
 		copies = max(copies, 2)
 	}
@@ -224,7 +223,11 @@ func (p *Planner) race(lists ...[]*peer) {
 }
 
 func (p *Planner) worthRacing(first, second *peer, size int) bool {
-	return !p.line.Full && p.rtt(first)+p.rtt(second) >= 2*farRTT && farShare*timeFor(size, p.intake(first)) <= p.rtt(second)
+	wait := p.rtt(first)
+	if p.pusher != nil { // the standbys' tokens are on their way too
+		wait += p.tokenWait(first)
+	}
+	return !p.line.Full && wait >= farRTT && p.rtt(second) <= p.rtt(first)*3/2 && farShare*timeFor(size, p.intake(first)) <= wait
 }
 
 func rank(b bool) int {
