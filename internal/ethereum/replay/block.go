@@ -33,6 +33,7 @@ type Block struct {
 	before    *tapeState
 	ancestors *ancestors
 	meter     Meter
+	unpaid    unpaid
 
 	state    *state.StateDB
 	evm      *vm.EVM // is nil until the first run
@@ -60,7 +61,8 @@ func (b *Block) run(f func() error) error {
 				return err
 			}
 			// geth gives a receipt and its logs their places in the chain only if a hook is to be shown them.
-			hooks := b.meter.around(&tracing.Hooks{OnTxEnd: func(*types.Receipt, error) {}})
+			b.unpaid.state = b.state
+			hooks := b.meter.around(&tracing.Hooks{OnTxEnd: func(*types.Receipt, error) {}, OnOpcodeV2: b.unpaid.onOpcode})
 			b.evm = b.env.newEVM(b.state, b.ancestors.hash, &b.meter, hooks, anyWording)
 			core.PreExecution(context.Background(), h.ParentBeaconRoot, b.parent, b.env.Rules.Config, b.evm, h.Number, h.Time)
 		}
@@ -88,6 +90,7 @@ func (b *Block) Apply(keep bool) (receipt *types.Receipt, x *Execution, err erro
 				return err
 			}
 		}
+		b.unpaid.begin(b.env)
 		b.state.SetTxContext(tx.Hash(), index, uint32(index+1))
 		receipt, _, err = core.ApplyTransactionWithEVM(context.Background(), message, b.gas, b.state, h.Number, b.env.Hash, h.Time, tx, b.evm)
 		return err

@@ -48,7 +48,13 @@ func (b *Block) capture(index int, message *core.Message) (*Execution, error) {
 	x := &Execution{Env: b.env, Index: index, Tx: b.block.Transactions()[index], From: message.From, FirstLog: b.logs, reads: newReads()}
 	r := &reader{reads: x.reads, block: b.state, blockHash: b.ancestors.hash}
 	meter := &Meter{Tick: b.meter.Tick, failed: func() error { return cmp.Or(b.before.tape.Err(), r.err) }}
-	after, result, err := x.run(r, meter, new(tracing.Hooks))
+	after, err := state.NewWithReader(common.Hash{}, emptyDatabase(), r)
+	if err != nil {
+		return nil, err
+	}
+	failing := &unpaid{state: after}
+	failing.begin(b.env)
+	result, err := x.run(after, r, meter, &tracing.Hooks{OnOpcodeV2: failing.onOpcode})
 	if x.Cost, err = meter.finish(err); err != nil {
 		return nil, err
 	}
@@ -100,7 +106,11 @@ func (x *Execution) Watch(m *Meter, hooks *tracing.Hooks) error {
 	r := &reader{reads: x.reads}
 	m.failed = func() error { return r.err }
 	err := panics.Catch(func() error {
-		after, result, err := x.run(r, m, x.withLogIndexes(hooks))
+		after, err := state.NewWithReader(common.Hash{}, emptyDatabase(), r)
+		if err != nil {
+			return err
+		}
+		result, err := x.run(after, r, m, x.withLogIndexes(hooks))
 		if err != nil || m.err != nil {
 			return err
 		}
@@ -124,18 +134,14 @@ func (x *Execution) withLogIndexes(hooks *tracing.Hooks) *tracing.Hooks {
 	return &shifted
 }
 
-// run runs the transaction by itself, and returns the state after it.
-func (x *Execution) run(r *reader, m *Meter, hooks *tracing.Hooks) (*state.StateDB, *core.ExecutionResult, error) {
-	db, err := state.NewWithReader(common.Hash{}, emptyDatabase(), r)
-	if err != nil {
-		return nil, nil, err
-	}
+// run runs the transaction by itself, on a new state that reads from r.
+func (x *Execution) run(db *state.StateDB, r *reader, m *Meter, hooks *tracing.Hooks) (*core.ExecutionResult, error) {
 	hooks = m.around(hooks)
 	evm := x.newEVM(state.NewHookedState(db, hooks), r.hashOf, m, hooks, gethsWording)
 	defer evm.Release()
 	message, err := core.TransactionToMessage(x.Tx, x.Signer(), x.Header.BaseFee)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if db.SetTxContext(x.Tx.Hash(), x.Index, uint32(x.Index+1)); hooks.OnTxStart != nil {
 		hooks.OnTxStart(evm.GetVMContext(), x.Tx, x.From)
@@ -144,7 +150,7 @@ func (x *Execution) run(r *reader, m *Meter, hooks *tracing.Hooks) (*state.State
 	if err == nil {
 		evm.StateDB.Finalise(evm.GetRules())
 	}
-	return db, result, err
+	return result, err
 }
 
 // Size returns about the bytes that an execution holds, besides the code that its block loaded.
