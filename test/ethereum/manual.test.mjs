@@ -1,0 +1,93 @@
+// One chain, from the manual's commands to traces that outlast the node, the follower and every peer.
+
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { rmSync } from "node:fs";
+import { join } from "node:path";
+import test from "node:test";
+import { fileURLToPath } from "node:url";
+import { bash, devnet, dir, hex, manual, mapAtOnce, node, peakMB, percentile, raw, rpc, start, until } from "./harness.mjs";
+
+const [startGeth, tryDevnet] = manual("Try it"), [runNetwork] = manual("Run a network");
+const { ROUNDS = 10, SENDERS = 100 } = process.env;
+
+const tracers = [
+  {},
+  { tracer: "callTracer" },
+  { tracer: "callTracer", tracerConfig: { withLog: true } },
+  { tracer: "prestateTracer" },
+  { tracer: "prestateTracer", tracerConfig: { diffMode: true } },
+  { tracer: "flatCallTracer" },
+  { tracer: "4byteTracer" },
+  { tracer: "noopTracer" },
+  { tracer: "keccak256PreimageTracer" },
+  { tracer: "erc7562Tracer" },
+  { tracer: "muxTracer", tracerConfig: { callTracer: {}, "4byteTracer": {} } },
+];
+
+let geth;
+
+test("the manual's commands go from a new geth chain to verified traces", async () => {
+  geth = await bash("geth", startGeth);
+  await until("geth answers", () => rpc(node, "eth_chainId").catch(() => {}));
+  await bash("traffic", `node ${fileURLToPath(new URL("traffic.mjs", import.meta.url))} ${node} ${ROUNDS} ${SENDERS}`);
+  assert.match((await bash("try", tryDevnet)).output(), /^Verified/m);
+  const network = await bash("network", runNetwork);
+  assert.match(network.output(), /^Verified/m);
+  await bash("status", "until tracewell status --root root.json --check --grace 0s --source http://127.0.0.1:8547; do sleep 1; done");
+  await network.stop();
+});
+
+test("with the node and the follower gone, a fifth of the peers lying and every peer replaced, answers equal geth's", async (t) => {
+  const net = await devnet("liars", "--depth", "0", "--peers", "15", "--dishonest", "junk=0.2");
+  const newest = Number(await rpc(node, "eth_blockNumber"));
+  const blocks = await mapAtOnce(Array.from({ length: newest }), 4, (_, i) => rpc(node, "eth_getBlockByNumber", hex(i + 1), false));
+  const digest = (text) => createHash("sha256").update(text).digest("hex");
+  const sample = blocks.flatMap((b) => b.transactions).sort((a, b) => (a < b ? -1 : 1)).slice(0, 1000);
+  assert.equal(sample.length, 1000);
+  const calls = [
+    ...tracers.flatMap((options) => sample.map((hash) => ["debug_traceTransaction", hash, options])),
+    ...["eth_getTransactionReceipt", "eth_getTransactionByHash"].flatMap((method) => sample.map((hash) => [method, hash])),
+    ...blocks.flatMap((b) => [["eth_getLogs", { blockHash: b.hash }], ["eth_getBlockReceipts", b.number], ["eth_getBlockByNumber", b.number, true]]),
+    ["eth_getLogs", { fromBlock: hex(newest - 15), toBlock: hex(newest) }],
+  ];
+  const ask = async (name, url) => {
+    const times = new Map();
+    const digests = await mapAtOnce(calls, 4, async (call) => {
+      const began = performance.now(), text = await raw(url, ...call);
+      const kind = call[0] === "debug_traceTransaction" ? JSON.stringify(call[2]) : call[0];
+      times.set(kind, [...(times.get(kind) ?? []), performance.now() - began]);
+      return digest(text);
+    });
+    for (const [kind, ms] of times) t.diagnostic(`${name}, ${kind}: p50 ${percentile(ms, 0.5).toFixed(1)} ms, p99 ${percentile(ms, 0.99).toFixed(1)} ms`);
+    return digests;
+  };
+  const want = await ask("geth", node);
+
+  await geth.stop();
+  for (const pid of [net.archive_pid, net.bridge_pid, net.gateway_pid, ...net.attester_pids]) process.kill(pid, "SIGKILL");
+  assert.equal(net.peers.filter((p) => p.behaviour !== "honest").length, 3);
+  const locators = newest + blocks.flatMap((b) => b.transactions).length;
+  const holdsAll = async (peer) => {
+    const status = await fetch(peer.http + "/status").then((r) => r.json(), () => ({}));
+    return status.bundles === newest && status.locators === locators;
+  };
+  const peaks = [];
+  for (let first = 0; first < net.peers.length; first += 5) {
+    const wave = net.peers.slice(first, first + 5);
+    for (const peer of wave) {
+      peaks.push(peakMB(peer.pid));
+      process.kill(peer.pid, "SIGKILL");
+      await until("the peer is gone", () => fetch(peer.http + "/status").then(() => false, () => true));
+      rmSync(peer.dir, { recursive: true });
+      peer.pid = start("peer-" + peer.id, peer.command).pid;
+    }
+    for (const peer of wave.filter((p) => p.behaviour === "honest")) await until(`the new peer at ${peer.addr} has every block`, () => holdsAll(peer));
+  }
+
+  const gateway = start("gateway", ["tracewell", "gateway", "--root", net.root, "--state", join(dir, "new-client"), "--listen", "127.0.0.1:0"]);
+  const [url] = await until("the gateway listens", () => gateway.output().match(/^http:\S+$/m));
+  const got = await ask("gateway", url);
+  assert.deepEqual(calls.filter((_, i) => got[i] !== want[i]).slice(0, 10), []);
+  t.diagnostic(`${calls.length} answers are equal. Peers' peak memory: ${Math.max(...peaks)} MB, and ${Math.max(...net.peers.map((p) => peakMB(p.pid)))} MB for the new ones`);
+});
