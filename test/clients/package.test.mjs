@@ -400,6 +400,45 @@ test("the page shows a contract whose evidence lacks its code, and another file 
   assert.equal(await page.getByRole("heading", { name: /^(Block 5|Refused)/ }).innerText(), "Block 5");
 });
 
+test("the page shows the evidence of a call, with its steps and its overrides", async (t) => {
+  const { from, to, input, blockNumber } = await rpc(devnet.archive_rpc, "eth_getTransactionByHash", devnet.sample_tx), file = join(scratch, "call.evidence");
+  const { page, choose, verdict } = await openFilePage(t, { offline: true });
+  await choose("Root file", devnet.root);
+  for (const stateOverrides of [undefined, { [from]: { nonce: "0x7" } }]) {
+    writeFileSync(file, await rpc(devnet.rpc, "tracewell_getEvidence", { block: blockNumber, call: { from, to, input, stateOverrides } }), "base64");
+    await choose("Evidence file", file);
+    await page.getByText(stateOverrides ? "not the chain's own" : "It was only tried").waitFor();
+    await page.getByRole("heading", { name: `Call at block ${Number(blockNumber)}` }).waitFor();
+    assert.equal(await verdict.count(), 1);
+  }
+  await page.getByRole("button", { name: "details", exact: true }).first().click();
+  await page.getByRole("button", { name: "Show steps" }).click();
+  await page.getByRole("cell", { name: "PUSH1" }).first().waitFor();
+});
+
+test("the page keeps its trace when a file picker is cancelled, and its call after a reload", async (t) => {
+  const file = join(scratch, "kept.evidence");
+  writeFileSync(file, await rpc(devnet.rpc, "tracewell_getEvidence", "5"), "base64");
+  const { page, choose, verdict } = await openFilePage(t, { offline: true }), files = [["Root file", devnet.root], ["Evidence file", file]];
+  for (const pair of files) await choose(...pair);
+  await verdict.waitFor();
+  await page.evaluate(() => (location.hash = "5:1/0"));
+  for (const order of [files, files.toReversed()]) {
+    await page.locator(".row.selected").waitFor();
+    await page.reload();
+    for (const pair of order) await choose(...pair);
+  }
+  await page.locator(".row.selected").waitFor();
+  for (const [label, path] of files) {
+    await Promise.all([page.waitForEvent("filechooser"), page.getByLabel(label).click()]);
+    await page.getByLabel(label).dispatchEvent("cancel");
+    assert(path.endsWith((await page.getByLabel(label).inputValue()).replace("C:\\fakepath\\", "/") || "no file"));
+  }
+  await page.getByRole("heading", { name: "Transaction 5:1" }).waitFor();
+  await page.evaluate(() => (location.hash = "6"));
+  await page.getByText("does not show that this does not exist").waitFor();
+});
+
 test("the page verifies what a gateway sends", async (t) => {
   const { page, choose, verdict } = await openFilePage(t);
   await choose("Root file", devnet.root);

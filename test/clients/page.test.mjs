@@ -408,6 +408,24 @@ test("text with an address is understood whole, or gets a message", async (t) =>
   }
 });
 
+test("an address needs no 0x, Latest is a block, and a mistake leaves the form", async (t) => {
+  const [address] = await rpc(devnet.archive_rpc, "eth_accounts"), bare = address.slice(2);
+  const page = await openPage(t, `${gateway.url}/#${bare}@4`), box = page.locator("#target");
+  await page.getByRole("heading", { name: "Account at block 4" }).waitFor();
+  for (const [typed, shown] of [["Latest", /^Block [\d,]+$/], [`${bare}:0 at block 5`, "Storage at block 5"], [` "${bare.toUpperCase()}" `, "Account at block"]]) {
+    await box.fill(typed);
+    await box.press("Enter");
+    await page.getByRole("heading", { name: shown }).waitFor();
+  }
+  for (const [block, slot, shown] of [["1o", "", "is not ADDRESS"], ["6", "zero", "is not ADDRESS"], ["99999999", "0", "not known to be final"], ["6", "0", "Storage at block 6"]]) {
+    await page.getByLabel("At block").fill(block);
+    await page.getByLabel("Storage slot").fill(slot);
+    await click(page, "Read");
+    await page.getByText(shown).waitFor();
+    assert.equal(await page.getByLabel("At block").inputValue(), block);
+  }
+});
+
 test("latest is read afresh, and typing mistakes are named", async (t) => {
   const [address] = await rpc(devnet.archive_rpc, "eth_accounts");
   const page = await openPage(t, `${gateway.url}/#${address}`), box = page.locator("#target");

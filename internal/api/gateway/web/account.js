@@ -6,7 +6,7 @@ import { call } from "./rpc.js";
 
 // 64 digits with no 0x may be hex, and a longer block in hex is more likely a hash.
 const slotForm = String.raw`0x[\da-f]{1,64}|(?!\d{64}\b)\d{1,78}`, blockForm = String.raw`0x0*[\da-f]{1,7}|\d{1,19}`;
-const form = new RegExp(String.raw`^(0x[\da-f]{40})(?::(${slotForm}))?(?:@(?:(?:(${blockForm})\.\.)?(${blockForm})|latest))?$`, "i");
+const form = new RegExp(String.raw`^(0x[\da-f]{40})(?::(${slotForm}))?(?:@(?:(?:(${blockForm})\.\.)?(${blockForm})|latest|finalized|safe))?$`, "i");
 
 /** Returns the question that ADDRESS[:SLOT][@BLOCK] asks, or null for any other target. That of @FIRST..LAST has `first` too. */
 export async function questionOf(target) {
@@ -33,6 +33,12 @@ export function accountSummary({ address, slot }, e, time, visit) {
       ["Proved by", e.root && ["the block's state root, ", el("code", e.stateRoot)]],
     ]),
     elsewhere(address, name, e.number, visit));
+}
+
+/** Returns the form for an account's target that could not be shown, with its block and slot as they were typed. */
+export function correction(target, visit) {
+  const [, address, slot, block] = target.match(/^(0x[\da-f]{40})(?::([^@]*))?(?:@(.*))?$/i) ?? [];
+  return address && elsewhere(address, slot, block ?? "", visit);
 }
 
 const code = (hex) => (hex === "0x" ? "none" : el("details", el("summary", plural(byteLength(hex), "byte")), el("code", hex)));

@@ -11,8 +11,11 @@ function decoded(text) {
 /** Reads the address's fragment. */
 export function currentPlace() {
   const [target, path] = location.hash.slice(1).split("/").map(decoded);
-  return { target, path };
+  return { target: prefixed(target), path };
 }
+
+/** Adds the 0x to an address that lacks it. */
+const prefixed = (text) => (hasAddress(text) ? text : text.replace(/(?<![\w.-])(?=[\da-f]{40}(?![\w-]|\.\w))/i, "0x"));
 
 /** Says whether there is an address anywhere in some text. */
 export const hasAddress = (text) => /(?<![\da-z])0x[\da-f]{40}(?![\da-z])/i.test(text);
@@ -22,7 +25,7 @@ function accountIn(text) {
   const bare = text.replaceAll(/^[\s"'`(<“‘]+|[\s"'`)>”’,.;]+$/g, "")
     .replace(/^[^\s#?]*\/(?:address|token|account)\/(\w+)\/?(?:#[a-z]*|\?tab=\w+)?$/i, "$1")
     .replace(/^[^\s#@]*#(?=0x[\da-f]{40})/i, "");
-  const [, account, slot, at] = bare.match(/^(0x[\da-f]{40})(?:\s*:\s*(\w+))?(?:(?:\s*@\s*|,?\s+(?:at\s+)?)(?:block\s*)?#?(\d+\.\.\d+|\d{1,3}(?:,\d{3})+|\d\w*|latest))?$/i) ?? [];
+  const [, account, slot, at] = bare.match(/^(0x[\da-f]{40})(?:\s*:\s*(\w+))?(?:(?:\s*@\s*|,?\s+(?:at\s+)?)(?:block\s*)?#?(\d+\.\.\d+|\d{1,3}(?:,\d{3})+|\d\w*|latest|finalized|safe))?$/i) ?? [];
   return account && `${account}${slot ? `:${slot}` : ""}${at ? `@${at.replaceAll(",", "")}` : ""}`;
 }
 
@@ -33,7 +36,9 @@ function hashIn(text) {
 }
 
 /** Returns the fragment for what someone has typed or pasted. What is not understood whole is kept, and gets a message. */
-export function fragmentFor(text) {
+export function fragmentFor(typed) {
+  const text = typed.includes("/tx/") || hashIn(typed) ? typed : prefixed(typed);
+  if (/^\W*(?:block\s+)?(?:latest|finalized|safe)(?:\s+block)?\W*$/i.test(text)) return "#latest";
   if (hasAddress(text) && !text.includes("/tx/")) return `#${accountIn(decoded(text)) ?? encodeURIComponent(text.trim())}`;
   // Only a link to a gateway's page has a fragment that means a target: "issue #12" does not.
   const link = text.trim().replace(location.origin + location.pathname, "");
