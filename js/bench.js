@@ -2,7 +2,7 @@
 //
 //   node bench.js DEVNET_DIR
 //
-// A local server replays the gateway's answers, so the times are those of the package alone.
+// At first a local server replays the gateway's answers, so the times are those of the package alone. Then the gateway itself answers.
 
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
@@ -53,3 +53,14 @@ await time("a block", hashes.map((_, i) => ({ method: "debug_traceBlockByNumber"
 const sizes = hashes.map((hash) => Math.round((replies.get(hash).length * 3) / 4000)).toSorted((a, b) => a - b);
 console.log(`a transaction's evidence: median ${sizes[sizes.length >> 1]} KB, largest ${sizes.at(-1)} KB`);
 server.close();
+
+for (const [providers, width] of [[1, 1], [1, 8], [3, 24]]) {
+  const all = await Promise.all(Array.from({ length: providers }, () => createProvider({ root, gateways: [devnet.rpc] })));
+  const start = performance.now();
+  let next = 1;
+  await Promise.all(Array.from({ length: width }, async (_, i) => {
+    while (next <= newest) await all[i % providers].request({ method: "debug_traceBlockByNumber", params: [`0x${(next++).toString(16)}`, tracer] });
+  }));
+  console.log(`${width} requests at a time, on ${providers} providers: ${Math.round((1000 * newest) / (performance.now() - start))} whole blocks a second`);
+  for (const provider of all) provider.close();
+}

@@ -48,7 +48,7 @@ async function post(url, { timeout, ...call }, limit, signal, replying) {
     const response = await fetch(url, {
       method: "POST",
       // Without the timeout, a gateway might wait longer for a dead peer than the provider waits for its checkpoint.
-      headers: { "Content-Type": "application/json", Accept: `application/json;timeout=${Math.ceil(timeout)}` },
+      headers: { "Content-Type": "application/json", Accept: `application/json;timeout=${Math.ceil(timeout)}`, ...(isLocal(url) && { "Accept-Encoding": "identity" }) },
       body: JSON.stringify({ jsonrpc: "2.0", id: 1, ...call }),
       credentials: "omit",
       redirect: "error", // a gateway must not choose whom its caller calls
@@ -76,6 +76,9 @@ async function post(url, { timeout, ...call }, limit, signal, replying) {
     return { kind: "invalid", message: "its result is not base64" };
   }
 }
+
+/** @type {(url: string) => boolean} Within one machine, compression costs more time than it saves. */
+const isLocal = (url) => /^(localhost|127(\.\d+){3}|\[::1\])$/.test(new URL(url).hostname);
 
 /** @param {unknown} value */
 const onlyText = (value) => (typeof value === "string" ? value.slice(0, 1000) : "");

@@ -48,10 +48,11 @@ function roots(count, degree) {
   });
 }
 
+/** @type {(x: number, bits: number) => number} */
+const turn = (x, bits) => (x >>> bits) | (x << (32 - bits));
+
 /** Gives the message schedule of the padding that follows 64 bytes. */
 function paddingSchedule() {
-  /** @type {(x: number, bits: number) => number} */
-  const turn = (x, bits) => (x >>> bits) | (x << (32 - bits));
   const w = [1 << 31, ...Array(14).fill(0), 512];
   for (let t = 16; t < 64; t++) {
     const x = w[t - 15], y = w[t - 2];
