@@ -32,6 +32,7 @@ const floods = {
   "all logs, unread": (url) => sockets(url, (socket) => (many(socket, 20, everything), socket.pause())),
   "all logs, read slowly": (url) => sockets(url, (socket) => (many(socket, 20, everything), socket.on("message", () => socket.isPaused || (socket.pause(), setTimeout(() => socket.resume(), 2000))))),
   "long traces, unread": (url) => sockets(url, (socket) => (many(socket, 40, body("debug_traceBlockByNumber", "0x5", {})), socket.pause())),
+  "long traces, unread, by HTTP": (url) => Array.from({ length: 512 }, () => request(url, { method: "POST", agent, localAddress: stranger }, () => {}).on("error", () => {}).end(body("debug_traceBlockByNumber", "0x5", {}))),
   "long messages": (url) => sockets(url, (socket) => socket.send(" ".repeat(4 << 20), { fin: false, mask: true })),
   filters: (url) => Array.from({ length: 8 }, async () => {
     for (;;) {
@@ -52,13 +53,13 @@ else {
     gateway = spawn(program, ["gateway", "--root", net.root, "--state", `${dir}/flooded`, "--listen", "127.0.0.1:0"], { stdio: ["ignore", "pipe", "inherit"] });
     const [url] = await once(createInterface(gateway.stdout), "line"), flood = new Worker(new URL(import.meta.url), { workerData: { name, url } });
     await sleep(3000);
-    const asked = [];
+    const asked = [], reasons = new Set();
     for (let i = 0; i < 300; i++, await sleep(40)) {
       const began = performance.now();
-      asked.push(post(url, body("debug_traceTransaction", hashes[(i * 7) % newest], { tracer: "callTracer" })).then(({ result }) => (result ? performance.now() - began : Infinity), () => Infinity));
+      asked.push(post(url, body("debug_traceTransaction", hashes[(i * 7) % newest], { tracer: "callTracer" })).then(({ result, error }) => (result ? performance.now() - began : (reasons.add(error.message), Infinity)), () => Infinity));
     }
     const times = (await Promise.all(asked)).sort((a, b) => a - b).map(Math.round), peak = readFileSync(`/proc/${gateway.pid}/status`, "utf8").match(/VmHWM:\s*(\d+)/)[1] >> 10;
-    console.log(`${name}: traces ${times[150]} / ${times[296]} ms, ${times.filter((ms) => ms === Infinity).length} refused; ${peak} MB`);
+    console.log(`${name}: traces ${times[150]} / ${times[296]} ms, ${times.filter((ms) => ms === Infinity).length} refused; ${peak} MB`, ...[...reasons].slice(0, 2));
     await flood.terminate();
     gateway.kill();
     await once(gateway, "exit");

@@ -66,7 +66,7 @@ async function history(address, [from, to], ...flags) {
 /** Follows the gateway's advice, as an indexer does. */
 async function getLogs(filter, from, to) {
   return rpc(net.rpc, "eth_getLogs", { ...filter, fromBlock: hex(from), toBlock: hex(to) }).catch(async (error) => {
-    assert.equal(error.code, -32002, error.message);
+    assert.equal(error.data?.reason, "too_large", error.message);
     return [...(await getLogs(filter, from, Number(error.data.to))), ...(await getLogs(filter, Number(error.data.to) + 1, to))];
   });
 }

@@ -21,12 +21,14 @@ type events struct {
 	server  *jsonrpc.Server
 	cursors cursors
 	tip     tip
+	// catchingUp is held by the sessions that are reading more than the cache has.
+	catchingUp *semaphore.Weighted
 	// local is the one session of a server that has no sockets, or nil. Such a server has one user.
 	local *session
 }
 
 func newEvents(a api, server *jsonrpc.Server, notify Notify) *events {
-	e := &events{api: a, server: server, tip: tip{turn: semaphore.NewWeighted(1)}}
+	e := &events{api: a, server: server, tip: tip{turn: semaphore.NewWeighted(1)}, catchingUp: semaphore.NewWeighted(maxCatchingUp)}
 	if notify != nil {
 		e.local = e.newSession(context.Background(), "", notify)
 	}

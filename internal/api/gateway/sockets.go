@@ -19,11 +19,17 @@ type sockets struct {
 	server *jsonrpc.Server
 	events *events
 	others http.Handler
+	// spare bounds the messages in progress besides one of each socket.
+	spare chan struct{}
 
 	mu sync.Mutex
 	// open has each host's sockets, oldest first.
 	open  map[string][]*jsonrpc.Socket
 	count int
+}
+
+func newSockets(server *jsonrpc.Server, events *events, others http.Handler) *sockets {
+	return &sockets{server: server, events: events, others: others, spare: make(chan struct{}, maxSockets), open: map[string][]*jsonrpc.Socket{}}
 }
 
 func asksForSocket(r *http.Request) bool {
@@ -35,7 +41,7 @@ func (s *sockets) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		s.others.ServeHTTP(w, r)
 		return
 	}
-	host, socket := jsonrpc.HostOf(r), jsonrpc.NewSocket(r)
+	host, socket := jsonrpc.HostOf(r), jsonrpc.NewSocket(r, s.spare)
 	defer socket.Close()
 	if !s.admit(host, socket) {
 		http.Error(w, "this gateway has no room for another WebSocket from your address", http.StatusServiceUnavailable)
@@ -69,9 +75,6 @@ func (s *sockets) admit(host string, socket *jsonrpc.Socket) bool {
 			return false
 		}
 		s.drop(richest, held[len(held)-1])
-	}
-	if s.open == nil {
-		s.open = map[string][]*jsonrpc.Socket{}
 	}
 	s.open[host], s.count = append(s.open[host], socket), s.count+1
 	return true

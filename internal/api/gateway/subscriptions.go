@@ -29,6 +29,8 @@ const (
 	sessionSize = 64 << 10
 	// pushSize bounds the events that a session holds while it sends them.
 	pushSize = 2 << 20
+	// maxCatchingUp sessions search at once. One call can ask for the whole chain, and nobody waits for its answer to ask again.
+	maxCatchingUp = 4
 )
 
 // A Notify sends one event: the JSON of the params of "eth_subscription". It may wait, as ctx's task. After an error it is not called again.
@@ -218,6 +220,13 @@ func (s *session) push() {
 
 // pushPage fails only if the caller can be sent nothing more.
 func (s *session) pushPage(sub *subscription, newest uint64) error {
+	endTurn := func() {}
+	if min(newest, sub.last)-sub.at.next >= nearBlocks {
+		if err := s.catchingUp.Acquire(s.ctx, 1); err != nil {
+			return err
+		}
+		endTurn = func() { s.catchingUp.Release(1) }
+	}
 	ctx, deadline := s.ctx, time.Now().Add(s.server.Timeout)
 	if s.server.Budget != nil {
 		ctx, _ = s.server.Budget.Start(ctx, s.host, deadline)
@@ -233,6 +242,7 @@ func (s *session) pushPage(sub *subscription, newest uint64) error {
 		}
 		return err
 	})
+	endTurn()
 	if bug, ok := errors.AsType[*panics.Error](err); ok {
 		log.Print(bug)
 	}

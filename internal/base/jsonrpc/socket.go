@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// socketWindow is how many of a socket's messages are answered at once. The next is not read meanwhile.
+	// socketWindow is how many of a socket's messages may be answered at once. The next waits.
 	socketWindow = 16
 	// pingEvery keeps a proxy from taking a quiet socket for a dead one.
 	pingEvery = 30 * time.Second
@@ -30,6 +30,7 @@ const (
 type Socket struct {
 	conn    *websocket.Conn
 	request *http.Request
+	spare   chan struct{}
 	// ctx ends with the socket.
 	ctx context.Context
 	// Close ends it at once. Any goroutine may call it.
@@ -37,8 +38,9 @@ type Socket struct {
 }
 
 // NewSocket returns the socket that a request asks for. It does not look at the request's origin.
-func NewSocket(r *http.Request) *Socket {
-	s := &Socket{request: r}
+// A socket has one place for a message in progress, as a connection has. Each further one takes a place in spare, which sockets share.
+func NewSocket(r *http.Request, spare chan struct{}) *Socket {
+	s := &Socket{request: r, spare: spare}
 	s.ctx, s.Close = context.WithCancel(r.Context())
 	return s
 }
@@ -62,13 +64,17 @@ func (s *Socket) Serve(w http.ResponseWriter, server *Server, prepare func(conte
 		}
 		_ = s.conn.CloseNow()
 	})
-	for window := make(chan struct{}, socketWindow); beat.Send(s.ctx, window, struct{}{}); {
+	for window, own := make(chan struct{}, socketWindow), make(chan struct{}, 1); beat.Send(s.ctx, window, struct{}{}); {
 		m, err := s.next(server.Timeout)
 		if err != nil {
 			return
 		}
+		place := s.takePlace(own)
+		if place == nil {
+			return
+		}
 		running.Go(func() {
-			defer func() { <-window }()
+			defer func() { _, _ = <-place, <-window }()
 			if err := panics.Catch(func() error { return m.answer(prepare(s.ctx), server) }); err != nil {
 				if bug, ok := errors.AsType[*panics.Error](err); ok && bug.Value != any(http.ErrAbortHandler) {
 					log.Print(bug)
@@ -80,6 +86,23 @@ func (s *Socket) Serve(w http.ResponseWriter, server *Server, prepare func(conte
 		case <-m.read:
 		case <-s.ctx.Done():
 		}
+	}
+}
+
+// takePlace returns the channel in which it has put a token, or nil if the socket has ended.
+func (s *Socket) takePlace(own chan struct{}) chan struct{} {
+	select {
+	case own <- struct{}{}:
+		return own
+	default:
+	}
+	select {
+	case own <- struct{}{}:
+		return own
+	case s.spare <- struct{}{}:
+		return s.spare
+	case <-s.ctx.Done():
+		return nil
 	}
 }
 
