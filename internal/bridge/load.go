@@ -56,7 +56,7 @@ func (l *lane) load(ctx context.Context, from *source, run blockset.Range, withi
 	for _, blocks := range (blockset.Set{run}).Minus(l.journal.durable.Load().Placed) {
 		next.unplaced = append(next.unplaced, countRun(blocks, calledFor, locators))
 	}
-	items := append(bundles, locators...)
+	items := slices.Concat(bundles, locators)
 	if index := run.From / history.EpochSize; run.Has(item.EpochEnd(index)) && l.owns(item.EpochKey(index)) {
 		items = append(items, item.NewEpoch(index, epoch.Hashes()))
 	}

@@ -384,3 +384,35 @@ func TestLiarsThatAnswerByTurnsCostOneMoreReadEach(t *testing.T) {
 		}
 	})
 }
+
+// Peers die once all but the last block is placed. With a restart, the slices know the earlier locators only by their number.
+func TestSlicesEndWithEveryItemOnFiveLiveHosts(t *testing.T) {
+	const blocks, count = 24, 3
+	for name, key := range map[string]func(*network) item.Key{
+		"a bundle's holders":  func(*network) item.Key { return item.BundleKey(7) },
+		"a locator's holders": func(n *network) item.Key { return n.keys(7)[1] },
+	} {
+		for _, restart := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/restart=", restart), func(t *testing.T) {
+				simulate(t, layout{peers: 20, blocks: blocks, blockScale: 0.03, shardBits: 9, amend: noRepair}, func(_ *testing.T, n *network) {
+					var setups []setup
+					var runs []*run
+					for i := range count {
+						setups = append(setups, setup{To: blocks + 1, Slice: bridge.Slice{Index: i, Count: count}, FS: disktest.NewMem()})
+						runs = append(runs, n.bridge(setups[i]))
+					}
+					n.awaitStored(runs, n.all(), time.Minute)
+					time.Sleep(10 * time.Second)
+					n.killHolders(key(n))
+					for i := 0; restart && i < count; i++ {
+						runs[i].stop()
+						runs[i] = n.bridge(setups[i])
+					}
+					must(0, n.archive.Mine(1))
+					n.await(runs, 5*time.Minute)
+					n.wantHosts("live copies", n.liveCopies(), blockset.Of(blockset.Through(1, blocks+1)), item.Quorum)
+				})
+			})
+		}
+	}
+}

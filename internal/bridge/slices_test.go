@@ -450,3 +450,17 @@ func TestABridgeGivesUpOnlyIfNoSourceHasEverAnswered(t *testing.T) {
 		}
 	})
 }
+
+func TestASliceThatFollowsPublishesAgainOnlyWhatItHasLost(t *testing.T) {
+	simulate(t, layout{peers: 20, blocks: 24, blockScale: 0.03}, func(t *testing.T, n *network) {
+		runs := []*run{n.bridge(setup{Slice: bridge.Slice{Index: 0, Count: 2}}), n.bridge(setup{Slice: bridge.Slice{Index: 1, Count: 2}})}
+		n.awaitStored(runs, n.all(), time.Minute)
+		time.Sleep(10 * time.Second)
+		n.killHolders(item.BundleKey(8))
+		time.Sleep(5 * time.Minute)
+		n.wantHosts("live copies", n.liveCopies(), n.all(), item.Quorum)
+		if lost := runs[0].Status().Lost; lost == 0 || lost > 12 {
+			t.Errorf("the first slice has published %d blocks again", lost)
+		}
+	})
+}
