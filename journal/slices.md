@@ -42,10 +42,23 @@ With locators, in the model at its own costs, which are those of a full one-core
 | 100 | 1,811; 34 | 4,224 | 2.8 | 404, 466 |
 | 1,000 | 2,352; 32 | 24,530 | 3.6 | 451, 551 |
 
+Most bundles count late, since a peer takes what lacks a quorum before what only awaits its core. The model's peers cannot list their items, so its stocktake offers too much again, and its end says little.
+
+Real processes on four shared cores, with `experiments/load -peers 20 -bridges 8 -blocks 1200` and no mirrors, alternately. The machine was busier in the first pair.
+
+| | ended, s | bridges' CPU-s | peers' CPU-s | node's CPU-s |
+| --- | --- | --- | --- | --- |
+| slices | 29.6, 22.8 | 9.9, 7.0 | 68.0, 53.4 | 12.9, 10.1 |
+| partners | 55.1, 26.7 | 20.4, 15.1 | 111.0, 64.9 | 10.9, 9.9 |
+
+The bridge fell from 8,146 lines to 6,400, and the write protocol lost 540. The aim was 5,000. What is left is placing among liars, slow lines and outages, and finding losses, which slices need as much.
+A follower could take stock in place of its census, and save about 290 lines. But counts are not audited, and it would no longer mend the index of blocks before its first.
+
 ## Dropped with partners
 
 - *Last copies yield* to other bridges' first copies. A slice cannot know whether others still wait, and each pause now moves copies to repair.
 - *A peer that has once been late is not awaited in the core.* It stored the last bundle at 228 and 207 s, against 250 and 221 (100 machines, 1,000 blocks, two seeds). That is 6 to 9%, and the work is the same. It weakens the guard against an unseen crowd, so it stays out.
+- *Locators before all bundles.* I expected smoother progress. Half the bundles were stored at 239 and 225 s, and all at 262 and 249, against 221 and 214, and 250 and 221.
 
 ## Mistakes
 
