@@ -31,6 +31,9 @@ const (
 	linger = 25 * time.Millisecond
 	// maxHeardOf peers give each of the slices sources of its own.
 	maxHeardOf = 4 * sliceCount
+	// A call for several slices brings about mostCopied entries at most: half of one slice among 20,000 peers. It
+	// names leastBits at least, so that no two peers can give a client its whole table.
+	mostCopied, leastBits = 600, 2
 	// lastCopies is how long a client that knows few peers waits for its copies, if it ends with a trace.
 	lastCopies = time.Second
 )
@@ -127,7 +130,7 @@ func (d *directory) beforeFetch(ctx context.Context) {
 	guides, started := d.f.experience.guides(), 0
 	for _, i := range order {
 		if started < alongside && len(guides) > 1 && stale(d.copied[i]) && d.claim(i) {
-			d.copy(i, 0, byPosition(guides, routing.ClientSources))
+			d.after(0, func() { d.copy(sliceAt(i, routing.SurveyBits), byPosition(guides, routing.ClientSources)) })
 			if started++; !d.copied[i].IsZero() {
 				break
 			}
@@ -161,14 +164,67 @@ func (d *directory) afterFetch(key item.Key, point uint64, met acquaintances, su
 	if d.sparse() {
 		delay = 0
 	}
-	for i := range sliceCount {
-		if (d.copied[i].IsZero() || met.unlisted && i == sliceOf(point)) && d.claim(i) {
-			known := slices.Concat(d.f.experience.guides(), met.answered, d.heardOf)
-			// Every new client meets the bootstrap peers, whose links could not carry all their tables.
-			d.copy(i, delay, append(byPosition(known, routing.ClientSources), entries...))
+	known := slices.Concat(d.f.experience.guides(), met.answered, d.heardOf)
+	// Every new client meets the bootstrap peers, whose links could not carry all their tables.
+	sources := func() []transport.Contact { return append(byPosition(known, routing.ClientSources), entries...) }
+	var lacking []int
+	for _, i := range rand.Perm(sliceCount) {
+		if d.copied[i].IsZero() && d.claim(i) {
+			lacking = append(lacking, i)
+		}
+	}
+	if len(lacking) > 0 {
+		d.after(delay, func() { d.fill(lacking, sources) })
+	}
+	if i := sliceOf(point); met.unlisted && d.claim(i) {
+		d.after(delay, func() { d.copy(sliceAt(i, routing.SurveyBits), sources()) })
+	}
+}
+
+// after runs some upkeep in the background, unless the client is closed within a delay. The caller holds d.mu.
+func (d *directory) after(delay time.Duration, upkeep func()) {
+	d.tasks.Go(func() {
+		if beat.Sleep(d.ctx, delay) == nil {
+			upkeep()
+		}
+	})
+}
+
+// fill copies slices for the first time. A call costs its peer more than hundreds of entries do, so if a first slice is small, the rest come several to a call.
+func (d *directory) fill(lacking []int, sources func() []transport.Contact) {
+	if d.usualSlice() == 0 {
+		d.copy(sliceAt(lacking[0], routing.SurveyBits), sources())
+		lacking = lacking[1:]
+	}
+	bits := routing.SurveyBits
+	for size := d.usualSlice(); size > 0 && 2*size <= mostCopied && bits > leastBits; size *= 2 {
+		bits--
+	}
+	var copies panics.Group
+	defer copies.Wait()
+	begun := map[wire.Slice]bool{}
+	for _, i := range lacking {
+		if slice := sliceAt(i, bits); !begun[slice] {
+			begun[slice] = true
+			copies.Go(func() { d.copy(slice, sources()) })
 		}
 	}
 }
+
+// usualSlice returns the entries in the largest slice that has been copied, plus one; or zero if none has been.
+func (d *directory) usualSlice() (size int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for i, at := range d.copied {
+		if !at.IsZero() {
+			size = max(size, 1+len(d.f.table.In(sliceAt(i, routing.SurveyBits))))
+		}
+	}
+	return size
+}
+
+// sliceAt returns the slice of so many bits that has slice number i in it.
+func sliceAt(i, bits int) wire.Slice { return wire.SliceOf(uint64(i)<<(64-routing.SurveyBits), bits) }
 
 // claim reports whether a slice may be copied now, which it may not if that was tried lately. The caller holds d.mu.
 func (d *directory) claim(i int) bool {
@@ -179,13 +235,17 @@ func (d *directory) claim(i int) bool {
 	return true
 }
 
-// copy renews a slice in the background, after a delay. The caller holds d.mu.
-func (d *directory) copy(i int, delay time.Duration, sources []transport.Contact) {
-	slice := wire.SliceOf(uint64(i)<<(64-routing.SurveyBits), routing.SurveyBits)
+// copy renews one slice, or several that lie together.
+func (d *directory) copy(slice wire.Slice, sources []transport.Contact) {
+	first, last := sliceOf(slice.Prefix), sliceOf(slice.Last())
 	copier := routing.Copier{Table: d.f.table, Caller: guideTimer{d.f}, Standard: routing.ForRenewal}
-	if d.copied[i].IsZero() {
+	d.mu.Lock()
+	if first < last {
+		copier.Standard = routing.ForShortCopy
+	} else if d.copied[first].IsZero() {
 		copier.Standard = routing.ForClient
 	}
+	d.mu.Unlock()
 	namings := map[transport.Contact]int{}
 	copier.Heard = func(named []hint.Entry) {
 		for c := range setOf(routing.Contacts(named)) {
@@ -198,27 +258,26 @@ func (d *directory) copy(i int, delay time.Duration, sources []transport.Contact
 		}
 		return slices.DeleteFunc(slices.Clone(sources), d.f.Banned)
 	}
-	d.tasks.Go(func() {
-		if beat.Sleep(d.ctx, delay) != nil {
-			return
-		}
-		entries, proof := copier.Copy(d.ctx, slice)
-		if proof == routing.NoCopy || d.ctx.Err() != nil { // a copy that was cut short may lack its second opinion
-			return
-		}
-		d.f.table.ReplaceEntries(slice, entries)
-		d.f.experience.hintsChanged()
-		d.mu.Lock()
-		defer d.mu.Unlock()
+	entries, proof := copier.Copy(d.ctx, slice)
+	if proof == routing.NoCopy || d.ctx.Err() != nil { // a copy that was cut short may lack its second opinion
+		return
+	}
+	d.f.table.ReplaceEntries(slice, entries)
+	d.f.experience.hintsChanged()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for i := first; i <= last; i++ {
 		seconded := map[transport.ID]bool{}
 		for _, e := range entries {
-			seconded[e.ID] = namings[e.Contact] > 1 || d.seconded[i][e.ID]
+			if sliceOf(uint64(e.ID)) == i {
+				seconded[e.ID] = namings[e.Contact] > 1 || d.seconded[i][e.ID]
+			}
 		}
 		d.seconded[i] = seconded
 		if d.copied[i] = time.Now(); proof == routing.Disputed {
 			d.copied[i] = d.copied[i].Add(-staleAfter)
 		}
-	})
+	}
 }
 
 func setOf(contacts []transport.Contact) map[transport.Contact]bool {

@@ -19,7 +19,7 @@ const (
 	maxGuides = 12
 	// maxTimed round trips fix a place well, though a fifth of the peers lie about theirs.
 	maxTimed = 48
-	// With fewer than leastTimed, a place may be on the wrong continent.
+	// With fewer than leastTimed and none of them short, a place may be on the wrong continent.
 	leastTimed = 8
 	// A node with no near peer asks all the holders in one search of exploreEvery.
 	exploreEvery = 3
@@ -100,8 +100,8 @@ func (e *experience) where() (place hint.Place, sure bool) {
 		e.place, e.unfit = hint.Fit(samples), 0
 	}
 	// A node that seems far from everyone may only never have asked its neighbours.
-	remote := e.place.RTT(e.place) > 3*hint.Near && rand.N(exploreEvery) == 0
-	return e.place, e.place.Known() && len(e.timed) >= leastTimed && !remote
+	remote := e.place.RTT(e.place) > 3*hint.Near && (len(e.timed) < leastTimed || rand.N(exploreEvery) == 0)
+	return e.place, e.place.Known() && !remote
 }
 
 // guides returns the peers with the shortest round trips, nearest first.

@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -32,10 +31,7 @@ func (d *directory) meet() {
 		return
 	}
 	d.metAt = time.Now()
-	d.tasks.Go(func() {
-		if beat.Sleep(d.ctx, linger) != nil {
-			return
-		}
+	d.after(linger, func() {
 		place, pushable := f.pushable()
 		known, ok := f.table.Random()
 		if !pushable || !ok || !d.complete() {

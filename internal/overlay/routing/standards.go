@@ -31,6 +31,12 @@ type ruling struct {
 var (
 	// ForClient wants a copy that a sample from a second peer confirms.
 	ForClient = Standard{func(e *evidence) ruling { return judgeForClient(e, false) }, ListTimeout, 0}
+	// ForShortCopy is [ForClient] with a second copy in place of the sample, so that it seconds every entry.
+	ForShortCopy = Standard{func(e *evidence) ruling {
+		r := judgeForClient(e, false)
+		r.next = demand{copies: r.next.copies + r.next.samples}
+		return r
+	}, ListTimeout, 0}
 	// ForRenewal is [ForClient], where the table has an earlier copy that can stand in for the sample.
 	ForRenewal = Standard{func(e *evidence) ruling { return judgeForClient(e, true) }, ListTimeout, 0}
 
