@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchain/tracewell/internal/api/query"
@@ -21,11 +23,15 @@ const probeTime = 3 * time.Second
 
 // A status is how a gateway stands.
 type status struct {
+	prefix  string // of the metrics
 	Version string `json:"version"`
 	// Problem is why the newest block is not known, or empty.
 	Problem string `json:"problem,omitempty"`
 	Newest  uint64 `json:"newest_block" gauge:"The newest block that can be traced, or 0 if no peer answered."`
 	budget.Load
+	Sent uint64 `json:"sent_bytes" counter:"Bytes of answers, as compressed."`
+	// Methods has those that have been called. Any that does not exist is under "unknown".
+	Methods map[string]usage `json:"methods"`
 	// Refusals counts by reason. Those that the budget caused are under "overloaded".
 	Refusals map[query.Reason]uint64 `json:"refusals"`
 }
@@ -40,19 +46,40 @@ func (s status) Health() (line string, well bool) {
 
 // WriteMetrics implements [metrics.Status].
 func (s status) WriteMetrics(w io.Writer) {
-	metrics.Info(w, "gateway_", s.Version)
-	metrics.Fields(w, "gateway_", s)
-	metrics.Fields(w, "gateway_", s.Load)
-	metrics.Family(w, "gateway_refusals_total", "counter", "Refused calls, by reason.")
-	for _, reason := range slices.Sorted(maps.Keys(s.Refusals)) {
-		fmt.Fprintf(w, "tracewell_gateway_refusals_total{reason=%q} %d\n", string(reason), s.Refusals[reason])
+	metrics.Info(w, s.prefix, s.Version)
+	metrics.Fields(w, s.prefix, s)
+	metrics.Fields(w, s.prefix, s.Load)
+	methods := slices.Sorted(maps.Keys(s.Methods))
+	metrics.Family(w, s.prefix+"calls_total", "counter", "Calls, by method, and by whether they got a result.")
+	for _, method := range methods {
+		u := s.Methods[method]
+		fmt.Fprintf(w, "tracewell_%scalls_total{method=%q,outcome=\"result\"} %d\n", s.prefix, method, u.Calls-u.Errors)
+		fmt.Fprintf(w, "tracewell_%scalls_total{method=%q,outcome=\"error\"} %d\n", s.prefix, method, u.Errors)
 	}
+	metrics.Family(w, s.prefix+"call_seconds", "histogram", "Time from a request's arrival to the end of its response, for each of its calls.")
+	for _, method := range methods {
+		s.Methods[method].times.Write(w, s.prefix+"call_seconds", fmt.Sprintf("method=%q", method))
+	}
+	metrics.Family(w, s.prefix+"refusals_total", "counter", "Refused calls, by reason.")
+	for _, reason := range slices.Sorted(maps.Keys(s.Refusals)) {
+		fmt.Fprintf(w, "tracewell_%srefusals_total{reason=%q} %d\n", s.prefix, string(reason), s.Refusals[reason])
+	}
+}
+
+// A usage is how one method has been used.
+type usage struct {
+	Calls  uint64 `json:"calls"`
+	Errors uint64 `json:"errors"`
+	times  metrics.Histogram
 }
 
 // A monitor gathers a gateway's status.
 type monitor struct {
 	Config
+	sent atomic.Uint64
+
 	mu       sync.Mutex
+	methods  map[string]usage
 	refusals map[query.Reason]uint64
 }
 
@@ -61,7 +88,7 @@ const overloaded query.Reason = "overloaded"
 
 func newMonitor(c Config) *monitor {
 	// An alert on a counter's rise needs the counter to exist before.
-	return &monitor{Config: c, refusals: map[query.Reason]uint64{
+	return &monitor{Config: c, methods: map[string]usage{}, refusals: map[query.Reason]uint64{
 		overloaded: 0, query.NotFound: 0, query.TooRecent: 0, query.Unavailable: 0, query.InvalidProof: 0,
 		query.TooLarge: 0, query.Unsupported: 0, query.ConflictingCheckpoints: 0,
 	}}
@@ -81,13 +108,32 @@ func (m *monitor) describe(err error) error {
 	return rpcError(err)
 }
 
+// Called implements [jsonrpc.Meter].
+func (m *monitor) Called(method string, took time.Duration, answered bool) {
+	method = cmp.Or(method, "unknown")
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	u := m.methods[method]
+	if u.Calls++; !answered {
+		u.Errors++
+	}
+	u.times.Add(took)
+	m.methods[method] = u
+}
+
+// Sent implements [jsonrpc.Meter].
+func (m *monitor) Sent(bytes int) { m.sent.Add(uint64(bytes)) }
+
 func (m *monitor) status() status {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTime)
 	defer cancel()
 	newest, err := m.Backend.Newest(ctx)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	s := status{Version: m.Version, Newest: newest, Load: m.Budget.Load(), Refusals: maps.Clone(m.refusals)}
+	s := status{
+		prefix: cmp.Or(m.Program, "gateway") + "_", Version: m.Version, Newest: newest, Load: m.Budget.Load(),
+		Sent: m.sent.Load(), Methods: maps.Clone(m.methods), Refusals: maps.Clone(m.refusals),
+	}
 	if err != nil {
 		s.Problem = err.Error()
 	}

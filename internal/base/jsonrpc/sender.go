@@ -33,6 +33,7 @@ var compressors = sync.Pool{New: func() any {
 type sender struct {
 	w       http.ResponseWriter
 	request *budget.Task
+	meter   Meter // may be nil
 	zip     *gzip.Writer
 	task    *budget.Task // that is sending
 
@@ -125,7 +126,10 @@ func (s *sender) Write(p []byte) (int, error) {
 	for piece := range slices.Chunk(p, 2*sendSize) {
 		_ = conn.SetWriteDeadline(time.Now().Add(writeTimeout))
 		if err := s.task.AwaitCaller(s.hangUp, func() error {
-			_, err := s.w.Write(piece)
+			n, err := s.w.Write(piece)
+			if s.meter != nil {
+				s.meter.Sent(n)
+			}
 			return err
 		}); err != nil {
 			return 0, err

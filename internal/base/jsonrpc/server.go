@@ -43,6 +43,16 @@ type Server struct {
 	Window int
 	// Describe, if it is set, gives errors their JSON-RPC form.
 	Describe func(error) error
+	// Meter, if it is set, is told of the requests that come by HTTP or a socket.
+	Meter Meter
+}
+
+// A Meter counts a server's work. It is safe for concurrent use.
+type Meter interface {
+	// Called is told of each call when its response has ended. The method is empty unless the server has it.
+	Called(method string, sinceArrival time.Duration, answered bool)
+	// Sent is told of the responses' bytes, as compressed.
+	Sent(bytes int)
 }
 
 // A call is one request, or why it is none.
@@ -103,11 +113,14 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Add("Vary", "Accept-Encoding")
 	out := &response{
 		ctx: open, batch: batch, effects: s.Window <= 1, describe: s.describe,
-		out: &sender{w: w, request: task, compress: acceptsGzip(r.Header.Get("Accept-Encoding"))},
+		out: &sender{w: w, request: task, meter: s.Meter, compress: acceptsGzip(r.Header.Get("Accept-Encoding"))},
 	}
 	defer out.out.watch(r, hungUp)()
 	run, sent := &runner{Server: s, attempts: &attempts{host: host}}, false
-	defer func() { run.attempts.settle(sent) }()
+	defer func() {
+		run.attempts.settle(sent)
+		s.count(calls, run.attempts, time.Since(visit.Arrival), sent)
+	}()
 	if batch && s.Window > 1 {
 		run.runBatch(ctx, calls, out)
 	} else {
@@ -121,6 +134,16 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	out.close()
 	sent = wanted.Err() == nil
 	visit.TurnedAway = task.TurnedAway()
+}
+
+func (s *Server) count(calls []call, made *attempts, took time.Duration, sent bool) {
+	for i := 0; i < len(calls) && s.Meter != nil; i++ {
+		method, last := calls[i].Method, made.last[i]
+		if s.Methods[method] == nil { // a stranger chooses it
+			method = ""
+		}
+		s.Meter.Called(method, took, sent && last != nil && last.written)
+	}
 }
 
 // A Visit is what a [Server] and the keeper of its connections tell each other about an HTTP request.

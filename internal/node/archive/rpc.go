@@ -10,6 +10,7 @@ import (
 	"github.com/larchain/tracewell/internal/api/gateway"
 	"github.com/larchain/tracewell/internal/api/view"
 	"github.com/larchain/tracewell/internal/base/jsonrpc"
+	"github.com/larchain/tracewell/internal/base/release"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/ledger"
 )
@@ -26,7 +27,7 @@ func (a *Archive) Handler(hosts ...string) http.Handler {
 		panic(err) // it is part of the program
 	}
 	mux := a.FeedHandler()
-	mux.Handle("/", gateway.New(gateway.Config{Backend: a, Hosts: hosts, Names: view.Names{ABI: names}, Methods: jsonrpc.Methods{
+	mux.Handle("/", gateway.New(gateway.Config{Program: "node", Version: release.Version(), Backend: a, Hosts: hosts, Names: view.Names{ABI: names}, Methods: jsonrpc.Methods{
 		"eth_accounts":         func(context.Context, jsonrpc.Params) (any, error) { return a.funded, nil },
 		"eth_sendTransaction":  a.sendTransaction,
 		"larchain_sendBlock":   a.sendBlock,
