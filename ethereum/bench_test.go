@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"os"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -76,14 +75,9 @@ func BenchmarkTraceBesideTheNode(b *testing.B) {
 				}
 			}
 			for unit, values := range samples {
-				slices.Sort(values)
-				sum := 0.0
-				for _, v := range values {
-					sum += v
+				for i, figure := range summary(values) {
+					b.ReportMetric(figure, unit+"/"+[]string{"mean", "p50", "p99"}[i])
 				}
-				b.ReportMetric(sum/float64(len(values)), unit+"/mean")
-				b.ReportMetric(values[len(values)/2], unit+"/p50")
-				b.ReportMetric(values[len(values)*99/100], unit+"/p99")
 			}
 		})
 	}
