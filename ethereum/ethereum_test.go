@@ -8,6 +8,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"math/big"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/ethereum/go-ethereum/ethclient"
 
 	"github.com/larchain/tracewell"
 	"github.com/larchain/tracewell/internal/base/jsonrpc"
@@ -106,7 +108,17 @@ func TestBlocksTransactionsReceiptsAndLogsAreTheNodes(t *testing.T) {
 		}
 	}
 	stores := slices.DeleteFunc(slices.Clone(logs), func(l *types.Log) bool { return l.Address != Store })
-	for filter, want := range map[string][]*types.Log{`{"fromBlock":"0x0"}`: logs, `{"fromBlock":"0x0","address":"` + Store.Hex() + `"}`: stores} {
+	var rare *types.Log
+	for _, l := range stores { // one that a creation has caused, whose topic no other block has
+		if l.Topics[0] != common.BytesToHash(Sender[:]) && l.BlockNumber == Cancun {
+			rare = l
+		}
+	}
+	for filter, want := range map[string][]*types.Log{
+		`{"fromBlock":"0x0"}`: logs,
+		`{"fromBlock":"0x0","address":["` + Idle.Hex() + `","` + Store.Hex() + `"]}`:                     stores,
+		`{"fromBlock":"0x0","topics":[["` + common.Hash{1}.Hex() + `","` + rare.Topics[0].Hex() + `"]]}`: {rare},
+	} {
 		if got := n.call("eth_getLogs", filter); len(want) == 0 || !bytes.Equal(got.Result, Must(json.Marshal(want))) {
 			t.Errorf("%s gives %.600s, %+v; want %.600s", filter, got.Result, got.Error, Must(json.Marshal(want)))
 		}
@@ -298,6 +310,9 @@ func TestBlocksPastTheLimitsAreServedAsFarAsTheyFit(t *testing.T) {
 		if n.result(&tx, "eth_getTransactionByBlockNumberAndIndex", hex(number), hex(len(txs)-1)); count != hex(len(txs)) || tx.Hash() != txs[len(txs)-1].Hash() {
 			t.Errorf("%s has %s transactions, and the last is %v", want.Name, count, tx.Hash())
 		}
+		if got := n.call("eth_getLogs", map[string]any{"blockHash": block.Hash(), "address": Idle}); string(got.Result) != "[]" {
+			t.Errorf("%s: logs that its bloom filter rules out give %s, %+v", want.Name, got.Result, got.Error)
+		}
 		n.wantRefusal(tracewell.ErrTooLarge, "only the first", "eth_getBlockReceipts", hex(number))
 	}
 	const unlisted = "0x4"
@@ -305,4 +320,36 @@ func TestBlocksPastTheLimitsAreServedAsFarAsTheyFit(t *testing.T) {
 		n.wantRefusal(tracewell.ErrTooLarge, "only its header", method, unlisted)
 	}
 	n.wantRefusal(tracewell.ErrTooLarge, "only its header", "eth_getTransactionByBlockNumberAndIndex", unlisted, "0x0")
+}
+
+func TestFiltersAndSubscriptionsGiveTheNodesShapes(t *testing.T) {
+	n := serve(t, NewTour())
+	var id string
+	var logs []*types.Log
+	n.result(&id, "eth_newFilter", `{"fromBlock":"0x7","toBlock":"0x7"}`)
+	for _, r := range n.Chain.GetReceiptsByHash(n.blocks()[7].Hash()) {
+		logs = append(logs, r.Logs...)
+	}
+	if got := n.call("eth_getFilterLogs", id); len(logs) == 0 || !bytes.Equal(got.Result, Must(json.Marshal(logs))) {
+		t.Errorf("the filter gives %.300s, %+v", got.Result, got.Error)
+	}
+
+	server := httptest.NewServer(n.gateway)
+	defer server.Close()
+	client, heads := Must(ethclient.Dial("ws"+strings.TrimPrefix(server.URL, "http"))), make(chan *types.Header, 1)
+	defer client.Close()
+	subscription := Must(client.SubscribeNewHead(t.Context(), heads))
+	block := n.Mine(func(m Miner) { m.Send(&Store, 1_000_000, Words(1, 2)) })
+	n.feed.Append(n.Blocks[block.NumberU64()].Leaf)
+	Must(0, n.Publish())
+	select {
+	case head := <-heads:
+		if head.Hash() != block.Hash() {
+			t.Errorf("the new head is %+v, want %+v", head, block.Header())
+		}
+	case err := <-subscription.Err():
+		t.Fatal(err)
+	case <-time.After(time.Minute):
+		t.Fatal("no head has come")
+	}
 }

@@ -22,6 +22,7 @@ import (
 type network struct {
 	*Node
 	*lighttest.Network
+	feed    Feed
 	t       testing.TB
 	config  tracewell.Config
 	client  *tracewell.Client
@@ -31,7 +32,7 @@ type network struct {
 // serve closes the node when the test ends.
 func serve(t testing.TB, node *Node) *network {
 	feed := node.Feed()
-	n := &network{Node: node, t: t, Network: Must(lighttest.Serve(feed, feed.Root(lighttest.ShardBits), Must(lighttest.Loopback(6))))}
+	n := &network{Node: node, feed: feed, t: t, Network: Must(lighttest.Serve(feed, feed.Root(lighttest.ShardBits), Must(lighttest.Loopback(6))))}
 	t.Cleanup(func() {
 		node.Close()
 		n.Network.Close()

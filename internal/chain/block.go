@@ -51,6 +51,8 @@ type Shapes interface {
 	Transaction(index int) (any, error)
 	// Receipt takes one of the block's executions.
 	Receipt(*Execution) any
+	// MayLog reports false only if no log of the block has some address or topic. The header's bloom filter shows that.
+	MayLog(entry []byte) bool
 	// Genesis returns those of block 0, which has no bundle.
 	Genesis() Shapes
 }

@@ -159,7 +159,7 @@ func (r *Result) WriteTrace(ctx context.Context, w io.Writer, t chain.Tracer) er
 	return budget.From(ctx).Run(r.Work(), func() error {
 		// Output cannot be taken back, and a slow reader is not the tracer's fault. So a
 		// trace that has a timeout is made once against the clock, and again if it is long.
-		if untimed := t.Untimed(); untimed != t {
+		if untimed := t.Untimed(); untimed != t && !r.isHeldWhole() {
 			var trial shortBuffer
 			if err := budget.From(ctx).Take(shortTrace); err != nil {
 				return err
@@ -176,6 +176,9 @@ func (r *Result) WriteTrace(ctx context.Context, w io.Writer, t chain.Tracer) er
 		return r.writeTrace(ctx, w, t)
 	})
 }
+
+// isHeldWhole reports whether the tracer sends nothing until it has ended, as geth's own do for one transaction.
+func (r *Result) isHeldWhole() bool { return r.Index != WholeBlock && r.Block.Shapes != nil }
 
 // shortTrace holds the call trees of nearly every block.
 const shortTrace = 256 << 10

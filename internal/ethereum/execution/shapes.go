@@ -53,6 +53,8 @@ func (s shapes) Block(full bool) (any, error) {
 
 func (s shapes) HeaderOnly() any { return s.Header }
 
+func (s shapes) MayLog(entry []byte) bool { return s.Header.Bloom.Test(entry) }
+
 type transactionShape struct {
 	BlockHash      common.Hash                  `json:"blockHash"`
 	BlockNumber    *hexutil.Big                 `json:"blockNumber"`
