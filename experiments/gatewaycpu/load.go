@@ -24,7 +24,7 @@ import (
 )
 
 var (
-	loads  = flag.String("loads", "", "measure goodput instead, at these multiples of each gateway's capacity, such as 1,2,5,10")
+	loads  = flag.String("loads", "", "then measure goodput, at these multiples of each gateway's capacity, such as 1,2,5,10")
 	crowds = flag.Int("callers", 0, "with -loads: first have so many callers ask again as soon as they hear")
 	stall  = flag.Duration("stall", 0, "with -loads: stop all peers for so long, 2 s into each load")
 	length = flag.Duration("length", 15*time.Second, "with -loads: how long each lasts. Its last two thirds count")

@@ -3,7 +3,7 @@
 //
 //	go run ./gatewaycpu old new                     # two builds in turns, each on a devnet of its own
 //	go run ./gatewaycpu old@/tmp/net new@/tmp/net   # on one that runs already, and whose chain has stopped
-//	go run ./gatewaycpu -loads 1,2,5,10 old new     # goodput at so many times capacity
+//	go run ./gatewaycpu -loads 1,2,5,10 old new     # and then goodput at so many times capacity
 //
 // The traffic is uneven: bursts of 1 to 16 callers ask by hash for a random transaction of each block,
 // in an order that no cache helps. It uses only the command line and JSON-RPC, so any release will do. It needs Linux.
@@ -93,9 +93,6 @@ func run(ctx context.Context, programs []string) error {
 	}
 	random := rand.New(rand.NewPCG(*seed, 0))
 	order := random.Perm(*blocks)
-	if *loads != "" {
-		return measureLoads(ctx, gateways, net.Archive, order, random)
-	}
 	for pass := range 1 + *passes {
 		traces, err := draw(ctx, net.Archive, order, random)
 		if err != nil {
@@ -113,6 +110,9 @@ func run(ctx context.Context, programs []string) error {
 	for _, g := range gateways {
 		fmt.Printf("%s: %d right answers, %d µs of CPU each, %.0f traces/core-s; peers %d µs each\n",
 			g.Path, g.traces, g.cpu.Microseconds()/int64(g.traces), float64(g.traces)/g.cpu.Seconds(), g.peersCPU.Microseconds()/int64(g.traces))
+	}
+	if *loads != "" {
+		return measureLoads(ctx, gateways, net.Archive, order, random)
 	}
 	return nil
 }
