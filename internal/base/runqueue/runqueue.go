@@ -45,12 +45,15 @@ func NewGauge() *Gauge { return &Gauge{root: os.DirFS("/")} }
 // Waits alone would not do: processes that wake together wait for each other, however idle their cores are otherwise.
 func (g *Gauge) Starved() bool {
 	if time.Since(g.at) >= leastSpan {
-		now, last := counts{throttled: g.field("sys/fs/cgroup/cpu.stat", "nr_throttled")}, g.last
+		now, last := g.last, g.last
 		now.ran, now.waited = g.readThreads()
-		now.idle, now.ticks = g.readCores()
-		waits := now.ran > last.ran && now.waited-last.waited > starvedRatio*(now.ran-last.ran)
-		idles := float64(now.idle-last.idle) > idleShare*float64(now.ticks-last.ticks) && now.throttled == last.throttled
-		g.at, g.last, g.starved = time.Now(), now, waits && !idles
+		// The cores' counts are dear to read, and matter only beside such waits. So the first of those is judged over a longer span.
+		if g.starved = now.ran > last.ran && now.waited-last.waited > starvedRatio*(now.ran-last.ran); g.starved {
+			now.throttled = g.field("sys/fs/cgroup/cpu.stat", "nr_throttled")
+			now.idle, now.ticks = g.readCores()
+			g.starved = float64(now.idle-last.idle) <= idleShare*float64(now.ticks-last.ticks) || now.throttled != last.throttled
+		}
+		g.at, g.last = time.Now(), now
 	}
 	return g.starved
 }
