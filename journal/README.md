@@ -49,6 +49,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [pacing](pacing.md) | A peer keeps one estimate of its link, and one pace for all replies | in part, by [one-queue](one-queue.md) |
 | [clients-first](clients-first.md) | A peer checks blocks one at a time, in a thread that any read displaces | |
 | [cost-of-rest](cost-of-rest.md) | A peer copies only what has changed in a slice of its table | |
+| [cost-of-a-machine](cost-of-a-machine.md) | A peer with ample copies pings half as often. What stands between a peer or a gateway and its floor | |
 | [waking](waking.md) | Raw system calls and longer trains, so that a call wakes an idle process less | |
 
 ## Writing and repair
@@ -67,7 +68,8 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [late-rescues](late-rescues.md) | A test of heavy shards gives their lines time, and why rescues are late in a flood | |
 | [rescue-on-new-seeds](rescue-on-new-seeds.md) | A line is ranked by what is known now, no one peer is trusted to rebuild locators, and `status` reports only plain crowds | |
 | [mirrors](mirrors.md) | A mirror is surplus that is kept current, and follows two owners | its rule for room, by [mirror-levels](mirror-levels.md) |
-| [mirror-levels](mirror-levels.md) | A hint says how many mirrors a peer has room for, and has filled | |
+| [mirror-levels](mirror-levels.md) | A hint says how many mirrors a peer has room for, and has filled | what it has filled, by [filled-mirrors](filled-mirrors.md) |
+| [filled-mirrors](filled-mirrors.md) | Mirrors still pay beside the region. A hint says that they are being filled, and nobody audits them in turn | |
 | [placer](placer.md) | The bridge has a pure planner, and one window for each host | |
 | [load-cpu](load-cpu.md) | One batch pull, code kept as it came, and one replay by bridges | its collector and its figures, by [load-roofline](load-roofline.md) |
 | [load-roofline](load-roofline.md) | Holders leave the state root to attesters, owners fetch parcels when they have room, and bundles go by shard | its figures, by [load-half](load-half.md) |
@@ -188,6 +190,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [upkeep-at-weight](upkeep-at-weight.md) | 102 real peers of 1.4 GB under churn, and how upkeep was told from the first fill of mirrors | |
 | [first-release-at-scale](first-release-at-scale.md) | Its runs on many machines | |
 | [first-release](first-release.md) | The figures of the first release | |
+| [fifth-release](fifth-release.md) | The figures of the fifth | |
 
 ## Corrections to the fourth release
 

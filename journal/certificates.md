@@ -31,7 +31,7 @@ Times are p50 / p99 in ms, from one run each, on the seeds that I tuned on. Two 
 Step 4 was a surprise. A root peer's round trip is a guess, so far ones were written off, and a client that has seen failures asks up to six holders.
 
 The median is 9 ms from the floor, and the p99 over 100. In the lab's slowest 1% on seed 9101, the transfer takes 158 ms of 340, for 642 KB. Of those 38 traces, 21 lost a packet and 12 asked a liar or a dead peer.
-[performance.md](../docs/performance.md) has the figures on new seeds, and on real processes.
+[fifth-release.md](fifth-release.md) has the figures on new seeds, and on real processes.
 
 ## Certificates, a quorum, or greeting
 

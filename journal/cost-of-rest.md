@@ -29,7 +29,7 @@ It now counts from when the kernel took the packet. On busy machines that shorte
 
 ## Beside the third release
 
-[performance.md](../docs/performance.md#processor-time) has the figures, of `2e85b0e0`. **Every must is missed.** Peers take 0.76 times the release's time for a gateway's trace, and 1.04 to 1.12 times for a light client's.
+[fifth-release.md](fifth-release.md#processor-time) has the figures, of `2e85b0e0`. **Every must is missed.** Peers take 0.76 times the release's time for a gateway's trace, and 1.04 to 1.12 times for a light client's.
 A gateway takes 1.01 to 1.08 times. A resting peer takes 0.88 to 0.96 times the processor, and as much traffic. The machine was disturbed in the last run of the new build.
 
 The count above misled: its blocks had a fiftieth of the usual size. With usual blocks a peer sends about 200 kbit/s, of which slices were 7%. Most of the rest is long replies, probably to audits, but that was not counted.

@@ -59,4 +59,4 @@ The slower traces are put down to [the end of certificates](bugs/stolen-notary-k
 One build on one seed varies by a tenth: other runs of seed 8107 gave 197 and 227 before, and 255 after.
 
 On 500 real processes, `1290f329` and `619faac5` ran in turns, three times each. A warm trace's p50 went from 131 to 174 ms and its p99 from 483 to 596, in the median. The load took 81, 80 and 84 s, against 80 each time; 60 s of that is a fixed rest.
-Peers sent a sixth less for each trace, and the worst one took up to 6 MB more. [The manual](../docs/performance.md) has every run, and the simulated cases. Without mirrors the p99 lost most: from about 425 to 577 ms.
+Peers sent a sixth less for each trace, and the worst one took up to 6 MB more. [The manual](fifth-release.md) has every run, and the simulated cases. Without mirrors the p99 lost most: from about 425 to 577 ms.

@@ -53,7 +53,7 @@ and the liars who were asked the way supplied more of them. Taking the lists in 
 ## On new seeds
 
 Seeds 21 to 23 were the first check, at `1425406`. They met every must, but false mirrors gave 664, 586 and 541 ms, where the first release had 551 on seed 21 and 522 on seed 23. That led to the rows on durable holders.
-[The figures](../docs/performance.md#simulated) are of seeds 31 to 33, at `7830d0b`, but for the run of 20,000 peers, which came before those rows. On the earlier seeds the warm p99 was 304, 263 and 262,
+[The figures](fifth-release.md#simulated) are of seeds 31 to 33, at `7830d0b`, but for the run of 20,000 peers, which came before those rows. On the earlier seeds the warm p99 was 304, 263 and 262,
 and 426, 380 and 411 after a mass death.
 
 | aim that is missed | the slowest 1%, by the lab's causes |
@@ -74,7 +74,7 @@ Deaths would have to be spread at once, and the locator's holder would have to p
 
 ## Three more seeds
 
-At `3d25f8b`, seeds 41 to 43 met every must but one. [performance.md](../docs/performance.md#simulated) has them. Seeds 31 to 33 had given 381, 327 and 413 ms after a mass death, and these gave **570, 456** and 316.
+At `3d25f8b`, seeds 41 to 43 met every must but one. [fifth-release.md](fifth-release.md#simulated) has them. Seeds 31 to 33 had given 381, 327 and 413 ms after a mass death, and these gave **570, 456** and 316.
 `eaef0ae` gives 570 on seed 41 too, so it is the seed and not a change. There, 73 of the slowest 80 had no near holder of the bundle left, and spent 359 ms in finding a far one, against 52 in the median.
 Mirrors had not been replaced within those 30 s. No cure was tried. The hot transaction's row leaves out seed 33, which draws an empty block.
 
@@ -85,7 +85,7 @@ Its slowest 1% had no near holder, and then waited 290 to 340 ms for a first byt
 
 ## On real processes, twice
 
-Both timings are of 500 processes, in turns with the first release, by [the same method](../docs/performance.md#on-real-processes).
+Both timings are of 500 processes, in turns with the first release, by [the same method](fifth-release.md#on-real-processes).
 
 | warm p50 / p99, ms | ours | the first release |
 | --- | --- | --- |

@@ -37,7 +37,7 @@ Two more steps were each added alone, in the model with a fifth of the hosts dea
 | two standbys are read, if they are over 60 ms away | 367 | 140 |
 | a site that has failed to give the locator is raced from the start | 375 | 135 |
 
-So all of this gains nothing sure at the p99 after a mass death, where most slow traces meet two or three dead peers in a row. [performance.md](../docs/performance.md#simulated) has the figures on new seeds.
+So all of this gains nothing sure at the p99 after a mass death, where most slow traces meet two or three dead peers in a row. [fifth-release.md](fifth-release.md#simulated) has the figures on new seeds.
 
 ## What failed
 

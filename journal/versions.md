@@ -177,7 +177,7 @@ The old code did as badly there, once with nothing stolen, so stolen time does n
 
 ## Near holders
 
-`b6ef0fa` against `524e183` on real processes, in turns, the release first, on an idle machine of 32 threads. [performance.md](../docs/performance.md#on-real-processes) has the commands.
+`b6ef0fa` against `524e183` on real processes, in turns, the release first, on an idle machine of 32 threads. [fifth-release.md](fifth-release.md#on-real-processes) has the commands.
 Spot checks for routine audits came after `524e183`. No run was repeated or dropped.
 
 | seed | commit | p50 | p99 | p99.9 | first p50 | first p99 | upkeep, kbit/s | peer CPU, % | worst peer, MB | load, s | stolen, s | kept up |
@@ -224,7 +224,7 @@ What weakens it:
 
 ## Mirrors by need, and warrants
 
-`b6ef0fa` against `469d3d3`, as above but on seeds 7201 to 7203 and with `load_settle_s` 240. [performance.md](../docs/performance.md#on-real-processes) has the waits. No run was repeated or dropped, and the lab kept up in all six.
+`b6ef0fa` against `469d3d3`, as above but on seeds 7201 to 7203 and with `load_settle_s` 240. [fifth-release.md](fifth-release.md#on-real-processes) has the waits. No run was repeated or dropped, and the lab kept up in all six.
 Clients made 4.5 traces each, so [warrants](warrants.md) played almost no part.
 
 | seed | load with its waits, s; the release's | mirrors | stolen, s; the release's | the slowest 1%: a liar or dead peer asked, a long transfer, a near holder not asked first, a lost packet |
