@@ -71,7 +71,7 @@ func judgeForClient(e *evidence, renewal bool) ruling {
 		if slices.ContainsFunc(opinions, func(o opinion) bool { return e.confirms(o, copied) }) {
 			return ruling{entries: copied, enough: true}
 		}
-		if i == 0 {
+		if i == 0 || e.asked.samples == 0 {
 			opinions = append(opinions, whole(copied))
 		}
 	}

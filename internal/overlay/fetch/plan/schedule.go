@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/hint"
 )
 
 const (
 	// farRTT is the wait for a holder's first byte from which a second is asked for the same
 	// parts at once. Sooner, it costs less to find out first whether the one will deliver.
 	farRTT = 100 * time.Millisecond
-	// The parts must also take under a farShare of that wait, since they will take twice as long.
+	// The parts must also take under a farShare of that wait, since they will take twice as long. Otherwise they are split.
 	farShare = 4
 )
 
@@ -227,7 +229,8 @@ func (p *Planner) worthRacing(first, second *peer, size int) bool {
 	if p.pusher != nil { // the standbys' tokens are on their way too
 		wait += p.tokenWait(first)
 	}
-	return !p.line.Full && wait >= farRTT && p.rtt(second) <= p.rtt(first)*3/2 && farShare*timeFor(size, p.intake(first)) <= wait
+	return !p.line.Full && wait >= farRTT && p.rtt(second) <= p.rtt(first)*3/2 &&
+		farShare*timeFor(size, min(p.intake(first), cmp.Or(first.offer.Speed, first.Speed, hint.UsualSpeed))) <= wait
 }
 
 func rank(b bool) int {
