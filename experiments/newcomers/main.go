@@ -37,7 +37,7 @@ func measure(t *testing.T) {
 }
 
 func churn(t *testing.T, seed uint64) {
-	n := peertest.New(t, peertest.Options{Whole: true, Seed: seed, Peers: peers, ShardBits: 7, Blocks: 128, BundleSize: 500, Locators: 1, Configure: peertest.WithoutMirrors})
+	n := peertest.New(t, peertest.Options{Seed: seed, Peers: peers, ShardBits: 7, Blocks: 128, BundleSize: 500, Locators: 1, Configure: peertest.WithoutMirrors})
 	time.Sleep(time.Minute)
 	var before, ofTheDead uint64
 	pulled := func() uint64 {

@@ -36,7 +36,7 @@ func main() {
 func measure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const shards, bundleSize = 128, 600_000
-		n := peertest.New(t, peertest.Options{Whole: true, Seed: *seed, Peers: 40, ShardBits: 7, Blocks: shards, Locators: 1, Configure: peertest.WithoutMirrors})
+		n := peertest.New(t, peertest.Options{Seed: *seed, Peers: 40, ShardBits: 7, Blocks: shards, Locators: 1, Configure: peertest.WithoutMirrors})
 		time.Sleep(30 * time.Second)
 
 		// Only the victim's shards get their full weight, which saves four fifths of the work.

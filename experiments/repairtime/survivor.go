@@ -22,7 +22,7 @@ import (
 func loneSurvivor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const shards, blocks, bundleSize = 256, 3000, 170_000
-		n := peertest.New(t, peertest.Options{Whole: true, Seed: *seed, Peers: 48, ShardBits: 8, Blocks: 1, Locators: 1, Configure: peertest.WithoutMirrors})
+		n := peertest.New(t, peertest.Options{Seed: *seed, Peers: 48, ShardBits: 8, Blocks: 1, Locators: 1, Configure: peertest.WithoutMirrors})
 		n.Chain.BundleSize = func(block uint64) int {
 			if block > 1 {
 				return bundleSize

@@ -100,8 +100,7 @@ func measure(t *testing.T) {
 			first = smallSize
 		}
 		n := peertest.New(t, peertest.Options{
-			Whole: true,
-			Seed:  *seed, Peers: peers, ShardBits: 9, Blocks: 1, BundleSize: first, Locators: 8, Configure: configure,
+			Seed: *seed, Peers: peers, ShardBits: 9, Blocks: 1, BundleSize: first, Locators: 8, Configure: configure,
 		})
 		time.Sleep(30 * time.Second)
 		m := meter{n, map[*peertest.Node]uint64{}, map[*peertest.Node]uint64{}, time.Now()}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
-	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -50,8 +49,6 @@ type Config struct {
 	MaxTransfers int
 	// NoMirrors makes it keep none. That saves their disk and traffic, and costs near clients time.
 	NoMirrors bool
-	// Region is [way.Whole] if it is zero.
-	Region way.Width
 	// Starved, if not nil, reports whether the process queues for a processor. Repair then takes less of it.
 	Starved func() bool
 	// Wrap, if not nil, goes around the handler of all requests.

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"flag"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -16,7 +15,6 @@ import (
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/transport"
-	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -36,24 +34,8 @@ type Options struct {
 	BundleSize  int
 	Locators    int // in a block
 	LocatorSize int
-	// Whole has shards kept on their whole regions, as the programs do, and not on [Narrow] ones.
-	Whole bool
 	// Configure, if not nil, may change a node's configuration at each start.
 	Configure func(*Node, *peer.Config)
-}
-
-// Narrow gives a shard 11 holders on average, and often just 8, as where many peers lack the room for spare copies. Among a few dozen
-// peers the whole region would absorb most faults, so that a test of repair had nothing to repair, and would cost over twice the CPU.
-var Narrow = way.Width{Hosts: item.Copies, Peers: 10.6}
-
-var wholeFlag = flag.Bool("whole", false, "keep shards on their whole regions in every test")
-
-// Width returns that of the network's regions.
-func (o Options) Width() way.Width {
-	if o.Whole || *wholeFlag {
-		return way.Whole
-	}
-	return Narrow
 }
 
 // WithoutMirrors is an [Options.Configure] for measurements of durable copies alone.
@@ -142,7 +124,7 @@ func (n *Network) Socket() *netsim.Conn {
 // Bridge returns a bridge for some blocks. If to is zero, it follows the chain.
 func (n *Network) Bridge(from, to uint64) *bridge.Bridge {
 	b, err := bridge.Open(bridge.Config{
-		Root: n.Root, Conn: n.Socket(), FS: disktest.NewMem(), Sources: []bridge.Node{{Source: n.Chain}}, Verifier: n.Chain, From: from, To: to, Region: n.options.Width(),
+		Root: n.Root, Conn: n.Socket(), FS: disktest.NewMem(), Sources: []bridge.Node{{Source: n.Chain}}, Verifier: n.Chain, From: from, To: to,
 	})
 	if err != nil {
 		n.t.Fatal(err)
@@ -182,7 +164,7 @@ func (n *Network) JoinNear(point uint64, bits int) *Node {
 func (n *Network) Start(nodes ...*Node) {
 	for _, node := range nodes {
 		cfg := peer.Config{
-			Root: n.Root, Conn: n.listen(node.Contact.Addr), FS: node.Disk, Capacity: 20 << 30, Verifier: n.Chain, Key: node.key, Region: n.options.Width(),
+			Root: n.Root, Conn: n.listen(node.Contact.Addr), FS: node.Disk, Capacity: 20 << 30, Verifier: n.Chain, Key: node.key,
 		}
 		if n.options.Configure != nil {
 			n.options.Configure(node, &cfg)

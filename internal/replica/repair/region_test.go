@@ -10,7 +10,7 @@ import (
 )
 
 func TestANewcomerCopiesTheShardsOfItsRegionsAndNoOthers(t *testing.T) {
-	o := peertest.Options{Seed: 19, Peers: 48, ShardBits: 6, Blocks: 64, Whole: true, Configure: peertest.WithoutMirrors}
+	o := peertest.Options{Seed: 19, Peers: 48, ShardBits: 6, Blocks: 64, Configure: peertest.WithoutMirrors}
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
 		newcomer := n.Join()
 		time.Sleep(3 * time.Minute)

@@ -20,7 +20,7 @@ import (
 // 8 MB that add up to 100 MB.
 func tight(seed uint64) peertest.Options {
 	return peertest.Options{
-		Seed: seed, Peers: 16, ShardBits: 6, Blocks: 256, BundleSize: 27_000, Locators: 1, Whole: true,
+		Seed: seed, Peers: 16, ShardBits: 6, Blocks: 256, BundleSize: 27_000, Locators: 1,
 		Configure: func(node *peertest.Node, cfg *peer.Config) { cfg.Capacity = 4_500_000 + int64(node.Index%8)*500_000 },
 	}
 }
@@ -73,7 +73,7 @@ func TestAFullRegionSpillsIntoTheNext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		inFullHalf := func(node *peertest.Node) bool { return node.Contact.ID>>63 == 0 }
 		n := peertest.New(t, peertest.Options{
-			Seed: 45, Peers: 32, ShardBits: 7, Blocks: 1, Locators: 1, Whole: true,
+			Seed: 45, Peers: 32, ShardBits: 7, Blocks: 1, Locators: 1,
 			Configure: func(node *peertest.Node, cfg *peer.Config) {
 				if inFullHalf(node) {
 					cfg.Capacity = 4_400_000
@@ -128,7 +128,7 @@ func TestDisplacedCopiesMakeRoomForNewBlocks(t *testing.T) {
 }
 
 func TestRetiringHandsOverFirst(t *testing.T) {
-	simulate(t, peertest.Options{Seed: 43, Peers: 20, Whole: true}, func(t *testing.T, n *peertest.Network) {
+	simulate(t, peertest.Options{Seed: 43, Peers: 20}, func(t *testing.T, n *peertest.Network) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 		defer cancel()
 		leavers := n.Nearest(item.BundleKey(1))[:8] // every holder of one shard, at once

@@ -25,7 +25,7 @@ func mustOutlast(t *testing.T, prepare func(*testing.T, *peertest.Network) prete
 	var begun atomic.Pointer[pretence]
 	var liars sync.Map
 	lies := func(node *peertest.Node) bool { _, found := liars.Load(node); return found }
-	simulate(t, peertest.Options{Seed: 75, Peers: 24, ShardBits: 3, Blocks: 8, Whole: true, Configure: pretending(lies, &begun, 0)}, func(t *testing.T, n *peertest.Network) {
+	simulate(t, peertest.Options{Seed: 75, Peers: 24, ShardBits: 3, Blocks: 8, Configure: pretending(lies, &begun, 0)}, func(t *testing.T, n *peertest.Network) {
 		for _, node := range n.Nearest(item.BundleKey(1))[:item.Copies] {
 			node.Dishonest = true
 			liars.Store(node, true)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/way"
 )
 
 // A host without room protects no shard, so the next one beyond the region keeps its spare copy. Otherwise a fifth of full
@@ -35,12 +36,12 @@ func (p *Planner) makeUp(s *shard, full func(*candidate) bool) (self bool) {
 	if s.near.within {
 		keepers.add(p.host)
 	}
-	for _, c := range s.near.region[:min(len(s.near.region), 2*p.Region.Hosts)] {
+	for _, c := range s.near.region[:min(len(s.near.region), 2*way.RegionSize)] {
 		count(c)
 	}
 	for i, c := range s.near.beyond {
 		switch {
-		case keepers.len >= p.Region.Hosts:
+		case keepers.len >= way.RegionSize:
 			return self
 		case c == p.Self:
 			self = true

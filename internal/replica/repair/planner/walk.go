@@ -214,7 +214,7 @@ func (p *Planner) judgePlace(s *shard, t *candidate, w *walker) bool {
 		p.wakeAt(until)
 		return true
 	}
-	w.laggards++
+	w.laggards += int(bit(t.ignoredSince == 0)) // an honest peer claims the shard at once, however long it then waits for it
 	w.declined += int(bit(!t.owns()))
 	return false
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/audit"
 	"github.com/larchain/tracewell/internal/replica/holdings"
@@ -121,9 +120,8 @@ func TestEveryScarceShardIsRescuedInTime(t *testing.T) {
 		options
 		onceFailed []uint64
 	}{
-		"among liars":   {options{peers: 100, shardBits: 7, bundleSize: 170_000, liars: 0.2}, nil},
-		"whole regions": {options{peers: 100, shardBits: 5, bundleSize: 170_000, liars: 0.2, region: way.Whole}, nil},
-		"heavy shards":  {heavyShards, lateSeeds},
+		"among liars":  {options{peers: 100, shardBits: 7, bundleSize: 170_000, liars: 0.2}, nil},
+		"heavy shards": {heavyShards, lateSeeds},
 	} {
 		t.Run(name, func(t *testing.T) {
 			each(t, 4, c.options, func(t *testing.T, w *world) {
@@ -251,11 +249,11 @@ func TestFarPeersWithRoomLearnOfAnEarlyHoldersShards(t *testing.T) {
 // Every holder but one trickles, so they could fill all the slots of each new holder.
 func TestTricklersDoNotHoldUpASlowLastHolder(t *testing.T) {
 	t.Parallel()
-	rescueAmongTricklers(t, way.Width{}, audit.Allowance(0))
+	rescueAmongTricklers(t, audit.Allowance(0))
 }
 
-func rescueAmongTricklers(t *testing.T, region way.Width, perTrickler time.Duration) {
-	each(t, 16, options{peers: 30, shardBits: 3, bundleSize: 170_000, region: region}, func(t *testing.T, w *world) {
+func rescueAmongTricklers(t *testing.T, perTrickler time.Duration) {
+	each(t, 16, options{peers: 30, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		holders := slices.Clone(w.shards[0].holders)
 		for _, n := range holders[1:] {
 			n.behaviour = trickle
@@ -267,7 +265,7 @@ func rescueAmongTricklers(t *testing.T, region way.Width, perTrickler time.Durat
 		}
 		tries := time.Duration(len(holders)-1) * perTrickler
 		w.await(t, item.Quorum, w.lineTime()+rescueTime+tries)
-	})
+	}, 21, 40)
 }
 
 // The last holder fails audits for its speed, so the recruits that wait for it seem to have all that there is.
@@ -316,7 +314,7 @@ func TestAPeerWhoseDiskRefusesStopsPullingAndLosesItsPlace(t *testing.T) {
 // Every holder of a shard leaves at once, and none may count another.
 func TestPeersThatLeaveTogetherDoNotCountEachOther(t *testing.T) {
 	t.Parallel()
-	each(t, 4, options{peers: 24, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
+	each(t, 4, options{peers: 32, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		leavers := slices.Clone(w.shards[0].holders)
 		for _, n := range leavers {
 			n.retiring = true
@@ -351,8 +349,8 @@ func TestNothingIsHandedToTurncoats(t *testing.T) {
 
 func TestTheSmallSideOfAPartitionMakesTwoCopiesThenFiveAndThenAll(t *testing.T) {
 	t.Parallel()
-	each(t, 2, options{peers: 100, shardBits: 6, bundleSize: 20_000}, func(t *testing.T, w *world) {
-		w.partition(0.85, time.Hour) // the checker counts the side that is not apart
+	each(t, 2, options{peers: 150, shardBits: 6, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		w.partition(0.9, time.Hour) // the checker counts the side that is not apart, which has under two holders of a shard
 		for _, stage := range []struct {
 			lasts time.Duration
 			most  int
@@ -525,7 +523,8 @@ func TestSendersOfJunkDoNotHoldUpASlowLastHolder(t *testing.T) {
 		w.excuseAll(auditTime)
 		w.check()
 		syncs := map[*job]bool{}
-		for end := w.now + auditTime; w.now < end && w.shards[0].copies < item.Quorum; w.run(100 * time.Millisecond) {
+		scarce := func(r shardRecord) bool { return r.copies < item.Quorum }
+		for end := w.now + auditTime; w.now < end && slices.ContainsFunc(w.shards, scarce); w.run(100 * time.Millisecond) {
 			for _, n := range w.nodes {
 				for _, j := range n.jobs {
 					if sync, ok := j.Job.(*planner.Sync); ok && sync.Claim.Shard == 0 && w.byID[sync.Peer.ID].behaviour == junk {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
-	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/placement"
 	"github.com/larchain/tracewell/internal/replica/repair/custody"
@@ -105,7 +104,7 @@ func TestANewcomerAnywhereInTheRegionGetsTheShard(t *testing.T) {
 		steps float64
 	}{"at its edge": {0, 15.5}, "nearer than a hundred of one owner's": {100, 0.01}} {
 		t.Run(name, func(t *testing.T) {
-			each(t, 2, options{peers: 200, shardBits: 3, bundleSize: 20_000, region: way.Whole}, func(t *testing.T, w *world) {
+			each(t, 2, options{peers: 200, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
 				const shard = 5
 				for i := range item.Copies {
 					w.joinAt(shard, 0.5*float64(1+i))

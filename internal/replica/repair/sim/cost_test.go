@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/larchain/tracewell/internal/overlay/way"
 )
 
 // mustCostAtMost lets some time pass, and fails if any item is copied, or a peer makes more polls or audits than so many for every 20 of its partners.
@@ -23,7 +21,7 @@ func (w *world) mustCostAtMost(t *testing.T, span time.Duration, polls, audits i
 	t.Logf("%d bytes were copied, with %d polls and %d audits for each peer, which has %d partners", w.pulled, w.polls/w.peers, w.audits/w.peers, partners/w.peers)
 }
 
-var hundredPeers = options{peers: 100, shardBits: 7, bundleSize: 20_000, region: way.Whole}
+var hundredPeers = options{peers: 100, shardBits: 7, bundleSize: 20_000}
 
 func TestAPartitionOfHalfAMinuteCostsLittle(t *testing.T) {
 	t.Parallel()

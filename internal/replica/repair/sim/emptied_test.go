@@ -42,7 +42,7 @@ func TestALastCopyIsAlwaysRescuedInTimeWhenAllOtherOwnersTurnDeniers(t *testing.
 	each(t, 20, calmBackfill, func(t *testing.T, w *world) {
 		w.emptyAllBut(1, deny)
 		w.mustRescue(t, firstItems, rescueTime)
-	}, 54)
+	}, 38, 54)
 }
 
 // This seed leaves three honest hosts, too few for a quorum.

@@ -14,7 +14,6 @@ import (
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
-	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/replica/repair/custody"
@@ -153,9 +152,7 @@ var mirrored = options{peers: 200, shardBits: 8, bundleSize: 20_000, spread: tru
 
 func TestMirrorsAreWhereClientsExpectThemAndStayCurrent(t *testing.T) {
 	t.Parallel()
-	o := mirrored
-	o.region = way.Whole
-	each(t, 1, o, func(t *testing.T, w *world) {
+	each(t, 1, mirrored, func(t *testing.T, w *world) {
 		w.requireMirrors(t)
 		kept, expected, watched := 0, 0, 0
 		for shard := range w.shards {
@@ -531,7 +528,7 @@ func TestUpkeep(t *testing.T) {
 		for _, spread := range []bool{false, true} {
 			t.Run(fmt.Sprintf("shape %v, mirrors %v", shape, spread), func(t *testing.T) {
 				t.Parallel()
-				w := newWorld(options{seed: *firstFlag, peers: 160, shardBits: 7, bundleSize: 20_000, spread: spread, region: way.Whole})
+				w := newWorld(options{seed: *firstFlag, peers: 160, shardBits: 7, bundleSize: 20_000, spread: spread})
 				for _, n := range slices.Clone(w.nodes) {
 					w.doom(n, shape, true)
 				}

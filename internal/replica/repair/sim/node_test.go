@@ -8,7 +8,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
-	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
@@ -158,7 +157,7 @@ func (n *node) String() string { return n.Addr.String()[len(n.host.String()):] }
 func (n *node) start() {
 	w := n.w
 	n.life = &life{pings: map[transport.ID]*ping{}, shown: map[showing]damage{}, planAt: -1}
-	n.planner = planner.New(planner.Config{Self: n.Contact, Sharding: w.sharding(), Overlay: n, Hints: n.hints(), Seed: w.random.Uint64(), Hosts: n.hosts, Region: cmp.Or(w.region, peertest.Options{}.Width())})
+	n.planner = planner.New(planner.Config{Self: n.Contact, Sharding: w.sharding(), Overlay: n, Hints: n.hints(), Seed: w.random.Uint64(), Hosts: n.hosts})
 	for shard := range item.Shard(w.shardBits.Count()) {
 		if n.has(shard) != 0 {
 			n.shards = append(n.shards, shard)

@@ -8,9 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/proof/item"
-	"github.com/larchain/tracewell/internal/replica/audit"
 )
 
 func TestHeavyShardsNeedLineTimeOnlyForLastCopies(t *testing.T) {
@@ -27,22 +25,7 @@ func TestHeavyShardsNeedLineTimeOnlyForLastCopies(t *testing.T) {
 	}, append(slices.Collect(maps.Keys(lateShards)), lateSeeds...)...)
 }
 
-func TestTricklersAddNoTimeToARescue(t *testing.T) { rescueAmongTricklers(t, way.Width{}, 0) }
-
-// Recruits that the last holder has refused as busy do not ask it again for minutes.
-func TestAWholeRegionOfTricklersDoesNotHoldUpASlowLastHolder(t *testing.T) {
-	rescueAmongTricklers(t, way.Whole, audit.Allowance(0))
-}
-
-// Nineteen of 24 hosts turn deniers, and get the items again before the last honest ones do.
-func TestALastCopyIsRescuedInTimeWhenAWholeRegionTurnsDeniers(t *testing.T) {
-	o := calmBackfill
-	o.region = way.Whole
-	each(t, 0, o, func(t *testing.T, w *world) {
-		w.emptyAllBut(1, deny)
-		w.mustRescue(t, firstItems, rescueTime)
-	}, 38)
-}
+func TestTricklersAddNoTimeToARescue(t *testing.T) { rescueAmongTricklers(t, 0) }
 
 func TestASlowLastHolderThatDoesNotKnowItsSpeedNeedsOnlyItsLinesTime(t *testing.T) {
 	rescueFromASlowHolder(t, false)

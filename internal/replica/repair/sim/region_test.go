@@ -40,7 +40,7 @@ func (n *node) unfilled(shards []item.Shard) (count int) {
 	return count
 }
 
-var regions = options{peers: 40, shardBits: 6, bundleSize: 170_000, spread: true, region: way.Whole}
+var regions = options{peers: 40, shardBits: 6, bundleSize: 170_000, spread: true}
 
 func TestANewcomerFillsItsPlacesFirstAndIsListedOnlyForWhatItHas(t *testing.T) {
 	longtest.Skip(t)
@@ -100,7 +100,7 @@ func TestAFirstMirrorGoesBeforeSpareCopies(t *testing.T) {
 // The peer has a spare copy of one shard, and less free room than the other needs.
 func TestASpareCopyGivesItsRoomToAPlace(t *testing.T) {
 	t.Parallel()
-	each(t, 2, options{peers: 60, shardBits: 1, bundleSize: 170_000, region: way.Whole}, func(t *testing.T, w *world) {
+	each(t, 2, options{peers: 60, shardBits: 1, bundleSize: 170_000}, func(t *testing.T, w *world) {
 		n := w.around(0, way.RegionSize)[way.RegionSize-1]
 		n.capacity = w.bytes(firstItems) * 9 / 5
 		for _, other := range w.nodes {
@@ -125,7 +125,7 @@ func TestASpareCopyGivesItsRoomToAPlace(t *testing.T) {
 func TestHostsBeyondARegionMakeUpForItsFullOnes(t *testing.T) {
 	longtest.Skip(t)
 	t.Parallel()
-	each(t, 2, options{peers: 60, shardBits: 5, bundleSize: 20_000, spread: true, region: way.Whole}, func(t *testing.T, w *world) {
+	each(t, 2, options{peers: 60, shardBits: 5, bundleSize: 20_000, spread: true}, func(t *testing.T, w *world) {
 		for i, n := range w.nodes {
 			if i%4 == 0 {
 				n.capacity = int64(len(w.rankedFor(n, 0, item.Copies))+1) * w.bytes(firstItems) * 10 / 9

@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/larchain/tracewell/internal/overlay/way"
 )
 
 var (
@@ -25,11 +23,7 @@ var (
 
 // day returns a network that has been through some time of churn, with a fault about once an hour.
 func day(seed uint64, span time.Duration) *world {
-	return dayAt(way.Width{}, seed, span)
-}
-
-func dayAt(region way.Width, seed uint64, span time.Duration) *world {
-	w := newWorld(options{seed: seed, peers: 24, shardBits: 3, bundleSize: 170_000, liars: 0.2, tight: 0.25, loss: 0.002, spread: seed%2 == 0, region: region})
+	w := newWorld(options{seed: seed, peers: 24, shardBits: 3, bundleSize: 170_000, liars: 0.2, tight: 0.25, loss: 0.002, spread: seed%2 == 0})
 	w.churn(time.Hour)
 	w.run(span)
 	return w
@@ -59,7 +53,7 @@ func TestDays(t *testing.T) {
 	for seed := range *seedsFlag {
 		days.Go(func() error {
 			seed += *firstFlag
-			w := dayAt([...]way.Width{{}, way.Whole}[seed/2%2], seed, 24*time.Hour)
+			w := day(seed, 24*time.Hour)
 			if w.violation != nil {
 				t.Error(w.violation)
 			}

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/lab/longtest"
-	"github.com/larchain/tracewell/internal/overlay/routing"
-	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -18,13 +16,6 @@ import (
 // delete a shard the moment that its last honest holder has left. The honest hosts come and go.
 type siege struct {
 	honestHosts, liarHosts int
-	// aimedKeys, unless it is zero, is how many keys each liar chooses. They put eight near each of some shards, too thinly to be seen as a crowd.
-	// Otherwise each has one position, which it cannot choose.
-	aimedKeys int
-	// region is the planners' and the model's.
-	region way.Width
-	// untilLoss ends the run at the first.
-	untilLoss bool
 }
 
 // A besieged world is followed by the model, in which copying takes no time and every peer knows all others.
@@ -40,21 +31,13 @@ type besieged struct {
 }
 
 func (s siege) begin(seed uint64) *besieged {
-	w := emptyWorld(options{seed: seed, peers: s.honestHosts + s.liarHosts, shardBits: 4, bundleSize: 20_000, region: s.region})
+	w := emptyWorld(options{seed: seed, peers: s.honestHosts + s.liarHosts, shardBits: 4, bundleSize: 20_000})
 	b := &besieged{world: w, destroyed: map[item.Shard]bool{}, doomed: map[item.Shard]bool{}}
 	for range s.honestHosts {
 		b.honest = append(b.honest, w.join(w.draw()))
 	}
-	for i := range s.liarHosts * max(s.aimedKeys, 1) {
-		liar := w.draw()
-		if s.aimedKeys > 0 {
-			target, step := item.Shard(i/item.Copies*3%len(w.shards)), routing.Radius(s.honestHosts+s.liarHosts*s.aimedKeys, 1)
-			liar.id = transport.ID(w.shardBits.Point(target) ^ step/2*uint64(1+i%item.Copies))
-		}
-		if i >= s.liarHosts {
-			liar.host = b.liars[i%s.liarHosts].host
-		}
-		b.liars = append(b.liars, w.join(liar))
+	for range s.liarHosts {
+		b.liars = append(b.liars, w.join(w.draw()))
 	}
 	w.load()
 	for range w.shards {
@@ -71,7 +54,7 @@ func (b *besieged) copyByModel() {
 		point := b.shardBits.Point(item.Shard(shard))
 		slices.SortFunc(all, func(x, y *node) int { return cmp.Compare(uint64(x.ID)^point, uint64(y.ID)^point) })
 		for rank, n := range all {
-			if (rank < b.region.Hosts || uint64(n.ID)^point <= b.region.Radius(len(all))) && !slices.Contains(b.liars, n) {
+			if (rank < way.RegionSize || uint64(n.ID)^point <= way.Whole.Radius(len(all))) && !slices.Contains(b.liars, n) {
 				holders[n] = true
 			}
 		}
@@ -121,9 +104,7 @@ func (s siege) run(t *testing.T, turnovers int) *besieged {
 	b := s.begin(*firstFlag)
 	for range turnovers * int(*repeatFlag) * s.honestHosts {
 		b.replaceOne()
-		if b.run(3 * time.Minute); s.untilLoss && len(b.destroyed) > 0 {
-			break
-		}
+		b.run(3 * time.Minute)
 	}
 	t.Logf("of %d shards the planners lost %v, and the model %v; %d of %d looks found fewer honest copies than the model's",
 		len(b.shards), slices.Sorted(maps.Keys(b.destroyed)), slices.Sorted(maps.Keys(b.doomed)), b.shortfall, b.looks)
@@ -142,7 +123,7 @@ func (b *besieged) mustLoseNoMoreThanTheModel(t *testing.T) {
 func TestAFifthThatPassesAuditsAndThenWithholdsDestroysNothing(t *testing.T) {
 	longtest.Skip(t)
 	t.Parallel()
-	b := siege{honestHosts: 48, liarHosts: 12, region: way.Whole}.run(t, 2)
+	b := siege{honestHosts: 48, liarHosts: 12}.run(t, 2)
 	if b.mustLoseNoMoreThanTheModel(t); len(b.destroyed) > 0 {
 		t.Error("shards are lost")
 	}
@@ -158,18 +139,8 @@ func TestAFifthThatPassesAuditsAndThenWithholdsDestroysNothing(t *testing.T) {
 func TestLiarsPastTheAssumptionDestroyNoMoreThanTheModelSays(t *testing.T) {
 	longtest.Skip(t)
 	t.Parallel()
-	b := siege{honestHosts: 10, liarHosts: 50, region: way.Whole}.run(t, 4)
-	if b.mustLoseNoMoreThanTheModel(t); len(b.doomed) == 0 {
-		t.Error("set-up: the model has lost nothing")
-	}
-}
-
-// This is the control of the two above.
-func TestEightUnanchoredCopiesAreLostToAFifthOfTheHosts(t *testing.T) {
-	longtest.Skip(t)
-	t.Parallel()
-	places := way.Width{Hosts: item.Copies, Peers: 6} // the inner core
-	if b := (siege{honestHosts: 48, liarHosts: 12, aimedKeys: 4, region: places, untilLoss: true}).run(t, 6); len(b.destroyed) == 0 {
+	b := siege{honestHosts: 10, liarHosts: 50}.run(t, 4)
+	if b.mustLoseNoMoreThanTheModel(t); len(b.destroyed) == 0 {
 		t.Error("nothing is lost, so these tests cannot see a loss")
 	}
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/overlay/transport"
-	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/replica/repair/planner"
@@ -57,8 +56,6 @@ type options struct {
 	codeSize int64
 	// grained gives the network [fineSharding], so that each peer chooses a grain. It needs shardBits of 6 at most.
 	grained bool
-	// region is as wide as [peertest.Narrow] if it is zero, for the same reasons.
-	region way.Width
 }
 
 // A world is a network of planners, and the clock that they share.
