@@ -147,12 +147,12 @@ func (s *Summary) Audited() []Claim {
 // Same reports whether another summary, which may be nil, says the same of its peer's holdings.
 func (s *Summary) Same(t *Summary) bool {
 	return t != nil && s.Newer == t.Newer && s.Filling == t.Filling && s.Doubts == t.Doubts && s.Spare == t.Spare &&
-		slices.Equal(s.Suspects, t.Suspects) && slices.EqualFunc(s.Claims, t.Claims, Claim.same)
+		slices.Equal(s.Suspects, t.Suspects) && slices.EqualFunc(s.Claims, t.Claims, func(c, d Claim) bool { return c.Same(&d) })
 }
 
-// same leaves out what the positions are, which the digests stand for.
-func (c Claim) same(d Claim) bool {
-	return c.Shard == d.Shard && c.flags(false) == d.flags(false) && c.Contents == d.Contents
+// Same reports whether two claims say the same. It leaves out what the positions are, which the digests stand for.
+func (c *Claim) Same(d *Claim) bool {
+	return c.Shard == d.Shard && c.Surplus == d.Surplus && c.Mirror == d.Mirror && c.Contents == d.Contents && (c.Positions.runs() > 0) == (d.Positions.runs() > 0)
 }
 
 func (c Claim) flags(filling bool) byte {

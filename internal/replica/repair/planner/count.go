@@ -110,7 +110,7 @@ func (c *coverage) hosts(of *target) int {
 // credits reports whether the items that a partner claims, and this peer lacks, are taken to exist. They are until they have
 // been asked for and have not come. A peer that is not about to ask goes by its own copy, which nobody can inflate.
 func (p *Planner) credits(s *shard, t *candidate) bool {
-	asks := (p.pulls(s) && p.now >= p.settledAt || s.invitedUntil > p.now) && !t.summary.Doubts
+	asks := (p.pulls(s) && !p.before(p.settledAt) || p.before(s.invitedUntil)) && !t.summary.Doubts
 	return asks && t.promising() && !p.hasAbsorbed(t)
 }
 
@@ -160,7 +160,7 @@ func (p *Planner) measure(s *shard) (m measures) {
 		if t.claim != nil {
 			unproved = max(unproved, t.has.Bytes())
 		}
-		if t.isSound() && !t.has.Same(s.held.Settled) && p.credits(s, t) {
+		if t.isSound() && !t.same && p.credits(s, t) {
 			m.known.addPositions(t.claim.Positions)
 			m.known.addCounts(t.has, t.claim.Positions)
 		}
@@ -178,7 +178,7 @@ func (p *Planner) measure(s *shard) (m measures) {
 	m.claimed.addCounts(s.held.Settled, s.held.Positions)
 	m.largest.addCounts(s.held.Settled, holdings.Positions{})
 	for _, t := range s.candidates {
-		if t.claim != nil && !t.has.Same(s.held.Settled) && !t.discredited() {
+		if t.claim != nil && !t.same && !t.discredited() {
 			m.claimed.addCounts(t.has, t.claim.Positions)
 			m.largest.addCounts(t.has, holdings.Positions{})
 		}
@@ -203,13 +203,14 @@ func (m *measures) grade(has *holdings.Contents, at *holdings.Positions) grade {
 func (p *Planner) weigh(s *shard) {
 	s.awaited, s.lostAt = 0, 0
 	for _, t := range s.candidates {
+		p.noteClaim(s, t)
 		p.noteSynced(s, t)
 		if p.isAway(t) && t.placed {
 			p.await(s, t)
 		}
 	}
 	p.weighLosses(s)
-	m := p.measure(s)
+	m, patience := p.measure(s), p.sparePatience(0)
 	var copies, likely, reported coverage
 	var kept hostSet
 	at, holds := s.held.Positions, s.held.All.Count() > 0
@@ -229,7 +230,7 @@ func (p *Planner) weigh(s *shard) {
 			continue
 		}
 		theirs := ours // as it is for nearly all
-		if !t.has.Same(s.held.Settled) {
+		if !t.same {
 			theirs = m.grade(&t.has, &t.claim.Positions)
 		}
 		// A claim from before the horizon moved stands until it has been asked for again.
@@ -237,7 +238,7 @@ func (p *Planner) weigh(s *shard) {
 			theirs.known, theirs.claimed = entire, entire
 		}
 		t.complete, t.whole = theirs.known == entire && (s.mostHere || theirs.most), theirs.place || t.whole && !t.current
-		if p.keepsPace(t, &m.place) {
+		if p.keepsPace(t, &m.place, patience) {
 			if t.whole = true; p.local.Filling { // each holder is then ahead of the others in something
 				theirs.known, theirs.claimed = entire, entire
 			}

@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
@@ -107,15 +108,15 @@ func (p *Planner) weighLosses(s *shard) {
 	if s.recountHolders() || p.isLeaving(s) && !p.before(s.lossAt.Add(lease)) {
 		s.noteLoss(p.now)
 	}
+	s.queued = false
 	for _, t := range s.candidates {
 		if since := s.owedSince(t); t.sizedFor < since && t.summary != nil && t.summaryAt >= since {
 			t.debt = debt{blocks: t.summary.LogSize, sizedFor: since}
 		}
 		t.dueBelow = min(t.blocks, p.local.Below)
+		t.owing = p.owesSync(s, t)
+		s.queued = s.queued || t.letdowns == 0 && (t.refusals > 0 || t.slow) && t.owing
 	}
-	s.queued = slices.ContainsFunc(s.candidates, func(t *candidate) bool {
-		return t.letdowns == 0 && (t.refusals > 0 || t.slow) && p.owesSync(s, t)
-	})
 }
 
 // isLeaving reports whether this peer's copy of a shard is of no use to clients, or must soon give up its room.
@@ -125,12 +126,9 @@ func (p *Planner) isLeaving(s *shard) bool {
 
 // noteSynced records that a partner has nothing which this peer lacks, or that both have the same.
 func (p *Planner) noteSynced(s *shard, t *candidate) {
-	at := p.now
-	if t.stale || t.poll != nil || isAlarming(t.polledStatus, t.status) {
-		at = t.summaryAt
-	}
-	switch {
-	case t.claim != nil && t.has.Same(s.held.Settled):
+	t.same = t.claim != nil && t.has.Same(s.held.Settled)
+	switch at := p.knownAt(t.partner); {
+	case t.same:
 		t.syncedAt, t.syncedBelow, t.warnedAt = max(t.syncedAt, at), t.below, max(t.warnedAt, at)
 		t.differsSince = 0
 	case p.believed(t.partner) && (t.claim == nil || p.hasAbsorbed(t)):
@@ -138,6 +136,14 @@ func (p *Planner) noteSynced(s *shard, t *candidate) {
 	default:
 		t.differsSince = cmp.Or(t.differsSince, p.now)
 	}
+}
+
+// knownAt returns the last time at which a partner is known to have had no more than it claims.
+func (p *Planner) knownAt(q *partner) Time {
+	if q.stale || q.poll != nil || isAlarming(q.polledStatus, q.status) {
+		return q.summaryAt
+	}
+	return p.now
 }
 
 // A debt is how far a partner's items are owed. A sync brings only those under the horizon, so
@@ -180,7 +186,7 @@ func (s *shard) urgent() bool { return s.atRisk && s.scarce() }
 
 // isRescue reports whether a sync from a partner is called for by a loss, so that it waits for no spare time.
 func (p *Planner) isRescue(s *shard, t *candidate) bool {
-	return s.state != custody.Mirror && (s.atRisk && s.rank() < item.Quorum || s.queued || p.owesSync(s, t))
+	return s.state != custody.Mirror && (s.atRisk && s.rank() < item.Quorum || s.queued || t.owing)
 }
 
 // standsStill reports whether this peer and every other holder give their positions, which none does while a bridge fills it.
@@ -197,23 +203,21 @@ func (p *Planner) noteRescued(s *shard) {
 	if !s.atRisk && s.scarce() && s.whole && s.standsStill() && !p.before(s.pulledAt.Add(noticeTime+step)) {
 		s.endanger() // the claims show what is scarce, so no sync is owed to find out
 	}
-	owes := s.state.Owns() && slices.ContainsFunc(s.candidates, func(t *candidate) bool { return p.owesSync(s, t) && t.letdowns == 0 })
-	if s.atRisk = s.atRisk && (s.copies < item.Quorum || s.scarce() || owes); s.atRisk || p.isLeaving(s) || !s.state.Owns() && p.before(s.invitedUntil) {
-		for _, t := range s.candidates {
-			t.needed = p.round
-		}
-	}
+	owes := s.state.Owns() && slices.ContainsFunc(s.candidates, func(t *candidate) bool { return t.owing && t.letdowns == 0 })
+	s.atRisk = s.atRisk && (s.copies < item.Quorum || s.scarce() || owes)
+	s.needy = s.atRisk || p.isLeaving(s) || !s.state.Owns() && p.before(s.invitedUntil)
 }
 
 // A pace is how a partner keeps up with a shard that grows. Its summary is always a little
 // behind, so it is judged by whether it has by now what it should have had when it last kept up.
 type pace struct {
-	due   target
-	dueBy Time
+	due target
+	// It last kept up at keptUpAt.
+	dueBy, keptUpAt Time
 }
 
 // keepsPace reports whether an owner lacks only what is too new to be a gap.
-func (p *Planner) keepsPace(t *candidate, place *target) bool {
+func (p *Planner) keepsPace(t *candidate, place *target, patience time.Duration) bool {
 	switch {
 	case !t.owns() || t.has.Count() == 0:
 		t.pace = pace{}
@@ -221,7 +225,7 @@ func (p *Planner) keepsPace(t *candidate, place *target) bool {
 		t.due = *place
 	}
 	if t.owns() && t.has.Count() > 0 && (t.whole || t.due.shareOf(&t.has, &t.claim.Positions, isAll) == entire) {
-		t.pace = pace{*place, p.now.Add(p.sparePatience(0))}
+		t.pace = pace{*place, p.now.Add(patience), p.now}
 	}
 	return p.before(t.dueBy)
 }

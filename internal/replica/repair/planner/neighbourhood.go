@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/larchain/tracewell/internal/overlay/routing"
@@ -10,14 +12,48 @@ import (
 	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
-const (
-	// firstLook is how many peers a shard's neighbourhood has at first: six shells' worth.
-	firstLook = 6 * item.Copies
-)
+// firstLook is how many peers a shard's neighbourhood has at first: six shells' worth.
+const firstLook = 6 * item.Copies
+
+// A layout is how the table stands. That of a large network changes every second, mostly where no shard of this peer's looks.
+type layout struct {
+	version uint64
+	// vicinity has the peers nearest to this one, and all within its edge. It last changed in the version movedIn.
+	vicinity              []transport.Contact
+	vicinityEdge, movedIn uint64
+	// peers is the network's size, and remembered that by the [placement.Size], which gives the radius.
+	peers, remembered int
+	size              placement.Size
+	radius            uint64
+}
+
+func (p *Planner) observeTable() {
+	// Tables differ by more than this between peers.
+	follow := func(estimate *int, now int) {
+		if max(now-*estimate, *estimate-now) > *estimate/128 {
+			*estimate = now
+		}
+	}
+	if version := p.Overlay.Version(); version != p.version || p.round == 1 {
+		const count = 6 * firstLook
+		vicinity := p.Overlay.Nearest(uint64(p.Self.ID), count)
+		if p.version, p.vicinityEdge = version, math.MaxUint64; len(vicinity) == count {
+			p.vicinityEdge = uint64(p.Self.ID ^ vicinity[count-1].ID)
+		}
+		if follow(&p.peers, p.Overlay.Size()); !slices.Equal(vicinity, p.vicinity) {
+			p.vicinity, p.movedIn = vicinity, version
+		}
+	}
+	follow(&p.remembered, p.size.Observe(p.peers, p.now.Sub(0)))
+	p.radius = routing.Radius(p.remembered, item.Copies)
+}
 
 // A neighbourhood is the peers around a shard's point, while the table stands still.
 type neighbourhood struct {
 	version, radius uint64
+	peers           int
+	// reach is how far from this peer those may lie.
+	reach uint64
 	// look is how many peers were asked for, and complete says that there are no more.
 	look     int
 	complete bool
@@ -39,11 +75,10 @@ type neighbourhood struct {
 	beyond []transport.Contact
 }
 
-// updateNeighbourhood brings a shard's neighbourhood up to date.
-func (p *Planner) updateNeighbourhood(s *shard) {
-	if s.near.look == 0 || s.near.version != p.version || s.near.radius != p.radius {
-		p.look(s, firstLook)
-	}
+// hasMoved reports whether a shard's neighbourhood may be out of date.
+func (p *Planner) hasMoved(s *shard) bool {
+	n := &s.near
+	return n.look == 0 || n.peers != p.peers || n.radius != p.radius || n.version < p.movedIn || n.version != p.version && n.reach > p.vicinityEdge
 }
 
 // look fills a shard's neighbourhood from so many of the nearest peers.
@@ -55,6 +90,9 @@ func (p *Planner) look(s *shard, count int) {
 	near := p.Overlay.Nearest(s.point, count)
 	n := &s.near
 	n.version, n.radius, n.look, n.complete = p.version, p.radius, count, len(near) < count
+	if n.peers, n.reach = p.peers, math.MaxUint64; !n.complete {
+		n.reach >>= bits.LeadingZeros64(distance(near[count-1]) | distance(p.Self))
+	}
 	if i := slices.IndexFunc(near, func(c transport.Contact) bool { return distance(c) > distance(p.Self) }); i >= 0 {
 		near = slices.Insert(near, i, p.Self)
 	} else if n.complete {
@@ -88,7 +126,7 @@ func (p *Planner) look(s *shard, count int) {
 
 // findRegion sorts the nearest peers, which are at some distances, into a neighbourhood's region and the hosts beyond.
 func (p *Planner) findRegion(n *neighbourhood, near []transport.Contact, distances []uint64) {
-	radius := way.Whole.Radius(p.size.Observe(p.peers, p.now.Sub(0)))
+	radius := way.Whole.Radius(p.remembered)
 	region, wider := way.NewRegion(way.RegionSize, radius), way.NewRegion(2*way.RegionSize, radius)
 	n.edge, n.within, n.region, n.beyond = max(n.inner, radius), false, n.region[:0], n.beyond[:0]
 	for i, c := range near {

@@ -91,6 +91,7 @@ func (p *Planner) Nudged(now Time, from transport.Contact, n holdings.Nudge) {
 			}
 		}
 		s := p.shard(id)
+		s.disturb()
 		t := s.candidate(q)
 		if t.nudgedUsAt = now; !n.Spare {
 			if t.warnedUsAt = now; !s.state.Owns() { // an owner sees losses for itself, and two must not warn each other for ever
@@ -107,7 +108,9 @@ func (p *Planner) Consider(now Time, grain item.Grain, shards []item.Shard) {
 		return
 	}
 	for _, id := range shards {
-		p.shard(id).consideredUntil = now.Add(lease)
+		s := p.shard(id)
+		s.consideredUntil = now.Add(lease)
+		s.disturb()
 	}
 }
 
@@ -117,37 +120,41 @@ func (p *Planner) isFar(id item.Shard) bool {
 
 // planNudges tells partners of the shards that they should look at.
 func (p *Planner) planNudges() {
-	for _, s := range p.shards {
-		if p.before(p.settledFor(s)) {
-			p.wakeAt(p.settledFor(s))
-			continue
-		}
-		for _, t := range s.candidates {
-			if t.asked != p.round || !p.believed(t.partner) || !p.needsNudge(s, t) {
-				t.nudges, t.nextNudge, t.declined = 0, 0, nil
-				continue
-			}
-			if p.stillDeclines(s, t) || t.declined != nil && !t.placed && s.awaited > 0 && !s.homeless { // it would take a nudge as a call to replace an absent owner
-				continue
-			}
-			if t.nextNudge == 0 {
-				t.nextNudge = p.now
-			}
-			due := t.nextNudge
-			if spare := !p.mustWarn(s, t); t.nudge[bit(spare)] == nil && spare && t.owns() {
-				due = max(due, t.nudgedAt.Add(max(step, p.fillingPause())))
-			} else if t.nudge == [2]*Nudge{} {
-				due = max(due, t.nudgedAt.Add(step))
-			}
-			if t.liveness == live && p.before(due) {
-				p.wakeAt(due)
-			} else if t.liveness == live {
-				p.nudge(s, t)
-			}
-		}
+	for _, s := range p.awake {
+		p.assess(s, (*Planner).nudgeCandidates)
 	}
 	for _, q := range p.partners {
 		q.nudge = [2]*Nudge{}
+	}
+}
+
+func (p *Planner) nudgeCandidates(s *shard) {
+	if settled := p.settledFor(s); p.before(settled) {
+		p.wakeAt(settled)
+		return
+	}
+	for _, t := range s.candidates {
+		if t.asked != p.round || !p.believed(t.partner) || !p.needsNudge(s, t) {
+			t.nudges, t.nextNudge, t.declined = 0, 0, nil
+			continue
+		}
+		if p.stillDeclines(s, t) || t.declined != nil && !t.placed && s.awaited > 0 && !s.homeless { // it would take a nudge as a call to replace an absent owner
+			continue
+		}
+		if t.nextNudge == 0 {
+			t.nextNudge = p.now
+		}
+		due := t.nextNudge
+		if spare := !p.mustWarn(s, t); t.nudge[bit(spare)] == nil && spare && t.owns() {
+			due = max(due, t.nudgedAt.Add(max(step, p.fillingPause())))
+		} else if t.nudge == [2]*Nudge{} {
+			due = max(due, t.nudgedAt.Add(step))
+		}
+		if t.liveness == live && p.before(due) {
+			p.wakeAt(due)
+		} else if t.liveness == live {
+			p.nudge(s, t)
+		}
 	}
 }
 
@@ -172,7 +179,7 @@ func (p *Planner) needsNudge(s *shard, t *candidate) bool {
 		return false
 	case !t.owns():
 		return s.fits(t) || s.homeless && p.isRoomLeft(s) // a full peer may be able to hand another shard over
-	case t.has.Same(s.held.Settled):
+	case t.same:
 		return false
 	case !t.current:
 		return t.nudges > 0
@@ -223,6 +230,7 @@ func (p *Planner) nudge(s *shard, t *candidate) {
 func (j *Nudge) finish(p *Planner, r Result) bool {
 	for i, t := range j.candidates {
 		if s, _ := p.find(j.Shards[i]); s != nil && r.Outcome == Done {
+			s.disturb()
 			if t.told = s.held.Settled.Total(); !j.Spare {
 				t.warnedAt = p.now
 			}

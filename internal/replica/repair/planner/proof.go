@@ -159,6 +159,7 @@ func (p *Planner) stopProof(s *shard) {
 
 func (j *Proof) finish(p *Planner, r Result) bool {
 	s := j.shard
+	s.disturb()
 	if p.proofs--; s.proof != j { // the shard was taken again meanwhile
 		return true
 	}

@@ -88,6 +88,7 @@ func (p *Planner) release(shards []*shard) {
 func (j *Release) finish(p *Planner, r Result) bool {
 	p.proofs--
 	for _, s := range j.shards {
+		s.disturb()
 		for _, t := range s.candidates {
 			i := slices.IndexFunc(r.Verdicts, func(v Verdict) bool { return v.ID == t.ID })
 			if i < 0 || r.Verdicts[i].Outcome == Done {

@@ -228,6 +228,7 @@ func TestWhoIsPolled(t *testing.T) {
 		"it has nudged this peer":     {func(c scene) { c.t.stale = true }, true},
 	}.check(t, func(c scene) bool {
 		c.markLagging(c.s)
+		c.attend(c.s)
 		_, wanted := c.pollGap(c.t.partner)
 		return wanted
 	})

@@ -191,6 +191,7 @@ func (p *Planner) want(s *shard) int {
 	const lastResort = 2
 	r, want := &p.partition, item.Copies-s.awaited
 	if want < item.Quorum && s.copies < item.Quorum {
+		s.disturb()
 		if r.needed = true; r.drawnAt == 0 {
 			p.drawSample(s)
 		}

@@ -60,7 +60,10 @@ func (s *spareTime) timeFor(bytes float64) time.Duration {
 // fillingPause returns how far the share lets a peer fall behind the news of a backfill: two minutes at the least share,
 // next to none at the full one, and none if no bridge is filling it. Partners are taken to be as busy as this peer.
 func (p *Planner) fillingPause() time.Duration {
-	return p.spare.timeFor(float64(4 * holdings.PullSize * bit(p.local.Filling)))
+	if !p.local.Filling {
+		return 0
+	}
+	return p.spare.timeFor(4 * holdings.PullSize)
 }
 
 // gapAt returns when a difference from a partner is no longer left to a bridge that is filling this peer.

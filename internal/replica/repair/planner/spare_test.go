@@ -94,6 +94,7 @@ func TestWhoIsAuditedOutOfTurn(t *testing.T) {
 		"unless a rescue waits on it": {func(c scene) { c.spare.spend(1); c.local.Filling = true; c.lose(3, 0) }, 1},
 	}.from(func(c scene) { c.t.items, c.t.record = 1, audit.Record{} }).check(t, func(c scene) int {
 		wake := c.ready.Wake
+		c.attend(c.s)
 		c.planAudits()
 		c.ready.Wake = wake
 		return c.audits

@@ -1,15 +1,25 @@
 package planner
 
-// A condition that depends on the time asks [Planner.before], which changes nothing. A plan must be made when its answer
+import "cmp"
+
+// A condition that depends on the time asks [Planner.before], which books no plan, and only ends a rest. A plan must be made when its answer
 // changes. A step that waits for a time says so with [Planner.wakeAt], and [Planner.bookDeadlines] lists all the rest.
 
-func (p *Planner) before(t Time) bool { return p.now < t }
+func (p *Planner) before(t Time) bool {
+	if s := p.assessing; s != nil && p.now < t {
+		s.validUntil = min(s.validUntil, t)
+	}
+	return p.now < t
+}
 
 // wakeAt asks for a plan at the first of some times that is still to come.
 func (p *Planner) wakeAt(times ...Time) {
 	for _, t := range times {
-		if t > p.now {
-			p.ready.Wake = min(p.ready.Wake, t)
+		if !p.before(t) {
+			continue
+		}
+		if p.ready.Wake = min(p.ready.Wake, t); p.assessing != nil {
+			p.assessing.wake = min(cmp.Or(p.assessing.wake, t), t)
 		}
 	}
 }
@@ -32,8 +42,8 @@ func (p *Planner) bookDeadlines() {
 			p.wakeAt(q.auditedAt.Add(usualPatience))
 		}
 	}
-	for _, s := range p.shards {
-		p.bookShard(s)
+	for _, s := range p.awake {
+		p.assess(s, (*Planner).bookShard)
 	}
 }
 
@@ -55,7 +65,7 @@ func (p *Planner) bookShard(s *shard) {
 		if t.testimony != nil {
 			p.wakeAt(t.barredUntil)
 		}
-		if t.claim != nil && p.pulls(s) && !t.has.Same(s.held.Settled) {
+		if t.claim != nil && p.pulls(s) && !t.same {
 			p.wakeAt(t.syncedAt.Add(usualPatience), p.gapAt(t))
 		}
 		if t.liveness == silent {

@@ -40,7 +40,7 @@ func (w *walker) wants() bool { return w.hosts.len < w.want || w.want >= item.Co
 
 // walk finds the peers on which a shard belongs, which are eight hosts and all in its region, and this peer's own duty.
 func (p *Planner) walk(s *shard) {
-	w, placed, pastBound := walker{want: p.hostsFor(s)}, false, p.pastBound()
+	w, placed, pastBound := walker{want: p.hostsFor(s)}, false, p.outlook.pastBound
 	s.places = s.places[:0]
 	i := 0
 	for ; ; i++ {
@@ -83,7 +83,7 @@ func (p *Planner) walk(s *shard) {
 			t.placed, t.waitingSince = false, 0
 		}
 	}
-	if s.invitedUntil > p.now {
+	if p.before(s.invitedUntil) {
 		p.widen(s, s.inviter)
 	}
 	p.watchDisplaced(s)
@@ -282,7 +282,7 @@ func (p *Planner) lookAhead(s *shard, from, count int) {
 // take the shard: whoever nudged it has done that. It counts only those that have.
 func (p *Planner) judgeDuty(s *shard, placed, inRegion bool) {
 	distance := s.point ^ uint64(p.Self.ID)
-	committed := s.state.Owns() && !p.isSubstitute(s) || s.invitedUntil > p.now && !p.before(s.since.Add(checkTime))
+	committed := s.state.Owns() && !p.isSubstitute(s) || p.before(s.invitedUntil) && !p.before(s.since.Add(checkTime))
 	switch heir := p.succeeds(s, distance); {
 	case placed, p.before(s.joinedUntil), committed && !p.displaced(s, distance):
 		s.duty = placement.Chosen

@@ -54,12 +54,15 @@ func (p *Planner) inWindow(s *shard, q *partner) bool {
 
 // widen has a partner asked again if its claim to a shard would lie outside its window.
 func (p *Planner) widen(s *shard, q *partner) {
-	if q.summary == nil || q.poll != nil || q.stale || min(q.answered, q.kept) == everywhere {
+	if q.summary == nil || min(q.answered, q.kept) == everywhere {
 		return
 	}
 	usual := p.summaryRequest()
 	asked := max(q.limit, usual.Limit)
 	switch distance := s.id ^ usual.Near; {
+	case distance <= min(q.answered, q.kept):
+	case q.poll != nil || q.stale:
+		s.disturb()
 	case distance > q.answered && asked < holdings.MaxClaims:
 		q.limit, q.stale = min(4*asked, holdings.MaxClaims), true
 	case distance > q.kept && s.since > q.polledAt:
