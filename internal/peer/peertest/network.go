@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -40,6 +41,13 @@ type Options struct {
 
 // WithoutMirrors is an [Options.Configure] for measurements of durable copies alone.
 func WithoutMirrors(_ *Node, cfg *peer.Config) { cfg.NoMirrors = true }
+
+// WithoutSpares is an [Options.Configure] for disks that have 14 MB free, which is too little for spare copies or mirrors.
+// A shard then has just its places, 8 or a few more. Among a few dozen peers, a whole region would leave most faults nothing to repair.
+func WithoutSpares(node *Node, cfg *peer.Config) {
+	cfg.Capacity, cfg.NoMirrors = 64e6, true
+	_ = errors.Join(node.Disk.WriteAt("ballast", nil, 0), node.Disk.Truncate("ballast", 50e6)) // a disk that fails has its ballast already
+}
 
 // A Network is peers that hold one [Chain]. One goroutine drives it.
 type Network struct {

@@ -91,6 +91,21 @@ func (n *Network) AwaitCopies(copies int, limit time.Duration) time.Duration {
 	}
 }
 
+// AwaitRepair is [Network.AwaitCopies] for eight, after a fault that must have left some item with fewer.
+func (n *Network) AwaitRepair(limit time.Duration) time.Duration {
+	n.t.Helper()
+	n.MustBeShort()
+	return n.AwaitCopies(item.Copies, limit)
+}
+
+// MustBeShort fails the test unless some item has under eight copies.
+func (n *Network) MustBeShort() {
+	n.t.Helper()
+	if _, fewest := n.Fewest(); fewest >= item.Copies {
+		n.t.Fatalf("set-up: every item still has %d copies", fewest)
+	}
+}
+
 // Nearest returns the live nodes, nearest to an item first.
 func (n *Network) Nearest(key item.Key) []*Node {
 	point := n.Sharding.Point(n.Sharding.Of(key))

@@ -38,6 +38,7 @@ func firstBundles(d disk.FS) (string, []byte) {
 
 // Each harm is to the last holder of every block. It must wait, and then give up only what it cannot read.
 func TestOnlyAbandonRetiresOverDamage(t *testing.T) {
+	t.Parallel()
 	takeAway := func(d disk.FS) error {
 		name, _ := firstBundles(d)
 		return d.Remove(name)

@@ -17,6 +17,7 @@ func heavy(seed uint64) peertest.Options {
 }
 
 func TestAShortPartitionCopiesLittleAndLeavesTablesWhole(t *testing.T) {
+	t.Parallel()
 	for _, side := range []int{8, 14, 20} {
 		t.Run(fmt.Sprint(side), func(t *testing.T) {
 			simulate(t, heavy(51), func(t *testing.T, n *peertest.Network) {
@@ -65,6 +66,7 @@ func restartEveryPeer(t *testing.T, mayMove func(mirrors uint64) uint64) {
 
 // A new holder is in the middle of a pull when all its sources but one die.
 func TestALastCopyIsRescuedWhileAnEighthIsBeingReplaced(t *testing.T) {
+	t.Parallel()
 	eightMB := heavy(58)
 	eightMB.ShardBits = 2
 	for name, o := range map[string]peertest.Options{"4 MB": heavy(53), "8 MB": eightMB} {

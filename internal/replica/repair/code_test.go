@@ -18,6 +18,7 @@ import (
 
 // The others have the contract for later blocks of their own. No read meets the damage before the scrub does.
 func TestAFullLastHolderFetchesAContractThatItHasLost(t *testing.T) {
+	t.Parallel()
 	const blocks, readOnly = 64, 2 << 20
 	for _, spare := range []int64{1 << 20, 1000, -1 << 20, readOnly} {
 		t.Run(fmt.Sprint(spare, " bytes to spare"), func(t *testing.T) {

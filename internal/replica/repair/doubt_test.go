@@ -11,6 +11,7 @@ import (
 
 // The newcomer's line is thin, so that its share would take it many minutes.
 func TestAPeerWhoseCopiesDoNotCountStopsCopyingUntilTheyDo(t *testing.T) {
+	t.Parallel()
 	const peers = 10
 	for _, behaviour := range fakers {
 		t.Run(string(behaviour), func(t *testing.T) {

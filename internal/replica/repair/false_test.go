@@ -55,9 +55,10 @@ func (s snub) by(picks func(*peertest.Node) bool) func(*peertest.Node, *peer.Con
 }
 
 func TestPeersThatServeNoClientAreReplaced(t *testing.T) {
+	t.Parallel()
 	for name, s := range snubs {
 		t.Run(name, func(t *testing.T) {
-			o := peertest.Options{Seed: 71, Peers: 12, ShardBits: 2, Blocks: 8, Configure: s.by(everyFourth)}
+			o := peertest.Options{Seed: 71, Peers: 12, ShardBits: 2, Blocks: 8, Configure: tightly(s.by(everyFourth))}
 			simulate(t, o, func(t *testing.T, n *peertest.Network) {
 				for _, node := range n.Nodes {
 					node.Dishonest = everyFourth(node)
@@ -69,6 +70,7 @@ func TestPeersThatServeNoClientAreReplaced(t *testing.T) {
 }
 
 func TestNothingIsHandedToPeersThatServeNoClient(t *testing.T) {
+	t.Parallel()
 	for name, s := range snubs {
 		for sample, blocks := range map[string]int{"spot checks": 4, "whole bundles": 32} {
 			t.Run(name+", "+sample, func(t *testing.T) {
@@ -103,6 +105,7 @@ func TestAnOverloadOfEveryPeerCondemnsNone(t *testing.T) {
 
 // The others can show a shard only if the leaver answers a request of theirs, which comes from another port and key.
 func TestAPeerIsNotTheSourceOfItsOwnProof(t *testing.T) {
+	t.Parallel()
 	const sharding = item.Sharding(1)
 	for name, relayed := range map[string]func(challenge []byte) []byte{
 		"the challenge": slices.Clone[[]byte],

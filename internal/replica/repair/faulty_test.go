@@ -39,7 +39,7 @@ func addBlocks(t *testing.T, n *peertest.Network, blocks int) {
 
 // The new items are so few that a copy without them passes for whole.
 func TestOwnersWhoseDisksHaveFailedGiveUpTheirPlaces(t *testing.T) {
-	o := peertest.Options{Seed: 60, Peers: 16, ShardBits: 1, Blocks: 160, BundleSize: 1000, Locators: 1, Configure: peertest.WithoutMirrors}
+	o := peertest.Options{Seed: 60, Peers: 16, ShardBits: 1, Blocks: 160, BundleSize: 1000, Locators: 1, Configure: peertest.WithoutSpares}
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
 		key := item.BundleKey(n.Chain.Size())
 		owners := n.Nearest(key)[:item.Copies]
@@ -47,16 +47,16 @@ func TestOwnersWhoseDisksHaveFailedGiveUpTheirPlaces(t *testing.T) {
 		addBlocks(t, n, 1)
 		standIns := slices.DeleteFunc(n.Sweep()[key], func(node *peertest.Node) bool { return slices.Contains(owners, node) })
 		n.Kill(standIns...)
-		n.AwaitCopies(item.Copies, 5*time.Minute)
+		n.AwaitRepair(5 * time.Minute)
 		mustRetire(t, n, owners[3], 3*time.Minute, keysOf(n, owners[3]), item.Copies)
 	})
 }
 
 // A network has grown, so the displaced copies are mirrors. Then only three owners of a shard take writes.
 func TestMirrorsTakeNewItemsThatOwnersCannot(t *testing.T) {
-	o := peertest.Options{Seed: 61, Peers: 12, ShardBits: 2, Blocks: 320, BundleSize: 1000, Locators: 1}
+	o := peertest.Options{Seed: 61, Peers: 16, ShardBits: 2, Blocks: 320, BundleSize: 1000, Locators: 1}
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
-		for range 4 {
+		for range 8 {
 			n.Join()
 		}
 		time.Sleep(5 * time.Minute)

@@ -52,7 +52,7 @@ func newBundles(n *peertest.Network, from uint64, copies int) (keys []item.Key) 
 const oldBlocks = 400
 
 func TestTheNewestBlocksAreRescuedDuringABackfill(t *testing.T) {
-	o := peertest.Options{Seed: 92, Peers: 16, ShardBits: 2, Blocks: 8, Locators: 1, BundleSize: 400, Configure: peertest.WithoutMirrors}
+	o := peertest.Options{Seed: 92, Peers: 16, ShardBits: 2, Blocks: 8, Locators: 1, BundleSize: 400, Configure: peertest.WithoutSpares}
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
 		defer grow(t.Context(), n, oldBlocks)()
 		time.Sleep(time.Minute)
@@ -82,7 +82,7 @@ func TestShortRestartsOnAGrowingChainCopyNoOldBlock(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			o := peertest.Options{Seed: 94 + seed, Peers: 20, ShardBits: 4, Blocks: 48, Locators: 1, BundleSize: 400, Configure: peertest.WithoutMirrors}
+			o := peertest.Options{Seed: 94 + seed, Peers: 20, ShardBits: 4, Blocks: 48, Locators: 1, BundleSize: 400, Configure: peertest.WithoutSpares}
 			simulate(t, o, func(t *testing.T, n *peertest.Network) {
 				old := n.Keys()
 				defer grow(t.Context(), n, 0)()

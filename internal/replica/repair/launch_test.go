@@ -11,7 +11,7 @@ import (
 // A backfill goes newest first, so a new network is a few peers with the end of a long chain.
 func TestALaunchAtEighteenMillionBlocks(t *testing.T) {
 	const length, stored, groups = 18_000_000, 600, 128
-	o := peertest.Options{Seed: 74, Peers: 12, ShardBits: publicBits, Blocks: 1, Locators: 1, BundleSize: 400, Configure: peertest.WithoutMirrors}
+	o := peertest.Options{Seed: 74, Peers: 12, ShardBits: publicBits, Blocks: 1, Locators: 1, BundleSize: 400, Configure: peertest.WithoutSpares}
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
 		n.Chain.Grow(length - int(n.Chain.Size()))
 		if err := n.Publish(t.Context(), length-stored, length-1); err != nil {

@@ -53,28 +53,30 @@ var fakers = []workload.Behaviour{workload.Forget, workload.Deny, workload.Junk,
 
 // options makes bundles so large that dripping them is too slow.
 func (c *cast) options(seed uint64) peertest.Options {
-	return peertest.Options{Seed: seed, Peers: 20, ShardBits: 4, Blocks: 16, BundleSize: 20_000, Configure: c.configure}
+	return peertest.Options{Seed: seed, Peers: 20, ShardBits: 4, Blocks: 16, BundleSize: 20_000, Configure: tightly(c.configure)}
 }
 
 func TestFakersDoNotCount(t *testing.T) {
+	t.Parallel()
 	for _, behaviour := range fakers {
 		t.Run(string(behaviour), func(t *testing.T) {
 			c := &cast{behaviour: behaviour, picks: everyFourth, lying: true}
 			simulate(t, c.options(11), func(_ *testing.T, n *peertest.Network) {
 				n.Kill(n.Nodes[8:11]...)
-				n.AwaitCopies(item.Copies, 2*time.Minute)
+				n.AwaitRepair(2 * time.Minute)
 			})
 		})
 	}
 }
 
 func TestTurncoatsAreFoundOut(t *testing.T) {
+	t.Parallel()
 	for _, behaviour := range fakers {
 		t.Run(string(behaviour), func(t *testing.T) {
 			c := &cast{behaviour: behaviour, picks: everyFourth}
 			simulate(t, c.options(12), func(t *testing.T, n *peertest.Network) {
 				c.setLying(true)
-				t.Logf("8 honest copies after %v", n.AwaitCopies(item.Copies, 4*time.Minute))
+				t.Logf("8 honest copies after %v", n.AwaitRepair(4*time.Minute))
 			})
 		})
 	}
@@ -111,19 +113,20 @@ func TestSurroundingAKeyWithFakersLeavesEightCopies(t *testing.T) {
 			n.JoinNear(n.Sharding.Point(n.Sharding.Of(key)), 9)
 		}
 		time.Sleep(30 * time.Second)
-		n.Kill(slices.Clone(n.Sweep()[key][:4])...)
-		n.AwaitCopies(item.Copies, 3*time.Minute)
+		n.Kill(slices.Clone(n.Sweep()[key][item.Copies/2:])...)
+		n.AwaitRepair(3 * time.Minute)
 	})
 }
 
 func TestRewritingOldItemsDoesNotStopRepair(t *testing.T) {
-	simulate(t, peertest.Options{Seed: 15, Peers: 16, ShardBits: 4, Blocks: 32}, func(t *testing.T, n *peertest.Network) {
+	simulate(t, peertest.Options{Seed: 15, Peers: 16, ShardBits: 4, Blocks: 32, Configure: peertest.WithoutSpares}, func(t *testing.T, n *peertest.Network) {
 		n.Chain.Grow(3 * history.EpochSize) // which makes the first blocks old
 		ctx, stop := context.WithCancel(t.Context())
 		var writers sync.WaitGroup
 		defer writers.Wait()
 		defer stop()
 		n.Kill(n.Some(3)...)
+		n.MustBeShort()
 		for range 12 {
 			stranger := n.Bridge(1, 4)
 			writers.Go(func() { _ = stranger.Run(ctx) })
@@ -165,8 +168,9 @@ func TestASourceThatDragsOutListingsHoldsUpNoShard(t *testing.T) {
 			})
 		}
 	}
-	simulate(t, peertest.Options{Seed: 16, Peers: 16, ShardBits: bits, Blocks: 32, Configure: drag}, func(_ *testing.T, n *peertest.Network) {
+	simulate(t, peertest.Options{Seed: 16, Peers: 16, ShardBits: bits, Blocks: 32, Configure: tightly(drag)}, func(_ *testing.T, n *peertest.Network) {
 		n.Kill(n.Nodes[10:13]...)
+		n.MustBeShort()
 		lying.Store(true)
 		time.Sleep(90 * time.Second)
 		n.AwaitCopies(item.Copies, 0)

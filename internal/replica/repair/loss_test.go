@@ -76,6 +76,7 @@ func checkLocators(t *testing.T, n *peertest.Network) {
 }
 
 func TestARebuildOfLocatorsOutlastsFaults(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(*peertest.Network, *peertest.Node){
 		"a partition": func(n *peertest.Network, node *peertest.Node) {
 			n.Partition([]*peertest.Node{node})
@@ -334,6 +335,7 @@ func TestLocatorsOfBlocksThatWereAwayOutlastTheirRebuilders(t *testing.T) {
 type idler struct{ item.Verifier }
 
 func TestLocatorsAreRebuiltThoughTheNearestPeersWillNot(t *testing.T) {
+	t.Parallel()
 	for _, idlers := range []int{1, item.Copies + 1} {
 		t.Run(fmt.Sprint(idlers), func(t *testing.T) {
 			o := peertest.Options{Seed: 51, Peers: 32, ShardBits: 4, Blocks: 80, Locators: 12}

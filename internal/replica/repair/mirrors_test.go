@@ -101,9 +101,9 @@ func TestAMirrorIsRescuedWhenEveryOtherCopyIsLost(t *testing.T) {
 }
 
 func TestACopyIsNoMirrorOnceABridgeHasItsReceipt(t *testing.T) {
-	o := peertest.Options{Seed: 61, Peers: 8, ShardBits: 2, Blocks: 320, BundleSize: 1000, Locators: 1}
+	o := peertest.Options{Seed: 61, Peers: 16, ShardBits: 2, Blocks: 320, BundleSize: 1000, Locators: 1}
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
-		for range 4 {
+		for range 8 {
 			n.Join()
 		}
 		time.Sleep(5 * time.Minute)

@@ -25,6 +25,7 @@ func TestAWithheldItemCostsFewListingsEarlyOn(t *testing.T) {
 
 // About one run in 20 fails, and each takes long.
 func TestARestartOfEveryPeerMovesNoMirror(t *testing.T) {
+	t.Parallel()
 	for range 6 {
 		t.Run("", func(t *testing.T) { restartEveryPeer(t, func(uint64) uint64 { return 0 }) })
 	}

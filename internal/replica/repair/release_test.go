@@ -82,13 +82,13 @@ func keysOf(n *peertest.Network, node *peertest.Node) []item.Key {
 // The survivors lie in one quarter of the space, which must not make them a crowd.
 func TestARetirementDoesNotEndOnTheProofsOfTheDead(t *testing.T) {
 	var heldUp, stranded atomic.Pointer[item.Shard]
-	o := peertest.Options{Seed: 47, Peers: 26, Configure: refusing(func(_ *peertest.Node, req transport.Request) bool {
+	o := peertest.Options{Seed: 47, Peers: 26, Configure: tightly(refusing(func(_ *peertest.Node, req transport.Request) bool {
 		if pull, err := holdings.ParsePull(req.Body); err == nil {
 			return stranded.Load() != nil && pull.Shard == *stranded.Load()
 		}
 		q, err := holdings.ParseSummaryRequest(req.Body)
 		return err == nil && q.Limit == 1 && heldUp.Load() != nil && q.Near == *heldUp.Load()
-	})}
+	}))}
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
 		leaver := n.Nearest(item.BundleKey(1))[0]
 		keys, holders := keysOf(n, leaver), n.Sweep()
@@ -113,6 +113,7 @@ func TestARetirementDoesNotEndOnTheProofsOfTheDead(t *testing.T) {
 }
 
 func TestANetworkIsNotSmallBecauseALineIsDown(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		peers, inside int
 		restart       bool
@@ -186,6 +187,7 @@ func TestCopiesThatTheirHoldersCannotReadAreNoProof(t *testing.T) {
 }
 
 func TestAPeerThatHasMissedFarewellsRetires(t *testing.T) {
+	t.Parallel()
 	for name, restart := range map[string]bool{"the witnesses run on": false, "the witnesses restart": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -284,6 +286,7 @@ func TestAHolderThatShowsNothingDoesNotHoldUpARetirement(t *testing.T) {
 
 // Other peers find nothing wrong with that holder, so to them the shard needs no further one.
 func TestAHolderThatFailsOnlyProofsIsReplacedInALargeNetwork(t *testing.T) {
+	t.Parallel()
 	for name, refused := range map[string]func(transport.Request) transport.Response{
 		"it shows nothing": func(req transport.Request) transport.Response {
 			if wire.Type(req.Body[0]) == holdings.TypeShow {
@@ -330,6 +333,7 @@ func failReads(d *disktest.Mem, err error) {
 }
 
 func TestALastHolderDoesNotRetireWithDataThatItCannotRead(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		err     error
 		atStart bool
@@ -359,6 +363,7 @@ func TestALastHolderDoesNotRetireWithDataThatItCannotRead(t *testing.T) {
 }
 
 func TestALastHolderDoesNotRetireOverFilesThatWereAway(t *testing.T) {
+	t.Parallel()
 	for name, hasRoll := range map[string]bool{"still away": true, "and the manifest too": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

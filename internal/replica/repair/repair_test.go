@@ -30,6 +30,14 @@ func simulate(t *testing.T, o peertest.Options, test func(*testing.T, *peertest.
 	})
 }
 
+// tightly adds [peertest.WithoutSpares] to another change of the peers.
+func tightly(configure func(*peertest.Node, *peer.Config)) func(*peertest.Node, *peer.Config) {
+	return func(node *peertest.Node, cfg *peer.Config) {
+		peertest.WithoutSpares(node, cfg)
+		configure(node, cfg)
+	}
+}
+
 func pulled(s peer.Stats) uint64   { return s.Repair.ItemsPulled }
 func listings(s peer.Stats) uint64 { return s.Repair.Listings }
 func dropped(s peer.Stats) uint64  { return s.Repair.ShardsDropped }
@@ -64,13 +72,14 @@ func TestOneSurvivorIsEnough(t *testing.T) {
 }
 
 func TestCopiesAreOnDistinctHosts(t *testing.T) {
-	simulate(t, peertest.Options{Seed: 2, Peers: 36, PeersPerHost: 3}, func(_ *testing.T, n *peertest.Network) {
+	simulate(t, peertest.Options{Seed: 2, Peers: 36, PeersPerHost: 3, Configure: peertest.WithoutSpares}, func(_ *testing.T, n *peertest.Network) {
 		n.Kill(n.Nodes[9:18]...)
-		n.AwaitCopies(item.Copies, 2*time.Minute)
+		n.AwaitRepair(2 * time.Minute)
 	})
 }
 
 func TestReturningDisksCatchUp(t *testing.T) {
+	t.Parallel()
 	faults := map[string]func(n *peertest.Network, node *peertest.Node, old *disktest.Mem){
 		"empty":   func(_ *peertest.Network, node *peertest.Node, _ *disktest.Mem) { node.Disk = disktest.NewMem() },
 		"old":     func(_ *peertest.Network, node *peertest.Node, old *disktest.Mem) { node.Disk = old },
@@ -78,7 +87,7 @@ func TestReturningDisksCatchUp(t *testing.T) {
 	}
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
-			simulate(t, peertest.Options{Seed: 3, Peers: 16, Blocks: 48}, func(t *testing.T, n *peertest.Network) {
+			simulate(t, peertest.Options{Seed: 3, Peers: 16, Blocks: 48, Configure: peertest.WithoutSpares}, func(t *testing.T, n *peertest.Network) {
 				nodes, old := n.Some(5), map[*peertest.Node]*disktest.Mem{}
 				for _, node := range nodes {
 					old[node] = node.Disk.Clone()
@@ -101,14 +110,11 @@ func TestReturningDisksCatchUp(t *testing.T) {
 }
 
 func TestDamageUnderARunningPeerIsMended(t *testing.T) {
-	simulate(t, peertest.Options{Seed: 4, Peers: 16}, func(t *testing.T, n *peertest.Network) {
+	simulate(t, peertest.Options{Seed: 4, Peers: 16, Configure: peertest.WithoutSpares}, func(_ *testing.T, n *peertest.Network) {
 		for _, node := range n.Some(8) {
 			node.Disk.Corrupt(n.Rand, 16)
 		}
-		if _, fewest := n.Fewest(); fewest >= item.Copies {
-			t.Fatal("the damage cost no copy")
-		}
-		n.AwaitCopies(item.Copies, 3*time.Minute)
+		n.AwaitRepair(3 * time.Minute)
 	})
 }
 
@@ -142,7 +148,7 @@ func TestChurnLosesNothing(t *testing.T) {
 // Items of an open epoch are proved from the epoch's header hashes. If the chain
 // moves on by whole epochs while no bridge runs, no peer sees the last of them.
 func TestOldItemsOutliveAGapBetweenBridges(t *testing.T) {
-	simulate(t, peertest.Options{Seed: 7, Peers: 16, Blocks: 32}, func(t *testing.T, n *peertest.Network) {
+	simulate(t, peertest.Options{Seed: 7, Peers: 16, Blocks: 32, Configure: peertest.WithoutSpares}, func(t *testing.T, n *peertest.Network) {
 		n.Chain.Grow(3 * history.EpochSize)
 		newest := n.Chain.Size() - 1
 		if err := n.Publish(t.Context(), newest, newest); err != nil {
@@ -179,7 +185,7 @@ func withholdOne(t *testing.T, tries *atomic.Int64) *peertest.Network {
 			})
 		}
 	}
-	n := peertest.New(t, peertest.Options{Seed: 8, Peers: 16, ShardBits: shardBits, Configure: withhold})
+	n := peertest.New(t, peertest.Options{Seed: 8, Peers: 16, ShardBits: shardBits, Configure: tightly(withhold)})
 	n.Kill(n.Sweep()[item.BundleKey(1)][:3]...)
 	time.Sleep(2 * time.Minute)
 	holders := n.Sweep()

@@ -36,9 +36,10 @@ func awaitHolders(t *testing.T, n *peertest.Network, keys []item.Key, copies int
 }
 
 func TestALastCopyIsRescuedDuringABackfill(t *testing.T) {
+	t.Parallel()
 	for _, gap := range []time.Duration{20 * time.Second, 3 * time.Second} {
 		t.Run(fmt.Sprint("a batch every ", gap), func(t *testing.T) {
-			simulate(t, peertest.Options{Seed: 1, Peers: 20, ShardBits: 3, Blocks: 16, Locators: 1, BundleSize: 400}, func(t *testing.T, n *peertest.Network) {
+			simulate(t, peertest.Options{Seed: 1, Peers: 30, ShardBits: 3, Blocks: 16, Locators: 1, BundleSize: 400}, func(t *testing.T, n *peertest.Network) {
 				old := n.Keys()
 				n.Chain.Grow(4000)
 				ctx, stop := context.WithCancel(t.Context())
@@ -66,6 +67,7 @@ func TestALastCopyIsRescuedDuringABackfill(t *testing.T) {
 
 // The crowd stores the shard and passes audits, and could delete it at will.
 func TestACrowdIsNotLeftWithEveryCopy(t *testing.T) {
+	t.Parallel()
 	for name, bits := range map[string]int{"packed": 12, "spread": 3} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, peertest.Options{Seed: 61, Peers: 56, ShardBits: 4, Blocks: 16, Locators: 1}, func(t *testing.T, n *peertest.Network) {
@@ -151,7 +153,7 @@ func TestScarceShardsAreRescuedOverLinesThatClientsFill(t *testing.T) {
 func TestALastCopyOfMuchCodeIsSentOnceBeforeAnyTwice(t *testing.T) {
 	const blobs, blobSize, line = 500, 24_000, 20 * netsim.Mbit
 	const sendOnce = 8 * blobs * blobSize * time.Second / time.Duration(line)
-	o := peertest.Options{Seed: 6, Peers: 20, ShardBits: 1, Blocks: 200, BundleSize: 400, Locators: 1, Configure: peertest.WithoutMirrors}
+	o := peertest.Options{Seed: 6, Peers: 30, ShardBits: 1, Blocks: 200, BundleSize: 400, Locators: 1, Configure: peertest.WithoutMirrors}
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
 		block, code := n.Chain.Size(), make([]item.Blob, blobs)
 		for i := range code {

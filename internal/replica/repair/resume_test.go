@@ -81,6 +81,7 @@ func TestALongBlockIsCopiedToASlowNewcomer(t *testing.T) {
 }
 
 func TestALongBlockIsRescuedOverALineThatDropsOut(t *testing.T) {
+	t.Parallel()
 	for name, size := range map[string]int{"in two tries": 2_500_000, "in eight": 10_000_000} {
 		t.Run(name, func(t *testing.T) {
 			replaceHolders(t, size, 1, slowUplink, asItIs, func(t *testing.T, n *peertest.Network) {

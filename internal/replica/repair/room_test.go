@@ -148,6 +148,7 @@ func TestRetiringHandsOverFirst(t *testing.T) {
 
 // The others have passed their audits, and go on listing all and serving locators.
 func TestNothingIsHandedToPeersThatHaveLostTheBundles(t *testing.T) {
+	t.Parallel()
 	for name, blocks := range map[string]int{"small shards": 16, "large shards": 80} {
 		t.Run(name, func(t *testing.T) {
 			var lost atomic.Bool

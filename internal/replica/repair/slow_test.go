@@ -71,7 +71,7 @@ const (
 func strand(t *testing.T, blocks int, sizes []int, test func(*stranding)) {
 	t.Helper()
 	s := &stranding{}
-	o := peertest.Options{Seed: strandSeed, Peers: 24, ShardBits: 2, Blocks: 1, BundleSize: 2000, Locators: 1}
+	o := peertest.Options{Seed: strandSeed, Peers: 32, ShardBits: 2, Blocks: 1, BundleSize: 2000, Locators: 1}
 	o.Configure = func(node *peertest.Node, cfg *peer.Config) {
 		if i := slices.Index(s.survivors, node); i >= 0 && i < len(s.settings) {
 			s.settings[i](s.Network, node, cfg)
@@ -145,6 +145,7 @@ func oneLong(size int) []int { return append(slices.Repeat([]int{2000}, 39), siz
 
 // The shard has up to 2 MB, which takes 3 minutes at the lowest limit.
 func TestALastCopyIsRescuedFromASlowHolder(t *testing.T) {
+	t.Parallel()
 	least := limited(100 * kbit)
 	for name, c := range map[string]struct {
 		settings []setting
@@ -231,7 +232,7 @@ func TestASalvageDoesNotHoldUpASoundSource(t *testing.T) {
 func TestPeersThatAreAllSlowRepairWithoutTurns(t *testing.T) {
 	var limit int64
 	o := peertest.Options{Seed: 83, Peers: 24, ShardBits: 6, Blocks: 128, BundleSize: 50_000, Locators: 1}
-	o.Configure = func(_ *peertest.Node, cfg *peer.Config) { cfg.UploadLimit = limit }
+	o.Configure = tightly(func(_ *peertest.Node, cfg *peer.Config) { cfg.UploadLimit = limit })
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
 		limit = 800 * kbit
 		for _, node := range n.Live() {
@@ -241,6 +242,6 @@ func TestPeersThatAreAllSlowRepairWithoutTurns(t *testing.T) {
 		}
 		time.Sleep(3 * time.Minute)
 		n.Kill(n.Some(3)...)
-		t.Log(n.AwaitCopies(item.Copies, 2*time.Minute))
+		t.Log(n.AwaitRepair(2 * time.Minute))
 	})
 }

@@ -69,7 +69,7 @@ func (p *Planner) lastDeath(s *shard) (last Time) {
 	var silentHosts hostSet
 	var silentAt Time
 	for _, t := range s.candidates {
-		if t.record.Failing() {
+		if t.record.Failing() && !p.overrun() {
 			last = max(last, t.failedAt)
 		}
 		// A peer that never gave a summary may be a liar's invention, so it counts only while the shard is new here.
@@ -105,7 +105,7 @@ func (s *shard) recountHolders() bool {
 // weighLosses notes a shard's losses, and what this peer owes its holders for them. A copy that has to go is one, anew in each [lease].
 func (p *Planner) weighLosses(s *shard) {
 	s.noteLoss(max(p.absentUntil, p.lastDeath(s)))
-	if s.recountHolders() || p.isLeaving(s) && !p.before(s.lossAt.Add(lease)) {
+	if s.recountHolders() && !p.overrun() || p.isLeaving(s) && !p.before(s.lossAt.Add(lease)) {
 		s.noteLoss(p.now)
 	}
 	s.queued = false
@@ -160,11 +160,12 @@ func (s *shard) owedSince(t *candidate) Time { return max(s.lossAt, t.warnedUsAt
 
 // owesSync reports whether this peer has yet to take in what a partner had at the last loss,
 // and that may be scarce. A copy that has to go is owed in any case, since its holder waits for this one.
+// Otherwise the eight places see to that, and a spare copy owes nothing.
 func (p *Planner) owesSync(s *shard, t *candidate) bool {
 	if t.claim == nil || t.has.Count() == 0 || t.syncedAt >= s.owedSince(t) && t.syncedBelow >= t.dueBelow {
 		return false
 	}
-	return t.claim.Surplus && t.syncedAt < t.warnedUsAt || !p.isCommon(s, t.has)
+	return t.claim.Surplus && t.syncedAt < t.warnedUsAt || !s.isSpare() && !p.isCommon(s, t.has)
 }
 
 // isCommon reports whether five live hosts claim just these items of a shard. Counts alone cannot show that no locator is scarce.
@@ -200,7 +201,7 @@ func (s *shard) standsStill() bool {
 // Until then its partners are polled and audited without waiting for spare time, as they are for a shard that comes or goes.
 func (p *Planner) noteRescued(s *shard) {
 	// If no write is on its way, a loss has gone unseen. What has just been pulled may be of a backfill that only the next pongs will show.
-	if !s.atRisk && s.scarce() && s.whole && s.standsStill() && !p.before(s.pulledAt.Add(noticeTime+step)) {
+	if !s.atRisk && s.scarce() && s.whole && !p.local.Filling && s.standsStill() && !p.before(s.pulledAt.Add(noticeTime+step)) {
 		s.endanger() // the claims show what is scarce, so no sync is owed to find out
 	}
 	owes := s.state.Owns() && slices.ContainsFunc(s.candidates, func(t *candidate) bool { return t.owing && t.letdowns == 0 })

@@ -144,8 +144,11 @@ func (p *Planner) nudgeCandidates(s *shard) {
 		if t.nextNudge == 0 {
 			t.nextNudge = p.now
 		}
-		due := t.nextNudge
-		if spare := !p.mustWarn(s, t); t.nudge[bit(spare)] == nil && spare && t.owns() {
+		due, spare := t.nextNudge, !p.mustWarn(s, t)
+		if spare { // the partner would sync at once, so this waits for the bridge as a sync does
+			due = due.Add(3 * p.fillingPause())
+		}
+		if t.nudge[bit(spare)] == nil && spare && t.owns() {
 			due = max(due, t.nudgedAt.Add(max(step, p.fillingPause())))
 		} else if t.nudge == [2]*Nudge{} {
 			due = max(due, t.nudgedAt.Add(step))

@@ -66,6 +66,24 @@ func (p *Planner) fillingPause() time.Duration {
 	return p.spare.timeFor(4 * holdings.PullSize)
 }
 
+// overrun reports whether a backfill has filled the cores. Every holder then differs from every other, so a loss costs a sync of each
+// with each, and audits meet every liar for the first time. So only deaths and shrunken claims are losses, and the rest wait until it is over.
+func (p *Planner) overrun() bool { return p.fillingPause() > urgentPatience }
+
+// observeFilling keeps a peer filling for a [Planner.fillingPause] more. On full cores a bridge's writes are as late as all else.
+func (p *Planner) observeFilling(was bool) {
+	if p.local.Filling {
+		p.filledAt = p.now
+		return
+	}
+	p.local.Filling = was
+	if ends := p.filledAt.Add(p.fillingPause()); p.before(ends) {
+		p.wakeAt(min(ends, p.now.Add(doublingTime))) // the share may grow meanwhile
+	} else {
+		p.local.Filling = false
+	}
+}
+
 // gapAt returns when a difference from a partner is no longer left to a bridge that is filling this peer.
 func (p *Planner) gapAt(t *candidate) Time { return t.differsSince.Add(lease + 3*p.fillingPause()) }
 

@@ -12,12 +12,7 @@ import (
 func TestAnOwnerThatLaggedUnaskedIsNotReplacedWhenOthersRestart(t *testing.T) {
 	t.Parallel()
 	each(t, 8, options{peers: 60, shardBits: 5, bundleSize: 20_000}, func(t *testing.T, w *world) {
-		shard := item.Shard(0)
-		for len(w.owners(shard)) > item.Copies {
-			if shard++; int(shard) == len(w.shards) {
-				t.Fatal("no shard has just eight owners")
-			}
-		}
+		const shard = 0
 		owners := w.owners(shard)
 		lagger, others := owners[0], owners[1:]
 		w.excuseAll(time.Minute)
@@ -29,7 +24,7 @@ func TestAnOwnerThatLaggedUnaskedIsNotReplacedWhenOthersRestart(t *testing.T) {
 			n.store(shard, laterBlocks, false)
 		}
 		w.run(15 * time.Second)
-		for _, n := range others[:item.Copies-item.Quorum] {
+		for _, n := range others[item.Quorum-1:] {
 			n.restart(30 * time.Second)
 		}
 		w.run(2 * time.Minute)

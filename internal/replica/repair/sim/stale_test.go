@@ -30,6 +30,12 @@ func TestAClaimIsNotBelievedAfterAGapInTheWatch(t *testing.T) {
 	each(t, 2, options{peers: 100, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		const shard = 3
 		owner, far := w.shards[shard].holders[0], w.byID[closest(nil, w.table, ^w.shardBits.Point(shard), 0, 1)[0].ID]
+		for _, n := range slices.Clone(w.nodes) { // counts stop at 16
+			if n.faulty = n != far && !slices.Contains(w.shards[shard].holders[:item.Copies], n); n.faulty {
+				n.damage(shard, firstItems)
+			}
+		}
+		w.run(repairTime)
 		// visit has the owner watch the far peer for a minute, and returns the most copies that it counts.
 		visit := func() (most int) {
 			owner.planner.Nudged(w.clock(), far.Contact, holdings.Nudge{})
