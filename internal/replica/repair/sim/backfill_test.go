@@ -95,7 +95,7 @@ func TestRepairDoesNotRaceABackfill(t *testing.T) {
 			each(t, 4, options{peers: 40, shardBits: 3, bundleSize: 170_000}, func(t *testing.T, w *world) {
 				if name == "after a death" {
 					w.any().die()
-					w.run(90 * time.Second) // in which it is replaced
+					w.run(tableGrace + 30*time.Second) // in which it is replaced, as a spare copy too
 				}
 				var written int64
 				for shard := range item.Shard(len(w.shards)) {
