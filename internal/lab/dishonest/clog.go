@@ -96,7 +96,7 @@ func (p *puller) drain(ctx context.Context, endpoint *transport.Endpoint) {
 		shard := summary.Claims[p.actor.intN(len(summary.Claims))].Shard
 		pull := holdings.Pull{Shard: shard, Kind: item.Bundle, Blocks: []store.Range{{To: allBlocks}}}
 		began := time.Now()
-		_ = source.Nudge(ctx, []item.Shard{shard}, false)                                                           // which tells of a loss that there has not been
+		_ = source.Nudge(ctx, []item.Shard{shard}, holdings.Loss)                                                   // which tells of a loss that there has not been
 		reply, _ := endpoint.Do(ctx, source.Peer, transport.Ask{Body: pull.Append(nil), Class: transport.LastCopy}) // a failed pull is tried again
 		least := max(clogPause, time.Duration(len(reply.Body))*clogPulls*time.Second/clogSpeed)
 		err = beat.Sleep(ctx, least-time.Since(began))

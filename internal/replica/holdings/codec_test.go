@@ -136,7 +136,7 @@ func FuzzRequests(f *testing.F) {
 	f.Add(SummaryRequest{Below: 500, Limit: 9, Near: 3}.Append(nil))
 	f.Add(SummaryRequest{Below: 500, Near: 3, Grain: 2, Positions: true}.Append(nil))
 	f.Add(Nudge{From: 1, Shards: []item.Shard{3, 900}}.Append(nil))
-	f.Add(Nudge{From: 1, Shards: []item.Shard{3}, Spare: true}.Append(nil))
+	f.Add(Nudge{From: 1, Shards: []item.Shard{3}, Need: Place}.Append(nil))
 	f.Add(samplePull.Append(nil))
 	f.Add(Farewell{From: 1}.Append(nil))
 	f.Add(Appeal{Block: 700, Shard: 3}.Append(nil))

@@ -45,36 +45,34 @@ func (s *Server) groups(grain item.Grain) (store.Groups, bool) {
 	return s.store.At(grain), grain <= GrainFor(s.store.Sharding(), 0, 0)
 }
 
-// grainFlag, in the byte that ends a request, is the one flag that a summary request or a nudge may have.
-const grainFlag = 0x80
+// The byte that ends a request has flags in its top two bits: a nudge's need, or a summary request's wish for positions.
+const needShift, positionsFlag = 6, 0x80
 
 // appendGrain ends a request.
-func appendGrain(b []byte, grain item.Grain) []byte { return appendFlaggedGrain(b, grain, false) }
+func appendGrain(b []byte, grain item.Grain) []byte { return appendFlaggedGrain(b, grain, 0) }
 
-func appendFlaggedGrain(b []byte, grain item.Grain, flag bool) []byte {
-	if flag {
-		return append(b, grainFlag|byte(grain))
-	} else if grain != 0 {
-		return append(b, byte(grain))
+func appendFlaggedGrain(b []byte, grain item.Grain, flags byte) []byte {
+	if last := flags | byte(grain); last != 0 {
+		return append(b, last)
 	}
 	return b
 }
 
 // readGrain reads the end of a request, which has named some groups.
 func readGrain(r *codec.Reader, groups ...item.Shard) item.Grain {
-	grain, flag := readFlaggedGrain(r, groups...)
-	if flag {
+	grain, flags := readFlaggedGrain(r, groups...)
+	if flags != 0 {
 		r.Fail("no such grain")
 	}
 	return grain
 }
 
-func readFlaggedGrain(r *codec.Reader, groups ...item.Shard) (grain item.Grain, flag bool) {
+func readFlaggedGrain(r *codec.Reader, groups ...item.Shard) (grain item.Grain, flags byte) {
 	if r.Len() == 0 {
-		return 0, false
+		return 0, 0
 	}
 	last := r.Byte()
-	if grain, flag = item.Grain(last&^grainFlag), last&grainFlag != 0; last == 0 {
+	if grain, flags = item.Grain(last%(1<<needShift)), last>>needShift<<needShift; last == 0 {
 		r.Fail("a grain of zero is left out")
 	}
 	if grain > item.MaxGrain {
@@ -85,5 +83,5 @@ func readFlaggedGrain(r *codec.Reader, groups ...item.Shard) (grain item.Grain, 
 			r.Fail("no such group")
 		}
 	}
-	return grain, flag
+	return grain, flags
 }

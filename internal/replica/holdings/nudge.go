@@ -18,9 +18,20 @@ type Nudge struct {
 	From   transport.ID
 	Shards []item.Shard
 	Grain  item.Grain
-	// Spare says that the shards have lost no holder, so the peer may wait for spare time.
-	Spare bool
+	Need   Need
 }
+
+// A Need is why a [Nudge] is sent. It lies in the top bits of the grain's byte.
+type Need uint8
+
+const (
+	// Loss means that the shards have lost a holder.
+	Loss Need = iota
+	// SpareCopy means that they have their places without the peer, which should take them only if it has ample room.
+	SpareCopy
+	// Place means that the peer has a place or a part, and may fill that in its spare time.
+	Place
+)
 
 // Append appends the request, with its type.
 func (n Nudge) Append(b []byte) []byte {
@@ -29,7 +40,7 @@ func (n Nudge) Append(b []byte) []byte {
 	for _, shard := range n.Shards {
 		b = binary.AppendUvarint(b, uint64(shard))
 	}
-	return appendFlaggedGrain(b, n.Grain, n.Spare)
+	return appendFlaggedGrain(b, n.Grain, byte(n.Need)<<needShift)
 }
 
 // ParseNudge reads what [Nudge.Append] wrote.
@@ -39,7 +50,10 @@ func ParseNudge(body []byte) (Nudge, error) {
 	for range r.Int(MaxNudged) {
 		n.Shards = append(n.Shards, readShard(r))
 	}
-	n.Grain, n.Spare = readFlaggedGrain(r, n.Shards...)
+	grain, flags := readFlaggedGrain(r, n.Shards...)
+	if n.Grain, n.Need = grain, Need(flags>>needShift); n.Need > Place {
+		r.Fail("no such need")
+	}
 	return n, r.Finish()
 }
 

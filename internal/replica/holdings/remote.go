@@ -78,8 +78,8 @@ func (r Remote) Summary(ctx context.Context, q SummaryRequest) (*Summary, error)
 }
 
 // Nudge asks the peer to look at this one's claims to some shards.
-func (r Remote) Nudge(ctx context.Context, shards []item.Shard, spare bool) error {
-	_, err := r.call(ctx, transport.Ask{Body: Nudge{r.Endpoint.ID(), shards, r.Grain, spare}.Append(nil), Limit: 1})
+func (r Remote) Nudge(ctx context.Context, shards []item.Shard, need Need) error {
+	_, err := r.call(ctx, transport.Ask{Body: Nudge{r.Endpoint.ID(), shards, r.Grain, need}.Append(nil), Limit: 1})
 	return err
 }
 

@@ -66,7 +66,7 @@ func (q SummaryRequest) Select(shards []item.Shard) []item.Shard {
 func (q SummaryRequest) Append(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, byte(TypeSummary)), q.Below)
 	b = AppendBlocks(binary.AppendUvarint(binary.AppendUvarint(b, uint64(q.Limit)), uint64(q.Near)), nil)
-	return appendFlaggedGrain(b, q.Grain, q.Positions)
+	return appendFlaggedGrain(b, q.Grain, positionsFlag*flags(q.Positions))
 }
 
 // ParseSummaryRequest reads what [SummaryRequest.Append] wrote.
@@ -74,7 +74,10 @@ func ParseSummaryRequest(body []byte) (SummaryRequest, error) {
 	r := wire.OpenRequest(body, TypeSummary)
 	q := SummaryRequest{Below: r.Uvarint(), Limit: r.Int(MaxClaims), Near: readShard(r)}
 	ReadBlocks(r, maxFresh) // unused
-	q.Grain, q.Positions = readFlaggedGrain(r, q.Near)
+	grain, flags := readFlaggedGrain(r, q.Near)
+	if q.Grain, q.Positions = grain, flags != 0; flags&^positionsFlag != 0 {
+		r.Fail("unknown flag")
+	}
 	return q, r.Finish()
 }
 

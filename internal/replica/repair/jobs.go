@@ -46,7 +46,7 @@ func (r worker) do(ctx context.Context, job planner.Job) (result planner.Result)
 	case *planner.Poll:
 		result, err = r.poll(ctx, j)
 	case *planner.Nudge:
-		err = r.remote(j.Peer).Nudge(ctx, j.Shards, j.Spare)
+		err = r.remote(j.Peer).Nudge(ctx, j.Shards, j.Need)
 	case *planner.Audit:
 		if err = r.audit(ctx, j); err == nil && !j.Mirrors {
 			r.cfg.Member.Count(j.Peer)

@@ -113,7 +113,7 @@ func TestSurroundingAKeyWithFakersLeavesEightCopies(t *testing.T) {
 			n.JoinNear(n.Sharding.Point(n.Sharding.Of(key)), 9)
 		}
 		time.Sleep(30 * time.Second)
-		n.Kill(slices.Clone(n.Sweep()[key][item.Copies/2:])...)
+		n.Kill(slices.Clone(n.Sweep()[key][item.Copies-1:])...)
 		n.AwaitRepair(3 * time.Minute)
 	})
 }
@@ -169,7 +169,8 @@ func TestASourceThatDragsOutListingsHoldsUpNoShard(t *testing.T) {
 		}
 	}
 	simulate(t, peertest.Options{Seed: 16, Peers: 16, ShardBits: bits, Blocks: 32, Configure: tightly(drag)}, func(_ *testing.T, n *peertest.Network) {
-		n.Kill(n.Nodes[10:13]...)
+		holders := slices.DeleteFunc(n.Sweep()[keysOf(n, n.Nodes[0])[0]], func(node *peertest.Node) bool { return node.Index == 0 })
+		n.Kill(holders[item.Copies-2:]...)
 		n.MustBeShort()
 		lying.Store(true)
 		time.Sleep(90 * time.Second)

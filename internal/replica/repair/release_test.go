@@ -82,13 +82,13 @@ func keysOf(n *peertest.Network, node *peertest.Node) []item.Key {
 // The survivors lie in one quarter of the space, which must not make them a crowd.
 func TestARetirementDoesNotEndOnTheProofsOfTheDead(t *testing.T) {
 	var heldUp, stranded atomic.Pointer[item.Shard]
-	o := peertest.Options{Seed: 47, Peers: 26, Configure: tightly(refusing(func(_ *peertest.Node, req transport.Request) bool {
+	o := peertest.Options{Seed: 47, Peers: 36, Configure: refusing(func(_ *peertest.Node, req transport.Request) bool {
 		if pull, err := holdings.ParsePull(req.Body); err == nil {
 			return stranded.Load() != nil && pull.Shard == *stranded.Load()
 		}
 		q, err := holdings.ParseSummaryRequest(req.Body)
 		return err == nil && q.Limit == 1 && heldUp.Load() != nil && q.Near == *heldUp.Load()
-	}))}
+	})}
 	simulate(t, o, func(t *testing.T, n *peertest.Network) {
 		leaver := n.Nearest(item.BundleKey(1))[0]
 		keys, holders := keysOf(n, leaver), n.Sweep()

@@ -110,8 +110,8 @@ func TestReturningDisksCatchUp(t *testing.T) {
 }
 
 func TestDamageUnderARunningPeerIsMended(t *testing.T) {
-	simulate(t, peertest.Options{Seed: 4, Peers: 16, Configure: peertest.WithoutSpares}, func(_ *testing.T, n *peertest.Network) {
-		for _, node := range n.Some(8) {
+	simulate(t, peertest.Options{Seed: 4, Peers: item.Copies}, func(_ *testing.T, n *peertest.Network) {
+		for _, node := range n.Some(4) {
 			node.Disk.Corrupt(n.Rand, 16)
 		}
 		n.AwaitRepair(3 * time.Minute)

@@ -72,6 +72,9 @@ func (p *Planner) lastDeath(s *shard) (last Time) {
 		if t.record.Failing() && !p.overrun() {
 			last = max(last, t.failedAt)
 		}
+		if t.placed && t.claim == nil && t.summaryAt >= t.restartedAt { // a wiped peer cannot tell of its loss itself
+			last = max(last, t.restartedAt)
+		}
 		// A peer that never gave a summary may be a liar's invention, so it counts only while the shard is new here.
 		unheard := t.summaryAt == 0 && t.since > s.since.Add(usualPatience)
 		if t.liveness != silent || unheard || !p.before(t.since.Add(lossLife)) {

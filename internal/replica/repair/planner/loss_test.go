@@ -64,7 +64,7 @@ func TestWhatMakesAScarceShardUrgent(t *testing.T) {
 
 func (c scene) nudgedBy(t *candidate, spare bool) {
 	c.Sharding, c.Self.ID = 1, 1<<62
-	c.Nudged(c.now, t.Contact, holdings.Nudge{Shards: []item.Shard{c.s.id}, Spare: spare})
+	c.Nudged(c.now, t.Contact, holdings.Nudge{Shards: []item.Shard{c.s.id}, Need: holdings.Place * holdings.Need(bit(spare))})
 }
 
 func TestWhichSyncsWaitForNoSpareTime(t *testing.T) {

@@ -22,8 +22,7 @@ const (
 type Nudge struct {
 	Peer   transport.Contact
 	Shards []item.Shard
-	// Spare says that no loss calls for it.
-	Spare bool
+	Need   holdings.Need
 
 	candidates []*candidate
 }
@@ -93,12 +92,16 @@ func (p *Planner) Nudged(now Time, from transport.Contact, n holdings.Nudge) {
 		s := p.shard(id)
 		s.disturb()
 		t := s.candidate(q)
-		if t.nudgedUsAt = now; !n.Spare {
+		if t.nudgedUsAt = now; n.Need == holdings.Loss {
 			if t.warnedUsAt = now; !s.state.Owns() { // an owner sees losses for itself, and two must not warn each other for ever
 				s.noteLoss(now)
 			}
 		}
-		s.inviter, s.invitedUntil, s.consideredUntil = q, q.nudgerUntil, q.nudgerUntil
+		if s.inviter, s.consideredUntil = q, q.nudgerUntil; n.Need == holdings.SpareCopy {
+			s.offeredUntil = q.nudgerUntil
+		} else {
+			s.invitedUntil = q.nudgerUntil
+		}
 	}
 }
 
@@ -124,7 +127,7 @@ func (p *Planner) planNudges() {
 		p.assess(s, (*Planner).nudgeCandidates)
 	}
 	for _, q := range p.partners {
-		q.nudge = [2]*Nudge{}
+		q.nudge = batches{}
 	}
 }
 
@@ -138,25 +141,25 @@ func (p *Planner) nudgeCandidates(s *shard) {
 			t.nudges, t.nextNudge, t.declined = 0, 0, nil
 			continue
 		}
-		if p.stillDeclines(s, t) || t.declined != nil && !t.placed && s.awaited > 0 && !s.homeless { // it would take a nudge as a call to replace an absent owner
+		if p.stillDeclines(s, t) {
 			continue
 		}
 		if t.nextNudge == 0 {
 			t.nextNudge = p.now
 		}
-		due, spare := t.nextNudge, !p.mustWarn(s, t)
-		if spare { // the partner would sync at once, so this waits for the bridge as a sync does
+		due, need := t.nextNudge, p.needOf(s, t)
+		if need != holdings.Loss { // the partner would sync at once, so this waits for the bridge as a sync does
 			due = due.Add(3 * p.fillingPause())
 		}
-		if t.nudge[bit(spare)] == nil && spare && t.owns() {
+		if t.nudge[need] == nil && need == holdings.Place && t.owns() {
 			due = max(due, t.nudgedAt.Add(max(step, p.fillingPause())))
-		} else if t.nudge == [2]*Nudge{} {
+		} else if t.nudge == (batches{}) {
 			due = max(due, t.nudgedAt.Add(step))
 		}
 		if t.liveness == live && p.before(due) {
 			p.wakeAt(due)
 		} else if t.liveness == live {
-			p.nudge(s, t)
+			p.nudge(s, t, need)
 		}
 	}
 }
@@ -203,12 +206,24 @@ func (p *Planner) mustWarn(s *shard, t *candidate) bool {
 	return s.atRisk || p.isLeaving(s) || unaware && !p.isCommon(s, s.held.Settled)
 }
 
-func (p *Planner) nudge(s *shard, t *candidate) {
-	spare := !p.mustWarn(s, t)
-	j := t.nudge[bit(spare)]
+func (p *Planner) needOf(s *shard, t *candidate) holdings.Need {
+	switch {
+	case p.mustWarn(s, t):
+		return holdings.Loss
+	case t.placed || t.owns() || s.ranOut:
+		return holdings.Place
+	}
+	return holdings.SpareCopy
+}
+
+// batches gather the shards of which a partner is told in one plan, for each need.
+type batches [holdings.Place + 1]*Nudge
+
+func (p *Planner) nudge(s *shard, t *candidate, need holdings.Need) {
+	j := t.nudge[need]
 	if j == nil {
-		j = &Nudge{Peer: t.Contact, Spare: spare}
-		t.nudge[bit(spare)], t.nudgedAt = j, p.now
+		j = &Nudge{Peer: t.Contact, Need: need}
+		t.nudge[need], t.nudgedAt = j, p.now
 		p.start(j)
 	}
 	if len(j.Shards) == holdings.MaxNudged {
@@ -234,7 +249,7 @@ func (j *Nudge) finish(p *Planner, r Result) bool {
 	for i, t := range j.candidates {
 		if s, _ := p.find(j.Shards[i]); s != nil && r.Outcome == Done {
 			s.disturb()
-			if t.told = s.held.Settled.Total(); !j.Spare {
+			if t.told = s.held.Settled.Total(); j.Need == holdings.Loss {
 				t.warnedAt = p.now
 			}
 			if s.isOptionalFor(t) && t.nudges > 1 {

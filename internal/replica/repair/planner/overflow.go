@@ -21,7 +21,7 @@ func (p *Planner) overflow(s *shard) {
 // takesOverflow reports whether this peer, which has been asked or has begun, is needed beyond a shard's region.
 // Whoever asked has waited for the nearer hosts, so it counts only those that own the shard.
 func (p *Planner) takesOverflow(s *shard) bool {
-	return (s.taken() || p.before(s.invitedUntil)) && slices.Contains(s.near.beyond, p.Self) && p.makeUp(s, func(*candidate) bool { return true })
+	return (s.taken() || p.before(max(s.invitedUntil, s.offeredUntil))) && slices.Contains(s.near.beyond, p.Self) && p.makeUp(s, func(*candidate) bool { return true })
 }
 
 // makeUp asks the hosts beyond a region until it has its number of keepers, and reports whether this peer is among

@@ -43,6 +43,7 @@ type stance struct {
 	liveness                                                   liveness
 	record, mirrorRecord                                       audit.Record
 	misses                                                     int
+	restartedAt                                                Time
 	alarm                                                      uint64
 	spare                                                      int64
 	window                                                     window
@@ -74,6 +75,9 @@ func (p *Planner) stanceOf(q *partner) stance {
 	}
 	if q.summary != nil {
 		st.spare, st.doubts = q.summary.Spare, q.summary.Doubts
+	}
+	if q.summaryAt >= q.restartedAt {
+		st.restartedAt = q.restartedAt
 	}
 	return st
 }

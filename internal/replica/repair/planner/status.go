@@ -29,6 +29,9 @@ const mirrorBit, alarmBit = 16, 32
 // isAlarming reports whether the change between two statuses is more than growth.
 func isAlarming(was, is uint64) bool { return was>>alarmBit != is>>alarmBit }
 
+// isRestart reports whether it is more than a run could count. Each begins at a random value.
+func isRestart(was, is uint64) bool { return (is-was)>>alarmBit > 1<<16 }
+
 // isDurable reports whether it goes beyond mirrors.
 func isDurable(was, is uint64) bool { return isAlarming(was, is) || (was^is)%(1<<mirrorBit) != 0 }
 

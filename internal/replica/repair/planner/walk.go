@@ -71,9 +71,9 @@ func (p *Planner) walk(s *shard) {
 		p.lookAhead(s, max(i, min(len(region)+1, placement.MaxInRadius)), item.Quorum-1)
 	}
 	needed := min(w.want, item.Copies)
-	ranOut := w.hosts.len < needed
-	s.homeless = ranOut && p.hostsWithRoom(s, w.hosts) < needed
-	if p.ask(s, p.inTurn(region), placement.MaxInRegion, 0); ranOut {
+	s.ranOut = w.hosts.len < needed
+	s.homeless = s.ranOut && p.hostsWithRoom(s, w.hosts) < needed
+	if p.ask(s, p.inTurn(region), placement.MaxInRegion, 0); s.ranOut {
 		p.ask(s, s.near.crowded, placement.MaxInRadius, maxPassed)
 	}
 	p.overflow(s)
@@ -83,7 +83,7 @@ func (p *Planner) walk(s *shard) {
 			t.placed, t.waitingSince = false, 0
 		}
 	}
-	if p.before(s.invitedUntil) {
+	if p.before(max(s.invitedUntil, s.offeredUntil)) {
 		p.widen(s, s.inviter)
 	}
 	p.watchDisplaced(s)

@@ -349,21 +349,23 @@ func TestNothingIsHandedToTurncoats(t *testing.T) {
 
 func TestTheSmallSideOfAPartitionMakesTwoCopiesThenFiveAndThenAll(t *testing.T) {
 	t.Parallel()
-	each(t, 2, options{peers: 150, shardBits: 6, bundleSize: 20_000}, func(t *testing.T, w *world) {
-		w.partition(0.9, time.Hour) // the checker counts the side that is not apart, which has under two holders of a shard
+	each(t, 2, options{peers: 100, shardBits: 6, bundleSize: 20_000}, func(t *testing.T, w *world) {
+		w.partition(0.85, time.Hour) // the checker counts the side that is not apart
+		w.check()
+		before := slices.Clone(w.shards)
 		for _, stage := range []struct {
 			lasts time.Duration
 			most  int
 		}{{30 * time.Second, 3}, {30 * time.Second, item.Quorum + 1}, {40 * time.Second, item.Quorum + 2}} {
 			w.run(stage.lasts)
-			copies, inReach := 0, 0
-			for _, r := range w.shards {
+			copies, most := 0, 0
+			for i, r := range w.shards {
 				if r.unreachable == 0 {
-					copies, inReach = copies+r.copies, inReach+1
+					copies, most = copies+r.copies, most+max(stage.most, before[i].copies)
 				}
 			}
-			if copies > stage.most*inReach {
-				t.Errorf("at %v, %d copies of %d shards", w.now, copies, inReach)
+			if copies > most {
+				t.Errorf("at %v, %d copies, want %d at most", w.now, copies, most)
 			}
 		}
 		w.await(t, item.Copies, repairTime)

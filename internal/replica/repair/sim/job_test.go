@@ -61,7 +61,7 @@ func (n *node) begin(started planner.Job) {
 				w.trace(j.shard(shard), "%v nudges %v", n, other)
 			}
 			if !other.deaf {
-				other.planner.Nudged(w.clock(), n.Contact, holdings.Nudge{Shards: job.Shards, Grain: j.grain, Spare: job.Spare})
+				other.planner.Nudged(w.clock(), n.Contact, holdings.Nudge{Shards: job.Shards, Grain: j.grain, Need: job.Need})
 			}
 			other.planSoon(newsPause)
 			j.end(planner.Result{})
