@@ -22,7 +22,6 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/reach"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
-	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/expected"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -66,8 +65,6 @@ type Config struct {
 	From, To uint64
 	// Slice is the part of the key space that the bridge places. The zero one is all of it.
 	Slice Slice
-	// Region is [way.Whole] if it is zero.
-	Region way.Width
 
 	// OnReceipt, OnPlaced and OnStored, if not nil, are told of each receipt, each run of which the slice's items are newly stored, and
 	// each newly stored block, once it is durable here. Calls do not overlap, and receipts come first. Only a whole slice stores blocks.

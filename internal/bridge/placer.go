@@ -1,7 +1,6 @@
 package bridge
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -86,7 +85,7 @@ func (p *placer) run(ctx context.Context) error {
 		tick       <-chan time.Time
 		pl         = newPlanner(p.cfg.Root.Hosts, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	)
-	pl.takesStock, pl.width = p.ledger != nil, cmp.Or(p.cfg.Region, pl.width)
+	pl.takesStock = p.ledger != nil
 	defer deliveries.Wait()
 	defer close(p.ended)
 	meet := func() {

@@ -10,23 +10,12 @@ import (
 // the region, and every peer in it keeps the shard as room allows. Sixteen withstand a fifth of liars: see journal/region.md.
 const RegionSize = 16
 
-// A Width is the shape of a region. The programs always use [Whole]. Tests and simulations choose narrower
-// ones, to compare their losses, and so that a few deaths still leave a shard short.
-type Width struct {
-	// Hosts is how many it has at least, and Peers how many are expected in its radius.
-	Hosts int
-	Peers float64
-}
-
-// Whole is the width of the region that clients search.
-var Whole = Width{RegionSize, RegionSize}
-
-// Radius returns that of a region in a network of some size.
-func (w Width) Radius(size int) uint64 {
-	if float64(size) <= w.Peers {
+// RegionRadius returns that of a region in a network of some size.
+func RegionRadius(peers int) uint64 {
+	if peers <= RegionSize {
 		return math.MaxUint64
 	}
-	return uint64(math.MaxUint64 / float64(size) * w.Peers)
+	return uint64(math.MaxUint64 / float64(peers) * RegionSize)
 }
 
 // A Region picks out the peers around a point that should hold its shard: all within a radius, and the nearest

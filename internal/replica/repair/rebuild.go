@@ -235,7 +235,7 @@ func (b *rebuilder) remake(head fetch.Result) (locators []item.Verified, err err
 
 // lacking returns the locators that a head lists, which are this peer's concern and not on its disk.
 func (b *rebuilder) lacking(head fetch.Result) []item.Item {
-	notice, radius, owed := b.service.posted(), way.Whole.Radius(b.cfg.Table.Size()), b.owedShards()
+	notice, radius, owed := b.service.posted(), way.RegionRadius(b.cfg.Table.Size()), b.owedShards()
 	return slices.DeleteFunc(b.maker.Locators(head.Check), func(it item.Item) bool {
 		id := b.cfg.Sharding.Of(it.Key)
 		// A shard that is lost has no owner. A crowd can be the nearest to it, but cannot fill the region.

@@ -126,7 +126,7 @@ func (p *Planner) look(s *shard, count int) {
 
 // findRegion sorts the nearest peers, which are at some distances, into a neighbourhood's region and the hosts beyond.
 func (p *Planner) findRegion(n *neighbourhood, near []transport.Contact, distances []uint64) {
-	radius := way.Whole.Radius(p.remembered)
+	radius := way.RegionRadius(p.remembered)
 	region, wider := way.NewRegion(way.RegionSize, radius), way.NewRegion(2*way.RegionSize, radius)
 	n.edge, n.within, n.region, n.beyond = max(n.inner, radius), false, n.region[:0], n.beyond[:0]
 	for i, c := range near {

@@ -147,5 +147,5 @@ func TestHostsBeyondARegionMakeUpForItsFullOnes(t *testing.T) {
 }
 
 func (w *world) inRadius(shard item.Shard) int {
-	return len(slices.DeleteFunc(w.around(shard, w.size), func(n *node) bool { return uint64(n.ID)^w.shardBits.Point(shard) > way.Whole.Radius(w.size) }))
+	return len(slices.DeleteFunc(w.around(shard, w.size), func(n *node) bool { return uint64(n.ID)^w.shardBits.Point(shard) > way.RegionRadius(w.size) }))
 }
