@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/base/codec"
@@ -120,7 +121,7 @@ type Summary struct {
 
 // Claim returns the claim to a shard, if there is one.
 func (s *Summary) Claim(shard item.Shard) (Claim, bool) {
-	i, ok := slices.BinarySearchFunc(s.Claims, shard, func(c Claim, shard item.Shard) int { return cmp.Compare(c.Shard, shard) })
+	i, ok := sort.Find(len(s.Claims), func(i int) int { return cmp.Compare(shard, s.Claims[i].Shard) })
 	if !ok {
 		return Claim{}, false
 	}
