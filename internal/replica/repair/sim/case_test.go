@@ -350,7 +350,10 @@ func TestNothingIsHandedToTurncoats(t *testing.T) {
 func TestTheSmallSideOfAPartitionMakesTwoCopiesThenFiveAndThenAll(t *testing.T) {
 	t.Parallel()
 	each(t, 2, options{peers: 100, shardBits: 6, bundleSize: 20_000}, func(t *testing.T, w *world) {
-		w.partition(0.85, time.Hour) // the checker counts the side that is not apart
+		w.partition(1, time.Hour)
+		for _, n := range w.nodes[:15] { // The checker counts this side. A draw could leave it under eight hosts.
+			n.apart = false
+		}
 		w.check()
 		before := slices.Clone(w.shards)
 		for _, stage := range []struct {
