@@ -25,3 +25,5 @@ Many tests passed at 16 with nothing to repair: "8 honest copies after 0s". Thos
 | senders of junk | it waits for every shard, as its check always did |
 | repair after a death, in a backfill | it starts 30 s later, when the spare copy has been replaced too |
 | the control with eight unanchored copies | deleted. The test with five sixths of liars now asserts that the planners lose shards, which shows as well that a loss can be seen |
+| a growing tip | without mirrors. Its shards grow by a fifth between two horizons, so in 2 runs of 9 an unwanted mirror fell behind, and the owners listed it as they should |
+| announcements of far holders | checked for each shard and not each peer, since nearly every peer now has some far copy |

@@ -41,29 +41,32 @@ func TestOnlyFarHoldersAnnounce(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const peers, near = 48, 12
+		type copyOf struct {
+			holder transport.ID
+			shard  item.Shard
+		}
 		var announced sync.Map
 		n := peertest.New(t, peertest.Options{Seed: 1, Peers: peers, Configure: func(_ *peertest.Node, cfg *peer.Config) {
-			onAnnouncement(cfg, func(a pointer.Announcement) { announced.Store(a.Holder, true) })
-		}})
-		far := map[*peertest.Node]bool{}
-		for range 60 {
-			for block := range uint64(n.Sharding.Count()) { // one in each shard
-				key := item.BundleKey(1 + block)
-				for _, node := range n.Nearest(key)[near:] {
-					if node.Peer.Has(key) && uint64(node.Contact.ID)^n.Sharding.Point(n.Sharding.Of(key)) > routing.Radius(peers, near) {
-						far[node] = true
+			onAnnouncement(cfg, func(a pointer.Announcement) {
+				for _, run := range a.Shards {
+					for shard := run.First; shard <= run.Last; shard++ {
+						announced.Store(copyOf{a.Holder, shard}, true)
 					}
 				}
+			})
+		}})
+		far := map[copyOf]bool{}
+		for block := range uint64(n.Sharding.Count()) { // one in each shard
+			key := item.BundleKey(1 + block)
+			for _, node := range n.Nearest(key)[near:] {
+				far[copyOf{node.Contact.ID, n.Sharding.Of(key)}] = uint64(node.Contact.ID)^n.Sharding.Point(n.Sharding.Of(key)) > routing.Radius(peers, near)
 			}
-			time.Sleep(time.Second)
 		}
-		for _, node := range n.Nodes {
-			if _, spoke := announced.Load(node.Contact.ID); spoke && !far[node] {
-				t.Errorf("peer %d has announced, and is near to all its shards", node.Index)
+		time.Sleep(time.Minute)
+		for c := range announced.Range {
+			if !far[c.(copyOf)] {
+				t.Errorf("%+v is announced, and near", c)
 			}
-		}
-		if len(far) > peers/2 {
-			t.Errorf("%d peers are far, so the test shows little", len(far))
 		}
 	})
 }

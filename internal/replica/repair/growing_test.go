@@ -82,7 +82,7 @@ func TestShortRestartsOnAGrowingChainCopyNoOldBlock(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			o := peertest.Options{Seed: 94 + seed, Peers: 20, ShardBits: 4, Blocks: 48, Locators: 1, BundleSize: 400, Configure: peertest.WithoutSpares}
+			o := peertest.Options{Seed: 94 + seed, Peers: 20, ShardBits: 4, Blocks: 48, Locators: 1, BundleSize: 400, Configure: peertest.WithoutMirrors}
 			simulate(t, o, func(t *testing.T, n *peertest.Network) {
 				old := n.Keys()
 				defer grow(t.Context(), n, 0)()

@@ -42,7 +42,7 @@ func TestNothingIsAskedWhileNothingChanges(t *testing.T) {
 }
 
 func TestAGrowingTipIsLeftToTheBridge(t *testing.T) {
-	simulate(t, peertest.Options{Seed: 32, Peers: 20, Locators: 8}, func(t *testing.T, n *peertest.Network) {
+	simulate(t, peertest.Options{Seed: 32, Peers: 20, Locators: 8, Configure: peertest.WithoutMirrors}, func(t *testing.T, n *peertest.Network) {
 		const blocks = 120
 		ctx, stop := context.WithCancel(t.Context())
 		var bridge sync.WaitGroup

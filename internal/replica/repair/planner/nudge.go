@@ -208,12 +208,12 @@ func (p *Planner) mustWarn(s *shard, t *candidate) bool {
 
 func (p *Planner) needOf(s *shard, t *candidate) holdings.Need {
 	switch {
+	case !t.placed && !t.owns() && !s.ranOut && !s.urgent() && !p.isLeaving(s):
+		return holdings.SpareCopy
 	case p.mustWarn(s, t):
 		return holdings.Loss
-	case t.placed || t.owns() || s.ranOut:
-		return holdings.Place
 	}
-	return holdings.SpareCopy
+	return holdings.Place
 }
 
 // batches gather the shards of which a partner is told in one plan, for each need.
