@@ -30,6 +30,7 @@ Straight offers nearly always meet a stranger, whose check takes three dialers. 
 - **Left-out locators.** A slice cannot know its locators without reading every bundle's head. Counts are additive, so they are compared afterwards. The price is that a short run does not say which slice was cheated.
 - **Comparing runs.** Slices cut their runs where sources end and where they were restarted. The tally compares between the edges that all share. Runs are joined up to multiples of 2,048, which keeps a file for 2 million blocks near 30 KB. The newest stay apart, or followers would never share an edge.
 - **Sources take turns.** Choosing a source for each run needs all their ranges first, and a dead one then holds a reader. So each source in its turn takes what it has from the backlog, and a failed run goes back. The order is random for each bridge.
+- **Calls run ahead.** A first packet takes up to 8 s, and no memory. With 32 sources called at once, 1,000 modelled machines of 400 blocks stored in 210 s. With 128 called and 32 read, four runs took 162 to 201.
 - **Epochs are not kept.** The log saved each epoch that a bridge read. A slice reads all 3,906 for a few locators each, so it keeps 64 in memory.
 - **The end.** A slow peer's last copies kept a modelled bridge for 30 to 42 minutes. It now waits 110 s, and takes stock.
 
@@ -51,7 +52,7 @@ Real processes on four shared cores, with `experiments/load -peers 20 -bridges 8
 | slices | 29.6, 22.8 | 9.9, 7.0 | 68.0, 53.4 | 12.9, 10.1 |
 | partners | 55.1, 26.7 | 20.4, 15.1 | 111.0, 64.9 | 10.9, 9.9 |
 
-The bridge fell from 8,146 lines to 6,400, and the write protocol lost 540. The aim was 5,000. What is left is placing among liars, slow lines and outages, and finding losses, which slices need as much.
+The bridge fell from 8,146 lines to 6,400, and the write protocol lost 510. The aim was 5,000. What is left is placing among liars, slow lines and outages, and finding losses, which slices need as much.
 A follower could take stock in place of its census, and save about 290 lines. But counts are not audited, and it would no longer mend the index of blocks before its first.
 
 ## Dropped with partners

@@ -293,12 +293,12 @@ func (noIndex) IndexItem(context.Context, item.Key) (item.Item, error) {
 	return item.Item{}, index.ErrNone
 }
 
-// More sources are down than are read at once.
+// More sources are down than are called at once.
 func TestDeadSourcesDelayOnlyTheirOwnBlocks(t *testing.T) {
 	for _, hangs := range []bool{false, true} {
 		t.Run(fmt.Sprint("hangs=", hangs), func(t *testing.T) {
-			simulate(t, layout{peers: 12, blocks: 160, blockScale: 0.03}, func(t *testing.T, n *network) {
-				sources, live := n.ranges(80), blockset.Set{}
+			simulate(t, layout{peers: 12, blocks: 280, blockScale: 0.03}, func(t *testing.T, n *network) {
+				sources, live := n.ranges(280), blockset.Set{}
 				for i, node := range sources {
 					if s := node.Source.(*ranged); i%2 == 0 {
 						s.hangs = hangs

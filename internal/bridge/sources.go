@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// maxTurns is how many sources a lane reads at once. The first packet to each may take seconds.
-	maxTurns = 32
+	// maxTurns is how many sources a lane reads at once, and maxCalled how many it has called. The first packet to each may take seconds.
+	maxTurns, maxCalled = 32, 128
 	// readAhead bounds the bundles that a lane has read before it has room for them.
 	readAhead = 24 << 20
 	// lull is how long a lane hears nothing from its sources before it tells its wave so.
@@ -192,6 +192,8 @@ type reading struct {
 	out    chan loaded
 	// large is held from the reading of a run with a large bundle until the lane has room for it.
 	large chan struct{}
+	// turns has a value for each source that is being read.
+	turns chan struct{}
 }
 
 // A reader is where one source stands in a reading.
@@ -206,6 +208,7 @@ type reader struct {
 func (b *Bridge) read(ctx context.Context, todo *backlog, load loader) iter.Seq[loaded] {
 	return func(yield func(loaded) bool) {
 		r := &reading{Bridge: b, todo: todo, load: load, window: max(readers()/len(b.sources), 1), out: make(chan loaded), large: make(chan struct{}, 1)}
+		r.turns = make(chan struct{}, maxTurns)
 		var task sync.WaitGroup
 		defer task.Wait()
 		ctx, cancel := context.WithCancel(ctx)
@@ -240,7 +243,7 @@ func (r *reading) run(ctx context.Context) error {
 		*reader
 		err error
 	}
-	all, ended, unserved := make([]reader, len(r.sources)), make(chan ending, maxTurns), retry{Bridge: r.Bridge}
+	all, ended, unserved := make([]reader, len(r.sources)), make(chan ending, maxCalled), retry{Bridge: r.Bridge}
 	for i, s := range r.sources {
 		all[i] = reader{source: s, retry: retry{Bridge: r.Bridge}}
 		defer all[i].retry.clear()
@@ -256,7 +259,7 @@ func (r *reading) run(ctx context.Context) error {
 			return nil
 		}
 		wake, served := lull, busy > 0
-		for i := 0; i < len(all) && busy < maxTurns; i, next = i+1, (next+1)%len(all) {
+		for i := 0; i < len(all) && busy < maxCalled; i, next = i+1, (next+1)%len(all) {
 			s := &all[next]
 			if has := s.has(); s.busy || has.Len() == 0 || !left.Overlaps(blockset.Set{has}) {
 				continue
@@ -272,7 +275,7 @@ func (r *reading) run(ctx context.Context) error {
 		} else if len(left) > 0 {
 			_ = unserved.failed("read blocks", time.Now(), fmt.Errorf("no source has blocks %.200v", left)) // it is not fatal
 		}
-		if len(left) > 0 && busy < maxTurns && time.Since(askedAt) > lull+time.Duration(len(all))*pollEvery { // one may have gained those blocks
+		if len(left) > 0 && busy < maxCalled && time.Since(askedAt) > lull+time.Duration(len(all))*pollEvery { // one may have gained those blocks
 			for _, s := range r.sources {
 				s.blocks.Store(nil)
 			}
@@ -295,7 +298,8 @@ func (r *reading) turn(ctx context.Context, s *reader) error {
 	began := time.Now()
 	has, err := s.ask(ctx)
 	what := "learn which blocks it has"
-	if err == nil {
+	if err == nil && beat.Send(ctx, r.turns, struct{}{}) {
+		defer func() { <-r.turns }()
 		runs := func(yield func(blockset.Range) bool) {
 			for err == nil {
 				if run, ok := r.todo.take(has); !ok || !yield(run) {
