@@ -108,7 +108,9 @@ func TestListPaths(t *testing.T) {
 		if ListRoot(append(slices.Clone(leaves), leaves[count-1])) == root {
 			t.Errorf("%d leaves: repeating the last keeps the root", count)
 		}
-		for i, path := range ListPaths(leaves) {
+		tree := NewListTree(leaves)
+		for i := range leaves {
+			path := tree.Path(i)
 			for claimed := -1; claimed <= count; claimed++ {
 				got, ok := ListRootFromPath(leaves[i], claimed, count, path)
 				if proved := ok && got == root; proved != (claimed == i) {

@@ -15,25 +15,35 @@ import (
 // Locators returns the locator of a block's hash, and then one for each of its
 // transactions. A block's locator has no data: history proves all of it.
 func Locators(header larchain.Header, txHashes []larchain.Hash) []item.Item {
-	return LocatorsWithin(header, header.Hash(), txHashes, item.AllNames)
+	return NewListing(header, txHashes).Locators(item.AllNames)
 }
 
-// LocatorsWithin returns those of [Locators] that have some names. It hashes nothing for a block with none.
-func LocatorsWithin(header larchain.Header, hash larchain.Hash, txHashes []larchain.Hash, names item.Prefixes) (items []item.Item) {
-	add := func(hash larchain.Hash, data []byte) {
-		items = append(items, item.Item{Key: item.LocatorKey(hash), Block: header.Number, Parts: []item.Part{{Data: data}}})
-	}
-	if names.Has(hash) {
-		add(hash, nil)
-	}
-	if !slices.ContainsFunc(txHashes, func(tx larchain.Hash) bool { return names.Has(tx) }) {
-		return items
-	}
+// A Listing makes a block's locators with no further hashing.
+type Listing struct {
+	summary  larchain.Summary
+	hash     larchain.Hash
+	txHashes []larchain.Hash
+	tree     larchain.ListTree
+}
+
+// NewListing returns that of a block. It keeps txHashes.
+func NewListing(header larchain.Header, txHashes []larchain.Hash) *Listing {
 	summary := header.Summary()
-	for i, path := range larchain.ListPaths(txHashes) {
-		if names.Has(txHashes[i]) {
-			b := appendSummary(make([]byte, 0, 40+32*len(path)), summary)
-			add(txHashes[i], appendHashes(binary.AppendUvarint(b, uint64(i)), path))
+	return &Listing{summary, summary.Hash(), txHashes, larchain.NewListTree(txHashes)}
+}
+
+// Locators returns those of [Locators] that have some names.
+func (l *Listing) Locators(names item.Prefixes) (items []item.Item) {
+	add := func(hash larchain.Hash, data []byte) {
+		items = append(items, item.Item{Key: item.LocatorKey(hash), Block: l.summary.Number, Parts: []item.Part{{Data: data}}})
+	}
+	if names.Has(l.hash) {
+		add(l.hash, nil)
+	}
+	for i := range l.txHashes {
+		if names.Has(l.txHashes[i]) {
+			b := appendSummary(make([]byte, 0, 40+32*len(l.tree)), l.summary)
+			add(l.txHashes[i], appendHashes(binary.AppendUvarint(b, uint64(i)), l.tree.Path(i)))
 		}
 	}
 	return items

@@ -28,8 +28,7 @@ type Extract struct {
 	// offsets has where each block begins in the file, and where the last ends.
 	offsets []int64
 	blobs   map[item.BlobHash]item.Blob
-	// listed has each block's header and transactions' hashes, from which its locators are made.
-	listed []record
+	listed  []*bundle.Listing
 	// hashes has the headers of whole epochs, from block base on.
 	base   uint64
 	hashes [][32]byte
@@ -55,7 +54,7 @@ func (x *Index) Extract(ctx context.Context, l *ledger.Ledger, from, to uint64, 
 		}
 		end := e.offsets[len(e.offsets)-1]
 		kept := r.records[block-r.base]
-		e.listed = append(e.listed, record{header: kept.header, txHashes: slices.Clone(kept.txHashes)})
+		e.listed = append(e.listed, bundle.NewListing(kept.header, slices.Clone(kept.txHashes)))
 		data = codec.Seal(e.appendItems(data[:0], items[:1]))
 		if err := fsys.WriteAt(extractFile, data, end); err != nil {
 			return nil, err
@@ -104,8 +103,7 @@ func (e *Extract) Locators(ctx context.Context, blocks blockset.Range, names ite
 	}
 	blocks.To = min(blocks.To, e.blocks().To)
 	return feed.GatherLocators(ctx, blocks, func(block uint64) ([]item.Item, error) {
-		r := &e.listed[block-e.from]
-		return bundle.LocatorsWithin(r.header, e.hashes[block-e.base], r.txHashes, names), nil
+		return e.listed[block-e.from].Locators(names), nil
 	})
 }
 

@@ -91,7 +91,10 @@ func (c *chain) locators(ctx context.Context, blocks blockset.Range, names item.
 		if err != nil {
 			return nil, err
 		}
-		return bundle.LocatorsWithin(r.header, r.header.Hash(), r.txHashes, names), nil
+		if !names.Has(r.header.Hash()) && !slices.ContainsFunc(r.txHashes, func(tx larchain.Hash) bool { return names.Has(tx) }) {
+			return nil, nil
+		}
+		return bundle.NewListing(r.header, r.txHashes).Locators(names), nil
 	})
 }
 

@@ -1,0 +1,27 @@
+# The feed for slices, and how the lab judges them
+
+A [slice](slices.md) needs the locators of blocks whose bundles it never reads. That part of the design had no prototype.
+
+## What a source gives
+
+| option | cost at 1,000 slices and 2 million blocks, computed | verdict |
+| --- | --- | --- |
+| read every block's items, and keep one's own | 340 GB a slice | no |
+| read every bundle's head, and make the locators | about 4 GB a slice, and no source could leave one out | as much as all else that a machine receives |
+| **ask for the locators with some names, an epoch at a time** | 35 MB, and 64 MB of header hashes for their proofs | chosen. The slices' sums show what was left out |
+| the same, with each block's proof in place of the hashes | 35 and 32 MB | a second way to prove a block, and the epochs' items need the hashes anyway |
+
+An answer begins with the block after its last, so a source ends it at about 1 MB, and a proxy's page cannot pass for "no locators".
+
+The first version built a block's Merkle tree for each slice that had a locator in it. On 100 machines that took 2.8 s of each machine's processor, 12% of its bridge's process.
+A lab machine now keeps the trees, which is 4 MB. An archive node still builds them, since it has few slices to serve.
+
+Contract code travels with every bundle, so the feed carries about 540 MB to a machine in place of 320 (scaled from 300 blocks). The excess is 7% of what the machine receives in a load, and has not been cut.
+
+## The lab's own count
+
+The lab does not take a bridge's word. Each machine counts the hosts that have signed for each key, and records its bundles and, by shard, its locators that had five when the bridge called the slice stored.
+The merge compares those with the reference. It calls no block stored before every slice has ended: any run of blocks has locators in every slice, and the slices read the machines in different orders.
+A table by runs would have cost 10 KB of a record's 60, to say nearly the same.
+
+From the load until the mirrors, the lab's process has a higher priority than its peers. It feeds every slice, and in an earlier run one bridge got 9% of its core. That is a guess, and was not measured by itself. The traffic runs at equal priorities, as before.
