@@ -2,7 +2,7 @@
 
 **Question.** A tenth of the full test had loaded in [372 s](quorums-first-on-many-machines.md). Did it still, after the fifth release's 209 fixes? They had been tried only on one machine.
 
-**No.** [The run](../experiments/scale/results/tenth), once, at `a7c9ab9f`, was stopped 1,273 s after the bridges' start with 19,564 of 200,000 blocks unstored. No traffic ran.
+**No.** [The run](../experiments/scale/results/tenth-deadline), once, at `a7c9ab9f`, was stopped 1,273 s after the bridges' start with 19,564 of 200,000 blocks unstored. No traffic ran.
 Only its `machines.json` was kept. The merge of that time gave an unfinished load a `load_s` of 1,435, a `backfill_s` of 1,273 and a rate. Those were changed to `null`, as the merge now writes them.
 
 ## Why
