@@ -13,7 +13,7 @@ One machine cannot say. A tenth takes 100 cores and 350 GB of disk, and the earl
 
 **The load did not end.** [The run](../experiments/scale/results/tenth-partners), once, at `f018109a`, was stopped after 550 s with 0.7% of the blocks stored, and 87% of the receipts in. No traffic ran. It took 22 core-hours.
 
-Cores were idle for 0.5% of the time. Peers had 46%, the bridge 11%, the kernel and the tunnels 27%, and the host took 15%. A machine sent 44 Mbit/s, and most of that was from peer to peer.
+Cores were idle for 0.5% of the time. Peers had 46%, the bridge 11%, the kernel and the tunnels 27%, and the host took 15%. A machine sent 44 Mbit/s, three fifths of it from peers.
 Repair copied 25 to 44 items a second to each peer, from 20 s into the load on. The loads that ended had 2.
 
 | of the peers' processor time, in profiles of 40 | % |
