@@ -30,3 +30,8 @@ Repair copied 25 to 44 items a second to each peer, from 20 s into the load on. 
 **A wrong guess:** that the share had failed to fall. [Its least](spare-time-repair.md) is 16 KiB/s, which was reckoned in bundles. In locators that is about 30 a second, each with a disk read, a proof and an index entry.
 Plans, polls and audits cost by the second whatever the share is, and a region of 16 has more partners to plan for. So upkeep took twice what the load did.
 Two machines wrote the profiles, and a third wrote some that were not gathered.
+
+## With slices
+
+**Questions.** Does a tenth load within 450 s once no bridge waits for another? Does it then keep every promise, with a p50 / p99 of at most 180 / 620 ms outside the partition?
+The feeds between machines have never run on separate ones.
