@@ -35,3 +35,5 @@ Two machines wrote the profiles, and a third wrote some that were not gathered.
 
 **Questions.** Does a tenth load within 450 s once no bridge waits for another? Does it then keep every promise, with a p50 / p99 of at most 180 / 620 ms outside the partition?
 The feeds between machines have never run on separate ones.
+
+**A control.** Both runs stalled, so: does the same build load if repair makes no plans until the load has ended?
