@@ -91,11 +91,6 @@ func (c *command) follow(ctx context.Context) (err error) {
 		return err
 	}
 	defer dir.Close()
-	listener, err := host.ListenTCP(ctx, "--feed", c.Feed, config.Logger)
-	if err != nil {
-		return err
-	}
-	defer listener.Close()
 	f, err := follower.Open(config)
 	if err != nil {
 		return err
@@ -106,6 +101,12 @@ func (c *command) follow(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	// Whoever waits for the feed then finds a root file with the new fork.
+	listener, err := host.ListenTCP(ctx, "--feed", c.Feed, config.Logger)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
 	tasks, ctx := errgroup.WithContext(ctx)
 	if c.HTTP != "" {
 		web, err := host.ListenTCP(ctx, "--http", c.HTTP, config.Logger)

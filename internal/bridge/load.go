@@ -179,7 +179,7 @@ func countRun(blocks blockset.Range, calledFor map[uint64]int, locators []item.I
 // blame says whose fault it is that an item has failed its check.
 func blame(it item.Item, err error) error {
 	if errors.Is(err, item.ErrUnsupported) {
-		return fmt.Errorf("block %d needs a newer version of this program: %w", it.Block, err)
+		return fmt.Errorf("block %d needs a newer version of this program, or a root file with its fork: %w", it.Block, err)
 	}
 	return fmt.Errorf("the source gave a wrong %v: %w", it.Key, err)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
+	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/repair"
 	"github.com/larchain/tracewell/internal/storage/store"
 )
@@ -30,6 +31,8 @@ type Stats struct {
 	Peers, Neighbours int
 	// LogSize is the number of blocks that it can prove, or 0 until it has caught up.
 	LogSize uint64
+	// ReadableBelow is under LogSize if the root file lacks the rules for the blocks from there on.
+	ReadableBelow uint64
 	// LogFault is why its history cannot be saved, or nil.
 	LogFault error
 	// Unprovable counts the blocks of items that it has failed to prove, since its history has lost their hashes.
@@ -51,23 +54,24 @@ func (p *Peer) Stats() Stats {
 	}
 	addr := s.reachableAddr()
 	return Stats{
-		Unanchored: addr.IsValid() && p.root.Hosts.Enforced() && !fits(p.root, s.key, addr),
-		Rival:      rival,
-		Contact:    s.contact,
-		Started:    p.started,
-		Reach:      s.member.Reach(),
-		Outside:    s.member.Addr(),
-		Twin:       *cmp.Or(s.twin.Load(), &netip.AddrPort{}),
-		CheckAt:    p.checkAt,
-		Peers:      s.table.Len(),
-		Neighbours: len(s.member.Neighbours()),
-		LogSize:    p.log.Size(),
-		LogFault:   p.log.Fault(),
-		Unprovable: p.log.Unprovable().Len(),
-		Loaded:     s.reads.Loaded(),
-		Store:      p.store.Stats(),
-		Repair:     s.service.Stats(),
-		Transport:  s.traffic(),
+		Unanchored:    addr.IsValid() && p.root.Hosts.Enforced() && !fits(p.root, s.key, addr),
+		Rival:         rival,
+		Contact:       s.contact,
+		Started:       p.started,
+		Reach:         s.member.Reach(),
+		Outside:       s.member.Addr(),
+		Twin:          *cmp.Or(s.twin.Load(), &netip.AddrPort{}),
+		CheckAt:       p.checkAt,
+		Peers:         s.table.Len(),
+		Neighbours:    len(s.member.Neighbours()),
+		LogSize:       p.log.Size(),
+		ReadableBelow: item.ReadableBelow(p.verifier),
+		LogFault:      p.log.Fault(),
+		Unprovable:    p.log.Unprovable().Len(),
+		Loaded:        s.reads.Loaded(),
+		Store:         p.store.Stats(),
+		Repair:        s.service.Stats(),
+		Transport:     s.traffic(),
 	}
 }
 

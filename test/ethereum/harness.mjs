@@ -3,11 +3,12 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, openSync, readFileSync } from "node:fs";
+import { existsSync, mkdtempSync, openSync, readFileSync, rmSync } from "node:fs";
 import { networkInterfaces } from "node:os";
 import { join } from "node:path";
 import { after } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
 
 assert(process.env.WORK, "start these tests with test/ethereum/run");
 assert.deepEqual(Object.keys(networkInterfaces()), ["lo"], "geth may run only where there is nothing but loopback");
@@ -23,6 +24,20 @@ export function manual(heading) {
   const section = readFileSync(new URL("../../docs/ethereum.md", import.meta.url), "utf8").split(/^## /m).find((s) => s.startsWith(heading + "\n"));
   return [...section.matchAll(/```sh\n(.*?)```/gs)].map((m) => m[1]);
 }
+
+/**
+ * Starts geth as the manual does, on a chain whose config gains a fork at some block, and gives the fork's time.
+ * The chain begins tomorrow, so each block is one second after the last, on a machine of any speed.
+ */
+export async function startForkingGeth(block, addFork) {
+  const genesisTime = Math.floor(Date.now() / 1000) + 86400, forkTime = genesisTime + block;
+  await bash("geth", manual("Try it")[0].replace("| .gasLimit", `| .timestamp = "${hex(genesisTime)}" | ${addFork(forkTime)} | .gasLimit`));
+  await until("geth answers", () => rpc(node, "eth_chainId").catch(() => {}));
+  return forkTime;
+}
+
+/** Gives the command that deploys the contracts, and sends traffic. */
+export const traffic = (...args) => ["node", fileURLToPath(new URL("traffic.mjs", import.meta.url)), node, ...args.map(String)];
 
 const started = [];
 after(() => Promise.all(started.map((p) => p.stop())));
@@ -68,12 +83,28 @@ export async function until(what, holds, seconds = 300) {
 }
 
 /** Starts a devnet on the node, and gives its devnet.json with the process. */
-export async function devnet(name, ...flags) {
-  const p = start(name, ["tracewell", "devnet", "--dir", name, "--genesis", "genesis.json", "--node", node, ...flags]);
+export async function devnet(name, genesis, ...flags) {
   const manifest = join(dir, name, "devnet.json");
+  rmSync(manifest, { force: true });
+  const p = start(name, ["tracewell", "devnet", "--dir", name, "--genesis", genesis, "--node", node, ...flags]);
   await until("the devnet is ready", () => (assert(p.running(), p.output()), existsSync(manifest)));
   return { ...p, ...JSON.parse(readFileSync(manifest, "utf8")) };
 }
+
+/** Gives the command of a running process, and the value of one of its flags. */
+export function commandOf(pid) {
+  const command = readFileSync(`/proc/${pid}/cmdline`, "utf8").split("\0").slice(0, -1);
+  return { command, flag: (name) => command[command.indexOf(name) + 1] };
+}
+
+/** Kills a process, and waits until its URL is free. */
+export async function kill(pid, url) {
+  process.kill(pid, "SIGKILL");
+  await until(`${url} is gone`, () => fetch(url).then(() => false, () => true));
+}
+
+/** Gives a program's /status, or {} while it does not answer. */
+export const statusAt = (url) => fetch(url + "/status").then((r) => r.json(), () => ({}));
 
 /** Gives the bytes of a call's result, as text. */
 export async function raw(url, method, ...params) {
@@ -85,6 +116,10 @@ export async function raw(url, method, ...params) {
 }
 
 export const rpc = async (...call) => JSON.parse(await raw(...call));
+
+/** Waits for a gateway to have a trace. */
+export const traceable = (url, hash, seconds) =>
+  until(`${hash} is traceable`, () => raw(url, "debug_traceTransaction", hash, { tracer: "callTracer" }).catch((e) => assert.equal(e.code, -32002, e)), seconds);
 
 export const hex = (n) => "0x" + n.toString(16);
 

@@ -12,6 +12,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -86,10 +88,32 @@ type Verifier struct {
 	Passed func(history.Proven, Block)
 	// forHolder keeps no executions, and has transactions that take much memory run one at a time.
 	forHolder bool
+	// unreadable, which only a holder has, is the lowest block that it has seen to follow other rules.
+	unreadable *atomic.Uint64
 }
 
 // ForHolder returns the verifier of a peer or a bridge.
-func ForHolder(rules *ethereum.Rules) Verifier { return Verifier{Rules: rules, forHolder: true} }
+func ForHolder(rules *ethereum.Rules) Verifier {
+	v := Verifier{Rules: rules, forHolder: true, unreadable: new(atomic.Uint64)}
+	v.unreadable.Store(math.MaxUint64)
+	return v
+}
+
+// ReadableBelow is for [item.ReadableBelow].
+func (v Verifier) ReadableBelow() uint64 {
+	if v.unreadable == nil {
+		return math.MaxUint64
+	}
+	return v.unreadable.Load()
+}
+
+func (v Verifier) noteUnreadable(block uint64) {
+	for v.unreadable != nil {
+		if known := v.unreadable.Load(); known <= block || v.unreadable.CompareAndSwap(known, block) {
+			return
+		}
+	}
+}
 
 // Open implements [item.Verifier].
 func (v Verifier) Open(key item.Key, leaf history.Proven, head item.Part) (check item.Check, err error) {
@@ -97,7 +121,9 @@ func (v Verifier) Open(key item.Key, leaf history.Proven, head item.Part) (check
 	case key.Kind == item.Locator:
 		check, err = openLocator(key.Name, leaf, head)
 	case key == item.BundleKey(leaf.Number()):
-		check, err = v.openBundle(leaf, head, false)
+		if check, err = v.openBundle(leaf, head, false); errors.Is(err, item.ErrUnsupported) { // a head runs nothing, so that is for its rules
+			v.noteUnreadable(leaf.Number())
+		}
 	default:
 		err = fmt.Errorf("the proved leaf is block %d's", leaf.Number())
 	}

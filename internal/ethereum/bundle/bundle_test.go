@@ -161,6 +161,9 @@ func TestARootFileThatLacksAForkBlamesNoHonestPeer(t *testing.T) {
 		t.Errorf("a liar that names another fork gets %v", err)
 	}
 	otherChain := historytest.Unsigned(n.Rules.ChainID()+1, Osaka, n.Blocks[Osaka].Leaf)
+	if got := item.ReadableBelow(old); got != Amsterdam {
+		t.Errorf("it takes the blocks below %d for readable", got)
+	}
 	if _, err := old.Open(item.BundleKey(Osaka), otherChain, n.Blocks[Osaka].Bundle.Parts[0]); !errors.Is(err, item.ErrUnsupported) {
 		t.Errorf("rules of another chain ID than is signed give %v", err)
 	}

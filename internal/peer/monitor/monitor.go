@@ -113,6 +113,8 @@ func (m *Monitor) judge(s peer.Stats) (State, string) {
 		return Joining, alone
 	case s.LogSize == 0:
 		return Joining, "the peer has found others, and is waiting for one that has the chain's history."
+	case 0 < s.ReadableBelow && s.ReadableBelow < s.LogSize:
+		return Serving, "the chain has a fork that the root file lacks, so the peer takes no blocks after it. Restart it with the network's new root file, and upgrade the program if it refuses that."
 	case s.Unprovable > 0:
 		return Serving, "the peer cannot prove some of its blocks, since a history file is missing or damaged. If no other peer has those hashes, the network's operator should run a bridge."
 	case s.Repair.LostBlocks > 0:

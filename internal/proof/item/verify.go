@@ -3,6 +3,7 @@ package item
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/larchain/tracewell/internal/proof/history"
 )
@@ -14,6 +15,15 @@ var (
 	// program does not know. Its sender has not lied.
 	ErrUnsupported = errors.New("unsupported rules version")
 )
+
+// ReadableBelow returns the first block that a holder's verifier is known to lack the rules for, as after a fork, or the largest number.
+// No later block is readable either. Only a proved leaf shows that, so no sender can lower it.
+func ReadableBelow(v Verifier) uint64 {
+	if bounded, ok := v.(interface{ ReadableBelow() uint64 }); ok {
+		return bounded.ReadableBelow()
+	}
+	return math.MaxUint64
+}
 
 // Blame marks err as the sender's fault, unless it is marked already.
 func Blame(err error) error {

@@ -107,7 +107,10 @@ func holdingOf(st holdings.Stock, doubts []store.Doubt, shard item.Shard, below 
 
 func (r *Repairer) moveHorizon() (moved bool) {
 	in, before := &r.inventory, r.inventory.below
-	grown, size := r.cfg.Log.Grown(), r.cfg.Log.Size()
+	// A peer whose root file lacks a fork could check no later block. It would fail its partners' audits, and pull for ever.
+	readable := item.ReadableBelow(r.cfg.Verifier)
+	grown, size := r.cfg.Log.Grown(), min(r.cfg.Log.Size(), readable)
+	in.below, in.next = min(in.below, readable), min(in.next, readable)
 	if in.below == 0 {
 		in.next = size
 	} else if in.resuming && size > in.next {
