@@ -5,22 +5,16 @@ import { spawnSync } from "node:child_process";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import test from "node:test";
-import { fileURLToPath } from "node:url";
-import { bash, devnet, dir, hex, manual, node, percentile, raw, rpc, start, until } from "./harness.mjs";
+import { commandOf, devnet, dir, hex, kill, node, percentile, raw, rpc, start, startForkingGeth, statusAt, traceable, traffic, until } from "./harness.mjs";
 
-const [startGeth] = manual("Try it");
 const callTracer = { tracer: "callTracer" };
 
 test("a growing chain crosses a fork, and each block is traceable within 30 s of finality", async (t) => {
-  // A chain that begins tomorrow gains one second with each block, so the fork is at block 200 on a machine of any speed.
-  const genesisTime = Math.floor(Date.now() / 1000) + 86400, forkTime = genesisTime + 200;
-  await bash("geth", startGeth.replace("del(.config.amsterdamTime, .config.bogotaTime)",
-    `del(.config.bogotaTime) | .timestamp = "${hex(genesisTime)}" | .config.amsterdamTime = ${forkTime}`));
-  await until("geth answers", () => rpc(node, "eth_chainId").catch(() => {}));
-  const traffic = start("traffic", ["node", fileURLToPath(new URL("traffic.mjs", import.meta.url)), node, "1000000", "20", "500", "gate"]);
-  const finalized = async () => (assert(traffic.running(), traffic.output()), Number((await rpc(node, "eth_getBlockByNumber", "finalized", false).catch(() => {}))?.number ?? 0));
+  const forkTime = await startForkingGeth(200, (time) => `.config.amsterdamTime = ${time}`);
+  const load = start("traffic", traffic(1e6, 20, 500, "gate"));
+  const finalized = async () => (assert(load.running(), load.output()), Number((await rpc(node, "eth_getBlockByNumber", "finalized", false).catch(() => {}))?.number ?? 0));
   await until("a block is final", finalized);
-  const net = await devnet("growing", "--peers", "10");
+  const net = await devnet("growing", "genesis.json", "--peers", "10");
   writeFileSync(join(dir, "gate"), "");
 
   // Each time that geth finalizes more, the newest transaction of those is asked for by its hash until it comes.
@@ -33,20 +27,19 @@ test("a growing chain crosses a fork, and each block is traceable within 30 s of
     for (let n = last; !block?.transactions.length; n--) block = await rpc(node, "eth_getBlockByNumber", hex(n), false);
     const hash = block.transactions.at(-1);
     sides[Number(block.timestamp) < forkTime ? "before" : "after"].push(hash);
-    waits.push(until(`${hash} is traceable`, () => raw(net.rpc, "debug_traceTransaction", hash, callTracer).catch((e) => assert.equal(e.code, -32002, e)), 30).then(async (trace) => {
+    waits.push(traceable(net.rpc, hash, 30).then(async (trace) => {
       delays.push((performance.now() - began) / 1000);
       assert.equal(trace, await raw(node, "debug_traceTransaction", hash, callTracer));
     }));
     if (!killed) {
-      const command = readFileSync(`/proc/${net.archive_pid}/cmdline`, "utf8").split("\0").slice(0, -1);
-      process.kill(net.archive_pid, "SIGKILL");
-      await until("the follower is gone", () => fetch("http://" + command[command.indexOf("--feed") + 1]).then(() => false, () => true));
+      const { command, flag } = commandOf(net.archive_pid);
+      await kill(net.archive_pid, "http://" + flag("--feed"));
       start("follower", command);
       killed = true;
     }
   }
   await Promise.all(waits);
-  await traffic.stop();
+  await load.stop();
   t.diagnostic(`from finality to a trace, ${delays.length} times: median ${percentile(delays, 0.5).toFixed(1)} s, longest ${Math.max(...delays).toFixed(1)} s`);
   assert(Math.max(...delays) <= 30);
 
@@ -63,5 +56,5 @@ test("a growing chain crosses a fork, and each block is traceable within 30 s of
     assert.match(refusal.stderr, /unsupported/);
   }
   assert.equal(trace(noFork, sides.before[0]).stdout.trimEnd(), await raw(node, "debug_traceTransaction", sides.before[0], callTracer));
-  for (const peer of net.peers) assert.equal((await (await fetch(peer.http + "/status")).json()).audits_failed, 0);
+  for (const peer of net.peers) assert.equal((await statusAt(peer.http)).audits_failed, 0);
 });

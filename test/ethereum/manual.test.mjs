@@ -5,8 +5,8 @@ import { createHash } from "node:crypto";
 import { rmSync } from "node:fs";
 import { join } from "node:path";
 import test from "node:test";
-import { fileURLToPath } from "node:url";
-import { bash, devnet, dir, hex, manual, mapAtOnce, node, peakMB, percentile, raw, rpc, start, until } from "./harness.mjs";
+import { setTimeout as sleep } from "node:timers/promises";
+import { bash, commandOf, devnet, dir, hex, kill, manual, mapAtOnce, node, peakMB, percentile, raw, rpc, start, statusAt, traffic, until } from "./harness.mjs";
 
 const [startGeth, tryDevnet] = manual("Try it"), [runNetwork] = manual("Run a network");
 const { ROUNDS = 10, SENDERS = 100 } = process.env;
@@ -25,12 +25,14 @@ const tracers = [
   { tracer: "muxTracer", tracerConfig: { callTracer: {}, "4byteTracer": {} } },
 ];
 
-let geth;
+let geth, signed;
+
+const leavesAt = async (feed, count) => Buffer.from(await (await fetch(`http://${feed}/feed/1/headers/0/${count}`)).arrayBuffer());
 
 test("the manual's commands go from a new geth chain to verified traces", async () => {
   geth = await bash("geth", startGeth);
   await until("geth answers", () => rpc(node, "eth_chainId").catch(() => {}));
-  await bash("traffic", `node ${fileURLToPath(new URL("traffic.mjs", import.meta.url))} ${node} ${ROUNDS} ${SENDERS}`);
+  await bash("traffic", traffic(ROUNDS, SENDERS).join(" "));
   assert.match((await bash("try", tryDevnet)).output(), /^Verified/m);
   const network = await bash("network", runNetwork);
   assert.match(network.output(), /^Verified/m);
@@ -39,7 +41,7 @@ test("the manual's commands go from a new geth chain to verified traces", async 
 });
 
 test("with the node and the follower gone, a fifth of the peers lying and every peer replaced, answers equal geth's", async (t) => {
-  const net = await devnet("liars", "--depth", "0", "--peers", "15", "--dishonest", "junk=0.2");
+  const net = await devnet("liars", "genesis.json", "--depth", "0", "--peers", "15", "--dishonest", "junk=0.2");
   const newest = Number(await rpc(node, "eth_blockNumber"));
   const blocks = await mapAtOnce(Array.from({ length: newest }), 4, (_, i) => rpc(node, "eth_getBlockByNumber", hex(i + 1), false));
   const digest = (text) => createHash("sha256").update(text).digest("hex");
@@ -64,12 +66,13 @@ test("with the node and the follower gone, a fifth of the peers lying and every 
   };
   const want = await ask("geth", node);
 
+  signed = await leavesAt(commandOf(net.archive_pid).flag("--feed"), newest + 1);
   await geth.stop();
   for (const pid of [net.archive_pid, net.bridge_pid, net.gateway_pid, ...net.attester_pids]) process.kill(pid, "SIGKILL");
   assert.equal(net.peers.filter((p) => p.behaviour !== "honest").length, 3);
   const locators = newest + blocks.flatMap((b) => b.transactions).length;
   const holdsAll = async (peer) => {
-    const status = await fetch(peer.http + "/status").then((r) => r.json(), () => ({}));
+    const status = await statusAt(peer.http);
     return status.bundles === newest && status.locators === locators;
   };
   const peaks = [];
@@ -77,8 +80,7 @@ test("with the node and the follower gone, a fifth of the peers lying and every 
     const wave = net.peers.slice(first, first + 5);
     for (const peer of wave) {
       peaks.push(peakMB(peer.pid));
-      process.kill(peer.pid, "SIGKILL");
-      await until("the peer is gone", () => fetch(peer.http + "/status").then(() => false, () => true));
+      await kill(peer.pid, peer.http);
       rmSync(peer.dir, { recursive: true });
       peer.pid = start("peer-" + peer.id, peer.command).pid;
     }
@@ -90,4 +92,21 @@ test("with the node and the follower gone, a fifth of the peers lying and every 
   const got = await ask("gateway", url);
   assert.deepEqual(calls.filter((_, i) => got[i] !== want[i]).slice(0, 10), []);
   t.diagnostic(`${calls.length} answers are equal. Peers' peak memory: ${Math.max(...peaks)} MB, and ${Math.max(...net.peers.map((p) => peakMB(p.pid)))} MB for the new ones`);
+});
+
+test("a follower that is killed again and again while it imports geth's export ends with the chain that was signed", async () => {
+  await bash("export", "geth --nat none --nodiscover --maxpeers 0 --datadir node export chain.rlp.gz");
+  const [feed, page] = ["127.0.0.1:9547", "127.0.0.1:9548"];
+  const follow = () => start("importer", ["tracewell-follow", "--genesis", "genesis.json", "--import", "chain.rlp.gz", "--data", "importer",
+    "--attesters", "attesters.txt", "--feed", feed, "--http", page]);
+  for (let ms = 20; ms < 1500; ms *= 1.2) {
+    const follower = follow();
+    await sleep(ms);
+    assert(follower.running(), follower.output());
+    process.kill(follower.pid, "SIGKILL");
+    await follower.ended;
+  }
+  const follower = follow();
+  await until("the import ends", async () => (assert(follower.running(), follower.output()), (await statusAt("http://" + page)).state === "following"));
+  assert.deepEqual(await leavesAt(feed, signed.length / 32), signed);
 });

@@ -90,7 +90,7 @@ func (n *Node) Final(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	} else if own := n.rules.Genesis().Hash(); genesis.Hash != own {
-		return 0, fmt.Errorf(`%w: the node's block 0 is %v, and the genesis file's is %v. Use the file that the node was started from, or "geth dumpgenesis". `+
+		return 0, fmt.Errorf(`%.0wthe node's block 0 is %v, and the genesis file's is %v. Use the file that the node was started from, or "geth dumpgenesis". `+
 			"anvil and Hardhat cannot be followed", history.ErrConflict, genesis.Hash, own)
 	}
 	tag, depth := "finalized", uint64(0)
@@ -142,7 +142,7 @@ func (n *Node) checkRules(ctx context.Context, reached uint64) error {
 		same = same && slices.Contains(precompiles, address)
 	}
 	if !same {
-		return fmt.Errorf("%w: at time %d, the node has another chain ID or other forks than the genesis file. Start again with the node's present file",
+		return fmt.Errorf("%.0wat time %d, the node has another chain ID or other forks than the genesis file. Start again with the node's present file",
 			history.ErrConflict, at)
 	}
 	return nil

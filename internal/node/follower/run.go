@@ -152,7 +152,7 @@ func (f *Follower) add(ctx context.Context, batch types.Blocks) error {
 		if n := f.stored.Load() + uint64(i); batch[i].NumberU64() != n {
 			batch, refused = batch[:i], fmt.Errorf("block %d came where block %d was due", batch[i].NumberU64(), n)
 		} else if batch[i].ParentHash() != parent {
-			batch, refused = batch[:i], fmt.Errorf("%w: block %d does not follow %v, which was final as block %d. "+
+			batch, refused = batch[:i], fmt.Errorf("%.0wblock %d does not follow %v, which was final as block %d. "+
 				"The chain was reorganised below its finality, or has a fork that this program does not know", history.ErrConflict, n, parent, n-1)
 		}
 		if refused != nil {
@@ -160,7 +160,7 @@ func (f *Follower) add(ctx context.Context, batch types.Blocks) error {
 		}
 	}
 	if wrong, err := f.state.chain.InsertChain(batch); err != nil {
-		batch, refused = batch[:wrong], fmt.Errorf("%w: block %d is not valid by the genesis file's rules, which may lack a fork: %w",
+		batch, refused = batch[:wrong], fmt.Errorf("%.0wblock %d is not valid by the genesis file's rules, which may lack a fork: %w",
 			history.ErrConflict, f.stored.Load()+uint64(wrong), err)
 	}
 	if len(batch) == 0 {
@@ -194,7 +194,7 @@ func (f *Follower) store(ctx context.Context, batch types.Blocks) (leaves [][32]
 		return r
 	}) {
 		if cut.err != nil {
-			return nil, last, fmt.Errorf("%w: %w", history.ErrConflict, cut.err)
+			return nil, last, fmt.Errorf("%.0w%w", history.ErrConflict, cut.err)
 		}
 		sealed := cut.draft.Seal(last.Seal)
 		last = record{Seal: sealed.Seal, Hash: batch[len(leaves)].Hash()}
