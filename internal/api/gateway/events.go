@@ -179,18 +179,22 @@ func (e *events) heads(ctx context.Context, w watch, first, last uint64) iter.Se
 			txs = e.shapeNeeds(query.AllTransactions) // for the bloom
 		}
 		b, err := e.backend.Replay(ctx, number, txs)
-		if err != nil {
+		switch {
+		case err != nil:
 			return head{nil, err}
-		} else if w.kind == hashEvents {
+		case w.kind == hashEvents:
 			return head{b.Header.Hash, nil}
-		} else if b.Shapes != nil {
+		case b.Shapes != nil:
 			return head{b.Shapes.HeaderOnly(), nil}
 		}
 		shape, err := blockOf(task, b)
 		return head{shape, err}
 	}
 	numbers := func(yield func(uint64) bool) {
-		for n := first; n <= last && yield(n); n++ {
+		for n := first; n <= last; n++ {
+			if !yield(n) {
+				return
+			}
 		}
 	}
 	return func(yield func(page, error) bool) {

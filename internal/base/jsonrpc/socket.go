@@ -186,7 +186,7 @@ func (m *message) answer(ctx context.Context, server *Server) error {
 
 // refuse closes the socket, since a message that was not read has no ID to answer to.
 func (m *message) refuse(status int) error {
-	code, why := websocket.StatusTryAgainLater, error(budget.ErrBusy)
+	code, why := websocket.StatusTryAgainLater, budget.ErrBusy
 	if status == http.StatusRequestEntityTooLarge {
 		code, why = websocket.StatusMessageTooBig, errTooLong
 	}
@@ -206,7 +206,7 @@ func (m *message) Read(p []byte) (int, error) {
 	}
 	n, err := m.rest.Read(p)
 	if errors.Is(err, io.EOF) {
-		if err != io.EOF { //nolint:errorlint // wrapped, it is the end of the connection
+		if err != io.EOF { // wrapped, it is the end of the connection
 			return n, io.ErrUnexpectedEOF
 		}
 		m.endReading()
