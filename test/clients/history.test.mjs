@@ -1,5 +1,5 @@
 // Histories, logs and absences on a network of their own, whose node is dead and a fifth of whose peers lie or deny.
-// The reference is a scan of every block's traces and receipts. $HISTORY_BLOCKS sets the chain's length.
+// The reference is a scan of every block's traces and receipts. $HISTORY_BLOCKS sets the chain's length, and $HISTORY_CASES the searches of each kind.
 
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
@@ -12,7 +12,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { rpc, scratch } from "./harness.mjs";
 
-const blocks = Number(process.env.HISTORY_BLOCKS ?? 210);
+const blocks = Number(process.env.HISTORY_BLOCKS ?? 210), cases = Number(process.env.HISTORY_CASES ?? 200);
 const hex = (n) => `0x${n.toString(16)}`;
 const digest = (text) => `0x${createHash("sha256").update(text).digest("hex")}`;
 let draws = 0;
@@ -22,11 +22,12 @@ const pick = (list) => list[draw(list.length)];
 const range = (i) => (i % 2 ? [draw(blocks + 1), draw(blocks + 1)].sort((a, b) => a - b) : [0, blocks]);
 
 let child, net;
-const txs = [], logs = [];
+const txs = [], logs = [], writes = [];
 
 async function scan(block) {
   const trace = (tracer, tracerConfig) => rpc(net.archive_rpc, "debug_traceBlockByNumber", hex(block), { tracer, tracerConfig });
-  const [states, frames, receipts] = await Promise.all([
+  const [diffs, states, frames, receipts] = await Promise.all([
+    trace("prestateTracer", { disableCode: true, diffMode: true }),
     trace("prestateTracer", { disableCode: true, disableStorage: true, includeEmpty: true }), trace("callTracer"), rpc(net.archive_rpc, "eth_getBlockReceipts", hex(block)),
   ]);
   const called = (frame) => [frame.to ?? [], ...(frame.calls ?? []).map(called)].flat();
@@ -34,6 +35,11 @@ async function scan(block) {
     const topics = receipt.logs.flatMap((log) => log.topics).filter((topic) => /^0x0{24}/.test(topic)).map((topic) => `0x${topic.slice(26)}`);
     txs.push({ block, index, hash: receipt.transactionHash, names: [...Object.keys(states[index].result), ...called(frames[index].result), ...topics] });
     logs.push(...receipt.logs);
+    const { pre, post } = diffs[index].result, zero = `0x${"0".repeat(64)}`;
+    for (const address of Object.keys({ ...pre, ...post })) {
+      const [before, after] = [pre, post].map((side) => side[address]?.storage ?? {});
+      for (const slot of Object.keys({ ...before, ...after })) writes.push({ block, address, slot, change: `${receipt.transactionHash} ${before[slot] ?? zero} ${after[slot] ?? zero}` });
+    }
   });
 }
 
@@ -71,20 +77,20 @@ async function getLogs(filter, from, to) {
   });
 }
 
-test("the histories of 200 addresses equal a scan of every block", async () => {
+test(`the histories of ${cases} addresses equal a scan of every block`, async () => {
   const blocksOf = new Map();
   for (const tx of txs) for (const name of tx.names) blocksOf.set(name, (blocksOf.get(name) ?? new Set()).add(tx.block));
   const [[busiest, where]] = [...blocksOf].sort((a, b) => b[1].size - a[1].size);
   assert(where.size > 0.9 * blocks);
   const addresses = new Set([busiest, digest("nobody").slice(0, 42), digest("nobody else").slice(0, 42)]);
-  while (addresses.size < 200) addresses.add(pick(pick(txs).names));
+  while (addresses.size < cases) addresses.add(pick(pick(txs).names));
   await inFours([...addresses, busiest, busiest].map((address, i) => [address, range(i)]), (args) => history(...args));
 });
 
-test("200 filters equal a scan of every block", async () => {
+test(`${cases} filters equal a scan of every block`, async () => {
   const allows = (wanted, value) => !wanted || [wanted].flat().includes(value);
   const filters = [{ topics: [logs[0].topics[0]] }, { address: digest("nobody").slice(0, 42) }];
-  while (filters.length < 200) {
+  while (filters.length < cases) {
     const one = pick(logs), other = pick(logs), some = (own, another) => pick([null, null, own, own, [own, another ?? own]]);
     filters.push({ address: some(one.address, other.address), topics: one.topics.map((topic, i) => some(topic, other.topics[i])) });
   }
@@ -92,6 +98,15 @@ test("200 filters equal a scan of every block", async () => {
     const want = logs.filter(({ blockNumber, address, topics }) => from <= Number(blockNumber) && Number(blockNumber) <= to &&
       allows(filter.address, address) && (filter.topics ?? []).every((wanted, i) => i < topics.length && allows(wanted, topics[i])));
     assert(JSON.stringify(await getLogs(filter, from, to)) === JSON.stringify(want), JSON.stringify({ filter, from, to }));
+  });
+});
+
+test("the changes of 12 slots equal a scan of every block", async () => {
+  await inFours(Array.from({ length: 12 }, (_, i) => [pick(writes), ...range(i)]), async ([{ address, slot }, from, to]) => {
+    const args = ["history", "--root", net.root, "--state", join(scratch, "state"), "--json", "--from", from, "--to", to, address, slot];
+    const { stdout } = await promisify(execFile)(process.env.TRACEWELL, args, { maxBuffer: 1 << 30 });
+    const want = writes.filter((write) => write.address === address && write.slot === slot && from <= write.block && write.block <= to);
+    assert.deepEqual(stdout.split("\n").slice(0, -1).map((line) => JSON.parse(line)).map(({ hash, before, after }) => `${hash} ${before} ${after}`), want.map(({ change }) => change), args.join(" "));
   });
 });
 
