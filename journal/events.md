@@ -39,6 +39,24 @@ Idle HTTP connections are closed when others need their place. That would close 
 
 Peers announce no checkpoints, so something has to poll. All sockets share one poll, every 2 s, and there is none while nobody is subscribed.
 
+## Floods
+
+`experiments/history/flood.mjs` sends a real gateway 300 traces, 25 a second, beside each flood from another address. The gateway and the flood share four cores, and the peers are on a busy machine. Each cell is one run.
+
+| traces' p50 / p99 in ms; peak MB | first version | 512 messages in all, and 4 searches of the past |
+| --- | --- | --- |
+| no flood | 3 / 11; 64 | 3 / 7; 66 |
+| 256 sockets full of idle subscriptions | 3 / 8; 302 | 3 / 152; 258 |
+| the same for all logs since block 0, unread | 3 / 129; 305 | 3 / 22; 315 |
+| the same, read slowly | 3 / 1,149; 316 | 3 / 20; 316 |
+| 40 long traces on each, unread, and a new socket for each that is closed | **205 refused**; 382 | 3 / 523; 339 |
+| 512 such traces by HTTP, not renewed | | 3 / 9; 336 |
+| unfinished messages of 4 MiB | 3 / 10; 337 | 3 / 13; 337 |
+| new filters, and a poll of each, without pause | 7 / 25; 237 | 7 / 22; 207 |
+
+The p99 of 523 is likely the half second for which a paused caller keeps its memory. The 152 was not traced; two earlier runs gave 12 and 8.
+
 ## Wrong guesses
 
+- I took the budget to bound sockets as it does HTTP. But it leans on the limit of 1,024 connections, and 256 sockets had 4,096 calls in progress.
 - The first run against a light client crashed on a nil execution. A scan asked for 4,000 transactions, which had just stopped meaning "all", and the client then keeps only the last one's.

@@ -116,8 +116,25 @@ On real processes, 14,479 logs took 0.6 to 1.1 s either way, mostly before the f
 
 ## Measurements
 
-[performance.md](../docs/performance.md#searches) has the current figures. They are from `lab generate --variant state --peers 200 --head-start 30s --clients 40 --rate 12 --duration 60s`, with every call turned into a read of state for `experiments/history/errands.go`.
-The long chain, of seed 43, has tables of four levels. All 1,601 of its answers equalled the node's, and none was refused. The short one, of seed 41, was stopped after 603 of 1,601 requests for want of memory, so its answers were not compared.
+[performance.md](../docs/performance.md#searches) has the current figures, from `experiments/history/wan` with seeds 51 and 52.
+They showed an absent hash at 755 / 2,665 ms on the short chain, against a target of 2 s. One in twelve lay near 2.5 s: the search first polled for the newest block, and a poll gives a silent peer a fifth of its time.
+Now the search runs up to the known block beside the poll, which gets half the time, and then covers any newer blocks.
+
+| 837 absent hashes on 3,000 small blocks, p50 / p99 in ms | seed 51 | seed 53 |
+| --- | --- | --- |
+| poll, then search | 637 / 2,790 | 588 / 1,340 |
+| side by side | 554 / 1,756, and 2 refused | 508 / 1,200 |
+| and the index is asked after a fifth of the time at the latest | ABS2 | |
+
+The two refusals had fetched no row in 10 s, so the search for the locator had given neither of its signs. An open offer from a liar holds both back, though I did not trace these two. That brought a timer back.
+
+JavaScript cannot run in the simulation. `experiments/history/line.mjs` times its own share on a modelled line: 628 to 1,109 ms for 20 searches of 2,100 full blocks, with 334 KB each. A gateway's search comes on top.
+
+A contract's list still misses 250 KB on full blocks, at 453 in the mean and 405 at the median, against 191 on small ones. The difference is the replays, which only [a change of the index's format](#what-proves-a-candidate) would spare.
+I also weighed proving from the state tree that no other account shares the term. That misses an empty account that is merely touched, and such a pair takes only 2³² tries to make.
+
+The run before those was from `lab generate --variant state --peers 200 --head-start 30s --clients 40 --rate 12 --duration 60s`, with every call turned into a read of state for `experiments/history/errands.go`.
+Its long chain, of seed 43, has tables of four levels. All 1,601 of its answers equalled the node's, and none was refused. The short one, of seed 41, was stopped after 603 of 1,601 requests for want of memory, so its answers were not compared.
 
 The following are of the first version, before rows proved their chain. They are simulated on `wan`, with 200 peers, a fifth of them dishonest, and churn. Each is the worse of two runs of about 100 requests.
 

@@ -33,6 +33,28 @@ Neither variant is outside the noise. I had guessed that Go's JSON would be seve
 The first request is slower, probably because V8 compiles each function at its first call. The worst later ones took 41 to 92 ms, and 172 ms from a live gateway.
 Thirty million gas of jumps took 171 to 456 ms, and of hashing 970 to 1,690. Reaching the 128 MiB limit on an answer took Node's process to 760 MB.
 
+## Whole blocks
+
+The target was 40 whole blocks a second from a gateway on loopback, against 15. One provider does not reach it.
+
+A profile of 68 ms a block gave SHA-256 30%, four fifths of that for the state tree's inner nodes; the VM 20%, since the tracer runs each transaction again; HTTP, gzip and base64 15%; waiting for the gateway 12%; signatures 3%.
+Go's compiler holds every 32-bit word in 64 bits for WebAssembly, and has no SIMD. So `js/src/sha256.js` writes a small module that hashes four pairs at once, in Go's memory.
+
+| blocks a second, two runs each, in turns | one at a time | eight at a time | CPU ms a block, one at a time |
+| --- | --- | --- | --- |
+| before | 14.7, 12.6 | 20.6, 20.6 | 69, 73 |
+| four hashes at once: kept | 16.7, 13.6 | 25.0, 24.4 | 60, 62 |
+| and `GOGC=300`: dropped, since it also took 65 MB more | 16.5, 12.7 | 27.0, 24.0 | 66, 64 |
+| and no gzip within one machine: kept | 23.6, 13.9 | 29.0, 26.9 | 47, 51 |
+
+The machine's load average was in the hundreds, and the gateway and peers had no cores of their own. Three later turns of `js/bench.js` gave 12 to 14 before and 18 to 24 after, and 17 to 22 and 26 to 34 with eight at a time.
+I had expected twice as much from the hashes. They fell from 24% to about 6%, and what is left is flat: no function has over 8%.
+
+What stands in the way is one thread of Go's WebAssembly. Three providers give 63 to 73. A pool inside one provider was not built: its workers would not share what they have seen of the chain, so two histories could
+pass unnoticed, and in a browser they would take each other's six connections. A sound pool needs one worker to fetch and admit every header, and others only to replay.
+
+A lone `eth_getLogs` of 128 blocks once downloaded 29 MB. As a search it takes 4 KB if nothing matches, and 2.5 MB for 2,500 logs.
+
 ## Packaging
 
 A separate `.wasm` file and worker script would let a browser compile while it downloads, and cache the result. But each bundler has its own way to be told of them, and esbuild has none for workers.
