@@ -124,9 +124,9 @@ Now the search runs up to the known block beside the poll, which gets half the t
 | --- | --- | --- |
 | poll, then search | 637 / 2,790 | 588 / 1,340 |
 | side by side | 554 / 1,756, and 2 refused | 508 / 1,200 |
-| and the index is asked after a fifth of the time at the latest | ABS2 | |
+| and the index is asked after a fifth of the time at the latest | 546 / 1,780, none refused | |
 
-The two refusals had fetched no row in 10 s, so the search for the locator had given neither of its signs. An open offer from a liar holds both back, though I did not trace these two. That brought a timer back.
+The two refusals had fetched no row in 10 s, so the search for the locator had given neither of its signs. An open offer from a liar holds both back, though I did not trace these two. That brought a timer back. One clean run does not prove it the cure.
 
 JavaScript cannot run in the simulation. `experiments/history/line.mjs` times its own share on a modelled line: 628 to 1,109 ms for 20 searches of 2,100 full blocks, with 334 KB each. A gateway's search comes on top.
 
