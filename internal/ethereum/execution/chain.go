@@ -69,9 +69,10 @@ func (n network) Tracer(options json.RawMessage) (chain.Tracer, error) {
 }
 
 // UsualPartSize is for a block of 200 transactions on a small state. The first part has the top of the state's trie.
+// It is near the least that parts take: too high a guess has a second holder send the tail as well. See journal/ethereum-clients.md.
 func (network) UsualPartSize(index int) int {
 	if index == 0 {
 		return 40_000
 	}
-	return 1000 + 16_000/(index+4)
+	return 300 + 8000/(index+4)
 }
