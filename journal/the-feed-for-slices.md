@@ -24,4 +24,7 @@ The lab does not take a bridge's word. Each machine counts the hosts that have s
 The merge compares those with the reference. It calls no block stored before every slice has ended: any run of blocks has locators in every slice, and the slices read the machines in different orders.
 A table by runs would have cost 10 KB of a record's 60, to say nearly the same.
 
-From the load until the mirrors, the lab's process has a higher priority than its peers. It feeds every slice, and in an earlier run one bridge got 9% of its core. That is a guess, and was not measured by itself. The traffic runs at equal priorities, as before.
+## A wrong guess
+
+In an earlier run one bridge got 9% of its core, so the lab's process was given a higher priority for the load. But peers already lower their own, which made it 87 to 1.
+On 100 machines the bridges then starved the peers for a minute, 2% of those took the network for silent, and repair took that for losses. The priority is gone.

@@ -1,6 +1,0 @@
-//go:build !linux
-
-package proc
-
-// Favour does nothing here.
-func Favour() (undo func()) { return func() {} }
