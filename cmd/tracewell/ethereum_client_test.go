@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -43,7 +44,7 @@ func startEthereumPeers(env *testscript.Env) error {
 	env.Setenv("STORE", ethereumtest.Store.Hex())
 	files := map[string][]byte{"root.json": n.Root.Marshal()}
 	for name, options := range map[string]string{"call": `{"tracer":"callTracer"}`, "prestate": `{"tracer":"prestateTracer"}`, "steps": `{}`} {
-		files["geth-"+name+".json"] = append(node.Traces(block.Hash(), options)[8], '\n')
+		files["geth-"+name+".json"] = fmt.Appendf(nil, "%s\n", node.Traces(block.Hash(), options)[8])
 	}
 	files["geth-destruct.json"] = node.Traces(block.Hash(), `{"tracer":"flatCallTracer"}`)[9]
 	for name, content := range files {
