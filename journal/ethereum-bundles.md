@@ -3,7 +3,7 @@
 **The problem.** Nobody has a Larchain transaction to trace. A stranger should be able to point Tracewell at their own geth, and give others proved traces of that chain.
 Peers and bridges see only keys, bytes and an `item.Verifier`, so the work is a bundle format, and a seam for the readers.
 
-This entry has the study that chose the design, and the first two steps: `internal/chain` and `internal/ethereum`. No program links the second yet.
+This entry has the study that chose the design, and the first two steps: `internal/chain` and `internal/ethereum`. [Reading such a chain](ethereum-clients.md) came next.
 **S** marks the study's figures, from a spike on three shared cores. The others are from the packages' own tests. go-ethereum is at 1.17.12.
 
 ## Where witnesses come from
