@@ -16,7 +16,8 @@ An answer begins with the block after its last, so a source ends it at about 1 M
 The first version built a block's Merkle tree for each slice that had a locator in it. On 100 machines that took 2.8 s of each machine's processor, 12% of its bridge's process.
 A lab machine now keeps the trees, which is 4 MB. An archive node still builds them, since it has few slices to serve.
 
-Contract code travels with every bundle, so the feed carries about 540 MB to a machine in place of 320 (scaled from 300 blocks). The excess is 7% of what the machine receives in a load, and has not been cut.
+At first, contracts' code travelled with every bundle. A bridge now lists the first 4 bytes of the hashes of up to 1,024 blobs that it has, and a source leaves those out. Over 1,500 blocks, with the list itself, that took a block from 286 to 181 KB.
+Asking for missing code by hash would save the list's 5 KB, but cost a round trip, and a source would need a table of all code.
 
 ## The lab's own count
 

@@ -57,9 +57,10 @@ func (c *bridgeCmd) Validate() error {
 }
 
 // openSource returns one of the bridge's sources, and a function that closes it. A file's last block is the default for --to.
-func (c *bridgeCmd) openSource(ctx context.Context, source string, cfg *bridge.Config) (bridge.Node, func(), error) {
+func (c *bridgeCmd) openSource(ctx context.Context, source string, code *feed.Code, cfg *bridge.Config) (bridge.Node, func(), error) {
 	if isURL(source) {
 		remote := feed.NewRemote(source)
+		remote.ShareCode(code)
 		return bridge.Node{Name: hostOf(source), Source: remote, Index: remote, OnIdle: remote.Close}, remote.Close, nil
 	}
 	node, closeNode := bridge.Node{Name: source}, func() {}
@@ -150,8 +151,9 @@ func (c *bridgeCmd) Run(ctx context.Context) error {
 		From: max(c.From, 1), To: *cmp.Or(c.To, new(uint64)), Version: version(), Logger: slog.Default(),
 	}
 	cfg.Slice, _ = bridge.ParseSlice(c.Slice) // Validate has passed it
+	code := feed.NewCode()
 	for _, source := range c.Sources {
-		node, closeNode, err := c.openSource(ctx, source, &cfg)
+		node, closeNode, err := c.openSource(ctx, source, code, &cfg)
 		if err != nil {
 			return err
 		}

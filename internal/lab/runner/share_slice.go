@@ -78,8 +78,10 @@ func newSlice(s *share) *slice {
 
 func (l *slice) configure(c *bridge.Config) {
 	c.Slice, c.OnReceipt, c.OnPlaced = l.Slice, l.onReceipt, l.onPlaced
+	code := feed.NewCode()
 	for machine, addr := range l.Feeds {
 		remote := feed.NewRemote(addr.String())
+		remote.ShareCode(code)
 		l.remotes = append(l.remotes, remote)
 		c.Sources = append(c.Sources, bridge.Node{Name: fmt.Sprint("machine ", machine), Source: printed{remote, l}, OnIdle: remote.Close})
 	}

@@ -48,7 +48,7 @@ func (s *Server) routeIndex(mux *http.ServeMux) {
 		}
 		body, err := s.door.laneOf(r).build(r.Context(), func() ([]byte, error) {
 			it, err := a.IndexItem(r.Context(), item.Key{Kind: item.Kind(key[0]), Name: [32]byte(key[1:])})
-			return encodeItems([]item.Item{it}), err
+			return encodeItems([]item.Item{it}, nil), err
 		})
 		writeAnswer(w, body, err)
 	})
@@ -93,7 +93,7 @@ func (r *Remote) IndexItem(ctx context.Context, key item.Key) (item.Item, error)
 	if err != nil {
 		return item.Item{}, err
 	}
-	items, err := decodeItems(0, body)
+	items, err := decodeItems(0, body, nil)
 	if err != nil || len(items) != 1 {
 		return item.Item{}, r.notTheFeed(path, body)
 	}

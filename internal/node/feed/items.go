@@ -9,14 +9,16 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// encodeItems writes one block's items, each as its key and its parts, with blobs in place.
-func encodeItems(items []item.Item) []byte {
+// encodeItems writes one block's items, each as its key and its parts, with blobs in place unless the reader has them.
+func encodeItems(items []item.Item, has prefixes) []byte {
 	size := 0
 	for _, it := range items {
 		for _, p := range it.Parts {
 			size += 64 + len(p.Data)
 			for _, blob := range p.Blobs {
-				size += 4 + len(blob.Bytes())
+				if size += 36; !has.match(blob) {
+					size += len(blob.Bytes())
+				}
 			}
 		}
 	}
@@ -25,14 +27,14 @@ func encodeItems(items []item.Item) []byte {
 		b = append(append(b, byte(it.Key.Kind)), it.Key.Name[:]...)
 		b = binary.AppendUvarint(b, uint64(len(it.Parts)))
 		for _, p := range it.Parts {
-			b = appendPart(b, p)
+			b = appendPart(b, p, has)
 		}
 	}
 	return b
 }
 
 // decodeItems copies what it keeps. A bridge holds the data for minutes, and the code, which is nearly as long, only until it is packed.
-func decodeItems(block uint64, b []byte) ([]item.Item, error) {
+func decodeItems(block uint64, b []byte, has map[item.BlobHash]item.Blob) ([]item.Item, error) {
 	// Bounds on the counts keep a few bytes from costing much memory.
 	const maxItems, maxPieces = item.MaxParts + 1, 1 << 17
 	r, pieces := codec.NewReader(b), maxPieces
@@ -42,7 +44,7 @@ func decodeItems(block uint64, b []byte) ([]item.Item, error) {
 		it.Parts = make([]item.Part, r.Int(min(pieces, item.MaxParts)))
 		pieces -= len(it.Parts)
 		for i := range it.Parts {
-			it.Parts[i] = readPart(r, pieces)
+			it.Parts[i] = readPart(r, pieces, has)
 			pieces -= len(it.Parts[i].Blobs)
 		}
 		items = append(items, it)
@@ -53,18 +55,28 @@ func decodeItems(block uint64, b []byte) ([]item.Item, error) {
 	return items, nil
 }
 
-func appendPart(b []byte, p item.Part) []byte {
+func appendPart(b []byte, p item.Part, has prefixes) []byte {
 	b = binary.AppendUvarint(codec.AppendBytes(b, p.Data), uint64(len(p.Blobs)))
 	for _, blob := range p.Blobs {
-		b = codec.AppendBytes(b, blob.Bytes())
+		if hash := blob.Hash(); has.match(blob) {
+			b = append(binary.AppendUvarint(b, byHash), hash[:]...)
+		} else {
+			b = codec.AppendBytes(b, blob.Bytes())
+		}
 	}
 	return b
 }
 
-func readPart(r *codec.Reader, mostBlobs int) item.Part {
+func readPart(r *codec.Reader, mostBlobs int, has map[item.BlobHash]item.Blob) item.Part {
 	p := item.Part{Data: bytes.Clone(r.Bytes())}
 	for range r.Int(mostBlobs) {
-		p.Blobs = append(p.Blobs, item.NewBlob(bytes.Clone(r.Take(r.Int(item.MaxBlobSize)))))
+		if size := r.Int(byHash); size != byHash {
+			p.Blobs = append(p.Blobs, item.NewBlob(bytes.Clone(r.Take(size))))
+		} else if blob, ok := has[r.Hash()]; ok {
+			p.Blobs = append(p.Blobs, blob)
+		} else {
+			r.Fail("a blob was left out that the reader does not have")
+		}
 	}
 	return p
 }

@@ -36,7 +36,7 @@ func (s *Server) serveParts(w http.ResponseWriter, r *http.Request) {
 			if err == nil {
 				w.Header().Set("Content-Type", "application/octet-stream")
 				begun = true
-				_, err = w.Write(codec.AppendBytes(nil, appendPart(nil, part)))
+				_, err = w.Write(codec.AppendBytes(nil, appendPart(nil, part, nil)))
 			}
 			if err != nil {
 				return nil, err
@@ -54,7 +54,7 @@ func (s *Server) serveParts(w http.ResponseWriter, r *http.Request) {
 func (r *Remote) Parts(ctx context.Context, block uint64) iter.Seq2[item.Part, error] {
 	return func(yield func(item.Part, error) bool) {
 		path := fmt.Sprintf("parts/%d", block)
-		err := r.exchange(ctx, http.MethodGet, path, nil, func(response *http.Response, body io.Reader, shown string) error {
+		err := r.exchange(ctx, http.MethodGet, path, nil, "", func(response *http.Response, body io.Reader, shown string) error {
 			switch response.StatusCode {
 			case http.StatusOK:
 				return readParts(bufio.NewReader(body), func(p item.Part) bool { return yield(p, nil) })
@@ -88,7 +88,7 @@ func readParts(from *bufio.Reader, yield func(item.Part) bool) error {
 			return fmt.Errorf("reading a block's parts: %w", err)
 		}
 		r := codec.NewReader(frame.Bytes())
-		part := readPart(r, frame.Len()/32) // the part's data names each blob by its hash
+		part := readPart(r, frame.Len()/32, nil) // the part's data names each blob by its hash
 		if err := r.Finish(); err != nil {
 			return fmt.Errorf("reading a block's parts: %w", err)
 		} else if !yield(part) {

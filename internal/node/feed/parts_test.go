@@ -11,12 +11,12 @@ import (
 
 func FuzzParts(f *testing.F) {
 	part := item.Part{Data: make([]byte, 40), Blobs: []item.Blob{item.NewBlob([]byte("code"))}}
-	f.Add(append(codec.AppendBytes(nil, appendPart(nil, part)), 0))
-	f.Add(codec.AppendBytes(nil, appendPart(nil, part)))
+	f.Add(append(codec.AppendBytes(nil, appendPart(nil, part, nil)), 0))
+	f.Add(codec.AppendBytes(nil, appendPart(nil, part, nil)))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		size := 0
 		err := readParts(bufio.NewReader(bytes.NewReader(stream)), func(p item.Part) bool {
-			size += len(codec.AppendBytes(nil, appendPart(nil, p)))
+			size += len(codec.AppendBytes(nil, appendPart(nil, p, nil)))
 			return true
 		})
 		if size > len(stream) || err == nil && size == len(stream) {

@@ -37,6 +37,7 @@ type Remote struct {
 	at     location
 	client *http.Client
 	pass   string
+	code   *Code // may be nil
 	// keepsIndex is what the last answer about the checkpoint said.
 	keepsIndex atomic.Bool
 }
@@ -49,6 +50,9 @@ func NewRemote(address string) *Remote {
 
 // ShowPass has each request show an attester's [Pass], so that it waits behind nobody else's. Call it before any request.
 func (r *Remote) ShowPass(pass string) { r.pass = pass }
+
+// ShareCode has the node leave out the blobs that a cache has, and fills that. Call it before any request.
+func (r *Remote) ShareCode(c *Code) { r.code = c }
 
 // keepMethod sends a vote on to where it is redirected. After status 301 or 302, net/http would send a GET.
 func keepMethod(next *http.Request, via []*http.Request) (err error) {
@@ -98,6 +102,12 @@ func (r *Remote) Items(ctx context.Context, block uint64) ([]item.Item, error) {
 
 // ItemsWithin is [Remote.Items], or gives [item.ErrTooLarge] if they take more than some bytes.
 func (r *Remote) ItemsWithin(ctx context.Context, block uint64, size int) ([]item.Item, error) {
+	items, err := r.items(ctx, block, size, r.code.list())
+	r.code.keep(items)
+	return items, err
+}
+
+func (r *Remote) items(ctx context.Context, block uint64, size int, has *listed) ([]item.Item, error) {
 	const mostKept = 2 << 20
 	room := itemBodies.Get().(*bytes.Buffer)
 	defer func() {
@@ -107,12 +117,14 @@ func (r *Remote) ItemsWithin(ctx context.Context, block uint64, size int) ([]ite
 	}()
 	room.Reset()
 	path := fmt.Sprintf("items/%d", block)
-	body, err := r.call(ctx, http.MethodGet, path, nil, room, min(size, maxAnswer))
+	body, err := r.call(ctx, http.MethodGet, path, nil, has.header, room, min(size, maxAnswer))
 	if err != nil {
 		return nil, err
 	}
-	items, err := decodeItems(block, body)
-	if err != nil || len(items) == 0 {
+	items, err := decodeItems(block, body, has.blobs)
+	if err != nil && has.header != "" { // a blob's hash may only begin like one of those
+		return r.items(ctx, block, size, &listed{})
+	} else if err != nil || len(items) == 0 {
 		return nil, r.notTheFeed(path, body)
 	}
 	return items, nil
@@ -155,7 +167,7 @@ func (r *Remote) Blocks(ctx context.Context) (blockset.Range, error) {
 
 // number makes a call whose answer is one.
 func (r *Remote) number(ctx context.Context, method, path string, content []byte) (n uint64, err error) {
-	body, err := r.call(ctx, method, path, content, new(bytes.Buffer), maxAnswer)
+	body, err := r.call(ctx, method, path, content, "", new(bytes.Buffer), maxAnswer)
 	if err != nil {
 		return 0, err
 	}
@@ -180,11 +192,11 @@ func (r *Remote) getHashes(ctx context.Context, path string, count int) ([][32]b
 func isBinary(r rune) bool { return r == utf8.RuneError || unicode.IsControl(r) && !unicode.IsSpace(r) }
 
 func (r *Remote) get(ctx context.Context, path string) ([]byte, error) {
-	return r.call(ctx, http.MethodGet, path, nil, new(bytes.Buffer), maxAnswer)
+	return r.call(ctx, http.MethodGet, path, nil, "", new(bytes.Buffer), maxAnswer)
 }
 
 // exchange makes a request, and gives the answer to read, with the URL as it may be shown. Only a silence while read waits ends it.
-func (r *Remote) exchange(ctx context.Context, method, path string, content []byte, read func(_ *http.Response, body io.Reader, shown string) error) error {
+func (r *Remote) exchange(ctx context.Context, method, path string, content []byte, code string, read func(_ *http.Response, body io.Reader, shown string) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	silence := time.AfterFunc(longestSilence, func() { cancel(errSilent) })
@@ -200,6 +212,9 @@ func (r *Remote) exchange(ctx context.Context, method, path string, content []by
 	if r.pass != "" {
 		request.Header.Set(passHeader, r.pass)
 	}
+	if code != "" {
+		request.Header.Set(codeHeader, code)
+	}
 	response, err := r.client.Do(request)
 	if failed, ok := errors.AsType[*url.Error](err); ok {
 		failed.URL = shown
@@ -212,8 +227,8 @@ func (r *Remote) exchange(ctx context.Context, method, path string, content []by
 }
 
 // call reads the answer into body. Past some bytes that are fewer than any answer may have, it gives [item.ErrTooLarge].
-func (r *Remote) call(ctx context.Context, method, path string, content []byte, body *bytes.Buffer, most int) ([]byte, error) {
-	err := r.exchange(ctx, method, path, content, func(response *http.Response, from io.Reader, shown string) error {
+func (r *Remote) call(ctx context.Context, method, path string, content []byte, code string, body *bytes.Buffer, most int) ([]byte, error) {
+	err := r.exchange(ctx, method, path, content, code, func(response *http.Response, from io.Reader, shown string) error {
 		return r.readAnswer(response, from, shown, method, path, body, most)
 	})
 	if err != nil {

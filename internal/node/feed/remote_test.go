@@ -29,27 +29,38 @@ func TestRemoteSaysWhenItIsNoArchive(t *testing.T) {
 }
 
 func FuzzDecodeItems(f *testing.F) {
-	f.Add(encodeItems([]item.Item{{Key: item.BundleKey(1), Parts: []item.Part{{Data: []byte("head")}, {Data: []byte("part"), Blobs: []item.Blob{item.NewBlob([]byte("code"))}}}}}))
-	f.Add(encodeItems(madeUp{}.of(1, item.AllNames)))
+	f.Add(encodeItems([]item.Item{{Key: item.BundleKey(1), Parts: []item.Part{{Data: []byte("head")}, {Data: []byte("part"), Blobs: []item.Blob{item.NewBlob([]byte("code"))}}}}}, nil))
+	f.Add(encodeItems(madeUp{}.of(1, item.AllNames), nil))
+	kept := item.NewBlob([]byte("kept"))
+	has := map[item.BlobHash]item.Blob{kept.Hash(): kept}
+	f.Add(encodeItems([]item.Item{{Parts: []item.Part{{Blobs: []item.Blob{kept}}}}}, []uint32{prefixOf(kept.Hash())}))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if items, err := decodeItems(1, b); err == nil && !bytes.Equal(encodeItems(items), b) {
+		if items, err := decodeItems(1, b, nil); err == nil && !bytes.Equal(encodeItems(items, nil), b) {
 			t.Error("the items have two encodings")
 		}
+		if items, err := decodeItems(1, b, has); err == nil {
+			whole := encodeItems(items, nil)
+			if again, err := decodeItems(1, whole, nil); err != nil || !bytes.Equal(encodeItems(again, nil), whole) {
+				t.Error("with their code put back, the items do not decode:", err)
+			}
+		}
+		parseList(string(b))
 	})
 }
 
 func TestOnlySmallBlocksThatWereBuiltAreCached(t *testing.T) {
-	cache := &itemCache{blocks: recent.New[uint64, func() ([]byte, error)](cachedBlocks)}
+	cache := &itemCache{blocks: recent.New[uint64, func() ([]item.Item, error)](cachedBlocks)}
 	for block, c := range []struct {
 		size, builds int
 		err          error
 	}{{10, 1, nil}, {maxCachedBytes + 1, 3, nil}, {0, 3, history.ErrBehind}} {
 		builds := 0
 		for range 3 {
-			body, err := cache.get(uint64(block), func() ([]byte, error) {
+			items, err := cache.get(uint64(block), func() ([]item.Item, error) {
 				builds++
-				return make([]byte, c.size), c.err
+				return []item.Item{{Parts: []item.Part{{Data: make([]byte, c.size)}}}}, c.err
 			})
+			body := items[0].Parts[0].Data
 			if len(body) != c.size || !errors.Is(err, c.err) {
 				t.Errorf("%+v gives %d bytes, %v", c, len(body), err)
 			}

@@ -75,14 +75,14 @@ type Config struct {
 
 // A Server serves a node's feed. Nothing there can change the chain.
 type Server struct {
-	cfg     Config
-	door    door
-	encoded itemCache
+	cfg   Config
+	door  door
+	built itemCache
 }
 
 // NewServer returns the server of a node. All of its handlers share its bounds.
 func NewServer(cfg Config) *Server {
-	return &Server{cfg, newDoor(cfg.Attesters), itemCache{blocks: recent.New[uint64, func() ([]byte, error)](cachedBlocks)}}
+	return &Server{cfg, newDoor(cfg.Attesters), itemCache{blocks: recent.New[uint64, func() ([]item.Item, error)](cachedBlocks)}}
 }
 
 // Handler returns a new mux with the feed's paths.
@@ -138,18 +138,20 @@ func (s *Server) Handler() *http.ServeMux {
 		return history.AppendHashes(nil, hashes), err
 	})
 	route("items/{first}", func(r *http.Request, block, _ uint64) ([]byte, error) {
-		build := func() ([]byte, error) {
-			items, err := a.Items(r.Context(), block)
-			return encodeItems(items), err
-		}
 		return s.door.laneOf(r).build(r.Context(), func() ([]byte, error) {
-			if len(s.cfg.Attesters) == 0 { // nobody will ask again
-				return build()
-			}
-			return s.encoded.get(block, build)
+			items, err := s.items(r.Context(), block)
+			return encodeItems(items, parseList(r.Header.Get(codeHeader))), err
 		})
 	})
 	return mux
+}
+
+func (s *Server) items(ctx context.Context, block uint64) ([]item.Item, error) {
+	build := func() ([]item.Item, error) { return s.cfg.Node.Items(ctx, block) }
+	if len(s.cfg.Attesters) == 0 { // nobody will ask again
+		return build()
+	}
+	return s.built.get(block, build)
 }
 
 var errBadPath = errors.New("the path is not one of the feed's")
@@ -175,7 +177,7 @@ func writeAnswer(w http.ResponseWriter, body []byte, err error) {
 // It saves a node with four of them two thirds of its work. It holds at most 2 * cachedBlocks * maxCachedBytes.
 type itemCache struct {
 	mu     sync.Mutex
-	blocks *recent.Map[uint64, func() ([]byte, error)]
+	blocks *recent.Map[uint64, func() ([]item.Item, error)]
 }
 
 const (
@@ -183,7 +185,7 @@ const (
 	maxCachedBytes = 1 << 20
 )
 
-func (c *itemCache) get(block uint64, build func() ([]byte, error)) ([]byte, error) {
+func (c *itemCache) get(block uint64, build func() ([]item.Item, error)) ([]item.Item, error) {
 	c.mu.Lock()
 	once, ok := c.blocks.Get(block)
 	if !ok {
@@ -191,13 +193,17 @@ func (c *itemCache) get(block uint64, build func() ([]byte, error)) ([]byte, err
 		c.blocks.Put(block, once)
 	}
 	c.mu.Unlock()
-	body, err := once()
-	if err != nil || len(body) > maxCachedBytes {
+	items, err := once()
+	size := 0
+	for _, it := range items {
+		size += item.Size(it.Parts)
+	}
+	if err != nil || size > maxCachedBytes {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.blocks.Delete(block)
 	}
-	return body, err
+	return items, err
 }
 
 func serveVotes[Vote any](d door, cast func(context.Context, Vote) (uint64, error)) http.HandlerFunc {
