@@ -18,7 +18,7 @@ Wrapping on demand would have saved the copy, but left two kinds of block in the
 | a hash that no peer has | `unavailable` | `not_found`, which would be false past 4,096 transactions, and whenever holders are away |
 | the page | the gateway verifies, and the page says so | go-ethereum in the browser: 5.9 MB, and a patched goleveldb |
 
-A history of 852 blocks and about 13,000 transactions took 1.8 s on loopback, and 6.7 s of processor time. So it grows with the chain, and an index is still needed for long ones.
+A history of 852 blocks and about 11,000 transactions took 1.8 s on loopback, and 6.7 s of processor time. So it grows with the chain, and an index is still needed for long ones.
 A search for logs reads each block's head first, and skips it if the bloom filter allows. A head is about a sixth of a bundle, and a block that matches pays for it twice.
 
 `compare` had a list of members for each shape, and passed over the others. So a false `refundAddress` was only "not compared", and a true `address` in the same frame was a difference. Now any member of the verified trace is compared.
@@ -47,6 +47,23 @@ But somebody who holds evidence may check its block's hash against a node of the
 
 What is left of a trace: geth's EVM 54%, of which the opcode hook that budgets need is a quarter; receipts' paths 7%; decoding and hashing nodes 4%; the head 3%.
 An access list would skip the earlier transactions, which are nearly all of it.
+
+## Other requests
+
+Through a gateway on loopback, once each, on a loaded machine. Each answer had geth's bytes.
+
+| ms | gateway | geth |
+| --- | --- | --- |
+| a block with its transactions | 9 | 7 |
+| a transaction by hash | 5 | 1 |
+| the receipt of transaction 150 | 61 | 1 |
+| a block's receipts | 145 | 27 |
+| a block's `callTracer` | 179 | 90 |
+| a block's struct logs, 215 MB | 5,207 | 7,000 |
+| all logs of 17 blocks | 241 | 102 |
+| a topic that 1,025 blocks lack, most of them empty | 191 | 2 |
+
+geth reads receipts from its disk, where we replay. A block's trace runs each transaction three times on one core: in its block, alone to find its reads, and under the tracer.
 
 ## Bytes
 
@@ -81,7 +98,7 @@ Peers that stored the Ethereum chain peaked at 68 to 71 MB, unstripped, against 
 
 ## Heavy blocks
 
-A gateway with a 1 s timeout was asked for eight traces at once, from blocks of 160 to 480 Mgas: loops of jumps, of logs, and BLAKE2 with 14.7 million rounds. Each was answered or refused within 1.06 s.
+In a trial that is not kept, a gateway with a 1 s timeout was asked for eight traces at once, from blocks of 160 to 480 Mgas: loops of jumps, of logs, and BLAKE2 with 14.7 million rounds. Each was answered or refused within 1.06 s.
 A light block beside them took 129 ms at most, and the process, with its peers and the node, 324 MB. A precompile has no ticks, so one call can overrun by its own length.
 
 ## The licence
