@@ -168,7 +168,7 @@ func (p *Planner) owesSync(s *shard, t *candidate) bool {
 	if t.claim == nil || t.has.Count() == 0 || t.syncedAt >= s.owedSince(t) && t.syncedBelow >= t.dueBelow {
 		return false
 	}
-	return t.claim.Surplus && t.syncedAt < t.warnedUsAt || !s.isSpare() && !p.isCommon(s, t.has)
+	return t.claim.Surplus && t.syncedAt < t.warnedUsAt || !s.isSpare() && !p.spare.overdrawn && !p.isCommon(s, t.has)
 }
 
 // isCommon reports whether five live hosts claim just these items of a shard. Counts alone cannot show that no locator is scarce.
@@ -187,6 +187,15 @@ func (p *Planner) isCommon(s *shard, items holdings.Contents) bool {
 
 // urgent reports whether a loss has left a shard scarce.
 func (s *shard) urgent() bool { return s.atRisk && s.scarce() }
+
+// isStranded reports whether a shard has one copy left, or is scarce while over a quarter of the peers around it are silent.
+func (s *shard) isStranded() bool {
+	gone := 0
+	for _, q := range s.partners {
+		gone += int(bit(q.liveness == silent))
+	}
+	return s.likely <= 1 || s.scarce() && 4*gone > len(s.partners)
+}
 
 // isRescue reports whether a sync from a partner is called for by a loss, so that it waits for no spare time.
 func (p *Planner) isRescue(s *shard, t *candidate) bool {
@@ -208,8 +217,8 @@ func (p *Planner) noteRescued(s *shard) {
 		s.endanger() // the claims show what is scarce, so no sync is owed to find out
 	}
 	owes := s.state.Owns() && slices.ContainsFunc(s.candidates, func(t *candidate) bool { return t.owing && t.letdowns == 0 })
-	s.atRisk = s.atRisk && (s.copies < item.Quorum || s.scarce() || owes)
-	s.needy = s.atRisk || p.isLeaving(s) || !s.state.Owns() && p.before(s.invitedUntil)
+	s.atRisk = s.atRisk && (s.copies < item.Quorum || s.scarce() || owes) && (!p.spare.overdrawn || s.isStranded())
+	s.needy = s.atRisk || p.isLeaving(s) || !s.state.Owns() && p.before(s.invitedUntil) && !p.spare.overdrawn
 }
 
 // A pace is how a partner keeps up with a shard that grows. Its summary is always a little

@@ -37,7 +37,7 @@ type Notice struct {
 	// Hint has what clients are told of its holdings. It is settled if it has most of three quarters of the shards that it owns,
 	// spare copies aside. One that owns none is settled if it has room, as all are before a network is loaded.
 	hint.Hint
-	// Loading says that a backfill is writing to the peer, or to most of its partners, so an item that nobody has may be on its way. No plan depends on it.
+	// Loading says that a backfill is writing to the peer, or to most of its partners, so an item that nobody has may be on its way.
 	Loading bool
 	// Status changes whenever the peer's summary does, and never to an earlier value.
 	Status uint64
@@ -146,19 +146,20 @@ func (p *Planner) newUntil(s *shard) Time {
 	return s.since.Add(usualPatience)
 }
 
-func (p *Planner) isLoading() bool {
+// partnersFill reports whether most of those that have items say that a backfill is writing to them.
+func (p *Planner) partnersFill() bool {
 	lead := 0
 	for _, q := range p.partners {
-		if q.watched == p.round && p.believed(q) && q.items > 0 {
+		if q.watched+1 >= p.round && p.believed(q) && q.items > 0 {
 			lead += 2*int(bit(q.summary.Filling)) - 1
 		}
 	}
-	return p.local.Filling || lead > 0
+	return lead > 0
 }
 
 // announce fills in the notice, but for its spare room.
 func (p *Planner) announce() {
-	n := Notice{Grain: p.grain, Loading: p.isLoading(), Shards: make([]Standing, 0, len(p.shards)), Spare: p.ready.Notice.Spare, Accepts: ^uint64(0), Counts: p.counts}
+	n := Notice{Grain: p.grain, Loading: p.local.Filling || p.partnersFill(), Shards: make([]Standing, 0, len(p.shards)), Spare: p.ready.Notice.Spare, Accepts: ^uint64(0), Counts: p.counts}
 	c, far, whole, spare := &n.Counts, 0, 0, 0
 	var fewest *shard
 	count := func(s *shard) {

@@ -30,11 +30,11 @@ func (r *rest) disturb() { r.validUntil = 0 }
 
 // An outlook is what every assessment reads of the peer itself.
 type outlook struct {
-	host                                                     netip.Prefix
-	below, damaged                                           uint64
-	absentUntil, settledAt                                   Time
-	halvings                                                 int
-	filling, hidden, faulty, busy, spares, pastBound, cutOff bool
+	host                                                                netip.Prefix
+	below, damaged                                                      uint64
+	absentUntil, settledAt                                              Time
+	halvings                                                            int
+	filling, hidden, faulty, busy, spares, pastBound, cutOff, overdrawn bool
 }
 
 // A stance is what any may read of a partner, besides its claims.
@@ -88,6 +88,7 @@ func (p *Planner) wakeShards() {
 	view := outlook{
 		host: p.host, below: l.Below, damaged: l.Damaged, absentUntil: p.absentUntil, settledAt: p.settledAt, halvings: int(p.spare.halvings),
 		filling: l.Filling, hidden: l.Hidden, faulty: l.Faulty, busy: p.busy, spares: p.mirrors.spares, pastBound: p.pastBound(), cutOff: p.partition.cutOff(),
+		overdrawn: p.spare.overdrawn,
 	}
 	all := view != p.outlook
 	p.outlook, p.awake = view, p.awake[:0]

@@ -34,6 +34,8 @@ type spareTime struct {
 	at   Time
 	// awaited says that the last plan has booked the next for when there is time to spare.
 	awaited bool
+	// overdrawn says that losses have used up what they may: see [Planner.overdraw].
+	overdrawn bool
 }
 
 // share returns the bytes a second.
@@ -70,17 +72,28 @@ func (p *Planner) fillingPause() time.Duration {
 // with each, and audits meet every liar for the first time. So only deaths and shrunken claims are losses, and the rest wait until it is over.
 func (p *Planner) overrun() bool { return p.fillingPause() > urgentPatience }
 
-// observeFilling keeps a peer filling for a [Planner.fillingPause] more. On full cores a bridge's writes are as late as all else.
+// observeFilling keeps a peer filling for a [Planner.fillingPause] more, since on full cores a bridge's writes are as late as all else.
+// On those it is filling too if most partners are, or the peers that a bridge passes over would do all that the others leave.
 func (p *Planner) observeFilling(was bool) {
-	if p.local.Filling {
-		p.filledAt = p.now
-		return
+	written := p.local.Filling
+	if p.local.Filling = true; written || p.overrun() && p.partnersFill() {
+		p.filledAt, was = p.now, true
 	}
-	p.local.Filling = was
-	if ends := p.filledAt.Add(p.fillingPause()); p.before(ends) {
+	ends := p.filledAt.Add(p.fillingPause())
+	if p.local.Filling = written || was && p.before(ends); p.local.Filling && !written {
 		p.wakeAt(min(ends, p.now.Add(doublingTime))) // the share may grow meanwhile
-	} else {
-		p.local.Filling = false
+	}
+	s := &p.spare
+	if s.overdrawn = p.overrun() && (s.overdrawn && s.owed > 0 || s.timeFor(s.owed) > lossLife); s.overdrawn {
+		p.wakeAt(p.now.Add(doublingTime))
+	}
+}
+
+// overdraw charges the share for the work of a loss, if a backfill has filled the cores. Slow peers then pass for dead, and
+// that work would slow more of them. So it may run a [lossLife] ahead of the share. Until that is repaid, only a stranded shard is urgent.
+func (p *Planner) overdraw(bytes int64) {
+	if p.overrun() {
+		p.spare.spend(bytes)
 	}
 }
 
