@@ -26,6 +26,8 @@ type loss struct {
 	holding int
 	// queued says that this peer waits for the line of a holder to which it owes a sync. Any other may get those items first.
 	queued bool
+	// putOff says that the loss waits, since the share is overdrawn.
+	putOff bool
 }
 
 // noteClaim takes in what a partner's summary says of a shard, and notices an owner that has lost some of its items, or all.
@@ -111,7 +113,7 @@ func (p *Planner) weighLosses(s *shard) {
 	if s.recountHolders() && !p.overrun() || p.isLeaving(s) && !p.before(s.lossAt.Add(lease)) {
 		s.noteLoss(p.now)
 	}
-	s.queued = false
+	s.queued, s.putOff = false, p.spare.overdrawn && !s.isStranded()
 	for _, t := range s.candidates {
 		if since := s.owedSince(t); t.sizedFor < since && t.summary != nil && t.summaryAt >= since {
 			t.debt = debt{blocks: t.summary.LogSize, sizedFor: since}
@@ -168,7 +170,7 @@ func (p *Planner) owesSync(s *shard, t *candidate) bool {
 	if t.claim == nil || t.has.Count() == 0 || t.syncedAt >= s.owedSince(t) && t.syncedBelow >= t.dueBelow {
 		return false
 	}
-	return t.claim.Surplus && t.syncedAt < t.warnedUsAt || !s.isSpare() && !p.spare.overdrawn && !p.isCommon(s, t.has)
+	return t.claim.Surplus && t.syncedAt < t.warnedUsAt || !s.isSpare() && !s.putOff && !p.isCommon(s, t.has)
 }
 
 // isCommon reports whether five live hosts claim just these items of a shard. Counts alone cannot show that no locator is scarce.
@@ -188,13 +190,13 @@ func (p *Planner) isCommon(s *shard, items holdings.Contents) bool {
 // urgent reports whether a loss has left a shard scarce.
 func (s *shard) urgent() bool { return s.atRisk && s.scarce() }
 
-// isStranded reports whether a shard has one copy left, or is scarce while over a quarter of the peers around it are silent.
+// isStranded reports whether a shard has over a quarter of the peers around it silent, which a few slow machines do not explain.
 func (s *shard) isStranded() bool {
 	gone := 0
 	for _, q := range s.partners {
 		gone += int(bit(q.liveness == silent))
 	}
-	return s.likely <= 1 || s.scarce() && 4*gone > len(s.partners)
+	return 4*gone > len(s.partners)
 }
 
 // isRescue reports whether a sync from a partner is called for by a loss, so that it waits for no spare time.
@@ -217,8 +219,8 @@ func (p *Planner) noteRescued(s *shard) {
 		s.endanger() // the claims show what is scarce, so no sync is owed to find out
 	}
 	owes := s.state.Owns() && slices.ContainsFunc(s.candidates, func(t *candidate) bool { return t.owing && t.letdowns == 0 })
-	s.atRisk = s.atRisk && (s.copies < item.Quorum || s.scarce() || owes) && (!p.spare.overdrawn || s.isStranded())
-	s.needy = s.atRisk || p.isLeaving(s) || !s.state.Owns() && p.before(s.invitedUntil) && !p.spare.overdrawn
+	s.atRisk = s.atRisk && (s.copies < item.Quorum || s.scarce() || owes) && (!s.putOff || s.likely <= 1)
+	s.needy = s.atRisk || p.isLeaving(s) || !s.state.Owns() && p.before(s.invitedUntil) && !s.putOff
 }
 
 // A pace is how a partner keeps up with a shard that grows. Its summary is always a little

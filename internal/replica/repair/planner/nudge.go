@@ -199,7 +199,7 @@ func (p *Planner) needsNudge(s *shard, t *candidate) bool {
 
 // mustWarn reports whether a nudge is for a loss. An owner is told of each once, and a recruit for as long as the shard is at risk.
 func (p *Planner) mustWarn(s *shard, t *candidate) bool {
-	unaware := t.warnedAt < s.lossAt && p.before(s.lossAt.Add(lossLife)) && (!p.spare.overdrawn || s.atRisk)
+	unaware := t.warnedAt < s.lossAt && p.before(s.lossAt.Add(lossLife)) && (!s.putOff || s.atRisk)
 	if t.owns() {
 		return unaware
 	}
