@@ -50,6 +50,23 @@ A true death in a load still costs each place a sync with every holder, since lo
 | a lower least share | the share was not what the work drew on |
 | a vote of partners on whether a load is running | liars have votes, and the peer's own writes and queue say enough |
 
+## Slow machines pass for dead
+
+That did not cure the 100 machines: 1.2% of bundles were stored after 150 s. With repair's plans held back on the same machines, 36% were after 178 s. My rig had no slow hosts.
+`experiments/scale/strained` has two, and there the count showed 791 losses by "deaths" in the first 35 s, with nobody dead. Owed syncs were 92% of the bytes.
+
+I had guarded two causes of a false loss, and there were three more: silence, a plan that comes late, and another peer's warning. So one bound now covers all.
+While a backfill fills the cores, every sync, audit and nudge for a loss is charged to the share, which may be overdrawn by five minutes' worth: 5 MB. Until that is repaid, losses wait as gaps do.
+A peer counts as filling then if most of its partners are, so the vote that lost above is back, but only for a peer whose own cores are full.
+
+| what stays urgent when the share is overdrawn | result |
+| --- | --- |
+| only a shard with one known copy | after 16 of 30 die, shards stop at 3 or 4 copies: `TestOverloadedPeersKeepToTheirShareInABackfill` fails |
+| also one that seems scarce, with a quarter of its peers silent | 3 seeds of 6 fail. Holders that keep pace count as whole, so few see the scarcity |
+| **one with one known copy, or a quarter of its peers silent** | passes |
+
+**The cost.** After false losses have used the overdraft, an item whose signers truly die waits up to five minutes, unless one of those two holds.
+
 ## A nudge says what it is for
 
 With disks too full for spare copies, on a growing chain, shards went from 8 copies to 17. A peer could not tell the offer of a spare copy from that of a place, and took the shard

@@ -87,6 +87,27 @@ func TestWhichSyncsWaitForNoSpareTime(t *testing.T) {
 	}.from(scene.besideABackfill).check(t, func(c scene) bool { return c.isRescue(c.s, c.t) })
 }
 
+// Two hosts are silent, and a backfill has filled the cores.
+func TestHowFarALossMayOverdrawTheShare(t *testing.T) {
+	const overdraft = LeastShare * int64(lossLife/time.Second)
+	spend := func(c scene, bytes int64) { c.overdraw(bytes); c.observeFilling(true) }
+	table[bool]{
+		"within the overdraft":        {func(c scene) { spend(c, overdraft) }, true},
+		"past it":                     {func(c scene) { spend(c, overdraft+1) }, false},
+		"until all is repaid":         {func(c scene) { spend(c, overdraft+1); spend(c, -overdraft) }, false},
+		"and then":                    {func(c scene) { spend(c, overdraft+1); spend(c, -overdraft-1) }, true},
+		"once a quarter are silent":   {func(c scene) { spend(c, overdraft+1); c.lose(3, 0) }, true},
+		"with time to spare, any way": {func(c scene) { c.spare.halvings = 0; spend(c, 1<<40) }, true},
+		"without a backfill, any way": {func(c scene) { c.local.Filling = false; spend(c, 1<<40) }, true},
+	}.from(func(c scene) {
+		c.add(200)
+		c.besideABackfill()
+		c.t.claims(0, 900)
+		c.lose(2, 0)
+		c.local.Filling, c.spare.halvings = true, mostHalvings
+	}).check(t, func(c scene) bool { return c.isRescue(c.s, c.t) })
+}
+
 func TestWhoIsWarnedOfALoss(t *testing.T) {
 	table[bool]{
 		"nobody, without one":           {asItIs, false},

@@ -274,26 +274,3 @@ func TestAGapIsFilledDuringABackfillThoughNobodyDies(t *testing.T) {
 		w.await(t, item.Copies, repairTime)
 	})
 }
-
-// Two slow machines pass for dead again and again, and each time every shard may have lost two signers.
-func TestFalseDeathsInAnOverloadedBackfillCostOneOverdraft(t *testing.T) {
-	t.Parallel()
-	each(t, 2, options{peers: 30, shardBits: 5, bundleSize: 170_000}, func(t *testing.T, w *world) {
-		const rounds, overdraft = 6, 5 * time.Minute
-		w.overload()
-		for range rounds {
-			for _, paused := range []bool{false, true} {
-				for _, n := range w.nodes[:2] {
-					n.paused = paused
-					n.changed()
-				}
-				w.run(30 * time.Second)
-			}
-		}
-		most := int64((rounds*time.Minute+overdraft).Seconds()*planner.LeastShare) + 8*holdings.PullSize // which may be in flight
-		if w.pulled > most*int64(w.peers) {
-			t.Errorf("a peer pulled %d bytes, want %d at most", w.pulled/int64(w.peers), most)
-		}
-		t.Log(w.pulled / int64(w.peers))
-	})
-}
