@@ -129,7 +129,7 @@ Now the search runs up to the known block beside the poll, which gets half the t
 The two refusals had fetched no row in 10 s, so the search for the locator had given neither of its signs. An open offer from a liar holds both back, though I did not trace these two. That brought a timer back. One clean run does not prove it the cure.
 
 Beside as many searches, the p99 of the same traces rose 1.11 times on the short chain and 1.25 on the long, against a target of 1.15. Resampling gives 1.02 to 1.16 and 1.05 to 1.40, so one run of 1,600 cannot settle either.
-On the long chain the median and the 90th percentile did not move, and I have not found what the slowest waited for. Its run alone was stopped after the traffic, so its answers were not compared.
+On the long chain the median and the 90th percentile did not move. The slowest 16 by hash began at 228 ms alone and 264 beside, and six were the same requests with the same times, so the gap is a handful of requests. Its run alone was stopped after the traffic, so its answers were not compared.
 A simulation charges holders nothing for an excerpt's replay, so real peers may do worse.
 
 JavaScript cannot run in the simulation. `experiments/history/line.mjs` times its own share on a modelled line: 628 to 1,109 ms for 20 searches of 2,100 full blocks, with 334 KB each. A gateway's search comes on top.
