@@ -29,3 +29,18 @@ A table by runs would have cost 10 KB of a record's 60, to say nearly the same.
 
 In an earlier run one bridge got 9% of its core, so the lab's process was given a higher priority for the load. But peers already lower their own, which made it 87 to 1.
 On 100 machines the bridges then starved the peers for a minute, 2% of those took the network for silent, and repair took that for losses. The priority is gone.
+
+## Backups for a slice that lags
+
+With repair held back, the typical slice of 100 had 36% of its bundles after 178 s, and two had 1% and 9%. Those machines lost a quarter of their core to their host, and half to their tunnels.
+A load ends with its slowest slice, so slices alone only move the tail from partners to slow machines.
+
+| option | verdict |
+| --- | --- |
+| a higher priority for the bridge | tried above: it starves the peers |
+| the script that drives the run starts the slice elsewhere | it needs a person or a channel to each machine, and a look at a thousand lines |
+| many small slices, taken from a queue | a coordinator, and each slice costs a connection to every source |
+| **each slice has four backups on other machines, each for a quarter of the blocks** | chosen |
+
+A machine asks the four that it backs up how far they are, every 10 s. It starts a second bridge for one whose share of bundles is under 0.7 times the square of its own, once its own is a quarter.
+This is the lab in the place of an operator, who would do the same with `--slice`, `--from` and `--to`. The bridges know nothing of it. A slow backup is not backed up in turn.
