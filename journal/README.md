@@ -9,6 +9,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | --- | --- | --- |
 | [thorough-state-reads](thorough-state-reads.md) | A state read is hasty first, and then tells a full row, a denial and a lost page apart | |
 | [refusals-that-did-not-repeat](refusals-that-did-not-repeat.md) | What was tried for two recorded refusals | |
+| [standby-tokens](standby-tokens.md) | Standbys send tokens unasked, and a client that goes on meets its pushers beforehand | |
 | [failed-pushes](failed-pushes.md) | A standby is read as soon as a push is late, and mirrors rank by their risk | |
 | [certificates](certificates.md) | A notary vouches for a client's address, so every warm trace takes three legs. A challenge is the fallback | |
 | [hot-items](hot-items.md) | Caches are asked, and named once they have the item. A locator's holder names its block's | |

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larchain/tracewell/experiments/simkit"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/hint"
@@ -47,7 +48,7 @@ type story struct {
 }
 
 // These follow docs/protocol/transport.md.
-const askHeader = 53
+const askHeader, pieceSize = 53, 1193
 
 var packetNames = map[byte]string{0x22: "> pull", 0x23: "> done", 0x24: "< reply", 0x25: "< reply", 0x26: "< working", 0x27: "< busy", 0x28: "< reset", 0x29: "< token"}
 
@@ -80,22 +81,25 @@ func (s *story) note(packet []byte, peer netip.AddrPort) {
 }
 
 // A floor is the least that each stage of a trace could take: three legs through the best holders that serve, and the bytes at the client's speed.
-type floor struct{ located, firstByte, took time.Duration }
+// A stranger needs two more legs, for a token.
+type floor struct{ located, firstByte, took, asStranger time.Duration }
 
 func (n *network) floorOf(s *story) (f floor) {
 	leg := func(a, b netip.AddrPort) time.Duration { return n.wan.Between(a, b).Delay }
 	serving := func(key item.Key) []hint.Entry {
 		return slices.DeleteFunc(slices.Clone(n.holdersOf(key)), func(e hint.Entry) bool { return !n.truths[e.Addr].serves() })
 	}
-	f.located, f.firstByte = deadline, deadline
+	f.located, f.firstByte, f.asStranger = deadline, deadline, deadline
 	for _, carrier := range serving(s.tx.locator) {
 		f.located = min(f.located, 2*leg(s.client, carrier.Addr))
 		for _, pusher := range serving(item.BundleKey(s.tx.block)) {
-			f.firstByte = min(f.firstByte, leg(s.client, carrier.Addr)+leg(carrier.Addr, pusher.Addr)+leg(pusher.Addr, s.client))
+			pushed := leg(s.client, carrier.Addr) + leg(carrier.Addr, pusher.Addr) + leg(pusher.Addr, s.client)
+			f.firstByte, f.asStranger = min(f.firstByte, pushed), min(f.asStranger, pushed+2*leg(s.client, pusher.Addr))
 		}
 	}
 	size := n.prefixSize(s.tx)
-	f.took = f.firstByte + time.Duration(min(size, s.bytes)*transport.MaxDatagram/1165)*time.Second/time.Duration(n.wan.AccessOf(s.client, netsim.Client).Down/8)
+	f.took = f.firstByte + time.Duration(min(size, s.bytes)*(transport.MaxDatagram+netsim.HeaderBytes)/pieceSize)*time.Second/time.Duration(n.wan.AccessOf(s.client, netsim.Client).Down/8)
+	f.asStranger += f.took - f.firstByte
 	return f
 }
 
@@ -132,11 +136,14 @@ func (n *network) cause(s *story, f floor) string {
 // explain breaks the slowest 1% down, and tells so many of them packet by packet.
 func (n *network) explain(stories []*story, told int) string {
 	slices.SortFunc(stories, func(a, b *story) int { return cmp.Compare(b.took, a.took) })
-	floors := make([]time.Duration, len(stories))
-	for i, s := range stories {
-		floors[i] = n.floorOf(s).took
+	var floors, asStranger []time.Duration
+	for _, s := range stories {
+		f := n.floorOf(s)
+		floors, asStranger = append(floors, f.took), append(asStranger, f.asStranger)
 	}
-	slices.Sort(floors)
+	pair := func(of []time.Duration) string {
+		return fmt.Sprintf("p50 %d, p99 %d ms", simkit.Percentile(of, 0.5).Milliseconds(), simkit.Percentile(of, 0.99).Milliseconds())
+	}
 	var out strings.Builder
 	slowest := stories[:len(stories)/100]
 	var sum [7]time.Duration
@@ -152,7 +159,7 @@ func (n *network) explain(stories []*story, told int) string {
 			n.tell(&out, s, f)
 		}
 	}
-	fmt.Fprintf(&out, "floor: p50 %d, p99 %d ms\n", floors[len(floors)/2].Milliseconds(), floors[len(floors)*99/100].Milliseconds())
+	fmt.Fprintf(&out, "floor: %s; for a stranger %s\n", pair(floors), pair(asStranger))
 	fmt.Fprintf(&out, "the slowest %d, means in ms (and floors): locator %d (%d), first byte %d (%d), transfer %d (%d) of %d KB\n", len(slowest),
 		sum[0].Milliseconds(), sum[1].Milliseconds(), sum[2].Milliseconds(), sum[3].Milliseconds(), sum[4].Milliseconds(), sum[5].Milliseconds(), int(sum[6])/1000)
 	for _, cause := range slices.Sorted(maps.Keys(counts)) {

@@ -177,7 +177,7 @@ func (d *directory) afterFetch(key item.Key, point uint64, met acquaintances, su
 		d.after(delay, func() { d.fill(lacking, sources) })
 	}
 	if i := sliceOf(point); met.unlisted && d.claim(i) {
-		d.after(delay, func() { d.copy(sliceAt(i, routing.SurveyBits), sources()) })
+		d.after(delay, func() { d.copy(sliceAt(i, d.bits()), sources()) })
 	}
 }
 
@@ -196,10 +196,7 @@ func (d *directory) fill(lacking []int, sources func() []transport.Contact) {
 		d.copy(sliceAt(lacking[0], routing.SurveyBits), sources())
 		lacking = lacking[1:]
 	}
-	bits := routing.SurveyBits
-	for size := d.usualSlice(); size > 0 && 2*size <= mostCopied && bits > leastBits; size *= 2 {
-		bits--
-	}
+	bits := d.bits()
 	var copies panics.Group
 	defer copies.Wait()
 	begun := map[wire.Slice]bool{}
@@ -209,6 +206,15 @@ func (d *directory) fill(lacking []int, sources func() []transport.Contact) {
 			copies.Go(func() { d.copy(slice, sources()) })
 		}
 	}
+}
+
+// bits returns the length of the prefix to copy at a time.
+func (d *directory) bits() int {
+	bits := routing.SurveyBits
+	for size := d.usualSlice(); size > 0 && 2*size <= mostCopied && bits > leastBits; size *= 2 {
+		bits--
+	}
+	return bits
 }
 
 // usualSlice returns the entries in the largest slice that has been copied, plus one; or zero if none has been.

@@ -41,9 +41,9 @@ func (d *directory) meet() {
 		for draws := drawsEach * wanted; draws > 0 && len(drawn) < wanted; draws-- {
 			sharding := f.sharding()
 			shortlist := way.Shortlist(f.table, sharding.Point(sharding.Of(item.BundleKey(rand.Uint64()))))
-			if pushers := self.Pushers(shortlist); len(pushers) > 0 && !drawn[pushers[0]] && !f.cfg.Endpoint.Met(pushers[0].Addr) {
-				drawn[pushers[0]] = true
-				f.meet(pushers[0])
+			if pushers := self.Pushers(shortlist); len(pushers) > 0 && !drawn[pushers[0].Contact] && !f.cfg.Endpoint.Met(pushers[0].Addr) {
+				drawn[pushers[0].Contact] = true
+				f.meet(pushers[0].Contact)
 			}
 		}
 	})

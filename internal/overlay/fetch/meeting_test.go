@@ -22,7 +22,7 @@ func (w *world) pushersOf(c *tracer, block uint64) (pushers []*testPeer) {
 		holders = append(holders, hint.Entry{Contact: p.Contact, Hint: p.hint})
 	}
 	for _, picked := range client.Pushers(holders) {
-		pushers = append(pushers, w.peers[slices.IndexFunc(w.peers, func(p *testPeer) bool { return p.Contact == picked })])
+		pushers = append(pushers, w.peers[slices.IndexFunc(w.peers, func(p *testPeer) bool { return p.Contact == picked.Contact })])
 	}
 	return pushers
 }
@@ -107,6 +107,77 @@ func TestAClientThatGoesOnMeetsPushersAFewAtATime(t *testing.T) {
 		}
 		if slow > (blocks-used)/4 {
 			t.Errorf("%d of %d new blocks took over three legs", slow, blocks-used)
+		}
+	})
+}
+
+// twoSites puts the client and one peer far from all the others.
+type twoSites struct {
+	netsim.Model
+	near *netip.AddrPort
+}
+
+const farWay = 100 * time.Millisecond
+
+func (m twoSites) Between(from, to netip.AddrPort) netsim.Path {
+	away := func(addr netip.AddrPort) bool { return addr == *m.near || addr.Addr().As4()[1] == 3 }
+	if away(from) != away(to) {
+		return netsim.Path{Delay: farWay}
+	}
+	return netsim.Path{Delay: 10 * time.Millisecond}
+}
+
+// newWorldWithAMirror has one mirror of block 1 at the client's site, which has been filled if its hint says so.
+func newWorldWithAMirror(t *testing.T) (w *world, mirror *testPeer, setFilling func(bool)) {
+	near := new(netip.AddrPort)
+	w = newWorld(t, twoSites{delayed(0), near}, 40, listItem(0, 4000, someBlobs(30)...), listItem(1, 4000, someBlobs(30)...))
+	w.placeWithLocator(0)
+	w.placeWithLocator(1)
+	mirror = w.ranked(1)[slices.IndexFunc(w.ranked(1)[20:], func(p *testPeer) bool { return p.held[w.locator(1)] == nil })+20]
+	*near, w.root.Bootstrap = mirror.Addr, append(w.root.Bootstrap, mirror.Addr.String())
+	w.place(1, []*testPeer{mirror})
+	return w, mirror, func(filling bool) {
+		for _, p := range w.peers {
+			if p.hint = hint.From([hint.Size]byte{3: 10}); p == mirror {
+				p.hint = hint.From([hint.Size]byte{0: 60, 3: 10})
+				p.hint.Level, p.hint.Filling = hint.AllMirrors, filling
+			}
+			p.hint.Settled, p.hint.Uplink = true, hint.SpeedOf(100_000_000/8)
+			for _, other := range w.peers {
+				other.table.SetHint(p.Contact, p.hint)
+			}
+		}
+	}
+}
+
+// The locator takes one far round trip, and a far holder of the block more than another.
+func TestAMirrorThatIsNewerThanTheClientsTableIsRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, _, setFilling := newWorldWithAMirror(t)
+		setFilling(true)
+		c := w.tracer()
+		c.trace(0)
+		time.Sleep(time.Minute)
+		setFilling(false)
+		if took := c.trace(1); took >= 3*farWay {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+func TestTheOnlyNearHolderIsReadAgainAfterAPartition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, mirror, setFilling := newWorldWithAMirror(t)
+		setFilling(false)
+		c := w.tracer()
+		c.trace(0)
+		time.Sleep(time.Minute)
+		w.net.Partition(func(addr netip.AddrPort) bool { return addr == mirror.Addr })
+		c.trace(1)
+		w.net.Heal()
+		time.Sleep(20 * time.Second)
+		if took := c.trace(1); took >= 3*farWay {
+			t.Errorf("it took %v", took)
 		}
 	})
 }

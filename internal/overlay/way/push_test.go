@@ -25,7 +25,7 @@ func TestAMirrorPushesOnlyIfItIsMuchNearerThanTheOwners(t *testing.T) {
 		}
 		mirror := away(100, ms)
 		shortlist = append(shortlist, mirror)
-		if got := client.Pushers(shortlist)[0]; got == mirror.Contact != pushes || client.MayPush(shortlist, mirror) != pushes {
+		if got := client.Pushers(shortlist)[0].Contact; got == mirror.Contact != pushes || client.MayPush(shortlist, mirror) != pushes {
 			t.Errorf("with a mirror at %d ms, the pusher is %v", ms, got)
 		}
 	}
