@@ -31,6 +31,9 @@ import (
 // callTimeout is twice the time after which geth itself gives up on a request.
 const callTimeout = time.Minute
 
+// noSuchMethod has the codes of JSON-RPC's "not found", EIP-1474's "not supported", and Besu's "not enabled".
+var noSuchMethod = []int{-32601, -32004, -32604}
+
 // A Node is an Ethereum node at a URL. It is safe for concurrent use.
 // Its error is [history.ErrConflict] if the node has another chain, or other rules, than the genesis file.
 type Node struct {
@@ -126,8 +129,7 @@ func (n *Node) checkRules(ctx context.Context, reached uint64) error {
 		}
 	}
 	err := n.client.CallContext(ctx, &answer, "eth_config")
-	const noSuchMethod = -32601
-	if refusal, ok := errors.AsType[rpc.Error](err); ok && refusal.ErrorCode() == noSuchMethod || err == nil && answer.Current == nil {
+	if refusal, ok := errors.AsType[rpc.Error](err); ok && slices.Contains(noSuchMethod, refusal.ErrorCode()) || err == nil && answer.Current == nil {
 		return nil
 	} else if err != nil {
 		return failed("its config", err)
