@@ -110,10 +110,7 @@ One geth serves the whole repository, so `test/geth` moved from 1.17.10. The lat
 
 ## What remains
 
-- The follower, the feed, the root file's config and genesis header, and attesters that ask a node of their own. The feed must carry `Sealed.Whole` to attesters, part by part.
-- Call trees and the readable view take any chain's executions. `query.Block` still holds Larchain's, and so the client, evidence, `batch`, `compare`, the gateway and the attester do.
-  They must turn `chain.ErrNotStored` and `chain.ErrTraceTooLarge` into `too_large`, and `query.AllTransactions` is below the 4,095 that a bundle can have.
+- [The network's side](ethereum-network.md) and [the clients'](ethereum-clients.md) followed. The first replaced EIP-2124's hash in the leaf.
 - Evidence allows 16,384 blobs in a part, and one transaction before Osaka can need more.
-- The index, a fork under load, liars in the lab, and a peer's memory on such blocks.
-- geth's library is LGPL-3.0, and Go links statically. The packages need its notices before a program links it.
+- The index, and liars in the lab.
 - State could follow. The spike proved 3,000 of 3,000 slots from the nodes that bundles write, but the index would need 7,000 terms for a mainnet block (S).

@@ -45,11 +45,12 @@ func readExported(ctx context.Context, from io.Reader, yield func(*types.Block) 
 	for read := 0; ctx.Err() == nil; read++ {
 		block := new(types.Block)
 		_, size, err := stream.Kind()
-		if errors.Is(err, io.EOF) {
+		switch {
+		case errors.Is(err, io.EOF):
 			return nil
-		} else if err == nil && size > maxExportedBlock {
+		case err == nil && size > maxExportedBlock:
 			err = rlp.ErrValueTooLarge
-		} else if err == nil {
+		case err == nil:
 			err = stream.Decode(block)
 		}
 		if err != nil {

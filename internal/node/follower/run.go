@@ -32,11 +32,10 @@ var errStore = errors.New("the follower cannot write to its folder")
 // Run follows the chain until ctx ends. Nothing that the node does stops it: each failure shows in [Follower.Status],
 // and in the log. It returns an error for a file that cannot be imported, a failing disk, or a chain that is not the pin's.
 func (f *Follower) Run(ctx context.Context) error {
-	err := f.run(ctx)
-	if ctx.Err() != nil {
-		return nil
+	if err := f.run(ctx); ctx.Err() == nil {
+		return err
 	}
-	return err
+	return nil
 }
 
 func (f *Follower) run(ctx context.Context) error {

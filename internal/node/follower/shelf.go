@@ -58,8 +58,9 @@ func openShelf(path string) (shelf, error) {
 	if err != nil {
 		return shelf{}, err
 	}
-	version, has := []byte(shelfVersion), false
-	if has, err = db.Has([]byte(versionKey)); has {
+	version := []byte(shelfVersion)
+	has, err := db.Has([]byte(versionKey))
+	if has {
 		version, err = db.Get([]byte(versionKey))
 	} else if err == nil {
 		err = db.Put([]byte(versionKey), version)
