@@ -10,7 +10,7 @@ The model already had regions of 16. With 4,000 peers and 4,000 traces, before t
 
 | ms | p99; floor | the slowest 1%: locator, first byte, transfer (floors) | its 40 traces |
 | --- | --- | --- | --- |
-| plain | 306; 155 | 72 (69), 146 (32), 120 (50) | 31 in `asia`. 22 met a liar, 5 a dead pusher, and 13 were only large |
+| plain | 306; 155 | 72 (69), 146 (32), 120 (50) | 31 in `asia`. 22 met a liar, 5 a dead pusher, and 13 only honest peers |
 | no mirrors | 480; 229 | 106 (98), 327 (72), 123 (29) | all in `asia` or `south`. 26 met a liar or a dead peer |
 | a fifth dead | 390; 174 | 107 (74), 251 (58), 109 (35) | 25 waited for a dead pusher, and then knocked at a standby |
 | all liars `sly` | 443; 170 | 75 (68), 283 (52), 207 (27) | 25 met a liar. In 13 the first byte was late from honest peers, in those that I read because the client's hints were false |
@@ -32,7 +32,7 @@ These are p99s in ms, of the model with 4,000 peers and 5,600 traces, on seed 1,
 | 5. one carrier tells the standbys, not three: 2 packets for 6 | 280 | 446 | 340 | 395 | 150 |
 | 6. a slow holder's parts are split and not raced | 277 | 446 | | | 147 |
 
-Step 4 is a trade: 12% more bytes for about 4% of the p99. It replaced the rule that two standbys follow a missed push.
+Step 2 lets a forged read draw three challenges of 51 bytes in place of one, which together are still less than the read. Step 4 is a trade: 12% more bytes for about 4% of the p99. It replaced the rule that two standbys follow a missed push.
 
 The model's tables are never stale, so the next steps were timed in the simulated lab, one run each. *Young* has 300 peers, and traffic from a minute after the load. *Partition* has 200 peers, three tenths of them cut off for 30 s, and counts the time outside that.
 
@@ -43,12 +43,12 @@ The model's tables are never stale, so the next steps were timed in the simulate
 | 7. the carrier lists its three picks, and the client asks any that is far nearer than its own | 302 | 382 |
 | 8. the only near holder is asked again though it has failed before | | 358 |
 
-Before step 7, near holders were sending challenges to clients that never asked them. The step stands in for renewing a table whose round trips contradict it, which needed timers of its own.
+The partition's 402 and 382 also have other changes between them. Before step 7, near holders were sending challenges to clients that never asked them. The step stands in for renewing a table whose round trips contradict it, which needed timers of its own.
 
 ## Clients that last
 
 After a trace, the client draws random shards and meets each one's pusher, in three packets of about 52 bytes with no key agreement. That weighs peers by how near and fast they are and how much they hold, with no ranking of its own.
-The number grows with the tokens that it has, so a client that makes three traces meets about two peers, and no count has to be saved.
+The number grows with the tokens that it has, so a client that makes three traces meets next to none, and no count has to be saved.
 
 | after 160 to 185 traces, 20,000 peers, seed 1 | p50 / p99 | packets that it has sent in all |
 | --- | --- | --- |
@@ -57,7 +57,7 @@ The number grows with the tokens that it has, so a client that makes three trace
 
 The slowest traces that I read in the first row all had a pusher that the client had not met yet.
 
-**The cost.** In its first hour a client meets about 2,500 peers, and then goes on with newcomers and tokens that are 8 hours old. At that hour a trace opens 20 flows in its router, not 7, and never over 32 more.
+**The cost.** In its first hour a client meets about 2,000 peers, and then goes on with newcomers and tokens that are 8 hours old. At that hour a trace opens 20 flows in its router, not 7, and never over 32 more.
 A router that forgets a flow after 30 s so holds about 20 more, and one that takes 180 s about 120. Each meeting wakes its peer twice. Saved routes grow from 363 to 408 KB, and hold 4,096 tokens at most.
 The command line ends before it would meet anybody. No peer of the model joins or restarts, so 15% churn an hour will take some of the gain.
 

@@ -48,6 +48,16 @@ func (e *Endpoint) challengeFrom(t *Warrant, addr netip.AddrPort) (retryPacket, 
 	return retryPacket{}, false
 }
 
+// stray takes a packet that is for no stream.
+func (e *Endpoint) stray(t packetType, call callID, packet []byte, from netip.AddrPort, now time.Time) {
+	switch t {
+	case typeIntro:
+		e.decline(call, packet, from)
+	case typeRetry:
+		e.strayRetry(call, packet, from, now)
+	}
+}
+
 // strayRetry takes a retry that no stream has asked for: the answer to [Endpoint.Meet], or a standby's challenge.
 func (e *Endpoint) strayRetry(call callID, packet []byte, from netip.AddrPort, now time.Time) {
 	p, err := decodeRetry(codec.NewReader(packet[headerSize:]))

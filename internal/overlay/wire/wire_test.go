@@ -183,6 +183,7 @@ func FuzzMessages(f *testing.F) {
 		f.Errorf("the longest pass has %d bytes (%v)", len(pass), err)
 	}
 	f.Add(pass)
+	f.Add(wire.Pass{Client: contacts[0].Addr, Read: withWarrant, StandBy: true}.Encode())
 	f.Add(withWarrant.Encode())
 	f.Add(wire.Answer{Pusher: 1, BlockCaches: contacts}.Encode())
 	f.Add(wire.Answer{Status: wire.StatusNotHere, Network: 2, Unsure: true}.Encode())
