@@ -45,6 +45,8 @@ The scripts are in `test/system/cases`.
 - Six minutes after 109 faults among about 30 peers with no mirrors, half of all unknown hashes were still `unavailable`, though every shard had 8 copies. A run with mirrors did not show it.
 - At 700 kbit/s a lone trace of 532 KB was refused at 10 s, though it came in time within a range.
 - Ten overlapping retirements among other faults did not end in 412 s. There may have been too few hosts with room.
+- On disks too full for spare copies and a growing chain, restarts of 40 s give some shards one to five more copies: `TestShortRestartsOnAGrowingChainCopyNoOldBlock` fails with `peertest.WithoutSpares`.
+  A bridge leaves each new block on such peers as surplus, and every owner lists each of those parts at every move of the horizon.
 - `TestSmallPeersComeToRestSoonAfterTheLastWrite` drops one shard late on seed 41, which CI does not run.
 - In recorded loads on saturated cores, a bridge once took 686 MB, and three shards of locators had under 8 honest copies for 304 to 347 s.
 - A call that reads 20 keys in turn is refused at a round trip of 590 ms.

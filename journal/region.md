@@ -121,7 +121,7 @@ The region keeps a shard on the honest peers that lie beside a crowd. But if tho
 ## The tests' width
 
 Most tests of repair have 12 to 60 peers, and kill some holders. At the whole width many had nothing left to repair, and passed for that reason: one that waits for eight copies had them after a second. Others killed every holder,
-which left too few hosts. So `peertest` and the simulation keep the fifth release's width unless a test asks for the whole, and `-whole` runs every test at it.
+which left too few hosts. So `peertest` and the simulation kept the fifth release's width at first, unless a test asked for the whole. [They no longer do](one-width.md).
 
 At that width, 21 of 223 tests failed on a first run. Most were for their set-up, such as a network with no mirror left to test. These were not:
 

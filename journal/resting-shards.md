@@ -27,6 +27,9 @@ Three smaller changes came with it.
 - A poll is answered from the last plan's tallies, with which the status in pongs agrees. Reading the store for each was 9% with 16 shard bits.
 - On full cores, a plan for news that is not urgent waits up to 3 s, where it waited 1 s.
 
+To check that nothing else had changed, I ran six simulations with and without rests, and compared every job and its time. Two were identical.
+The other four first differed after 3,600 to 15,000 jobs, by a nudge or a poll that went a fraction of a second earlier or later.
+
 ## What it gained
 
 With 8 shard bits, plans took 60 s of the peers' 124 in the 80 s after the deaths, and then 23 s of 78. Each is one run on a busy machine, which copied 459 and 357 MB. Half of all shards rested in a plan.
