@@ -65,6 +65,8 @@ A peer counts as filling then if most of its partners are, so the vote that lost
 | also one that seems scarce, with a quarter of its peers silent | 3 seeds of 6 fail. Holders that keep pace count as whole, so few see the scarcity |
 | **one with one known copy, or a quarter of its peers silent** | passes |
 
+With the second of those rules, `strained` stored all its 4,800 blocks in 111 s, through a machine's death. Repair copied 30 items a second on each peer for a few seconds, and then 2 to 5. It was not run to its end without the bound.
+
 **The cost.** After false losses have used the overdraft, an item whose signers truly die waits up to five minutes, unless one of those two holds.
 
 ## A nudge says what it is for
