@@ -33,3 +33,13 @@ The other four first differed after 3,600 to 15,000 jobs, by a nudge or a poll t
 ## What it gained
 
 With 8 shard bits, plans took 60 s of the peers' 124 in the 80 s after the deaths, and then 23 s of 78. Each is one run on a busy machine, which copied 459 and 357 MB. Half of all shards rested in a plan.
+
+The time for each MB is still above the release's, which keeps 11 copies where this keeps 17:
+
+| `repaircost -peers 24 -blocks 1200 -bits 7 -settle 100s -span 70s`, ms a MB | the release | now |
+| --- | --- | --- |
+| seed 1; today's run was being profiled | 74 | 105 |
+| seed 2 | 70 | 80 |
+
+Those count all that the peers do in 70 s, the emulation of their lines included. The profile is flat: pulling and serving take a fifth, half of it the replay, and plans 8%.
+Packets, the scheduler and garbage take most of the rest. So the next gain is in fewer polls, pings and small calls for each MB, and not in the planner.

@@ -327,6 +327,9 @@ func (n *node) plan() {
 		j.report()
 	}
 	local := planner.Local{Addr: n.Addr, Below: horizon, Grain: grain, Downlink: cmp.Or(n.fetchSpeed, downlink), Uplink: n.speed, Held: n.held, Filling: n.filling(), Capacity: n.capacity, Damaged: n.damaged, Full: n.full, Faulty: n.faulty, Retiring: n.retiring, Strained: n.strained}
+	if w.noSpares && !n.tight {
+		local.Capacity *= 5
+	}
 	if n.unmeasured {
 		local.Uplink = 0
 	}

@@ -29,9 +29,9 @@ var plants = []plant{
 	{"a full peer has a place", "walk.go", "known && !t.owns() && !s.fits(t),", "!PLANTED && known && !t.owns() && !s.fits(t),",
 		"FullPeers", "copies, want 5"},
 	{"a peer that does nothing keeps its place", "walk.go", "w.laggards/item.Copies); p.before(until) {", "w.laggards/item.Copies); PLANTED || p.before(until) {",
-		"Days", "for too long"},
+		"OneBundleOfHundreds", "copies, want 5"},
 	{"failed audits are forgiven", "audit.go", "case q.liveness != live, outcome == Paused:", "case PLANTED, q.liveness != live, outcome == Paused:",
-		"Days", "for too long"},
+		"FillingRecruits", "copies, want 5"},
 	{"a slow sync keeps its slot", "sync.go", "case !j.salvage && !p.before(j.deadline()):", "case !PLANTED && !j.salvage && !p.before(j.deadline()):",
 		"Tricklers", "copies, want 5"},
 }
@@ -43,7 +43,7 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 	for _, p := range plants {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()
-			cmd := exec.CommandContext(t.Context(), binary, "-test.failfast", "-test.run", p.test, "-seeds", "1")
+			cmd := exec.CommandContext(t.Context(), binary, "-test.failfast", "-test.run", p.test)
 			cmd.Env = append(os.Environ(), "PLANT="+p.name)
 			if output, err := cmd.CombinedOutput(); err == nil || !strings.Contains(string(output), p.caught) {
 				t.Errorf("%s did not fail with %q:\n%s", p.test, p.caught, output)

@@ -22,8 +22,9 @@ var (
 )
 
 // day returns a network that has been through some time of churn, with a fault about once an hour.
+// Half of them keep no spare copies, which would hide a shard that is never repaired.
 func day(seed uint64, span time.Duration) *world {
-	w := newWorld(options{seed: seed, peers: 24, shardBits: 3, bundleSize: 170_000, liars: 0.2, tight: 0.25, loss: 0.002, spread: seed%2 == 0})
+	w := newWorld(options{seed: seed, peers: 24, shardBits: 3, bundleSize: 170_000, liars: 0.2, tight: 0.25, loss: 0.002, spread: seed%2 == 0, noSpares: seed/2%2 == 0})
 	w.churn(time.Hour)
 	w.run(span)
 	return w

@@ -44,6 +44,8 @@ type options struct {
 	liars, tight float64
 	// capacity, unless it is zero, is what every peer offers.
 	capacity int64
+	// noSpares fills four fifths of each larger disk with other files, which leaves no room for spare copies.
+	noSpares bool
 	// loss is the share of calls that go unanswered.
 	loss float64
 	// planPause is the least that a plan waits, as on a real peer whose plans take long.
