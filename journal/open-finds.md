@@ -64,7 +64,7 @@ The scripts are in `test/system/cases`.
 | test | how often | what is known |
 | --- | --- | --- |
 | `TestARestartOfEveryPeerCopiesNothing` | was 1 run in 50 to 100 | [a cause is fixed](bugs/queue-marks-a-peer-as-failing.md), with too few runs since to prove it |
-| `TestAPartitionOfHalfAMinuteCopiesNothing` | 1 of about 100 logged runs, and once more | In the logged run a peer's measured uplink moved late, and named a new mirror. That is not counted as due between its start and its source's audit, so the wait for mirrors ended early. The wait now outlasts that gap, with too few runs since to prove it. A hint that moves after the wait can still fail the test. At the width of 16 it failed 1 run of about 38, for another reason: two shards got a fifth copy as the partition healed. The wait of 27 s and a ping's 4.5 leave it 1.5 s, of which the last look takes one. That is a guess from a mixed log |
+| `TestAPartitionOfHalfAMinuteCopiesNothing` | 1 of about 100 logged runs, and once more | In the logged run a peer's measured uplink moved late, and named a new mirror. That is not counted as due between its start and its source's audit, so the wait for mirrors ended early. The wait now outlasts that gap, with too few runs since to prove it. A hint that moves after the wait can still fail the test. At the width of 16 it failed 1 run of about 35, for another reason: two shards got a fifth copy as the partition healed. The wait of 27 s and a ping's 4.5 leave it 1.5 s, of which the last look takes one. That is a guess from a mixed log |
 | `TestAFullRegionSpillsIntoTheNext` | was once in about 30 runs | [Two](bugs/receipt-for-a-mirror.md) [causes](bugs/mirror-on-a-larger-count.md) that fit a count of 7 copies are fixed, with too few runs since to prove it. Its load has once passed its limit of 120 s, which is not traced. Three loads since took 52 to 71 s, and the first blocks were stored after about 30 |
 | `TestALastCopyIsRescuedWhileAnEighthIsBeingReplaced` | twice in about 30 runs, and once since [the patrol is paced](bugs/patrol-of-large-heads.md) | that was in [its set-up](bugs/mirror-due-at-one-instant.md), which is replaced |
 | `TestAPeerThatCallsEveryoneNoticesItsOpenedPort` | was 3 of 667 runs | [The cause is fixed](bugs/one-liar-hides-an-opened-port.md) |
