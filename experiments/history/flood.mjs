@@ -25,7 +25,7 @@ const sockets = (url, opened) => Array.from({ length: 300 }, async () => {
     await new Promise((resolve) => socket.on("close", resolve));
   }
 });
-const everything = body("eth_subscribe", "logs", { fromBlock: "0x0" }), many = (socket, count, json) => Array.from({ length: count }, () => socket.send(json));
+const everything = body("eth_subscribe", "logs", { fromBlock: "0x1" }), many = (socket, count, json) => Array.from({ length: count }, () => socket.send(json));
 const floods = {
   nothing() {},
   "idle subscriptions": (url) => sockets(url, (socket) => many(socket, 200, body("eth_subscribe", "logs", { address: `0x${"11".repeat(20)}` }))),

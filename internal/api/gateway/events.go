@@ -30,7 +30,7 @@ type events struct {
 func newEvents(a api, server *jsonrpc.Server, notify Notify) *events {
 	e := &events{api: a, server: server, tip: tip{turn: semaphore.NewWeighted(1)}, catchingUp: semaphore.NewWeighted(maxCatchingUp)}
 	if notify != nil {
-		e.local = e.newSession(context.Background(), "", notify)
+		e.local = e.newSession(context.Background(), "", semaphore.NewWeighted(1), notify)
 	}
 	return e
 }

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/jsonrpc"
 )
@@ -24,12 +26,17 @@ type sockets struct {
 
 	mu sync.Mutex
 	// open has each host's sockets, oldest first.
-	open  map[string][]*jsonrpc.Socket
+	open map[string][]*jsonrpc.Socket
+	// turns has the hostTurns of those hosts.
+	turns map[string]*semaphore.Weighted
 	count int
 }
 
 func newSockets(server *jsonrpc.Server, events *events, others http.Handler) *sockets {
-	return &sockets{server: server, events: events, others: others, spare: make(chan struct{}, maxSockets), open: map[string][]*jsonrpc.Socket{}}
+	return &sockets{
+		server: server, events: events, others: others, spare: make(chan struct{}, maxSockets),
+		open: map[string][]*jsonrpc.Socket{}, turns: map[string]*semaphore.Weighted{},
+	}
 }
 
 func asksForSocket(r *http.Request) bool {
@@ -43,13 +50,14 @@ func (s *sockets) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	host, socket := jsonrpc.HostOf(r), jsonrpc.NewSocket(r, s.spare)
 	defer socket.Close()
-	if !s.admit(host, socket) {
+	turns, ok := s.admit(host, socket)
+	if !ok {
 		http.Error(w, "this gateway has no room for another WebSocket from your address", http.StatusServiceUnavailable)
 		return
 	}
 	defer s.leave(host, socket)
 	ctx, cancel := context.WithCancel(r.Context())
-	session := s.events.newSession(ctx, host, func(ctx context.Context, params []byte) error {
+	session := s.events.newSession(ctx, host, turns, func(ctx context.Context, params []byte) error {
 		return socket.Notify(ctx, []byte(`{"jsonrpc":"2.0","method":"eth_subscription","params":`), params, []byte("}"))
 	})
 	defer session.pushing.Wait()
@@ -60,7 +68,7 @@ func (s *sockets) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // admit finds a place for a socket. If none is free, it takes that of the newest socket of the host with the most, if that is fairer.
-func (s *sockets) admit(host string, socket *jsonrpc.Socket) bool {
+func (s *sockets) admit(host string, socket *jsonrpc.Socket) (hostTurns *semaphore.Weighted, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.count == maxSockets {
@@ -72,12 +80,15 @@ func (s *sockets) admit(host string, socket *jsonrpc.Socket) bool {
 		}
 		held := s.open[richest]
 		if len(held) <= len(s.open[host])+1 {
-			return false
+			return nil, false
 		}
 		s.drop(richest, held[len(held)-1])
 	}
 	s.open[host], s.count = append(s.open[host], socket), s.count+1
-	return true
+	if s.turns[host] == nil {
+		s.turns[host] = semaphore.NewWeighted(hostCatchingUp)
+	}
+	return s.turns[host], true
 }
 
 func (s *sockets) leave(host string, socket *jsonrpc.Socket) {
@@ -91,6 +102,7 @@ func (s *sockets) drop(host string, socket *jsonrpc.Socket) {
 		socket.Close()
 		if s.open[host], s.count = slices.Delete(s.open[host], i, i+1), s.count-1; len(s.open[host]) == 0 {
 			delete(s.open, host)
+			delete(s.turns, host)
 		}
 	}
 }

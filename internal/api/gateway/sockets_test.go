@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/larchain/tracewell/internal/api/gateway"
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/budget"
 )
 
@@ -185,6 +187,76 @@ func TestASubscriptionGivesEachEventOnce(t *testing.T) {
 	})
 }
 
+// go-ethereum's client sends block 0 when its caller has named none.
+func TestASubscriptionFromBlock0GivesOnlyNewLogs(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		site := listen(t, p.light)
+		defer site.stop()
+		s := site.open(t, 1)
+		from := func(block string) string {
+			return s.ask(`eth_subscribe "logs",{"fromBlock":"` + block + `","toBlock":"latest",` + transfers + `}`).String()
+		}
+		zero, earliest, one := from("0x0"), from("earliest"), from("0x1")
+		first, last := p.grow(t, 2)
+		news := p.logsIn(t, transfers, first, last)
+		s.await(map[string][]string{zero: news, earliest: news, one: p.logsIn(t, transfers, 1, last)})
+	})
+}
+
+func TestAStrangersSearchesOfThePastLeaveATurn(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		_, last := p.grow(t, 40)
+		backend := &gappy{Backend: p.Archive}
+		backend.gap.Store(1)
+		site := listen(t, gateway.New(gateway.Config{Backend: backend}))
+		defer site.stop()
+		for range 100 {
+			site.open(t, 2).ask(`eth_subscribe "logs",{"fromBlock":"0x1"}`)
+		}
+		user, began := site.open(t, 1), time.Now()
+		user.await(map[string][]string{user.ask(`eth_subscribe "logs",{"fromBlock":"0x2",` + transfers + `}`).String(): p.logsIn(t, transfers, 2, last)})
+		if took := time.Since(began); took > gateway.DefaultTimeout {
+			t.Errorf("catching up took %v", took)
+		}
+	})
+}
+
+// An interrupted backend calls hangUp, if it is set, in the middle of the next poll.
+type interrupted struct {
+	gappy
+	hangUp atomic.Pointer[func()]
+}
+
+func (b *interrupted) Newest(ctx context.Context) (uint64, error) {
+	if f := b.hangUp.Swap(nil); f != nil {
+		(*f)()
+	}
+	if err := beat.Sleep(ctx, 100*time.Millisecond); err != nil {
+		return 0, err
+	}
+	return b.gappy.Newest(ctx)
+}
+
+func TestASocketThatClosesDuringThePollCostsOthersNoPoll(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		backend := &interrupted{gappy: gappy{Backend: p.Archive}}
+		site := listen(t, gateway.New(gateway.Config{Backend: backend}))
+		defer site.stop()
+		stranger := site.open(t, 2)
+		stranger.ask(`eth_subscribe "newHeads"`)
+		time.Sleep(time.Second)
+		polling := make(chan struct{})
+		backend.hangUp.Store(new(func() { _ = stranger.CloseNow(); close(polling) }))
+		p.grow(t, 1)
+		<-polling
+		user, began := site.open(t, 1), time.Now()
+		user.ask(`eth_subscribe "logs",{"fromBlock":"0x15"}`)
+		if user.next(); time.Since(began) > time.Second {
+			t.Errorf("the first event took %v", time.Since(began))
+		}
+	})
+}
+
 func TestASocketAnswersAsHTTPDoes(t *testing.T) {
 	withPair(t, func(t *testing.T, p pair) {
 		site := listen(t, p.light)
@@ -271,7 +343,7 @@ func TestSocketsThatAreNotReadHoldUpNobody(t *testing.T) {
 		shared := budget.New(2, 24<<20)
 		site := listen(t, gateway.New(gateway.Config{Backend: &gappy{Backend: p.Archive}, Budget: shared}))
 		defer site.stop()
-		const everything = `eth_subscribe "logs",{"fromBlock":"0x0"}`
+		const everything = `eth_subscribe "logs",{"fromBlock":"0x1"}`
 		var stalled []*socket
 		for range 40 {
 			stalled = append(stalled, site.open(t, 2))

@@ -31,6 +31,8 @@ const (
 	pushSize = 2 << 20
 	// maxCatchingUp sessions search at once. One call can ask for the whole chain, and nobody waits for its answer to ask again.
 	maxCatchingUp = 4
+	// hostCatchingUp of them may be one host's, so that its sockets can neither take every turn nor fill the line for one.
+	hostCatchingUp = maxCatchingUp - 1
 )
 
 // A Notify sends one event: the JSON of the params of "eth_subscription". It may wait, as ctx's task. After an error it is not called again.
@@ -42,6 +44,8 @@ type session struct {
 	ctx    context.Context // ends the session
 	host   string
 	notify Notify
+	// hostTurns is taken before catchingUp. The host's sessions share it.
+	hostTurns *semaphore.Weighted
 	// wake is signalled when a subscription begins or ends.
 	wake    chan struct{}
 	pushing panics.Group
@@ -61,8 +65,8 @@ type subscription struct {
 
 type sessionKey struct{}
 
-func (e *events) newSession(ctx context.Context, host string, notify Notify) *session {
-	return &session{events: e, ctx: ctx, host: host, notify: notify, wake: make(chan struct{}, 1)}
+func (e *events) newSession(ctx context.Context, host string, hostTurns *semaphore.Weighted, notify Notify) *session {
+	return &session{events: e, ctx: ctx, host: host, hostTurns: hostTurns, notify: notify, wake: make(chan struct{}, 1)}
 }
 
 func (e *events) sessionOf(ctx context.Context) (*session, error) {
@@ -120,8 +124,9 @@ func (e *events) watchNamed(ctx context.Context, p jsonrpc.Params) (watch, error
 			return watch{}, err
 		}
 		w, err := e.watchLogs(ctx, asked)
-		if w.from != open { // so a caller that has lost its socket can go on where it was
-			w.first = max(w.from, 1)
+		// A caller that has lost its socket can go on where it was. But go-ethereum's client sends 0 when its user has named no block.
+		if w.from != open && w.from > 0 {
+			w.first = w.from
 		}
 		return w, err
 	case "newPendingTransactions":
@@ -222,10 +227,16 @@ func (s *session) push() {
 func (s *session) pushPage(sub *subscription, newest uint64) error {
 	endTurn := func() {}
 	if min(newest, sub.last)-sub.at.next >= nearBlocks {
-		if err := s.catchingUp.Acquire(s.ctx, 1); err != nil {
+		if err := s.hostTurns.Acquire(s.ctx, 1); err != nil {
+			return err
+		} else if err := s.catchingUp.Acquire(s.ctx, 1); err != nil {
+			s.hostTurns.Release(1)
 			return err
 		}
-		endTurn = func() { s.catchingUp.Release(1) }
+		endTurn = func() {
+			s.catchingUp.Release(1)
+			s.hostTurns.Release(1)
+		}
 	}
 	ctx, deadline := s.ctx, time.Now().Add(s.server.Timeout)
 	if s.server.Budget != nil {
@@ -296,12 +307,14 @@ func (t *tip) get(ctx context.Context, e *events) (uint64, time.Time) {
 	}
 	defer t.turn.Release(1)
 	if !time.Now().Before(t.due) {
-		ctx, cancel := context.WithTimeout(ctx, e.server.Timeout)
+		timed, cancel := context.WithTimeout(ctx, e.server.Timeout)
 		defer cancel()
-		if newest, err := e.newestFinal(ctx); err == nil {
+		if newest, err := e.newestFinal(timed); err == nil {
 			t.newest = newest
 		}
-		t.due = time.Now().Add(pollEvery)
+		if ctx.Err() == nil { // else this session has ended, and the next must ask in its place
+			t.due = time.Now().Add(pollEvery)
+		}
 	}
 	return t.newest, t.due
 }
