@@ -33,6 +33,13 @@ const floods = {
   "all logs, read slowly": (url) => sockets(url, (socket) => (many(socket, 20, everything), socket.on("message", () => socket.isPaused || (socket.pause(), setTimeout(() => socket.resume(), 2000))))),
   "long traces, unread": (url) => sockets(url, (socket) => (many(socket, 40, body("debug_traceBlockByNumber", "0x5", {})), socket.pause())),
   "long traces, unread, by HTTP": (url) => Array.from({ length: 512 }, () => request(url, { method: "POST", agent, localAddress: stranger }, () => {}).on("error", () => {}).end(body("debug_traceBlockByNumber", "0x5", {}))),
+  "long traces, unread, by HTTP, renewed": (url) => Array.from({ length: 512 }, async () => {
+    for (; ; await sleep(1000)) {
+      const asked = request(url, { method: "POST", agent, localAddress: stranger }, () => {}).on("error", () => {}).end(body("debug_traceBlockByNumber", "0x5", {}));
+      await Promise.race([new Promise((resolve) => asked.on("close", resolve)), sleep(3000)]);
+      asked.destroy();
+    }
+  }),
   "long messages": (url) => sockets(url, (socket) => socket.send(" ".repeat(4 << 20), { fin: false, mask: true })),
   filters: (url) => Array.from({ length: 8 }, async () => {
     for (;;) {
