@@ -60,6 +60,7 @@ func (s *sockets) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	session := s.events.newSession(ctx, host, turns, func(ctx context.Context, params []byte) error {
 		return socket.Notify(ctx, []byte(`{"jsonrpc":"2.0","method":"eth_subscription","params":`), params, []byte("}"))
 	})
+	session.giveUp = socket.GiveUp
 	defer session.pushing.Wait()
 	defer cancel()
 	socket.Serve(w, s.server, func(ctx context.Context) context.Context {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"iter"
 	"net"
 	"net/http"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/larchain/tracewell/internal/api/gateway"
+	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/budget"
 )
@@ -218,6 +220,41 @@ func TestAStrangersSearchesOfThePastLeaveATurn(t *testing.T) {
 		if took := time.Since(began); took > gateway.DefaultTimeout {
 			t.Errorf("catching up took %v", took)
 		}
+	})
+}
+
+// An oversized backend refuses block 30 for good.
+type oversized struct{ gappy }
+
+func (b *oversized) Replay(ctx context.Context, block uint64, txs int) (*query.Block, error) {
+	if block == 30 {
+		return nil, query.RefuseUnstored(block, 1, 2, false)
+	}
+	return b.gappy.Replay(ctx, block, txs)
+}
+
+func (b *oversized) Search(ctx context.Context, s query.Search) iter.Seq2[query.Found, error] {
+	return query.Scan(ctx, b, s, func(uint64) bool { return true })
+}
+
+func TestASubscriptionThatCanNeverGoOnClosesItsSocketAndSaysWhere(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		_, last := p.grow(t, 60)
+		site := listen(t, gateway.New(gateway.Config{Backend: &oversized{gappy{Backend: p.Archive}}}))
+		defer site.stop()
+		s, before := site.open(t, 1), p.logsIn(t, transfers, 1, 29)
+		id := s.ask(`eth_subscribe "logs",{"fromBlock":"0x1",` + transfers + `}`).String()
+		for range before {
+			s.next()
+		}
+		wantEvents(t, "up to the block", s.events[id], before)
+		ctx, cancel := context.WithTimeout(t.Context(), gateway.DefaultTimeout)
+		defer cancel()
+		if _, _, err := s.Read(ctx); err == nil || !strings.Contains(err.Error(), "too_large: the events of block 30 ") {
+			t.Errorf("at the block: %v", err)
+		}
+		s = site.open(t, 1)
+		s.await(map[string][]string{s.ask(`eth_subscribe "logs",{"fromBlock":"0x1f",` + transfers + `}`).String(): p.logsIn(t, transfers, 31, last)})
 	})
 }
 

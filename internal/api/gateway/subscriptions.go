@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log"
 	"slices"
 	"strings"
@@ -46,6 +47,8 @@ type session struct {
 	notify Notify
 	// hostTurns is taken before catchingUp. The host's sessions share it.
 	hostTurns *semaphore.Weighted
+	// giveUp, unless it is nil, ends the session and tells its caller why. A subscription has no other way to fail.
+	giveUp func(why string)
 	// wake is signalled when a subscription begins or ends.
 	wake    chan struct{}
 	pushing panics.Group
@@ -198,7 +201,8 @@ func (s *session) round() []*subscription {
 	return s.active
 }
 
-// push gives each subscription a page in turn, until none is left or the session has ended. A page that is refused is tried again after the next poll.
+// push gives each subscription a page in turn, until none is left or the session has ended. A page that is refused is tried again after the next poll,
+// unless it is one block that is too large.
 func (s *session) push() {
 	for subs := s.round(); len(subs) > 0 && s.ctx.Err() == nil; subs = s.round() {
 		newest, due := s.tip.get(s.ctx, s.events)
@@ -223,7 +227,7 @@ func (s *session) push() {
 	}
 }
 
-// pushPage fails only if the caller can be sent nothing more.
+// pushPage fails only if the session is over.
 func (s *session) pushPage(sub *subscription, newest uint64) error {
 	endTurn := func() {}
 	if min(newest, sub.last)-sub.at.next >= nearBlocks {
@@ -256,6 +260,11 @@ func (s *session) pushPage(sub *subscription, newest uint64) error {
 	endTurn()
 	if bug, ok := errors.AsType[*panics.Error](err); ok {
 		log.Print(bug)
+	}
+	if s.giveUp != nil && sub.at.span == 1 && (errors.Is(err, query.TooLarge) || errors.Is(err, budget.ErrTooLarge)) {
+		task.End()
+		s.giveUp(fmt.Sprintf("%s: the events of block %d cannot be had; subscribe from the next", string(query.TooLarge), sub.at.next))
+		return err
 	}
 	if sub.at.span = p.span; err == nil && task.Commit() == nil {
 		for _, text := range texts {

@@ -123,6 +123,12 @@ func (s *Socket) Notify(ctx context.Context, pieces ...[]byte) error {
 	return err
 }
 
+// GiveUp closes a socket that is being served, with a reason of at most 123 bytes.
+func (s *Socket) GiveUp(why string) {
+	_ = s.conn.Close(websocket.StatusInternalError, why) // it ends within seconds, whatever the caller does
+	s.Close()
+}
+
 // within closes the socket unless f returns in time.
 func (s *Socket) within(limit time.Duration, f func() error) error {
 	defer time.AfterFunc(limit, s.Close).Stop()
