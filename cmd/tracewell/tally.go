@@ -49,7 +49,7 @@ func (c *tallyCmd) Run() error {
 	if c.JSON {
 		err = json.NewEncoder(stdout).Encode(map[string]any{
 			"slices": t.Slices, "missing_slices": append([]int{}, t.Missing...), "bundles": t.Bundles,
-			"stored": tallyRuns(t.Stored), "unfinished": tallyRuns(t.Unfinished), "short": tallyRuns(short),
+			"stored": tallyRuns(t.Stored), "unfinished": tallyRuns(t.Unfinished), "unchecked": tallyRuns(t.Unchecked), "short": tallyRuns(short),
 		})
 	} else {
 		printTally(t)
@@ -61,8 +61,10 @@ func (c *tallyCmd) Run() error {
 		return errors.New("a source has left locators out: run each slice on the short blocks again, with a new folder and another source, and add those folders too")
 	case len(t.Missing) > 0:
 		return fmt.Errorf("%d of the %d slices gave no progress: add their folders, or run them", len(t.Missing), t.Slices)
-	case len(t.Unfinished) > 0:
+	case len(t.Unfinished) > 0, len(t.Stored) == 0:
 		return errors.New("some slices have not finished")
+	case len(t.Unchecked) > 0:
+		return errors.New("some slices have not yet checked that live hosts still have their items: wait for them to end, or run them again")
 	}
 	return nil
 }
@@ -71,6 +73,9 @@ func printTally(t bridge.Tally) {
 	fmt.Fprintf(stdout, "%d blocks and %d bundles are stored\n", t.Stored.Len(), t.Bundles)
 	for _, r := range t.Stored {
 		fmt.Fprintf(stdout, "stored: blocks %v\n", r)
+	}
+	for _, r := range t.Unchecked {
+		fmt.Fprintf(stdout, "unchecked: blocks %v\n", r)
 	}
 	for _, r := range t.Unfinished {
 		fmt.Fprintf(stdout, "unfinished: blocks %v\n", r)

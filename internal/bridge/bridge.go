@@ -297,7 +297,7 @@ func (b *Bridge) Run(ctx context.Context) error {
 	case b.indexGone.Load():
 		return errIndexGone
 	}
-	return nil
+	return b.journal.flush(entry{ended: true})
 }
 
 // listen opens the bridge's endpoints, and returns a function that closes them.

@@ -29,6 +29,8 @@ type entry struct {
 	final                         uint64
 	// noIndex says that the source has no index to wait for.
 	noIndex bool
+	// ended says that the peers have shown that they hold the range.
+	ended bool
 }
 
 // A journal makes receipts and progress durable, in that order, and only then
@@ -113,8 +115,8 @@ func (j *journal) run(ctx context.Context) error {
 		case <-due:
 		case <-ctx.Done():
 		}
-		if err := j.flush(waiting); err != nil {
-			return fmt.Errorf("saving receipts and progress: %w", err)
+		if err := j.flush(waiting...); err != nil {
+			return err
 		}
 		waiting, due = nil, nil
 	}
@@ -135,11 +137,20 @@ func (j *journal) awaitEnd(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (j *journal) flush(entries []entry) error {
+// flush is for run, or for its caller once that has returned.
+func (j *journal) flush(entries ...entry) error {
+	if err := j.write(entries); err != nil {
+		return fmt.Errorf("saving receipts and progress: %w", err)
+	}
+	return nil
+}
+
+func (j *journal) write(entries []entry) error {
 	var (
 		p        = j.durable.Load().clone()
 		receipts []admit.Receipt
 		placed   []Run
+		ended    bool
 	)
 	for _, e := range entries {
 		if e.receipt != nil {
@@ -154,8 +165,9 @@ func (j *journal) flush(entries []entry) error {
 		p.Indexed.Add(e.indexed)
 		j.pagesStored.Add(e.indexStored)
 		j.noIndex = j.noIndex || e.noIndex
-		p.Final = max(p.Final, e.final)
+		p.Final, ended = max(p.Final, e.final), ended || e.ended
 	}
+	p.open(j.cfg, ended)
 	if err := j.receipts.write(receipts); err != nil {
 		return err
 	}

@@ -36,6 +36,9 @@ type Progress struct {
 	Placed blockset.Set
 	// Runs has the counts of the placed blocks, in order. A whole slice needs none.
 	Runs []Run
+	// Open holds the blocks for which a slice still answers: those of its range until it has taken stock, or
+	// if it follows the chain, the final ones that it has not placed. A whole slice keeps none.
+	Open blockset.Set
 	// Settled holds the blocks that the bridge has finished with: every item
 	// is on eight hosts, or on all that would take it.
 	Settled blockset.Set
@@ -79,6 +82,18 @@ func (p *Progress) place(r Run) bool {
 	return true
 }
 
+// open works out which blocks are open while a bridge runs. An earlier one's stay so if it placed them: the rest of its range may have been a mistake.
+func (p *Progress) open(cfg *Config, ended bool) {
+	own := blockset.Of(blockset.Through(cfg.From, cmp.Or(cfg.To, p.Final)))
+	switch p.Open = p.Open.Minus(p.Open.Minus(p.Placed)).Minus(own); {
+	case p.Slice.whole(), ended:
+	case cfg.To == 0:
+		p.Open = p.Open.Union(own.Minus(p.Placed))
+	default:
+		p.Open = p.Open.Union(own)
+	}
+}
+
 // joinRuns puts the runs in order, and joins neighbours. The newest stay apart, since slices that follow the chain are never at the same block.
 func (p *Progress) joinRuns() {
 	slices.SortFunc(p.Runs, byFirstBlock)
@@ -103,6 +118,7 @@ type savedProgress struct {
 	Stored  [][2]uint64 `json:"stored,omitzero"`
 	// Runs have their first and last blocks, and then their counts.
 	Runs    [][5]uint64 `json:"runs,omitempty"`
+	Open    [][2]uint64 `json:"open,omitempty"`
 	Settled [][2]uint64 `json:"settled"`
 	Indexed [][2]uint64 `json:"indexed,omitempty"`
 }
@@ -130,7 +146,7 @@ func lacking(s blockset.Set, first, last uint64) blockset.Set {
 
 func (p Progress) clone() Progress {
 	p.Stored, p.Settled, p.Indexed = slices.Clone(p.Stored), slices.Clone(p.Settled), slices.Clone(p.Indexed)
-	p.Placed, p.Runs = slices.Clone(p.Placed), slices.Clone(p.Runs)
+	p.Placed, p.Runs, p.Open = slices.Clone(p.Placed), slices.Clone(p.Runs), slices.Clone(p.Open)
 	return p
 }
 
@@ -147,7 +163,8 @@ func (p Progress) unindexed(cfg *Config) uint64 {
 }
 
 func (p Progress) equal(q Progress) bool {
-	return p.Final == q.Final && slices.Equal(p.Placed, q.Placed) && slices.Equal(p.Settled, q.Settled) && slices.Equal(p.Indexed, q.Indexed)
+	return p.Final == q.Final && slices.Equal(p.Placed, q.Placed) && slices.Equal(p.Open, q.Open) &&
+		slices.Equal(p.Settled, q.Settled) && slices.Equal(p.Indexed, q.Indexed)
 }
 
 // ReadProgress reads the progress in a bridge's folder, or a copy of its file, even while the bridge
@@ -182,7 +199,7 @@ func seal(fields []byte) []byte {
 func (p Progress) Encode() ([]byte, error) {
 	saved := savedProgress{Version: 1, Network: p.Network, Final: p.Final, Stored: toRuns(p.Stored), Settled: toRuns(p.Settled), Indexed: toRuns(p.Indexed)}
 	if !p.Slice.whole() {
-		saved.Version, saved.Slice, saved.Stored = progressVersion, p.Slice.String(), nil
+		saved.Version, saved.Slice, saved.Stored, saved.Open = progressVersion, p.Slice.String(), nil, toRuns(p.Open)
 	}
 	for _, r := range p.Runs {
 		saved.Runs = append(saved.Runs, [5]uint64{r.Blocks.From, r.Blocks.To - 1, r.Bundles, r.Locators, r.CalledFor})
@@ -205,10 +222,11 @@ func ParseProgress(text []byte) (Progress, error) {
 	strict.DisallowUnknownFields() // such as a checksum whose name is damaged
 	err := strict.Decode(&saved)
 	p := Progress{Network: saved.Network, Slice: Slice{0, 1}, Final: saved.Final, Stored: fromRuns(saved.Stored), Settled: fromRuns(saved.Settled), Indexed: fromRuns(saved.Indexed)}
-	sound := err == nil && saved.Version == 1 && saved.Slice == "" && saved.Runs == nil
+	sound := err == nil && saved.Version == 1 && saved.Slice == "" && saved.Runs == nil && saved.Open == nil
 	if p.Placed = slices.Clone(p.Stored); err == nil && saved.Version == progressVersion {
 		p.Slice, err = ParseSlice(saved.Slice)
-		sound = err == nil && sealed && !p.Slice.whole() && saved.Stored == nil
+		p.Open = fromRuns(saved.Open)
+		sound = err == nil && sealed && !p.Slice.whole() && saved.Stored == nil && p.Open.Valid()
 		for _, r := range saved.Runs {
 			run := Run{blockset.Range{From: r[0], To: r[1] + 1}, r[2], r[3], r[4]}
 			sound = sound && p.Placed.Span().To <= run.Blocks.From && run.Blocks.From < run.Blocks.To && p.place(run)

@@ -52,7 +52,7 @@ func addUp(runs []*run) bridge.Tally {
 // wantStored checks that some slices have stored all the blocks.
 func (n *network) wantStored(runs []*run) {
 	n.tb.Helper()
-	if t := addUp(runs); !slices.Equal(t.Stored, n.all()) || t.Bundles != uint64(n.blocks) || len(t.Short)+len(t.Unfinished)+len(t.Missing) > 0 {
+	if t := addUp(runs); !slices.Equal(t.Stored, n.all()) || t.Bundles != uint64(n.blocks) || len(t.Short)+len(t.Unfinished)+len(t.Unchecked)+len(t.Missing) > 0 {
 		n.tb.Fatalf("the tally is %+v", t)
 	}
 }
@@ -461,6 +461,77 @@ func TestASliceThatFollowsPublishesAgainOnlyWhatItHasLost(t *testing.T) {
 		n.wantHosts("live copies", n.liveCopies(), n.all(), item.Quorum)
 		if lost := runs[0].Status().Lost; lost == 0 || lost > 12 {
 			t.Errorf("the first slice has published %d blocks again", lost)
+		}
+	})
+}
+
+// A script that waits for the tally must not take slices that are at the same block for finished ones.
+func TestATallyIsCleanOnlyOnceEverySliceHasTakenStock(t *testing.T) {
+	simulate(t, layout{peers: 20, blocks: 24, blockScale: 0.03, shardBits: 9, amend: noRepair}, func(t *testing.T, n *network) {
+		folders := []*disktest.Mem{disktest.NewMem(), disktest.NewMem()}
+		start := func(to uint64) (runs []*run) {
+			for i, folder := range folders {
+				runs = append(runs, n.bridge(setup{To: to, Slice: bridge.Slice{Index: i, Count: 2}, FS: folder}))
+			}
+			return runs
+		}
+		runs := start(1000)
+		n.awaitStored(runs, n.all(), time.Minute)
+		for _, r := range runs {
+			r.stop()
+		}
+		n.killHolders(item.BundleKey(7))
+		if tally := addUp(runs); !slices.Equal(tally.Unchecked, n.all()) || !slices.Equal(tally.Unfinished, blockset.Of(blockset.Through(25, 1000))) {
+			t.Fatalf("the tally is %+v", tally)
+		}
+		runs = start(20)
+		if n.await(runs, 5*time.Minute); !slices.Equal(addUp(runs).Unchecked, blockset.Of(blockset.Through(21, 24))) || len(addUp(runs).Unfinished) > 0 {
+			t.Fatalf("after a shorter range, the tally is %+v", addUp(runs))
+		}
+		runs = start(24)
+		n.await(runs, 5*time.Minute)
+		n.wantStored(runs)
+		n.wantHosts("live copies", n.liveCopies(), n.all(), item.Quorum)
+	})
+}
+
+func TestATallyShowsWhatNoFollowingSliceHasPlaced(t *testing.T) {
+	simulate(t, layout{peers: 8, blocks: 24, blockScale: 0.03}, func(t *testing.T, n *network) {
+		var runs []*run
+		sources := n.ranges(2)
+		dead := sources[0].Source.(*ranged)
+		dead.down.Store(true)
+		for i := range 2 {
+			runs = append(runs, n.bridge(setup{Slice: bridge.Slice{Index: i, Count: 2}, Sources: sources}))
+		}
+		if n.awaitStored(runs, blockset.Of(blockset.Through(13, 24)), time.Minute); !slices.Equal(addUp(runs).Unfinished, blockset.Set{dead.blocks}) {
+			t.Fatalf("the tally is %+v", addUp(runs))
+		}
+		dead.down.Store(false)
+		n.awaitStored(runs, n.all(), time.Minute)
+		n.wantStored(runs)
+	})
+}
+
+// Every 20 s a peer dies and an empty one joins.
+func TestFollowingSlicesPlaceOnLiveHostsAmidDeaths(t *testing.T) {
+	const peers, deaths = 26, 12
+	simulate(t, layout{peers: peers, blocks: 4, blockScale: 0.03}, func(t *testing.T, n *network) {
+		for i := peers - deaths; i < peers; i++ {
+			n.stopPeer(i)
+		}
+		var runs []*run
+		for i := range 3 {
+			runs = append(runs, n.bridge(setup{Slice: bridge.Slice{Index: i, Count: 3}}))
+		}
+		for i := range deaths {
+			n.stopPeer(2 + i)
+			n.startPeer(peers - deaths + i)
+			must(0, n.archive.Mine(2))
+			all := blockset.Of(blockset.Through(1, n.archive.Final()))
+			n.awaitStored(runs, all, time.Minute)
+			n.wantHosts("live copies", n.liveCopies(), all, item.Quorum)
+			time.Sleep(20 * time.Second)
 		}
 	})
 }

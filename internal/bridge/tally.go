@@ -19,8 +19,10 @@ type Tally struct {
 	Stored blockset.Set
 	// Short has the sums of the runs that every slice has placed, with fewer. A source has left some out.
 	Short []Run
-	// Unfinished holds the other blocks that any slice has placed.
+	// Unfinished holds the other blocks that any slice has placed, or is to place.
 	Unfinished blockset.Set
+	// Unchecked holds the stored blocks of which some slice has yet to take stock. Their holders may have died since it placed them.
+	Unchecked blockset.Set
 	// Bundles counts those that are stored, whether their blocks are or not.
 	Bundles uint64
 }
@@ -34,6 +36,7 @@ func AddUp(all []Progress) (Tally, error) {
 		return Tally{}, errors.New("there is no progress to add up")
 	}
 	t, runs := Tally{Slices: max(all[0].Slice.Count, 1)}, map[int][]Run{}
+	open, checked := map[int]blockset.Set{}, map[int]blockset.Set{}
 	for _, p := range all {
 		if p.Network != all[0].Network {
 			return Tally{}, fmt.Errorf("the progress is of two networks, %q and %q", all[0].Network, p.Network)
@@ -41,7 +44,8 @@ func AddUp(all []Progress) (Tally, error) {
 			return Tally{}, fmt.Errorf("slices %v and %v do not divide the key space alike", all[0].Slice, p.Slice)
 		}
 		runs[p.Slice.Index] = append(runs[p.Slice.Index], p.Runs...)
-		t.Stored, t.Unfinished = t.Stored.Union(p.Stored), t.Unfinished.Union(p.Placed)
+		t.Stored, t.Unfinished = t.Stored.Union(p.Stored), t.Unfinished.Union(p.Placed).Union(p.Open)
+		open[p.Slice.Index], checked[p.Slice.Index] = open[p.Slice.Index].Union(p.Open), checked[p.Slice.Index].Union(p.Placed.Minus(p.Open))
 	}
 	t.Bundles = t.Stored.Len()
 	edges := map[uint64]int{} // has the slices with a run that begins or ends there
@@ -50,7 +54,7 @@ func AddUp(all []Progress) (Tally, error) {
 			t.Missing = append(t.Missing, i)
 			continue
 		}
-		runs[i] = bestOf(runs[i])
+		runs[i], t.Unchecked = bestOf(runs[i]), t.Unchecked.Union(open[i].Minus(checked[i]))
 		for k, r := range runs[i] {
 			if k == 0 || runs[i][k-1].Blocks.To != r.Blocks.From {
 				edges[r.Blocks.From]++
@@ -69,7 +73,7 @@ func AddUp(all []Progress) (Tally, error) {
 			t.Short, t.Unfinished = append(t.Short, sum), t.Unfinished.Minus(blockset.Set{sum.Blocks})
 		}
 	}
-	t.Unfinished = t.Unfinished.Minus(t.Stored)
+	t.Unfinished, t.Unchecked = t.Unfinished.Minus(t.Stored), t.Unchecked.Minus(t.Unchecked.Minus(t.Stored))
 	return t, nil
 }
 
