@@ -18,12 +18,13 @@ import (
 )
 
 const (
-	every = 10 * time.Second
+	// every keeps a machine's record under 60 KB.
+	every = 30 * time.Second
 	// tickMS is the unit of /proc/stat.
 	tickMS = 10
 )
 
-// Watch adds a [record.Gauge] to a history every ten seconds, and one more when it is stopped.
+// Watch adds a [record.Gauge] to a history every half minute, and one more when it is stopped.
 // It counts the traffic of the device that has addr. A figure that the system does not give is zero.
 func Watch(history *record.Writer, addr netip.Addr) (stop func()) {
 	var watching sync.WaitGroup

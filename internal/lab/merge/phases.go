@@ -26,7 +26,7 @@ type Phase struct {
 	// The rest was spent waiting for replies and timers.
 	Usage        Usage         `json:"usage"`
 	IdleFinished report.Figure `json:"idle_finished_percent"`
-	// Last has the machines that finished last, from the very last on.
+	// Last has the machines that finished last, from the very last on, unless too many did not finish.
 	Last []Straggler `json:"last"`
 }
 
@@ -51,7 +51,7 @@ const (
 	Waiting   Cause = "waited" // it was idle for a good part of the tail
 	SlowDisk  Cause = "disk"
 	Slower    Cause = "slower machine"
-	MoreWork  Cause = "more work"
+	Busy      Cause = "busy" // at the usual pace. It had more work, or its peers kept it busy while it waited for others
 )
 
 const (
@@ -66,8 +66,13 @@ type stint struct {
 	from, to record.MS
 }
 
-// until returns when the stint ended, or the record did.
-func (s stint) until() record.MS { return min(s.to, s.end()) }
+// until returns when the stint ended, or else the traffic cut it short, or the record ends.
+func (s stint) until() record.MS {
+	if traffic := s.reached(record.Running); s.to == never && s.from < traffic {
+		return min(traffic, s.end())
+	}
+	return min(s.to, s.end())
+}
 
 // first returns when the record first has an entry of some kind.
 func (r *Record) first(is func(record.Entry) bool) record.MS {
@@ -125,13 +130,7 @@ func phaseOf(name string, stints []stint) Phase {
 		if s.to == never {
 			p.Unfinished++
 		}
-		if name == "mirrors" { // the traffic ends it, finished or not
-			s.to = min(s.to, s.reached(record.Running))
-		}
-		began, heard = min(began, s.from), max(heard, s.until())
-	}
-	for _, s := range stints {
-		ends = append(ends, float64(s.to))
+		began, heard, ends = min(began, s.from), max(heard, s.until()), append(ends, float64(s.to))
 	}
 	since := func(at record.MS) report.Figure { return report.Figure(at-began) / 1000 }
 	half, most := record.MS(report.Percentile(ends, 0.5)), record.MS(report.Percentile(ends, 0.9))
@@ -147,6 +146,9 @@ func phaseOf(name string, stints []stint) Phase {
 	}
 	p.Usage, p.IdleFinished = all.usage(), finished.idle/all.percent()
 
+	if p.Unfinished > stragglers { // nobody can say which would have been last
+		return p
+	}
 	usual := report.Percentile(paces, 0.5)
 	slices.SortStableFunc(stints, func(a, b stint) int { return cmp.Compare(b.to, a.to) })
 	for _, s := range stints[:min(len(stints), stragglers)] {
@@ -181,7 +183,7 @@ func (s Straggler) cause(lives int) Cause {
 	case 100*s.Pace <= 100-notable:
 		return Slower
 	}
-	return MoreWork
+	return Busy
 }
 
 // tabulate writes the phases for a person to read.

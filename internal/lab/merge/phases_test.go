@@ -64,7 +64,7 @@ func TestPhaseNamesWhyTheLastWereLast(t *testing.T) {
 			t.Errorf("%s is %v, want %v", name, pair[0], pair[1])
 		}
 	}
-	for i, want := range []Cause{Slower, Waiting, SlowDisk, MoreWork} {
+	for i, want := range []Cause{Slower, Waiting, SlowDisk, Busy} {
 		if s := p.Last[i]; s.Machine != 39-i || s.Cause != want {
 			t.Errorf("straggler %d is machine %d (%s), want %d (%s)", i, s.Machine, s.Cause, 39-i, want)
 		}

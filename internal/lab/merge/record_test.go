@@ -164,6 +164,13 @@ func TestAThousandRecordsFitIn64MiB(t *testing.T) {
 			Serving: 17, Items: random.Int64N(1e6), Known: 340_000 + random.Int64N(100), Bundles: min(7*i, 1000), Span: 10_000 + random.Int64N(200), UpkeepKB: random.Int64N(80_000),
 			Repaired: random.Int64N(500), PeersCPU: random.Int64N(6000), OwnCPU: random.Int64N(2000), OwnMB: random.Int64N(500), PeersMB: 800 + random.Int64N(100), OwnPeakMB: 500, PeerPeakMB: 60,
 		}})
+		if i%3 == 0 {
+			r.add(record.Entry{At: record.MS(10_000*i) + ms(50), Gauge: &record.Gauge{
+				Span: 30_000 + random.Int64N(50), Busy: 10 * random.Int64N(2700), Idle: 10 * random.Int64N(1500), Disk: 10 * random.Int64N(15), Stolen: 10 * random.Int64N(750),
+				Own: random.Int64N(6000), CPUQueue: random.Int64N(30_000), DiskQueue: random.Int64N(1800), MemoryQueue: random.Int64N(60),
+				SentKB: random.Int64N(300_000), SentPackets: random.Int64N(300_000), Speed: 15_000 + random.Int64N(20_000),
+			}})
+		}
 	}
 	for peer := range 17 {
 		h := &record.Holdings{Peer: peer}
