@@ -14,6 +14,7 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	gethlog "github.com/ethereum/go-ethereum/log"
 	"golang.org/x/sync/errgroup"
 
@@ -73,6 +74,11 @@ func run() int {
 		fmt.Fprintf(os.Stderr, "tracewell-follow: %v\nRun \"tracewell-follow --help\" for usage.\n", err)
 		return exitUsage
 	}
+	// Pebble would panic, often without naming the cause. The folder survives an end at any moment.
+	vfs.Default = vfs.OnDiskFull(vfs.Default, func() {
+		fmt.Fprintf(os.Stderr, "tracewell-follow: the disk that holds %s is full. Make room, and start again\n", c.Data)
+		os.Exit(exitFailed)
+	})
 	if err := c.follow(ctx); err != nil {
 		fmt.Fprintf(os.Stderr, "tracewell-follow: %v\n", err)
 		return exitFailed
