@@ -56,7 +56,7 @@ func (c *devnetCmd) follow(ctx context.Context, config *devnet.Config) error {
 		return err
 	}
 	config.Ethereum = &devnet.Ethereum{Genesis: c.Ethereum.Genesis, Node: node.URL(), Depth: c.Ethereum.Depth}
-	if config.Blocks, err = node.Final(ctx); err == nil && config.Blocks == 0 {
+	if config.Blocks, err = node.FinalToSign(ctx); err == nil && config.Blocks == 0 {
 		err = errors.New(`the node has no final block after block 0. "geth --dev" finalizes only every 32nd: send it a transaction, and give --depth 0`)
 	}
 	return err

@@ -34,6 +34,9 @@ const callTimeout = time.Minute
 // noSuchMethod has the codes of JSON-RPC's "not found", EIP-1474's "not supported", and Besu's "not enabled".
 var noSuchMethod = []int{-32601, -32004, -32604}
 
+// lastBlock is after every fork that begins at a block, and not at a time.
+var lastBlock = big.NewInt(math.MaxInt64)
+
 // A Node is an Ethereum node at a URL. It is safe for concurrent use.
 // Its error is [history.ErrConflict] if the node has another chain, or other rules, than the genesis file.
 type Node struct {
@@ -41,7 +44,7 @@ type Node struct {
 	client *rpc.Client
 	rules  *ethereum.Rules
 	depth  *uint64
-	// final is the newest block that the node has called final.
+	// final is the last answer of FinalToSign.
 	final atomic.Uint64
 }
 
@@ -88,7 +91,16 @@ func (n *Node) summary(ctx context.Context, block string) (s *summary, err error
 }
 
 // Final returns the number of the newest final block, after it has checked that the node has this chain.
-func (n *Node) Final(ctx context.Context) (uint64, error) {
+func (n *Node) Final(ctx context.Context) (uint64, error) { return n.newestFinal(ctx, false) }
+
+// FinalToSign is [Node.Final] for an attester, whose mistake would be for good. So it also fails if the node could hide a fork.
+func (n *Node) FinalToSign(ctx context.Context) (uint64, error) {
+	final, err := n.newestFinal(ctx, true)
+	n.final.Store(final)
+	return final, err
+}
+
+func (n *Node) newestFinal(ctx context.Context, toSign bool) (uint64, error) {
 	genesis, err := n.summary(ctx, "0x0")
 	if err != nil {
 		return 0, err
@@ -106,17 +118,16 @@ func (n *Node) Final(ctx context.Context) (uint64, error) {
 	} else if err != nil {
 		return 0, err
 	}
-	if err := n.checkRules(ctx, uint64(newest.Timestamp)); err != nil {
+	if err := n.checkRules(ctx, uint64(newest.Timestamp), toSign); err != nil {
 		return 0, err
 	}
-	final := uint64(newest.Number) - min(depth, uint64(newest.Number))
-	n.final.Store(final)
-	return final, nil
+	return uint64(newest.Number) - min(depth, uint64(newest.Number)), nil
 }
 
 // checkRules compares the node's present fork with the genesis file's, by EIP-7910. Some forks change no header and few results, so
-// blocks could be signed under the old rules for good. The node has reached the given time. One that lacks the method passes.
-func (n *Node) checkRules(ctx context.Context, reached uint64) error {
+// blocks could be signed under the old rules for good. The node has reached the given time.
+// One that lacks the method passes, unless blocks are to be signed after Prague: the forks from London to there each change the header.
+func (n *Node) checkRules(ctx context.Context, reached uint64, toSign bool) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var answer struct {
@@ -130,6 +141,9 @@ func (n *Node) checkRules(ctx context.Context, reached uint64) error {
 	}
 	err := n.client.CallContext(ctx, &answer, "eth_config")
 	if refusal, ok := errors.AsType[rpc.Error](err); ok && slices.Contains(noSuchMethod, refusal.ErrorCode()) || err == nil && answer.Current == nil {
+		if toSign && n.rules.Config.IsPrague(lastBlock, reached) {
+			return errors.New("the Ethereum node does not answer eth_config, without which an attester could miss a fork. Upgrade the node, or allow that method")
+		}
 		return nil
 	} else if err != nil {
 		return failed("its config", err)
@@ -137,7 +151,7 @@ func (n *Node) checkRules(ctx context.Context, reached uint64) error {
 	theirs, config := answer.Current, n.rules.Config
 	at := max(theirs.ActivationTime, reached)
 	fork := forkid.NewID(config, types.NewBlockWithHeader(n.rules.Genesis()), math.MaxUint64, at).Hash
-	blobs, precompiles := config.BlobConfig(config.LatestFork(at)), vm.ActivePrecompiles(config.Rules(big.NewInt(math.MaxInt64), true, at))
+	blobs, precompiles := config.BlobConfig(config.LatestFork(at)), vm.ActivePrecompiles(config.Rules(lastBlock, true, at))
 	same := bytes.Equal(theirs.ForkID, fork[:]) && theirs.ChainID != nil && theirs.ChainID.ToInt().Cmp(config.ChainID) == 0 &&
 		(theirs.BlobSchedule == nil || blobs == nil || *theirs.BlobSchedule == *blobs) && len(theirs.Precompiles) == len(precompiles)
 	for _, address := range theirs.Precompiles {
@@ -153,7 +167,7 @@ func (n *Node) checkRules(ctx context.Context, reached uint64) error {
 // FinalHash returns the hash of a block, or an error if it is not final.
 func (n *Node) FinalHash(ctx context.Context, block uint64) (chain.Hash, error) {
 	if block > n.final.Load() {
-		if final, err := n.Final(ctx); err != nil {
+		if final, err := n.FinalToSign(ctx); err != nil {
 			return chain.Hash{}, err
 		} else if block > final {
 			return chain.Hash{}, fmt.Errorf("block %d is not final on the Ethereum node, whose newest final block is %d", block, final)

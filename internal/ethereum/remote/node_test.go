@@ -15,14 +15,32 @@ import (
 	"github.com/larchain/tracewell/internal/proof/history"
 )
 
+var (
+	genesis = Genesis(true)
+	rules   = Must(ethereum.NewRules(genesis.Config, genesis.ToBlock().Header()))
+)
+
+func block(number int) string {
+	return fmt.Sprintf(`"result":{"number":"%#x","timestamp":"0x9","hash":"%v"}`, number, rules.Genesis().Hash())
+}
+
+func refusal(code int) string { return fmt.Sprintf(`"error":{"code":%d,"message":"no"}`, code) }
+
+// serve answers a call by its first parameter, or else by its method.
+func serve(answers map[string]string) *httptest.Server {
+	return httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var call struct {
+			ID     int
+			Method string
+			Params []any
+		}
+		Must(0, json.NewDecoder(r.Body).Decode(&call))
+		fmt.Fprintf(w, `{"jsonrpc":"2.0","id":%d,%s}`, call.ID, answers[append(call.Params, call.Method)[0].(string)])
+	}))
+}
+
 // The answers of a real geth are tested in test/ethereum. These are those of other nodes.
 func TestWhatANodeCallsFinal(t *testing.T) {
-	genesis := Genesis(true)
-	rules := Must(ethereum.NewRules(genesis.Config, genesis.ToBlock().Header()))
-	block := func(number int) string {
-		return fmt.Sprintf(`"result":{"number":"%#x","timestamp":"0x9","hash":"%v"}`, number, rules.Genesis().Hash())
-	}
-	refusal := func(code int) string { return fmt.Sprintf(`"error":{"code":%d,"message":"no"}`, code) }
 	for _, c := range []struct {
 		asked, answer string
 		depth         *uint64
@@ -41,15 +59,7 @@ func TestWhatANodeCallsFinal(t *testing.T) {
 		{asked: "0x0", answer: `"result":{"number":"0x0"}`, want: "the node's block 0", conflict: true},
 	} {
 		answers := map[string]string{"0x0": block(0), "finalized": block(32), "latest": block(50), "eth_config": refusal(-32601), c.asked: c.answer}
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			var call struct {
-				ID     int
-				Method string
-				Params []any
-			}
-			Must(0, json.NewDecoder(r.Body).Decode(&call))
-			fmt.Fprintf(w, `{"jsonrpc":"2.0","id":%d,%s}`, call.ID, answers[append(call.Params, call.Method)[0].(string)])
-		}))
+		server := serve(answers)
 		node := Must(remote.New(server.URL+"/secret-key", rules, c.depth))
 		final, err := node.Final(t.Context())
 		if final != c.final || (err == nil) != (c.want == "") || !strings.Contains(fmt.Sprint(err), c.want) || errors.Is(err, history.ErrConflict) != c.conflict {
@@ -61,6 +71,24 @@ func TestWhatANodeCallsFinal(t *testing.T) {
 		server.Close()
 		if _, err := node.Final(t.Context()); err == nil || strings.Contains(err.Error(), "secret") {
 			t.Errorf("a node that is down gives %v", err)
+		}
+	}
+}
+
+func TestAfterPragueNoBlockIsSignedByANodeThatCouldHideAFork(t *testing.T) {
+	for _, answer := range []string{refusal(-32601), `"result":{"current":null}`} {
+		for pragueTime, signs := range map[uint64]bool{9: false, 10: true} {
+			config := *genesis.Config
+			config.PragueTime, config.OsakaTime, config.BPO1Time, config.BPO2Time, config.AmsterdamTime = &pragueTime, nil, nil, nil, nil
+			server := serve(map[string]string{"0x0": block(0), "0x20": block(32), "finalized": block(32), "eth_config": answer})
+			defer server.Close()
+			node := Must(remote.New(server.URL, Must(ethereum.NewRules(&config, rules.Genesis())), nil))
+			if final, err := node.Final(t.Context()); final != 32 || err != nil {
+				t.Errorf("a follower is given %d, %v", final, err)
+			}
+			if _, err := node.FinalHash(t.Context(), 32); signs && err != nil || !signs && !strings.Contains(fmt.Sprint(err), "eth_config") {
+				t.Errorf("with Prague at time %d and %s, an attester is given %v", pragueTime, answer, err)
+			}
 		}
 	}
 }
