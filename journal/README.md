@@ -186,6 +186,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [review-of-shuffle-and-certificates](review-of-shuffle-and-certificates.md) | An outside check of those, of what `retire --abandon` lists, and of the tests that changed with them | |
 | [review-of-attesters](review-of-attesters.md) | An outside check of asking the peers and of chain IDs: the upgrade, bans on a second history, and the tests that changed | |
 | [review-of-chains](review-of-chains.md) | An outside check of the seam, of Ethereum's bundles, and of the tests that changed with them | |
+| [review-of-ethereum](review-of-ethereum.md) | An outside check of the follower, attesters and clients on a real geth: full disks, reorgs, oversized blocks and the page | |
 | [review-of-anchoring](review-of-anchoring.md) | An outside check of anchored identities: moves, kills and retirements on real processes, and the tests that changed | |
 | [review-of-live-signers](review-of-live-signers.md) | An outside check of the roll call and stocktake, of epochs as items, and of freshness, with verdicts on the changed tests | |
 | [review-of-region](review-of-region.md) | An outside check of keeping shards on whole regions: what the narrower tests hide, and a workload that had been eased | |

@@ -3,13 +3,14 @@
 import assert from "node:assert/strict";
 import { spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readdirSync, readFileSync, statSync } from "node:fs";
-import { delimiter, join } from "node:path";
+import { mkdtempSync, readdirSync, readFileSync, statSync } from "node:fs";
+import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
+import { browserPath } from "./browser.mjs";
 
 assert(process.env.DEVNET, "start these tests with test/clients/run");
 
@@ -70,12 +71,6 @@ export async function publishState() {
 /** Runs Foundry's cast. Offline, it asks nobody else for names and sources. */
 export const cast = (...args) => spawnSync(fileURLToPath(new URL("node_modules/@foundry-rs/cast/bin.mjs", import.meta.url)), args,
   { cwd: scratch, encoding: "utf8", env: { PATH: process.env.PATH, HOME: scratch, FOUNDRY_OFFLINE: "true", NO_COLOR: "1" } });
-
-export function browserPath() {
-  const names = ["chromium", "chromium-browser", "google-chrome"];
-  const onPath = process.env.PATH.split(delimiter).flatMap((dir) => names.map((name) => join(dir, name)));
-  return process.env.CHROMIUM ?? onPath.find(existsSync) ?? assert.fail("install Chromium, or name it in $CHROMIUM");
-}
 
 /** The windows in which each fault of a page is looked for. */
 export const screens = { desktop: { width: 1280, height: 900 }, phone: { width: 360, height: 740 } };

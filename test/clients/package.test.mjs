@@ -15,7 +15,8 @@ import { buildSync } from "esbuild";
 import { ethers } from "ethers";
 import { chromium } from "playwright-core";
 import { createPublicClient, custom, parseAbi } from "viem";
-import { browserPath, devnet, openPage, publish, rpc, scratch, screens, startGateway, tracewell } from "./harness.mjs";
+import { browserPath } from "./browser.mjs";
+import { devnet, openPage, publish, rpc, scratch, screens, startGateway, tracewell } from "./harness.mjs";
 
 const here = import.meta.dirname;
 const source = join(here, "../../js");

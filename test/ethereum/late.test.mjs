@@ -40,14 +40,12 @@ test("the chain stops before a fork that its genesis file lacks, and goes on wit
   assert.equal(await traceable(net.rpc, hash), await raw(node, "debug_traceTransaction", hash, { tracer: "callTracer" }));
   await load.stop();
   // The stale peers say what they need, and neither ask for what they cannot check nor hold it against the others.
-  const audited = new Map();
-  for (const peer of stale) {
-    const { audits_passed } = await until("the stale peer has noticed", async () => ((s) => /a fork that the root file lacks/.test(s.advice) && s)(await statusAt(peer.http)));
-    audited.set(peer, audits_passed);
-  }
-  for (const peer of net.peers) {
-    const { audits_failed, damaged, advice } = await until("the peer is calm", async () =>
-      ((s) => s.behind_shards === 0 && s.audits_passed > (audited.get(peer) ?? 0) && s)(await statusAt(peer.http)));
-    assert.deepEqual([audits_failed, damaged, /fork/.test(advice)], [0, 0, stale.includes(peer)], peer.addr);
+  for (const peer of stale) await until("the stale peer has noticed", async () => /a fork that the root file lacks/.test((await statusAt(peer.http)).advice));
+  const audited = await Promise.all(net.peers.map(async (peer) => (await statusAt(peer.http)).audits_passed));
+  // On full cores, repair leaves spare copies for 9 minutes. The others lack such copies of the newest blocks, and a stale peer seldom lacks any.
+  for (const [i, peer] of net.peers.entries()) {
+    const isCalm = (s) => (s.behind_shards === 0 || !stale.includes(peer)) && s.audits_passed > audited[i] && s;
+    const { audits_failed, damaged, lost_blocks, advice } = await until("the peer is calm", async () => isCalm(await statusAt(peer.http)), 720);
+    assert.deepEqual([audits_failed, damaged, lost_blocks, /fork/.test(advice)], [0, 0, 0, stale.includes(peer)], peer.addr);
   }
 });

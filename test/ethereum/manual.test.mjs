@@ -6,6 +6,8 @@ import { rmSync } from "node:fs";
 import { join } from "node:path";
 import test from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { chromium } from "playwright-core";
+import { browserPath } from "../clients/browser.mjs";
 import { bash, commandOf, devnet, dir, hex, kill, manual, mapAtOnce, node, peakMB, percentile, raw, rpc, start, statusAt, traffic, until } from "./harness.mjs";
 
 const [startGeth, tryDevnet] = manual("Try it"), [runNetwork] = manual("Run a network");
@@ -25,7 +27,7 @@ const tracers = [
   { tracer: "muxTracer", tracerConfig: { callTracer: {}, "4byteTracer": {} } },
 ];
 
-let geth, signed;
+let geth, signed, served;
 
 const leavesAt = async (feed, count) => Buffer.from(await (await fetch(`http://${feed}/feed/1/headers/0/${count}`)).arrayBuffer());
 
@@ -89,16 +91,50 @@ test("with the node and the follower gone, a fifth of the peers lying and every 
 
   const gateway = start("gateway", ["tracewell", "gateway", "--root", net.root, "--state", join(dir, "new-client"), "--listen", "127.0.0.1:0"]);
   const [url] = await until("the gateway listens", () => gateway.output().match(/^http:\S+$/m));
+  served = { url, root: net.root, hash: sample[0] };
   const got = await ask("gateway", url);
   assert.deepEqual(calls.filter((_, i) => got[i] !== want[i]).slice(0, 10), []);
   t.diagnostic(`${calls.length} answers are equal. Peers' peak memory: ${Math.max(...peaks)} MB, and ${Math.max(...net.peers.map((p) => peakMB(p.pid)))} MB for the new ones`);
 });
 
-test("a follower that is killed again and again while it imports geth's export ends with the chain that was signed", async () => {
+test("the gateway's page says who has verified, and gives a trace, its evidence, a block, a history and a refusal", async (t) => {
+  const browser = await chromium.launch({ executablePath: browserPath(), args: ["--disable-gpu", "--disable-quic"] });
+  t.after(() => browser.close());
+  const tx = await rpc(served.url, "eth_getTransactionByHash", served.hash), number = Number(tx.blockNumber), position = `${number}:${Number(tx.transactionIndex)}`;
+  const problems = [], verdict = /Verified by this gateway.*Your browser checked nothing/;
+  const show = async (target, ...texts) => {
+    const page = await browser.newPage();
+    page.on("console", (message) => message.type() === "error" && problems.push(message.text()));
+    page.on("pageerror", (error) => problems.push(error.message));
+    await page.goto(`${served.url}/#${target}`);
+    for (const text of texts) await page.getByText(text).first().waitFor();
+    return page;
+  };
+  const page = await show(served.hash, verdict, `Transaction ${position}`, tx.from, /^[\d.]+ ETH$/);
+  const [download] = await Promise.all([page.waitForEvent("download"), page.getByText("Download evidence").click()]);
+  await download.saveAs(join(dir, "page.evidence"));
+  assert.match((await bash("verify", `tracewell verify --root ${served.root} page.evidence`)).output(), new RegExp(`^Verified[^]*${served.hash}`, "m"));
+  await show(number, verdict, tx.blockHash, position);
+  await show(`${tx.from}@${number}`, verdict, position);
+  await show("999999:0", "Refused: too_recent");
+  assert.deepEqual(problems, []);
+});
+
+test("a follower whose disk fills, and that is killed again and again while it imports geth's export, ends with the chain that was signed", async (t) => {
   await bash("export", "geth --nat none --nodiscover --maxpeers 0 --datadir node export chain.rlp.gz");
   const [feed, page] = ["127.0.0.1:9547", "127.0.0.1:9548"];
   const follow = () => start("importer", ["tracewell-follow", "--genesis", "genesis.json", "--import", "chain.rlp.gz", "--data", "importer",
     "--attesters", "attesters.txt", "--feed", feed, "--http", page]);
+  await bash("mount", "mkdir importer && mount -t tmpfs none importer");
+  t.after(() => bash("unmount", "umount --lazy importer"));
+  for (const size of ["200k", "2m"]) {
+    await bash("mount", `mount -o remount,size=${size} importer`);
+    const follower = follow();
+    await until("the follower ends", () => !follower.running());
+    assert.equal(await follower.ended, 1, follower.output());
+    assert.match(follower.output(), /importer is full.*\n$/);
+  }
+  await bash("mount", "mount -o remount,size=1g importer");
   for (let ms = 20; ms < 1500; ms *= 1.2) {
     const follower = follow();
     await sleep(ms);
