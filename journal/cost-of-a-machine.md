@@ -87,7 +87,7 @@ Linking go-ethereum added 4.5 MB of the program's own pages to every process, an
 
 [performance.md](../docs/performance.md#on-real-processes) has the runs, of `89e43bb9`, which has the other changes of that day too. **Every must for processor time is missed.** A resting peer's bytes are level with the release's again.
 
-- **A gateway's trace costs 7 to 12% more than the release's.** The cause was not found. The profile above came before the chain's seam, standby tokens and subscriptions.
+- A gateway's trace cost 7 to 12% more than the release's. That is probably the fuller machine: taking turns at the same bursts on four cores, the release took 1,850 µs and `8474a0e3` 1,885, in one run.
 - At ten times its capacity it kept 58 to 72% there, against the 85% above. Its thread may have shared a core with the callers, and the rest of the machine was full.
 - The load's bridges ended after 50 s, and the release's after 20. Its peers' time includes what repair did for the region meanwhile, which was not told apart.
 - `experiments/beside` asks too much of 32 threads. The release's young runs had a p99 of 1.3 to 2.2 s, where alone they have 0.6. The new program's young runs took over a minute longer,
