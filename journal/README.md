@@ -193,6 +193,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [review-of-spare-time](review-of-spare-time.md) | Attempts to leave a last copy alone under repair's one rule, and the tests that changed with it | |
 | [review-of-slices](review-of-slices.md) | What a tally can and cannot know, liars' counts, and the tests that changed with slices | |
 | [review-of-searches](review-of-searches.md) | Searches and proofs of absence among liars, and the checkers that changed with them | |
+| [review-of-events](review-of-events.md) | Filters, subscriptions and JavaScript's hashes as users meet them, the timer in a search by hash, and floods of unread answers | |
 | [four-sites](four-sites.md) | Today against the first release on 100 machines, and against the first version | |
 | [fewer-parts](fewer-parts.md) | One copier of tables. The size of the core, what stopped a newcomer, and where the tests' time goes | |
 | [first-version](first-version.md) | The baseline | |

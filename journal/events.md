@@ -15,7 +15,7 @@ The gateway and the JavaScript provider run the same Go for it.
 | the ID holds the filter and its first block; memory holds only how far it has come | **kept.** `eth_newFilter` stores nothing. Forgetting a cursor repeats events and loses none |
 | a new ID in each answer, so that nothing repeats | impossible: the answer is a bare list |
 
-The price is an ID of 75 bytes for an address and a topic. ethers, viem and geth's client take any string. A library that parses a 256-bit number cannot use it, and none was tried.
+The price is an ID of 75 bytes for an address and a topic. ethers, viem and geth's client take any string. Rust's alloy parses a 256-bit number, so by its source it cannot use one.
 A plain LRU of cursors would let a stranger make everybody's events repeat, so the host with the most loses its own first.
 
 ## When a cursor moves
@@ -54,7 +54,7 @@ Peers announce no checkpoints, so something has to poll. All sockets share one p
 | unfinished messages of 4 MiB | 3 / 10; 337 | 3 / 13; 337 |
 | new filters, and a poll of each, without pause | 7 / 25; 237 | 7 / 22; 207 |
 
-The p99 of 523 is likely the half second for which a paused caller keeps its memory. The 152 was not traced; two earlier runs gave 12 and 8.
+The p99 of 523 is the half second for which a paused caller keeps its memory: see [the review](review-of-events.md#unread-answers). The 152 was not traced; two earlier runs gave 12 and 8.
 
 ## Wrong guesses
 
