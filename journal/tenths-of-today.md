@@ -37,3 +37,5 @@ Two machines wrote the profiles, and a third wrote some that were not gathered.
 The feeds between machines have never run on separate ones.
 
 **A control.** Both runs stalled, so: does the same build load if repair makes no plans until the load has ended?
+
+**One more.** The fourth loaded, and collapsed after its partition. Does the bound on losses' work prevent that, if it holds on any full core, and not only in a backfill?
