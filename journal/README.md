@@ -107,7 +107,9 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [moving-parcels](moving-parcels.md) | A wave's slowest parcels move to other bridges, and a slow builder serves few at once | never released |
 | [moved-parcels-on-many-machines](moved-parcels-on-many-machines.md) | A tenth has a p99 of 488 ms. Half stores every block in 1,388 s, but its bridges do not end in time for any traffic | |
 | [the-stalled-tenth](the-stalled-tenth.md) | Repair's deadline fires on every peer at once, and a tenth no longer loads | |
+| [partners-on-many-machines](partners-on-many-machines.md) | Every tenth and half that partner bridges ran | [slices](slices.md) |
 | [tenths-of-today](tenths-of-today.md) | The tenth with repair's new rule, with partners and with slices | |
+| [where-the-time-goes](where-the-time-goes.md) | Each phase of a tenth, beside the hardware's limit | |
 | [spare-time-repair](spare-time-repair.md) | A loss is urgent, and every other gap gets a share of the peer's time that follows its queues | |
 | [nudges-in-a-load](nudges-in-a-load.md) | Nudges had bypassed that share, and stalled a load on full cores. They now wait for the bridge, and say what they are for | |
 | [resting-shards](resting-shards.md) | A plan assesses only the shards whose inputs have changed | |

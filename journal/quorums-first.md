@@ -28,7 +28,7 @@ A builder then waited for any peer in the core that the owner took for slow and 
 
 ## The rig
 
-    experiments/scale/uneven 210 DIR
+    experiments/scale/uneven 210 DIR    # since replaced by strained
 
 On ten cores that is 24 machines of real processes, of which 8 are half as fast. Other work shared the processor, and each row ran once, so rows differ by 20 s for no reason.
 

@@ -27,15 +27,58 @@ Repair copied 25 to 44 items a second to each peer, from 20 s into the load on. 
 | membership | 4 |
 | the collector, the transport and the scheduler, for all of the above | 38 |
 
-**A wrong guess:** that the share had failed to fall. [Its least](spare-time-repair.md) is 16 KiB/s, which was reckoned in bundles. In locators that is about 30 a second, each with a disk read, a proof and an index entry.
-Plans, polls and audits cost by the second whatever the share is, and a region of 16 has more partners to plan for. So upkeep took twice what the load did.
-Two machines wrote the profiles, and a third wrote some that were not gathered.
+**Wrong guesses.** First, that the share had failed to fall. Then, that its least of 16 KiB/s was too much, since that is 30 locators a second. The causes turned out to be work that the share did not cover: see below.
+Traffic between peers was also taken for a sign of repair. It is none, since peers relay the load.
+Two machines' profiles were gathered, of three that wrote them.
 
 ## With slices
 
 **Questions.** Does a tenth load within 450 s once no bridge waits for another? Does it then keep every promise, with a p50 / p99 of at most 180 / 620 ms outside the partition?
 The feeds between machines have never run on separate ones.
 
-**A control.** Both runs stalled, so: does the same build load if repair makes no plans until the load has ended?
+**No, and no.** Each row is one run. The first three had the same machines, of which two were very slow.
 
-**One more.** The fourth loaded, and collapsed after its partition. Does the bound on losses' work prevent that, if it holds on any full core, and not only in a backfill?
+| run | what changed | bundles stored at 175 s | the load | Mbit/s a machine | repair, items a second a peer |
+| --- | --- | --- | --- | --- | --- |
+| [slices](../experiments/scale/results/tenth-slices), `c873e10f` | slices replace partners | under 1% | stopped at 250 s, with 1.6% | 43 | 20 |
+| [fewer nudges](../experiments/scale/results/tenth-fewer-nudges), a branch | spare-time nudges wait for the bridge, and a liar's first failed audit is no loss | 2% | stopped at 175 s | 52 | 18 |
+| [no repair](../experiments/scale/results/tenth-no-repair), a control | the same build, but repair makes no plans | 36% | half of the slices at 322 s; stopped at 350 s, with 99.5% | 84 | 0 |
+| [bounded](../experiments/scale/results/tenth), `75c0e6d0` | in a backfill on full cores, losses' work draws on the share. The bridge has its usual priority, and the feed leaves out known code | 23% | **511 s** | 65 | 0 |
+
+- **Slices alone cured nothing.** The control shows that repair was the whole stall: without it the same build and machines went 17 times as far.
+- **A fix that worked on one machine did nothing here.** Its rig, 48 peers on one core, had gone from 1 block to 463. On many machines, slow peers also pass for dead. In a backfill no five holders have the same items, so each such loss owed a sync with every holder, outside the share. That was read from the code, and not counted on the machines.
+- **Slow machines were not the tail.** In the control, two machines' slices had 1% and 9% at 178 s, and 100% at 350. In the last run, a slice's end had no correlation with its machine's speed (0.00).
+- **The same slices lag on other machines.** Their progress at 175 s correlates by 0.80 between the last two runs, so the cause lies in the key space. The weight of a slice's fifth-lightest peer explains little (0.29). Liars' positions were not tested.
+
+### The collapse after the faults
+
+The bounded run gave no wrong answer and lost no block, but **broke three promises.** It refused 19.7% of requests outside the partition, and 68 of the 360 final traces. Two invalid responses went undetected, both in the collapse.
+One block ended with 3 honest copies, and 64 of the 79 watched blocks that fell under eight stayed there.
+
+| seconds into the traffic | 60 to 120 | 120 to 200, after the deaths | 245 to 330, after the partition | 330 to 430, with no clients |
+| --- | --- | --- | --- | --- |
+| warm p50 / p99, ms | 225 / 618 | 380 / 2,118 | 70% refused | |
+| peers that the median request called | 9 | 14 | 135 | |
+| cores idle, % | 23 | 13, then 3 | 0 | 0 |
+| peers' part of a core; the clients' | 41; 2 | 47; 3 | 35; 11 | 50; 0 |
+| packets a second from a machine | 2,300 | 3,300 | 2,700 | 3,100 |
+| repair, items a second a peer | 9 | 10 | 1 | 3 |
+
+- **Peers alone kept the cores full,** for 100 s after the last request, while they copied almost nothing. That fits the load's stall again: late pings pass for deaths, and losses' work has no bound outside a backfill.
+- **Clients make it worse.** A request that gets no answer calls ever more peers until its 10 s are over.
+- **There was no slack.** With no client and no fault, spare-time copies and upkeep left the cores 30% idle.
+- **A block had 0.0 mirrors,** where the earlier tenths had 0.7. The p50 before any fault was 225 ms, against their 141 to 178 for the whole run. Why none were made was not traced.
+
+**Departures.** In the control, one machine's bridge started 53 s late. Three machines wrote profiles in every run. The faults came within a second of their times.
+
+## The rehearsal
+
+`experiments/scale/strained` puts 16 machines on 8 cores, two of them four times slower, and kills one in the load. It replaces `uneven`.
+With 400 blocks each, `a7c9ab9f` had stored 4 of 6,400 after 500 s. That was one run, beside other work that filled the same disk, so it does not show that the release stalls for the real runs' reason.
+That release also has no late first packets in a load. Its heaviest peer had 1.8 times the median's bytes, short of the twice that was wanted.
+
+With only three or ten hosts, a few peers can stay unknown for over two minutes. They have probably used up the strangers that test their ports, and rest.
+
+## One more
+
+**Question.** Does the bound on losses' work prevent the collapse, if it holds on any full core, and not only in a backfill?
