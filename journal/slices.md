@@ -52,7 +52,7 @@ Real processes on four shared cores, with `experiments/load -peers 20 -bridges 8
 | slices | 29.6, 22.8 | 9.9, 7.0 | 68.0, 53.4 | 12.9, 10.1 |
 | partners | 55.1, 26.7 | 20.4, 15.1 | 111.0, 64.9 | 10.9, 9.9 |
 
-Peers' peak memory was higher under slices: at most 62 and 65 MB, against 57 and 60. The cause is not known.
+Peers' peak memory was higher under slices: at most 62 and 65 MB, against 57 and 60. The cause seems to be [the larger program](review-of-slices.md#peers-memory).
 The drill `deaths` stored its backfill 42 and 43 s after the last deaths, against 105 with partners. In the first of those runs three peers passed its limit of 60 MB, by up to 0.6.
 
 The bridge fell from 8,146 lines to 6,400, and the write protocol lost 510. The aim was 5,000. What is left is placing among liars, slow lines and outages, and finding losses, which slices need as much.

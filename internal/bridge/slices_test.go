@@ -516,7 +516,7 @@ func TestATallyShowsWhatNoFollowingSliceHasPlaced(t *testing.T) {
 // Every 20 s a peer dies and an empty one joins.
 func TestFollowingSlicesPlaceOnLiveHostsAmidDeaths(t *testing.T) {
 	const peers, deaths = 26, 12
-	simulate(t, layout{peers: peers, blocks: 4, blockScale: 0.03}, func(t *testing.T, n *network) {
+	simulate(t, layout{peers: peers, blocks: 4, blockScale: 0.03}, func(_ *testing.T, n *network) {
 		for i := peers - deaths; i < peers; i++ {
 			n.stopPeer(i)
 		}
