@@ -36,7 +36,8 @@ A backup that fails writes no end. But no request is judged before the last slic
 | slices | 49 | 57.4, 59.6 | 31.8, 34.1 | 25.7, 26.0 |
 
 The heap is the same. The program has grown, since it links Ethereum's rules, and 5 MB more of it is resident. `faults -mode short` reached 56, 56 and 59 MB, against its limit of 60, and `deaths` passed its one run.
-A lower target for the collector would win the margin back for processor time, which full machines lack. Unmapping the pages [frees nothing](peer-footprint.md).
+A collector's target of 26 MiB, in place of 31, did not win the margin back. Side by side the greatest peers took 63.9 and 63.3 MB, and three runs of `faults` on a starved machine took 55, 58 and 67, which fails.
+That one's peaks came in the first load. Unmapping the pages [frees nothing](peer-footprint.md).
 
 ## The changed tests
 
