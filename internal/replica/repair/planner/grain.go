@@ -70,7 +70,7 @@ func (p *Planner) regroup(grain item.Grain) {
 		}
 	}
 	for _, q := range p.partners {
-		q.summary = nil
+		q.summary, q.expected = nil, nil
 	}
 	p.mirrors.chosen, p.mirrors.further, p.mirrors.lookedAt = nil, nil, 0
 }

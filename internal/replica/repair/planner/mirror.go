@@ -33,8 +33,9 @@ type mirrors struct {
 	// willing says that it keeps those that it has room for, which it does from offerAt at the earliest.
 	willing bool
 	offerAt Time
-	// kept is the level that it has room for, and filling says that clients should not count on those mirrors yet.
-	kept    hint.Level
+	// It has room for the level kept, and tells others of the level offered, which is no higher.
+	kept, offered hint.Level
+	// filling says that clients should not count on the mirrors that it offers yet.
 	filling bool
 	// size is what a shard is expected to take: the mean of those that it owns.
 	size int64
@@ -47,6 +48,8 @@ type mirrors struct {
 	// pressed says that the peer has a queue, or a backfill is writing to it. That needs all it has, and queues pass for distances.
 	pressed bool
 	choosing
+	// auditAt is when a partner's mirrors are next audited.
+	auditAt Time
 }
 
 // A mirror is what a shard has for being in the state [custody.Mirror].
@@ -86,16 +89,11 @@ func (p *Planner) observeMirrors() {
 	})
 	p.fitMirrors(wanted)
 	m.spares = p.hasSpares()
-	var all, due int
 	for _, c := range wanted {
 		if c.level > m.kept {
 			break
 		}
 		s, _ := p.find(c.shard)
-		// A shard has no items if its sources claim none, or none has been found in time.
-		if all++; s == nil || !s.mostHere && (s.hasItems() || s.trustUntil == 0 || p.before(s.trustUntil)) {
-			due++
-		}
 		p.wakeAt(c.from)
 		// What is here already costs nothing to keep.
 		if s != nil && s.held.All.Count() > 0 || count > 0 && !m.pressed && !p.before(c.from) && p.mayBeginMirror() {
@@ -104,8 +102,6 @@ func (p *Planner) observeMirrors() {
 			m.missing++
 		}
 	}
-	// A client loses about as much by an empty mirror that is listed as by a filled one that is not.
-	m.filling = due > all/2 || due > all/4 && m.filling
 	p.releaseMirrors()
 }
 

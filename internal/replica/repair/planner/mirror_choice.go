@@ -44,13 +44,14 @@ type choosing struct {
 	lookedAt, restUntil Time
 }
 
-// watchHints chooses again if the hints around this peer have changed.
+// watchHints chooses again if the hints around this peer have changed. What is
+// expected of partners depends on this peer's items too, so no look stands for ever.
 func (p *Planner) watchHints() {
 	m := &p.mirrors
 	own := p.Hints.Own()
 	self := hint.Entry{Contact: p.Self, Hint: hint.Hint{Place: own.Place, Uplink: own.Uplink, Settled: true, Level: hint.AllMirrors * hint.Level(bit(m.willing))}}
 	version, urgent := p.Hints.HintsVersion(), m.lookedAt == 0 || self.Level != m.own.Level || slices.ContainsFunc(m.seen, p.isGone)
-	stands := !urgent && self.Hint == m.own
+	stands := !urgent && self.Hint == m.own && p.now.Sub(m.lookedAt) < recordLife
 	// Nothing signals a change, and one is likely soon after another.
 	if !urgent && p.before(m.restUntil) || stands && version == m.version {
 		return
@@ -64,11 +65,15 @@ func (p *Planner) watchHints() {
 	if !p.restarted {
 		rest = min(rest, p.now.Sub(p.startedAt)/8)
 	}
+	former := m.seen
 	m.seen, m.own, m.lookedAt, m.restUntil = region, self.Hint, p.now, p.now.Add(max(rest, step, time.Duration(count)*restPerShard))
-	p.chooseMirrors(self, region, count)
-	offering := 0
+	expected, offering := p.chooseMirrors(self, former, region, count), 0
 	for _, e := range region {
 		offering += int(bit(e.Level > 0))
+		// The hints expect nothing of one that is failing, which must not clear it.
+		if q := p.byID[e.ID]; q != nil && (q.shirkingSince == 0 || !e.Failing || e.Level == 0) {
+			q.expected = expected[e.ID]
+		}
 	}
 	m.established = 2*offering > len(region)
 }
@@ -80,14 +85,16 @@ func (p *Planner) isGone(e hint.Entry) bool {
 	return q != nil && q.liveness == silent && !p.before(q.since.Add(usualPatience))
 }
 
-// chooseMirrors applies [hint.Duties] to so many shards around this peer.
-func (p *Planner) chooseMirrors(self hint.Entry, region []hint.Entry, count item.Shard) {
+// chooseMirrors applies [hint.Duties] to so many shards around this peer. It
+// returns the mirrors that others should have, of the shards that are near.
+func (p *Planner) chooseMirrors(self hint.Entry, former, region []hint.Entry, count item.Shard) map[transport.ID][]item.Shard {
 	m := &p.mirrors
 	before := make(map[item.Shard]Time, len(m.chosen))
 	for _, c := range m.chosen {
 		before[c.shard] = c.from
 	}
 	m.chosen, m.further = m.chosen[:0], m.further[:0]
+	expected, nearest, filled := map[transport.ID][]item.Shard{}, 0, 0
 	walk := make([]hint.Entry, 0, hint.Depth)
 	for i := range count {
 		id := item.Shard(p.Self.ID>>(64-p.Sharding)) ^ i
@@ -100,16 +107,48 @@ func (p *Planner) chooseMirrors(self hint.Entry, region []hint.Entry, count item
 		ruledOut := func(n int) bool {
 			return hint.RulesOut(appendNearest(walk, region, point, min(n, rank)), p.Overlay.Host, self.Hint, rank)
 		}
-		if rank >= hint.Depth || !m.willing || ruledOut(2*item.Copies) || rank > 2*item.Copies && ruledOut(hint.Depth/4) {
+		if rank >= hint.Depth || rank >= watchedDepth && (!m.willing || ruledOut(2*item.Copies) || ruledOut(hint.Depth/4)) {
 			continue
 		}
 		for _, d := range hint.Duties(appendNearest(walk, region, point, hint.Depth), p.Overlay.Host) {
 			if d.Entry == self {
-				m.chosen = append(m.chosen, &choice{id, cmp.Or(before[id], m.restUntil), d.Owner, d.Least})
+				from, known := before[id]
+				if !known {
+					if from = m.restUntil; p.hasLostAHolder(point, former, region) {
+						from = p.now // that one has been silent for longer already
+					}
+				}
+				m.chosen = append(m.chosen, &choice{id, from, d.Owner, d.Least})
 			}
+			if !d.Owner && rank < watchedDepth && rankIn(region, point, d.ID) < watchedDepth {
+				expected[d.ID] = append(expected[d.ID], id)
+			}
+		}
+		if rank < item.Copies/2 {
+			nearest, filled = nearest+1, filled+int(bit(p.holdsAny(id)))
 		}
 	}
 	slices.SortStableFunc(m.chosen, func(a, b *choice) int { return cmp.Compare(a.level, b.level) })
+	// Where many shards have no items, a mirror that is not claimed proves nothing.
+	if 8*filled <= 7*nearest {
+		return nil
+	}
+	return expected
+}
+
+// hasLostAHolder reports whether a peer that the former region gave a duty at a point has left.
+func (p *Planner) hasLostAHolder(point uint64, former, region []hint.Entry) bool {
+	gone := func(e hint.Entry) bool {
+		_, stays := slices.BinarySearchFunc(region, e.ID, func(e hint.Entry, id transport.ID) int { return cmp.Compare(e.ID, id) })
+		return !stays
+	}
+	return slices.ContainsFunc(former, gone) &&
+		slices.ContainsFunc(hint.Duties(appendNearest(nil, former, point, hint.Depth), p.Overlay.Host), func(d hint.Duty) bool { return gone(d.Entry) })
+}
+
+func (p *Planner) holdsAny(id item.Shard) bool {
+	s, _ := p.find(id)
+	return s != nil && s.held.Settled.Count() > 0
 }
 
 // region returns, in order of identity, the narrowest slice around this peer that has over

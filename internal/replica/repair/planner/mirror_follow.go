@@ -88,7 +88,7 @@ func (s *shard) hasItems() bool {
 // findSources takes those that the hints expect to own a shard, or that a walk has found.
 // It prefers those that cost no more pings, and then those that should deliver soonest.
 func (p *Planner) findSources(s *shard) {
-	durable, _ := hint.Holders(p.Hints.Walk(s.point, 4*item.Copies), p.Overlay.Host)
+	durable, _ := hint.Holders(p.Hints.Walk(s.point, watchedDepth), p.Overlay.Host)
 	for _, t := range s.candidates {
 		if t.counts() {
 			durable = append(durable, hint.Entry{Contact: t.Contact})

@@ -37,11 +37,11 @@ func (b *MirrorBytes) Fit(room, capacity int64, now hint.Level) (fits hint.Level
 	return fits
 }
 
-// fitMirrors sets the level that this peer has room for. A spare copy that is wanted as a mirror counts as one.
+// fitMirrors sets the level that this peer has room for, and the level that it offers. A spare copy that is wanted as a mirror counts as one.
 func (p *Planner) fitMirrors(wanted []*choice) {
 	m := &p.mirrors
 	if m.reserved = 0; !m.willing {
-		m.kept = 0
+		m.kept, m.offered, m.filling = 0, 0, false
 		return
 	}
 	var bytes MirrorBytes
@@ -66,6 +66,7 @@ func (p *Planner) fitMirrors(wanted []*choice) {
 		}
 	}
 	m.kept = bytes.Fit(room, p.local.Capacity, m.kept)
+	p.offerMirrors(wanted)
 	m.reserved = p.local.Capacity / 100 * firstFreePercent
 	for _, size := range bytes[:min(m.kept, hint.FirstMirrors)+1] {
 		m.reserved += size
@@ -75,7 +76,28 @@ func (p *Planner) fitMirrors(wanted []*choice) {
 // isFirst reports whether a choice, which may be nil, is for a site's only copy.
 func (c *choice) isFirst() bool { return c != nil && c.level <= hint.FirstMirrors }
 
-// hasSpares reports whether clients should count on this peer's spare copies. As with mirrors, that waits until 15 in 16 are filled.
+// offerMirrors sets the level to offer. It rises only as far as the mirrors are filled, or clients would ask for them in vain.
+// Peers that start together offer first, since each would otherwise fill its disk as if it were alone at its site. They say that they are filling.
+func (p *Planner) offerMirrors(wanted []*choice) {
+	m := &p.mirrors
+	var all, due [hint.AllMirrors + 1]int
+	for _, c := range wanted {
+		s, _ := p.find(c.shard)
+		// A shard has no items if its sources claim none, or none has been found in time.
+		filled := s != nil && (s.mostHere || !s.hasItems() && s.trustUntil != 0 && !p.before(s.trustUntil))
+		for level := c.level; level <= m.kept; level++ {
+			all[level], due[level] = all[level]+1, due[level]+int(bit(!filled))
+		}
+	}
+	level, early := m.kept, m.size == 0 || p.before(p.startedAt.Add(2*usualPatience))
+	for !early && level > m.offered && due[level] > all[level]/16 { // a few are always moving
+		level--
+	}
+	// A client loses about as much by an empty mirror that is listed as by a filled one that is not.
+	m.offered, m.filling = level, due[level] > all[level]/2 || due[level] > all[level]/4 && m.filling
+}
+
+// hasSpares reports whether clients should count on this peer's spare copies. As with a level, that waits until 15 in 16 are filled.
 // It ends when over an eighth are not, and with a backfill, which passes most of them over.
 func (p *Planner) hasSpares() bool {
 	m, filled, due := &p.mirrors, 0, 0

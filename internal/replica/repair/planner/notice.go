@@ -167,7 +167,7 @@ func (p *Planner) announce() {
 			fewest, c.FewestCopies = s, s.reported
 		}
 	}
-	n.Level, n.Spares, n.Filling, c.MirrorsDue = p.mirrors.kept, p.mirrors.spares, p.mirrors.filling, p.mirrors.missing
+	n.Level, n.Spares, n.Filling, c.MirrorsDue = p.mirrors.offered, p.mirrors.spares, p.mirrors.filling, p.mirrors.missing
 	c.Obstacle, n.Hosts, n.Retired = p.obstacle(), p.extent.known.contacts(), p.extent.retired.contacts()
 	c.Retiring, c.CutOff, c.Partners = p.local.Retiring, p.partition.cutOff() && !p.before(p.partition.drawnAt.Add(urgentPatience)), len(p.ready.Watch)
 	for _, s := range p.shards {
@@ -219,7 +219,7 @@ func (p *Planner) announce() {
 		if q.record.Failing() {
 			c.Failing++
 		}
-		if bad := q.record.Failing() || p.denies(q) || q.mirrorRecord.Failing(); bad && !q.failed {
+		if bad := q.record.Failing() || p.denies(q) || p.failsMirrors(q); bad && !q.failed {
 			q.failed, q.passed, p.ready.Failed = true, false, append(p.ready.Failed, q.Contact)
 		} else if !bad && q.record.Sound() && !q.passed {
 			q.failed, q.passed, p.ready.Passed = false, true, append(p.ready.Passed, q.Contact)

@@ -3,6 +3,7 @@ package planner
 import (
 	"testing"
 
+	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
@@ -20,6 +21,7 @@ func TestAGrowingMirrorIsPolledOnlyByThoseWhoWaitForIt(t *testing.T) {
 		for reason, q := range map[string]*partner{
 			"lags":      {lagged: 1},
 			"is needed": {needed: 1},
+			"shirks":    {mirrorHistory: mirrorHistory{expected: []item.Shard{0}, shirkingSince: Start}},
 		} {
 			q.summary, q.polledStatus, q.status = &holdings.Summary{}, was, is
 			_, polled := (&Planner{round: 1, now: Start}).pollGap(q)

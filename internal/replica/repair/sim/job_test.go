@@ -154,7 +154,7 @@ func (n *node) read(shard item.Shard, wanted items) (planner.Outcome, time.Durat
 		return planner.Lied, 0
 	case n.behaviour == stall, n.behaviour == trickle, took > audit.Allowance(size):
 		return planner.Late, audit.Allowance(min(size, audit.Credit))
-	case !n.behaviour.serves(), n.behaviour == feign && n.mirrors(shard), wanted&^n.has(shard) != 0:
+	case !n.behaviour.serves(), (n.behaviour == feign || n.behaviour == pad) && n.mirrors(shard), wanted&^n.has(shard) != 0:
 		return planner.Failed, 0
 	}
 	return planner.Done, took

@@ -465,7 +465,7 @@ func TestFullDisksKeepALargeSitesFirstCopiesAndStillRepair(t *testing.T) {
 	})
 }
 
-func TestTheMirrorsOfAPeerThatHasLeftAreMadeAgain(t *testing.T) {
+func TestTheSuccessorOfAMirrorThatHasLeftDoesNotWait(t *testing.T) {
 	t.Parallel()
 	each(t, 1, mirrored, func(t *testing.T, w *world) {
 		gone := slices.MaxFunc(w.nodes, func(a, b *node) int { return a.notice.Counts.Mirrors - b.notice.Counts.Mirrors })
@@ -475,12 +475,12 @@ func TestTheMirrorsOfAPeerThatHasLeftAreMadeAgain(t *testing.T) {
 		for _, n := range w.nodes { // a far peer would see the table's change only at its next routine plan
 			n.planSoon(0)
 		}
-		w.run(75 * time.Second) // a choice must last 45 s
+		w.run(30 * time.Second)
 		w.requireMirrors(t)
 	})
 }
 
-func TestANewcomerWaitsTwoHoursToMirrorAndIsListedOnceFilled(t *testing.T) {
+func TestANewcomerWaitsTwoHoursToMirrorAndFillsBeforeItOffers(t *testing.T) {
 	t.Parallel()
 	each(t, 1, options{peers: 40, shardBits: 6, bundleSize: 20_000, spread: true}, func(t *testing.T, w *world) {
 		n := w.join(w.draw())
@@ -488,9 +488,9 @@ func TestANewcomerWaitsTwoHoursToMirrorAndIsListedOnceFilled(t *testing.T) {
 		if w.run(115 * time.Minute); n.notice.Level > 0 {
 			t.Error("it offers mirrors early")
 		}
-		for end := w.now + 10*time.Minute; w.now < end && (n.notice.Level < hint.AllMirrors || n.notice.Filling); {
+		for end := w.now + 10*time.Minute; w.now < end && n.notice.Level < hint.AllMirrors; {
 			w.run(time.Second)
-			if lacking, all := w.lacking(); lacking > n.notice.Counts.Mirrors/3 {
+			if lacking, all := w.lacking(); lacking > n.notice.Counts.Mirrors/15 {
 				t.Fatalf("at level %d, %d of %d listed mirrors are not whole", n.notice.Level, lacking, all)
 			}
 		}
@@ -500,22 +500,26 @@ func TestANewcomerWaitsTwoHoursToMirrorAndIsListedOnceFilled(t *testing.T) {
 	})
 }
 
-func TestAPeerWhoseMirrorsClaimTooMuchIsFoundOut(t *testing.T) {
+func TestPeersThatDoNotKeepTheirMirrorsAreFoundOut(t *testing.T) {
 	t.Parallel()
-	each(t, 1, options{peers: 60, shardBits: 8, bundleSize: 20_000, spread: true}, func(t *testing.T, w *world) {
-		liar := slices.MaxFunc(w.nodes, func(a, b *node) int { return a.notice.Counts.Mirrors - b.notice.Counts.Mirrors })
-		liar.behaviour = feign
-		for shard := range w.shards { // so that every summary is asked for again
-			w.publish(item.Shard(shard), 1<<8, item.Copies)
-		}
-		w.run(auditTime)
-		for _, n := range w.nodes {
-			if n != liar && len(n.accusers) > 0 || n == liar && len(n.accusers) < item.Copies/2 {
-				t.Errorf("%v, of behaviour %d, has %d accusers", n, n.behaviour, len(n.accusers))
-			}
-		}
-		w.requireMirrors(t) // the next near peers have taken over
-	})
+	for name, b := range map[string]behaviour{"claims none": shirk, "serves none": feign, "claims too much": pad} {
+		t.Run(name, func(t *testing.T) {
+			each(t, 1, options{peers: 60, shardBits: 8, bundleSize: 20_000, spread: true}, func(t *testing.T, w *world) {
+				liar := slices.MaxFunc(w.nodes, func(a, b *node) int { return a.notice.Counts.Mirrors - b.notice.Counts.Mirrors })
+				liar.behaviour = b
+				for shard := range w.shards { // so that every summary is asked for again
+					w.publish(item.Shard(shard), 1<<8, item.Copies)
+				}
+				w.run(auditTime)
+				for _, n := range w.nodes {
+					if n != liar && len(n.accusers) > 0 || n == liar && len(n.accusers) < item.Copies/2 {
+						t.Errorf("%v, of behaviour %d, has %d accusers", n, n.behaviour, len(n.accusers))
+					}
+				}
+				w.requireMirrors(t) // the next near peers have taken over
+			})
+		})
+	}
 }
 
 // TestUpkeep prints what is copied at 15% churn, scaled to 1.35 GB of durable data a peer.

@@ -41,7 +41,9 @@ const (
 	pester            // serves, and nudges peers about any shard
 	behaviours
 	// The rest are drawn only on purpose.
-	feign  // claims an item more in its mirrors, and serves none of those
+	shirk  // offers mirrors, and claims none
+	feign  // claims mirrors, and serves none
+	pad    // claims an item more in its mirrors, and serves none of those
 	invent // serves what it has, and claims a bundle more
 )
 
@@ -412,7 +414,9 @@ func (n *node) summary(q holdings.SummaryRequest, asker *node) *holdings.Summary
 	switch n.behaviour {
 	case deny:
 		s.Claims = nil
-	case feign:
+	case shirk:
+		s.Claims = slices.DeleteFunc(s.Claims, func(c holdings.Claim) bool { return c.Mirror })
+	case pad:
 		for i, c := range s.Claims {
 			if c.Mirror {
 				s.Claims[i].Contents = n.w.contents(itemsOf(c.Contents) | invented)
