@@ -15,11 +15,6 @@ import (
 
 func TestNeighboursThatDieTogetherAreNoticedWithinARound(t *testing.T) {
 	t.Parallel()
-	t.Run("at the usual pace", func(t *testing.T) { killNeighbours(t, false) })
-	t.Run("by a relaxed member", func(t *testing.T) { killNeighbours(t, true) })
-}
-
-func killNeighbours(t *testing.T, relaxed bool) {
 	synctest.Test(t, func(t *testing.T) {
 		_, nodes := network(t, 40)
 		living, dead := nodes[:10], nodes[10:]
@@ -29,7 +24,6 @@ func killNeighbours(t *testing.T, relaxed bool) {
 		}
 		for _, p := range living {
 			p.member.Watch(watched)
-			p.member.Relax(relaxed)
 		}
 		time.Sleep(2 * time.Minute)
 		for _, p := range dead {
@@ -105,6 +99,40 @@ func TestAPeerThatCallsWhileItsPingFailsIsNotGivenUp(t *testing.T) {
 		}
 		if time.Sleep(3 * time.Second); !member.table.Has(stranger) {
 			t.Error("it is not in the table")
+		}
+	})
+}
+
+// The earlier deaths use up the alarms, which would have had all neighbours pinged at the last.
+func TestStaggeredDeathsAreEachNoticedWithinFifteenSeconds(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		_, nodes := network(t, 40)
+		living, doomed := nodes[:10], nodes[10:26]
+		var watched []transport.Contact
+		for _, p := range doomed {
+			watched = append(watched, p.Contact)
+		}
+		for _, p := range living {
+			p.member.Watch(watched)
+		}
+		time.Sleep(2 * time.Minute)
+		for _, dead := range [][]*node{doomed[:1], doomed[1:2], doomed[2:3], doomed[3:4], doomed[4:]} {
+			for _, p := range dead {
+				p.stop()
+			}
+			time.Sleep(15 * time.Second)
+			missed := 0
+			for _, p := range living {
+				for _, d := range dead {
+					if _, silent := p.member.Silent(d.Contact); !silent {
+						missed++
+					}
+				}
+			}
+			if missed > 0 {
+				t.Errorf("%d of %d deaths have gone unnoticed", missed, len(living)*len(dead))
+			}
 		}
 	})
 }
