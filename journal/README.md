@@ -50,7 +50,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [pacing](pacing.md) | A peer keeps one estimate of its link, and one pace for all replies | in part, by [one-queue](one-queue.md) |
 | [clients-first](clients-first.md) | A peer checks blocks one at a time, in a thread that any read displaces | |
 | [cost-of-rest](cost-of-rest.md) | A peer copies only what has changed in a slice of its table | |
-| [cost-of-a-machine](cost-of-a-machine.md) | A peer with ample copies pings half as often. What stands between a peer or a gateway and its floor | |
+| [cost-of-a-machine](cost-of-a-machine.md) | What stands between a peer or a gateway and its floor | the slower pings, by [review-of-mirrors-and-cost](review-of-mirrors-and-cost.md) |
 | [waking](waking.md) | Raw system calls and longer trains, so that a call wakes an idle process less | |
 
 ## Writing and repair
@@ -69,8 +69,8 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [late-rescues](late-rescues.md) | A test of heavy shards gives their lines time, and why rescues are late in a flood | |
 | [rescue-on-new-seeds](rescue-on-new-seeds.md) | A line is ranked by what is known now, no one peer is trusted to rebuild locators, and `status` reports only plain crowds | |
 | [mirrors](mirrors.md) | A mirror is surplus that is kept current, and follows two owners | its rule for room, by [mirror-levels](mirror-levels.md) |
-| [mirror-levels](mirror-levels.md) | A hint says how many mirrors a peer has room for, and has filled | what it has filled, by [filled-mirrors](filled-mirrors.md) |
-| [filled-mirrors](filled-mirrors.md) | Mirrors still pay beside the region. A hint says that they are being filled, and nobody audits them in turn | |
+| [mirror-levels](mirror-levels.md) | A hint says how many mirrors a peer has room for, and has filled | |
+| [filled-mirrors](filled-mirrors.md) | Mirrors still pay beside the region. A hint says that they are being filled | what it deleted, by [review-of-mirrors-and-cost](review-of-mirrors-and-cost.md) |
 | [placer](placer.md) | The bridge has a pure planner, and one window for each host | |
 | [load-cpu](load-cpu.md) | One batch pull, code kept as it came, and one replay by bridges | its collector and its figures, by [load-roofline](load-roofline.md) |
 | [load-roofline](load-roofline.md) | Holders leave the state root to attesters, owners fetch parcels when they have room, and bundles go by shard | its figures, by [load-half](load-half.md) |
@@ -194,6 +194,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [review-of-region](review-of-region.md) | An outside check of keeping shards on whole regions: what the narrower tests hide, and a workload that had been eased | |
 | [review-of-spare-time](review-of-spare-time.md) | Attempts to leave a last copy alone under repair's one rule, and the tests that changed with it | |
 | [review-of-slices](review-of-slices.md) | What a tally can and cannot know, liars' counts, and the tests that changed with slices | |
+| [review-of-mirrors-and-cost](review-of-mirrors-and-cost.md) | Three eased tests of mirrors put back, the slower pings undone, and what the figures of cost can claim | |
 | [review-of-searches](review-of-searches.md) | Searches and proofs of absence among liars, and the checkers that changed with them | |
 | [review-of-events](review-of-events.md) | Filters, subscriptions and JavaScript's hashes as users meet them, the timer in a search by hash, and floods of unread answers | |
 | [four-sites](four-sites.md) | Today against the first release on 100 machines, and against the first version | |

@@ -1,6 +1,6 @@
 # What a peer and a gateway cost
 
-**Decision.** A peer whose shards all have 12 copies pings half as often, and some waste goes. Replay, the gateway and its refusals stay as they are: their profiles have nothing large left.
+**Decision.** A peer whose shards all have 12 copies pings half as often, [which a review undid](review-of-mirrors-and-cost.md), and some waste goes. Replay, the gateway and its refusals stay as they are: their profiles have nothing large left.
 
 ## The meter
 

@@ -1,7 +1,7 @@
 # Mirrors beside the region, listed once they are filled
 
 **Decision.** Mirrors stay, at every level: beside [the region of 16](region.md) they still take a third off the p99. A hint says that its peer is *filling*, and clients then leave its mirrors out.
-A new network begins its mirrors sooner. The routine audits of mirrors, the check for peers that keep none, and the early start of a successor are deleted.
+A new network begins its mirrors sooner. The routine audits of mirrors, the check for peers that keep none, and the early start of a successor were deleted, and [a review put them back](review-of-mirrors-and-cost.md).
 
 ## What mirrors still gain
 
@@ -58,7 +58,7 @@ On seed 102, no trace of the slowest 1% now lacks a near holder. 39 of 47 are in
 
 ## What was deleted
 
-[The patch](../experiments/mirrors/watched.patch) puts it back, on the commit that it names.
+All four are back. Commit `a566e98c` has the product without them.
 
 | | why |
 | --- | --- |
