@@ -90,11 +90,12 @@ func (p *Planner) offerMirrors(wanted []*choice) {
 		}
 	}
 	level, early := m.kept, m.size == 0 || p.before(p.startedAt.Add(2*usualPatience))
-	for !early && level > m.offered && due[level] > all[level]/16 { // a few are always moving
+	unchosen := m.own.Level == 0 // a backfill or a queue has put off the look, so it cannot tell what is due
+	for !early && level > m.offered && (unchosen || due[level] > all[level]/16) { // a few are always moving
 		level--
 	}
 	// A client loses about as much by an empty mirror that is listed as by a filled one that is not.
-	m.offered, m.filling = level, due[level] > all[level]/2 || due[level] > all[level]/4 && m.filling
+	m.offered, m.filling = level, unchosen || due[level] > all[level]/2 || due[level] > all[level]/4 && m.filling
 }
 
 // hasSpares reports whether clients should count on this peer's spare copies. As with a level, that waits until 15 in 16 are filled.

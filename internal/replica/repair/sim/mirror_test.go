@@ -500,6 +500,25 @@ func TestANewcomerWaitsTwoHoursToMirrorAndFillsBeforeItOffers(t *testing.T) {
 	})
 }
 
+func TestAPeerThatABackfillKeepsFromChoosingMirrorsIsNotListed(t *testing.T) {
+	t.Parallel()
+	each(t, 1, options{peers: 40, shardBits: 6, bundleSize: 20_000, spread: true}, func(t *testing.T, w *world) {
+		n := w.join(w.draw())
+		w.run(118 * time.Minute)
+		for turn := range 24 { // until a minute after its two hours
+			for _, shard := range n.stored() {
+				w.publish(shard, 1<<(8+turn), len(w.nodes))
+			}
+			if w.run(holdings.ShortestPause / 2); n.notice.Level > 0 && !n.notice.Filling {
+				t.Fatalf("it is listed at level %d, and has %+v", n.notice.Level, n.notice.Counts)
+			}
+		}
+		if w.run(5 * time.Minute); n.notice.Level < hint.AllMirrors || n.notice.Filling {
+			t.Errorf("afterwards it says %+v", n.notice.Hint)
+		}
+	})
+}
+
 func TestPeersThatDoNotKeepTheirMirrorsAreFoundOut(t *testing.T) {
 	t.Parallel()
 	for name, b := range map[string]behaviour{"claims none": shirk, "serves none": feign, "claims too much": pad} {
