@@ -57,15 +57,22 @@ func (s snub) by(picks func(*peertest.Node) bool) func(*peertest.Node, *peer.Con
 func TestPeersThatServeNoClientAreReplaced(t *testing.T) {
 	t.Parallel()
 	for name, s := range snubs {
-		t.Run(name, func(t *testing.T) {
-			o := peertest.Options{Seed: 71, Peers: 12, ShardBits: 2, Blocks: 8, Configure: tightly(s.by(everyFourth))}
-			simulate(t, o, func(t *testing.T, n *peertest.Network) {
-				for _, node := range n.Nodes {
-					node.Dishonest = everyFourth(node)
-				}
-				t.Logf("8 honest copies after %v", n.AwaitCopies(item.Copies, 20*time.Minute))
+		for since, always := range map[string]bool{"from their start": true, "after their first audits": false} {
+			t.Run(name+", "+since, func(t *testing.T) {
+				var begun atomic.Bool
+				snubbing := s.by(func(node *peertest.Node) bool { return everyFourth(node) && (always || begun.Load()) })
+				simulate(t, peertest.Options{Seed: 71, Peers: 12, ShardBits: 2, Blocks: 8, Configure: tightly(snubbing)}, func(t *testing.T, n *peertest.Network) {
+					for _, node := range n.Nodes {
+						node.Dishonest = everyFourth(node)
+					}
+					if begun.Store(true); always {
+						t.Logf("8 honest copies after %v", n.AwaitCopies(item.Copies, 20*time.Minute))
+					} else { // routine audits must first come round to them
+						t.Logf("8 honest copies after %v", n.AwaitRepair(30*time.Minute))
+					}
+				})
 			})
-		})
+		}
 	}
 }
 
