@@ -67,7 +67,7 @@ A peer counts as filling then if most of its partners are, so the vote that lost
 
 With the second of those rules, `strained` stored all its 4,800 blocks in 111 s, through a machine's death. Repair copied 30 items a second on each peer for a few seconds, and then 2 to 5. It was not run to its end without the bound.
 
-**The cost.** After false losses have used the overdraft, an item whose signers truly die waits up to five minutes, unless one of those two holds.
+That rule made true rescues late, and [a count of silent holders replaced the quarter](bugs/true-deaths-wait-behind-false-ones.md).
 
 ## A nudge says what it is for
 

@@ -59,11 +59,6 @@ The scripts are in `test/system/cases`.
 - By reading: `status --check` passes if a scarce page or tile loses its last copy during the grace. The manual's restore deletes `chain` before the copy has been accepted.
 - By reading: in JavaScript, one stalled long reply holds up a gateway's other long ones, and `close()` does not end an extension's engine.
 
-**The overdraft guard slows a true rescue on full cores.** With 60 peers on 2 cores, the drill `rescue -seed 12` took 48 to 56 s in four runs, against a promise of 45.
-With `spare.overdrawn` held false it took 37 and 43 s. Seed 13 took 60 s, for shards that went from 4 copies to 5, and seed 11 took 27.
-This is a regression: the build from before these changes took 39 and 31 s on seeds 12 and 13, one run each.
-The guard stays, since [a large load stalls without it](nudges-in-a-load.md). Which step of the rescue waits is not traced.
-
 **Three open tests pass at the width of 16, though nothing was fixed for them:** `TestHeavyShardsNeedLineTimeOnlyForLastCopies`,
 `TestASlowLastHolderThatDoesNotKnowItsSpeedNeedsOnlyItsLinesTime` and `TestTheSmallSideOfALongPartitionAtMostDoubles`. Their known issues stay until other seeds and sizes are tried.
 

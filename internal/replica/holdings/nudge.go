@@ -31,7 +31,12 @@ const (
 	SpareCopy
 	// Place means that the peer has a place or a part, and may fill that in its spare time.
 	Place
+	// GraveLoss is a loss that slow machines do not explain, so that it must not wait for a backfill on full cores.
+	GraveLoss
 )
+
+// IsLoss reports whether the need is either kind of loss.
+func (n Need) IsLoss() bool { return n == Loss || n == GraveLoss }
 
 // Append appends the request, with its type.
 func (n Nudge) Append(b []byte) []byte {
@@ -51,9 +56,7 @@ func ParseNudge(body []byte) (Nudge, error) {
 		n.Shards = append(n.Shards, readShard(r))
 	}
 	grain, flags := readFlaggedGrain(r, n.Shards...)
-	if n.Grain, n.Need = grain, Need(flags>>needShift); n.Need > Place {
-		r.Fail("no such need")
-	}
+	n.Grain, n.Need = grain, Need(flags>>needShift)
 	return n, r.Finish()
 }
 

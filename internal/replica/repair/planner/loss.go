@@ -26,8 +26,9 @@ type loss struct {
 	holding int
 	// queued says that this peer waits for the line of a holder to which it owes a sync. Any other may get those items first.
 	queued bool
-	// putOff says that the loss waits, since the share is overdrawn.
-	putOff bool
+	// putOff says that the loss waits, since the share is overdrawn. It does not if it is grave, or until graveUntil if a partner has said so.
+	putOff, grave bool
+	graveUntil    Time
 }
 
 // noteClaim takes in what a partner's summary says of a shard, and notices an owner that has lost some of its items, or all.
@@ -113,7 +114,8 @@ func (p *Planner) weighLosses(s *shard) {
 	if s.recountHolders() && !p.overrun() || p.isLeaving(s) && !p.before(s.lossAt.Add(lease)) {
 		s.noteLoss(p.now)
 	}
-	s.queued, s.putOff = false, p.spare.overdrawn && !s.isStranded()
+	s.queued = false
+	p.weighGravity(s)
 	for _, t := range s.candidates {
 		if since := s.owedSince(t); t.sizedFor < since && t.summary != nil && t.summaryAt >= since {
 			t.debt = debt{blocks: t.summary.LogSize, sizedFor: since}
@@ -135,7 +137,9 @@ func (p *Planner) noteSynced(s *shard, t *candidate) {
 	switch at := p.knownAt(t.partner); {
 	case t.same:
 		t.syncedAt, t.syncedBelow, t.warnedAt = max(t.syncedAt, at), t.below, max(t.warnedAt, at)
-		t.differsSince = 0
+		if t.differsSince = 0; t.claim.Surplus { // or every owner would list it as soon as the shard has grown
+			t.absorbed, t.damaged = t.has.Total(), p.local.Damaged
+		}
 	case p.believed(t.partner) && (t.claim == nil || p.hasAbsorbed(t)):
 		t.syncedAt, t.syncedBelow, t.differsSince = max(t.syncedAt, at), t.below, 0
 	default:
@@ -190,13 +194,35 @@ func (p *Planner) isCommon(s *shard, items holdings.Contents) bool {
 // urgent reports whether a loss has left a shard scarce.
 func (s *shard) urgent() bool { return s.atRisk && s.scarce() }
 
-// isStranded reports whether a shard has over a quarter of the peers around it silent, which a few slow machines do not explain.
-func (s *shard) isStranded() bool {
-	gone := 0
-	for _, q := range s.partners {
-		gone += int(bit(q.liveness == silent))
+// weighGravity puts a loss off, or takes it up again once it proves grave. Only what this peer has seen for itself is passed on as that.
+func (p *Planner) weighGravity(s *shard) {
+	wasGrave, wasPutOff := s.grave, s.putOff
+	if s.grave = p.overrun() && p.isGrave(s); s.grave && !wasGrave {
+		for _, t := range s.candidates {
+			t.warnedAt, t.nextNudge = 0, 0 // they may have put it off
+		}
 	}
-	return 4*gone > len(s.partners)
+	s.putOff = p.spare.overdrawn && !s.grave && !p.before(s.graveUntil)
+	if wasPutOff && !s.putOff && p.spare.overdrawn && p.before(s.lossAt.Add(lossLife)) {
+		s.endanger()
+	}
+}
+
+// isGrave reports whether more of a shard's holders are silent than slow machines explain: three
+// hosts, or two for an [urgentPatience]. A slow one answers now and then. Otherwise an item has three of its five signers left.
+func (p *Planner) isGrave(s *shard) bool {
+	var silentHosts, deadHosts hostSet
+	for _, t := range s.candidates {
+		if t.liveness != silent || !t.placed && !t.wasOwner {
+			continue
+		}
+		if silentHosts.add(t.host); p.before(t.since.Add(urgentPatience)) {
+			p.wakeAt(t.since.Add(urgentPatience))
+		} else {
+			deadHosts.add(t.host)
+		}
+	}
+	return silentHosts.len > 2 || deadHosts.len > 1
 }
 
 // isRescue reports whether a sync from a partner is called for by a loss, so that it waits for no spare time.

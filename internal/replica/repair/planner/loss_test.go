@@ -63,8 +63,12 @@ func TestWhatMakesAScarceShardUrgent(t *testing.T) {
 }
 
 func (c scene) nudgedBy(t *candidate, spare bool) {
+	c.nudgedFor(t, holdings.Place*holdings.Need(bit(spare)))
+}
+
+func (c scene) nudgedFor(t *candidate, need holdings.Need) {
 	c.Sharding, c.Self.ID = 1, 1<<62
-	c.Nudged(c.now, t.Contact, holdings.Nudge{Shards: []item.Shard{c.s.id}, Need: holdings.Place * holdings.Need(bit(spare))})
+	c.Nudged(c.now, t.Contact, holdings.Nudge{Shards: []item.Shard{c.s.id}, Need: need})
 }
 
 func TestWhichSyncsWaitForNoSpareTime(t *testing.T) {
@@ -91,21 +95,83 @@ func TestWhichSyncsWaitForNoSpareTime(t *testing.T) {
 func TestHowFarALossMayOverdrawTheShare(t *testing.T) {
 	const overdraft = LeastShare * int64(lossLife/time.Second)
 	spend := func(c scene, bytes int64) { c.overdraw(bytes); c.observeFilling(true) }
+	repay := func(c scene, bytes int64) { c.spare.spend(-bytes); c.observeFilling(true) }
 	table[bool]{
 		"within the overdraft":        {func(c scene) { spend(c, overdraft) }, true},
 		"past it":                     {func(c scene) { spend(c, overdraft+1) }, false},
-		"until all is repaid":         {func(c scene) { spend(c, overdraft+1); spend(c, -overdraft) }, false},
-		"and then":                    {func(c scene) { spend(c, overdraft+1); spend(c, -overdraft-1) }, true},
-		"once a quarter are silent":   {func(c scene) { spend(c, overdraft+1); c.lose(3, 0) }, true},
+		"until all is repaid":         {func(c scene) { spend(c, overdraft+1); repay(c, overdraft) }, false},
+		"and then":                    {func(c scene) { spend(c, overdraft+1); repay(c, overdraft+1) }, true},
+		"whatever grave losses cost":  {func(c scene) { spend(c, overdraft+1); spend(c, 1<<30); repay(c, overdraft+1) }, true},
+		"once three hosts are silent": {func(c scene) { spend(c, overdraft+1); c.lose(3, 0) }, true},
+		"or the two stay so":          {func(c scene) { spend(c, overdraft+1); c.lose(2, urgentPatience) }, true},
+		"but not for one host's two": {func(c scene) {
+			spend(c, overdraft+1)
+			c.lose(2, lease)
+			c.s.candidates[22].host = c.s.candidates[23].host
+		}, false},
+		"or for two that had no copy": {func(c scene) {
+			spend(c, overdraft+1)
+			c.lose(2, lease)
+			c.others(func(t *candidate) { t.placed = false })
+		}, false},
+		"or if a holder has seen more": {func(c scene) { spend(c, overdraft+1); c.nudgedFor(c.t, holdings.GraveLoss) }, true},
+		"for a minute": {func(c scene) {
+			spend(c, overdraft+1)
+			c.nudgedFor(c.t, holdings.GraveLoss)
+			c.now = c.now.Add(lease)
+			c.lose(2, 0)
+		}, false},
+		"not for any warning":         {func(c scene) { spend(c, overdraft+1); c.nudgedFor(c.t, holdings.Loss) }, false},
 		"with time to spare, any way": {func(c scene) { c.spare.halvings = 0; spend(c, 1<<40) }, true},
 		"without a backfill, any way": {func(c scene) { c.local.Filling = false; spend(c, 1<<40) }, true},
 	}.from(func(c scene) {
-		c.add(200)
+		for range 17 {
+			c.add(200)
+		}
 		c.besideABackfill()
 		c.t.claims(0, 900)
 		c.lose(2, 0)
 		c.local.Filling, c.spare.halvings = true, mostHalvings
 	}).check(t, func(c scene) bool { return c.isRescue(c.s, c.t) })
+}
+
+// False losses have overdrawn the share. Two hosts then die, and nothing else happens.
+func TestALossThatWasPutOffIsTakenUpWhenItProvesTrue(t *testing.T) {
+	c := newScene()
+	c.unevenly()
+	c.local.Filling, c.spare.halvings, c.spare.overdrawn = true, mostHalvings, true
+	c.others(func(t *candidate) { t.claims(0, 100) })
+	c.s.candidates[0].claims(0, 200)
+	c.lose(2, 0)
+	if c.weigh(c.s); c.Urgent() || c.ready.Wake != c.now.Add(urgentPatience) {
+		t.Fatalf("at first: urgent is %v, and the next plan is in %v", c.Urgent(), c.ready.Wake.Sub(c.now))
+	}
+	c.now = c.ready.Wake
+	if c.weigh(c.s); !c.s.urgent() {
+		t.Error("it is not urgent")
+	}
+}
+
+func TestWhichLossIsCalledGrave(t *testing.T) {
+	table[holdings.Need]{
+		"two hosts have just fallen silent": {func(c scene) { c.lose(2, 0) }, holdings.Loss},
+		"three have":                        {func(c scene) { c.lose(3, 0) }, holdings.GraveLoss},
+		"since the first warning":           {func(c scene) { c.lose(2, 0); c.weigh(c.s); c.t.warnedAt = c.now; c.lose(3, 0) }, holdings.GraveLoss},
+		"which is given once":               {func(c scene) { c.lose(3, 0); c.weigh(c.s); c.t.warnedAt = c.now }, holdings.Place},
+		"hearsay is not passed on":          {func(c scene) { c.lose(2, 0); c.nudgedFor(c.t, holdings.GraveLoss) }, holdings.Loss},
+	}.from(func(c scene) {
+		c.unevenly()
+		c.local.Filling, c.spare.halvings = true, mostHalvings
+	}).check(t, func(c scene) holdings.Need { return c.needOf(c.s, c.t) })
+}
+
+func TestWhetherASurplusCopyIsListed(t *testing.T) {
+	table[bool]{
+		"not because this one has grown": {func(c scene) { c.hold(210) }, false},
+		"but if it has changed too":      {func(c scene) { c.hold(210); c.t.claims(1, 200); c.t.claim.Surplus = true }, true},
+		"or this one has shrunk":         {func(c scene) { c.Planner.hold(c.s, Holding{}) }, true},
+		"or been damaged":                {func(c scene) { c.hold(210); c.local.Damaged++ }, true},
+	}.from(func(c scene) { c.t.claim.Surplus = true; c.weigh(c.s) }).check(t, func(c scene) bool { return c.offers(c.s, c.t) })
 }
 
 func TestWhoIsWarnedOfALoss(t *testing.T) {

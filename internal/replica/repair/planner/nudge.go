@@ -92,10 +92,13 @@ func (p *Planner) Nudged(now Time, from transport.Contact, n holdings.Nudge) {
 		s := p.shard(id)
 		s.disturb()
 		t := s.candidate(q)
-		if t.nudgedUsAt = now; n.Need == holdings.Loss {
+		if t.nudgedUsAt = now; n.Need.IsLoss() {
 			if t.warnedUsAt = now; !s.state.Owns() { // an owner sees losses for itself, and two must not warn each other for ever
 				s.noteLoss(now)
 			}
+		}
+		if n.Need == holdings.GraveLoss { // the dead may be peers that this one has never watched
+			s.graveUntil = q.nudgerUntil
 		}
 		if s.inviter, s.consideredUntil = q, q.nudgerUntil; n.Need == holdings.SpareCopy {
 			s.offeredUntil = q.nudgerUntil
@@ -148,7 +151,7 @@ func (p *Planner) nudgeCandidates(s *shard) {
 			t.nextNudge = p.now
 		}
 		due, need := t.nextNudge, p.needOf(s, t)
-		if need != holdings.Loss { // the partner would sync at once, so this waits for the bridge as a sync does
+		if !need.IsLoss() { // the partner would sync at once, so this waits for the bridge as a sync does
 			due = due.Add(3 * p.fillingPause())
 		}
 		if t.nudge[need] == nil && need == holdings.Place && t.owns() {
@@ -210,14 +213,16 @@ func (p *Planner) needOf(s *shard, t *candidate) holdings.Need {
 	switch {
 	case !t.placed && !t.owns() && !s.ranOut && !s.urgent() && !p.isLeaving(s):
 		return holdings.SpareCopy
-	case p.mustWarn(s, t):
-		return holdings.Loss
+	case !p.mustWarn(s, t):
+		return holdings.Place
+	case s.grave:
+		return holdings.GraveLoss
 	}
-	return holdings.Place
+	return holdings.Loss
 }
 
 // batches gather the shards of which a partner is told in one plan, for each need.
-type batches [holdings.Place + 1]*Nudge
+type batches [holdings.GraveLoss + 1]*Nudge
 
 func (p *Planner) nudge(s *shard, t *candidate, need holdings.Need) {
 	j := t.nudge[need]
@@ -250,7 +255,7 @@ func (j *Nudge) finish(p *Planner, r Result) bool {
 	for i, t := range j.candidates {
 		if s, _ := p.find(j.Shards[i]); s != nil && r.Outcome == Done {
 			s.disturb()
-			if t.told = s.held.Settled.Total(); j.Need == holdings.Loss {
+			if t.told = s.held.Settled.Total(); j.Need.IsLoss() && (j.Need == holdings.GraveLoss || !s.grave) {
 				t.warnedAt = p.now
 			}
 			if s.isOptionalFor(t) && t.nudges > 1 {

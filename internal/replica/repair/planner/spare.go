@@ -90,9 +90,10 @@ func (p *Planner) observeFilling(was bool) {
 }
 
 // overdraw charges the share for the work of a loss, if a backfill has filled the cores. Slow peers then pass for dead, and
-// that work would slow more of them. So it may run a [lossLife] ahead of the share. Until that is repaid, only a last copy or a stranded shard is urgent.
+// that work would slow more of them. So it may run a [lossLife] ahead of the share. Until that is repaid, only a last copy or a grave loss is urgent.
+// Those are not charged, or the others would wait without bound.
 func (p *Planner) overdraw(bytes int64) {
-	if p.overrun() {
+	if p.overrun() && !p.spare.overdrawn {
 		p.spare.spend(bytes)
 	}
 }
