@@ -181,7 +181,7 @@ func newWorld(t *testing.T, model netsim.Model, peers int, items ...item.Item) *
 	var all []transport.Contact
 	keys := make([]ed25519.PrivateKey, peers)
 	for i := range keys {
-		keys[i] = ed25519.NewKeyFromSeed(append(make([]byte, 31), byte(i)))
+		keys[i] = keyOfPeer(i)
 		addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 1, 0, byte(i)}), 1)
 		all = append(all, transport.Contact{ID: transport.PublicKey(keys[i][32:]).ID(), Addr: addr})
 	}
@@ -192,6 +192,10 @@ func newWorld(t *testing.T, model netsim.Model, peers int, items ...item.Item) *
 		w.peers = append(w.peers, w.startPeer(c, keys[i], all))
 	}
 	return w
+}
+
+func keyOfPeer(i int) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(append(make([]byte, 31), byte(i)))
 }
 
 func (w *world) listen(addr netip.AddrPort, role netsim.Role) transport.Conn {

@@ -11,6 +11,14 @@ import (
 // mostChallenges are kept for one warrant: each of three carriers may name three holders.
 const mostChallenges = 9
 
+// challengeSize is the bytes of a challenge.
+var challengeSize = len(retryPacket{}.encode(0))
+
+// PaysFor reports whether so many challenges may be sent on a request's account: its caller is proved, or has sent three times their bytes.
+func (r Request) PaysFor(challenges int) bool {
+	return price(r.Room) >= amplification*challenges*challengeSize
+}
+
 // strays is what a caller does with the packets of a call that no stream takes.
 type strays struct {
 	declines   int // what is left of mostDeclined

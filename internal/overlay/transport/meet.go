@@ -8,12 +8,12 @@ import (
 // meetAgain is the age at which a token that a peer keeps is replaced, well before it expires.
 const meetAgain = TokenLife * 2 / 3
 
-// Met reports whether the peer at addr has been asked to keep a token, which is not about to expire.
+// Met reports whether the peer at addr has been asked to keep a token, which is not about to expire. One from far ahead of the clock may be.
 func (e *Endpoint) Met(addr netip.AddrPort) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	held, _ := e.tokens.Get(pack(addr))
-	return held.kept >= e.refused && held.kept.age(time.Now()) < meetAgain
+	return held.kept >= e.refused && held.kept.age(time.Now()).Abs() < meetAgain
 }
 
 // Acquaintances returns about how many peers have sent a token.
@@ -29,7 +29,7 @@ func (e *Endpoint) Meet(peer Contact) {
 	call, now := callID(random64()), time.Now()
 	e.mu.Lock()
 	t, trusted := e.token(peer.Addr, now)
-	if held, _ := e.tokens.Get(pack(peer.Addr)); trusted && held.got.age(now) < meetAgain/2 {
+	if held, _ := e.tokens.Get(pack(peer.Addr)); trusted && held.got.age(now).Abs() < meetAgain/2 {
 		held.kept = held.got
 		e.tokens.Put(pack(peer.Addr), held)
 	} else {
