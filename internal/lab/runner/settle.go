@@ -51,7 +51,7 @@ func (r *run) load(ctx context.Context) error {
 	if err := r.awaitIndex(ctx); err != nil {
 		return err
 	}
-	if _, err := r.awaitCopies(ctx, cmp.Or(r.plan.LoadSettle.Duration(), forever), copyPatience); err != nil {
+	if _, err := r.awaitCopies(ctx, 0, cmp.Or(r.plan.LoadSettle.Duration(), forever), copyPatience); err != nil {
 		return err
 	}
 	if r.plan.BlockInterval() == 0 {
@@ -126,10 +126,10 @@ func (r *run) awaitStored(ctx context.Context) error {
 	return nil
 }
 
-// awaitCopies returns a census once every published item has all its copies, or
-// limit has passed, or no peer has gained an item for patience. A census reads
-// every disk, so one is taken only when the peers' own counts stand still.
-func (r *run) awaitCopies(ctx context.Context, limit, patience time.Duration) (*fleet.Census, error) {
+// awaitCopies returns a census once every published item has all its copies, so many
+// of them on honest hosts, or limit has passed, or no peer has gained an item for patience. A census
+// reads every disk, so one is taken only when the peers' own counts stand still.
+func (r *run) awaitCopies(ctx context.Context, honest int, limit, patience time.Duration) (*fleet.Census, error) {
 	const shortestLull = 2 * time.Second
 	began := time.Now()
 	var items int64
@@ -140,7 +140,7 @@ func (r *run) awaitCopies(ctx context.Context, limit, patience time.Duration) (*
 		want := min(item.Copies, r.fleet.Hosts(r.fleet.Serving()))
 		if time.Since(changed) >= lull && items >= int64(want*r.truth.Len()) {
 			census, err := r.fleet.Census(r.truth)
-			if err != nil || slices.Min(census.Served) >= want {
+			if err != nil || slices.Min(census.Served) >= want && slices.Min(census.Hosts) >= min(honest, r.fleet.Hosts(r.fleet.Honest())) {
 				return census, err
 			}
 			lull = 2 * time.Since(changed)
@@ -159,7 +159,8 @@ func (r *run) settleAndSweep(ctx context.Context) error {
 		return err
 	}
 	stored := r.publisher.storedBlocks()
-	census, err := r.awaitCopies(ctx, r.plan.Settle.Duration()-time.Since(began), forever)
+	// Misrouters may hold eight copies while honest holders still wait out a silence, and the sweep counts only honest ones.
+	census, err := r.awaitCopies(ctx, leastHosts, r.plan.Settle.Duration()-time.Since(began), forever)
 	if err != nil {
 		return err
 	}
