@@ -345,3 +345,31 @@ func TestAHashIsFoundPastARegionThatHasJustDied(t *testing.T) {
 		}
 	})
 }
+
+// lateReader ends a fetch as its second part is read, and counts the parts.
+type lateReader struct {
+	fetch.Unobserved
+	end  context.CancelFunc
+	read int
+}
+
+func (l *lateReader) Consumed(context.Context, fetch.Consumption) {
+	if l.read++; l.read == 2 {
+		l.end()
+	}
+}
+
+func TestAClientReadsNoPartOnceItsTimeIsUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, delayed(10*time.Millisecond), 20, listItem(0, 10, someBlobs(30)...))
+		w.place(0, w.ranked(0)[:8])
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		reader := &lateReader{end: cancel}
+		f := fetch.New(fetch.Config{Root: w.root, Endpoint: w.client().ep, Verifier: listVerifier{}, Observer: reader})
+		defer f.Close()
+		if _, err := f.Get(ctx, fetch.Want{Key: item.BundleKey(0)}); !errors.Is(err, context.Canceled) || reader.read != 2 {
+			t.Errorf("it read %d parts, and ended with %v", reader.read, err)
+		}
+	})
+}
