@@ -196,6 +196,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [review-of-slices](review-of-slices.md) | What a tally can and cannot know, liars' counts, and the tests that changed with slices | |
 | [review-of-mirrors-and-cost](review-of-mirrors-and-cost.md) | Three eased tests of mirrors put back, the slower pings undone, and what the figures of cost can claim | |
 | [review-of-searches](review-of-searches.md) | Searches and proofs of absence among liars, and the checkers that changed with them | |
+| [review-of-reading](review-of-reading.md) | Forged reads, lying carriers, colluding tables and mixed releases; what the wider search costs; and the tail on 100 machines | |
 | [review-of-events](review-of-events.md) | Filters, subscriptions and JavaScript's hashes as users meet them, the timer in a search by hash, and floods of unread answers | |
 | [four-sites](four-sites.md) | Today against the first release on 100 machines, and against the first version | |
 | [fewer-parts](fewer-parts.md) | One copier of tables. The size of the core, what stopped a newcomer, and where the tests' time goes | |

@@ -32,7 +32,7 @@ These are p99s in ms, of the model with 4,000 peers and 5,600 traces, on seed 1,
 | 5. one carrier tells the standbys, not three: 2 packets for 6 | 280 | 446 | 340 | 395 | 150 |
 | 6. a slow holder's parts are split and not raced | 277 | 446 | | | 147 |
 
-Step 2 lets a forged read draw three challenges of 51 bytes in place of one, which together are still less than the read. Step 4 is a trade: 12% more bytes for about 4% of the p99. It replaced the rule that two standbys follow a missed push.
+Step 2 lets a forged read draw three challenges of 51 bytes in place of one, [if it has three times their bytes](bugs/three-challenges-for-a-short-read.md). Step 4 is a trade: 12% more bytes for about 4% of the p99. It replaced the rule that two standbys follow a missed push.
 
 The model's tables are never stale, so the next steps were timed in the simulated lab, one run each. *Young* has 300 peers, and traffic from a minute after the load. *Partition* has 200 peers, three tenths of them cut off for 30 s, and counts the time outside that.
 
