@@ -143,6 +143,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [ethereum-bundles](ethereum-bundles.md) | Ethereum as a second chain: the seam, the leaf, blocks past the limits, and never a zero for what is missing |
 | [ethereum-network](ethereum-network.md) | The follower and its attesters: signing the config in force, what a crash costs, and peers that miss a fork |
 | [ethereum-clients](ethereum-clients.md) | Reading an Ethereum chain: one code for both chains, senders in the leaf, and where a trace's bytes go |
+| [the-programs-pages](the-programs-pages.md) | A peer gives back the pages that only its start has touched, which is 5 MB | |
 | [attesters](attesters.md) | Each replays every block, and saves its history before it signs |
 | [keyless-node](keyless-node.md) | A node with a folder holds no key, and no key follows from a seed |
 | [two histories](two-histories.md) | A block below the pin verifies only through the pin, and the link is published first |

@@ -4,3 +4,5 @@ package host
 
 // PreferHugePages does nothing, since only Linux takes such a request.
 func PreferHugePages() {}
+
+func releaseProgram() {}

@@ -18,10 +18,11 @@ func BeFrugal() {
 		retune(tuning{})
 	}
 	SlackenTimers(false)
+	releaseProgram()
 }
 
 const (
-	// Garbage may take the runtime's memory to usualMemory, which with the program is 56 MB resident. It is never
+	// Garbage may take the runtime's memory to usualMemory, which with the program is 51 MB resident. It is never
 	// held under leastGarbage, nor let past quietGarbage unless collections come under busyGap apart, as in a backfill.
 	usualMemory                = 31 << 20
 	leastGarbage, quietGarbage = 4 << 20, 6 << 20
