@@ -11,9 +11,9 @@ HEALING_SECONDS = 10
 
 
 def absent_only_before(q):
-    """All that the soak asks for exists, so `not_found` is true only of the blocks before its own."""
+    """`not_found` is true of a hash that nothing has, and of the blocks before a hash's own."""
     through = re.search(r"no transaction or block up to block (\d+)", q.get("why", ""))
-    return through and int(through[1]) < q["block"]
+    return through and (kind(q) == "absence" or int(through[1]) < q["block"])
 
 
 def role(who):
@@ -21,6 +21,10 @@ def role(who):
 
 
 def kind(request):
+    if request["method"] in ("eth_getLogs", "tracewell_getHistory"):
+        return "search"
+    if request["block"] == 0 and "Transaction" in request["method"]:
+        return "absence"
     return "read" if request["method"].startswith("eth_get") else "trace" if re.match("debug_trace(Block|Transaction)", request["method"]) else "call"
 
 
@@ -29,6 +33,15 @@ def compared(request):
     if role(request["who"]) == "go" and request["method"] == "eth_estimateGas" and "why" in request:
         return "why"
     return "value" if role(request["who"]) == "js" else "bytes"
+
+
+def same_page(q, truth):
+    """Two pages of one history may end at different blocks, but have whole blocks, and 25 transactions if there are more."""
+    short, long = sorted((q, truth), key=lambda e: len(e["page"]))
+    n = len(short["page"])
+    if n == len(long["page"]):  # `more` may be true though the rest of the range has nothing.
+        return q["page"] == truth["page"] and (q["more"] or not truth["more"] or n >= 25)
+    return short["more"] and n >= 25 and long["page"][:n] == short["page"] and long["page"][n][0] != short["page"][-1][0]
 
 
 def spread(values):
@@ -56,11 +69,12 @@ class Check:
         self.final = {e["block"]: e for e in self.events["final"]}
         self.readable, latest = {}, 0  # State needs every table and bundle up to its block.
         for n in range(max(self.final) + 1):
-            self.readable[n] = latest = max(latest, self.indexed.get(n, math.inf), self.stored.get(n, math.inf) if n else 0)
+            self.readable[n] = latest = max(latest, self.indexed.get(n, math.inf) if self.indexed else 0, self.stored.get(n, math.inf) if n else 0)
         self.phases = {e["name"]: e["t"] for e in self.events["phase"]}
         self.answers()
         self.refusals()
         self.blocks(receipts)
+        self.streams()
         self.bans()
         self.processes(logs)
 
@@ -85,7 +99,7 @@ class Check:
             truth, field = truths.get(q["question"]), compared(q)
             if not truth:
                 self.broken["every answer is compared"].append(q)
-            elif truth.get(field) != q[field]:
+            elif not (same_page(q, truth) if "page" in q and "page" in truth else truth.get(field) == q[field]):
                 self.broken["an answer is the archive's"].append((q, truth))
             else:
                 self.counts["right answers"].update(["all", kind(q), role(q["who"])])
@@ -94,6 +108,8 @@ class Check:
         times, refused = defaultdict(list), []
         for q in self.events["request"]:
             took, due = q["t"] - q["began"], (self.stored if kind(q) == "trace" else self.readable).get(q["block"], math.inf) < q["began"]
+            if kind(q) == "absence":  # It needs the tables of every block that the client has heard of.
+                due = self.readable[max(n for n, e in self.final.items() if e["t"] < q["t"]) - 10] < q["began"]
             if q["out"] == "not_found" and not absent_only_before(q):  # no fault excuses that
                 self.broken["refusals are explicit and true"].append(q)
                 continue
@@ -102,10 +118,12 @@ class Check:
                 continue
             if took > DEADLINES[role(q["who"])]:
                 self.broken["replies come in time"].append(q)
-            if q["out"] == "ok":
+            if q["out"] == "ok" or (kind(q), q["out"]) == ("absence", "not_found"):
                 times[kind(q)].append(took)
             elif q["out"] not in REASONS:
                 self.broken["refusals are explicit and true"].append(q)
+            elif kind(q) == "search" and q["out"] == "too_large" and "Try with this block range" in q["why"]:
+                self.counts["searches refused with a shorter range"][role(q["who"])] += 1
             elif not due:
                 self.counts["refused before it was confirmed"][q["out"]] += 1
             elif self.hit("network", q, HEALING_SECONDS):
@@ -139,6 +157,37 @@ class Check:
         new = [(n, e["t"]) for n, e in self.final.items() if e["t"] > self.phases["faults"] and self.readable[n] < math.inf]
         self.counts["from final"] = {name: spread(when[n] - t for n, t in new) for name, when in (("to stored", self.stored), ("to indexed", self.readable))}
 
+    def streams(self):
+        """Each event follows the one before. Only a filter goes back, and only after its gateway has been restarted."""
+        numbers = {e["hash"]: n for n, e in self.final.items()}
+        settled = max((n for n, t in self.readable.items() if t < self.phases.get("calm", math.inf)), default=0)
+        for truth in self.events["true events"]:
+            name, true = truth["stream"], [tuple(event) for event in truth["events"]]
+            places, restarts = {event: i for i, event in enumerate(true)}, [e["t"] for e in self.events["down"] if e["who"] == truth["who"] and e["fault"] in ("kill", "wipe")]
+            allowed, since, reached = range(0), 0, -1
+            for e in sorted((e for e in self.events["session"] + self.events["events"] if e["stream"] == name), key=lambda e: e["t"]):
+                if e["event"] == "session":
+                    allowed, since = range(sum(event[0] < e["first_by"] for event in true) + 1), e["t"]
+                    continue
+                if " poll " in name and any(since - 1 < t < e["t"] for t in restarts):
+                    allowed = range(allowed.stop)
+                for n, index, digest in e["events"]:
+                    at = places.get((n or numbers.get(digest), index, digest))
+                    if at not in allowed:
+                        self.broken["each event comes once"].append((name, e["t"], n, index, at, allowed.start, allowed.stop))
+                    if at is not None:
+                        self.counts["events"].update([name.split()[1] + " again" * (at <= reached)])
+                        allowed, reached = range(at + 1, at + 2), max(reached, at)
+                since = e["t"]
+            if reached + 1 < sum(event[0] <= settled for event in true):
+                self.broken["events go on after a fault"].append(name)
+        self.counts["polls refused"] = Counter(f"{e['who']} {e['error']['message'][:24]}" for e in self.events["poll refused"])
+
+    def load_at(self, t):
+        """How busy the run's cores were in the 10 s before a time, and the machine's load."""
+        first, *_, last = [e for e in self.events["load"] if e["t"] <= t + 2][-6:]
+        return f"cores {1 - (last['idle'] - first['idle']) / (last['total'] - first['total']):.0%} busy, load {last['machine']:.0f}"
+
     def bans(self):
         kinds = {e[name]: e["kind"] for e in self.events["up"] if e["id"] for name in ("id", "ip")}
         for who, banned in {(e["who"], banned) for e in self.events["bans"] for banned in e["ids"] + e["ips"]}:
@@ -150,7 +199,8 @@ class Check:
 
     def processes(self, logs):
         retired = {e["who"] for e in self.events["retiring"]}
-        self.broken["no program ends by itself"] = [e for e in self.events["exited"] if e["code"] or e["who"] not in retired]
+        self.broken["no source leaves locators out"] = self.events["short"]
+        self.broken["no program ends by itself"] = [e for e in self.events["exited"] if e["code"] or e["who"] not in retired and role(e["who"]) != "slice"]
         self.broken["a retirement ends"] = [e for e in self.events["retired"] if e.get("overdue")]
         self.broken["no program panics"] = [name for name, text in logs.items() if re.search(r"panic|fatal error", text)]
         self.broken["no honest gateway is dropped"] = [name for name, text in logs.items() if "tracewell_gatewayDropped" in text]
@@ -174,8 +224,10 @@ def main(folder):
     print(len(check.events["request"]), "requests; phases began at", check.phases)
     for name, counts in check.counts.items():
         print(name + ":", dict(sorted(counts.items())))
-    for e in check.events["shrunk"] + check.events["retired"] + check.events["copies"] + check.refused[:20]:
-        print(json.dumps({k: v for k, v in e.items() if k != "question"})[:1200])
+    for e in check.events["shrunk"] + check.events["retired"] + check.events["copies"]:
+        print(json.dumps(e)[:1200])
+    for q in check.refused[:40]:
+        print(f"refused at {q['t']:.0f} s ({check.load_at(q['t'])}): {q['who']} {q['method']} block {q['block']}: {q['why']}")
     for promise, cases in check.broken.items():
         if cases:
             print(f"BROKEN {len(cases)} times: {promise}", *(json.dumps(case)[:1500] for case in cases[::math.ceil(len(cases) / 4)]), sep="\n    ")

@@ -19,6 +19,9 @@ def failed_call(data):
 
 
 def outcome(body):
+    if body.startswith(RESULT + b'{"more"'):  # Pages of a history may end at different blocks, and a function's name is a guess.
+        page = json.loads(body)["result"]
+        return dict(answered(body.rstrip()[len(RESULT):-1]), more=page["more"], page=[[tx["block"], answered(json.dumps(tx | {"function": None}).encode())["value"]] for tx in page["transactions"]])
     if body.startswith(RESULT):
         return answered(body.rstrip()[len(RESULT):-1])
     error = json.loads(body)["error"]
@@ -53,13 +56,17 @@ def command_line(request):
 class Clients:
     def __init__(self, net):
         self.net, self.blocks, self.unchecked, self.checked = net, {}, collections.deque(), set()
+        self.emitters = collections.Counter()
 
     def follow(self):
         """Learns the blocks that have become final, with their calls and the keys that they touch."""
-        for n in range(len(self.blocks) + 1, int(archive("eth_blockNumber"), 16) - 127):
+        for n in range(len(self.blocks) + 1, int(archive("eth_blockNumber"), 16) - self.net.depth + 1):
             block = archive("eth_getBlockByNumber", hex(n), True)
             states = [t["result"] for t in archive("debug_traceBlockByNumber", hex(n), {"tracer": "prestateTracer", "tracerConfig": {"disableCode": True}})]
+            logs = archive("eth_getLogs", {"blockHash": block["hash"]})
+            self.emitters.update(log["address"] for log in logs)
             self.blocks[n] = dict(
+                logs=[(log["address"], log["topics"]) for log in logs if log["topics"]],
                 hash=block["hash"], txs=[tx["hash"] for tx in block["transactions"]],
                 calls=[{k: tx[k] for k in ("from", "to", "value", "input")} for tx in block["transactions"] if tx["to"]],
                 keys=[(address, *slot) for state in states for address, account in state.items() for slot in [(), *zip(account.get("storage", {}))]])
@@ -78,9 +85,9 @@ class Clients:
 
     def draw(self, r):
         """A block's popularity is inverse to its rank. Three tenths of requests favour the newest."""
-        top = len(self.blocks)
+        top, early = len(self.blocks), min(500, self.net.backfill)
         rank = int(top ** r.random())
-        n = top + 1 - rank if r.random() < 0.3 else rank * 7919 % 500 + 1 if rank < 500 else rank
+        n = top + 1 - rank if r.random() < 0.3 else rank * 7919 % early + 1 if rank < early else rank
         return r.choices([self.draw_trace, self.draw_read, self.draw_call], [5, 3, 2])[0](r, n)
 
     def draw_trace(self, r, n):
@@ -89,9 +96,9 @@ class Clients:
             return Request(n, "debug_traceTransaction", [r.choice(block["txs"]), tracer])
         return r.choice([Request(n, "debug_traceBlockByNumber", [hex(n), tracer]), Request(n, "debug_traceBlockByHash", [block["hash"], tracer])])
 
-    def any(self, r, what):
-        while not (found := self.blocks[r.randint(1, len(self.blocks))][what]):
-            pass
+    def any(self, r, what, n=None):
+        while not (found := self.blocks[n or r.randint(1, len(self.blocks))][what]):
+            n = None
         return r.choice(found)
 
     def draw_read(self, r, n):
@@ -105,6 +112,21 @@ class Clients:
         overrides = r.choice([{call["from"]: {"balance": hex(10 ** 24)}}, {call["to"]: {"state": {word(): word()}}}, {call["to"]: {"stateDiff": {word(): word()}}}])
         method, *more = r.choices([["eth_call"], ["eth_call", overrides], ["eth_estimateGas"], ["debug_traceCall", {"tracer": r.choice(TRACERS)}]], [4, 2, 1, 3])[0]
         return Request(n, method, [call, hex(n), *more])
+
+    def draw_search(self, r):
+        """Logs, a page of a history, or a hash that nothing has. Half of the ranges are short."""
+        last = r.randint(1, len(self.blocks))
+        first = max(0, last - r.choice([r.randrange(20), r.randrange(2000)]))
+        address, topics = self.any(r, "logs", r.randint(max(first, 1), last))
+        if (u := r.random()) < 0.2:
+            return Request(0, *r.choice([("debug_traceTransaction", ["0x" + r.randbytes(32).hex(), {"tracer": "callTracer"}]), ("eth_getTransactionReceipt", ["0x" + r.randbytes(32).hex()])]))
+        if u < 0.5:
+            account = r.choice([address, self.any(r, "calls")["from"], "0x" + topics[-1][-40:]])
+            return Request(last, "tracewell_getHistory", [account, hex(last), {"fromBlock": hex(first)}])
+        query = r.choice([{"address": address}, {"topics": [None] * (len(topics) - 1) + topics[-1:]}, {"address": address, "topics": topics[:2]}])
+        if self.emitters[address] > len(self.blocks) / 30:  # A busy contract's logs are in most blocks.
+            first = max(first, last - 30)
+        return Request(last, "eth_getLogs", [query | {"fromBlock": hex(first), "toBlock": hex(last)}])
 
     def note(self, who, began, request, result):
         question = json.dumps(request[1:])

@@ -16,6 +16,7 @@ def answer_of(who):
 
 events, receipts, logs = load(sys.argv[1])
 honest = next(e["id"] for e in events if e["event"] == "up" and e["id"] and e["kind"] == "honest")
+event = [e for e in events if e["event"] == "events" and e["stream"].startswith("gateway0 subscribe")][50]
 before = Check(events, receipts, logs).broken
 for promise, *record in [
     ("an answer is the archive's", changed(events, answer_of("cli0"), bytes="0"), receipts),
@@ -24,6 +25,10 @@ for promise, *record in [
     ("refusals are explicit and true", changed(events, answer_of("gateway0"), out="not_found", block=7, why="no transaction or block up to block 7"), receipts),
     ("replies come in time", changed(events, answer_of("gateway0"), began=0), receipts),
     ("no confirmed block is lost", changed(events, answer_of("gateway3"), out="unavailable"), receipts),
+    ("each event comes once", [e for e in events if e is not event], receipts),
+    ("each event comes once", events + [event], receipts),
+    ("events go on after a fault", [e for e in events if e["event"] != "events" or e["t"] < event["t"]], receipts),
+    ("an answer is the archive's", changed(events, lambda e: e["event"] == "request" and len(e.get("page", [])) > 1, page=[], more=False), receipts),
     ("no honest peer is banned", changed(events, lambda e: e["event"] == "bans", ids=[honest]), receipts),
     ("stored means five receipts", events, [line for line in receipts if not line.startswith("bundle 7\t")]),
 ]:

@@ -1,16 +1,16 @@
 """The faults. Each returns once its process is back, or has been replaced."""
 import os, shutil, signal, subprocess, threading, time
 
-from network import archive, sh, wait
+from network import FEED, fetch, sh, wait
 
 COMMON = ["kill", "stop", "pause", "roll_back"]
 BY_ROLE = {  # a weight, and the faults
     "peer": (50, COMMON + ["cut", "cut", "wipe", "replace", "shrink", "shrink", "retire"]),
     "anchor": (10, COMMON + ["cut", "wipe"]),
-    "attester": (12, COMMON + ["wipe"]),
+    "attester": (14, COMMON + ["roll_back", "wipe"]),
     "bridge": (12, COMMON + ["cut", "wipe"]),
     "node": (5, COMMON),
-    "gateway": (7, ["kill", "pause", "cut", "wipe"]),
+    "gateway": (12, ["kill", "pause", "cut", "wipe"]),
     "go": (3, ["kill", "pause", "cut"]),
 }
 
@@ -29,9 +29,11 @@ class Faults:
         if free := [p for p in self.net.of(role) if p.kind == "honest" and p.child and p.name not in self.busy]:
             kinds = BY_ROLE[role][1]
             self.left[role] = self.left[role] or r.sample(kinds, len(kinds))
-            p = r.choice(free)
-            self.busy.add(p.name)
-            self.threads.append(self.net.spawn(self.apply, self.left[role].pop(), p, r.uniform(1, 8) if r.random() < 0.65 else r.uniform(20, 80)))
+            self.begin(self.left[role].pop(), r.choice(free), r.uniform(1, 8) if r.random() < 0.65 else r.uniform(20, 80))
+
+    def begin(self, kind, p, seconds):
+        self.busy.add(p.name)
+        self.threads.append(self.net.spawn(self.apply, kind, p, seconds))
 
     def apply(self, kind, p, seconds):
         getattr(self, kind)(p, seconds)
@@ -44,15 +46,15 @@ class Faults:
 
     def reorg(self):
         with self.reorgs:
-            self.net.note("reorg", result=archive("larchain_reorg", self.r.choice([1, 3, 20, 127])))
+            self.net.reorg(self.r.choice([1, 3, 20, 127]))
 
     def restart(self, p, kind, seconds=0, meanwhile=lambda: None):
         p.down(kind)
         p.stop(signal.SIGTERM if kind == "stop" else signal.SIGKILL)
         meanwhile()
         self.calm.wait(seconds)
-        if (p.role, kind) == ("bridge", "wipe"):  # On a first start, it exits unless its source answers.
-            wait(lambda: archive("eth_blockNumber"), 300, "the node")
+        if p.role in ("bridge", "slice") and kind == "wipe":  # On a first start, it exits unless its source answers.
+            wait(lambda: fetch(FEED, "/feed/1/checkpoint"), 300, "the node")
         p.start().await_up()
 
     def kill(self, p, seconds):
@@ -76,7 +78,7 @@ class Faults:
         p.await_up()
 
     def erase(self, p):
-        if p.role == "bridge":
+        if p.role in ("bridge", "slice"):
             self.net.save_receipts(p)
         self.net.note_bans(p.name, p.dir)
         shutil.rmtree(p.dir)
@@ -102,8 +104,8 @@ class Faults:
         with self.reorgs if p.role == "node" else threading.Lock():
             self.restart(p, "kill", 0, lambda: sh(f"cp -a {p.dir} {p.dir}.backup"))
             self.calm.wait(40 + seconds)
-            if p.role == "node":  # It makes the lost blocks again.
-                p.flags = ["--blocks", int(archive("eth_blockNumber"), 16) - 126]
+            if p.role == "node":
+                p.flags = self.net.catch_up_flags()
             self.restart(p, "roll_back", 0, restore)
 
     def shrink(self, p, seconds):

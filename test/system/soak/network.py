@@ -49,7 +49,7 @@ class Process:
     def __init__(self, net, role, index, command, ip=None, port=None, uid=None, kind="honest"):
         self.net, self.role, self.name, self.command, self.ip, self.uid, self.kind = net, role, f"{role}{index}", command, ip, uid, kind
         self.http, self.dir, self.log = f"127.0.0.1:{port}", net.path(self.name), net.path(self.name + ".log")
-        self.flags, self.child, self.id, self.away = [], None, None, False
+        self.flags, self.child, self.id, self.away, self.code = [], None, None, False, None
         net.processes.append(self)
 
     def argv(self):
@@ -75,7 +75,7 @@ class Process:
             self.id = wait(lambda: self.status()["id"], 120, self.name)
         elif self.role == "node":
             wait(lambda: archive("eth_blockNumber"), 300, self.name)
-        else:
+        elif self.role != "slice":  # A slice may have ended already.
             wait(lambda: post(self.http, "eth_chainId", []) is not None, 120, self.name)
         self.away = False
         self.net.note("up", who=self.name, id=self.id, kind=self.kind, ip=self.ip)
@@ -86,6 +86,8 @@ class Process:
 
 
 class Network:
+    depth, backfill, size, indexed = 128, 2000, 40, True  # blocks until one is final; blocks at the start; peers
+
     def __init__(self, folder, seed):
         os.umask(0)  # Clients run as other users, which gives each its own source address.
         os.makedirs(folder)
@@ -129,16 +131,25 @@ class Network:
     def run(self, *args, ip=None):
         return subprocess.run([PROGRAM, *map(str, args)], capture_output=True, env=self.env, timeout=600, user=ip and self.user(ip))
 
-    def start_chain(self, blocks):
+    def start_chain(self):
         chain = ["--seed", self.seed, "--state-scale", STATE_SCALE]
+        self.start_signing(chain, lambda p: [PROGRAM, "larchain", "node", "--data", p.dir, *chain, "--blocks", self.backfill, "--block-scale", BLOCK_SCALE, "--listen", ARCHIVE])
+
+    def reorg(self, depth):
+        self.note("reorg", result=archive("larchain_reorg", depth))
+
+    def catch_up_flags(self):
+        """With these, a node that is rolled back makes the lost blocks again."""
+        return ["--blocks", int(archive("eth_blockNumber"), 16) - 126]
+
+    def start_signing(self, chain, node):
         with open(self.path("attesters.txt"), "wb") as keys:
             for i in range(4):
                 attester = Process(self, "attester", i, lambda p: [PROGRAM, "attester", "run", "--data", p.dir, "--source", "http://" + FEED, "--root", self.root, "--http", p.http, *chain], port=9200 + i)
                 keys.write(self.run("attester", "init", "--data", attester.dir).stdout)
                 attester.start()
         Process(self, "node", 0, lambda p: [
-            PROGRAM, "larchain", "node", "--data", p.dir, *chain, "--blocks", blocks, "--block-scale", BLOCK_SCALE, "--listen", ARCHIVE, "--feed", FEED,
-            "--attesters", self.path("attesters.txt"), "--root-out", self.root,
+            *node(p), "--feed", FEED, "--attesters", self.path("attesters.txt"), "--root-out", self.root,
             "--bootstrap", ",".join(peer_ip(i) + ":7847" for i in range(BOOTSTRAP))], port=8546).start().await_up()
         wait(lambda: os.path.exists(self.root), 300, "the root file")
         os.chmod(self.root, 0o644)
@@ -150,8 +161,8 @@ class Network:
             return Process(self, "anchor" if i < ANCHORS else "peer", i, lambda p: [PROGRAM, *program, "--data", p.dir, "--listen", p.ip + ":7847", "--http", p.http],
                            peer_ip(i), 10000 + i, kind=kind).start()
 
-    def add_bridge(self, i):
-        return Process(self, "bridge", i, lambda p: [PROGRAM, "bridge", "--data", p.dir, "--source", "http://" + FEED, "--listen", p.ip + ":7850", "--http", p.http],
+    def add_bridge(self, i, first):
+        return Process(self, "bridge", i, lambda p: [PROGRAM, "bridge", "--data", p.dir, "--source", "http://" + FEED, "--from", first, "--listen", p.ip + ":7850", "--http", p.http],
                        f"127.1.{i + 1}.1", 9000 + i).start()
 
     def add_gateway(self, i):

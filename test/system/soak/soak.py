@@ -3,15 +3,20 @@ import collections, contextlib, json, os, random, shutil, sys, threading, time
 from concurrent.futures import ThreadPoolExecutor
 
 from clients import Clients, Request
+from events import followers
 from faults import Faults
 from network import BROKEN, Network, now, wait
+from slices import Backfill
 
-BLOCKS, PEERS = 600, 32
-LIARS = {5: "junk", 9: "junk", 13: "stall", 17: "deny", 21: "misroute", 25: "forget", 29: "sly"}
+if os.environ.get("GETH"):
+    from ethereum import Clients, Network
+
+BLOCKS, PEERS = Network.backfill, Network.size
+LIARS = {5: "junk", 9: "junk", 13: "stall", 17: "deny", 21: "misroute", 25: "forget", 29: "sly", 33: "junk"}
 WAVES, WAVE_SECONDS, CALM_SECONDS = 3, 50, 45
 
 net, seconds = Network(os.path.abspath(sys.argv[1]), int(sys.argv[3])), int(sys.argv[2])
-r, over = random.Random(net.seed), threading.Event()
+r, over, backfill_over = random.Random(net.seed), threading.Event(), threading.Event()
 clients, faults = Clients(net), Faults(net, r)
 confirmed = {"stored": set(), "indexed": set()}
 
@@ -32,14 +37,34 @@ def at_rate(rate, f, own):
         f(own)
 
 
+def confirm(state, runs):
+    if new := {n for first, last in runs or [] for n in range(first, last + 1)} - confirmed[state]:
+        confirmed[state] |= new
+        net.note(state, blocks=sorted(new))
+
+
+def read_tally():
+    if not backfill_over.is_set():
+        ended = backfill.ended()
+        confirm("stored", backfill.stored())
+        if ended:
+            confirm("indexed", [[0, BLOCKS]] * net.indexed)
+            backfill_over.set()
+
+
+def note_load():
+    """Records the time that the run's cores have spent, in all and idle."""
+    with open("/proc/stat") as file:
+        times = [list(map(int, line.split()[1:9])) for line in file if line.split()[0] in {f"cpu{i}" for i in os.sched_getaffinity(0)}]
+    net.note("load", total=sum(map(sum, times)), idle=sum(t[3] + t[4] for t in times), machine=os.getloadavg()[0])
+
+
 def read_progress():
     for bridge in net.of("bridge"):
         with contextlib.suppress(FileNotFoundError), open(bridge.dir + "/progress.json") as file:
             progress = json.load(file)
-            for state, known in confirmed.items():
-                if new := {n for first, last in progress.get(state) or [] for n in range(first, last + 1)} - known:
-                    known |= new
-                    net.note(state, blocks=sorted(new))
+            for state in confirmed:
+                confirm(state, progress.get(state))
 
 
 def sample():
@@ -47,7 +72,7 @@ def sample():
         child = p.child
         if child and child.poll() is not None and p.child is child:
             net.note("exited", who=p.name, code=child.returncode)
-            p.child = None
+            p.child, p.code = None, child.returncode
         elif child:
             with contextlib.suppress(*BROKEN), open(f"/proc/{child.pid}/status") as file:
                 net.note("memory", who=p.name, role=p.role, kind=p.kind, peak=int(dict(line.split(":", 1) for line in file)["VmHWM"].split()[0]) * 1024)
@@ -63,21 +88,25 @@ def count_copies(when):
 
 
 def start():
-    net.start_chain(BLOCKS)
+    global backfill
+    net.start_chain()
     for p in [net.add_peer(LIARS.get(i, "honest")) for i in range(PEERS)]:
         p.await_up()
     with open(net.path("accomplices.json"), "w") as file:
         json.dump({"peers": [{"id": p.id, "addr": p.ip + ":7847", "behaviour": p.kind} for p in net.peers() if p.kind != "honest"]}, file)
     clients.follow()
+    backfill = Backfill(net, BLOCKS)
     for i in range(2):
-        net.add_bridge(i)
+        net.add_bridge(i, BLOCKS + 1)
     for i in range(3):
         net.add_gateway(i)
     net.add_packages()
-    threads = [net.spawn(every, *job) for job in [(0.5, clients.follow), (0.5, read_progress), (0.5, clients.ask_archive), (10, sample), (40, faults.reorg)]]
+    threads = [net.spawn(every, *job) for job in [(0.5, clients.follow), (0.5, read_progress), (2, read_tally), (2, note_load), (0.5, clients.ask_archive), (10, sample), (40, faults.reorg)]]
     for server, callers in zip(net.of("gateway", "go", "js"), (10, 5, 2, 6, 3)):
         server.await_up()
         threads += [net.spawn(at_rate, 4, lambda own, server=server: clients.ask(server, clients.draw(own)), random.Random(r.random())) for _ in range(callers)]
+        if server.role != "go":
+            threads += [net.spawn(at_rate, 0.5, lambda own, server=server: clients.ask(server, clients.draw_search(own)), random.Random(r.random())) for _ in range(2)]
     return threads + [net.spawn(at_rate, 2, lambda own, i=i: clients.ask_command(f"cli{i}", f"127.3.{i + 1}.1", own, fresh=i > 0), random.Random(r.random())) for i in range(3)]
 
 
@@ -100,7 +129,9 @@ def walk():
 phase("backfill")
 threads = start()
 end = now() + seconds - CALM_SECONDS - WAVES * WAVE_SECONDS
-wait(lambda: len(confirmed["stored"]) > BLOCKS / 4, 300, "the backfill")
+streams = followers(net, clients, over)
+following = [net.spawn(stream.follow) for stream in streams]
+backfill.disturb(faults)
 phase("faults")
 faults.threads.append(net.spawn(partitions, end - now()))
 while now() < end:
@@ -111,7 +142,7 @@ phase("calm")
 time.sleep(CALM_SECONDS)
 
 phase("no bridge")  # From here on, only repair keeps the data.
-for bridge in net.of("bridge"):
+for bridge in net.of("bridge", "slice"):
     bridge.stop()
     net.spawn(net.save_receipts, bridge)
 count_copies("before the waves")
@@ -121,8 +152,10 @@ for _ in range(WAVES):
     time.sleep(WAVE_SECONDS)
 phase("walk")
 over.set()
-for thread in threads:
+for thread in threads + following:
     thread.join()
+for stream in streams:
+    stream.note_truth(BLOCKS - 10, len(clients.blocks))
 counting = net.spawn(count_copies, "after the waves")
 walk()
 clients.ask_archive()
