@@ -149,10 +149,12 @@ class Clients:
             return
         state, evidence, began = self.net.path(name), self.net.path(name + ".evidence"), now()
         flags = ["--evidence", evidence] if r.random() < 0.25 else []
-        self.note(name, began, request, exit_outcome(self.net.run(*command, "--json", "--state", state, *flags, ip=ip)))
+        result = exit_outcome(self.net.run(*command, "--json", "--state", state, *flags, ip=ip))
+        self.note(name, began, request, result)
         if os.path.exists(evidence):
             began, tracer = now(), command[1:3] if command[0] == "trace" else []
-            self.note("verify", began, request, exit_outcome(self.net.run("verify", "--json", *tracer, evidence, ip=ip)))
+            target = ["--tx", command[-1]] if result["out"] == "not_found" else []  # It is evidence of absence.
+            self.note("verify", began, request, exit_outcome(self.net.run("verify", "--json", *tracer, *target, evidence, ip=ip)))
             os.remove(evidence)
         self.net.note_bans(name, state)
         if fresh:

@@ -136,6 +136,13 @@ class Faults:
         command.wait()
         self.replace(p, seconds, "retire")
 
+    def restore_attesters(self):
+        """All four go back at once to folders that are over a minute old."""
+        attesters = self.net.of("attester")
+        wait(lambda: self.busy.isdisjoint(p.name for p in attesters), 300, "the attesters")
+        for p in attesters:
+            self.begin("roll_back", p, 30)
+
     def partition(self, seconds):
         """Cuts off three tenths of the peers, with a gateway and a bridge."""
         peers = [p for p in self.net.peers() if p.child]

@@ -113,6 +113,7 @@ def start():
 def partitions(span):
     for length in 20, 100:
         time.sleep(span / 3.5)
+        faults.restore_attesters()
         faults.partition(min(length, span / 6))
 
 
