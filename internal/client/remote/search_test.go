@@ -3,11 +3,13 @@ package remote_test
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"testing"
 	"time"
 
 	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/larchain"
 )
 
 // A laggard's files arrive in time, but use up a second for each block of their range, as if the verifier were that slow.
@@ -21,6 +23,15 @@ func (l laggard) Call(ctx context.Context, method string, params ...string) ([]b
 		time.Sleep(min(time.Duration(f.To-f.From)*time.Second, time.Until(deadline)-time.Millisecond))
 	}
 	return file, err
+}
+
+func TestASilentGatewayDoesNotHideThatAHashIsAbsent(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		call := fmt.Sprintf(`debug_traceTransaction "%v"`, larchain.Hash{1})
+		newProvider(t, w.Root, w.gateway(w.Root)).want(call, "-32002 not_found")
+		newProvider(t, w.Root, w.gateway(w.Root), silent()).want(call, "-32002 not_found")
+		newProvider(t, w.Root, silent(), w.gateway(w.Root)).want(call, "-32002 not_found")
+	})
 }
 
 func TestLogsThatTakeTooLongToVerifyNameAShorterRange(t *testing.T) {
