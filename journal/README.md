@@ -184,6 +184,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [upgrade-drill](upgrade-drill.md) | Two probes that did not fit the second release | |
 | [review-of-replaced-tests](review-of-replaced-tests.md) | Which changed tests are as strict, and the strict forms of those that were eased | |
 | [review-of-corrected-tests](review-of-corrected-tests.md) | Which tests the corrections made looser, why, and the bounds that were put back | |
+| [outside-check-of-slices](outside-check-of-slices.md) | Records of slices, searches, events and an Ethereum chain amid faults, and what they found | |
 | [review-of-answers](review-of-answers.md) | An outside check of overloads, estimates and lists of hashes, and why refusals are held back | |
 | [review-of-deleting](review-of-deleting.md) | An outside check of the rule for deleting and of the bound on a host, and what left the store | |
 | [review-of-shuffle-and-certificates](review-of-shuffle-and-certificates.md) | An outside check of those, of what `retire --abandon` lists, and of the tests that changed with them | |
