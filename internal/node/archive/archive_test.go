@@ -65,7 +65,7 @@ func verifyItems(t *testing.T, root *history.Root, s source, blocks ...uint64) {
 		check(t, err)
 		items, err := s.Items(ctx, block)
 		check(t, err)
-		if items[0].Key != item.BundleKey(block) || len(items) != 1+len(items[0].Parts) && !(isExtract && len(items) == 1) {
+		if items[0].Key != item.BundleKey(block) || len(items) != 1+len(items[0].Parts) && (!isExtract || len(items) != 1) {
 			t.Fatalf("block %d has %d items, the first of them %v", block, len(items), items[0].Key)
 		}
 		for _, it := range items {
