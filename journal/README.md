@@ -195,6 +195,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [review-of-live-signers](review-of-live-signers.md) | An outside check of the roll call and stocktake, of epochs as items, and of freshness, with verdicts on the changed tests | |
 | [review-of-region](review-of-region.md) | An outside check of keeping shards on whole regions: what the narrower tests hide, and a workload that had been eased | |
 | [review-of-spare-time](review-of-spare-time.md) | Attempts to leave a last copy alone under repair's one rule, and the tests that changed with it | |
+| [review-of-repair-in-a-load](review-of-repair-in-a-load.md) | True deaths behind false ones, two rare failures, and the tests that moved to one width | |
 | [review-of-slices](review-of-slices.md) | What a tally can and cannot know, liars' counts, and the tests that changed with slices | |
 | [review-of-mirrors-and-cost](review-of-mirrors-and-cost.md) | Three eased tests of mirrors put back, the slower pings undone, and what the figures of cost can claim | |
 | [review-of-searches](review-of-searches.md) | Searches and proofs of absence among liars, and the checkers that changed with them | |

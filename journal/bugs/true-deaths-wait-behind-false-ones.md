@@ -9,7 +9,8 @@
 - Recruits put off what the holders took for urgent, since they had never watched some of the dead.
 - Urgent rescues were charged too, so the debt had no bound, and neither had the "five minutes" that other losses waited.
 
-**Fix.** A loss is *grave* if three hosts that had the shard or a place are silent, or two have been for 10 s. It then waits for no share, is not charged, and its nudges say so.
+**Fix.** A loss is *grave* if three hosts that had the shard or a place are silent, or two have been for 10 s. One that has restarted in the last minute counts as dead, since its disk may be empty.
+Such a loss waits for no share, is not charged, and its nudges say so.
 No exact test exists, since a slow host and a dead one differ only in time. With fewer silent, an item has three of its signers left, and four after 10 s.
 
 | rule | seed 12, s | seed 13, s |
@@ -17,12 +18,18 @@ No exact test exists, since a slow host and a dead one differ only in time. With
 | a quarter of the peers silent | 56, 49, 49, 49 | 60, 57 |
 | three hosts silent; urgency comes back; no charge | 36, 38 | 46, 59 |
 | also two for 10 s | 36, 43 | 39, 43, 49 |
-| **also the nudge says so** | 37 | 24, 37, 38, 53 |
-| before any bound | 39 | 31, 36, 37 |
+| **also the nudge says so** | 33, 37 | 24, 37, 38, 48, 53 |
+| before any bound | 39, 41 | 28, 31, 36, 37 |
 
 Waiting a whole patience of 45 s to call a host dead was the first idea, and would use up the promise. Three hosts alone did not do: in seed 13 two deaths leave four honest copies.
 
-**Left.** One dead host, a wiped disk or a shrunken claim can still wait five minutes while the share is overdrawn, unless one copy is left.
-This rule has not met a load on many machines: the load of 100 ran without it. Where one shard has two machines that stay silent, it syncs as it did in the stalled load.
+The two late runs of the last rule were beside hundreds of other threads. In a late shard of each, no peer had put anything off. In one, recruits counted five to seven copies while the last holder counted one.
+So the regression is smaller, and not shown to be gone. The rule for restarts came after these runs.
 
-**Tests.** `TestTrueDeathsAfterFalseOnesAreMendedInTime`, `TestALossThatWasPutOffIsTakenUpWhenItProvesTrue`, `TestWhichLossIsCalledGrave`, `TestHowFarALossMayOverdrawTheShare`.
+**The load.** `experiments/scale/strained 300` stored everything in 62 s with the old rule, in 47 with the third, and in 118 with the last. Those are one run each, under very different loads from outside.
+The last was slow from its first seconds, so the rig's death at 60 s fell inside it. Repair copied at most 5 items a second on a peer in all three.
+No load on many machines has met this rule. A shard with two machines that stay silent syncs as it did in the stalled load.
+
+**Left.** One dead host, or claims that shrink at running holders, can still wait five minutes while the share is overdrawn: `TestALoneDeathIsUrgentThoughTheShareIsOverdrawn`, under the tag `open`.
+
+**Tests.** `TestTrueDeathsAfterFalseOnesAreMendedInTime`, `TestALossThatWasPutOffIsTakenUpWhenItProvesTrue`, `TestWipedSignersAreUrgentThoughTheShareIsOverdrawn`, `TestWhichLossIsCalledGrave`, `TestHowFarALossMayOverdrawTheShare`.

@@ -208,21 +208,22 @@ func (p *Planner) weighGravity(s *shard) {
 	}
 }
 
-// isGrave reports whether more of a shard's holders are silent than slow machines explain: three
-// hosts, or two for an [urgentPatience]. A slow one answers now and then. Otherwise an item has three of its five signers left.
+// isGrave reports whether more of a shard's holders are gone than slow machines explain, which answer now and then: three hosts,
+// or two that have been silent for an [urgentPatience] or have just restarted. Otherwise an item has three of its five signers left.
 func (p *Planner) isGrave(s *shard) bool {
-	var silentHosts, deadHosts hostSet
+	var missing, dead hostSet
 	for _, t := range s.candidates {
-		if t.liveness != silent || !t.placed && !t.wasOwner {
+		restarted := p.before(t.restartedAt.Add(lease)) // perhaps with an old or empty disk
+		if !t.placed && !t.wasOwner || t.liveness != silent && !restarted {
 			continue
 		}
-		if silentHosts.add(t.host); p.before(t.since.Add(urgentPatience)) {
+		if missing.add(t.host); !restarted && p.before(t.since.Add(urgentPatience)) {
 			p.wakeAt(t.since.Add(urgentPatience))
 		} else {
-			deadHosts.add(t.host)
+			dead.add(t.host)
 		}
 	}
-	return silentHosts.len > 2 || deadHosts.len > 1
+	return missing.len > 2 || dead.len > 1
 }
 
 // isRescue reports whether a sync from a partner is called for by a loss, so that it waits for no spare time.

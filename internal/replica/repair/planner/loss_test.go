@@ -152,6 +152,20 @@ func TestALossThatWasPutOffIsTakenUpWhenItProvesTrue(t *testing.T) {
 	}
 }
 
+// Four of an item's signers come back with empty disks, before they have been missed.
+func TestWipedSignersAreUrgentThoughTheShareIsOverdrawn(t *testing.T) {
+	c := newScene()
+	c.besideABackfill()
+	c.t.claims(0, 201)
+	c.local.Filling, c.spare.halvings, c.spare.overdrawn = true, mostHalvings, true
+	for _, wiped := range c.s.candidates[len(c.s.candidates)-item.Quorum+1:] {
+		wiped.claim, wiped.restartedAt, wiped.summaryAt = nil, c.now, c.now
+	}
+	if c.weigh(c.s); !c.isRescue(c.s, c.t) {
+		t.Error("the sync from the last signer waits for spare time")
+	}
+}
+
 func TestWhichLossIsCalledGrave(t *testing.T) {
 	table[holdings.Need]{
 		"two hosts have just fallen silent": {func(c scene) { c.lose(2, 0) }, holdings.Loss},
