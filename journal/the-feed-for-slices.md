@@ -44,3 +44,6 @@ A load ends with its slowest slice, so slices alone only move the tail from part
 
 A machine asks the four that it backs up how far they are, every 10 s. It starts a second bridge for one whose share of bundles is under 0.7 times the square of its own, once its own is a quarter.
 This is the lab in the place of an operator, who would do the same with `--slice`, `--from` and `--to`. The bridges know nothing of it. A slow backup is not backed up in turn.
+
+**They have not been shown to gain.** In their one run on 100 machines they ran for 6 slices, of which 5 lagged for their peers and not for their machine, so a backup only added to those peers' work.
+That load took 560 s, against 511 s without them on other machines, and the lab's process reached 509 MB. They stay for a bridge that is slow or dead, which one test shows. A slice should say what it waits for, and be backed up only if that is not its peers.
