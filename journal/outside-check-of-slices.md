@@ -39,10 +39,17 @@ Of a peer's memory, 34 MB are pages of the program. Peers took 3.1 of the 3.9 co
 The first record also has 17 mismatches that are the driver's: it gave `verify` evidence of absence as if it were of a trace. The driver now passes `--tx`.
 An earlier start was given up after 2 minutes, since the driver compared the guessed names of functions in histories.
 
+### A fourth, on a machine with a load of 620
+
+Larchain at bf456fa0, with all attesters restored at once, got so little processor time that it was stopped after 1,282 s, before its end. Of its answers, 11,387 were compared and all were right; 7,564, nearly all of the last walk, were not compared.
+No honest peer was banned, and none of 37,897 events was out of place. The walk got an answer to all of its 7,746 requests, but had not reached the last 49 of 2,634 stored blocks.
+**462 requests for confirmed data were refused,** 4 of them traces in JavaScript, and 129 replies were late. At the end `status` found three shards on 3 hosts, one that had lost locators, and block 2,649 lost.
+No bridge had counted that block as stored when they were killed. Whether the shards were of such blocks too was not traced.
+
 ## What it found
 
 - **A last copy's rescue has become slower in a backfill on starved cores.** The drill `rescue`, on 2 cores, took 27, 49, 56, 57 and 60 s against a promise of 45. Before this round's changes to repair it took 31, 36 and 39 s.
-  With three copies left there was no difference: 15 and 24 s, against 20 and 26. The cause was the bound on what losses may cost a load, which true deaths now pass. These records are from before that change.
+  With three copies left there was no difference: 15 and 24 s, against 20 and 26. The cause was the bound on what losses may cost a load, which true deaths now pass. The drill then took 36 and 41 s. The records above are from before that change.
 - **[JavaScript refused unknown hashes](bugs/javascript-drops-a-proof-of-absence.md)** beside a slow gateway. It is fixed.
 - **A source that hangs in mid-read holds its runs for a minute,** though others have the same blocks: a slice took 63 s in place of 8. The manual says so. One that hangs from the start costs 3 s.
   My first guess, that every call tried the hung source first, repeated neither in simulation nor on real processes.
