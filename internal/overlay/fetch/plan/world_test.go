@@ -65,6 +65,8 @@ type world struct {
 	shortlist, members, keepers, guides []*node
 	exists                              bool
 	point                               uint64
+	// beyond are the next peers outward.
+	beyond []*node
 	// delay is added to every round trip.
 	delay time.Duration
 	// restarting is how long peers know hardly anyone. The asker then has no table either.
@@ -183,6 +185,9 @@ func (w *world) fetch() (got bool, took time.Duration) {
 				entries = w.guides[4:]
 			}
 			w.after(0, func() { w.planner.AddEntries(known(entries)) })
+		}
+		if next.Beyond && w.beyond != nil {
+			w.after(0, func() { w.planner.AddBeyond(known(w.beyond)) })
 		}
 		if w.now = next.Wake; len(w.agenda) > 0 && w.agenda[0].at.Before(w.now) {
 			w.now = w.agenda[0].at

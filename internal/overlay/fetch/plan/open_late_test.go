@@ -1,0 +1,40 @@
+//go:build open
+
+package plan_test
+
+import (
+	"testing"
+	"time"
+)
+
+// Full cores make most peers seconds late, and leave a few on time. No peer says that it is busy, and a client that
+// seldom asks remembers no overload. Every further call then takes from the cores that the holders are waiting for.
+func TestHoldersThatAreOnlyLateDoNotMultiplyASearch(t *testing.T) {
+	const searches, usualCalls = 50, 10
+	calls, refused := 0, 0
+	for seed := range uint64(searches) {
+		w := newWorld(seed)
+		w.region(w.add(12, serves), w.add(4, denies))
+		w.beyond, w.exists = w.add(128, denies), true
+		for _, n := range w.members[:8] {
+			n.Owner = true
+		}
+		for _, group := range [][]*node{w.guides, w.keepers, w.members, w.beyond} {
+			for _, n := range group {
+				if n.does == serves {
+					n.rtt += time.Duration(2000+w.random.IntN(3000)) * time.Millisecond
+				} else if w.random.IntN(4) > 0 {
+					n.rtt += time.Duration(w.random.IntN(5000)) * time.Millisecond
+				}
+			}
+		}
+		if got, _ := w.fetch(); !got {
+			refused++
+		}
+		calls += len(w.log)
+	}
+	t.Logf("%d calls a search, and %d of %d refused", calls/searches, refused, searches)
+	if calls/searches > 4*usualCalls {
+		t.Errorf("a search makes over four times its usual %d calls", usualCalls)
+	}
+}
