@@ -8,7 +8,7 @@ SENT = {0x21: "knock", 0x22: "more", 0x23: "done", 0x24: "reply", 0x25: "reply",
 os.chdir(sys.argv[1])
 zero, machines = int(open("zero").read()), len(open("machines.txt").readlines())
 steps = collections.defaultdict(collections.Counter)
-for line in open("counts"):
+for line in open("counts") if os.path.exists("counts") else ():
     at, what, kind, _, n = line.split()
     step, kind, n = steps[(int(at) - zero) // 10 * 10], int(kind, 16), int(n) / 10 / machines
     who, _, act = what.partition("-")
@@ -24,7 +24,7 @@ for at, step in sorted(steps.items()):
         print(at, *(f"{name} {n:.0f}" for name, n in step.most_common(15)), sep="  ")
 
 requests = collections.defaultdict(list)
-for path in glob.glob("data/*/life-*.jsonl") or glob.glob("life/*/life-*.jsonl"):
+for path in glob.glob("data/*/life-*.jsonl"):
     for line in open(path):
         record = json.loads(line) if line.endswith("\n") else {}
         if "machine" in record:
@@ -38,3 +38,6 @@ for at, some in sorted(requests.items()):
     row = (took[n // 2], took[n * 9 // 10], took[n * 99 // 100], 100 * sum(t > 9900 for t in took) / n,
            sum(r["spent"].get("asked", 0) for r in some) / n, sum(r.get("cost", {}).get("peers", 0) for r in some) / n)
     print(at, n, *map(round, row))
+last = [r["took"] > 9900 for at in sorted(requests)[-3:] for r in requests[at]]
+if sum(last) > len(last) / 10:
+    sys.exit("the network has not recovered")
