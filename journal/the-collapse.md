@@ -41,7 +41,7 @@ In the collapse, peers send ten repeats for each reply.
 | nothing | | 99% | 99%, and so on |
 | nothing: `82ddec61` with busy loops | | 47% | 63%, and 43% at the end |
 | clients ask as little as they can: 40 calls | `late narrow patient client_once no_rota` | 90% | 88% |
-| every ask is repeated once at most, searches are narrower, and the overdraft holds outside a backfill | `late narrow patient backoff client_once peer_once overdraft` | 79% | 75% |
+| every ask is repeated once at most, searches are narrower, and the overdraft holds outside a backfill | `late narrow patient backoff client_once peer_once overdraft` | 79% | 83% |
 | repair makes no plan, and peers repeat once | `hold_repair backoff peer_once` | 1% | 1%, p50 174 ms |
 | repair makes no plan (a second partition in that run) | `hold_repair` | 0% | 0% |
 | repair makes no plan while answers are 100 ms late | `yield_ms=100` | 77% | 52%; 1% after 50 s |
