@@ -43,7 +43,7 @@ The feeds between machines have never run on separate ones.
 | [slices](../experiments/scale/results/tenth-slices), `c873e10f` | slices replace partners | under 1% | stopped at 250 s, with 1.6% | 43 | 20 |
 | [fewer nudges](../experiments/scale/results/tenth-fewer-nudges), a branch | spare-time nudges wait for the bridge, and a liar's first failed audit is no loss | 2% | stopped at 175 s | 52 | 18 |
 | [no repair](../experiments/scale/results/tenth-no-repair), a control | the same build, but repair makes no plans | 36% | half of the slices at 322 s; stopped at 350 s, with 99.5% | 84 | 0 |
-| [bounded](../experiments/scale/results/tenth), `75c0e6d0` | in a backfill on full cores, losses' work draws on the share. The bridge has its usual priority, and the feed leaves out known code | 23% | **511 s** | 65 | 0 |
+| [bounded](../experiments/scale/results/tenth-bounded), `75c0e6d0` | in a backfill on full cores, losses' work draws on the share. The bridge has its usual priority, and the feed leaves out known code | 23% | **511 s** | 65 | 0 |
 
 - **Slices alone cured nothing.** The control shows that repair was the whole stall: without it the same build and machines went 17 times as far.
 - **A fix that worked on one machine did nothing here.** Its rig, 48 peers on one core, had gone from 1 block to 463. On many machines, slow peers also pass for dead. In a backfill no five holders have the same items, so each such loss owed a sync with every holder, outside the share. That was read from the code, and not counted on the machines.
@@ -52,7 +52,7 @@ The feeds between machines have never run on separate ones.
 
 ### The collapse after the faults
 
-The bounded run gave no wrong answer and lost no block, but **broke three promises.** It refused 19.7% of requests outside the partition, and 68 of the 360 final traces. Two invalid responses went undetected, both in the collapse.
+The bounded run gave no wrong answer and lost no block, but **broke three promises.** It refused 19.7% of requests outside the partition, and 68 of the 360 final traces. Two invalid responses went undetected, both in requests that ended at their deadline. Nothing of them was used.
 One block ended with 3 honest copies, and 64 of the 79 watched blocks that fell under eight stayed there.
 
 | seconds into the traffic | 60 to 120 | 120 to 200, after the deaths | 245 to 330, after the partition | 330 to 430, with no clients |
@@ -82,3 +82,23 @@ With only three or ten hosts, a few peers can stay unknown for over two minutes.
 ## One more
 
 **Question.** Does the bound on losses' work prevent the collapse, if it holds on any full core, and not only in a backfill?
+
+**No, but the network then recovers.** [The run](../experiments/scale/results/tenth) was `b0277d93` with one line changed, so that `overrun` does not ask whether the peer is filling. That line was not kept.
+It ran once, on machines that were 28% faster by their signatures, so the gain may be theirs.
+
+| | bounded in a load | bounded on any full core |
+| --- | --- | --- |
+| half of the slices are stored; 90%; all | 385; 446; 511 s | 398; 531; 560 s |
+| refused outside the partition | 19.7% | 10.4% |
+| refused at 250 s; at 320 s | 69%; 69% | 58%; 5% |
+| final traces refused, of 360 | 68 | 0 |
+| warm p50 before the faults | 225 ms | about 250 ms |
+| fewest honest copies; watched blocks still short | 3; 64 of 79 | **2;** 77 of 96 |
+| the largest peer; the process with a bridge | 76; 442 MB | 101; 509 MB |
+
+- **The bound buys answers with copies.** That is why it was not kept.
+- **1% of requests were refused before any fault.** Machine 83 had no idle time then, and refused 407 of its 680 in all. Why it was stuck was not traced.
+- **Backups did not shorten the tail.** This build had [them](the-feed-for-slices.md#backups-for-a-slice-that-lags). They ended six slices, of which one was on a slow machine, and the 90% came 85 s later.
+
+One machine was not ready when the bridges started, and began 19 s late. The mirrors' stage began while a few bridges were still at their last copies.
+All six runs together took 163 core-hours. [the-collapse](the-collapse.md) goes on from here, on one machine.

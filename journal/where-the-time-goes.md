@@ -1,7 +1,7 @@
 # Where the time goes
 
 **This was measured at a tenth of the full size:** 2,000 peers and 200,000 blocks on 100 one-core machines, each with the full test's weight. No larger size was run, because the tenth did not pass.
-It is [one run](../experiments/scale/results/tenth) of `75c0e6d0`. [tenths-of-today](tenths-of-today.md) has the others. `lab merge` prints this table for every run, and `machines.json` has more under `phases`.
+It is [one run](../experiments/scale/results/tenth-bounded) of `75c0e6d0`. [tenths-of-today](tenths-of-today.md) has the others. `lab merge` prints this table for every run, and `machines.json` has more under `phases`.
 
 ## The table
 
