@@ -100,5 +100,5 @@ It ran once, on machines that were 28% faster by their signatures, so the gain m
 - **1% of requests were refused before any fault.** Machine 83 had no idle time then, and refused 407 of its 680 in all. Why it was stuck was not traced.
 - **Backups did not shorten the tail.** This build had [them](the-feed-for-slices.md#backups-for-a-slice-that-lags). They ended six slices, of which one was on a slow machine, and the 90% came 85 s later.
 
-One machine was not ready when the bridges started, and began 19 s late. The mirrors' stage began while a few bridges were still at their last copies.
+One machine was not ready when the bridges started, and began 15 s late. The mirrors' stage began while a few bridges were still at their last copies.
 All six runs together took 163 core-hours. [the-collapse](the-collapse.md) goes on from here, on one machine.
