@@ -40,6 +40,7 @@ In the collapse, peers send ten repeats for each reply.
 | --- | --- | --- | --- |
 | nothing | | 99% | 99%, and so on |
 | nothing: `82ddec61` with busy loops | | 47% | 63%, and 43% at the end |
+| the same script with no loops, as a control (`a497b074`) | | 3% | 1%, p50 185 ms |
 | clients ask as little as they can: 40 calls | `late narrow patient client_once no_rota` | 90% | 88% |
 | every ask is repeated once at most, searches are narrower, and the overdraft holds outside a backfill | `late narrow patient backoff client_once peer_once overdraft` | 79% | 83% |
 | repair makes no plan, and peers repeat once | `hold_repair backoff peer_once` | 1% | 1%, p50 174 ms |
