@@ -28,6 +28,8 @@ So the regression is smaller, and not shown to be gone. The rule for restarts ca
 
 **The load.** `experiments/scale/strained 300` stored everything in 62 s with the old rule, in 47 with the third, and in 118 with the last. Those are one run each, under very different loads from outside.
 The last was slow from its first seconds, so the rig's death at 60 s fell inside it. Repair copied at most 5 items a second on a peer in all three.
+With the rule for restarts and the death at 25 s, it had stored 4,711 of 4,800 blocks after 67 s and all after 141, and repair rose to 41 items a second afterwards.
+The old rule had stored 4,505 after 68 s, and that run was stopped before its end. So the load ends, and it is not shown to end as soon.
 No load on many machines has met this rule. A shard with two machines that stay silent syncs as it did in the stalled load.
 
 **Left.** One dead host, or claims that shrink at running holders, can still wait five minutes while the share is overdrawn: `TestALoneDeathIsUrgentThoughTheShareIsOverdrawn`, under the tag `open`.
