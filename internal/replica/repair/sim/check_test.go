@@ -189,13 +189,13 @@ func (w *world) everyHostHas(shard item.Shard) bool {
 	})
 }
 
-// hasRoomFor allows for the 4% that a node keeps free, or 6% to take a shard.
+// hasRoomFor allows for the 4% that a node keeps free. To take a shard it keeps 6%, and a quarter of the items' size for their code, which the model lacks.
 func (n *node) hasRoomFor(shard item.Shard, lacking items) bool {
-	usable := n.capacity * 94 / 100
-	if n.standing(shard).State.Owns() {
-		usable = n.capacity * 96 / 100
+	usable, needed := n.capacity*96/100, n.w.bytes(lacking)
+	if !n.standing(shard).State.Owns() {
+		usable, needed = n.capacity*94/100, needed+n.w.bytes(lacking&^n.has(shard))/4
 	}
-	return n.w.bytes(lacking) <= usable-n.used+n.notice.Counts.MirrorBytes
+	return needed <= usable-n.used+n.notice.Counts.MirrorBytes
 }
 
 // couldHandOver reports whether eight other hosts in reach have a node's items of a shard, or room for them.
