@@ -106,8 +106,15 @@ export async function kill(pid, url) {
 /** Gives a program's /status, or {} while it does not answer. */
 export const statusAt = (url) => fetch(url + "/status").then((r) => r.json(), () => ({}));
 
-/** Gives the bytes of a call's result, as text. */
+/** Gives the bytes of a call's result, as text. A new geth has no state behind its last 128 blocks until it has indexed them, which it begins every 15 s. */
 export async function raw(url, method, ...params) {
+  if (url !== node) return post(url, method, params);
+  return until("geth has indexed its old states", () => post(url, method, params).catch((error) => {
+    if (!error.message.includes("state not available")) throw error;
+  }));
+}
+
+async function post(url, method, params) {
   const response = await fetch(url, { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify({ jsonrpc: "2.0", id: 1, method, params }) });
   const text = (await response.text()).trimEnd(), opening = '{"jsonrpc":"2.0","id":1,"result":';
   if (text.startsWith(opening)) return text.slice(opening.length, -1);
