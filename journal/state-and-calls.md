@@ -86,3 +86,7 @@ It has a cost: a read that the index has not answered in a fifth of its time als
 - Hardhat runs nothing in the fork's own block unless it knows the chain's ID. The gateway could help only by giving a false one.
 - The node used to run a call in the block after the one named. geth uses the named block's number and time, and now both do.
 - A call's logs are numbered after those of the transactions before its `txIndex`. Only the comparison with geth showed that.
+
+The targets, as p50 / p99 in ms and KB: a balance must take 300 / 1,000 and 10, and aims at 200 / 500 and 5. A token transfer must take 700 / 2,000 and 50, and aims at 400 / 1,000 and 25. A swap must take 1,600 / 4,500 and 120, and aims at 900 / 2,500 and 60.
+
+`READS=10000 CALLS=1000 BLOCKS=300 PEERS=20 test/clients/run state.test.mjs` compares random answers with the node's through every interface, while a fifth of the peers lie and the node and the bridge are dead.
