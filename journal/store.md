@@ -160,3 +160,16 @@ A spinning disk was not measured. A start there needs a few thousand seeks, and 
 The first version left 320 bytes in every item so that a short stub could be completed in place, through the
 journal. The history then kept the epochs that short stubs need, so stubs never change. The field and the code
 went before they were ever run, and data files became append-only.
+
+## At 20 GB
+
+    go test ./internal/storage/store -run XX -bench LargeFolder -benchtime 1x -v -large.blocks 120000
+
+That makes 23 GB in 256 shards, and measures with a cold cache. On a busy AMD EPYC virtual machine with ext4:
+
+| | |
+| --- | --- |
+| opening the store | 0.55 s, for 65 MB read |
+| its heap | 2.6 MB |
+| half a bundle and its code | 0.8 ms, and 3 ms at p99, for 116 KB read |
+| scrubbing 2 MB, which a peer does every 8 s | 6.5 ms of CPU |
