@@ -1,5 +1,5 @@
 // Package report computes a run's figures and verdict from its history alone.
-// docs/lab.md says what each figure means.
+// docs/lab.md explains the main figures.
 package report
 
 import (
@@ -39,10 +39,11 @@ type Report struct {
 
 // Answers counts requests by outcome.
 type Answers struct {
-	Requests      int `json:"requests"`
-	Checked       int `json:"checked"`
-	Wrong         int `json:"wrong"`
-	Unchecked     int `json:"unchecked"`
+	Requests  int `json:"requests"`
+	Checked   int `json:"checked"`
+	Wrong     int `json:"wrong"`
+	Unchecked int `json:"unchecked"`
+	// RefusedStored counts the refusals of stored transactions.
 	RefusedStored int `json:"refused_stored"`
 	// NotFound counts the requests for what the archive has, stored or not, that were told that it is absent.
 	// NotFoundStored is the part of RefusedStored that was not_found, be it only of earlier blocks.
@@ -64,17 +65,24 @@ type Answers struct {
 type Safety struct {
 	StoredBlocks int `json:"stored_blocks"`
 	// Uncounted blocks were not swept, or may be on machines that were not. With any, the figures on copies are unknown.
-	Uncounted       int      `json:"uncounted_blocks"`
-	LostBlocks      Figure   `json:"lost_blocks"`
-	LostLocators    Figure   `json:"blocks_with_lost_locators"`
-	MinCopies       Figure   `json:"min_copies"`
-	MeanCopies      Figure   `json:"mean_copies"`
-	MeanMirrors     Figure   `json:"mirror_copies_mean"`
-	StoredUnderFive int      `json:"stored_under_five"`
-	ForeignItems    int      `json:"foreign_items"`
-	InvalidReceived int      `json:"invalid_received"`
-	InvalidDetected int      `json:"invalid_detected"`
-	Bans            int      `json:"bans"`
+	Uncounted int `json:"uncounted_blocks"`
+	// LostBlocks have no sound honest copy. Like MinCopies and MeanCopies, it counts no mirror.
+	LostBlocks   Figure `json:"lost_blocks"`
+	LostLocators Figure `json:"blocks_with_lost_locators"`
+	MinCopies    Figure `json:"min_copies"`
+	MeanCopies   Figure `json:"mean_copies"`
+	// MeanMirrors takes each peer's word on which of its shards are mirrors.
+	MeanMirrors Figure `json:"mirror_copies_mean"`
+	// StoredUnderFive counted as stored while an item of theirs had receipts from under 5 hosts.
+	StoredUnderFive int `json:"stored_under_five"`
+	// ForeignItems are the items and checkpoints on honest peers that are not the chain's.
+	ForeignItems int `json:"foreign_items"`
+	// InvalidReceived counts the responses of which a client consumed a wrong byte or a clean cut,
+	// and InvalidDetected those whose sender it dropped in the same fetch.
+	InvalidReceived int `json:"invalid_received"`
+	InvalidDetected int `json:"invalid_detected"`
+	Bans            int `json:"bans"`
+	// AskedAfterBan counts the requests to a peer that the client had dropped, or called to a hearing.
 	AskedAfterBan   int      `json:"asked_after_ban"`
 	HonestBanned    int      `json:"honest_banned"`
 	Crashes         int      `json:"peer_crashes"`
@@ -100,23 +108,30 @@ type Freshness struct {
 
 // Resources says what peers and clients used.
 type Resources struct {
-	OverCapacity     int    `json:"over_capacity"`
-	PeerRSSMaxMB     Figure `json:"peer_rss_max_mb"`
-	PeerRSSP50MB     Figure `json:"peer_rss_p50_mb"`
-	PeerCPUPercent   Figure `json:"peer_cpu_percent"`
-	UpkeepKbit       Figure `json:"upkeep_kbit_per_peer"`
-	ServedKbit       Figure `json:"served_kbit_per_peer"`
-	PeerDiskMaxMB    Figure `json:"peer_disk_max_mb"`
-	StoredMB         Figure `json:"stored_mb"`
-	OfferedMB        Figure `json:"offered_mb"`
-	ClientCPUMS      Figure `json:"lab_cpu_ms_per_request"`
+	// OverCapacity counts the peers whose files were seen to pass their offer.
+	OverCapacity int    `json:"over_capacity"`
+	PeerRSSMaxMB Figure `json:"peer_rss_max_mb"`
+	PeerRSSP50MB Figure `json:"peer_rss_p50_mb"`
+	// PeerCPUPercent is the mean during the traffic, and includes shaping the peer's packets.
+	PeerCPUPercent Figure `json:"peer_cpu_percent"`
+	// UpkeepKbit is the mean sent to anyone but clients during the traffic, with IP and UDP headers.
+	UpkeepKbit    Figure `json:"upkeep_kbit_per_peer"`
+	ServedKbit    Figure `json:"served_kbit_per_peer"`
+	PeerDiskMaxMB Figure `json:"peer_disk_max_mb"`
+	StoredMB      Figure `json:"stored_mb"`
+	OfferedMB     Figure `json:"offered_mb"`
+	ClientCPUMS   Figure `json:"lab_cpu_ms_per_request"`
+	// ClientStateMaxKB is the largest table of peers and bans that a client would save.
 	ClientStateMaxKB Figure `json:"client_state_max_kb"`
 }
 
 // Costs is the mean cost of a warm trace. What peers send each other for
 // clients is shared evenly among all requests.
 type Costs struct {
-	AskedMean        Figure `json:"asked_mean"`
+	// AskedMean counts the addresses to which the client sent, and the reads that filled caches.
+	AskedMean Figure `json:"asked_mean"`
+	// The bytes are counted at the sockets, with IP and UDP headers. A request is charged all of
+	// its client's traffic since the one before, until a second after its answer.
 	PeersSentKBMean  Figure `json:"peers_sent_kb_mean"`
 	ClientSentKBMean Figure `json:"client_sent_kb_mean"`
 }
