@@ -124,6 +124,23 @@ A list of up to 100 transactions takes one hop: 31 KB at 3,000 blocks, and 47 KB
 With a fifth lying the mean was 63 KB, but the worst took 583 KB in 30 calls, and the worst long list 2.3 MB. That fits three denials in a row, after which a whole column is replaced by its children.
 These are the candidates alone. To confirm one still costs the start of its bundle.
 
+## The costs as built
+
+`experiments/index` measured these in one process, with a new client for each read. A hop is a round of calls made side by side. KB count replies, with 100 bytes for each and no code.
+The last two rows leave out the ancestry proofs, of up to 500 bytes a table.
+The long chain has blocks of a quarter of the usual size. A liar lies in every answer.
+
+| mean hops; calls; KB | 3,000 blocks | 133,000 blocks | 133,000, a fifth lying | p99 of that |
+| --- | --- | --- | --- | --- |
+| a key | 2.0; 7.6; 2.1 | 2.0; 9.7; 2.6 | 3.8; 26; 5.2 | 9; 86; 14 |
+| an absent key | 2.0; 9.2; 2.3 | 2.0; 12; 2.9 | 4.1; 33; 6.2 | 10; 96; 16 |
+| a deleted key | 3.4; 9.9; 2.4 | 3.3; 12; 2.9 | 6.2; 29; 5.7 | 18; 84; 14 |
+| the candidates of an address with up to 100 | 1.0; 2.6; 31 | 1.0; 3.9; 38 | 1.7; 4.8; 45 | 4; 10; 126 |
+| an absent hash | 1.0; 2.6; 33 | 1.0; 3.9; 39 | 1.8; 4.9; 46 | 4; 8; 91 |
+
+With the ledger's usual blocks, one copy of the pages takes 10.7 KB a block at 3,000 blocks, and 11.4 KB at 133,000. The tiles take 18 MB and their code.
+Beyond its replay, a block costs an attester about 0.6 ms of processor time and 15 KB of disk. A holder spends about 0.07 ms on a hint, 0.4 ms on a column of rows, and 1.5 ms on a piece with its replay.
+
 ## Crowding
 
 The tables of level 0 in one group share a shard, so for 13 minutes all reads at the newest block ask the same 8 holders for one of their hints. They all ask that block's holders anyway.

@@ -99,3 +99,18 @@ uplink each is from a new client. A "batch" is 2 MB replies back to back. Cells 
 - I blamed the unfairness on ignoring loss under 2%. Halving on any loss after slow start, down to 2 pieces, helped on the slow lines, and on 20 Mbit/s
   left the long flow 2.6 where it had 2.8. Before the pacing changes, a first window of 32 as well left it 5.6 where it had 5.2. Each reply starts slow start anew, which may be the cause; that is untested.
 - The first `head` froze the simulated clock: a goroutine waited in `sync.OnceValues`, on a mutex, for one that waited on the network.
+
+## Beside the standards
+
+| rule | here |
+| --- | --- |
+| RFC 9000, 8: at most three times the bytes received, until the address is validated | kept, for each call |
+| RFC 9000, 8.1.3 and 8.1.4: tokens are hard to guess, expire, and are protected from replay | 32 bits must be guessed for one flight. Tokens may be used again, and the allowance bounds a replay |
+| RFC 8085, 3.1: congestion control, over all of an endpoint's traffic | a window for each reply, one pace for the uplink and one for the downlink |
+| RFC 8085, 3.1: no more than TCP would take | **not kept.** The first window is 192 pieces where TCP's is 10, and losses under 2% are ignored. Only classes 2 and under yield to a queue. There is no ECN |
+| RFC 8085, 3.1.10: a circuit breaker | [for upkeep](one-bottleneck.md). A client's read ends at its deadline instead |
+| RFC 8085, 3.1.1: a first timeout of 1 s, and back-off | **sooner:** a third of a second, doubling to 1 s. A call that gets no answer ends after 5 s |
+| RFC 8085, 3.2 to 3.4: no fragments; duplicates, reordering and damage are survived | kept |
+| RFC 8085, 3.5: keep-alives at most every 15 s | none between calls; [routing](../docs/protocol/routing.md) pings some neighbours every 10 s |
+| RFC 9000, 21.5 and RFC 8085, 6: send little to an address that has not answered | kept: one datagram for a call, and its repeats |
+| RFC 8085, 5.1: protection from packets forged off the path | a call's 64-bit ID must be guessed |
