@@ -74,3 +74,31 @@ An earlier timing, at `95b649f9`, was simulated. Each run had about 3,700 warm a
 
 No stored transaction was refused. The median is 18% slower, and misses the design's 160 ms. The likely cause, which was not isolated, is that no padding goes to an address that has never answered: each new holder costs a round trip.
 These clients made about four requests each. Older ones, which have met their holders, were not timed.
+
+## What else the third release's fixes cost
+
+- A client's first long read from each holder takes one more round trip. A young client's median trace is a quarter slower, and it sends a ninth of the bytes.
+- An unknown hash can be `unavailable` for a day in a shard whose 8 hosts all left within 10 minutes, or five of them on a chain that is stored in part.
+- A backfill takes about a sixth more processor time, and a seventh longer.
+- A peer keeps the code of a pull that broke off in memory for 10 minutes: 15 MB at most.
+- Letting a shard go reads it once on the peer and on each of 8 holders.
+- The small side of a partition makes five copies of what it has after about 30 s, not 4 minutes.
+- Where shards are grouped, about one in twenty has up to one more copy, and room is given up a group at a time.
+- A last copy, or a network of under 9 hosts, keeps a folder over its capacity.
+- While many peers have just restarted, an unknown hash is `unavailable`, for up to 90 s.
+- A peer reads one block's head every 5 s, and a census some 500 KB more. While peers [rebuild locators](../docs/protocol/repair.md#losses), an unknown hash near them is `unavailable`.
+- A read from a holder that is behind takes about 0.5 s more.
+- A peer whose line loses a fifth of its packets at random serves an eighth less.
+- After a file of bundles is lost for good, a peer frees no code until the shard is fetched again, or for 30 days.
+- One disk call that takes over a minute is a fault, even while others end. A rebuild of locators behind full peers begins after about 5 minutes.
+- A node with secret keys makes two or three more fsyncs for each change, and an attester two.
+- Under load, the archive node can refuse a replay as busy. Until a new network's first bridge has run, a gateway has no `latest`.
+- A shard has 8.1 to 8.5 copies, so a full network holds up to 6% less. A block is stored only once the prompt peers nearest to it have signed.
+- Audits rank with clients' reads, and count in `sent_to_clients_bytes`. Up to an eighth of an overloaded line goes to hosts that have been turned away for 20 s.
+- A batch of requests for `latest` takes up to half as long again.
+- A refusal in an overload takes about 1 s. A heavy request may wait 3 s behind paused callers.
+- A liar can stretch a census by 10 minutes, and a poll of repair by one.
+- A node's start waits 6 s if any peer that it asks is down, or there are under 9 hosts. A liar can add 42 s.
+- With under 8 fast hosts, a bridge's `--to` ends only once the slowest peer has its share, and the bridge takes up to 32 MiB more. Partners make up to two thirds more offers.
+- With under 9 hosts, a retirement waits 5 minutes after the upgrade.
+- After a signal, a command that has not ended exits with 1: in 3 s, a service in 20 s, and a devnet in 2 minutes.
