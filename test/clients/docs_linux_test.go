@@ -70,7 +70,8 @@ func follow(t *testing.T, dir string, steps []step, log string, env []string) {
 		script += fmt.Sprintf("echo step %d at $SECONDS s\n{\n%s} >step%[1]d.out 2>&1\n", i, s.commands)
 	}
 	shell := exec.CommandContext(t.Context(), "bash", "-c", script)
-	shell.Dir, shell.Env = dir, append(env, "PATH="+dir+":"+os.Getenv("PATH"), "GOMAXPROCS="+cmp.Or(os.Getenv("GOMAXPROCS"), "2"))
+	env = append(env, "PATH="+dir+":"+os.Getenv("PATH"), "GOMAXPROCS="+cmp.Or(os.Getenv("GOMAXPROCS"), "2"))
+	shell.Dir, shell.Env = dir, env
 	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	progress, err := shell.Output()
 	if shell.Process != nil {
