@@ -1,21 +1,26 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/bridge"
+	"github.com/larchain/tracewell/internal/chains"
+	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
 func init() {
-	register("tally", "Add up the bridges' slices, and say which blocks are stored.", &tallyCmd{})
+	register("tally", "Add up the bridges' slices, and have the peers prove which blocks are stored.", &tallyCmd{})
 }
 
 type tallyCmd struct {
-	Paths []string `arg:"" name:"path" type:"path" help:"Each slice's folder, or a copy of its progress.json. The bridges may be running."`
-	JSON  bool     `name:"json" help:"Print JSON."`
+	Root  string        `required:"" env:"TRACEWELL_ROOT" type:"path" placeholder:"FILE" help:"The network's root file."`
+	Join  bootstrapFlag `embed:""`
+	Paths []string      `arg:"" name:"path" type:"path" help:"Each slice's folder, or a copy of its progress.json. The bridges may be running."`
+	JSON  bool          `name:"json" help:"Print JSON."`
 }
 
 // A tallyRun is the blocks from first to last.
@@ -29,7 +34,7 @@ func tallyRuns(set blockset.Set) []tallyRun {
 	return runs
 }
 
-func (c *tallyCmd) Run() error {
+func (c *tallyCmd) Run(ctx context.Context) error {
 	var all []bridge.Progress
 	for _, path := range c.Paths {
 		p, err := bridge.ReadProgress(path)
@@ -42,26 +47,34 @@ func (c *tallyCmd) Run() error {
 	if err != nil {
 		return err
 	}
+	stored, err := c.prove(ctx, t)
+	if err != nil {
+		return err
+	}
 	var short blockset.Set
+	unproved := t.Placed.Minus(t.Unchecked).Minus(stored)
 	for _, r := range t.Short {
 		short.Add(r.Blocks)
 	}
 	if c.JSON {
 		err = json.NewEncoder(stdout).Encode(map[string]any{
-			"slices": t.Slices, "missing_slices": append([]int{}, t.Missing...), "bundles": t.Bundles,
-			"stored": tallyRuns(t.Stored), "unfinished": tallyRuns(t.Unfinished), "unchecked": tallyRuns(t.Unchecked), "short": tallyRuns(short),
+			"slices": t.Slices, "placed": tallyRuns(t.Placed), "missing_slices": append([]int{}, t.Missing...), "bundles": t.Bundles,
+			"stored": tallyRuns(stored), "unproved": tallyRuns(unproved),
+			"unfinished": tallyRuns(t.Unfinished), "unchecked": tallyRuns(t.Unchecked), "short": tallyRuns(short),
 		})
 	} else {
-		printTally(t)
+		printTally(t, stored, unproved)
 	}
 	switch {
 	case err != nil:
 		return err
+	case len(unproved) > 0:
+		return errors.New("five live hosts have not shown that they hold every item: keep the source, and run the slices again, which offers what is missing")
 	case len(short) > 0:
 		return errors.New("a source has left locators out: run each slice on the short blocks again, with a new folder and another source, and add those folders too")
 	case len(t.Missing) > 0:
 		return fmt.Errorf("%d of the %d slices gave no progress: add their folders, or run them", len(t.Missing), t.Slices)
-	case len(t.Unfinished) > 0, len(t.Stored) == 0:
+	case len(t.Unfinished) > 0, len(t.Placed) == 0:
 		return errors.New("some slices have not finished")
 	case len(t.Unchecked) > 0:
 		return errors.New("some slices have not yet checked that live hosts still have their items: wait for them to end, or run them again")
@@ -69,17 +82,36 @@ func (c *tallyCmd) Run() error {
 	return nil
 }
 
-func printTally(t bridge.Tally) {
-	fmt.Fprintf(stdout, "%d blocks and %d bundles are stored\n", t.Stored.Len(), t.Bundles)
-	for _, r := range t.Stored {
-		fmt.Fprintf(stdout, "stored: blocks %v\n", r)
+// prove returns the blocks that the peers show to be stored.
+func (c *tallyCmd) prove(ctx context.Context, t bridge.Tally) (blockset.Set, error) {
+	root, err := c.Join.loadRoot(c.Root)
+	if err != nil {
+		return nil, err
 	}
-	for _, r := range t.Unchecked {
-		fmt.Fprintf(stdout, "unchecked: blocks %v\n", r)
+	network, err := chains.Of(root)
+	if err != nil {
+		return nil, err
 	}
-	for _, r := range t.Unfinished {
-		fmt.Fprintf(stdout, "unfinished: blocks %v\n", r)
+	conn, err := transport.Listen(":0")
+	if err != nil {
+		return nil, err
 	}
+	endpoint := transport.New(conn, transport.Config{})
+	defer endpoint.Close()
+	return t.Prove(ctx, root, endpoint, network.Holder())
+}
+
+func printTally(t bridge.Tally, stored, unproved blockset.Set) {
+	fmt.Fprintf(stdout, "%d blocks and %d bundles are placed\n", t.Placed.Len(), t.Bundles)
+	list := func(state string, blocks blockset.Set) {
+		for _, r := range blocks {
+			fmt.Fprintf(stdout, "%s: blocks %v\n", state, r)
+		}
+	}
+	list("stored", stored)
+	list("unproved", unproved)
+	list("unchecked", t.Unchecked)
+	list("unfinished", t.Unfinished)
 	for _, r := range t.Short {
 		fmt.Fprintf(stdout, "short: blocks %v have %d of %d locators\n", r.Blocks, r.Locators, r.CalledFor)
 	}

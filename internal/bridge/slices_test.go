@@ -15,6 +15,7 @@ import (
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/larchain/chainindex"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/index"
@@ -52,16 +53,27 @@ func addUp(runs []*run) bridge.Tally {
 // wantStored checks that some slices have stored all the blocks.
 func (n *network) wantStored(runs []*run) {
 	n.tb.Helper()
-	if t := addUp(runs); !slices.Equal(t.Stored, n.all()) || t.Bundles != uint64(n.blocks) || len(t.Short)+len(t.Unfinished)+len(t.Unchecked)+len(t.Missing) > 0 {
+	if t := addUp(runs); !slices.Equal(t.Placed, n.all()) || t.Bundles != uint64(n.blocks) || len(t.Short)+len(t.Unfinished)+len(t.Unchecked)+len(t.Missing) > 0 {
 		n.tb.Fatalf("the tally is %+v", t)
 	}
+	if len(runs) > 1 && !slices.Equal(n.prove(runs), n.all()) {
+		n.tb.Fatal("the peers have not proved that they hold the blocks")
+	}
+}
+
+// prove returns the blocks that a tally of some slices calls stored.
+func (n *network) prove(runs []*run) blockset.Set {
+	n.bridges++
+	e := transport.New(must(n.sim.Listen(bridgeAddr(n.bridges), netsim.Peer)), transport.Config{})
+	defer e.Close()
+	return must(addUp(runs).Prove(n.tb.Context(), n.root, e, chainindex.Verifier{Trust: index.TrustOf(n.root)}))
 }
 
 // awaitStored fails unless some slices store some blocks in time.
 func (n *network) awaitStored(runs []*run, blocks blockset.Set, within time.Duration) {
 	n.tb.Helper()
 	began := time.Now()
-	for !addUp(runs).Stored.Covers(blocks) {
+	for !addUp(runs).Placed.Covers(blocks) {
 		if time.Sleep(time.Second); time.Since(began) > within {
 			n.tb.Fatalf("after %v: %+v", within, addUp(runs))
 		}
@@ -139,7 +151,7 @@ func TestAKilledSliceIsRunAgainAndNoOtherWaitsForIt(t *testing.T) {
 					t.Fatal("it was killed too late")
 				}
 				n.await(runs, 3*time.Minute)
-				if tally := addUp(append(runs, first)); tally.Stored.Has(10) || !tally.Unfinished.Has(10) {
+				if tally := addUp(append(runs, first)); tally.Placed.Has(10) || !tally.Unfinished.Has(10) {
 					t.Fatalf("the tally is %+v", tally)
 				}
 				again := n.bridge(s)
@@ -170,7 +182,7 @@ func TestSlicesFollowAGrowingChain(t *testing.T) {
 		}
 		time.Sleep(10 * time.Second)
 		copies := n.copies()
-		if n.wantHosts("copies", copies, addUp(runs).Stored, item.Copies); len(copies[item.EpochKey(0)]) < item.Copies {
+		if n.wantHosts("copies", copies, addUp(runs).Placed, item.Copies); len(copies[item.EpochKey(0)]) < item.Copies {
 			t.Error("the epoch's item is not placed")
 		}
 	})
@@ -309,7 +321,7 @@ func TestDeadSourcesDelayOnlyTheirOwnBlocks(t *testing.T) {
 				}
 				runs := n.slices(3, setup{Sources: sources})
 				n.awaitStored(runs, live, 30*time.Second)
-				if time.Sleep(time.Minute); !slices.Equal(addUp(runs).Stored, live) {
+				if time.Sleep(time.Minute); !slices.Equal(addUp(runs).Placed, live) {
 					t.Errorf("the tally is %+v", addUp(runs))
 				}
 				if s := runs[0].Status(); s.State != bridge.NoSource || !strings.Contains(s.Advice, "node ") {
@@ -362,8 +374,8 @@ func TestNoSourceCanLeaveOutALocatorUnnoticed(t *testing.T) {
 				for _, r := range tally.Short {
 					short.Add(r.Blocks)
 				}
-				n.wantHosts("copies", copies, tally.Stored, item.Quorum)
-				if len(short) == 0 || !liar.blocks.Covers(short.Span()) || !slices.Equal(short.Union(tally.Stored), n.all()) {
+				n.wantHosts("copies", copies, tally.Placed, item.Quorum)
+				if len(short) == 0 || !liar.blocks.Covers(short.Span()) || !slices.Equal(short.Union(tally.Placed), n.all()) {
 					t.Fatalf("the tally is %+v", tally)
 				}
 				n.omits = false

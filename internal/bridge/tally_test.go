@@ -76,7 +76,7 @@ func TestATallyCallsNoBlockStoredThatLacksAnything(t *testing.T) {
 			}
 			sound = sound.Minus(whole.Minus(has))
 		}
-		if tally, err := AddUp(all); err != nil || !sound.Covers(tally.Stored) || !faulty && (!slices.Equal(tally.Stored, whole) || tally.Bundles != blocks) {
+		if tally, err := AddUp(all); err != nil || !sound.Covers(tally.Placed) || !faulty && (!slices.Equal(tally.Placed, whole) || tally.Bundles != blocks) {
 			t.Fatalf("blocks %v are sound, and the tally is %+v: %v", sound, tally, err)
 		}
 	})

@@ -36,9 +36,9 @@ func Deaths(ctx context.Context, c drive.Setup) error {
 	var short []error
 	awaitCounted := func(blocks int) error {
 		var fresh []uint64
-		var tally struct{ Stored [][2]uint64 }
-		_ = json.Unmarshal([]byte(n.run(ctx, "tally --json slice-0 slice-1").Stdout), &tally) // it prints nothing until both have begun
-		for _, run := range tally.Stored {
+		var tally struct{ Placed [][2]uint64 }
+		_ = json.Unmarshal([]byte(n.run(ctx, "tally --root root.json --json slice-0 slice-1").Stdout), &tally) // it prints nothing until both have begun
+		for _, run := range tally.Placed {
 			for block := run[0]; block <= run[1]; block++ {
 				if !counted[block] {
 					fresh = append(fresh, block)

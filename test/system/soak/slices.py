@@ -18,13 +18,13 @@ class Backfill:
                                f"127.5.{i + 1}.1", 9500 + i).start() for i in range(SLICES)]
 
     def stored(self):
-        """The runs that `tally` calls stored."""
+        """The runs that `tally` calls placed."""
         if not (folders := [p.dir for p in self.slices if os.path.exists(p.dir + "/progress.json")]):
             return []
         tally = json.loads(self.net.run("tally", "--json", *folders).stdout)
         if tally.get("short"):
             self.net.note("short", tally=tally)
-        return tally.get("stored") or []
+        return tally.get("placed") or []
 
     def ended(self):
         return all(p.code == 0 for p in self.slices)

@@ -20,8 +20,8 @@ def body():
         bridge("--to", 3 * N, "--slice", "%d/3" % k, "--listen", "127.0.0.%d:7850" % (100 + k), name="bridge%d" % k, port=7860 + k)
 
     def stored():
-        tally = subprocess.run([TW, "tally", "--json", "bridge0", "bridge1", "bridge2"], capture_output=True).stdout  # nothing, until each has begun
-        n = sum(b - a + 1 for a, b in json.loads(tally)["stored"]) if tally else 0
+        tally = subprocess.run([TW, "tally", "--root", "root.json", "--json", "bridge0", "bridge1", "bridge2"], capture_output=True).stdout  # nothing, until each has begun
+        n = sum(b - a + 1 for a, b in json.loads(tally)["placed"]) if tally else 0
         seen[int(time.time() - began) // 10 * 10 + 10] = n
         return n == 3 * N
     done = wait("", stored, 130, must=False)
