@@ -6,8 +6,8 @@ A model that had not written [slices](slices.md) or [their feed](the-feed-for-sl
 
 - [The tally passed a backfill that had not ended](bugs/tally-passes-unfinished-slices.md). That is fixed.
 - **Holders that die between two slices' ends.** Each slice vouches for its items as of its own end, and a block is stored as of the last slice's. If every holder of an item dies in between, the tally still counts the block.
-  No bridge can know that without hearing from the others. The exact answer is a census, which `status --check` takes, so the manual sends the operator there. It is `lost-in-a-load` among the known issues.
-- **Five liars' counts.** If all holders die, and five of the shard's 16 nearest peers claim whole copies, a bridge exits with 0. With a fifth lying, a fifth of all shards have five such peers. This is `lost-in-a-load` too.
+  No bridge can know that without hearing from the others.
+- **Five liars' counts.** If all holders die, and five of the shard's 16 nearest peers claim whole copies, a bridge exits with 0. With a fifth lying, a fifth of all shards have five such peers. [Both have since been fixed](bugs/lost-in-a-load.md).
 
 | cure for the liars | why not |
 | --- | --- |
