@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
@@ -87,6 +88,7 @@ func TestAnOutageIsOutlastedForAPeerBesideADeadSigner(t *testing.T) {
 						n.stopPeer(i)
 					}
 				}
+				synctest.Wait() // the progress shows a block before the run is told of it
 				r.mu.Lock()
 				clear(r.receipts)
 				r.mu.Unlock()
