@@ -204,6 +204,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [review-of-events](review-of-events.md) | Filters, subscriptions and JavaScript's hashes as users meet them, the timer in a search by hash, and floods of unread answers | |
 | [four-sites](four-sites.md) | Today against the first release on 100 machines, and against the first version | |
 | [fewer-parts](fewer-parts.md) | One copier of tables. The size of the core, what stopped a newcomer, and where the tests' time goes | |
+| [old-programs](old-programs.md) | No probe or fallback is kept for an earlier release's processes | |
 | [first-version](first-version.md) | The baseline | |
 | [versions](versions.md) | Old against new, up to the first release | |
 | [upkeep-at-weight](upkeep-at-weight.md) | 102 real peers of 1.4 GB under churn, and how upkeep was told from the first fill of mirrors | |

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
-	"github.com/larchain/tracewell/internal/base/recent"
 	"github.com/larchain/tracewell/internal/overlay/addressbook"
 	"github.com/larchain/tracewell/internal/overlay/logsync"
 	"github.com/larchain/tracewell/internal/overlay/reach"
@@ -116,7 +115,6 @@ type Bridge struct {
 	endpoint  *transport.Endpoint
 	stranger  *transport.Endpoint
 	dialers   *reach.Dialers
-	indexers  indexers
 	backlog   *backlog
 	unsettled *backlog // stored blocks that were let go before a slow peer had them
 	lostIndex chan expected.Set
@@ -156,7 +154,7 @@ func Open(cfg Config) (*Bridge, error) {
 	for _, i := range rand.Perm(len(cfg.Sources)) {
 		b.sources = append(b.sources, &source{Node: cfg.Sources[i], alone: len(cfg.Sources) == 1})
 	}
-	b.lostIndex, b.indexers.known = make(chan expected.Set), recent.New[transport.Contact, item.Kind](maxIndexers)
+	b.lostIndex = make(chan expected.Set)
 	now := time.Now()
 	b.vitals = &vitals{
 		folder: folder, finalAt: now, storedAt: now, waitingSince: now, indexedAt: now,

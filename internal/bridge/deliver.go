@@ -54,8 +54,6 @@ func answerFor(err error) answer {
 		return tooBusy
 	case errors.Is(err, admit.ErrFull):
 		return noRoom
-	case errors.Is(err, errUnknownKind):
-		return unknownKind
 	case errors.Is(err, errStalled):
 		return stalled
 	case errors.Is(err, transport.ErrTimeout), errors.Is(err, admit.ErrUnreachable):
@@ -67,18 +65,14 @@ func answerFor(err error) answer {
 var errStalled = errors.New("the peer makes no headway")
 
 // offerTo waits for a peer's answer for as long as the peer is heard from within a timeout, and could be on the slowest of lines.
-func (b *Bridge) offerTo(ctx context.Context, peer transport.Contact, batch admit.Batch, timeout time.Duration) (result admit.Result, err error) {
+func (b *Bridge) offerTo(ctx context.Context, peer transport.Contact, batch admit.Batch, timeout time.Duration) (admit.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, longestRest+time.Duration(batch.Size())*time.Second/slowestLine)
 	defer cancel()
 	quiet := time.AfterFunc(timeout, cancel)
 	defer quiet.Stop()
 	batch.Heard = func() { quiet.Reset(timeout) }
-	if err = b.indexers.confirm(ctx, b.endpoint, peer, batch); err == nil {
-		result, err = b.sender.Offer(ctx, b.endpoint, peer, batch)
-	}
-	if errors.Is(err, admit.ErrRejected) {
-		b.indexers.doubt(peer)
-	} else if err != nil && ctx.Err() != nil {
+	result, err := b.sender.Offer(ctx, b.endpoint, peer, batch)
+	if err != nil && ctx.Err() != nil {
 		err = errStalled
 	}
 	return result, err

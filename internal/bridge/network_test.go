@@ -311,6 +311,11 @@ func (n *network) bridge(s setup) *run {
 			var owed, signed uint64
 			for block := range (blockset.Set{placed.Blocks}).Values() {
 				r.storedAt[block] = time.Now()
+				if epoch := block / history.EpochSize; block == item.EpochEnd(epoch) && cfg.Slice.Has(item.Sharding(n.shardBits), item.EpochKey(epoch)) {
+					if hosts := len(r.receipts[item.EpochKey(epoch)]); hosts < item.Quorum {
+						n.tb.Errorf("block %d was counted with %d hosts for its epoch", block, hosts)
+					}
+				}
 				for _, key := range n.keys(block) {
 					if !cfg.Slice.Has(item.Sharding(n.shardBits), key) {
 						continue

@@ -99,9 +99,6 @@ type peer struct {
 	absentAt time.Time
 	// signedFor has the points of the shards that it has signed for, if the bridge will take stock.
 	signedFor map[uint64]bool
-	// unknown is a kind of item that it does not know, and unknownUntil when it may be offered that and later ones again.
-	unknown      item.Kind
-	unknownUntil time.Time
 
 	// promised is the bytes that open offers have others pull from it, and pullers wait for that to fall.
 	promised int

@@ -23,23 +23,17 @@ func (pl *planner) shortage() shortage {
 	l := pl.starved[0]
 	coming := func(p *peer) bool {
 		stage := l.stage(p)
-		return stage == sound || stage != declined && !l.beyond(p, pl.now) && (p.takesOffers() || slices.Contains(pl.awaitingUplink[l.priority], p))
+		return stage == sound || stage != declined && (p.takesOffers() || slices.Contains(pl.awaitingUplink[l.priority], p))
 	}
 	if pl.hasQuorumOf(coming) {
 		return pl.slowness()
 	}
 	var peers [suspect + 1]int
-	earlier := 0
 	for _, p := range pl.listing {
-		if peers[p.standing]++; l.beyond(p, pl.now) {
-			earlier++
-		}
+		peers[p.standing]++
 	}
 	advice := fmt.Sprintf("%v is on %d hosts of the %d that it needs; %d peers are known, %d have no room, and %d do not give back what they sign for",
 		l.records[0].Key, l.holders(), item.Quorum, len(pl.listing), peers[full], peers[suspect])
-	if earlier > 0 {
-		advice += fmt.Sprintf("; %d must be upgraded to keep that kind of item", earlier)
-	}
 	if pl.hasQuorumOf(func(p *peer) bool { return p.standing == full || coming(p) }) {
 		return shortage{NoRoom, advice}
 	}

@@ -8,7 +8,7 @@
 
 **What would not do.** A standing for each kind of item still needs trials with pages, and each of those has the bridge shunned for 30 s.
 
-**Test.** `TestNewBlocksReachPeersThatCannotTakeTheIndex`, in `internal/bridge`.
+**Since removed,** with its test: peers are now [upgraded before bridges](../old-programs.md).
 
 **Cost.** One call to each peer in a bridge's life, and one a minute to each earlier peer while pages wait.
 

@@ -19,5 +19,5 @@ A certificate at the end of an older client's warrant is skipped, so that client
 **Cost.** A trace from a holder that has not met the client takes five one-way legs in place of three.
 In `experiments/readpath`, three runs each in turns with the fourth release, a warm trace's p50 / p99 went from 103 / 240 ms to 157 / 315, and a first one's p50 from 217 to 262. Other changes lie between those builds.
 
-**Tests.** `TestAStolenNotaryKeyDrawsOnlyChallenges` in `internal/overlay/fetch`, which drew 379,744 bytes before, and now 40,800 for 236,000 sent.
+**Tests.** `TestAStolenNotaryKeyDrawsNothing` in `internal/overlay/fetch`, which drew 379,744 bytes before. The fix left 40,800 for 236,000 sent, and none since a read with a certificate counts as malformed.
 The tests of certificates went with them. `TestRoutesOfEarlierReleasesStillLoad` and `TestARootFileThatNamesNotariesIsReadWithoutThem` cover stored data.

@@ -22,7 +22,6 @@ type Flags struct {
 	PeersPerHost *uint8           `placeholder:"N" help:"The root file's number of peers on one host that are given data (default: 1, or 4 without anchoring)."`
 	AnchorBits   uint8            `default:"16" help:"The bits of a peer's ID that its host fixes, in a new network. Use 8 for a quick test, or 0 for no anchoring."`
 	Bootstrap    []string         `placeholder:"HOST:PORT" help:"The root file's addresses of peers."`
-	Notary       []string         `hidden:""` // the fourth release's units pass it
 }
 
 // HostRule returns the flags' rule. An old root file, which may be nil, keeps its anchoring: only "tracewell anchor" changes that.

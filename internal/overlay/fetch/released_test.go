@@ -22,8 +22,8 @@ func certificate(ip netip.Addr, key transport.PublicKey) []byte {
 	return slices.Concat(notary[32:33], made, ed25519.Sign(notary, slices.Concat([]byte("tracewell transport 2 certificate"), host[:], key[:], made)))
 }
 
-// The thief is its own client and carrier, so it needs no forged address. An honest client of that release needs the challenges.
-func TestAStolenNotaryKeyDrawsOnlyChallenges(t *testing.T) {
+// The thief is its own client and carrier, so it needs no forged address.
+func TestAStolenNotaryKeyDrawsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const rounds = 20
 		w := newPassingWorld(t)
@@ -37,7 +37,7 @@ func TestAStolenNotaryKeyDrawsOnlyChallenges(t *testing.T) {
 			}
 			time.Sleep(30 * time.Second)
 		}
-		if got, sent := int(victim.Stats().ArrivedBytes), int(thief.Stats().Sent); got != rounds*len(w.peers)*challengeSize || 3*got > sent {
+		if got, sent := int(victim.Stats().ArrivedBytes), int(thief.Stats().Sent); got != 0 {
 			t.Errorf("%d passes of %d bytes drew %d", rounds*len(w.peers), sent, got)
 		}
 	})

@@ -183,6 +183,7 @@ func (f *Fetcher) LoadRoutes(saved []byte) error {
 
 // skipRetiredRoutes reads past what an earlier version kept after its tokens.
 func skipRetiredRoutes(r *codec.Reader, version byte) {
+	const certificateSize = 69
 	switch version {
 	case 3: // 12 bytes and two times
 		_, _, _ = r.Take(12), r.Uvarint(), r.Uvarint()
@@ -190,7 +191,7 @@ func skipRetiredRoutes(r *codec.Reader, version byte) {
 		r.Hash()
 		for range 2 {
 			if r.Uvarint() != 0 {
-				r.Take(wire.CertificateSize)
+				r.Take(certificateSize)
 			}
 		}
 	}

@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"net/netip"
 	"slices"
 	"sync"
 
@@ -22,8 +21,6 @@ type stumps struct {
 	kept []stump // the one that grew last is last
 	// head is the start of a long head that has passed its check, so any holder may go on from it.
 	head []byte
-	// decliners have reset a read that skips, as peers of an earlier release do.
-	decliners []netip.AddrPort
 }
 
 func (ss *stumps) add(s stump) {
@@ -39,9 +36,7 @@ func (ss *stumps) add(s stump) {
 func (ss *stumps) startFor(peer transport.Contact, index int) stump {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if slices.Contains(ss.decliners, peer.Addr) {
-		return stump{}
-	} else if index == 0 && ss.head != nil {
+	if index == 0 && ss.head != nil {
 		return stump{bytes: ss.head}
 	}
 	for _, s := range ss.kept {
@@ -50,10 +45,4 @@ func (ss *stumps) startFor(peer transport.Contact, index int) stump {
 		}
 	}
 	return stump{}
-}
-
-func (ss *stumps) declined(peer netip.AddrPort) {
-	ss.mu.Lock()
-	defer ss.mu.Unlock()
-	ss.decliners = append(ss.decliners, peer)
 }

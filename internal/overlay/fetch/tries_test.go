@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -134,26 +133,6 @@ func TestAPartThatTookManyTriesHasOneAuthor(t *testing.T) {
 		tries := triesFor(t, c, most, func() {})
 		if t.Logf("it took %d tries", tries); tries > most || slices.ContainsFunc(w.peers[liars:], func(p *testPeer) bool { return c.banned[p.Addr] }) {
 			t.Errorf("%v are banned", c.banned)
-		}
-	})
-}
-
-// The line gets faster after two tries. The only holder is of a release that resets a read which skips.
-func TestAHolderThatCannotSkipSendsThePartWhole(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w, reset := heldBy(t, slowLine(), 1, listItem(0, 3<<20, someBlobs(1)...)), new(atomic.Bool)
-		w.peers[0].behave(func(_ context.Context, q wire.Read, reply []byte) []byte {
-			if q.Skip > 0 {
-				reset.Store(true)
-				return nil
-			}
-			return reply
-		})
-		c := w.client()
-		triesFor(t, c, 2, func() {})
-		w.net.SetModel(clientLine(20*netsim.Mbit, 100*time.Millisecond, 40*time.Millisecond))
-		if w.mustGet(c, 0, 0); !reset.Load() {
-			t.Error("no read has skipped")
 		}
 	})
 }

@@ -13,9 +13,6 @@ import (
 // MaxPassedHave is the most blobs that a read with a warrant can name. That many fit a [Pass].
 const MaxPassedHave = 228
 
-// CertificateSize bytes may follow the warrant of a client of the fourth release. They are a third party's word for its address, and are ignored.
-const CertificateSize = 69
-
 func appendWarrant(b []byte, t *transport.Warrant, place hint.Place) []byte {
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(append(b, t.Key[:]...), t.Call), t.Made)
 	return hint.Hint{Place: place}.Append(append(b, t.Signature[:]...))
@@ -29,9 +26,6 @@ func readWarrant(r *codec.Reader) (*transport.Warrant, hint.Place) {
 	h := hint.Read(r)
 	if h != (hint.Hint{Place: h.Place}) {
 		r.Fail("more than a place")
-	}
-	if r.Len() > 0 {
-		r.Take(CertificateSize)
 	}
 	return t, h.Place
 }

@@ -25,7 +25,7 @@ func (r *Root) Given() []string { return r.Bootstrap[:min(r.given, len(r.Bootstr
 func (r *Root) addBootstrap(entries []string) error {
 	for _, entry := range entries {
 		entry = strings.TrimSpace(entry)
-		if !IsHostPort(entry) {
+		if !isHostPort(entry) {
 			return fmt.Errorf("bootstrap address %q is not HOST:PORT", entry)
 		}
 		r.Bootstrap = append(r.Bootstrap, entry)
@@ -33,8 +33,8 @@ func (r *Root) addBootstrap(entries []string) error {
 	return nil
 }
 
-// IsHostPort reports whether a text is an address that a root file may have.
-func IsHostPort(entry string) bool {
+// isHostPort reports whether a text is an address that a root file may have.
+func isHostPort(entry string) bool {
 	host, port, err := net.SplitHostPort(entry)
 	number, portErr := strconv.ParseUint(port, 10, 16)
 	odd := strings.ContainsFunc(host, func(c rune) bool { return c == ' ' || !unicode.IsPrint(c) })

@@ -20,7 +20,7 @@ const (
 
 // A Pull asks for the items of one kind in a shard, in some ranges of blocks.
 // The reply is a batch that names its blobs, and may stop early after twice [PullSize].
-// A peer whose line is booked resets the call, or says that it is busy if there are bookmarks: see [Uplink].
+// A peer whose line is booked resets the call: see [Uplink].
 type Pull struct {
 	Shard  item.Shard
 	Grain  item.Grain

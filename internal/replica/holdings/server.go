@@ -160,9 +160,8 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 	queued := min(queuedAhead(class, queue), s.line.QueuedFor(s.uplink.pullers()).Upkeep())
 	admitted := s.uplink.Admit(time.Now(), speed, queued, demand)
 	s.mu.Unlock()
-	refusal := transport.Response{NoRoom: p.Bookmarks != nil} // a puller of the release before takes a reset to mean that they are not understood
 	if !admitted {
-		return refusal
+		return transport.Response{}
 	}
 	w := s.items(groups, p)
 	reply, blobBytes := w.Bytes(), w.NamedSize()
@@ -172,7 +171,7 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 		admitted = s.uplink.Admit(time.Now(), speed, queued, demand)
 	}
 	if !admitted || !s.uplink.Affords(time.Now(), speed, demand, len(reply)+blobBytes) {
-		return refusal
+		return transport.Response{}
 	}
 	s.uplink.Book(time.Now(), speed, demand, len(reply)+blobBytes)
 	if s.uplink.NameCode(blobBytes); class == transport.LastCopy {

@@ -8,7 +8,7 @@ def body():
     peers = list(range(11, 18))
     node(*network(peers, 2), blocks=12, scale=TINY)
     if not CONTROL:
-        run("notary", "--data", "peer11", ip(11) + ":7847")
+        run("notary", "--data", "peer11", ip(11) + ":7847", program=os.environ["TRACEWELL_OLD"])
         for name in "identity", "identity.spare":
             os.truncate("peer11/" + name, 82)  # as that release wrote them
     for i in peers:
