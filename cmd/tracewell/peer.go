@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,7 +37,7 @@ type peerCmd struct {
 	Data          string         `required:"" type:"path" placeholder:"DIR" help:"The peer's own folder, for its key and its data."`
 	Capacity      disk.Bytes     `default:"5GB" help:"Most that the folder may ever hold."`
 	Listen        string         `default:":7847" help:"UDP address to listen on, as HOST:PORT. With no host, all of IPv4 and IPv6."`
-	Advertise     string         `placeholder:"IP[:PORT]" help:"Where others reach this peer, if not at the address that its packets come from."`
+	Advertise     string         `placeholder:"HOST[:PORT]" help:"Where others reach this peer, if not at the address that its packets come from."`
 	PortMapping   bool           `default:"true" negatable:"" env:"TRACEWELL_PORT_MAPPING" help:"Behind a home router, ask it to forward the port, by PCP, NAT-PMP or UPnP. On by default."`
 	UploadLimit   host.Bandwidth `placeholder:"SPEED" help:"Most that the peer sends, such as 10Mbit/s or 2MB/s. No limit by default."`
 	DownloadLimit host.Bandwidth `placeholder:"SPEED" help:"Most that the peer fetches. No limit by default."`
@@ -115,10 +116,10 @@ func (c *peerCmd) run(ctx context.Context, root *history.Root, dir disk.FS, logg
 	bound := conn.LocalAddr().(*net.UDPAddr).AddrPort()
 	config.Relisten = func() (transport.Conn, error) { return transport.Listen(bound.String()) }
 	config.NewSocket = func() (transport.Conn, error) { return transport.Listen(netip.AddrPortFrom(bound.Addr(), 0).String()) }
-	if config.Advertise, err = host.ParseAdvertised(c.Advertise, bound.Port()); err != nil {
+	if config.Advertise, err = c.advertised(ctx, bound, logger); err != nil {
 		return err
 	}
-	if c.PortMapping && !config.Advertise.IsValid() && !bound.Addr().IsLoopback() {
+	if c.PortMapping && config.Advertise == nil && !bound.Addr().IsLoopback() {
 		config.Forward = &portmap.Mapping{Port: bound.Port(), Addr: bound.Addr().Unmap(), Router: portmap.DefaultRouter, Logger: logger,
 			Secret: func() ([]byte, error) { return peer.Secret(dir) }}
 	}
@@ -138,15 +139,30 @@ func (c *peerCmd) run(ctx context.Context, root *history.Root, dir disk.FS, logg
 	if usable := disk.Bytes(p.Stats().Store.Capacity); usable < c.Capacity {
 		logger.Warn("the disk has less room than --capacity, in bytes or in inodes, so the peer takes only what fits", "room", usable)
 	}
-	return errors.Join(attend(ctx, p, dir, config.Advertise, web, logger), p.Close())
+	return errors.Join(attend(ctx, p, dir, web, logger), p.Close())
+}
+
+// advertised returns nil without --advertise. It gives a name a moment to resolve, so that a new peer's first key fits its address.
+func (c *peerCmd) advertised(ctx context.Context, bound netip.AddrPort, logger *slog.Logger) (func() netip.AddrPort, error) {
+	const patience = 5 * time.Second
+	at, err := host.ParseAdvertised(c.Advertise, bound.Port())
+	if at == "" {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if !at.Await(ctx, bound.Addr()) {
+		logger.Warn("the name in --advertise has no address. Until it has, the peer uses the one that others see", "name", at)
+	}
+	return func() netip.AddrPort { return at.Addr(bound.Addr()) }, nil
 }
 
 // attend monitors a peer until ctx ends or the peer has retired.
-func attend(ctx context.Context, p *peer.Peer, dir disk.FS, advertise netip.AddrPort, web net.Listener, logger *slog.Logger) error {
+func attend(ctx context.Context, p *peer.Peer, dir disk.FS, web net.Listener, logger *slog.Logger) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	tasks, ctx := errgroup.WithContext(ctx)
-	m := monitor.New(p.Stats, advertise, logger)
+	m := monitor.New(p.Stats, logger)
 	m.Version = version()
 	tasks.Go(func() error {
 		m.Run(ctx)

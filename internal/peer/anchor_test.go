@@ -192,6 +192,41 @@ func TestARunningPeerFollowsItsAddress(t *testing.T) {
 	})
 }
 
+// Its name first keeps the old address, as dynamic DNS does for a while.
+func TestAPeerFollowsTheNameThatItAdvertises(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const last = 11
+		var name atomic.Pointer[netip.AddrPort]
+		r := &routed{}
+		n := peertest.New(t, peertest.Options{Seed: 3, Peers: last + 1, ShardBits: 2, Blocks: 2, Configure: func(node *peertest.Node, cfg *peer.Config) {
+			if node.Index == last {
+				name.Store(new(node.Contact.Addr))
+				r.outside.Store(cfg.Conn.(*netsim.Conn))
+				r.sim, cfg.Conn, cfg.Advertise = node.Sim, r, func() netip.AddrPort { return *name.Load() }
+			}
+		}})
+		await := func(reach wire.Reach, addr netip.AddrPort) {
+			t.Helper()
+			for start := time.Now(); ; time.Sleep(time.Second) {
+				if s := n.Nodes[last].Peer.Stats(); s.Reach == reach && s.Outside == addr && s.Advertised == addr {
+					return
+				} else if time.Since(start) > 20*time.Minute {
+					t.Fatalf("its reach at %v is %v, and not %v at %v", s.Outside, s.Reach, reach, addr)
+				}
+			}
+		}
+		old, moved := *name.Load(), netip.MustParseAddrPort("10.3.0.1:1")
+		await(wire.Reachable, old)
+		if _, err := r.reconnect(moved); err != nil {
+			t.Fatal(err)
+		}
+		await(wire.Unreachable, old)
+		name.Store(&moved)
+		await(wire.Reachable, moved)
+	})
+}
+
 // The folder has lost all but its identity, so the peer gives something up. Its new key is found while it retires.
 func TestAMovedPeerThatRetiresStillListsWhatItGaveUp(t *testing.T) {
 	t.Parallel()

@@ -35,8 +35,8 @@ type Config struct {
 	// Known is other peers, with which the table starts, and Measured has this one's place among them, and its uplink.
 	Known    []hint.Entry
 	Measured hint.Hint
-	// Advertise is where others reach the peer, if not where its packets come from.
-	Advertise netip.AddrPort
+	// Advertise is [reach.Config.Advertise].
+	Advertise func() netip.AddrPort
 	// Forward, if not nil, is kept once others have seen the peer at an address on
 	// the internet that is not its machine's, and so that of a router.
 	Forward Forward

@@ -50,7 +50,7 @@ type session struct {
 // begin starts a session under cfg.Key, on cfg.Conn.
 func (p *Peer) begin(cfg Config, found reach.Finding) {
 	id := routing.IDOf(cfg.Key)
-	s := &session{Peer: p, key: cfg.Key, contact: transport.Contact{ID: id, Addr: cmp.Or(cfg.Advertise, p.bound)}, table: routing.NewTable(id, cfg.Root.Hosts)}
+	s := &session{Peer: p, key: cfg.Key, contact: transport.Contact{ID: id, Addr: cmp.Or(p.advertised(), p.bound)}, table: routing.NewTable(id, cfg.Root.Hosts)}
 	if last := p.now(); last != nil {
 		s.earlier = last.traffic()
 	}
@@ -90,7 +90,7 @@ func (s *session) run(cfg Config, found reach.Finding) {
 			Sent:          s.sent,
 			Local:         localAddrs(s.bound.Addr()),
 			Port:          s.bound.Port(),
-			Advertise:     cfg.Advertise,
+			Advertise:     s.advertised,
 			MappedPort:    mappedPort,
 			NewSocket:     cfg.NewSocket,
 			FilteredUntil: s.checkAt,

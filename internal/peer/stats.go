@@ -19,6 +19,8 @@ type Stats struct {
 	// Reach says whether strangers can call the peer at Outside, the address that it last tried.
 	Reach   wire.Reach
 	Outside netip.AddrPort
+	// Advertised is the address that it has been told to use, if any.
+	Advertised netip.AddrPort
 	// Twin is the address of another peer that runs with the same identity, if one does.
 	Twin netip.AddrPort
 	// Unanchored says that the peer does not count, since its key does not yet fit its address.
@@ -60,6 +62,7 @@ func (p *Peer) Stats() Stats {
 		Started:       p.started,
 		Reach:         s.member.Reach(),
 		Outside:       s.member.Addr(),
+		Advertised:    p.advertised(),
 		Twin:          *cmp.Or(s.twin.Load(), &netip.AddrPort{}),
 		CheckAt:       p.checkAt,
 		Peers:         s.table.Len(),

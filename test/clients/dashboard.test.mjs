@@ -38,7 +38,7 @@ test("the dashboard follows the peer into trouble, and keeps its words as text",
 
   const tone = () => page.locator("#state").evaluate((badge) => getComputedStyle(badge).color);
   const red = await tone();
-  body = JSON.stringify({ ...JSON.parse(body), state: "joining", neighbours: 0, bundles: 3 });
+  body = JSON.stringify({ ...JSON.parse(body), state: "joining", advice: "no other peer answers.", neighbours: 0, bundles: 3 });
   await page.getByRole("status").getByText("data at risk").waitFor();
   assert.equal(await tone(), red, "a last copy is not red");
   assert.equal(await page.locator("#repair .figure").innerText(), "No other peer answers");

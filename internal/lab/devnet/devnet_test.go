@@ -236,12 +236,12 @@ func TestAHangupRemovesTheTemporaryFolder(t *testing.T) {
 
 func TestWrongUsage(t *testing.T) {
 	for args, want := range map[string]string{
-		"devnet --peers 4":                                  "--peers must be from 5",
-		"devnet --dishonest jnuk=0.1":                       "junk",
-		"devnet --dishonest junk=0.7,stall=0.7":             "over 1",
-		"peer --root r --data d --capacity lots":            "not a size",
-		"peer --root r --data d --upload-limit 10mb":        "10Mbit/s or 2MB/s",
-		"peer --root r --data d --advertise localhost:7847": "write the IP address",
+		"devnet --peers 4":                                    "--peers must be from 5",
+		"devnet --dishonest jnuk=0.1":                         "junk",
+		"devnet --dishonest junk=0.7,stall=0.7":               "over 1",
+		"peer --root r --data d --capacity lots":              "not a size",
+		"peer --root r --data d --upload-limit 10mb":          "10Mbit/s or 2MB/s",
+		"peer --root r --data d --advertise 192.0.2.300:7847": "write the name or IP address",
 	} {
 		if _, log := run(t, 2, strings.Fields(args)...); !strings.Contains(log, want) {
 			t.Errorf("%s: %q, want %q", args, log, want)

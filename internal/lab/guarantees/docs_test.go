@@ -78,6 +78,20 @@ func TestTheArchitectureNamesCodeThatExists(t *testing.T) {
 	}
 }
 
+func TestEachScriptIsRun(t *testing.T) {
+	const folder = "test/system/cases/"
+	lists := read(t, repository+"/"+folder+"open.txt") + read(t, repository+"/"+folder+"fixed.txt")
+	scripts, err := fs.Glob(os.DirFS(repository), folder+"*/*.py")
+	if err != nil || len(scripts) == 0 {
+		t.Fatalf("no scripts: %v", err)
+	}
+	for _, script := range scripts {
+		if !strings.HasSuffix(script, "/lib.py") && !strings.Contains(script, "/libs/") && !strings.Contains(lists, script) {
+			t.Errorf("neither open.txt nor fixed.txt has %s", script)
+		}
+	}
+}
+
 func TestEachKnownIssueHasATestThatIsExpectedToFail(t *testing.T) {
 	names := func(pattern, text string) (all []string) {
 		for _, m := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {

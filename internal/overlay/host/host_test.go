@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"log/slog"
+	"net/netip"
 	"runtime"
 	"runtime/metrics"
 	"slices"
@@ -13,6 +14,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
 func TestBandwidth(t *testing.T) {
@@ -32,11 +35,28 @@ func TestBandwidth(t *testing.T) {
 func TestParseAdvertised(t *testing.T) {
 	for text, want := range map[string]string{
 		"127.0.0.9": "127.0.0.9:7", "127.0.0.9:80\r\n": "127.0.0.9:80", "::1": "[::1]:7", "[::1]": "[::1]:7", "[::1]:80": "[::1]:80",
-		"::ffff:127.0.0.9": "127.0.0.9:7", "0.0.0.0": "", ":80": "", "localhost:80": "", "127.0.0.9:0": "", "127.0.0.9:70000": "",
+		"::ffff:127.0.0.9": "127.0.0.9:7", "0.0.0.0": "", ":80": "", "127.0.0.9:0": "", "127.0.0.9:70000": "",
+		"localhost:80": "localhost:80", "my-peer.example.": "my-peer.example.:7", "127.0.0.300": "", "http://peer.example": "", "a b": "", "fe80::1%lo": "",
 	} {
-		if got, err := ParseAdvertised(text, 7); (err != nil) != (want == "") || err == nil && got.String() != want {
+		if got, err := ParseAdvertised(text, 7); (err != nil) != (want == "") || err == nil && string(got) != want {
 			t.Errorf("%q = %v, %v; want %q", text, got, err, want)
 		}
+	}
+}
+
+func TestOneOfANamesAddressesIsAdvertised(t *testing.T) {
+	var contacts []transport.Contact
+	for _, addr := range []string{"[2001:db8::7]:1", "192.0.2.9:1", "0.0.0.0:1", "192.0.2.7:1"} {
+		contacts = append(contacts, transport.Contact{Addr: netip.MustParseAddrPort(addr)})
+	}
+	for bound, want := range map[string]string{"::": "192.0.2.7:1", "10.0.0.1": "192.0.2.7:1", "2001:db8::1": "[2001:db8::7]:1"} {
+		if got := choose(slices.Clone(contacts), netip.MustParseAddr(bound)); got.String() != want {
+			t.Errorf("a peer on %s advertises %v", bound, got)
+		}
+	}
+	local := Advertised("localhost:80")
+	if !local.Await(t.Context(), netip.IPv6Unspecified()) || !local.Addr(netip.IPv6Unspecified()).Addr().IsLoopback() {
+		t.Errorf("localhost is %v", local.Addr(netip.IPv6Unspecified()))
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/netip"
 	"strconv"
 	"strings"
 	"syscall"
@@ -71,22 +70,4 @@ func listen[T any](ctx context.Context, flag, addr string, logger *slog.Logger, 
 			return none, context.Cause(ctx)
 		}
 	}
-}
-
-// ParseAdvertised reads an IP address with or without a port. Empty text gives
-// the zero address.
-func ParseAdvertised(text string, defaultPort uint16) (netip.AddrPort, error) {
-	if text = strings.TrimSpace(text); text == "" {
-		return netip.AddrPort{}, nil
-	}
-	addr, err := netip.ParseAddrPort(text)
-	if err != nil {
-		ip, _ := netip.ParseAddr(strings.TrimSuffix(strings.TrimPrefix(text, "["), "]"))
-		addr = netip.AddrPortFrom(ip, defaultPort)
-	}
-	ip := addr.Addr().Unmap()
-	if !ip.IsValid() || ip.IsUnspecified() || ip.IsMulticast() || ip.Zone() != "" || addr.Port() == 0 {
-		return netip.AddrPort{}, fmt.Errorf("--advertise %q: write the IP address at which others reach this peer, such as 192.0.2.7 or [2001:db8::7]:7847", text)
-	}
-	return netip.AddrPortFrom(ip, addr.Port()), nil
 }

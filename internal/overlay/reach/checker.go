@@ -67,8 +67,8 @@ type Config struct {
 	// Local is the machine's IP addresses on which the peer listens, at Port.
 	Local []netip.Addr
 	Port  uint16
-	// Advertise is where others reach this peer, if it is not to find that out.
-	Advertise netip.AddrPort
+	// Advertise, if not nil, returns at once where others reach this peer now. While that is the zero address, the peer finds it out.
+	Advertise func() netip.AddrPort
 	// MappedPort, if not nil, returns the port that a router has agreed to forward, or zero.
 	MappedPort func() uint16
 	// NewSocket, if not nil, opens a socket on another port, from which to dial a peer that asks.
@@ -78,6 +78,13 @@ type Config struct {
 	FilteredUntil time.Time
 	// Finding is what the peer had found under its last key, if it has just changed that.
 	Finding Finding
+}
+
+func (c Config) advertised() netip.AddrPort {
+	if c.Advertise == nil {
+		return netip.AddrPort{}
+	}
+	return c.Advertise()
 }
 
 // A Finding is the address at which strangers reach a peer, with the observations that it rests on.

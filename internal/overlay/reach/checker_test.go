@@ -26,7 +26,7 @@ func TestAStrangerThatDeclinesIsSoonAskedAgainAndASilentOneIsNot(t *testing.T) {
 	relay, stranger := transport.Contact{ID: 2, Addr: netip.MustParseAddrPort("10.0.0.2:1")}, transport.Contact{ID: 3, Addr: netip.MustParseAddrPort("10.0.0.3:1")}
 	for took, want := range map[time.Duration]bool{100 * time.Millisecond: true, routing.PingTimeout: false} {
 		synctest.Test(t, func(t *testing.T) {
-			k := NewChecker(Config{Table: routing.NewTable(1, history.ByAddress), Sent: NewSentLog(), Advertise: self}, Owner{})
+			k := NewChecker(Config{Table: routing.NewTable(1, history.ByAddress), Sent: NewSentLog(), Advertise: func() netip.AddrPort { return self }}, Owner{})
 			asksStranger := func() bool {
 				r, _ := k.try(t.Context(), undialed(took), relay, wire.Observation{Addr: self, Dialers: []transport.Contact{stranger}}, &dial{})
 				return r.stranger

@@ -41,7 +41,7 @@ func (t *familyTrials) made(reach wire.Reach) {
 // count for nothing. It reports whether there was anyone to ask.
 func (k *Checker) tryOtherFamily(ctx context.Context, c routing.Caller) bool {
 	switch addr, reach := k.State(); {
-	case k.cfg.Advertise.IsValid():
+	case k.cfg.advertised().IsValid():
 	case reach == wire.Reachable && !addr.Addr().Is4():
 		return k.tryIPv4(ctx, c)
 	case reach == wire.Unreachable && slices.ContainsFunc(k.cfg.Local, netip.Addr.Is4):

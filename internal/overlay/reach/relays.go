@@ -147,8 +147,8 @@ func (k *Checker) plan(d *dial, relay transport.Contact, seen wire.Observation) 
 
 // pickAddress returns the address to try next, if any. The caller holds k.mu.
 func (k *Checker) pickAddress(seen wire.Observation) netip.AddrPort {
-	if k.cfg.Advertise.IsValid() {
-		return k.cfg.Advertise
+	if addr := k.cfg.advertised(); addr.IsValid() {
+		return addr
 	}
 	quorum := addressQuorum
 	if k.stalled >= roundsToFail { // no more hosts are to be had

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -50,18 +49,16 @@ type Monitor struct {
 	// Version is the program's. Set it before any other use.
 	Version string
 
-	stats     func() peer.Stats
-	advertise netip.AddrPort
-	logger    *slog.Logger
+	stats  func() peer.Stats
+	logger *slog.Logger
 
 	mu      sync.Mutex
 	traffic []Sample
 }
 
-// New returns a monitor of the peer that has these stats, and advertises this
-// address, if any.
-func New(stats func() peer.Stats, advertise netip.AddrPort, logger *slog.Logger) *Monitor {
-	return &Monitor{stats: stats, advertise: advertise, logger: logger}
+// New returns a monitor of the peer that has these stats.
+func New(stats func() peer.Stats, logger *slog.Logger) *Monitor {
+	return &Monitor{stats: stats, logger: logger}
 }
 
 // Status returns the peer's status now.
@@ -94,9 +91,9 @@ func (m *Monitor) judge(s peer.Stats) (State, string) {
 		return Retiring, fmt.Sprintf("the peer is waiting to retire, and keeps its data: %v.", s.Repair.Obstacle)
 	case s.Repair.Retiring && s.Neighbours > 0:
 		return Retiring, "the peer is handing its data over, and stops when that is done."
-	case s.Reach == wire.Unreachable && m.advertise.IsValid():
+	case s.Reach == wire.Unreachable && s.Advertised.IsValid():
 		return Unreachable, fmt.Sprintf("others cannot reach this peer at %v, the address in --advertise, so it serves nobody and is given no data. "+
-			"Check that address, and that UDP sent there arrives at this machine's --listen port.", m.advertise)
+			"Check that address, and that UDP sent there arrives at this machine's --listen port.", s.Advertised)
 	case s.Reach == wire.Unreachable:
 		return Unreachable, fmt.Sprintf("others cannot reach this peer at %v, so it serves nobody and is given no data. Open UDP port %d in the "+
 			"firewall and forward it on the router. If the outside address is another, pass --advertise.", s.Outside.Addr(), s.Contact.Addr.Port())
@@ -107,6 +104,8 @@ func (m *Monitor) judge(s peer.Stats) (State, string) {
 		return Joining, "others could not reach this peer when it last ran. It checks again when the router has forgotten that run, in about two minutes."
 	case s.Reach == wire.Unchecked && s.Outside.IsValid():
 		return Joining, "the peer has found others, and is checking whether strangers can reach it."
+	case (s.Neighbours == 0 || s.Reach == wire.Unchecked) && time.Since(s.Started) < sampleEvery:
+		return Joining, "the peer has just started, and is calling others."
 	case s.Neighbours == 0 && s.Reach == wire.Reachable && s.Outside.Addr().Is6():
 		return Joining, aloneInIPv6
 	case s.Neighbours == 0 || s.Reach == wire.Unchecked:
@@ -161,6 +160,7 @@ func scarce(c planner.Counts) (shards int) {
 // givenNothing begins the advice to a peer that does not count. The dashboard looks for these words.
 const givenNothing = "this peer is given no data"
 
+// The dashboard looks for the first four words of alone.
 const alone = "no other peer answers. Check the network, and that the root file's bootstrap addresses are current, or pass --bootstrap. The peer keeps trying."
 
 const aloneInIPv6 = "this peer is reachable over IPv6, but has no neighbour there. If the network's peers use IPv4, it needs IPv4 too. Otherwise, " + alone

@@ -42,7 +42,7 @@ func TestAVolunteerIsToldWhatHappens(t *testing.T) {
 			defer mu.Unlock()
 			stats.Transport.Sent = 1000 * uint64(time.Since(stats.Started).Seconds())
 			return stats
-		}, netip.AddrPort{}, slog.New(slog.NewTextHandler(&log, nil)))
+		}, slog.New(slog.NewTextHandler(&log, nil)))
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		go m.Run(ctx)
@@ -109,7 +109,7 @@ func TestAllIsNotWellWhileCopiesAreFew(t *testing.T) {
 	} {
 		stats := peer.Stats{Reach: wire.Reachable, Neighbours: 3, LogSize: 10}
 		change(&stats.Repair)
-		w := get(monitor.New(func() peer.Stats { return stats }, netip.AddrPort{}, slog.Default()), "/health")
+		w := get(monitor.New(func() peer.Stats { return stats }, slog.Default()), "/health")
 		if w.Code != http.StatusOK || !strings.Contains(w.Body.String(), want) {
 			t.Errorf("/health gives %d, %q; want %q", w.Code, w.Body, want)
 		}
@@ -123,7 +123,7 @@ func TestAllIsNotWellWithAPeerThatDoesNotCount(t *testing.T) {
 		"serving: this peer is given no data, since the peer at 192.0.2.1:7847":                   {Rival: addr},
 	} {
 		stats.Reach, stats.Neighbours, stats.LogSize = wire.Reachable, 3, 10
-		w := get(monitor.New(func() peer.Stats { return stats }, netip.AddrPort{}, slog.Default()), "/health")
+		w := get(monitor.New(func() peer.Stats { return stats }, slog.Default()), "/health")
 		if w.Code != http.StatusOK || !strings.HasPrefix(w.Body.String(), want) {
 			t.Errorf("/health gives %d, %q; want %q", w.Code, w.Body, want)
 		}
@@ -133,7 +133,7 @@ func TestAllIsNotWellWithAPeerThatDoesNotCount(t *testing.T) {
 func TestHTTP(t *testing.T) {
 	var stats peer.Stats
 	stats.Contact.ID, stats.Store.Capacity, stats.Transport.Sent, stats.Repair.Copies[7] = 0xab, 5e9, 12, 3
-	m := monitor.New(func() peer.Stats { return stats }, netip.AddrPort{}, slog.Default())
+	m := monitor.New(func() peer.Stats { return stats }, slog.Default())
 	m.Version = "v7"
 
 	metrics := get(m, "/metrics").Body.String()
@@ -170,7 +170,7 @@ func TestAFaultThatComesAndGoesDoesNotFloodTheLog(t *testing.T) {
 				stats.Store.WriteError = "input/output error"
 			}
 			return stats
-		}, netip.AddrPort{}, slog.New(slog.NewTextHandler(&log, nil)))
+		}, slog.New(slog.NewTextHandler(&log, nil)))
 		ctx, stop := context.WithTimeout(t.Context(), time.Hour)
 		defer stop()
 		m.Run(ctx)

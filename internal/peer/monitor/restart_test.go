@@ -2,7 +2,7 @@ package monitor_test
 
 import (
 	"log/slog"
-	"net/netip"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,9 +24,10 @@ func TestARestartedPeerClaimsNoCountUntilItKnows(t *testing.T) {
 				}
 				time.Sleep(150 * time.Second)
 				n.Start(nodes...)
-				m := monitor.New(nodes[len(nodes)-1].Peer.Stats, netip.AddrPort{}, slog.New(slog.DiscardHandler))
+				m := monitor.New(nodes[len(nodes)-1].Peer.Stats, slog.New(slog.DiscardHandler))
 				for start := time.Now(); time.Since(start) < time.Minute; time.Sleep(10 * time.Millisecond) {
-					if s := m.Status(); s.State == monitor.Serving && s.Advice != "" || s.Unchecked == 0 && s.FewestCopies < item.Copies {
+					if s := m.Status(); s.State == monitor.Serving && s.Advice != "" || strings.Contains(s.Advice, "no other peer answers") ||
+						s.Unchecked == 0 && s.FewestCopies < item.Copies {
 						t.Fatalf("after %v it counts %v copies, with %d shards unchecked: %s", time.Since(start), s.Copies, s.Unchecked, s.Advice)
 					}
 				}
@@ -36,4 +37,30 @@ func TestARestartedPeerClaimsNoCountUntilItKnows(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAPeerThatLacksNothingIsNotBehindWhenOthersReturn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 8, ShardBits: 2, Blocks: 8})
+		time.Sleep(2 * time.Minute)
+		away := n.Nodes[5:]
+		n.Kill(away...)
+		n.Chain.Grow(8)
+		if err := n.Publish(t.Context(), 9, 16); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(3 * time.Minute)
+		n.Start(away...)
+		stayed, returned := monitor.New(n.Nodes[0].Peer.Stats, slog.Default()), monitor.New(away[0].Peer.Stats, slog.Default())
+		wasBehind := false
+		for start := time.Now(); time.Since(start) < time.Minute; time.Sleep(10 * time.Millisecond) {
+			if s := stayed.Status(); s.Behind > 0 {
+				t.Fatalf("after %v it is behind on %d shards", time.Since(start), s.Behind)
+			}
+			wasBehind = wasBehind || returned.Status().Behind > 0
+		}
+		if !wasBehind {
+			t.Error("the peer that returned never said that it was behind")
+		}
+	})
 }

@@ -95,7 +95,7 @@ func describe(s peer.Stats) Status {
 
 		Sent: s.Transport.Sent, SentToClients: s.Transport.SentToClients, Received: s.Transport.Received,
 
-		Shards: s.Repair.Shards, Surplus: s.Repair.Surplus, Behind: s.Repair.Behind, FewestCopies: s.Repair.FewestCopies,
+		Shards: s.Repair.Shards, Surplus: s.Repair.Surplus, Behind: s.Repair.Lacking, FewestCopies: s.Repair.FewestCopies,
 		Mirrors: s.Repair.Mirrors, MirrorBytes: s.Repair.MirrorBytes,
 		Failing: s.Repair.Failing, AuditsPassed: s.Repair.AuditsPassed, AuditsFailed: s.Repair.AuditsFailed,
 		ItemsPulled: s.Repair.ItemsPulled, Pulled: s.Repair.BytesPulled, ShardsDropped: s.Repair.ShardsDropped,

@@ -3,7 +3,7 @@
 const states = {
   serving: "Serving",
   checking: "Serving, counting copies",
-  at_risk: "Serving, data at risk",
+  troubled: "Serving, with a problem",
   uncounted: "Serving, given no data",
   joining: "Joining",
   alone: "Joining, data at risk",
@@ -89,12 +89,12 @@ function drawCopies(s) {
 const isChecking = (s) => s.unchecked_shards > 0 || s.state === "joining";
 
 // A peer that holds data and hears nobody may have the last copy.
-const isAlone = (s) => s.state === "joining" && s.neighbours === 0 && s.bundles + s.locators > 0;
+const isAlone = (s) => s.state === "joining" && s.advice.includes("no other peer answers") && s.bundles + s.locators > 0;
 
 function shownState(s) {
   if (s.state !== "serving") return isAlone(s) ? "alone" : s.state;
   if (s.advice.startsWith("this peer is given no data")) return "uncounted";
-  return s.advice ? "at_risk" : isChecking(s) ? "checking" : "serving";
+  return s.advice ? "troubled" : isChecking(s) ? "checking" : "serving";
 }
 
 function repairState(s) {

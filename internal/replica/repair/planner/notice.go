@@ -98,8 +98,8 @@ type Counts struct {
 	// Mirrors counts the shards that it keeps for speed, in MirrorBytes, and MirrorsDue those that it has yet to fill.
 	Mirrors, MirrorsDue int
 	MirrorBytes         int64
-	// Behind counts the shards of which this peer lacks items that others have.
-	Behind int
+	// Behind counts the shards that it has yet to compare with a copy that differs, and Lacking those of which a claim shows that it lacks items.
+	Behind, Lacking int
 	// FewestCopies is the least number of audited copies, this peer's included,
 	// of any shard in Shards. It is 0 if there is no such shard. New ones count only if all are.
 	FewestCopies int
@@ -192,7 +192,7 @@ func (p *Planner) announce() {
 			}
 		}
 		if s.behind && s.state != custody.Mirror {
-			c.Behind++
+			c.Behind, c.Lacking = c.Behind+1, c.Lacking+int(bit(s.short))
 		}
 	}
 	if far >= maxFarSurplus {
