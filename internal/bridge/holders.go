@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -32,19 +33,18 @@ func (h holders) encode() (data []byte) {
 	for _, sum := range slices.Sorted(maps.Keys(h)) {
 		data = binary.BigEndian.AppendUint32(data, sum)
 	}
-	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+	return codec.Seal(data)
 }
 
 // readHolders returns nil if the list is damaged, or missing as in an older folder, so that costs no receipt.
 func readHolders(fsys disk.FS, f receiptFile) (holders, error) {
 	data, err := disk.ReadFile(fsys, f.holdersName())
-	end := len(data) - crc32.Size
-	if end <= 0 || end%crc32.Size != 0 || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
-		return nil, disk.IgnoreMissing(err)
+	r, h := codec.Unseal(data), holders{}
+	for range r.Len() / crc32.Size {
+		h[r.Uint32()] = struct{}{}
 	}
-	h := holders{}
-	for sum := range slices.Chunk(data[:end], crc32.Size) {
-		h[binary.BigEndian.Uint32(sum)] = struct{}{}
+	if len(h) == 0 || r.Finish() != nil {
+		return nil, disk.IgnoreMissing(err)
 	}
 	return h, nil
 }

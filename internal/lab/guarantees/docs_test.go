@@ -86,8 +86,12 @@ func TestEachScriptIsRun(t *testing.T) {
 		t.Fatalf("no scripts: %v", err)
 	}
 	for _, script := range scripts {
-		if !strings.HasSuffix(script, "/lib.py") && !strings.Contains(script, "/libs/") && !strings.Contains(lists, script) {
+		switch {
+		case strings.HasSuffix(script, "/lib.py"), strings.Contains(script, "/libs/"):
+		case !strings.Contains(lists, script):
 			t.Errorf("neither open.txt nor fixed.txt has %s", script)
+		case !strings.HasPrefix(read(t, repository+"/"+script), "#!"):
+			t.Errorf("%s does not name its interpreter", script)
 		}
 	}
 }

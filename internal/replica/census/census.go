@@ -176,15 +176,15 @@ type scope struct {
 
 // Take questions and audits every peer that it can find. Its sample of heads begins with some blocks: an earlier census's Incomplete.
 func (t *Taker) Take(ctx context.Context, again ...uint64) (*Census, error) {
-	return t.take(ctx, scope{}, again, t.confirmReach)
+	return t.take(ctx, scope{}, again)
 }
 
 // TakeForLosses is [Taker.Take] for a bridge, whose source has a history of some size. It counts no copies, and so spares the test of who can reach them.
 func (t *Taker) TakeForLosses(ctx context.Context, final uint64, again ...uint64) (*Census, error) {
-	return t.take(ctx, scope{final: final, forLosses: true}, again, func(context.Context, []member, []transport.Contact) bool { return false })
+	return t.take(ctx, scope{final: final, forLosses: true}, again)
 }
 
-func (t *Taker) take(ctx context.Context, s scope, again []uint64, confirm func(context.Context, []member, []transport.Contact) bool) (*Census, error) {
+func (t *Taker) take(ctx context.Context, s scope, again []uint64) (*Census, error) {
 	if err := t.orient(ctx); err != nil {
 		return nil, err
 	}
@@ -202,7 +202,7 @@ func (t *Taker) take(ctx context.Context, s scope, again []uint64, confirm func(
 	members := make([]member, len(live))
 	each(len(live), func(i int) { members[i] = q.question(ctx, live[i], size) })
 	overloaded := q.weighShedding(ctx, members, size)
-	besidePeer := confirm(ctx, members, live)
+	besidePeer := !s.forLosses && t.confirmReach(ctx, members, live)
 	c := q.count(ctx, members, size, again)
 	c.overloaded, c.besidePeer = overloaded, besidePeer
 	if s.forOrphans {

@@ -40,7 +40,7 @@ type Limits struct {
 // Check takes a census, and fills in its Problems. If it finds any, it takes
 // another after the grace, and returns that one with those that have lasted.
 func (t *Taker) Check(ctx context.Context, l Limits) (*Census, error) {
-	first, err := t.take(ctx, scope{from: l.From}, nil, t.confirmReach)
+	first, err := t.take(ctx, scope{from: l.From}, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +51,7 @@ func (t *Taker) Check(ctx context.Context, l Limits) (*Census, error) {
 	if err := beat.Sleep(ctx, l.Grace); err != nil {
 		return nil, err
 	}
-	second, err := t.take(ctx, scope{from: l.From}, first.Incomplete, t.confirmReach)
+	second, err := t.take(ctx, scope{from: l.From}, first.Incomplete)
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
-	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 )
@@ -14,7 +13,7 @@ import (
 // Orphans returns the blocks that the network has been given, as a locator proves, and whose bundle no peer has shown.
 // A block that no bridge ever placed is not among them. It gives [ErrUnclear] unless at least so many peers were heard.
 func (t *Taker) Orphans(ctx context.Context, peers int) (blockset.Set, error) {
-	c, err := t.take(ctx, scope{forLosses: true, forOrphans: true}, nil, func(context.Context, []member, []transport.Contact) bool { return false })
+	c, err := t.take(ctx, scope{forLosses: true, forOrphans: true}, nil)
 	if err != nil {
 		return nil, err
 	}

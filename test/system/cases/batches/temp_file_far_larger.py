@@ -1,3 +1,4 @@
+#!/usr/bin/env python3
 """keccak256PreimageTracer and erc7562Tracer write a repeated preimage to their temporary file each time: 136 MB for 2 MB of output.
 
 TMPDIR is a tmpfs of 64 MB. CONTROL=1 hashes the same megabyte twice, not 130 times; the preimage tracer's output is the same.

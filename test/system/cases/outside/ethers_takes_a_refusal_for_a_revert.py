@@ -1,3 +1,4 @@
+#!/usr/bin/env python3
 """ethers gives a refused eth_call the code of a revert. Needs CLIENTS. CONTROL=1 asks for a balance in its place."""
 from lib import *
 
