@@ -211,6 +211,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [first-release-at-scale](first-release-at-scale.md) | Its runs on many machines | |
 | [first-release](first-release.md) | The figures of the first release | |
 | [fifth-release](fifth-release.md) | The figures of the fifth | |
+| [operators-kit](operators-kit.md) | An image from a library, and a dashboard whose queries are tested | |
 | [a-shorter-manual](a-shorter-manual.md) | The manual drops the topics that `--help`, the code or the journal has | |
 
 ## Corrections to the fourth release

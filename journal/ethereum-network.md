@@ -84,5 +84,7 @@ Less garbage only reaches the line, and would be a setting for one chain, so it 
 - go-ethereum's cache, above. A switch upstream is the cure.
 - The follower has met only geth, and no large state.
 - A chain that reorganises a signed block needs a new network. With `--depth`, the operator chooses that risk.
-- Attesters read a part of up to 1 GiB. A transaction of over 100 Mgas could make a longer one, on a chain from before Osaka, and its block could not be signed.
-- No systemd unit is packaged for the follower.
+- Attesters read a part of up to 1 GiB. A transaction of over 100 Mgas could make a longer one, on a chain from before Osaka, and its block could not be signed. No small cure is sound:
+  - Attesters could skip a part that is too long. Then a lying follower could call any transaction too large, and have that signed for good.
+  - The limit could rise, or follow the header's gas. It is an attester's only bound on what a follower sends, gas does not bound the code in a genesis file, and both programs hold a part several times over, so the chain would stop on memory instead.
+  - The follower could send only the first reads of such a transaction, enough to pass 14 MiB, and attesters replay until those run out. That proves `too_large` in bounded memory. But it changes the feed and the follower's folder, and attesters would no longer replay all that they sign. It is the design to build, if such a chain appears.

@@ -12,7 +12,8 @@ import (
 
 // openJournal finishes the writes that a crash interrupted. It believes nothing
 // that the last process left to be durable, whatever reads show: that process
-// may have ended before an fsync, or after one that failed.
+// may have ended before an fsync, or after one that failed. Linux gives up on
+// the pages of a failed fsync, and may go on showing them to reads.
 func openJournal(f *folder, m *manifest, found listing) *journal {
 	j := &journal{folder: f, manifest: m, size: found.journalSize, salvaged: found.salvage, unsynced: map[fileID]bool{}, routes: map[fileID]route{}, doubtful: true}
 	if j.length.Store(j.size); j.size > 0 {
