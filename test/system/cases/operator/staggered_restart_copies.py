@@ -5,9 +5,9 @@ def body():
     ps = list(range(11, 33)); node(*network(ps[:5]), blocks=40, interval="3s")
     for i in ps: peer(i, "--no-mirrors")
     time.sleep(10); bridge(); settled(1, 40)
-    time.sleep(25)
     copies = lambda: sum(len(json.loads(run("status", "--root", "root.json", "--block", b, "--json")[1])["holders"]) for b in range(1, 17))
-    before = copies()
+    earlier, before = None, copies()
+    while before != earlier: time.sleep(45); earlier, before = before, copies()  # spare copies come in spare time
     if not CONTROL:
         stop(*names(ps))
         for i in ps: peer(i, "--no-mirrors"); time.sleep(38 / len(ps))

@@ -50,7 +50,7 @@ def body():
     if len(past) != 16 * len(HOSTS):
         return True, "%d peers say that they are past the bound" % len(past)
     kill(*map(name, past))
-    code, report = check()
+    code, report = check("--no-index", "--newest", BLOCKS)  # that release placed no index, and no bridge runs
     say("status:", code, report)
     if n := wrong():
         return True, "%d traces fail without the peers past the bound" % n
