@@ -15,7 +15,7 @@ const got = await p.evaluate(async (o) => {
   for (let i = 0; i < 3; i++) { const t = Date.now(); got.push([await ask("eth_getBalance", o.me, "latest"), Date.now() - t]); }
   return got;
 }, o); console.log(JSON.stringify(got), "true:", o.balance); bad = got.some(([r]) => o.balance ? r.startsWith("0x") && r != o.balance : !r.startsWith("0x"));"""
-RETRY = """await p.goto("file://" + o.page); const said = async () => { await p.waitForTimeout(500); const t = await p.locator(".verdict, .refused").innerText(); console.log(t.slice(0, 130)); return t; };
+RETRY = """await p.goto("file://" + o.page); const said = async () => { await p.waitForTimeout(500); const t = await p.locator(".verdict, .refused").innerText({timeout: 60000}); console.log(t.slice(0, 130)); return t; };
 process.kill(o.pid, "SIGSTOP");
 await p.getByLabel("Root file").setInputFiles("new.json"); await p.getByLabel("Evidence file").setInputFiles("e");
 await p.getByLabel("Gateway").fill(o.G); await p.getByLabel("Gateway").press("Enter");

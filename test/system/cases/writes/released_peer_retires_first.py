@@ -8,7 +8,7 @@ import lib
 
 def body():
     peers, new = range(11, 17), TW
-    node(20, peers, "--block-scale", "0.05", "--state-scale", "0.05", bits=2)
+    node(20, peers, "--block-scale", "0.05", "--state-scale", "0.05", "--anchor-bits", 0, bits=2)
     for i in peers:
         lib.TW = OLD if i == 11 and not CONTROL else new
         peer(i)
