@@ -83,7 +83,7 @@ With only three or ten hosts, a few peers can stay unknown for over two minutes.
 
 **Question.** Does the bound on losses' work prevent the collapse, if it holds on any full core, and not only in a backfill?
 
-**No, but the network then recovers.** [The run](../experiments/scale/results/tenth) was `b0277d93` with one line changed, so that `overrun` does not ask whether the peer is filling. That line was not kept.
+**No, but the network then recovers.** [The run](../experiments/scale/results/tenth-overdraft) was `b0277d93` with one line changed, so that `overrun` does not ask whether the peer is filling. That line was not kept.
 It ran once, on machines that were 28% faster by their signatures, so the gain may be theirs.
 
 | | bounded in a load | bounded on any full core |

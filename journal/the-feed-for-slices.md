@@ -40,10 +40,11 @@ A load ends with its slowest slice, so slices alone only move the tail from part
 | a higher priority for the bridge | tried above: it starves the peers |
 | the script that drives the run starts the slice elsewhere | it needs a person or a channel to each machine, and a look at a thousand lines |
 | many small slices, taken from a queue | a coordinator, and each slice costs a connection to every source |
-| **each slice has four backups on other machines, each for a quarter of the blocks** | chosen |
+| **each slice has four backups on other machines, each for a quarter of the blocks** | built, and later removed |
 
 A machine asks the four that it backs up how far they are, every 10 s. It starts a second bridge for one whose share of bundles is under 0.7 times the square of its own, once its own is a quarter.
 This is the lab in the place of an operator, who would do the same with `--slice`, `--from` and `--to`. The bridges know nothing of it. A slow backup is not backed up in turn.
 
 **They have not been shown to gain.** In their one run on 100 machines they ran for 6 slices, of which 5 lagged for their peers and not for their machine, so a backup only added to those peers' work.
-That load took 560 s, against 511 s without them on other machines, and the lab's process reached 509 MB. They stay for a bridge that is slow or dead, which one test shows. A slice should say what it waits for, and be backed up only if that is not its peers.
+That load took 560 s, against 511 s without them on other machines, and the lab's process reached 509 MB.
+[A later run](the-tenth-measured.md) without them took 499 s, and showed that the last slices wait for slow hosts of peers, which a second bridge cannot help. So they are gone, and kept as [a patch](../experiments/scale/backups.patch).

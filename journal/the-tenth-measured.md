@@ -7,3 +7,51 @@
 3. What does the bridge of a slice that lags wait for?
 
 One machine cannot say. A tenth takes 100 cores and 350 GB of disk, and its tunnels and host take a third of each core.
+
+## Method
+
+[`probe.patch`](../experiments/scale/probe.patch), on `1e9bda49`, has every process write its counters every 10 s: calls and packets by kind, repair's jobs by cause and outcome, and its planner's state.
+Each bridge lists its longest queues every 5 s. Six machines also write profiles every 30 s.
+All runs here had that patch. Its cost was not measured. Processors differ between runs, and by up to a factor of two within one.
+
+## The diagnosis
+
+[One run](../experiments/scale/results/tenth) of `1e9bda49`, with the lab's backups off. It loaded in 499 s, refused 20.6% of requests outside the partition and 81 of 360 final traces, and ended with 3 copies of one block.
+Nothing was wrong or lost, and all 21,320 invalid responses were detected. It took 46 core-hours.
+
+### The load
+
+- **It starts slowly on full cores.** A machine's peers signed for 1.0 MB/s in the first 30 s, 4.5 in the next, and 11 from 100 s on. In the first 30 s they made 190 reads and 200 pings a second.
+- **Sources are not the wait.** Bridges had read nearly everything by 100 s.
+- **A slice with few peers falls behind.** At 150 s the last had 17 to 20 working peers, and the first 27 to 43 (correlation 0.57). A host's window gives each bridge a like share, whatever it has left. That is why the same slices lag in every run.
+- **The end belongs to slow hosts.** Five machines had stored 0.26 to 1.1 GB at 300 s, against a median of 2.0. Their peers headed the last slices' queues, while a fifth of all cores idled.
+  The bridges gave up on them 105 s after the last quorum, and left them with holes. An earlier entry ruled slow machines out, but it looked only at the bridge's own.
+
+### Why there were no mirrors
+
+The cores were 80% full with no client and no fault, so the share for spare-time work stayed at its least. What filled them did not draw on that share:
+
+| a machine, a second | 240 to 120 s before the traffic | calm traffic | 30 to 90 s after the deaths | after the partition | 10 to 100 s after the last request |
+| --- | --- | --- | --- | --- | --- |
+| idle, % | 21 | 15 | 2 | 0 | 0 |
+| polls | 54 | 76 | 72 | 68 | 94 |
+| nudges | 24 | 33 | 64 | 84 | 76 |
+| pings, without repeats | 268 | 131 | 88 | 61 | 77 |
+| clients' reads | 0 | 25 | 89 | 311 | 0 |
+| kB pulled as for a loss | 596 | 1,000 | 1,400 | 560 | 878 |
+| kB pulled in spare time: places; spare copies; mirrors | 98; 6; 0 | 147; 11; 2 | 84; 8; 0 | 5; 1; 0 | 41; 5; 0 |
+| a peer's shards at risk, of 60 to 80 | 1.7 | 5.6 | 24 | 67 | 36 |
+| lateness of answers, ms | 106 | 188 | 580 | 953 | 746 |
+
+**A wrong guess** was that spare copies for the region of 16 took the mirrors' time. They got next to none either: a block ended with 8.4 copies.
+The holes that the load left were filled as if they were losses, which no share bounds. Peers also copied 40 to 60 slices of their tables a second, mostly in a loop that runs while a liar holds one slice up.
+
+### The collapse
+
+**It begins with the deaths,** and the partition only completes it. On four machines, after the partition:
+
+- Two thirds of nudges and half of the polls passed their 10 s unanswered, and were sent again.
+- Nine audits a second timed out and began again, and 0.05 ended well. So no copy came to count, and no shard ceased to be at risk.
+- The kernel dropped no packet, and fewer were sent than before the faults. The queues were inside the peers.
+- A quarter of their goroutines waited for the socket's lock on sending: 66 in each peer. The dumps followed the writing of a profile, which overstates that.
+- No one function stood out. Serving took 22% of the peers' time, the collector 21%, sending 13% and plans 13%.

@@ -107,11 +107,6 @@ func (m Machine) Run(ctx context.Context, log *slog.Logger) (err error) {
 	}
 	defer bridgeFolder.Close()
 	part.Folder = bridgeFolder
-	backups := 0
-	part.NewFolder = func() (*disk.Dir, error) {
-		backups++
-		return disk.Open(fmt.Sprint(bridgeDir, "/backup-", backups))
-	}
 
 	place, err := world.NewReal(realConfig(m.Workload, m.Command, m.Dir, machines))
 	if err != nil {

@@ -45,8 +45,9 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// fourMachines returns a run with no records yet, and what its machines have in common.
-func fourMachines(t *testing.T) (merge.Input, lab.Machine) {
+// runMachines runs four machines. During the traffic the last dies for good,
+// and the one before it crashes and starts again.
+func runMachines(t *testing.T) merge.Input {
 	s := workload.DefaultScenario()
 	s.Seed, s.Blocks, s.BlockScale, s.StateScale, s.Peers, s.Deadline, s.Settle = 1, 40, 0.1, 0.01, 16, 3, 0
 	s.Dishonest = workload.Shares{workload.Junk: 0.125}
@@ -64,13 +65,6 @@ func fourMachines(t *testing.T) (merge.Input, lab.Machine) {
 	for i := range byte(4) { // the process's id keeps two of these tests apart
 		m.Addrs = append(m.Addrs, netip.AddrFrom4([4]byte{127, 250 + i, byte(os.Getpid() >> 8), byte(os.Getpid())}))
 	}
-	return in, m
-}
-
-// runMachines runs four machines. During the traffic the last dies for good,
-// and the one before it crashes and starts again.
-func runMachines(t *testing.T) merge.Input {
-	in, m := fourMachines(t)
 	doomed, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	lives := [][]context.Context{{t.Context()}, {t.Context()}, {doomed, t.Context()}, {doomed}}
@@ -212,39 +206,6 @@ func TestMachines(t *testing.T) {
 	in.Reference.Machines++
 	if _, _, err := lab.Merge(in, t.TempDir()); err == nil {
 		t.Error("the merge took a reference for another number of machines")
-	}
-}
-
-// The last machine's bridge never starts.
-func TestOtherMachinesLoadASliceThatLags(t *testing.T) {
-	in, m := fourMachines(t)
-	dirs := []string{t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()}
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
-	var machines sync.WaitGroup
-	defer machines.Wait()
-	defer cancel()
-	for i, dir := range dirs {
-		m := m
-		m.Self, m.Dir = i, dir
-		machines.Go(func() { _ = m.Run(ctx, quiet) })
-	}
-	for _, step := range []struct {
-		dirs []string
-		do   func(dir string) error
-	}{
-		{dirs, func(dir string) error { return merge.Await(ctx, dir, record.Ready) }},
-		{dirs[:3], func(dir string) error { return merge.SetStart(dir, record.LoadStage, time.Now()) }},
-		{dirs[:3], func(dir string) error { return merge.Await(ctx, dir, record.Published) }},
-		{dirs, func(dir string) error { in.Records = append(in.Records, must(merge.Collect(dir))); return nil }},
-	} {
-		for _, dir := range step.dirs {
-			if err := step.do(dir); err != nil {
-				t.Fatal(err)
-			}
-		}
-	}
-	if r, figures, err := lab.Merge(in, t.TempDir()); err != nil || r.StoredBlocks != 40 || r.StoredUnderFive != 0 || !slices.Equal(figures.BackedUp, []int{3}) {
-		t.Errorf("the merge gave %+v, %+v, %v", r, figures, err)
 	}
 }
 

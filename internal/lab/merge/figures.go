@@ -42,9 +42,7 @@ type Figures struct {
 	// Bundles counts those that five hosts signed for.
 	Unstored int `json:"unstored"`
 	Bundles  int `json:"bundles_stored"`
-	// BackedUp lists the slices that their backups ended first.
-	BackedUp []int `json:"backed_up,omitempty"`
-	Receipts int   `json:"receipts"`
+	Receipts int `json:"receipts"`
 	// RepairS runs from a watched block's fall below its full copies until it
 	// has them again. Unrepaired counts those that were still short at the end.
 	RepairS    Spread `json:"repair_s"`
@@ -71,7 +69,7 @@ func spreadOf(samples []float64) Spread {
 func measure(in Input) *Figures {
 	f := &Figures{Machines: in.Records[0].Machine.Of, Recorded: len(in.Records), Destroyed: in.Destroyed, began: never}
 	var joins, readies, publishes []float64
-	firstBridge, lastStored, stored := never, storedAt(in), map[uint64]bool{}
+	firstBridge, lastStored, stored := never, storedAt(in.Records), map[uint64]bool{}
 	line, swept := timeline{}, map[int]bool{}
 	var ownPeaks, loadPeaks, peerPeaks []float64
 	for _, r := range in.Records {
@@ -111,12 +109,6 @@ func measure(in Input) *Figures {
 			stored[block] = true
 		}
 	}
-	for slice, end := range placings(in) {
-		if len(end.parts) > 1 {
-			f.BackedUp = append(f.BackedUp, slice)
-		}
-	}
-	slices.Sort(f.BackedUp)
 	f.Swept = len(swept)
 	for machine := range f.Machines {
 		if !swept[machine] && !slices.Contains(in.Destroyed, machine) {
@@ -150,9 +142,6 @@ func (f *Figures) Summarize(w io.Writer) {
 	fmt.Fprintf(w, "join       median %.0f s, longest %.0f s; all were ready after %.0f s\n", f.JoinS.Median, f.JoinS.Max, f.ReadyS.Max)
 	if f.BlocksPerS > 0 {
 		fmt.Fprintf(w, "backfill   %.0f s, %.1f blocks a second; %.0f s from the start\n", f.BackfillS, f.BlocksPerS, f.LoadS)
-	}
-	if len(f.BackedUp) > 0 {
-		fmt.Fprintf(w, "backups    ended %d slices that lagged\n", len(f.BackedUp))
 	}
 	if f.Unstored > 0 {
 		fmt.Fprintf(w, "unstored   all %d blocks, since a slice has not ended; %d bundles are stored\n", f.Unstored, f.Bundles)

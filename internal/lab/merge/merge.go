@@ -13,6 +13,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/reference"
 	"github.com/larchain/tracewell/internal/lab/runner"
 	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // Input is what a merge needs.
@@ -34,15 +35,16 @@ type merger struct {
 	out   *record.Writer
 	lines []workload.Request // see [reference.Lines]
 
-	// storedAt is when every block counted as stored.
+	// storedAt is when every block counted as stored. locators counts those of each shard that had five signers by then.
 	storedAt record.MS
+	locators map[item.Shard]int
 	copies   *copies
 }
 
 func newMerger(in Input, lines []workload.Request, out io.Writer) *merger {
 	return &merger{
 		Input: in, lines: lines, out: record.NewWriter(out, record.Run{Scenario: in.Workload.Scenario}),
-		storedAt: storedAt(in), copies: newCopies(in.Workload),
+		storedAt: storedAt(in.Records), locators: map[item.Shard]int{}, copies: newCopies(in.Workload),
 	}
 }
 
@@ -66,7 +68,7 @@ func Write(in Input, out io.Writer) (*Figures, error) {
 	m, figures := newMerger(in, lines, out), measure(in)
 	m.writePhases(figures)
 	m.writeFaults()
-	for _, take := range []func(*Record) error{m.takeBundles, m.take} {
+	for _, take := range []func(*Record) error{m.takeSlice, m.take} {
 		for _, r := range m.Records {
 			if err := take(r); err != nil {
 				return nil, fmt.Errorf("machine %d's record is not of this workload: %w", r.Machine.Index, err)

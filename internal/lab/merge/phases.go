@@ -95,7 +95,6 @@ func phases(in Input, lastCopies map[int]record.MS) (all []Phase) {
 		}
 	}
 	var names []string
-	ended := placings(in)
 	stints := map[string][]stint{}
 	for _, r := range in.Records {
 		add := func(name string, from, to record.MS) {
@@ -108,7 +107,7 @@ func phases(in Input, lastCopies map[int]record.MS) (all []Phase) {
 		}
 		add("join", r.reached(record.Joining), r.reached(record.Joined))
 		add("join and build", r.reached(record.Joining), r.reached(record.Ready))
-		add("load, until stored", r.reached(record.Publishing), cmp.Or(ended[r.Machine.Index].at, never))
+		add("load, until stored", r.reached(record.Publishing), r.placed())
 		add("load, until the bridge ends", r.reached(record.Publishing), r.reached(record.Published))
 		add("mirrors", r.reached(record.Mirroring), r.reached(record.Mirrored))
 		add("traffic", r.reached(record.Running), r.reached(record.Settling))

@@ -6,7 +6,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/lab/record"
 	"github.com/larchain/tracewell/internal/lab/report"
-	"github.com/larchain/tracewell/internal/lab/workload"
 )
 
 // loader is a machine whose bridge runs from zero for some seconds, as the gauge says, and which is then idle until 200 s.
@@ -29,7 +28,7 @@ func loader(index, seconds int, each record.Gauge) *Record {
 
 func bridgesPhase(t *testing.T, records []*Record) Phase {
 	t.Helper()
-	for _, p := range phases(Input{Workload: &workload.Workload{}, Records: records}, nil) {
+	for _, p := range phases(Input{Records: records}, nil) {
 		if p.Name == "load, until the bridge ends" {
 			return p
 		}

@@ -134,7 +134,7 @@ func FuzzDecode(f *testing.F) {
 		}
 		m := newMerger(in, in.Workload.Requests, &file)
 		repairs(in, measure(in))
-		_ = errors.Join(m.takeBundles(r), m.take(r)) // they may refuse, and must not panic
+		_ = errors.Join(m.takeSlice(r), m.take(r)) // they may refuse, and must not panic
 	})
 }
 

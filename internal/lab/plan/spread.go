@@ -8,12 +8,11 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/lab/workload"
 )
 
 // A Spread deals a plan's hosts, clients and blocks out to machines. Each
-// machine has a bridge, a backup and a probe too. Its sockets are numbered: two for each of its bridges,
+// machine has a bridge and a probe too. Its sockets are numbered: the bridge's two,
 // the probe, its clients, and then the peers of each of its hosts in turn.
 type Spread struct {
 	// Hosts lists each machine's hosts, and Homes each host's machine.
@@ -29,9 +28,7 @@ type Spread struct {
 
 const (
 	bridgeSocket = iota
-	backupSocket
 	checkerSocket
-	backupCheckerSocket
 	probeSocket
 	firstClientSocket
 )
@@ -103,23 +100,7 @@ func (p *Plan) divisible(machines int) error {
 	return nil
 }
 
-// A Backup is one part of a slice's blocks, which another machine loads too if the slice's own lags.
-type Backup struct {
-	Slice, Machine int
-	Blocks         blockset.Range
-}
-
-// Backups returns those of a machine's slice. Together they have all blocks, and no machine has more of them than one slice does.
-func (s *Spread) Backups(slice int) (all []Backup) {
-	machines := len(s.Hosts)
-	n := uint64(min(4, machines-1))
-	for i := range n {
-		all = append(all, Backup{slice, (slice + 1 + int(i)) % machines, blockset.Through(s.Blocks*i/n+1, s.Blocks*(i+1)/n)})
-	}
-	return all
-}
-
-// Range returns the first and last block that a machine builds and serves.
+// Range returns the first and last block that a machine's bridge publishes.
 func (s *Spread) Range(machine int) (from, to uint64) {
 	n := uint64(len(s.Hosts))
 	return s.Blocks*uint64(machine)/n + 1, s.Blocks * uint64(machine+1) / n
@@ -142,9 +123,9 @@ func (s *Spread) Locate(addr netip.AddrPort) (machine, socket int, ok bool) {
 	n, machines := int(binary.BigEndian.Uint32(ip[12:])), len(s.Hosts)
 	switch {
 	case n >= checkerBase:
-		machine, socket = n-checkerBase, checkerSocket+int(addr.Port())-1
+		machine, socket = n-checkerBase, checkerSocket
 	case n >= bridgeBase:
-		machine, socket = n-bridgeBase, bridgeSocket+int(addr.Port())-1
+		machine, socket = n-bridgeBase, bridgeSocket
 	case n >= probeBase:
 		machine, socket = n-probeBase, probeSocket
 	case n >= clientBase:
@@ -169,10 +150,6 @@ func (s *Spread) Address(machine, socket int) (netip.AddrPort, bool) {
 		return RangeBridgeAddr(machine), true
 	case socket == checkerSocket:
 		return CheckerAddr(machine), true
-	case socket == backupSocket:
-		return BackupAddr(RangeBridgeAddr(machine)), true
-	case socket == backupCheckerSocket:
-		return BackupAddr(CheckerAddr(machine)), true
 	case socket == probeSocket:
 		return ProbeAddr(machine), true
 	case peer < 0:

@@ -1,7 +1,6 @@
 package record
 
 import (
-	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/lab/catalog"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -37,7 +36,7 @@ const (
 	Joined     Milestone = "joined"     // they know nearly all the others
 	Ready      Milestone = "ready"      // it has built its range of blocks too, and serves them
 	Publishing Milestone = "publishing" // its bridge has started
-	Published  Milestone = "published"  // its bridges have ended
+	Published  Milestone = "published"  // its bridge has ended
 	Mirroring  Milestone = "mirroring"  // the scenario's delays apply, so its peers can measure their places
 	Mirrored   Milestone = "mirrored"   // they have filled nearly all of their mirrors
 	Running    Milestone = "running"    // its traffic has begun
@@ -50,10 +49,8 @@ func Milestones() []Milestone {
 	return []Milestone{Joining, Joined, Ready, Publishing, Published, Mirroring, Mirrored, Running, Settling, Swept}
 }
 
-// Placed says that a machine's bridge has counted all of a slice's items in some blocks as stored. Unless it is a backup, those are all blocks.
+// Placed says that a machine's bridge has counted all of its slice as stored.
 type Placed struct {
-	Slice  int            `json:"slice"`
-	Blocks blockset.Range `json:"blocks"`
 	// Locators counts, by shard, those that five hosts had signed for by then.
 	Locators map[item.Shard]int `json:"locators"`
 }

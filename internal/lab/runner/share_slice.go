@@ -35,9 +35,9 @@ func (s *share) serve(ctx context.Context, model *ledger.Ledger) error {
 	}
 	serving, stop := context.WithCancel(context.Background())
 	ended := make(chan error, 1)
-	handler := feed.NewServer(feed.Config{Node: extract}).Handler()
-	handler.HandleFunc("GET "+standingPath, s.serveStanding)
-	go func() { ended <- gateway.Serve(serving, listener, handler) }()
+	go func() {
+		ended <- gateway.Serve(serving, listener, feed.NewServer(feed.Config{Node: extract}).Handler())
+	}()
 	s.stopServing = sync.OnceValue(func() error {
 		stop()
 		return errors.Join(<-ended, extract.Close())
@@ -45,15 +45,13 @@ func (s *share) serve(ctx context.Context, model *ledger.Ledger) error {
 	return nil
 }
 
-// A slice is a machine's part of the load, or a backup of another's. It counts its bridge's receipts again for itself.
+// A slice is a machine's part of the load. It counts its bridge's receipts again for itself.
 type slice struct {
 	*share
 	bridge.Slice
-	blocks    blockset.Range
-	publisher *publisher
-	sharding  item.Sharding
-	bundles   int // in the slice
-	remotes   []*feed.Remote
+	sharding item.Sharding
+	bundles  int // in the slice
+	remotes  []*feed.Remote
 
 	mu       sync.Mutex
 	prints   map[uint64]catalog.Print
@@ -63,23 +61,23 @@ type slice struct {
 	placed   blockset.Set
 }
 
-// newSlice has a publisher place a slice's items in some blocks.
-func newSlice(s *share, f *publisher, index int, blocks blockset.Range) *slice {
+func newSlice(s *share) *slice {
 	l := &slice{
-		share: s, publisher: f, blocks: blocks, Slice: bridge.Slice{Index: index, Count: len(s.Feeds)}, sharding: item.Sharding(s.plan.Sharding()),
+		share: s, Slice: bridge.Slice{Index: s.Machine, Count: len(s.Feeds)}, sharding: item.Sharding(s.plan.Sharding()),
 		prints: map[uint64]catalog.Print{}, signers: map[item.Key][item.Quorum]uint32{}, locators: map[item.Shard]int{},
 	}
-	for block := blocks.From; block < blocks.To; block++ {
-		if l.Has(l.sharding, item.BundleKey(block)) {
+	for block := range s.plan.Blocks {
+		if l.Has(l.sharding, item.BundleKey(block+1)) {
 			l.bundles++
 		}
 	}
-	f.addr, f.checker, f.to, f.configure = plan.RangeBridgeAddr(s.Machine), plan.CheckerAddr(s.Machine), blocks.To-1, l.configure
+	f := s.publisher
+	f.addr, f.self, f.to, f.configure = plan.RangeBridgeAddr(s.Machine), s.Machine, s.plan.Blocks, l.configure
 	return l
 }
 
 func (l *slice) configure(c *bridge.Config) {
-	c.Slice, c.From, c.OnReceipt, c.OnPlaced = l.Slice, l.blocks.From, l.onReceipt, l.onPlaced
+	c.Slice, c.OnReceipt, c.OnPlaced = l.Slice, l.onReceipt, l.onPlaced
 	code := feed.NewCode()
 	for machine, addr := range l.Feeds {
 		remote := feed.NewRemote(addr.String())
@@ -89,10 +87,8 @@ func (l *slice) configure(c *bridge.Config) {
 	}
 }
 
-// close stops the bridge, and lets go of what only it needs.
+// close lets go of what only a running bridge needs.
 func (l *slice) close() {
-	l.publisher.stop()
-	l.publisher.bridge, l.publisher.disk = nil, nil
 	for _, remote := range l.remotes {
 		remote.Close()
 	}
@@ -162,13 +158,13 @@ func (l *slice) onPlaced(run bridge.Run) {
 	defer l.mu.Unlock()
 	before := l.isPlaced()
 	if l.placed.Add(run.Blocks); !before && l.isPlaced() {
-		l.history.Add(record.Entry{Placed: &record.Placed{Slice: l.Index, Blocks: l.blocks, Locators: l.locators}})
+		l.history.Add(record.Entry{Placed: &record.Placed{Locators: l.locators}})
 	}
 }
 
 // isPlaced reports whether the bridge has counted all as stored. A later receipt comes too late to count.
 func (l *slice) isPlaced() bool {
-	return l.placed.Covers(blockset.Set{l.blocks})
+	return l.placed.Covers(blockset.Set{blockset.Through(1, l.plan.Blocks)})
 }
 
 // progress returns the thousandths of the slice's bundles that five hosts have signed for.
