@@ -203,7 +203,7 @@ func (b *Bridge) owns(key item.Key) bool { return b.cfg.Slice.Has(b.sharding, ke
 // Progress returns what the bridge has durably achieved. It is safe at any time.
 func (b *Bridge) Progress() Progress { return b.journal.durable.Load().clone() }
 
-// Run publishes until the range is settled or has been stored for a [settleTime], and the peers show that they hold it, and returns
+// Run publishes until the range is settled or lacks only slow peers' copies, and the peers show that they hold it, and returns
 // nil; or until ctx ends, and returns its error. It fails if no source is of the root file's
 // chain or gives up the index of the range, or the folder cannot be written. Anything else it waits out.
 func (b *Bridge) Run(ctx context.Context) error {

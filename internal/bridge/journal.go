@@ -123,20 +123,6 @@ func (j *journal) run(ctx context.Context) error {
 	return nil
 }
 
-// awaitEnd returns once the range is settled, or has been stored for a [settleTime].
-func (j *journal) awaitEnd(ctx context.Context) error {
-	select {
-	case <-j.stored:
-	case <-ctx.Done():
-	}
-	select {
-	case <-j.settled:
-	case <-time.After(settleTime):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
-}
-
 // flush is for run, or for its caller once that has returned.
 func (j *journal) flush(entries ...entry) error {
 	if err := j.write(entries); err != nil {

@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -49,6 +50,10 @@ func (l *lot) notePromises() {
 		}
 	}
 	l.promised = len(set) >= item.Quorum
+}
+
+func (p *peer) neededForQuorum() bool {
+	return slices.ContainsFunc(p.queues[backfill], func(l *lot) bool { return !l.promised })
 }
 
 // queued yields a queue's lots, the neediest first.

@@ -48,3 +48,22 @@ func TestEveryQuorumIsMadeBeforeTheLastCopies(t *testing.T) {
 		t.Errorf("it had made %.2f copies of each lot when the last was stored", each)
 	}
 }
+
+// Other bridges fill the hosts, so that every offer is slow.
+func TestOnFullHostsOnlyLastCopiesPause(t *testing.T) {
+	pl, _ := oneShard(100)
+	round := func() int {
+		for _, h := range pl.hosts {
+			h.window = window{size: minWindow, next: pl.now.Add(longestPause)}
+		}
+		return pl.round(func(*offer) verdict { return unchecked })
+	}
+	for pl.unstored[backfill] > 0 {
+		if round() == 0 {
+			t.Fatalf("%d lots wait for a quorum, and none is offered", pl.unstored[backfill])
+		}
+	}
+	if copies := round(); copies > 0 {
+		t.Errorf("%d last copies were offered in a pause", copies)
+	}
+}

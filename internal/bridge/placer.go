@@ -23,6 +23,8 @@ type placer struct {
 	arrivals  chan []*lot
 	events    chan event
 	ended     chan struct{} // is closed once no more events are taken
+	// signedBytes counts those of the backfill's offers that peers have taken whole, and not failed a check of.
+	signedBytes atomic.Int64
 }
 
 // An event is something that the planner is told or asked.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
@@ -19,7 +20,7 @@ const nearAsked = 2 * item.Copies
 // Fresh receipts outweigh a count. So after the first time, a shard is offered again only if another of its peers has gone missing.
 // False counts then cost one round, and each liar that falls silent one more.
 func (b *Bridge) takeStock(ctx context.Context) error {
-	if err := b.journal.awaitEnd(ctx); err != nil {
+	if err := b.awaitEnd(ctx); err != nil {
 		return err
 	}
 	fetcher := fetch.New(fetch.Config{Root: b.cfg.Root, Endpoint: b.stranger, Verifier: b.cfg.Verifier, Table: b.table, Log: b.log})
@@ -57,6 +58,29 @@ func (b *Bridge) takeStock(ctx context.Context) error {
 		}
 		if err := b.offerAgain(ctx, short); err != nil {
 			return err
+		}
+	}
+}
+
+// awaitEnd returns once the range is settled, or has been stored for a [settleTime] and its last copies come at under a [thinLine]'s pace.
+// Faster than that they are the network's work and not a slow peer's, and would cost repair far more.
+func (b *Bridge) awaitEnd(ctx context.Context) error {
+	const spell = settleTime / 5
+	select {
+	case <-b.journal.stored:
+	case <-ctx.Done():
+	}
+	for storedAt := time.Now(); ; {
+		before := b.placer.signedBytes.Load()
+		select {
+		case <-b.journal.settled:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(spell):
+		}
+		if time.Since(storedAt) >= settleTime && b.placer.signedBytes.Load()-before < thinLine*int64(spell/time.Second) {
+			return nil
 		}
 	}
 }
