@@ -23,6 +23,8 @@ type window struct {
 	size float64
 	open int
 	next time.Time // for an offer, while it is under one
+	// swamped says that the last offer failed, or took so long that a pause adds little. More would only fail too.
+	swamped bool
 }
 
 func (w *window) paused() bool { return w.size < 1 }
@@ -35,9 +37,9 @@ func (w *window) hasRoom(now time.Time) bool {
 }
 
 // observe takes the end of an offer: a timely receipt, or else a slow one, "busy" or
-// silence. A window under one then leaves the host idle for the rest of its share of the time.
+// silence, which take no time. A window under one then leaves the host idle for the rest of its share of the time.
 func (w *window) observe(timely bool, took time.Duration, now time.Time) {
-	if timely {
+	if w.swamped = !timely && (took == 0 || took > 2*longestPause); timely {
 		w.size = min(4*w.size, w.size+1, maxWindow)
 	} else {
 		w.size = max(min(w.size, float64(w.open+1))/2, minWindow) // of what was in use, as in RFC 5681
