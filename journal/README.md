@@ -82,6 +82,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [referees](referees.md) | A third bridge tries each peer that an owner and its deputy leave out | all, by [slices](slices.md) |
 | [slices](slices.md) | A bridge places a slice of the key space from any sources, and hears from no other. Sums show a missing locator | |
 | [the-feed-for-slices](the-feed-for-slices.md) | A source gives the locators with some names, an epoch at a time. The lab counts their signers itself | |
+| [first-copies-first](first-copies-first.md) | Why the same slices lag. First copies pass a full host's pauses, and last copies go on while they come quickly | |
 | [quorums-first](quorums-first.md) | A backfill makes five copies of everything before the rest, on whichever hosts are free. A tenth loads in 372 s | |
 | [receipts](receipts.md) | A crowd counts only once all of it has the item, and a partner is checked by whole quorums | |
 | [newcomers](newcomers.md) | A shard is copied to every nearer newcomer | |

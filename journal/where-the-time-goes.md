@@ -47,4 +47,4 @@ So the typical slice took 1.9 times the limit, and the last 2.6 times.
 1. **Overload feeds itself.** After the partition the cores never came free, [even without clients](tenths-of-today.md#the-collapse-after-the-faults). Until that is mended, nothing larger is worth running.
 2. **Upkeep in a load.** The same 20 peers took 227 s of processor time until the bridges had ended. In the control they took 137 s for 99.5% of the bundles. The median slice ended 63 s later, on other machines.
 3. **Packets.** Tunnels and the host take 47% of the load, at 7,200 packets a second. They take 29% at rest too, for 2,100.
-4. **The tail** is 65 s, and belongs to certain slices, not to slow machines. Its cause is not known.
+4. **The tail** is 65 s, and belongs to certain slices, not to slow machines. [first-copies-first](first-copies-first.md) has its cause.

@@ -1,0 +1,50 @@
+# On a full host, every slice's first copies go first
+
+**Decision.** Lots that lack a quorum may have two offers open at a host, whatever its window. A bridge goes on with its last copies for as long as they come at 0.5 MB/s.
+A peer does not search for an epoch of which it holds nothing. [writing.md](../docs/protocol/writing.md#slow-peers) has the rules.
+
+## The problem
+
+A tenth stored its last block after 511, 560 and about 475 s, against a limit of 450, and [the same slices lagged each time](tenths-of-today.md#with-slices).
+
+**The key space.** The run's peers follow from its seed, so their shares were worked out offline. A peer has 44 shards on average. In 12 of the 15 slices that were named as late in some run, the fifth-lightest holder of some shard has 60 or more.
+That is so in about a third of all slices. Liars' places showed nothing, and only the peers of three or four slices can fill their disks.
+
+**The queues.** The third run saved each bridge's queues every 5 s. Every source had been read by 100 s, and no bridge lacked memory. An offer of 2 MB took 5 s on average, and one that takes over 6 to 8 s halves its host's window.
+So windows fell to either end. One peer that was owed 240 MB had taken 17 MB after 130 s, with a pause of 10 s after each offer, while other bridges had windows of 8. The window knows nothing of what waits.
+When 90% of the bundles were stored, peers had made 7.4 copies of each item. Five hosts were also 2 to 8 times slower than the rest, and a fifth of all cores idled in the last 80 s.
+
+## Options
+
+`experiments/load/order.py` is a rough model with no failures and no slow start. Seeds 1 to 3:
+
+| policy | half stored, s | all stored, s | copies left 110 s later, % |
+| --- | --- | --- | --- |
+| every offer waits for the window | 248, 257, 258 | 338, 346, 343 | 1.9, 2.4, 2.7 |
+| no pauses at all | 249, 254, 250 | 340, 327, 347 | 1.6, 2.3, 2.4 |
+| one offer open for lots that lack a quorum | 244, 248, 247 | 339, 327, 318 | 2.1, 2.7, 2.8 |
+| **two** | 222, 222, 223 | **367**, 308, 304 | 4.2, 5.7, 5.4 |
+| two, and last copies count as slow from 4 s | 213, 218, 219 | 309, 299, 306 | 6.8, 8.6, 8.2 |
+
+With the tenth's own key space, the first and the chosen policy stored all at 351, 342 and 345 s, and at 291, 303 and 334.
+Fairness alone gains little. The gain is that first copies fill the host, so other bridges' last copies are slow, and pause. The last row would also pause those of any peer under 1 MB/s on an idle network.
+
+A host whose last offer failed, or took over 20 s, keeps its pauses. The slowest machine of the run took in 0.9 MB/s, and two offers from each of its 26 bridges would have been two minutes' work.
+
+**The end.** Storing sooner leaves twice as many copies to repair, which makes them slowly and at a higher price. So the 110 s now end a bridge only once receipts come slowly. The model then leaves 0.9%, and the last bridge ends 130 to 290 s after all is stored.
+Waiting while over a third of a slice's peers are at work left 6%, since the heavy peers are fewer than that.
+
+On one machine, with 12 hosts on four cores, loads took 130 and 117 s before, and 84 and 112 after. Other work shared the processor, and with so few hosts the windows stay wide, so that shows only that nothing broke.
+
+## The first 15 seconds
+
+Peers made 456 reads a second on each machine, before any had an item. The root file pins epoch 0 while it is open, and the first checkpoint closes it. So all 2,000 peers searched for its item, which no bridge had yet placed, and each asked about 400 others.
+That the reads were those searches was found by reading the code. The gain by itself was not timed.
+
+## Weighed, and left
+
+| | why |
+| --- | --- |
+| no replay by the bridge | It took 3.5 s of a machine's 475. A wrong bundle would then reach the peers, who shun the bridge |
+| fewer stand-ins | I blamed them for a tenth of all copies. The bridges spent almost nothing on them |
+| a faster peer | In the middle of the load, replays were 11% of a core and the store 7%. The tunnels and the host took 44%, which follows the bytes |
