@@ -8,7 +8,7 @@ A peer does not search for an epoch of which it holds nothing. [writing.md](../d
 A tenth stored its last block after 511, 560 and about 475 s, against a limit of 450, and [the same slices lagged each time](tenths-of-today.md#with-slices).
 
 **The key space.** The run's peers follow from its seed, so their shares were worked out offline. A peer has 44 shards on average. In 12 of the 15 slices that were named as late in some run, the fifth-lightest holder of some shard has 60 or more.
-That is so in about a third of all slices. Liars' places showed nothing, and only the peers of three or four slices can fill their disks.
+That is so in 26 of all 100. Liars' places showed nothing, and only the peers of five slices can fill their disks.
 
 **The queues.** The third run saved each bridge's queues every 5 s. Every source had been read by 100 s, and no bridge lacked memory. An offer of 2 MB took 5 s on average, and one that takes over 6 to 8 s halves its host's window.
 So windows fell to either end. One peer that was owed 240 MB had taken 17 MB after 130 s, with a pause of 10 s after each offer, while other bridges had windows of 8. The window knows nothing of what waits.
