@@ -22,14 +22,21 @@ type brake struct {
 	emptiedAt time.Time
 }
 
+// rests reports whether no refusal is held now.
+func (b *brake) rests() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return time.Since(b.emptiedAt) < respite
+}
+
 // hold delays the refusal of a request, unless that has had to wait for long already.
 func (b *brake) hold(arrival time.Time, stop <-chan struct{}) {
-	b.mu.Lock()
-	released, emptiedAt := b.released, b.emptiedAt
-	b.mu.Unlock()
-	if time.Since(emptiedAt) < respite {
+	if b.rests() {
 		return
 	}
+	b.mu.Lock()
+	released := b.released
+	b.mu.Unlock()
 	select {
 	case <-released:
 	case <-stop:

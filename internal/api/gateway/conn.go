@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"net"
+	"net/http"
+	"sync"
 	"sync/atomic"
 )
 
@@ -11,9 +13,39 @@ type conn struct {
 	reads, writes atomic.Int32 // in progress
 	// heard says that a whole request is in hand. Until the next is due, net/http reads only to notice a hang-up.
 	heard atomic.Bool
+	// sendRefusal sends the repeater's.
+	sendRefusal func(reply []byte) error
+
+	mu       sync.Mutex
+	repeater repeater
 }
 
+// Read passes over the requests that the repeater refuses.
 func (c *conn) Read(p []byte) (int, error) {
+	for {
+		n, err := c.read(p)
+		c.mu.Lock()
+		reply := c.repeater.refuse(p[:n:len(p)])
+		if reply == nil {
+			c.repeater.passed(p[:n])
+		}
+		c.mu.Unlock()
+		if reply == nil {
+			return n, err
+		} else if err := c.sendRefusal(reply); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// answered is [repeater.answered].
+func (c *conn) answered(request *http.Request, reply http.Header, again func([]byte) []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.repeater.answered(request, reply, again)
+}
+
+func (c *conn) read(p []byte) (int, error) {
 	c.reads.Add(1)
 	defer c.reads.Add(-1)
 	return c.Conn.Read(p)

@@ -81,6 +81,7 @@ func (l *lobby) admit(ctx context.Context, c net.Conn) context.Context {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	g := &guest{conn: c.(*conn), cancel: cancel, owing: time.Now()}
+	g.conn.sendRefusal = func(reply []byte) error { return l.sendRefusal(g, reply) }
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.guests[c] = g
@@ -147,16 +148,48 @@ func (l *lobby) dismissSockets(match func(*guest) bool) {
 	}
 }
 
+func (l *lobby) owes(g *guest, since time.Time) (before time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	before, g.owing = g.owing, since
+	return before
+}
+
+// arrival returns when the request that has just been read reached the machine.
+func (g *guest) arrival() time.Time {
+	return time.Now().Add(-min(unreadFor(g.conn.Conn), time.Since(g.answered)))
+}
+
+// unlessCrowded leaves refusals to net/http while connections must end.
+func (l *lobby) unlessCrowded(again func([]byte) []byte) func([]byte) []byte {
+	if again == nil {
+		return nil
+	}
+	return func(body []byte) []byte {
+		if l.crowded.Load() {
+			return nil
+		}
+		return again(body)
+	}
+}
+
+// sendRefusal does for a [repeater]'s reply what net/http and watch do for any other.
+func (l *lobby) sendRefusal(g *guest, reply []byte) error {
+	if !l.refusals.rests() {
+		l.owes(g, time.Time{})
+		l.refusals.hold(g.arrival(), l.stop)
+	}
+	g.answered = time.Now()
+	l.owes(g, g.answered)
+	_, err := g.conn.Write(reply)
+	return errors.Join(err, g.conn.SetReadDeadline(g.answered.Add(idleTimeout)))
+}
+
 // watch notes when each request to h has arrived whole, and when its answer is waiting to be read.
 func (l *lobby) watch(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		g := r.Context().Value(guestKey{}).(*guest)
-		owes := func(since time.Time) (before time.Time) {
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			before, g.owing = g.owing, since
-			return before
-		}
+		owes := func(since time.Time) time.Time { return l.owes(g, since) }
 		arrived := func() {
 			g.conn.heard.Store(true) // first, since a starved processor can keep this goroutine from the lock for seconds
 			owes(time.Time{})
@@ -167,14 +200,14 @@ func (l *lobby) watch(h http.Handler) http.Handler {
 		if l.crowded.Load() && l.served.Add(1)%2 == 1 {
 			w.Header().Set("Connection", "close")
 		}
-		unseen := min(unreadFor(g.conn.Conn), time.Since(g.answered))
-		visit := &jsonrpc.Visit{Arrival: time.Now().Add(-unseen)}
+		visit := &jsonrpc.Visit{Arrival: g.arrival()}
 		watched := r.WithContext(jsonrpc.WithVisit(r.Context(), visit))
 		watched.Body = watchedBody{r.Body, arrived}
 		if asksForSocket(r) {
 			defer l.dismissSockets(func(other *guest) bool { return other == g })
 		}
 		h.ServeHTTP(watchedWriter{w, owes}, watched)
+		g.conn.answered(r, w.Header(), l.unlessCrowded(visit.Again))
 		if visit.TurnedAway {
 			l.refusals.hold(visit.Arrival, l.stop) // a short answer stays in the server's buffer until this handler returns
 		}

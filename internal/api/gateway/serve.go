@@ -8,7 +8,10 @@ import (
 	"time"
 )
 
-const maxHeaderSize = 16 << 10
+const (
+	maxHeaderSize = 16 << 10
+	idleTimeout   = 2 * time.Minute
+)
 
 // Serve answers HTTP on a listener until ctx ends, then lets the requests in
 // progress finish for a moment.
@@ -20,7 +23,7 @@ func serve(ctx context.Context, l net.Listener, h http.Handler, backlog func() (
 	callers := newLobby(ctx.Done(), backlog)
 	server := &http.Server{
 		Handler: callers.watch(h), ConnContext: callers.admit, ConnState: callers.note, MaxHeaderBytes: maxHeaderSize,
-		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute,
+		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 30 * time.Second, IdleTimeout: idleTimeout,
 	}
 	defer callers.dismissSockets(func(*guest) bool { return true })
 	ended := make(chan error, 1)

@@ -121,6 +121,13 @@ func (m *monitor) Called(method string, took time.Duration, answered bool) {
 	m.methods[method] = u
 }
 
+// TurnedAway implements [jsonrpc.Meter].
+func (m *monitor) TurnedAway() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.refusals[overloaded]++
+}
+
 // Sent implements [jsonrpc.Meter].
 func (m *monitor) Sent(bytes int) { m.sent.Add(uint64(bytes)) }
 

@@ -109,13 +109,39 @@ func (s *Server) turnAway(w http.ResponseWriter, r *http.Request) bool {
 	}
 	body := make([]byte, r.ContentLength)
 	n, err := io.ReadFull(r.Body, body)
-	var c struct{ ID json.RawMessage }
-	if err != nil || json.Unmarshal(body, &c) != nil || c.ID == nil {
+	id := idOf(body)
+	if err != nil || id == nil {
 		r.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body[:n]), r.Body))
 		return false
 	}
-	refusal, _ := json.Marshal(s.describe(budget.ErrBusy)) // it has only strings and a number
+	busy, _ := json.Marshal(s.describe(budget.ErrBusy)) // it has only strings and a number
 	w.Header().Set("Content-Type", "application/json")
-	_, _ = w.Write(slices.Concat([]byte(`{"jsonrpc":"2.0","id":`), c.ID, []byte(`,"error":`), refusal, []byte("}\n")))
+	_, _ = w.Write(refusal(id, busy))
+	visit, host := visitOf(r), HostOf(r)
+	visit.Again = func(body []byte) []byte {
+		if !s.Budget.Overloaded(host) {
+			return nil
+		}
+		id := idOf(body)
+		if id == nil {
+			return nil
+		} else if s.Meter != nil {
+			s.Meter.TurnedAway()
+		}
+		return refusal(id, busy)
+	}
 	return true
+}
+
+// idOf returns the ID of a body that is one call, or nil.
+func idOf(body []byte) json.RawMessage {
+	var c struct{ ID json.RawMessage }
+	if json.Unmarshal(body, &c) != nil {
+		return nil
+	}
+	return c.ID
+}
+
+func refusal(id, why json.RawMessage) []byte {
+	return slices.Concat([]byte(`{"jsonrpc":"2.0","id":`), id, []byte(`,"error":`), why, []byte("}\n"))
 }

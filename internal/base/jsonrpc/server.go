@@ -51,6 +51,8 @@ type Server struct {
 type Meter interface {
 	// Called is told of each call when its response has ended. The method is empty unless the server has it.
 	Called(method string, sinceArrival time.Duration, answered bool)
+	// TurnedAway is told of each refusal by [Visit.Again], for which nothing is described.
+	TurnedAway()
 	// Sent is told of the responses' bytes, as compressed.
 	Sent(bytes int)
 }
@@ -152,6 +154,8 @@ type Visit struct {
 	Arrival time.Time
 	// TurnedAway is set by the server, if it has refused the request because too many wait.
 	TurnedAway bool
+	// Again, if the server sets it, refuses another short body from the same sender while that lasts. It returns the response's body, or nil.
+	Again func(body []byte) (refusal []byte)
 }
 
 type visitKey struct{}
