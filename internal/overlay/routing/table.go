@@ -129,10 +129,13 @@ func Entries(contacts []transport.Contact) []hint.Entry {
 }
 
 // Walk returns the n entries nearest to point that count, nearest first.
-func (t *Table) Walk(point uint64, n int) []hint.Entry {
+func (t *Table) Walk(point uint64, n int) []hint.Entry { return t.WalkInto(nil, point, n) }
+
+// WalkInto is [Table.Walk] in the memory of room, if that is enough.
+func (t *Table) WalkInto(room []hint.Entry, point uint64, n int) []hint.Entry {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return t.walk(point, n, t.tally())
+	return t.walk(room, point, n, t.tally())
 }
 
 // Nearest returns the n contacts nearest to point, nearest first, whether or not they count.
@@ -143,18 +146,18 @@ func (t *Table) Nearest(point uint64, n int) []transport.Contact {
 func (t *Table) nearest(point uint64, n int) []hint.Entry {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return t.walk(point, n, nil)
+	return t.walk(nil, point, n, nil)
 }
 
 // walk runs with t.mu held.
-func (t *Table) walk(point uint64, n int, in *tally) []hint.Entry {
+func (t *Table) walk(found []hint.Entry, point uint64, n int, in *tally) []hint.Entry {
 	type ranked struct {
 		distance uint64
 		record
 	}
 	var room [128]ranked
 	n = min(n, t.count)
-	found := make([]hint.Entry, 0, n)
+	found = slices.Grow(found[:0], n)
 	for i := 0; len(found) < n && i < len(t.buckets); i++ {
 		b, order := bucketOf(point)^i, room[:0]
 		for r := range t.buckets[b].records() {

@@ -9,6 +9,7 @@ import (
 	"math"
 	"net/netip"
 	"slices"
+	"sync"
 
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/routing"
@@ -29,16 +30,25 @@ const (
 // LongestShortlist bounds what [Shortlist] returns. It has room for the mirrors of a dozen sites.
 const LongestShortlist = 48
 
+// A walkRoom has 12 KB, and a trace needs about eight for a moment.
+type walkRoom [hint.Depth + 1]hint.Entry
+
+var walks = sync.Pool{New: func() any { return new(walkRoom) }}
+
 // Shortlist returns the likely holders of a point: those whom the hints expect, and
 // then those nearer the point who may hold it though their hints do not say so.
 // Where the hints know too little, it is the nearest hosts.
 func Shortlist(t *routing.Table, point uint64) []hint.Entry {
-	return shortlist(t, t.Walk(point, hint.Depth))
+	room := walks.Get().(*walkRoom)
+	defer walks.Put(room)
+	return shortlist(t, t.WalkInto(room[:], point, hint.Depth))
 }
 
 // With returns the [Shortlist] of a table that had its own peer. A holder's own shortlist names another in its place.
 func With(t *routing.Table, point uint64, self hint.Entry) []hint.Entry {
-	walk := t.Walk(point, hint.Depth)
+	room := walks.Get().(*walkRoom)
+	defer walks.Put(room)
+	walk := t.WalkInto(room[:], point, hint.Depth)
 	at, _ := slices.BinarySearchFunc(walk, uint64(self.ID)^point, func(e hint.Entry, distance uint64) int { return cmp.Compare(uint64(e.ID)^point, distance) })
 	return shortlist(t, slices.Insert(walk, at, self))
 }
@@ -82,12 +92,16 @@ func spares(t *routing.Table, walk, listed []hint.Entry) (found []hint.Entry) {
 // within the radius where 16 peers are expected, and all as near as the 16th host.
 // Identities that are ground to lie near the point add to it, and displace nobody.
 func Members(t *routing.Table, point uint64, size int) []transport.Contact {
-	radius, hosts := routing.Radius(size, RegionSize), map[netip.Prefix]bool{}
-	for _, c := range t.Nearest(point, MostNearest) {
-		if hosts[t.Host(c)] = true; len(hosts) > RegionSize {
-			break
+	radius, hosts := routing.Radius(size, RegionSize), make([]netip.Prefix, 0, RegionSize+1)
+	for n := 2 * RegionSize; n <= MostNearest && len(hosts) <= RegionSize; n *= 2 { // the first are nearly always enough
+		for _, c := range t.Nearest(point, n) {
+			if host := t.Host(c); !slices.Contains(hosts, host) {
+				if hosts = append(hosts, host); len(hosts) > RegionSize {
+					break
+				}
+			}
+			radius = max(radius, uint64(c.ID)^point)
 		}
-		radius = max(radius, uint64(c.ID)^point)
 	}
 	return t.Within(point, radius)
 }
