@@ -25,6 +25,9 @@ const (
 	exploreEvery = 3
 	// If one likely holder in ten fails, all of leastWidth do once in a thousand searches.
 	leastWidth, mostWidth = 3, 6
+	// Under rareFailures in a search, both of calmWidth fail as seldom. A node starts at firstFailures, so it takes six searches to get there, and nine after a failure.
+	calmWidth                   = 2
+	rareFailures, firstFailures = 0.025, 0.12
 	// A place is fitted anew once this share of its round trips are new.
 	refitShare = 4
 	// maxFailed bounds the peers that have let the node down. Each is asked last for [hint.FindingLife].
@@ -56,7 +59,7 @@ type timing struct {
 }
 
 func newExperience(table *routing.Table) *experience {
-	return &experience{table: table, failedAt: recent.New[transport.Contact, time.Time](maxFailed)}
+	return &experience{table: table, failures: firstFailures, failedAt: recent.New[transport.Contact, time.Time](maxFailed)}
 }
 
 // time records a round trip, in place of any other to the same address.
@@ -144,6 +147,9 @@ func (e *experience) searched(failed []transport.Contact) {
 func (e *experience) width() int {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if e.failures < rareFailures {
+		return calmWidth
+	}
 	return min(leastWidth+int(4*e.failures+0.5), mostWidth)
 }
 

@@ -80,3 +80,18 @@ func TestABusyBlobCacheStaysNearItsLimitAndFollowsWhatIsUsed(t *testing.T) {
 		t.Error("the old favourite is still first")
 	}
 }
+
+func TestOnlyARunOfSearchesWithNoFailureNarrowsTheNext(t *testing.T) {
+	e := newExperience(nil)
+	var widths []int
+	for i := range 17 {
+		var failed []transport.Contact
+		if widths = append(widths, e.width()); i == 6 {
+			failed = make([]transport.Contact, 1)
+		}
+		e.searched(failed)
+	}
+	if want := []int{3, 3, 3, 3, 3, 3, 2, 4, 4, 4, 3, 3, 3, 3, 3, 3, 2}; !slices.Equal(widths, want) {
+		t.Errorf("the widths are %v, not %v", widths, want)
+	}
+}
