@@ -166,6 +166,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [javascript](javascript.md) | The gateway's methods run in WebAssembly, on other gateways' evidence | |
 | [exact-estimates](exact-estimates.md) | An estimate keeps every effect, or is all the gas | |
 | [gateway-overload](gateway-overload.md) | Searches begin as there is room, and an overload is refused before it is started | |
+| [cheap-refusals](cheap-refusals.md) | A connection's repeated refusals bypass `net/http` | |
 | [gateway-budget](gateway-budget.md) | Requests share one budget of cores and memory, the smallest first | |
 | [verdicts](verdicts.md) | A comparison names what it passes over, a timeout is an error, and keys are secret | |
 | [gateway-cpu](gateway-cpu.md) | A trace's roofline for a client; its own waste goes, and replay gets no compiler | |
