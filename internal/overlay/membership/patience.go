@@ -114,6 +114,8 @@ func (m *Member) pingOnce(ctx context.Context, c routing.Caller, to transport.Co
 // this process must have woken for. So a while in which it stood still counts as one step.
 type vigil struct {
 	c routing.Caller
+	// once says that the ping is not repeated.
+	once bool
 	// overdue is called after the first step, and silent when the patience has run out. Neither is called after the wait has returned.
 	overdue, silent func()
 
@@ -131,6 +133,9 @@ func (m *Member) await(ctx context.Context, v *vigil, to transport.Contact, q wi
 	// An answer to a repeat would not tell how late it is, so repeats end with the patience.
 	repeating, stopRepeating := context.WithCancel(ctx)
 	defer stopRepeating()
+	if v.once {
+		stopRepeating()
+	}
 	var timer *time.Timer
 	step := func() {
 		v.mu.Lock()

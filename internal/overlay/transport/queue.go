@@ -150,7 +150,10 @@ func (s *server) work() {
 // serve takes a request out of the queue, and releases s.mu while it is answered.
 func (s *server) serve(c *call) {
 	now := time.Now()
-	if s.overdue(c, now.Sub(c.arrived), now) {
+	if now.Sub(c.asked) > MaxSilence { // a caller that waits repeats its ask, and the word that it has given up may be lost
+		s.drop(c)
+		return
+	} else if s.overdue(c, now.Sub(c.arrived), now) {
 		s.drop(c)
 		busy := s.busy(c.id, now)
 		s.mu.Unlock()

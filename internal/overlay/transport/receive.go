@@ -23,7 +23,8 @@ func (s *Stream) handle(t packetType, packet []byte, now time.Time) {
 	switch {
 	case s.ended:
 	case t == typeWorking:
-		s.heard = now
+		s.heard, s.backoff = now, min(s.backoff, max(maxBackoff, s.patience()))
+		s.arm(now)
 	case t == typeBusy && s.short():
 		s.answered(now) // or asks would be repeated into the queue that it has come through
 		s.end(ErrBusy)

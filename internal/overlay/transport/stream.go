@@ -228,8 +228,8 @@ func (s *Stream) end(err error) {
 	s.timer.Stop()
 	s.e.forget(s)
 	beat.Signal(s.ready)
-	// A packet costs the peer a waking, so it is told only if it is likely to have work to drop.
-	working := s.window == nil && !s.request.hedge && (s.aead != nil || s.trusted || s.request.flags&flagLong != 0)
+	// A packet costs the peer a waking, so it is told only if it is likely to have work to drop. One with a request in hand answers its repeats.
+	working := s.window == nil && !s.request.hedge && (s.aead != nil || s.trusted && time.Since(s.heard) < 2*staleAsk || s.request.flags&flagLong != 0)
 	if (working || !s.short()) && !errors.Is(err, ErrBusy) && !errors.Is(err, ErrReset) {
 		done := feedback{s.salt, max(s.speed, s.runSpeed()), s.latest}.encode(typeDone, s.id)
 		if s.e.send(done, s.to.Addr, Background); len(s.pieces) > maxFirstWindow {

@@ -55,6 +55,7 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 	}
 	q, prompt := c.peer, !now.After(p.due(c))
 	c.begun, p.hedgeAnswered, q.latestAnswered = true, p.hedgeAnswered || c.Hedge, max(q.latestAnswered, id)
+	q.late = !q.rttGuessed && now.Sub(c.sent) > cmp.Or(q.RTT, transport.AssumedRTT)*9/8+strainedWait
 	q.squeezed = q.squeezed || !p.bottleneck.began.IsZero() && now.Sub(p.due(c)) > strainedWait
 	p.timed(now.Sub(c.sent), !prompt && !q.rttGuessed)
 	q.Doubtful = q.Doubtful || q.RTT > 0 && !q.entry && a.RTT > q.RTT*3/2+2*margin // it is not where its hint said
