@@ -137,6 +137,8 @@ type Owner struct {
 	Changed func()
 	// AnyLive returns some peer that answers pings, other than but.
 	AnyLive func(but transport.Contact) (transport.Contact, bool)
+	// Strained reports whether most answers are late. A miss then says little, and more dials would add to the load.
+	Strained func() bool
 }
 
 // A dial is one that has been asked for.
@@ -311,7 +313,7 @@ func (k *Checker) Run(ctx context.Context, c routing.Caller) {
 		}
 		width, pause = min(2*width, widestRound), min(2*pause+RoundGap/2, longestPause)
 		wait := pause
-		if _, reach := k.State(); next == settle {
+		if _, reach := k.State(); next == settle || reach == wire.Reachable && k.owner.Strained() {
 			width, pause, wait = 1, 0, k.recheckIn()
 		} else if answered && reach == wire.Unchecked {
 			pause, wait = 0, 0
