@@ -10,6 +10,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/recent"
 	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 )
@@ -46,7 +47,11 @@ const hintCopyRate, hintCopyBurst = 100, 40_000
 func (m *Member) spendOnHints(length int) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return (length < largeTable || m.landmarks.calm()) && !m.strained() && m.hintCopies.AllowN(time.Now(), min(length, hintCopyBurst))
+	cost := length
+	if length >= largeTable { // its calls cost more than their entries, unless each brings a district
+		cost = min(max(length, districtSize<<(routing.SurveyBits+1)), hintCopyBurst)
+	}
+	return (length < largeTable || m.landmarks.calm()) && !m.strained() && m.hintCopies.AllowN(time.Now(), cost)
 }
 
 func newHints(cfg Config) hints {
@@ -92,7 +97,7 @@ func (m *Member) SetFailing(c transport.Contact, failing bool) {
 	m.table.SetHint(c, m.applyFindings(c, m.table.Hint(c), false))
 }
 
-// publish tells the home slice of a change in this peer's hint.
+// publish tells the home slice of a change in this peer's hint. Only a move cannot wait for a neighbour's next ping.
 func (m *Member) publish() {
 	speed, home := m.cfg.uplink(), m.table.In(m.home())
 	m.mu.Lock()
@@ -107,9 +112,11 @@ func (m *Member) publish() {
 	if from := m.published.Place; from.Known() && !from.Agrees(m.own.Place) {
 		beat.Signal(m.recopy)
 	}
+	moved := m.own.Place != m.published.Place
 	m.published = m.own
 	for _, c := range home {
-		if p := m.alive(c); p != nil {
+		_, willAsk := m.toldLately(c)
+		if p := m.alive(c); p != nil && (moved || !willAsk) {
 			p.mustTell = true
 			m.ping(c)
 		}
@@ -191,9 +198,9 @@ func (m *Member) preferFirstHand(home wire.Slice, copied []hint.Entry) {
 			continue
 		}
 		h, hearsay := e.Hint, e.Failing
-		if p := m.alive(e.Contact); p != nil && (home.Contains(e.ID) || time.Since(p.heard) < round) {
+		if p := m.alive(e.Contact); p != nil && (home.Contains(e.ID) || p.quiet() < round) {
 			h = p.said
-			if e.Failing = h.Failing; !h.Agrees(e.Hint) && time.Since(p.heard) > round && m.checking.Allow() {
+			if e.Failing = h.Failing; !h.Agrees(e.Hint) && p.quiet() > round && m.checking.Allow() {
 				m.pingUnlessStrained(e.Contact)
 			}
 		}
