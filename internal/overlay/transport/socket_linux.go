@@ -9,6 +9,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -30,7 +31,7 @@ type Socket struct {
 	family uint16
 	called *calledAddresses // nil if the socket is bound to one address
 	in     socketReader
-	out    socketWriter
+	trains atomic.Bool // the kernel can cut them
 }
 
 func newSocket(conn *net.UDPConn) (*Socket, error) {
@@ -40,12 +41,12 @@ func newSocket(conn *net.UDPConn) (*Socket, error) {
 	if local.Is4() {
 		s.family, level, option = unix.AF_INET, unix.IPPROTO_IP, unix.IP_PKTINFO
 	}
-	s.in.try, s.out.try = s.in.receive, s.out.send
+	s.in.try = s.in.receive
 	var err error
 	if s.raw, err = conn.SyscallConn(); err == nil {
 		err = s.raw.Control(func(fd uintptr) {
 			// A kernel that can join datagrams can also cut them.
-			s.out.trains = unix.SetsockoptInt(int(fd), unix.IPPROTO_UDP, unix.UDP_GRO, 1) == nil
+			s.trains.Store(unix.SetsockoptInt(int(fd), unix.IPPROTO_UDP, unix.UDP_GRO, 1) == nil)
 			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1) // before Linux 5.1, no wait is seen
 			if local.IsUnspecified() && unix.SetsockoptInt(int(fd), level, option, 1) == nil {
 				s.called = &calledAddresses{by: recent.New[packedAddr, [16]byte](peerSessions)}
@@ -117,10 +118,9 @@ func (s *Socket) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
 
 // WriteTrain implements [TrainWriter]. It never waits.
 func (s *Socket) WriteTrain(train []byte, size int, to netip.AddrPort) bool {
-	w := &s.out
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if len(train) > size && !w.trains || !w.setAddress(s.family, to) {
+	w := socketWriters.Get().(*socketWriter)
+	defer socketWriters.Put(w)
+	if len(train) > size && !s.trains.Load() || !w.setAddress(s.family, to) {
 		return false
 	}
 	w.setBytes(train)
@@ -134,7 +134,7 @@ func (s *Socket) WriteTrain(train []byte, size int, to netip.AddrPort) bool {
 	err := s.raw.Control(w.try)
 	w.setBytes(nil)
 	if len(train) > size && w.errno == unix.EIO {
-		w.trains = false // the network device cannot take them
+		s.trains.Store(false) // the network device cannot take them
 	}
 	return err == nil && w.errno == 0
 }
@@ -188,11 +188,17 @@ func (m *message) setAddress(family uint16, to netip.AddrPort) bool {
 }
 
 type socketWriter struct {
-	mu sync.Mutex
 	message
-	trains bool
-	try    func(fd uintptr)
+	try func(fd uintptr)
 }
+
+// Each write borrows a socketWriter. On a full core a goroutine is often preempted in a write, and
+// a lock would then have all others wait, the one that reads the socket among them.
+var socketWriters = sync.Pool{New: func() any {
+	w := new(socketWriter)
+	w.try = w.send
+	return w
+}}
 
 func (w *socketWriter) send(fd uintptr) {
 	_, _, w.errno = unix.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&w.header)), 0)
