@@ -50,7 +50,8 @@ func TestAListedSizeBuysNoTime(t *testing.T) {
 					cfg.Wrap = func(h transport.Handler) transport.Handler { return listingOne(wrap(h), block, item.MaxSize) }
 				}})
 				node := n.Nodes[0]
-				n.Kill(n.Nodes...) // or their audits would share its line
+				n.Kill(n.Nodes...)      // or their audits would share its line
+				time.Sleep(time.Second) // as would those whose asks are on their way
 				node.Dishonest = true
 				n.Start(node)
 
