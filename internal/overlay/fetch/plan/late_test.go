@@ -36,3 +36,24 @@ func TestHoldersThatAreOnlyLateDoNotMultiplyASearch(t *testing.T) {
 		t.Errorf("a search makes over four times its usual %d calls", usualCalls)
 	}
 }
+
+// The repair of a loss can fill the holders of one shard, and no others.
+func TestALateRegionSendsNoSearchToAllBeyondIt(t *testing.T) {
+	const searches = 50
+	calls := 0
+	for seed := range uint64(searches) {
+		w := newWorld(seed)
+		w.region(w.add(12, serves), w.add(4, denies))
+		w.beyond, w.exists, w.deadline = w.add(128, denies), true, 10*time.Second
+		for i, n := range w.members {
+			n.Owner, n.speed, n.rtt = i < 8, 20_000, n.rtt+time.Duration(300+w.random.IntN(2000))*time.Millisecond
+		}
+		if got, _ := w.fetch(); !got {
+			t.Errorf("seed %d: refused", seed)
+		}
+		calls += len(w.log)
+	}
+	if t.Logf("%d calls a search", calls/searches); calls/searches > 80 {
+		t.Fail()
+	}
+}

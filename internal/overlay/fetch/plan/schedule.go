@@ -70,7 +70,7 @@ func (p *Planner) schedule() bool {
 	}
 	confirmed := true
 	switch s := &p.search; {
-	case p.bottleneck.full, slices.ContainsFunc(p.peers, p.flowing):
+	case p.bottleneck.full, slices.ContainsFunc(p.calls, p.flows):
 	case len(s.told) > 0:
 		p.race(s.told...)
 		confirmed = p.letDowns == 0 // or it needs more lists
