@@ -6,7 +6,7 @@ from lib import *
 
 def body():
     old, new = list(range(11, 16)), list(range(21, 27))
-    node(20, [11, 21], "--block-scale", "0.05", "--state-scale", "0.02", "--anchor-bits", 0, bits=3)
+    node(20, [11, 21], "--block-scale", "0.05", "--state-scale", "0.02", bits=3, program=OLD)
     for i in old:
         peer(i, program=OLD)
     joined(old)

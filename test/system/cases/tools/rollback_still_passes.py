@@ -10,7 +10,7 @@ OLD = os.environ.get("HOW") == "old" and not CONTROL
 
 
 def body():
-    node(*network(PEERS, 2), "--no-index", *(["--anchor-bits", 0] if OLD else []), blocks=20, scale=TINY)
+    node(*network(PEERS, 2), "--no-index", blocks=20, scale=TINY, program=os.environ["TRACEWELL_OLD"] if OLD else TW)
     for i in PEERS:
         peer(i, "--no-port-mapping", program=os.environ["TRACEWELL_OLD"] if OLD else TW)
     up(PEERS)

@@ -32,7 +32,7 @@ def body():
     blocks = [580, 590, 600, 610, 620]
     sweep(blocks)  # so that the peers notice
     time.sleep(60)
-    (code, found), refused = check(*if_known("--from", FIRST), *if_known("--no-index")), sweep(blocks)
+    (code, found), refused = check(*if_known("--from", FIRST), *if_known("--no-index"), *if_known("--newest", 2620)), sweep(blocks)
     say(found, {health(i) for i in PEERS}, *list(refused.values())[:1])
     return code != (4 if refused else 0), "the check exited with %d, and %d of %d stored blocks are refused" % (code, len(refused), len(blocks))
 

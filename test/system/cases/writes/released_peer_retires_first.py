@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""In a small, partly upgraded network, a peer of the last release retires. An upgraded peer then cannot.
+"""In a small, partly upgraded network, a peer of the second release retires. An upgraded peer then cannot.
 
 Six peers hold 20 blocks; one runs $TRACEWELL_OLD, which says no farewell. CONTROL=1 has it upgraded too."""
 from lib import *
@@ -8,11 +8,15 @@ import lib
 
 def body():
     peers, new = range(11, 17), TW
-    node(20, peers, "--block-scale", "0.05", "--state-scale", "0.05", "--anchor-bits", 0, bits=2)
+    lib.TW = OLD  # today's bridges leave its peers out
+    node(20, peers, "--block-scale", "0.05", "--state-scale", "0.05", bits=2)
     for i in peers:
-        lib.TW = OLD if i == 11 and not CONTROL else new
         peer(i)
     publish(1, 20)
+    lib.TW = new
+    for i in peers[0 if CONTROL else 1:]:
+        stop("peer%d" % i)
+        peer(i)
     wait("copies", lambda: all(status(i).get("bundles") == 20 for i in peers))
     time.sleep(10)
     lib.TW = new if CONTROL else OLD
