@@ -14,3 +14,16 @@ Stored data is another matter: every release's folders still open.
 **Kept, since they read stored data:** receipts of form 2, `notaries` in a root file and `notary_fault` in a scenario, saved routes of versions 3 and 4, and the store's earlier folders.
 
 **Not chosen.** A version in the pong would allow upgrades in any order, at the price of a rule for each feature, for ever.
+
+## What else could go
+
+The aim was 22,000 lines in `internal/bridge` and `internal/replica`, from 24,277. The deletions above took 100.
+
+| looked for | found |
+| --- | --- |
+| functions that nothing calls (`deadcode`) | none |
+| fields that nothing reads, by a pass over the types | two, in repair's planner |
+| runs of five lines that stand twice | import lists only. By reading: a checksum and a callback, now folded, and an intersection of two lists |
+| one way to resume a transfer, for four | not tried. They keep different things: a part's unchecked start for its own sender, a client's checked parts, an item's start that several senders share, and blobs. All lie in `overlay/fetch` |
+
+So the count falls only with a concept. The largest are the upkeep of locators, about 840 lines, which needs hashes to be found in the index alone, and the detection of crowds, which networks without anchoring still need.
