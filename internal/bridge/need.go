@@ -45,7 +45,7 @@ func (l *lot) needOf(p *peer) need {
 func (l *lot) notePromises() {
 	set := make(hostSet, 0, 2*item.Copies)
 	for _, at := range l.placings {
-		if p := at.peer; l.counts(at) || at.stage == offered && p.prompt() && p.proof > noProof && !l.discounts(p) {
+		if p := at.peer; l.counts(at) || at.stage == offered && p.prompt() && !p.host.window.swamped && p.proof > noProof && !l.discounts(p) {
 			set = set.with(p.host.prefix)
 		}
 	}

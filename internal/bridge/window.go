@@ -6,9 +6,6 @@ const (
 	// firstWindow lets a host's peers start together, and maxWindow is as many
 	// offers as keep a machine's processors, disk and line all at work.
 	firstWindow, maxWindow = 4, 8
-	// quorumWindow is the least for lots that lack a quorum. So on a full host every
-	// bridge's first copies get a like share, and go before the others' last copies.
-	quorumWindow = offersPerPeer
 	// The pause between offers to a host is from firstRest to longestPause. At
 	// that, refusing a thousand bridges takes a few hundredths of a small machine.
 	longestPause = 10 * time.Second
