@@ -93,7 +93,8 @@ func (b *rebuilder) run(ctx context.Context) {
 		b.owe(0)
 	}
 	b.tasks.Go(func() { b.pay(ctx) })
-	for turn := 0; ctx.Err() == nil; turn++ {
+	// A calm patrol does not begin at once. All peers hear of a backfill together, and would search for blocks that none has yet.
+	for turn := 1; ctx.Err() == nil; turn++ {
 		b.patrol(ctx, turn)
 		_ = beat.Sleep(ctx, beat.Align(patrolPause))
 	}
