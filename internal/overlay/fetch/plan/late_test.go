@@ -1,6 +1,7 @@
 package plan_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -55,5 +56,71 @@ func TestALateRegionSendsNoSearchToAllBeyondIt(t *testing.T) {
 	}
 	if t.Logf("%d calls a search", calls/searches); calls/searches > 80 {
 		t.Fail()
+	}
+}
+
+const late = 300 * time.Millisecond
+
+func lastCopyBeyond(w *world) {
+	w.region(w.add(16, dead))
+	w.beyond = w.add(128, denies)
+	w.beyond[32].does = serves
+}
+
+// findsAmong wants each search of a world to succeed within a gateway's timeout.
+func findsAmong(t *testing.T, set func(*world)) {
+	for seed := range uint64(12) {
+		w := newWorld(seed)
+		w.exists, w.deadline = true, 7500*time.Millisecond
+		set(w)
+		for _, n := range w.members[:8] {
+			n.Owner = true
+		}
+		if got, _ := w.fetch(); !got {
+			t.Errorf("seed %d: refused after %d calls", seed, len(w.log))
+		}
+	}
+}
+
+// Each of these looks like an overload at first.
+func TestLateLiarsHideNoCopy(t *testing.T) {
+	for name, set := range map[string]func(*world){
+		"among the dead": func(w *world) {
+			lastCopyBeyond(w)
+			for _, n := range slices.Concat(w.guides, w.keepers, w.beyond) {
+				if draw := w.random.IntN(10); n.does == denies && draw < 4 {
+					n.does = dead
+				} else if n.does == denies && draw < 6 {
+					n.rtt += late << w.random.IntN(3)
+				}
+			}
+		},
+		"with invented pointers": func(w *world) {
+			lastCopyBeyond(w)
+			w.keepers[0].pointers, w.keepers[0].rtt = w.add(48, dead), w.keepers[0].rtt+late
+		},
+		"beside a silent crowd": func(w *world) {
+			w.region(w.add(100, dead), w.add(2, serves))
+			for _, n := range w.keepers {
+				n.rtt += late
+			}
+		},
+		"as owners that stall": func(w *world) {
+			lastCopyBeyond(w)
+			for _, n := range w.members[:2] {
+				n.does, n.rtt = stalls, n.rtt+late
+			}
+		},
+		"as owners that are unsure": func(w *world) {
+			lastCopyBeyond(w)
+			for _, n := range w.members[:2] {
+				n.does, n.rtt, n.unsure = denies, n.rtt+late, true
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			findsAmong(t, set)
+		})
 	}
 }

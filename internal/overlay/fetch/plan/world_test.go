@@ -52,6 +52,7 @@ type node struct {
 	caches    []*node // named when it is busy
 	asked     int
 	waitedFor bool
+	unsure    bool // for good
 	// Until its spell is over, it does atFirst.
 	atFirst behaviour
 	spell   time.Duration
@@ -251,7 +252,7 @@ func (w *world) call(c plan.Call, region func() plan.Region) {
 	case does == dead, does == stalls && c.Mode != plan.Probe:
 		return
 	case does == denies:
-		a.Status, a.Named, a.Unsure = wire.StatusNotHere, known(n.pointers), w.now.Before(epoch.Add(w.unsure))
+		a.Status, a.Named, a.Unsure = wire.StatusNotHere, known(n.pointers), n.unsure || w.now.Before(epoch.Add(w.unsure))
 	case does == refuses, does == queues, does == reneges && c.Mode != plan.Probe:
 		a.Status, a.Named = wire.StatusBusy, known(n.caches)
 	case c.Mode == plan.Probe:
