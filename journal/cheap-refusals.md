@@ -29,5 +29,5 @@ The repeater must know that a read begins a request. So it keeps what `net/http`
 
 ## What it does not cover
 
-A caller whose requests differ in length from one to the next, or that opens a connection for each, still pays the old price. So `late-refusals` stays open for those.
+A caller whose requests differ in length from one to the next, whose head and body arrive in separate reads, or that opens a connection for each, still pays the old price. So `late-refusals` stays open for those.
 While newcomers wait for a connection, `net/http` answers too, since it must close some.
