@@ -137,6 +137,7 @@ func newWorldWithAMirror(t *testing.T) (w *world, mirror *testPeer, setFilling f
 	*near, w.root.Bootstrap = mirror.Addr, append(w.root.Bootstrap, mirror.Addr.String())
 	w.place(1, []*testPeer{mirror})
 	return w, mirror, func(filling bool) {
+		synctest.Wait() // peers read their hints without a lock
 		for _, p := range w.peers {
 			if p.hint = hint.From([hint.Size]byte{3: 10}); p == mirror {
 				p.hint = hint.From([hint.Size]byte{0: 60, 3: 10})
