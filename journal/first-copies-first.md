@@ -44,6 +44,7 @@ A host whose last offer failed, or took over 20 s, keeps its pauses, and its ope
 The last slice of the second run was 90 s behind all others. Its own machine was some twenty times slower than the usual, and its bridge was still reading at 420 s. Only running that slice elsewhere cures that.
 
 **The end.** The median bridge gave up after its 110 s, and left copies to repair, which makes them slowly and at a higher price. Now it ends only once receipts come slowly. The model then leaves 0.8% in place of 2.5, and the last bridge ends 230 to 320 s after all is stored.
+On 100 machines it cost more: half of the bridges had not ended at 673 s, and a tenth at 881.
 Waiting while over a third of a slice's peers are at work gained almost nothing, since the heavy peers are fewer than that.
 
 On one machine, with 12 hosts on four cores, loads took 130 and 117 s before, and 84 and 112 with two offers. Other work shared the processor, and with so few hosts the windows stay wide, so that shows only that nothing broke.
