@@ -112,6 +112,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [tenths-of-today](tenths-of-today.md) | The tenth with repair's new rule, with partners and with slices | |
 | [the-collapse](the-collapse.md) | The tenth's collapse on four cores: repair starts it, and clients' calls keep it up. Not cured | |
 | [the-tenth-measured](the-tenth-measured.md) | Counters and profiles from inside a tenth: the load's tail, the missing mirrors and the collapse | |
+| [late-answers](late-answers.md) | Repeats back off, neighbours share pings, and a search narrows when answers are late | |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase of a tenth, beside the hardware's limit | |
 | [spare-time-repair](spare-time-repair.md) | A loss is urgent, and every other gap gets a share of the peer's time that follows its queues | |
 | [nudges-in-a-load](nudges-in-a-load.md) | Nudges had bypassed that share, and stalled a load on full cores. They now wait for the bridge, and say what they are for | |
