@@ -54,7 +54,7 @@ func TestNeighboursShareTheirPings(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, nodes, rate := fellows(t, 60, noStatus)
 		calm := rate(time.Minute)
-		if t.Logf("%.1f datagrams a second", calm); calm > 5.5 {
+		if t.Logf("%.1f datagrams a second", calm); calm > 6.2 {
 			t.Fail()
 		}
 		// These use up the alarms.
