@@ -97,6 +97,8 @@ func (d *directory) complete() bool {
 // sparse reports whether the client could be cut off by the loss of a few peers.
 func (d *directory) sparse() bool { return d.f.table.Len() < item.Copies }
 
+func (d *directory) starved() bool { return plan.Line{Backlog: d.f.cfg.Endpoint.Backlog()}.Starved() }
+
 func (d *directory) close() {
 	d.mu.Lock()
 	d.closing = true
@@ -121,7 +123,7 @@ func (d *directory) beforeFetch(ctx context.Context) {
 	defer d.mu.Unlock()
 	d.deadline, _ = ctx.Deadline()
 	stale := func(copied time.Time) bool { return time.Since(copied) > staleAfter }
-	if d.failed || !stale(slices.MinFunc(d.copied[:], time.Time.Compare)) {
+	if d.failed || d.starved() || !stale(slices.MinFunc(d.copied[:], time.Time.Compare)) {
 		return
 	}
 	// The oldest go first, or a client that is seldom run would renew the same few for good.
@@ -152,9 +154,9 @@ func (d *directory) afterFetch(key item.Key, point uint64, met acquaintances, su
 		d.heardOf = d.heardOf[:min(len(d.heardOf), maxHeardOf)]
 	}
 	// A locator is followed at once by its bundle, which needs the line more.
-	if d.failed = !succeeded; key.Kind != item.Bundle && succeeded {
+	if d.failed = !succeeded; key.Kind != item.Bundle && succeeded || d.starved() {
 		return
-	} else if !succeeded && met.busy >= len(met.answered)+len(entries) {
+	} else if !succeeded && met.busy >= met.heard {
 		return // a table costs as much as several traces, so peers that turn those away are not asked for one
 	}
 	if succeeded {

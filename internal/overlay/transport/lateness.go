@@ -27,7 +27,9 @@ type backlog struct{ fadesAt atomic.Pointer[time.Time] }
 const backlogFade = 2
 
 func (b *backlog) add(waited time.Duration, now time.Time) {
-	if waited = min(waited, maxBackoff); waited > timerSlack/4 && waited > b.at(now) {
+	if waited < maxBackoff && b.at(now) > maxBackoff { // the queue has drained
+		b.fadesAt.Store(new(now.Add(backlogFade * maxBackoff)))
+	} else if waited = min(waited, 2*MaxSilence); waited > timerSlack/4 && waited > b.at(now) {
 		b.fadesAt.Store(new(now.Add(backlogFade * waited)))
 	}
 }
@@ -41,4 +43,4 @@ func (b *backlog) at(now time.Time) time.Duration {
 
 // Backlog returns how long replies have lately waited in the socket for this process to read them, up to a second.
 // No peer is to blame for that part of a call's time.
-func (e *Endpoint) Backlog() time.Duration { return e.backlog.at(time.Now()) }
+func (e *Endpoint) Backlog() time.Duration { return min(e.backlog.at(time.Now()), maxBackoff) }

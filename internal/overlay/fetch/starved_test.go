@@ -1,0 +1,110 @@
+package fetch_test
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/lab/netsim"
+	"github.com/larchain/tracewell/internal/overlay/transport"
+)
+
+// A processor handles the packets of many clients, one at a time and in order.
+type processor struct {
+	mu   sync.Mutex
+	free time.Time
+}
+
+// take returns how long it is until some more work is done.
+func (p *processor) take(work time.Duration) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.free = time.Now().Add(max(time.Until(p.free), 0) + work)
+	return time.Until(p.free)
+}
+
+type sharedConn struct {
+	transport.Conn
+	on      *processor
+	sent    *atomic.Int64
+	inbox   chan arrival
+	arrived time.Time // of the packet that was read last
+}
+
+type arrival struct {
+	data      []byte
+	from      netip.AddrPort
+	at, ready time.Time
+}
+
+func share(conn *netsim.Conn, on *processor, sent *atomic.Int64) transport.Conn {
+	c := &sharedConn{Conn: conn, on: on, sent: sent, inbox: make(chan arrival, 4096)}
+	go func() {
+		defer close(c.inbox)
+		for buf := make([]byte, 2*transport.MaxDatagram); ; {
+			n, from, err := conn.ReadFromUDPAddrPort(buf)
+			if err != nil {
+				return
+			}
+			c.inbox <- arrival{slices.Clone(buf[:n]), from, time.Now(), time.Now().Add(on.take(500 * time.Microsecond))}
+		}
+	}()
+	return c
+}
+
+func (c *sharedConn) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
+	c.sent.Add(1)
+	b = slices.Clone(b)
+	time.AfterFunc(c.on.take(2500*time.Microsecond), func() { _, _ = c.Conn.WriteToUDPAddrPort(b, to) })
+	return len(b), nil
+}
+
+func (c *sharedConn) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
+	a, open := <-c.inbox
+	if !open {
+		return c.Conn.ReadFromUDPAddrPort(b)
+	}
+	time.Sleep(time.Until(a.ready))
+	c.arrived = a.at
+	return copy(b, a.data), a.from, nil
+}
+
+func (c *sharedConn) Waited() time.Duration { return time.Since(c.arrived) }
+
+// Their machine has time for several times what they usually send, but stands still as they begin.
+func TestClientsOnASlowMachineGetOverAStall(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const clients, requests, gap, stall = 40, 160, 500 * time.Millisecond, 7 * time.Second
+		w, _ := newRootedWorld(t, rand.New(rand.NewPCG(1, 0)))
+		var cpu processor
+		var sent atomic.Int64
+		var all []*client
+		for range clients {
+			all = append(all, w.clientBehind(func(conn *netsim.Conn) transport.Conn { return share(conn, &cpu, &sent) }))
+		}
+		cpu.take(stall)
+		var fetches sync.WaitGroup
+		refused := make([]bool, requests)
+		for i := range requests {
+			fetches.Go(func() { refused[i] = w.get(all[i%clients], uint64(i%2), 0) != nil })
+			time.Sleep(gap)
+		}
+		fetches.Wait()
+		time.Sleep(cpu.take(0))
+		var at []time.Duration
+		for i := range refused {
+			if refused[i] {
+				at = append(at, time.Duration(i)*gap)
+			}
+		}
+		if t.Logf("%d packets a request; %d refused: %v", sent.Load()/requests, len(at), at); len(at) > 0 && slices.Max(at) > stall {
+			t.Error("requests that began after the stall were refused")
+		}
+	})
+}
