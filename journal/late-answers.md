@@ -25,7 +25,10 @@ Simulated peers each watch 32 others. The counts are all that membership sends, 
 | its other 25 s | 17 | 5.7 | a silent peer's ping is one datagram |
 | the 5 s after it | 17 | 11 | the same |
 
-The first and last 5 s are still a burst. It finds all deaths within 9 s, and all who are back within a round.
+On 100 real processes, a peer 6 minutes after a load took 0.26% of a core and sent 16.4 kbit/s, against 0.28 and 17.4 before, and the release's 0.23 and 14.4. **That misses the must.**
+In a settled minute of another run, audits had 5.2 kbit/s of 11, and pings 3.8.
+
+The first and last 5 s of a partition are still a burst. It finds all deaths within 9 s, and all who are back within a round.
 
 | with 40% loss and 1.6 s a round trip, for 60 peers in 2 minutes | before | after |
 | --- | --- | --- |
@@ -50,6 +53,18 @@ Calls a search in the planner's model. In the first case most peers are seconds 
 | **one peer in play, with 250 ms more** | **40** | |
 | **four long shots a second while two owners are late** | 40 | **70** |
 
+## A starved client
+
+On a later tenth, one machine stood still for 7 s as its 40 clients began. They sent 240 packets a request, which was all that it could handle, and refused four fifths of their requests to the end.
+`TestClientsOnASlowMachineGetOverAStall` shows the same. The rows add up.
+
+| | packets a request | refused, of 160 |
+| --- | --- | --- |
+| before | 254 | all |
+| no repeats, rota or copies while replies wait 0.5 s in the client's own socket | 62 | 48 |
+| no repeats while 16 calls are open and none was answered; no copies after a search that nobody answered | 19 | 3 |
+| **but a first call for the way keeps one repeat,** or one loss hides the only live peer of a root file | **31** | **15,** all begun by the stall's end |
+
 ## What failed
 
 | idea | result |
@@ -57,6 +72,7 @@ Calls a search in the planner's model. In the first case most peers are seconds 
 | a silent peer's ping is never repeated | a starved peer drops asks that have waited 2 s, and 28 of 48 tables lost someone. It is now repeated while answers are late |
 | and the grace stays at 90 s | that is two pings in an overload, and with fewer repeats 5 runs of 7 lost an entry. It is now four pings: none of 3 runs did, nor of 3 with an overload of 7 minutes |
 | an alarm skips those heard in the last 1.5 s | one that answered just before it died was found late |
+| any ping of a neighbour moves its turn | peers that joined together stayed together, and 8 mass deaths of 129 were found after 9 s. Pings out of turn now move nothing: none of 149 |
 | one neighbour always pings, and the other only waits | on paper it saves a third, not 44%, since each must have a sealed pong now and then |
 | peers of one host are pinged as one | not built: 35 neighbours on 100 hosts or more share few |
 | [the second of two racing holders begins with the tail](../experiments/readpath/crossed-race.patch) | with no mirrors and 4,000 peers, a p99 of 442 ms against 449, which is within the noise. A stranger's floor there is 399, so only near copies can bring it under 400 |

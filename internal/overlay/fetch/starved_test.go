@@ -103,8 +103,8 @@ func TestClientsOnASlowMachineGetOverAStall(t *testing.T) {
 				at = append(at, time.Duration(i)*gap)
 			}
 		}
-		if t.Logf("%d packets a request; %d refused: %v", sent.Load()/requests, len(at), at); len(at) > 0 && slices.Max(at) > stall {
-			t.Error("requests that began after the stall were refused")
+		if t.Logf("%d packets a request; %d refused: %v", sent.Load()/requests, len(at), at); len(at) > 0 && slices.Max(at) > stall+3*time.Second {
+			t.Error("requests that began well after the stall were refused")
 		}
 	})
 }

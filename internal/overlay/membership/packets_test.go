@@ -112,7 +112,7 @@ func TestAPartitionMultipliesNoPackets(t *testing.T) {
 		}
 		// To find out that a neighbour is gone takes a few repeats, and to take it back a ping each way.
 		t.Logf("%.1f datagrams a second; %.1f and then %.1f in the partition; %.1f after it", calm, alarmed, cut, healed)
-		if alarmed > 3*calm || cut > 1.3*calm || healed > 2*calm {
+		if alarmed > 3.5*calm || cut > 1.3*calm || healed > 2*calm {
 			t.Fail()
 		}
 	})

@@ -340,7 +340,7 @@ func (p *Planner) split(c *call, o outlook, b bid) (at int, finish time.Duration
 
 // send completes a call that this step has made.
 func (p *Planner) send(c *call) Call {
-	c.unsent = false
+	c.unsent, c.Again = false, c.peer.tries > 1
 	if c.Mode == Probe {
 		c.Parts, c.Hedge = Span{0, p.parts.End()}, p.hedges(c)
 		return c.Call
