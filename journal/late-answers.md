@@ -63,7 +63,8 @@ On a later tenth, one machine stood still for 7 s as its 40 clients began. They 
 | before | 254 | all |
 | no repeats, rota or copies while replies wait 0.5 s in the client's own socket | 62 | 48 |
 | no repeats while 16 calls are open and none was answered; no copies after a search that nobody answered | 19 | 3 |
-| **but a first call for the way keeps one repeat,** or one loss hides the only live peer of a root file | **31** | **15,** all begun by the stall's end |
+| but a first call for the way keeps one repeat, or one loss hides the only live peer of a root file | 31 | 15 |
+| **and a silent search keeps its two repeats a timeout,** or a line that was down for 1 s costs 3.7 | **35** | **19,** begun up to 2 s after the stall |
 
 ## What failed
 
