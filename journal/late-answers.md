@@ -66,6 +66,18 @@ On a later tenth, one machine stood still for 7 s as its 40 clients began. They 
 | but a first call for the way keeps one repeat, or one loss hides the only live peer of a root file | 31 | 15 |
 | **and a silent search keeps its two repeats a timeout,** or a line that was down for 1 s costs 3.7 | **35** | **19,** begun up to 2 s after the stall |
 
+## The tail after faults
+
+These are the warm traces of that tenth, without the clients of its six slowest machines.
+
+| | before any fault | 30 s after the deaths | 30 s after the partition | the next minute |
+| --- | --- | --- | --- | --- |
+| p50 / p99, ms | 216 / 705 | 228 / 682 | 290 / 962 | 248 / 772 |
+| calls of the median trace in the slowest 1% | 15 | 16 | 23 | 20 |
+
+Deaths add nothing, and the tail before them is already too long, in every stage alike. A partition's cost was not split between fuller cores and what clients had learnt.
+Nothing was changed for it: a client still asks a silent peer last for 10 minutes, and more holders at once for its next few searches.
+
 ## What failed
 
 | idea | result |
