@@ -88,6 +88,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [newcomers](newcomers.md) | A shard is copied to every nearer newcomer | |
 | [upkeep](upkeep.md) | Doubted peers stop copying, and newcomers beyond the radius wait in reserve | |
 | [pull-bytes](pull-bytes.md) | A pull names its code by hash, and shares stubs | |
+| [cost-of-a-sync](cost-of-a-sync.md) | Listings are not what repair sends after a load. Scattered locators cost several times their bytes, and that stays | |
 | [status-check](status-check.md) | `status --check` takes the checkpoint's age from the peers | |
 | [freshness](freshness.md) | A check passes only if a bridge or the node vouches for the newest block | |
 | [status-beside-a-peer](status-beside-a-peer.md) | On a peer's machine, a copy counts only if dialers reach it and a stranger has | |
