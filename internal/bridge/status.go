@@ -39,7 +39,7 @@ const (
 	NoRoom State = "no_room"
 	// NoPeers has found too few hosts that answer.
 	NoPeers State = "no_peers"
-	// Slow has peers for its items, but has stored none of them for a minute, or has waited as long for a block.
+	// Slow has peers, but has stored none of the blocks or the items that wait for a minute, or has waited as long to read a block.
 	Slow State = "slow"
 	// Stale has seen no new block, or has stored or indexed none of those that wait, for half an hour.
 	Stale State = "stale"
@@ -152,10 +152,14 @@ func (b *Bridge) Status() Status {
 			return s
 		}
 	}
+	var waited time.Duration // since a block was stored, while any waits
+	if s.Waiting > 0 {
+		waited = min(time.Since(v.storedAt), time.Since(v.waitingSince))
+	}
 	switch {
 	case v.stuck.state != "":
 		s.State, s.Advice = v.stuck.state, v.stuck.advice
-	case s.Waiting > 0 && min(time.Since(v.storedAt), time.Since(v.waitingSince)) >= staleAfter:
+	case waited >= staleAfter:
 		s.State, s.Advice = Stale, fmt.Sprintf("%d blocks wait, and none was stored in %v", s.Waiting, staleAfter)
 	case (b.cfg.To == 0 || p.Final < b.cfg.To) && time.Since(v.finalAt) >= staleAfter:
 		s.State, s.Advice = Stale, fmt.Sprintf("the archive node has had no new final block in %v; check it and the attesters", staleAfter)
@@ -163,6 +167,8 @@ func (b *Bridge) Status() Status {
 		s.State, s.Advice = Stale, fmt.Sprintf("%d blocks wait for the index, and none was indexed in %v; check that the node and the attesters keep one", p.unindexed(&b.cfg), staleAfter)
 	case s.Waiting > 0 && v.longestRead() >= slowAfter:
 		s.State, s.Advice = Slow, fmt.Sprintf("a block has not come from the archive node in %v; the node or the line to it is slow", v.longestRead().Round(time.Second))
+	case waited >= slowAfter: // whatever the cause, and though some of their items may be stored
+		s.State, s.Advice = Slow, fmt.Sprintf("%d blocks wait, and none was stored in %v; the peers are slow, or refuse some items", s.Waiting, waited.Round(time.Second))
 	case s.Waiting == 0 && p.Final > 0:
 		s.State = UpToDate
 	}

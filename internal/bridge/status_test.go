@@ -105,3 +105,19 @@ func TestHealthSaysWhyStoringHasStopped(t *testing.T) {
 		}
 	})
 }
+
+// Items keep getting their quorums, and each roll call fails.
+func TestHealthIsNeverWellWhileNoBlockIsStoredForAMinute(t *testing.T) {
+	l := ignoringPings(layout{peers: 5, blocks: 2, blockScale: 0.03}, func(peer int) bool { return peer == 0 }, false)
+	simulate(t, l, func(t *testing.T, n *network) {
+		r := n.bridge(setup{})
+		for range 60 {
+			must(0, n.archive.Mine(1))
+			time.Sleep(3 * time.Second)
+			s := r.Status()
+			if line, well := s.Health(); s.Stored > 0 || well && s.StoredAge > 60 {
+				t.Fatalf("after %d s it has stored %d blocks, and says %q", s.StoredAge, s.Stored, line)
+			}
+		}
+	})
+}
