@@ -1,6 +1,6 @@
 # On a full host, first copies do not pause
 
-**Decision.** Lots that lack a quorum skip a host's pauses. A bridge goes on with its last copies for as long as they come at 0.5 MB/s.
+**Decision.** Lots that lack a quorum skip a host's pauses. A bridge goes on with its last copies while they come at 0.5 MB/s, [within bounds](bugs/receipts-keep-a-bridge.md).
 A peer's first patrol waits for its turn. [writing.md](../docs/protocol/writing.md#slow-peers) has the rules.
 
 ## The problem

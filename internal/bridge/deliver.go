@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/routing"
@@ -41,9 +40,6 @@ func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 		if out.verdict == withheld && loaded { // it may have been as slow over everything
 			out.verdict = p.check(ctx, o.peer.Contact, rec, readBack)
 		}
-	}
-	if err == nil && o.priority == backfill && out.verdict <= passed && !slices.Contains(out.held, false) {
-		p.signedBytes.Add(int64(o.size))
 	}
 	out.cutOff = out.unheard() && p.cutOff(ctx)
 	return out

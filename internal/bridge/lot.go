@@ -40,6 +40,8 @@ type lot struct {
 	letGo bool
 	// promised says that its receipts and open offers make a quorum.
 	promised bool
+	// mostHolders is the most that it has had at once.
+	mostHolders int
 	// misses counts its offers that got no answer.
 	misses int
 	// short is when it ran out of peers to try, and parked says that it waits to be planned again.

@@ -23,8 +23,8 @@ type placer struct {
 	arrivals  chan []*lot
 	events    chan event
 	ended     chan struct{} // is closed once no more events are taken
-	// signedBytes counts those of the backfill's offers that peers have taken whole, and not failed a check of.
-	signedBytes atomic.Int64
+	// copied is [planner.copied], as of the last round.
+	copied atomic.Int64
 }
 
 // An event is something that the planner is told or asked.
@@ -122,6 +122,7 @@ func (p *placer) run(ctx context.Context) error {
 		pl.now = time.Now()
 		do := pl.take(line.budget(speed, p.endpoint.Stats().Sent, pl.now))
 		pl.lag(time.Since(began), do.offers, time.Now())
+		p.copied.Store(pl.copied)
 		for _, o := range do.offers {
 			o.eachSpooled((*spooled).retain) // an offer may outlast its lots
 			deliveries.Go(func() {

@@ -222,17 +222,9 @@ func (t *stocktake) countsOf(ctx context.Context, peer transport.Contact) (map[i
 // weigh enters a peer's copies that are needed, until one fails its audit, and reports whether none has. Each shard has an audit of its own,
 // since a liar may keep some and claim the rest. Those for which it has just signed, under spot checks, share one.
 func (t *stocktake) weigh(ctx context.Context, p voucher, claims map[item.Shard]counts, done func()) bool {
-	groups := []map[item.Shard]counts{{}}
-	for shard, has := range claims { // in random order, so that few peers prove one shard together
-		if p.signedFor[t.sharding.Point(shard)] {
-			groups[0][shard] = has
-		} else {
-			groups = append(groups, map[item.Shard]counts{shard: has})
-		}
-	}
 	audits, ctx := errgroup.WithContext(ctx)
 	audits.SetLimit(auditsPerPeer)
-	for _, group := range groups {
+	prove := func(group map[item.Shard]counts) {
 		audits.Go(func() error {
 			if t.keepNeeded(group); len(group) == 0 {
 				return nil
@@ -243,6 +235,17 @@ func (t *stocktake) weigh(ctx context.Context, p voucher, claims map[item.Shard]
 			}
 			return nil
 		})
+	}
+	signed := map[item.Shard]counts{}
+	for shard, has := range claims {
+		if p.signedFor[t.sharding.Point(shard)] {
+			signed[shard] = has
+			delete(claims, shard)
+		}
+	}
+	prove(signed)
+	for shard, has := range claims { // in random order, so that few peers prove one shard together
+		prove(map[item.Shard]counts{shard: has})
 	}
 	return audits.Wait() == nil
 }

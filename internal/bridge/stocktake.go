@@ -25,7 +25,7 @@ func (b *Bridge) takeStock(ctx context.Context) error {
 	}
 	fetcher := fetch.New(fetch.Config{Root: b.cfg.Root, Endpoint: b.stranger, Verifier: b.cfg.Verifier, Table: b.table, Log: b.log})
 	defer fetcher.Close()
-	for rosters := map[item.Shard]roster{}; ; {
+	for round, rosters := 0, map[item.Shard]roster{}; ; round++ {
 		t := newStocktake(b.cfg.Root, b.endpoint, fetcher, b.cfg.indexRange(b.cfg.To))
 		unseen := b.openShards(t)
 		var (
@@ -37,16 +37,17 @@ func (b *Bridge) takeStock(ctx context.Context) error {
 		}
 		t.persist = b.askAgain
 		t.ask(ctx, peers)
-		firstRound := len(rosters) == 0
+		sums := unseen > 0 && round < 2
 		maps.DeleteFunc(t.open, func(shard item.Shard, _ *stock) bool {
 			first := rosters[shard] == nil
 			if first {
 				rosters[shard] = roster{}
 			}
-			return !rosters[shard].update(asked[shard], t.heard) && !first
+			return !rosters[shard].update(asked[shard], t.heard) && !first && !sums
 		})
 		short := t.list(ctx)
-		if firstRound && short.listed < unseen { // the sum does not tell in which shards
+		// One liar can list locators that do not exist. Those that do are on five hosts by the second round.
+		if sums && (short.listed < unseen || round > 0 && short.stored < unseen) { // the sum does not tell in which shards
 			short.unlisted = true
 			for shard := range t.open {
 				short.shards[shard] = true
@@ -64,14 +65,16 @@ func (b *Bridge) takeStock(ctx context.Context) error {
 
 // awaitEnd returns once the range is settled, or has been stored for a [settleTime] and its last copies come at under a [thinLine]'s pace.
 // Faster than that they are the network's work and not a slow peer's, and would cost repair far more.
+// They are fewer than the first copies, so they get no more time than those took, whatever pace peers choose.
 func (b *Bridge) awaitEnd(ctx context.Context) error {
 	const spell = settleTime / 5
+	began := time.Now()
 	select {
 	case <-b.journal.stored:
 	case <-ctx.Done():
 	}
 	for storedAt := time.Now(); ; {
-		before := b.placer.signedBytes.Load()
+		before := b.placer.copied.Load()
 		select {
 		case <-b.journal.settled:
 			return nil
@@ -79,7 +82,8 @@ func (b *Bridge) awaitEnd(ctx context.Context) error {
 			return ctx.Err()
 		case <-time.After(spell):
 		}
-		if time.Since(storedAt) >= settleTime && b.placer.signedBytes.Load()-before < thinLine*int64(spell/time.Second) {
+		quick := b.placer.copied.Load()-before >= thinLine*int64(spell/time.Second)
+		if waited := time.Since(storedAt); waited >= settleTime && (!quick || waited >= storedAt.Sub(began)) {
 			return nil
 		}
 	}

@@ -4,24 +4,65 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 func TestABridgeWaitsForLastCopiesOnlyWhileTheyComeQuickly(t *testing.T) {
 	const lasting = 10 * time.Minute
-	for pace, want := range map[int64]time.Duration{0: settleTime, thinLine / 2: settleTime, 2 * thinLine: lasting} {
+	for _, c := range []struct {
+		pace          int64
+		storing, want time.Duration
+	}{
+		{0, time.Hour, settleTime},
+		{thinLine / 2, time.Hour, settleTime},
+		{2 * thinLine, time.Hour, lasting},
+		{2 * thinLine, lasting / 2, lasting / 2},
+		{2 * thinLine, time.Second, settleTime},
+	} {
 		synctest.Test(t, func(t *testing.T) {
-			b, began := &Bridge{journal: &journal{stored: make(chan struct{})}, placer: &placer{}}, time.Now()
-			close(b.journal.stored)
+			b, storedAt := &Bridge{journal: &journal{stored: make(chan struct{})}, placer: &placer{}}, time.Now().Add(c.storing)
 			go func() {
+				time.Sleep(c.storing)
+				close(b.journal.stored)
 				for range lasting / time.Second {
-					b.placer.signedBytes.Add(pace)
+					b.placer.copied.Add(c.pace)
 					time.Sleep(time.Second)
 				}
 			}()
-			if err := b.awaitEnd(t.Context()); err != nil || time.Since(began) < want || time.Since(began) > want+settleTime/2 {
-				t.Errorf("at %d bytes a second it has ended after %v, with %v", pace, time.Since(began), err)
+			if err := b.awaitEnd(t.Context()); err != nil || time.Since(storedAt) < c.want || time.Since(storedAt) > c.want+settleTime/2 {
+				t.Errorf("%+v: it has ended after %v, with %v", c, time.Since(storedAt), err)
 			}
 			time.Sleep(lasting)
 		})
+	}
+}
+
+func TestSigningAgainIsNoFurtherCopy(t *testing.T) {
+	for _, patient := range []bool{false, true} {
+		pl, lots := oneShard(1)
+		l, liar, silent := lots[0], pl.listing[0], pl.listing[1]
+		l.patient = patient
+		signed := 0
+		for range 100 {
+			offers := pl.take(wideBudget(laneData)).offers
+			for _, o := range offers {
+				if o.peer != silent { // so the lot is never settled
+					pl.conclude(outcome{offer: o, held: []bool{true}, verdict: passed, shown: bundleProof}, pl.now)
+					signed++
+				}
+			}
+			if len(offers) == 0 {
+				liar.lapses++
+				pl.plan(l)
+			}
+		}
+		want := int64(l.size * (item.Copies - 1))
+		if patient {
+			want = 0
+		}
+		if signed < 2*item.Copies || pl.copied != want {
+			t.Errorf("patient=%v: %d receipts count as %d bytes, want %d", patient, signed, pl.copied, want)
+		}
 	}
 }

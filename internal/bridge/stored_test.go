@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/proof/expected"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -114,4 +116,71 @@ func TestATallyCallsNothingStoredUntilWhatIsLostIsOfferedAgain(t *testing.T) {
 			})
 		}
 	}
+}
+
+// One shard's locators are lost after the slices have ended. A slice that is run again knows only their sum, which three liars
+// make up: each claims and lists one locator too many in every shard that it has, and so passes most audits.
+func TestInventedLocatorsHideNoLossFromASliceThatIsRunAgain(t *testing.T) {
+	const peers, blocks, sharding = 12, 24, item.Sharding(6)
+	var lying atomic.Bool
+	invent := func(i int, cfg *peer.Config) {
+		noRepair(i, cfg)
+		conduct := cfg.Wrap
+		cfg.Wrap = func(honest transport.Handler) transport.Handler {
+			rest := conduct(honest)
+			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+				resp := rest.Serve(ctx, req)
+				if i >= item.Copies-item.Quorum || !lying.Load() || !fromBridge(req) || len(resp.Body) < 2 {
+					return resp
+				}
+				switch body, name := slices.Clone(resp.Body), item.Locator.NameSize(); wire.Type(req.Body[0]) {
+				case holdings.TypeSummary:
+					s := must(holdings.ParseSummary(body, sharding))
+					for k := range s.Claims {
+						if locators := &s.Claims[k].Contents[slices.Index(holdings.Kinds[:], item.Locator)]; locators.Count > 0 {
+							locators.Count++
+						}
+					}
+					resp.Body = s.Append(nil)
+				case holdings.TypeList:
+					if len(body) > name { // a flag, the count, and then each locator's block, size and name
+						body = append(append(body, 0, 1), body[len(body)-name:]...)
+						body[1]++
+						body[len(body)-1]++
+						resp.Body = body
+					}
+				}
+				return resp
+			})
+		}
+	}
+	simulate(t, layout{peers: peers, blocks: blocks, amend: invent}, func(t *testing.T, n *network) {
+		folders := []disk.FS{disktest.NewMem(), disktest.NewMem()}
+		load := func() (runs []*run) {
+			for i, folder := range folders {
+				runs = append(runs, n.bridge(setup{To: blocks, Slice: bridge.Slice{Index: i, Count: len(folders)}, FS: folder}))
+			}
+			n.await(runs, 10*time.Minute)
+			return runs
+		}
+		runs, lost := load(), n.keys(7)[1]
+		for i, d := range n.disks {
+			n.stopPeer(i)
+			var names []string
+			must(0, d.Walk(func(name string, _ int64) { names = append(names, name) }))
+			for _, name := range names {
+				if strings.HasPrefix(name, fmt.Sprintf("locators-%06x.", sharding.Of(lost))) {
+					must(0, d.Remove(name))
+				}
+			}
+			n.startPeer(i)
+		}
+		time.Sleep(10 * time.Second)
+		lying.Store(true)
+		if len(n.liveCopies()[lost]) > 0 || len(n.prove(runs)) > 0 {
+			t.Fatalf("%v is on %d hosts, and the tally calls %v stored", lost, len(n.liveCopies()[lost]), n.prove(runs))
+		}
+		load()
+		n.wantHosts("live copies", n.liveCopies(), n.all(), item.Quorum)
+	})
 }
