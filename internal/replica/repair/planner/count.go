@@ -262,10 +262,11 @@ func (p *Planner) weigh(s *shard) {
 		}
 	}
 	s.copies, s.kept, s.likely, s.reported = copies.hosts(&m.known), kept.len, likely.hosts(&m.claimed), reported.hosts(&m.known)
-	if s.urgentSince = cmp.Or(s.urgentSince, p.now); !s.urgent() {
+	wasUrgent := s.atRisk && s.scarce()
+	p.noteRescued(s)
+	if s.urgentSince = cmp.Or(s.urgentSince, p.now); !wasUrgent || s.onHold {
 		s.urgentSince = 0
 	}
-	p.noteRescued(s)
 }
 
 // A lastWhole is the last plan in which a copy was whole, and how many items it had then.

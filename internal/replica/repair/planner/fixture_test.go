@@ -22,11 +22,16 @@ type scene struct {
 	t *candidate
 }
 
+// noStrangers is a table with nobody to ping in a test for a partition, which therefore finds none.
+type noStrangers struct{ Overlay }
+
+func (noStrangers) Nearest(uint64, int) []transport.Contact { return nil }
+
 func newScene() scene {
 	p := &Planner{now: Start.Add(time.Hour), round: 9, host: netip.MustParsePrefix("10.0.0.0/32"), byID: map[transport.ID]*partner{}}
 	p.ready.Wake, p.local = p.now.Add(longestPause), Local{Below: 1000, Capacity: 100 << 20, Free: 50 << 20}
 	s := &shard{state: custody.Owned, since: Start, rest: rest{round: p.round}}
-	p.shards, p.random = []*shard{s}, rand.New(rand.NewPCG(1, 1))
+	p.shards, p.random, p.Overlay = []*shard{s}, rand.New(rand.NewPCG(1, 1)), noStrangers{}
 	c := scene{Planner: p, s: s}
 	c.hold(200)
 	for range 7 {

@@ -19,16 +19,22 @@ const lossLife = recordLife / 2
 
 // A loss is the last that this peer has seen of a shard.
 type loss struct {
-	lossAt Time
+	// lossAt may be that of a silence, which is forgotten if the holders come back. certainAt is that of the last that is not.
+	lossAt, certainAt Time
 	// atRisk says that five audited hosts have not been seen to have the shard since.
 	atRisk bool
 	// holding counts the other hosts that claimed items of it in the last plan, and were not failing.
-	holding int
+	// expected counts the silent ones too.
+	holding, expected int
 	// queued says that this peer waits for the line of a holder to which it owes a sync. Any other may get those items first.
 	queued bool
-	// putOff says that the loss waits, since the share is overdrawn. It does not if it is grave, or until graveUntil if a partner has said so.
-	putOff, grave bool
-	graveUntil    Time
+	// low says that it may have been down to its last copies since it has been at risk, and grave that no partition explains that.
+	// Until graveUntil a partner has said so.
+	low, grave bool
+	graveUntil Time
+	// urgency is that of the work for the loss. None is done while it is on hold.
+	urgency urgency
+	onHold  bool
 }
 
 // noteClaim takes in what a partner's summary says of a shard, and notices an owner that has lost some of its items, or all.
@@ -52,6 +58,11 @@ func (p *Planner) noteClaim(s *shard, t *candidate) {
 
 // noteLoss makes a shard urgent, if it is scarce, unless the loss is known or came long before the shard did.
 func (s *shard) noteLoss(at Time) {
+	s.certainAt = max(s.certainAt, at)
+	s.suspectLoss(at)
+}
+
+func (s *shard) suspectLoss(at Time) {
 	if at <= s.lossAt || at.Add(lossLife) <= s.since {
 		return
 	}
@@ -67,12 +78,12 @@ func (s *shard) endanger() {
 	}
 }
 
-// lastDeath returns when a holder last died or failed, or zero. One silent host may only be slow, and leaves four copies, so it gets a patience.
-func (p *Planner) lastDeath(s *shard) (last Time) {
+// lastDeath returns when a holder last died or failed, and when one last fell silent that may yet be back. Either may be zero.
+// One silent host may only be slow, so it gets a patience if it leaves four copies.
+func (p *Planner) lastDeath(s *shard) (last, silentAt Time) {
 	var silentHosts hostSet
-	var silentAt Time
 	for _, t := range s.candidates {
-		if t.record.Failing() && !p.overrun() {
+		if last = max(last, t.unseenAt); t.record.Failing() && !p.overrun() {
 			last = max(last, t.failedAt)
 		}
 		if t.placed && t.claim == nil && t.summaryAt >= t.restartedAt { // a wiped peer cannot tell of its loss itself
@@ -88,34 +99,39 @@ func (p *Planner) lastDeath(s *shard) (last Time) {
 			last = max(last, t.since)
 		}
 	}
-	if silentHosts.len > 1 {
-		return max(last, silentAt)
+	if silentHosts.len > 1 || s.holding < min(s.expected, item.Quorum-1) {
+		return last, silentAt
 	}
-	return last
+	return last, 0
 }
 
-// recountHolders reports whether a shard's holders have just dwindled to under a quorum, in whatever way. A
+// recountHolders reports whether a shard's holders have just dwindled to under a quorum, other than by a silence. A
 // bridge may have counted one that fails its first audit here, or that gives no more summaries.
 func (s *shard) recountHolders() bool {
-	var hosts hostSet
+	var hosts, expected hostSet
 	for _, t := range s.candidates {
-		if t.claim != nil && !t.claim.Mirror && t.has.Count() > 0 && !t.failing() {
+		holds := t.claim != nil && !t.claim.Mirror && t.has.Count() > 0 && !t.failing()
+		if holds {
 			hosts.add(t.host)
 		}
+		if t.held = holds || t.held && t.liveness == silent; t.held {
+			expected.add(t.host)
+		}
 	}
-	before := s.holding
-	s.holding = hosts.len
-	return hosts.len < min(before, item.Quorum-1)
+	before := s.expected
+	s.holding, s.expected = hosts.len, expected.len
+	return expected.len < min(before, item.Quorum-1)
 }
 
 // weighLosses notes a shard's losses, and what this peer owes its holders for them. A copy that has to go is one, anew in each [lease].
 func (p *Planner) weighLosses(s *shard) {
-	s.noteLoss(max(p.absentUntil, p.lastDeath(s)))
 	if s.recountHolders() && !p.overrun() || p.isLeaving(s) && !p.before(s.lossAt.Add(lease)) {
 		s.noteLoss(p.now)
 	}
-	s.queued = false
-	p.weighGravity(s)
+	diedAt, silentAt := p.lastDeath(s)
+	s.noteLoss(max(p.absentUntil, diedAt))
+	s.suspectLoss(silentAt)
+	s.lossAt, s.queued = min(s.lossAt, max(s.certainAt, silentAt)), false
 	for _, t := range s.candidates {
 		if since := s.owedSince(t); t.sizedFor < since && t.summary != nil && t.summaryAt >= since {
 			t.debt = debt{blocks: t.summary.LogSize, sizedFor: since}
@@ -174,7 +190,7 @@ func (p *Planner) owesSync(s *shard, t *candidate) bool {
 	if t.claim == nil || t.has.Count() == 0 || t.syncedAt >= s.owedSince(t) && t.syncedBelow >= t.dueBelow {
 		return false
 	}
-	return t.claim.Surplus && t.syncedAt < t.warnedUsAt || !s.isSpare() && !s.putOff && !p.isCommon(s, t.has)
+	return t.claim.Surplus && t.syncedAt < t.warnedUsAt || !s.isSpare() && !p.isCommon(s, t.has)
 }
 
 // isCommon reports whether five live hosts claim just these items of a shard. Counts alone cannot show that no locator is scarce.
@@ -192,62 +208,72 @@ func (p *Planner) isCommon(s *shard, items holdings.Contents) bool {
 }
 
 // urgent reports whether a loss has left a shard scarce.
-func (s *shard) urgent() bool { return s.atRisk && s.scarce() }
+func (s *shard) urgent() bool { return s.atRisk && s.scarce() && !s.onHold }
 
-// weighGravity puts a loss off, or takes it up again once it proves grave. Only what this peer has seen for itself is passed on as that.
+// lastCopies is how few make a shard's rescue dire.
+const lastCopies = 2
+
+// weighGravity gives a loss its urgency. Only what this peer has seen for itself is passed on as grave.
 func (p *Planner) weighGravity(s *shard) {
-	wasGrave, wasPutOff := s.grave, s.putOff
-	if s.grave = p.overrun() && p.isGrave(s); s.grave && !wasGrave {
+	fewest, wasGrave := p.fewestCopies(s), s.grave
+	s.low = s.state != custody.Mirror && (s.low && s.atRisk || fewest <= lastCopies && (s.atRisk || p.before(s.lossAt.Add(lossLife))))
+	if s.grave = s.low && (s.awaited == 0 || p.wantDespiteSilence(s, fewest) > fewest); s.grave && !wasGrave && p.spare.pause() > step {
 		for _, t := range s.candidates {
-			t.warnedAt, t.nextNudge = 0, 0 // they may have put it off
+			t.warnedAt, t.nextNudge = 0, 0 // they may be waiting for their shares
 		}
 	}
-	s.putOff = p.spare.overdrawn && !s.grave && !p.before(s.graveUntil)
-	if wasPutOff && !s.putOff && p.spare.overdrawn && p.before(s.lossAt.Add(lossLife)) {
-		s.endanger()
+	if s.urgency = lost; s.grave || p.before(s.graveUntil) && (!p.partition.suspected || fewest <= 1) {
+		s.urgency = dire
 	}
+	s.onHold = p.partition.suspected && s.urgency != dire
 }
 
-// isGrave reports whether more of a shard's holders are gone than slow machines explain, which answer now and then: three hosts,
-// or two that have been silent for an [urgentPatience] or have just restarted. Otherwise an item has three of its five signers left.
-func (p *Planner) isGrave(s *shard) bool {
-	var missing, dead hostSet
+// fewestCopies returns how few copies an item of a shard may have. On an overloaded machine, a holder that is only late still has its copy.
+// While a bridge writes to the shard, claims cannot show its copies. Each host that is silent, or has just restarted, may then have been one of an item's five signers.
+func (p *Planner) fewestCopies(s *shard) int {
+	var missing, late hostSet
 	for _, t := range s.candidates {
-		restarted := p.before(t.restartedAt.Add(lease)) // perhaps with an old or empty disk
-		if !t.placed && !t.wasOwner || t.liveness != silent && !restarted {
-			continue
-		}
-		if missing.add(t.host); !restarted && p.before(t.since.Add(urgentPatience)) {
-			p.wakeAt(t.since.Add(urgentPatience))
-		} else {
-			dead.add(t.host)
+		switch {
+		case !t.placed && !t.wasOwner:
+		case t.liveness == silent || p.before(t.restartedAt.Add(lease)):
+			missing.add(t.host)
+		case p.busy && (t.summary == nil || t.has.Count() > 0) && (t.liveness == unknown || t.summary == nil || t.lapsed || t.misses > 0 || t.timeouts.since != 0):
+			late.add(t.host)
 		}
 	}
-	return missing.len > 2 || dead.len > 1
+	if !p.local.Filling && !s.hasFillingHolder() {
+		return s.likely + late.len
+	}
+	return min(1+s.holding+late.len, max(item.Quorum-missing.len, 1))
 }
 
-// isRescue reports whether a sync from a partner is called for by a loss, so that it waits for no spare time.
+// isRescue reports whether a sync from a partner is called for by a loss, so that it has the shard's urgency.
 func (p *Planner) isRescue(s *shard, t *candidate) bool {
 	return s.state != custody.Mirror && (s.atRisk && s.rank() < item.Quorum || s.queued || t.owing)
 }
 
 // standsStill reports whether this peer and every other holder give their positions, which none does while a bridge fills it.
 func (s *shard) standsStill() bool {
-	return s.held.Positions[0] != nil && !slices.ContainsFunc(s.candidates, func(t *candidate) bool {
+	return s.held.Positions[0] != nil && !s.hasFillingHolder()
+}
+
+func (s *shard) hasFillingHolder() bool {
+	return slices.ContainsFunc(s.candidates, func(t *candidate) bool {
 		return t.claim != nil && t.has.Count() > 0 && t.claim.Positions[0] == nil
 	})
 }
 
 // noteRescued ends a shard's risk once five audited hosts have it, and this peer owes no sync.
-// Until then its partners are polled and audited without waiting for spare time, as they are for a shard that comes or goes.
+// Until then its partners are polled and audited with its urgency, as they are for a shard that comes or goes.
 func (p *Planner) noteRescued(s *shard) {
 	// If no write is on its way, a loss has gone unseen. What has just been pulled may be of a backfill that only the next pongs will show.
 	if !s.atRisk && s.scarce() && s.whole && !p.local.Filling && s.standsStill() && !p.before(s.pulledAt.Add(noticeTime+step)) {
 		s.endanger() // the claims show what is scarce, so no sync is owed to find out
 	}
 	owes := s.state.Owns() && slices.ContainsFunc(s.candidates, func(t *candidate) bool { return t.owing && t.letdowns == 0 })
-	s.atRisk = s.atRisk && (s.copies < item.Quorum || s.scarce() || owes) && (!s.putOff || s.likely <= 1)
-	s.needy = s.atRisk || p.isLeaving(s) || !s.state.Owns() && p.before(s.invitedUntil) && !s.putOff
+	s.atRisk = s.atRisk && (s.copies < item.Quorum || s.scarce() || owes)
+	p.weighGravity(s)
+	s.needy = s.atRisk || p.isLeaving(s) || !s.state.Owns() && p.before(s.invitedUntil)
 }
 
 // A pace is how a partner keeps up with a shard that grows. Its summary is always a little

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/replica/repair/custody"
@@ -91,79 +92,91 @@ func TestWhichSyncsWaitForNoSpareTime(t *testing.T) {
 	}.from(scene.besideABackfill).check(t, func(c scene) bool { return c.isRescue(c.s, c.t) })
 }
 
-// Two hosts are silent, and a backfill has filled the cores.
-func TestHowFarALossMayOverdrawTheShare(t *testing.T) {
-	const overdraft = LeastShare * int64(lossLife/time.Second)
-	spend := func(c scene, bytes int64) { c.overdraw(bytes); c.observeFilling(true) }
-	repay := func(c scene, bytes int64) { c.spare.spend(-bytes); c.observeFilling(true) }
+// sample has so many peers answer the test for a partition, which began when the first host fell silent.
+func (c scene) sample(answers int, ago time.Duration) {
+	c.others(func(t *candidate) { t.owned = true })
+	c.partition = partitionTest{
+		sample: make([]transport.Contact, sampleSize), drawnAt: c.ago(ago), last: &pingRound{at: c.now}, silentSince: c.ago(ago),
+		missing: sampleSize - answers, worst: sampleSize - answers, needed: true,
+	}
+	c.testForPartition()
+}
+
+// onFullCores has this peer at its least share, and leaves nothing of that.
+func (c scene) onFullCores() {
+	c.spare = spareTime{halvings: mostHalvings, owed: 1, forLosses: 1, calls: 1, at: c.now}
+	c.local.Starved, c.local.Strained, c.busy = true, true, true
+}
+
+// In a backfill, claims do not show which holders have an item.
+func TestWhichLossInABackfillPassesTheShare(t *testing.T) {
 	table[bool]{
-		"within the overdraft":        {func(c scene) { spend(c, overdraft) }, true},
-		"past it":                     {func(c scene) { spend(c, overdraft+1) }, false},
-		"until all is repaid":         {func(c scene) { spend(c, overdraft+1); repay(c, overdraft) }, false},
-		"and then":                    {func(c scene) { spend(c, overdraft+1); repay(c, overdraft+1) }, true},
-		"whatever grave losses cost":  {func(c scene) { spend(c, overdraft+1); spend(c, 1<<30); repay(c, overdraft+1) }, true},
-		"once three hosts are silent": {func(c scene) { spend(c, overdraft+1); c.lose(3, 0) }, true},
-		"or the two stay so":          {func(c scene) { spend(c, overdraft+1); c.lose(2, urgentPatience) }, true},
-		"but not for one host's two": {func(c scene) {
-			spend(c, overdraft+1)
-			c.lose(2, lease)
-			c.s.candidates[22].host = c.s.candidates[23].host
-		}, false},
-		"or for two that had no copy": {func(c scene) {
-			spend(c, overdraft+1)
-			c.lose(2, lease)
-			c.others(func(t *candidate) { t.placed = false })
-		}, false},
-		"or if a holder has seen more": {func(c scene) { spend(c, overdraft+1); c.nudgedFor(c.t, holdings.GraveLoss) }, true},
-		"for a minute": {func(c scene) {
-			spend(c, overdraft+1)
-			c.nudgedFor(c.t, holdings.GraveLoss)
-			c.now = c.now.Add(lease)
-			c.lose(2, 0)
-		}, false},
-		"not for any warning":         {func(c scene) { spend(c, overdraft+1); c.nudgedFor(c.t, holdings.Loss) }, false},
-		"with time to spare, any way": {func(c scene) { c.spare.halvings = 0; spend(c, 1<<40) }, true},
-		"without a backfill, any way": {func(c scene) { c.local.Filling = false; spend(c, 1<<40) }, true},
+		"not two silent hosts":        {func(c scene) { c.lose(2, lease) }, false},
+		"three":                       {func(c scene) { c.lose(3, 0) }, true},
+		"but not on two hosts":        {func(c scene) { c.lose(3, 0); c.s.candidates[22].host = c.s.candidates[23].host }, false},
+		"or if they had no copy":      {func(c scene) { c.lose(3, 0); c.others(func(t *candidate) { t.placed = false }) }, false},
+		"or in a partition":           {func(c scene) { c.lose(3, 0); c.sample(20, 0) }, false},
+		"until that has lasted":       {func(c scene) { c.lose(3, partitionWait); c.sample(20, partitionWait) }, true},
+		"or most answer":              {func(c scene) { c.lose(3, 0); c.sample(26, 0) }, true},
+		"a holder has seen more":      {func(c scene) { c.nudgedFor(c.t, holdings.GraveLoss) }, true},
+		"that was over a minute ago":  {func(c scene) { c.nudgedFor(c.t, holdings.GraveLoss); c.now = c.now.Add(lease) }, false},
+		"a holder has seen some loss": {func(c scene) { c.nudgedFor(c.t, holdings.Loss) }, false},
+		"four signers have come back empty": {func(c scene) {
+			for _, wiped := range c.s.candidates[len(c.s.candidates)-item.Quorum+1:] {
+				wiped.claim, wiped.restartedAt, wiped.summaryAt = nil, c.now, c.now
+			}
+		}, true},
 	}.from(func(c scene) {
 		for range 17 {
 			c.add(200)
 		}
+		c.t.claims(0, 201)
 		c.besideABackfill()
-		c.t.claims(0, 900)
-		c.lose(2, 0)
-		c.local.Filling, c.spare.halvings = true, mostHalvings
-	}).check(t, func(c scene) bool { return c.isRescue(c.s, c.t) })
+		c.local.Filling = true
+		c.onFullCores()
+	}).check(t, func(c scene) bool { return c.startSyncs() != 0 })
 }
 
-// False losses have overdrawn the share. Two hosts then die, and nothing else happens.
-func TestALossThatWasPutOffIsTakenUpWhenItProvesTrue(t *testing.T) {
-	c := newScene()
-	c.unevenly()
-	c.local.Filling, c.spare.halvings, c.spare.overdrawn = true, mostHalvings, true
-	c.others(func(t *candidate) { t.claims(0, 100) })
-	c.s.candidates[0].claims(0, 200)
-	c.lose(2, 0)
-	if c.weigh(c.s); c.Urgent() || c.ready.Wake != c.now.Add(urgentPatience) {
-		t.Fatalf("at first: urgent is %v, and the next plan is in %v", c.Urgent(), c.ready.Wake.Sub(c.now))
-	}
-	c.now = c.ready.Wake
-	if c.weigh(c.s); !c.s.urgent() {
-		t.Error("it is not urgent")
-	}
+func TestWhichShardIsDownToItsLastCopies(t *testing.T) {
+	late := func(c scene) { c.weigh(c.s); c.others(func(t *candidate) { t.misses = missesToFail; t.claim = nil }) }
+	table[bool]{
+		"three copies are left":             {func(c scene) { c.lose(5, 0); c.sample(32, 0) }, false},
+		"two are":                           {func(c scene) { c.lose(6, 0); c.sample(32, 0) }, true},
+		"it has had its third again":        {func(c scene) { c.lose(6, 0); c.sample(32, 0); c.weigh(c.s); c.add(200) }, true},
+		"two are on the larger side":        {func(c scene) { c.lose(6, 0); c.sample(20, 0) }, false},
+		"one is":                            {func(c scene) { c.lose(7, 0); c.sample(20, 0) }, true},
+		"one is on the smaller side":        {func(c scene) { c.lose(7, 0); c.sample(10, 0) }, false},
+		"for longer than a short partition": {func(c scene) { c.lose(7, partitionWait); c.sample(10, partitionWait) }, true},
+		"the others answer no polls":        {late, true},
+		"as is usual on a full machine":     {func(c scene) { late(c); c.onFullCores() }, false},
+	}.check(t, func(c scene) bool { return c.Urgent() })
 }
 
-// Four of an item's signers come back with empty disks, before they have been missed.
-func TestWipedSignersAreUrgentThoughTheShareIsOverdrawn(t *testing.T) {
+// One of an item's five signers has died, and spare-time copies have run far ahead of the share.
+func TestALossDoesNotWaitForOtherWorkToBePaidFor(t *testing.T) {
 	c := newScene()
-	c.besideABackfill()
 	c.t.claims(0, 201)
-	c.local.Filling, c.spare.halvings, c.spare.overdrawn = true, mostHalvings, true
-	for _, wiped := range c.s.candidates[len(c.s.candidates)-item.Quorum+1:] {
-		wiped.claim, wiped.restartedAt, wiped.summaryAt = nil, c.now, c.now
+	c.besideABackfill()
+	c.local.Filling, c.spare = true, spareTime{halvings: mostHalvings, owed: 1 << 30}
+	c.lose(1, usualPatience)
+	if c.weigh(c.s); c.startSyncs() == 0 {
+		t.Error("the fifth copy waits for spare time")
 	}
-	if c.weigh(c.s); !c.isRescue(c.s, c.t) {
-		t.Error("the sync from the last signer waits for spare time")
+}
+
+func TestWhichSilenceIsForgotten(t *testing.T) {
+	back := func(c scene) {
+		c.weigh(c.s)
+		for _, t := range c.s.candidates[5:] {
+			t.liveness = live
+			t.claims(0, 200)
+		}
 	}
+	table[bool]{
+		"the hosts are soon back": {func(c scene) { c.lose(2, step); back(c) }, false},
+		"only after a patience":   {func(c scene) { c.lose(2, usualPatience); back(c) }, true},
+		"one has gone unwatched":  {func(c scene) { c.lose(2, step); back(c); c.s.candidates[6].unseenAt = c.ago(step) }, true},
+	}.from(func(c scene) { c.t.claims(0, 20) }).check(t, func(c scene) bool { return c.t.owing })
 }
 
 func TestWhichLossIsCalledGrave(t *testing.T) {

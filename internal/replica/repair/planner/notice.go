@@ -208,7 +208,7 @@ func (p *Planner) announce() {
 		}
 		told := q.doubted
 		if q.doubted = p.doubts(q); q.doubted && !told {
-			p.start(&Nudge{Peer: q.Contact}) // or it would go on pulling until its next ping
+			p.startNudge(&Nudge{Peer: q.Contact}) // or it would go on pulling until its next ping
 		}
 		if q.doubted {
 			n.Doubts = append(n.Doubts, q.Addr)

@@ -32,6 +32,8 @@ type nudging struct {
 	// nudges counts those since it last needed none, and the next waits for nextNudge.
 	nudges    int
 	nextNudge Time
+	// need is that of the nudge that waits for the share.
+	need holdings.Need
 	// told is what this peer held at the last one that was answered. The last that told of a loss was answered at warnedAt.
 	told     holdings.Tally
 	warnedAt Time
@@ -124,14 +126,28 @@ func (p *Planner) isFar(id item.Shard) bool {
 	return (p.Sharding.Point(id)^uint64(p.Self.ID))/farRadii > p.radius
 }
 
-// planNudges tells partners of the shards that they should look at.
-func (p *Planner) planNudges() {
-	for _, s := range p.awake {
+// dueNudges tells partners of the shards that they should look at.
+func (p *Planner) dueNudges() (calls []call) {
+	for _, s := range p.shards {
 		p.assess(s, (*Planner).nudgeCandidates)
+		for _, t := range s.telling {
+			t.topics = append(t.topics, s)
+		}
 	}
 	for _, q := range p.partners {
-		q.nudge = batches{}
+		u := routine
+		for _, s := range q.topics {
+			if s.find(q).need.IsLoss() {
+				u = max(u, s.urgency)
+			}
+		}
+		if len(q.topics) == 0 {
+			q.nudgeWait = waiting{}
+		} else {
+			calls = append(calls, call{q, q.nudgeWait.queue(p.now, u), (*Planner).nudge})
+		}
 	}
+	return calls
 }
 
 func (p *Planner) nudgeCandidates(s *shard) {
@@ -154,15 +170,13 @@ func (p *Planner) nudgeCandidates(s *shard) {
 		if !need.IsLoss() { // the partner would sync at once, so this waits for the bridge as a sync does
 			due = due.Add(3 * p.fillingPause())
 		}
-		if t.nudge[need] == nil && need == holdings.Place && t.owns() {
-			due = max(due, t.nudgedAt.Add(max(step, p.fillingPause())))
-		} else if t.nudge == (batches{}) {
-			due = max(due, t.nudgedAt.Add(step))
+		if due = max(due, t.nudgedAt.Add(step)); need == holdings.Place && t.owns() {
+			due = max(due, t.nudgedAt.Add(p.fillingPause()))
 		}
 		if t.liveness == live && p.before(due) {
 			p.wakeAt(due)
 		} else if t.liveness == live {
-			p.nudge(s, t, need)
+			t.need, s.telling = need, append(s.telling, t)
 		}
 	}
 }
@@ -202,7 +216,7 @@ func (p *Planner) needsNudge(s *shard, t *candidate) bool {
 
 // mustWarn reports whether a nudge is for a loss. An owner is told of each once, and a recruit for as long as the shard is at risk.
 func (p *Planner) mustWarn(s *shard, t *candidate) bool {
-	unaware := t.warnedAt < s.lossAt && p.before(s.lossAt.Add(lossLife)) && (!s.putOff || s.atRisk)
+	unaware := t.warnedAt < s.lossAt && p.before(s.lossAt.Add(lossLife))
 	if t.owns() {
 		return unaware
 	}
@@ -221,17 +235,27 @@ func (p *Planner) needOf(s *shard, t *candidate) holdings.Need {
 	return holdings.Loss
 }
 
-// batches gather the shards of which a partner is told in one plan, for each need.
-type batches [holdings.GraveLoss + 1]*Nudge
-
-func (p *Planner) nudge(s *shard, t *candidate, need holdings.Need) {
-	j := t.nudge[need]
-	if j == nil {
-		j = &Nudge{Peer: t.Contact, Need: need}
-		t.nudge[need], t.nudgedAt = j, p.now
-		p.start(j)
-		p.overdraw(leastSyncCost)
+// nudge tells a partner of all its shards, in one call for each need.
+func (p *Planner) nudge(q *partner) {
+	var batches [holdings.GraveLoss + 1]*Nudge
+	for _, s := range q.topics {
+		t := s.find(q)
+		if batches[t.need] == nil {
+			batches[t.need] = &Nudge{Peer: q.Contact, Need: t.need}
+			p.startNudge(batches[t.need])
+		}
+		p.addToNudge(batches[t.need], s, t)
 	}
+	q.nudgedAt, q.nudgeWait = p.now, waiting{}
+}
+
+func (p *Planner) startNudge(j *Nudge) {
+	p.nudges++
+	p.start(j)
+}
+
+func (p *Planner) addToNudge(j *Nudge, s *shard, t *candidate) {
+	s.disturb()
 	if len(j.Shards) == holdings.MaxNudged {
 		p.wakeAt(p.now.Add(step))
 		return
@@ -252,6 +276,7 @@ func (p *Planner) nudge(s *shard, t *candidate, need holdings.Need) {
 }
 
 func (j *Nudge) finish(p *Planner, r Result) bool {
+	p.nudges--
 	for i, t := range j.candidates {
 		if s, _ := p.find(j.Shards[i]); s != nil && r.Outcome == Done {
 			s.disturb()

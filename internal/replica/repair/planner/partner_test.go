@@ -20,11 +20,11 @@ func TestAGrowingMirrorIsPolledOnlyByThoseWhoWaitForIt(t *testing.T) {
 		was, is := statusWith(1), statusWith(2)
 		for reason, q := range map[string]*partner{
 			"lags":      {lagged: 1},
-			"is needed": {needed: 1},
+			"is needed": {urgency: lost},
 			"shirks":    {mirrorHistory: mirrorHistory{expected: []item.Shard{0}, shirkingSince: Start}},
 		} {
 			q.summary, q.polledStatus, q.status = &holdings.Summary{}, was, is
-			_, polled := (&Planner{round: 1, now: Start}).pollGap(q)
+			_, _, polled := (&Planner{round: 1, now: Start}).pollGap(q)
 			if want := state != custody.Mirror || reason != "lags"; polled != want {
 				t.Errorf("a partner that %s has grown in state %v: polled is %v", reason, state, polled)
 			}

@@ -123,7 +123,7 @@ func (p *Planner) planProofs() {
 			continue
 		case s.obstacle != 0 && len(p.due(s)) > 0 && p.local.isPressed(shortBy):
 			p.prove(s)
-		case s.obstacle != 0 && len(p.due(s)) > 0 && p.proofs == 0 && p.hasSpareTime():
+		case s.obstacle != 0 && len(p.due(s)) > 0 && p.proofs == 0 && p.hasTime(routine):
 			p.spare.spend(s.held.All.Bytes() + item.Copies*auditCost)
 			p.prove(s)
 		case s.obstacle == 0 && !p.local.Retiring && !p.before(s.restUntil):

@@ -20,9 +20,11 @@ type rest struct {
 	footing    footing
 	// It stands until validUntil, and has asked for a plan at wake, or that is zero.
 	validUntil, wake Time
-	// watching are the partners that it has watched, and lagging those whose growth matters. If it is needy, none can wait for spare time.
+	// watching are the partners that it has watched, and lagging those whose growth matters. If it is needy, all are asked with its urgency.
 	watching, lagging []*partner
 	needy             bool
+	// telling are those that it has to nudge.
+	telling []*candidate
 }
 
 // disturb has the next plan assess the shard.
@@ -34,7 +36,7 @@ type outlook struct {
 	below, damaged                                                      uint64
 	absentUntil, settledAt                                              Time
 	halvings                                                            int
-	filling, hidden, faulty, busy, spares, pastBound, cutOff, overdrawn bool
+	filling, hidden, faulty, busy, spares, pastBound, cutOff, suspected bool
 }
 
 // A stance is what any may read of a partner, besides its claims.
@@ -88,7 +90,7 @@ func (p *Planner) wakeShards() {
 	view := outlook{
 		host: p.host, below: l.Below, damaged: l.Damaged, absentUntil: p.absentUntil, settledAt: p.settledAt, halvings: int(p.spare.halvings),
 		filling: l.Filling, hidden: l.Hidden, faulty: l.Faulty, busy: p.busy, spares: p.mirrors.spares, pastBound: p.pastBound(), cutOff: p.partition.cutOff(),
-		overdrawn: p.spare.overdrawn,
+		suspected: p.partition.suspected,
 	}
 	all := view != p.outlook
 	p.outlook, p.awake = view, p.awake[:0]
@@ -164,7 +166,7 @@ func (p *Planner) resume(s *shard) {
 			t.warnedAt = max(t.warnedAt, t.knownAt)
 		}
 	}
-	s.rest = rest{round: p.round, assessedAt: p.now, footing: s.ownFooting(), validUntil: p.now.Add(usualPatience), watching: s.watching[:0], lagging: s.lagging[:0]}
+	s.rest = rest{round: p.round, assessedAt: p.now, footing: s.ownFooting(), validUntil: p.now.Add(usualPatience), watching: s.watching[:0], lagging: s.lagging[:0], telling: s.telling[:0]}
 }
 
 // assess runs a step of a shard's assessment, unless the shard rests.
@@ -182,7 +184,7 @@ func (p *Planner) attend(s *shard) {
 		p.watch(q)
 	}
 	for i := 0; s.needy && i < len(s.partners); i++ {
-		s.partners[i].needed = p.round
+		s.partners[i].urgency = max(s.partners[i].urgency, s.urgency)
 	}
 	for _, q := range s.lagging {
 		q.lagged = p.round

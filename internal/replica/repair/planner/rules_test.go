@@ -170,7 +170,7 @@ func TestWhichAuditsAreExcused(t *testing.T) {
 		Late: {
 			"on a free line": {asItIs, false}, "on a strained one": {func(c scene) { c.local.Strained = true }, true},
 			"in a backfill":                      {func(c scene) { c.local.Filling = true }, true},
-			"unless it is unproved, in a rescue": {func(c scene) { c.local.Filling, c.t.needed = true, c.round; fail(c.t) }, false},
+			"unless it is unproved, in a rescue": {func(c scene) { c.local.Filling, c.t.urgency = true, lost; fail(c.t) }, false},
 		},
 		Failed: {"on a strained line": {func(c scene) { c.local.Strained = true }, false}},
 	} {
@@ -229,7 +229,7 @@ func TestWhoIsPolled(t *testing.T) {
 	}.check(t, func(c scene) bool {
 		c.markLagging(c.s)
 		c.attend(c.s)
-		_, wanted := c.pollGap(c.t.partner)
+		_, _, wanted := c.pollGap(c.t.partner)
 		return wanted
 	})
 }

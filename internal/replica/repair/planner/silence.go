@@ -27,6 +27,8 @@ type partitionTest struct {
 	missing, worst int
 	// needed says that a shard has gone by it since the last plan began.
 	needed bool
+	// suspected says that a partition is being waited out. Until it is, only last copies are repaired.
+	suspected bool
 }
 
 // A pingRound is one ping of each of the sample.
@@ -69,7 +71,13 @@ func (p *Planner) testForPartition() {
 	r := &p.partition
 	if !r.needed && (!r.cutOff() || !p.before(r.drawnAt.Add(longestCutOff))) {
 		*r = partitionTest{}
-	} else if r.needed = false; r.last.pending == 0 && !p.before(r.last.at.Add(urgentPatience)) {
+		return
+	}
+	ends := r.silentSince.Add(partitionWait)
+	if r.needed, r.suspected = false, !r.clear() && p.before(ends); r.suspected {
+		p.wakeAt(ends)
+	}
+	if r.last.pending == 0 && !p.before(r.last.at.Add(urgentPatience)) && p.affords(p.spare.calls) {
 		p.pingSample()
 	}
 }
@@ -94,6 +102,7 @@ func (p *Planner) drawSample(s *shard) {
 			r.silentSince = min(r.silentSince, q.since)
 		}
 	}
+	r.suspected = !r.clear()
 	p.pingSample()
 }
 
@@ -101,6 +110,7 @@ func (p *Planner) pingSample() {
 	r := &p.partition
 	r.last = &pingRound{p.now, len(r.sample), len(r.sample)}
 	for _, c := range r.sample {
+		p.spare.calls += pingCost
 		p.start(&Ping{Peer: c, pingRound: r.last})
 	}
 }
@@ -185,25 +195,30 @@ func (p *Planner) await(s *shard, t *candidate) {
 	}
 }
 
+// wantDespiteSilence returns how many live hosts should have a shard with so few copies, although its silent holders may be behind a partition.
+func (p *Planner) wantDespiteSilence(s *shard, copies int) int {
+	r := &p.partition
+	s.disturb()
+	if r.needed = true; r.drawnAt == 0 {
+		p.drawSample(s)
+	}
+	switch {
+	case r.certain(): // of just five, some would be liars that pass audits, or have yet to fail them
+		return item.Copies
+	case r.clear() && copies <= lastCopies, p.waitOutPartition(s):
+		return item.Quorum
+	case r.inMajority(), copies <= 1 && p.local.sendsSlowly():
+		return lastCopies
+	}
+	return 0
+}
+
 // want returns how many live hosts should have a shard now. A peer that is cut off cannot tell that from the death of the rest, so it is as quick
 // with five copies. It is slow with more, since the small side of a partition would multiply all that it holds.
 func (p *Planner) want(s *shard) int {
-	const lastResort = 2
 	r, want := &p.partition, item.Copies-s.awaited
 	if want < item.Quorum && s.copies < item.Quorum {
-		s.disturb()
-		if r.needed = true; r.drawnAt == 0 {
-			p.drawSample(s)
-		}
-		// Of just five, some would be liars that pass audits, or have yet to fail them.
-		switch {
-		case r.certain():
-			want = item.Copies
-		case r.clear() && s.likely <= lastResort, p.waitOutPartition(s):
-			want = item.Quorum
-		case r.inMajority(), s.likely <= 1 && p.local.sendsSlowly():
-			want = max(want, lastResort)
-		}
+		want = max(want, p.wantDespiteSilence(s, s.likely))
 	}
 	if r.cutOff() {
 		terms := p.now.Sub(r.drawnAt) / lease

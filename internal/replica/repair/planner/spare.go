@@ -8,9 +8,9 @@ import (
 	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
-// Work that no loss calls for gets a share of the peer's time. No peer can know what the others on its machine or line are about
+// All of repair but the rescue of a last copy gets a share of the peer's time. No peer can know what the others on its machine or line are about
 // to do, so the share is found as a congestion window is: it grows slowly while nothing queues, and halves when something does.
-// It is counted in bytes, since those cost the processor and the line, and round trips do not.
+// It is counted in bytes. A call counts for as many as would take the same packets and processor time, with the plans at both ends.
 
 const (
 	// LeastShare is the bytes a second that spare-time work gets on a machine that is always full. Twenty peers on one slow core then take under a tenth of it.
@@ -21,8 +21,21 @@ const (
 	halvingTime, doublingTime = time.Second, 10 * time.Second
 	// auditCost is what an audit draws on it: about a bundle.
 	auditCost = leastCost
-	// leastSyncCost stands for a listing.
-	leastSyncCost = 16 << 10
+	// callCost stands for a poll, a nudge or a listing, and pingCost for a ping of a stranger.
+	callCost, pingCost = 16 << 10, 4 << 10
+	// lossShares is how many times as fast as other copies those for a loss are made.
+	lossShares = 4
+)
+
+// An urgency orders repair's work.
+type urgency uint8
+
+const (
+	routine urgency = iota
+	// lost work follows a loss. It goes before the routine, within the share.
+	lost
+	// dire work is for a shard that is down to its last copies. It waits for no share, only for the jobs in flight.
+	dire
 )
 
 // spareTime is the share, and what is left of it.
@@ -31,11 +44,12 @@ type spareTime struct {
 	halvings float64
 	// owed is the bytes that have been spent ahead of the share, as of the time at. It is negative if some are saved.
 	owed float64
-	at   Time
+	// forLosses is the same for the copies that follow a loss, which need not wait for the others to be paid for.
+	// calls is that for polls and nudges, so that neither kind of work can keep the other out.
+	forLosses, calls float64
+	at               Time
 	// awaited says that the last plan has booked the next for when there is time to spare.
 	awaited bool
-	// overdrawn says that losses have used up what they may: see [Planner.overdraw].
-	overdrawn bool
 }
 
 // share returns the bytes a second.
@@ -44,28 +58,45 @@ func (s *spareTime) share() float64 { return LeastShare * math.Exp2(mostHalvings
 // advance accounts for the time since the last plan. A queue is known only of the last few seconds, however long that is.
 func (s *spareTime) advance(now Time, queued bool) {
 	passed := now.Sub(s.at)
-	s.owed, s.at, s.awaited = s.owed-s.share()*passed.Seconds(), now, false
+	earned := s.share() * passed.Seconds()
+	s.at, s.awaited = now, false
 	if queued {
 		s.halvings = min(s.halvings+float64(min(passed, 2*step))/float64(halvingTime), mostHalvings)
 	} else {
 		s.halvings = max(s.halvings-float64(passed)/float64(doublingTime), 0)
 	}
-	s.owed = max(s.owed, -s.share()*doublingTime.Seconds())
+	for _, owed := range [...]*float64{&s.owed, &s.forLosses, &s.calls} {
+		*owed = max(*owed-earned, -s.share()*doublingTime.Seconds())
+	}
 }
 
 func (s *spareTime) spend(bytes int64) { s.owed += float64(bytes) }
+
+// charge draws on the share for a sync or an audit.
+func (s *spareTime) charge(u urgency, bytes int64) {
+	switch u {
+	case routine:
+		s.spend(bytes)
+	case lost:
+		s.spend(bytes / lossShares)
+		s.forLosses += float64(bytes / lossShares)
+	case dire:
+	}
+}
+
+// pause returns how far the share lets a peer fall behind its partners' growth: two minutes at the least share, and next to none at the full one.
+func (s *spareTime) pause() time.Duration { return s.timeFor(4 * holdings.PullSize) }
 
 func (s *spareTime) timeFor(bytes float64) time.Duration {
 	return time.Duration(bytes / s.share() * float64(time.Second))
 }
 
-// fillingPause returns how far the share lets a peer fall behind the news of a backfill: two minutes at the least share,
-// next to none at the full one, and none if no bridge is filling it. Partners are taken to be as busy as this peer.
+// fillingPause returns the share's pause if a bridge is filling this peer. Partners are taken to be as busy.
 func (p *Planner) fillingPause() time.Duration {
 	if !p.local.Filling {
 		return 0
 	}
-	return p.spare.timeFor(4 * holdings.PullSize)
+	return p.spare.pause()
 }
 
 // overrun reports whether a backfill has filled the cores. Every holder then differs from every other, so a loss costs a sync of each
@@ -83,19 +114,6 @@ func (p *Planner) observeFilling(was bool) {
 	if p.local.Filling = written || was && p.before(ends); p.local.Filling && !written {
 		p.wakeAt(min(ends, p.now.Add(doublingTime))) // the share may grow meanwhile
 	}
-	s := &p.spare
-	if s.overdrawn = p.overrun() && (s.overdrawn && s.owed > 0 || s.timeFor(s.owed) > lossLife); s.overdrawn {
-		p.wakeAt(p.now.Add(doublingTime))
-	}
-}
-
-// overdraw charges the share for the work of a loss, if a backfill has filled the cores. Slow peers then pass for dead, and
-// that work would slow more of them. So it may run a [lossLife] ahead of the share. Until that is repaid, only a last copy or a grave loss is urgent.
-// Those are not charged, or the others would wait without bound.
-func (p *Planner) overdraw(bytes int64) {
-	if p.overrun() && !p.spare.overdrawn {
-		p.spare.spend(bytes)
-	}
 }
 
 // gapAt returns when a difference from a partner is no longer left to a bridge that is filling this peer.
@@ -104,19 +122,32 @@ func (p *Planner) gapAt(t *candidate) Time { return t.differsSince.Add(lease + 3
 // turn returns the bytes after which a spare-time sync begins no further pull.
 func (s *spareTime) turn() int64 { return int64(s.share() * step.Seconds()) }
 
-// hasSpareTime reports whether spare-time work may start. If not, it books a plan.
+// hasTime reports whether a sync, an audit or a proof may start.
+func (p *Planner) hasTime(u urgency) bool {
+	return u == dire || u == lost && p.affords(p.spare.forLosses) || u == routine && p.affords(p.spare.owed)
+}
+
+// affords reports whether work may start that owes the share so much. If not, it books a plan.
 // A plan costs more than a small job, so at a low share one starts several seconds' worth.
-func (p *Planner) hasSpareTime() bool {
-	if p.spare.owed > 0 {
+func (p *Planner) affords(owed float64) bool {
+	if owed > 0 {
 		p.spare.awaited = true
-		p.wakeAt(p.now.Add(min(p.spare.timeFor(p.spare.owed+leastCost), doublingTime)))
+		p.wakeAt(p.now.Add(min(p.spare.timeFor(owed+4*callCost), doublingTime)))
 	}
-	return p.spare.owed <= 0
+	return owed <= 0 && !p.partition.suspected
 }
 
 // sparePatience is a [usualPatience] for copying so many bytes in spare time. Without the rest, a busy network would recruit ever more peers.
 func (p *Planner) sparePatience(bytes int64) time.Duration {
-	return usualPatience + (4*p.fillingPause() + p.spare.timeFor(float64(bytes))).Truncate(time.Second)
+	return usualPatience + (p.spare.pause() + 3*p.fillingPause() + p.spare.timeFor(float64(bytes))).Truncate(time.Second)
+}
+
+// lossPause returns how much longer a recruit may take with a shard that has had a loss, since that waits for the share too.
+func (p *Planner) lossPause(s *shard) time.Duration {
+	if s.urgency == dire {
+		return 0
+	}
+	return ((p.spare.pause() + p.spare.timeFor(float64(s.size))) / lossShares).Truncate(time.Second)
 }
 
 // queued reports whether anything waits for this peer's processor or line. Liars that answer late cannot make it so.

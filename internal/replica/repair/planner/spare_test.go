@@ -74,13 +74,13 @@ func TestASpareTimeSyncPaysForWhatItHasReceived(t *testing.T) {
 	c.Progress(j, 30*LeastShare, 30*LeastShare)
 	c.Finish(c.now, j, Result{Outcome: Paused, Items: 1})
 	for _, wait := range []time.Duration{29 * time.Second, time.Second} {
-		if c.hasSpareTime() {
+		if c.hasTime(routine) {
 			t.Errorf("it has time to spare %v early", wait)
 		}
 		c.now = c.now.Add(wait)
 		c.spare.advance(c.now, true)
 	}
-	if !c.hasSpareTime() {
+	if !c.hasTime(routine) {
 		t.Error("it has no time to spare after 30 s")
 	}
 }

@@ -227,9 +227,9 @@ func (p *Planner) judgePlace(s *shard, t *candidate, w *walker) bool {
 func (p *Planner) placeUntil(s *shard, t *candidate, doublings int) Time {
 	patience := p.sparePatience(s.size * int64(bit(t.owns())))
 	if s.urgent() {
-		patience = urgentPatience
+		patience = urgentPatience + p.lossPause(s)
 	} else if p.isLeaving(s) {
-		patience = usualPatience
+		patience = usualPatience + p.lossPause(s)
 	}
 	patience = backoff(patience, 1+doublings+int(bit(p.busy && s.urgent()))) // more recruits would only add to the load
 	since := t.waitingSince

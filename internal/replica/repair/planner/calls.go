@@ -1,0 +1,39 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+)
+
+// direWindow bounds the calls in flight that may pass the share on a full machine, so that they slow down as its answers do.
+const direWindow = 8
+
+// A call is a poll or a nudge that waits for the share. Those that are due first go first, so none waits for ever.
+type call struct {
+	to   *partner
+	due  Time
+	send func(*Planner, *partner)
+}
+
+// A waiting is since when a partner has been owed a kind of call, or zero.
+type waiting struct{ since Time }
+
+// queue returns when a call is due. One that no loss calls for lets a [lease] of the others pass.
+func (w *waiting) queue(now Time, u urgency) Time {
+	w.since = cmp.Or(w.since, now)
+	return [...]Time{routine: w.since.Add(lease), lost: w.since, dire: 0}[u]
+}
+
+// planCalls makes the polls and nudges that the share has time for.
+func (p *Planner) planCalls() {
+	calls := slices.Concat(p.dueNudges(), p.duePolls())
+	slices.SortStableFunc(calls, func(a, b call) int { return cmp.Compare(a.due, b.due) })
+	for _, c := range calls {
+		if c.due == 0 && (p.polls+p.nudges < direWindow || !p.local.queued()) {
+			c.send(p, c.to)
+		} else if p.affords(p.spare.calls) {
+			p.spare.calls += callCost
+			c.send(p, c.to)
+		}
+	}
+}
