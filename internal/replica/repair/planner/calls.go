@@ -10,9 +10,10 @@ const direWindow = 8
 
 // A call is a poll or a nudge that waits for the share. Those that are due first go first, so none waits for ever.
 type call struct {
-	to   *partner
-	due  Time
-	send func(*Planner, *partner)
+	to      *partner
+	urgency urgency
+	due     Time
+	send    func(*Planner, *partner)
 }
 
 // A waiting is since when a partner has been owed a kind of call, or zero.
@@ -29,9 +30,9 @@ func (p *Planner) planCalls() {
 	calls := slices.Concat(p.dueNudges(), p.duePolls())
 	slices.SortStableFunc(calls, func(a, b call) int { return cmp.Compare(a.due, b.due) })
 	for _, c := range calls {
-		if c.due == 0 && (p.polls+p.nudges < direWindow || !p.local.queued()) {
+		if c.urgency == dire && (p.polls+p.nudges < direWindow || !p.local.queued()) {
 			c.send(p, c.to)
-		} else if p.affords(p.spare.calls) {
+		} else if (c.urgency != routine || !p.partition.suspected) && p.affords(p.spare.calls) {
 			p.spare.calls += callCost
 			c.send(p, c.to)
 		}

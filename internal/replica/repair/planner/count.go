@@ -264,7 +264,7 @@ func (p *Planner) weigh(s *shard) {
 	s.copies, s.kept, s.likely, s.reported = copies.hosts(&m.known), kept.len, likely.hosts(&m.claimed), reported.hosts(&m.known)
 	wasUrgent := s.atRisk && s.scarce()
 	p.noteRescued(s)
-	if s.urgentSince = cmp.Or(s.urgentSince, p.now); !wasUrgent || s.onHold {
+	if s.urgentSince = cmp.Or(s.urgentSince, p.now); !wasUrgent || s.urgency == routine {
 		s.urgentSince = 0
 	}
 }

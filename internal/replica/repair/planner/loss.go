@@ -29,12 +29,11 @@ type loss struct {
 	// queued says that this peer waits for the line of a holder to which it owes a sync. Any other may get those items first.
 	queued bool
 	// low says that it may have been down to its last copies since it has been at risk, and grave that no partition explains that.
-	// Until graveUntil a partner has said so.
-	low, grave bool
-	graveUntil Time
-	// urgency is that of the work for the loss. None is done while it is on hold.
+	// Until graveUntil a partner has said so, and until warnedUntil that there is any loss.
+	low, grave              bool
+	graveUntil, warnedUntil Time
+	// urgency is that of the work for the loss. It is routine only while a partition is waited out.
 	urgency urgency
-	onHold  bool
 }
 
 // noteClaim takes in what a partner's summary says of a shard, and notices an owner that has lost some of its items, or all.
@@ -208,7 +207,7 @@ func (p *Planner) isCommon(s *shard, items holdings.Contents) bool {
 }
 
 // urgent reports whether a loss has left a shard scarce.
-func (s *shard) urgent() bool { return s.atRisk && s.scarce() && !s.onHold }
+func (s *shard) urgent() bool { return s.atRisk && s.scarce() && s.urgency != routine }
 
 // lastCopies is how few make a shard's rescue dire.
 const lastCopies = 2
@@ -216,35 +215,52 @@ const lastCopies = 2
 // weighGravity gives a loss its urgency. Only what this peer has seen for itself is passed on as grave.
 func (p *Planner) weighGravity(s *shard) {
 	fewest, wasGrave := p.fewestCopies(s), s.grave
-	s.low = s.state != custody.Mirror && (s.low && s.atRisk || fewest <= lastCopies && (s.atRisk || p.before(s.lossAt.Add(lossLife))))
+	s.low = s.state != custody.Mirror && (s.low && s.atRisk && !p.overloaded() || fewest <= lastCopies && (s.atRisk || p.before(s.lossAt.Add(lossLife))))
 	if s.grave = s.low && (s.awaited == 0 || p.wantDespiteSilence(s, fewest) > fewest); s.grave && !wasGrave && p.spare.pause() > step {
 		for _, t := range s.candidates {
 			t.warnedAt, t.nextNudge = 0, 0 // they may be waiting for their shares
 		}
 	}
-	if s.urgency = lost; s.grave || p.before(s.graveUntil) && (!p.partition.suspected || fewest <= 1) {
+	switch {
+	case s.grave, p.before(s.graveUntil) && (fewest < item.Quorum || p.isWritten(s)):
 		s.urgency = dire
+	case !p.partition.suspected, p.before(s.warnedUntil) && !s.whole, p.local.leaving(): // whoever has warned a recruit has waited
+		s.urgency = lost
+	default:
+		s.urgency = routine
 	}
-	s.onHold = p.partition.suspected && s.urgency != dire
 }
 
-// fewestCopies returns how few copies an item of a shard may have. On an overloaded machine, a holder that is only late still has its copy.
-// While a bridge writes to the shard, claims cannot show its copies. Each host that is silent, or has just restarted, may then have been one of an item's five signers.
+// fewestCopies returns how few copies an item of a shard may have. While a bridge writes to it, claims cannot
+// show that. Each host that is silent, or has just restarted, may then have been one of the item's five signers.
 func (p *Planner) fewestCopies(s *shard) int {
 	var missing, late hostSet
 	for _, t := range s.candidates {
 		switch {
 		case !t.placed && !t.wasOwner:
+		case p.isOnlyLate(t):
+			late.add(t.host)
 		case t.liveness == silent || p.before(t.restartedAt.Add(lease)):
 			missing.add(t.host)
-		case p.busy && (t.summary == nil || t.has.Count() > 0) && (t.liveness == unknown || t.summary == nil || t.lapsed || t.misses > 0 || t.timeouts.since != 0):
-			late.add(t.host)
 		}
 	}
-	if !p.local.Filling && !s.hasFillingHolder() {
+	if !p.isWritten(s) {
 		return s.likely + late.len
 	}
 	return min(1+s.holding+late.len, max(item.Quorum-missing.len, 1))
+}
+
+func (p *Planner) isWritten(s *shard) bool { return p.local.Filling || s.hasFillingHolder() }
+
+// isOnlyLate reports whether an overload may be all that keeps a holder from counting. One that drops pings does so now and then, and all over the network.
+func (p *Planner) isOnlyLate(t *candidate) bool {
+	switch {
+	case !p.overloaded() || t.summary != nil && t.has.Count() == 0:
+		return false
+	case t.liveness == silent:
+		return !p.partition.clear() && p.before(t.since.Add(partitionWait))
+	}
+	return t.liveness == unknown || t.summary == nil || t.lapsed || t.hidden || t.misses > 0 || t.timeouts.since != 0
 }
 
 // isRescue reports whether a sync from a partner is called for by a loss, so that it has the shard's urgency.

@@ -95,7 +95,7 @@ func (p *Planner) Nudged(now Time, from transport.Contact, n holdings.Nudge) {
 		s.disturb()
 		t := s.candidate(q)
 		if t.nudgedUsAt = now; n.Need.IsLoss() {
-			if t.warnedUsAt = now; !s.state.Owns() { // an owner sees losses for itself, and two must not warn each other for ever
+			if t.warnedUsAt, s.warnedUntil = now, q.nudgerUntil; !s.state.Owns() { // an owner sees losses for itself, and two must not warn each other for ever
 				s.noteLoss(now)
 			}
 		}
@@ -144,7 +144,7 @@ func (p *Planner) dueNudges() (calls []call) {
 		if len(q.topics) == 0 {
 			q.nudgeWait = waiting{}
 		} else {
-			calls = append(calls, call{q, q.nudgeWait.queue(p.now, u), (*Planner).nudge})
+			calls = append(calls, call{q, u, q.nudgeWait.queue(p.now, u), (*Planner).nudge})
 		}
 	}
 	return calls

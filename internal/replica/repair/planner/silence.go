@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 
+	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -77,7 +78,7 @@ func (p *Planner) testForPartition() {
 	if r.needed, r.suspected = false, !r.clear() && p.before(ends); r.suspected {
 		p.wakeAt(ends)
 	}
-	if r.last.pending == 0 && !p.before(r.last.at.Add(urgentPatience)) && p.affords(p.spare.calls) {
+	if !r.clear() && !r.suspected && r.last.pending == 0 && !p.before(r.last.at.Add(urgentPatience)) && p.affords(p.spare.calls) {
 		p.pingSample()
 	}
 }
@@ -86,6 +87,7 @@ func (p *Planner) testForPartition() {
 // already known to be silent would hide most of the far side of a small network.
 func (p *Planner) drawSample(s *shard) {
 	r := &p.partition
+	*r = partitionTest{}
 	holds := func(c transport.Contact) bool {
 		return slices.ContainsFunc(s.candidates, func(t *candidate) bool { return t.ID == c.ID && (t.owned || t.placed) })
 	}
@@ -138,7 +140,7 @@ func (j *Ping) finish(p *Planner, result Result) bool {
 // The sample is pinged just before that is decided, since the holders' next pings may be ten seconds off.
 func (p *Planner) waitOutPartition(s *shard) bool {
 	r := &p.partition
-	ends := min(s.lostAt, r.silentSince).Add(partitionWait)
+	ends := r.silentSince.Add(partitionWait)
 	lastLook := ends.Add(-step / 2)
 	p.wakeAt(lastLook, ends)
 	if !p.before(lastLook) && r.last.at < lastLook {
@@ -190,19 +192,17 @@ func (p *Planner) await(s *shard, t *candidate) {
 		return
 	}
 	p.wakeAt(since.Add(usualPatience))
-	if s.awaited++; s.lostAt == 0 || t.missedAt() < s.lostAt {
-		s.lostAt = min(t.missedAt(), p.now)
-	}
+	s.awaited, s.lostAt = s.awaited+1, max(s.lostAt, min(t.missedAt(), p.now))
 }
 
 // wantDespiteSilence returns how many live hosts should have a shard with so few copies, although its silent holders may be behind a partition.
 func (p *Planner) wantDespiteSilence(s *shard, copies int) int {
 	r := &p.partition
 	s.disturb()
-	if r.needed = true; r.drawnAt == 0 {
+	if r.drawnAt == 0 || r.clear() && s.lostAt > r.drawnAt.Add(routing.PingTimeout) { // a partition may have begun since
 		p.drawSample(s)
 	}
-	switch {
+	switch r.needed = true; {
 	case r.certain(): // of just five, some would be liars that pass audits, or have yet to fail them
 		return item.Copies
 	case r.clear() && copies <= lastCopies, p.waitOutPartition(s):

@@ -124,7 +124,7 @@ func (s *spareTime) turn() int64 { return int64(s.share() * step.Seconds()) }
 
 // hasTime reports whether a sync, an audit or a proof may start.
 func (p *Planner) hasTime(u urgency) bool {
-	return u == dire || u == lost && p.affords(p.spare.forLosses) || u == routine && p.affords(p.spare.owed)
+	return u == dire || u == lost && p.affords(p.spare.forLosses) || u == routine && !p.partition.suspected && p.affords(p.spare.owed)
 }
 
 // affords reports whether work may start that owes the share so much. If not, it books a plan.
@@ -134,7 +134,7 @@ func (p *Planner) affords(owed float64) bool {
 		p.spare.awaited = true
 		p.wakeAt(p.now.Add(min(p.spare.timeFor(owed+4*callCost), doublingTime)))
 	}
-	return owed <= 0 && !p.partition.suspected
+	return owed <= 0
 }
 
 // sparePatience is a [usualPatience] for copying so many bytes in spare time. Without the rest, a busy network would recruit ever more peers.

@@ -173,9 +173,6 @@ func (p *Planner) visit(s *shard, t *candidate, w *walker) {
 	if w.wants() {
 		t.asked = p.round
 	}
-	if !t.placed {
-		t.placedAt = p.now
-	}
 	if t.placed = p.judgePlace(s, t, w); !t.placed || p.believed(t.partner) {
 		t.owned = t.owns()
 	}
