@@ -33,8 +33,9 @@ func (p *Planner) planCalls() {
 		if c.urgency == dire && (p.polls+p.nudges < direWindow || !p.local.queued()) {
 			c.send(p, c.to)
 		} else if (c.urgency != routine || !p.partition.suspected) && p.affords(p.spare.calls) {
-			p.spare.calls += callCost
+			before := len(p.ready.Start)
 			c.send(p, c.to)
+			p.spare.calls += callCost * float64(len(p.ready.Start)-before)
 		}
 	}
 }

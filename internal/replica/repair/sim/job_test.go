@@ -51,10 +51,12 @@ func (n *node) begin(started planner.Job) {
 		}
 	case *planner.Poll:
 		w.polls++
+		n.calls++
 		peer = job.Peer
 		j.call(peer, func(other *node) { j.end(planner.Result{Summary: other.summary(job.Request, n)}) })
 	case *planner.Nudge:
 		w.nudges++
+		n.calls++
 		peer = job.Peer
 		j.call(peer, func(other *node) {
 			for _, shard := range job.Shards {

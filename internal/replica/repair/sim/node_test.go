@@ -75,7 +75,9 @@ type node struct {
 	used int64
 	// pulled counts the bytes that repair has brought.
 	pulled int64
-	hosts  []transport.Contact // that it knows the network to have
+	// calls counts its polls and nudges.
+	calls int
+	hosts []transport.Contact // that it knows the network to have
 	// rivals are what its table says of its own host.
 	rivals []transport.Contact
 	// sizeError is how far its estimate of the network's size is off.
