@@ -32,7 +32,7 @@ type loss struct {
 	// Until graveUntil a partner has said so, and until warnedUntil that there is any loss.
 	low, grave              bool
 	graveUntil, warnedUntil Time
-	// urgency is that of the work for the loss. It is routine only while a partition is waited out.
+	// urgency is that of the work for the loss. It is routine while five copies seem to be left, or a partition is waited out.
 	urgency urgency
 }
 
@@ -189,7 +189,7 @@ func (p *Planner) owesSync(s *shard, t *candidate) bool {
 	if t.claim == nil || t.has.Count() == 0 || t.syncedAt >= s.owedSince(t) && t.syncedBelow >= t.dueBelow {
 		return false
 	}
-	return t.claim.Surplus && t.syncedAt < t.warnedUsAt || !s.isSpare() && !p.isCommon(s, t.has)
+	return t.waitsToGo() || !s.isSpare() && !p.isCommon(s, t.has)
 }
 
 // isCommon reports whether five live hosts claim just these items of a shard. Counts alone cannot show that no locator is scarce.
@@ -221,14 +221,20 @@ func (p *Planner) weighGravity(s *shard) {
 			t.warnedAt, t.nextNudge = 0, 0 // they may be waiting for their shares
 		}
 	}
+	waited := !p.partition.suspected || p.before(s.warnedUntil) && !s.whole // whoever has warned a recruit has
 	switch {
 	case s.grave, p.before(s.graveUntil) && (fewest < item.Quorum || p.isWritten(s)):
 		s.urgency = dire
-	case !p.partition.suspected, p.before(s.warnedUntil) && !s.whole, p.local.leaving(): // whoever has warned a recruit has waited
+	case waited && (fewest < item.Quorum || s.scarce() && !p.overloaded()), p.isLeaving(s), slices.ContainsFunc(s.candidates, (*candidate).waitsToGo):
 		s.urgency = lost
 	default:
 		s.urgency = routine
 	}
+}
+
+// waitsToGo reports whether a partner has a copy that it must give up, and has asked this peer to take it in.
+func (t *candidate) waitsToGo() bool {
+	return t.claim != nil && t.claim.Surplus && t.syncedAt < t.warnedUsAt
 }
 
 // fewestCopies returns how few copies an item of a shard may have. While a bridge writes to it, claims cannot

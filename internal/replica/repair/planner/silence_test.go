@@ -32,7 +32,7 @@ func TestOneStrikeCostsNoPlaceBeforeThisPeerMayReplaceIt(t *testing.T) {
 		"it has settled":               {strike, false},
 		"there are two strikes":        {func(c scene) { restart(c); fail(c.t) }, false},
 	}.check(t, func(c scene) bool {
-		c.s.likely, c.s.atRisk = item.Quorum-1, true
+		c.s.likely, c.s.atRisk, c.s.urgency = item.Quorum-1, true, lost
 		return c.judgePlace(c.s, c.t, &walker{})
 	})
 }

@@ -64,7 +64,7 @@ func (w *world) busiest(span time.Duration) (most int, mean float64) {
 	return most, mean
 }
 
-var fullCores = options{peers: 100, shardBits: 9, bundleSize: 20_000, noSpares: true}
+var fullCores = options{peers: 100, shardBits: 7, bundleSize: 20_000, noSpares: true}
 
 // A peer has a call a second, and ten that it has saved.
 func TestOnFullCoresFaultsRaiseNoStormOfCalls(t *testing.T) {
@@ -114,8 +114,9 @@ func TestADeathBeforeAPartitionDoesNotShortenItsWait(t *testing.T) {
 		}
 		w.run(25 * time.Second)
 		w.partition(0.3, 30*time.Second)
-		w.pulled = 0
-		w.run(20 * time.Second)
-		t.Log(w.pulled)
+		before := w.pulled
+		if w.run(19 * time.Second); w.pulled > before {
+			t.Errorf("%d bytes were copied", w.pulled-before)
+		}
 	})
 }
