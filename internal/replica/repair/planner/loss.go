@@ -223,7 +223,7 @@ func (p *Planner) weighGravity(s *shard) {
 	}
 	waited := !p.partition.suspected || p.before(s.warnedUntil) && !s.whole // whoever has warned a recruit has
 	switch {
-	case s.grave, p.before(s.graveUntil) && (fewest < item.Quorum || p.isWritten(s)):
+	case s.grave, p.before(s.graveUntil) && (fewest < item.Quorum || p.loading):
 		s.urgency = dire
 	case waited && (fewest < item.Quorum || s.scarce() && !p.overloaded()), p.isLeaving(s), slices.ContainsFunc(s.candidates, (*candidate).waitsToGo):
 		s.urgency = lost
@@ -237,26 +237,23 @@ func (t *candidate) waitsToGo() bool {
 	return t.claim != nil && t.claim.Surplus && t.syncedAt < t.warnedUsAt
 }
 
-// fewestCopies returns how few copies an item of a shard may have. While a bridge writes to it, claims cannot
-// show that. Each host that is silent, or has just restarted, may then have been one of the item's five signers.
+// fewestCopies returns how few copies an item of a shard may have. In a backfill claims cannot show that, unless five
+// hosts have just the same. Each owner that is silent, or has just restarted, may then have been one of the item's five signers.
 func (p *Planner) fewestCopies(s *shard) int {
 	var missing, late hostSet
 	for _, t := range s.candidates {
-		switch {
-		case !t.placed && !t.wasOwner:
-		case p.isOnlyLate(t):
+		switch owned := t.owned || t.wasOwner; {
+		case (owned || t.placed) && p.isOnlyLate(t):
 			late.add(t.host)
-		case t.liveness == silent || p.before(t.restartedAt.Add(lease)):
+		case owned && (t.liveness == silent || p.before(t.restartedAt.Add(lease))):
 			missing.add(t.host)
 		}
 	}
-	if !p.isWritten(s) {
+	if !p.loading || missing.len > 0 && s.held.All.Count() > 0 && p.isCommon(s, s.held.Settled) {
 		return s.likely + late.len
 	}
-	return min(1+s.holding+late.len, max(item.Quorum-missing.len, 1))
+	return min(1+s.holding+late.len, max(item.Quorum-missing.len, lastCopies))
 }
-
-func (p *Planner) isWritten(s *shard) bool { return p.local.Filling || s.hasFillingHolder() }
 
 // isOnlyLate reports whether an overload may be all that keeps a holder from counting. One that drops pings does so now and then, and all over the network.
 func (p *Planner) isOnlyLate(t *candidate) bool {
@@ -276,11 +273,7 @@ func (p *Planner) isRescue(s *shard, t *candidate) bool {
 
 // standsStill reports whether this peer and every other holder give their positions, which none does while a bridge fills it.
 func (s *shard) standsStill() bool {
-	return s.held.Positions[0] != nil && !s.hasFillingHolder()
-}
-
-func (s *shard) hasFillingHolder() bool {
-	return slices.ContainsFunc(s.candidates, func(t *candidate) bool {
+	return s.held.Positions[0] != nil && !slices.ContainsFunc(s.candidates, func(t *candidate) bool {
 		return t.claim != nil && t.has.Count() > 0 && t.claim.Positions[0] == nil
 	})
 }

@@ -111,16 +111,17 @@ func (c scene) onFullCores() {
 // In a backfill, claims do not show which holders have an item.
 func TestWhichLossInABackfillPassesTheShare(t *testing.T) {
 	table[bool]{
-		"not two silent hosts":        {func(c scene) { c.lose(2, lease) }, false},
-		"three":                       {func(c scene) { c.lose(3, 0) }, true},
-		"but not on two hosts":        {func(c scene) { c.lose(3, 0); c.s.candidates[22].host = c.s.candidates[23].host }, false},
-		"or if they had no copy":      {func(c scene) { c.lose(3, 0); c.others(func(t *candidate) { t.placed = false }) }, false},
-		"or in a partition":           {func(c scene) { c.lose(3, 0); c.sample(20, 0) }, false},
-		"until that has lasted":       {func(c scene) { c.lose(3, partitionWait); c.sample(20, partitionWait) }, true},
-		"or most answer":              {func(c scene) { c.lose(3, 0); c.sample(26, 0) }, true},
-		"a holder has seen more":      {func(c scene) { c.nudgedFor(c.t, holdings.GraveLoss) }, true},
-		"that was over a minute ago":  {func(c scene) { c.nudgedFor(c.t, holdings.GraveLoss); c.now = c.now.Add(lease) }, false},
-		"a holder has seen some loss": {func(c scene) { c.nudgedFor(c.t, holdings.Loss) }, false},
+		"not two silent hosts":            {func(c scene) { c.lose(2, lease) }, false},
+		"three":                           {func(c scene) { c.lose(3, 0) }, true},
+		"but not on two hosts":            {func(c scene) { c.lose(3, 0); c.s.candidates[22].host = c.s.candidates[23].host }, false},
+		"or if they had no copy":          {func(c scene) { c.lose(3, 0); c.others(func(t *candidate) { t.owned = false }) }, false},
+		"or five have what this peer has": {func(c scene) { c.lose(3, 0); c.hold(200) }, false},
+		"or in a partition":               {func(c scene) { c.lose(3, 0); c.sample(20, 0) }, false},
+		"until that has lasted":           {func(c scene) { c.lose(3, partitionWait); c.sample(20, partitionWait) }, true},
+		"or most answer":                  {func(c scene) { c.lose(3, 0); c.sample(26, 0) }, true},
+		"a holder has seen more":          {func(c scene) { c.nudgedFor(c.t, holdings.GraveLoss) }, true},
+		"that was over a minute ago":      {func(c scene) { c.nudgedFor(c.t, holdings.GraveLoss); c.now = c.now.Add(lease) }, false},
+		"a holder has seen some loss":     {func(c scene) { c.nudgedFor(c.t, holdings.Loss) }, false},
 		"four signers have come back empty": {func(c scene) {
 			for _, wiped := range c.s.candidates[len(c.s.candidates)-item.Quorum+1:] {
 				wiped.claim, wiped.restartedAt, wiped.summaryAt = nil, c.now, c.now
@@ -132,7 +133,9 @@ func TestWhichLossInABackfillPassesTheShare(t *testing.T) {
 		}
 		c.t.claims(0, 201)
 		c.besideABackfill()
-		c.local.Filling = true
+		c.local.Filling, c.loading = true, true
+		c.others(func(t *candidate) { t.owned = true })
+		c.hold(199)
 		c.onFullCores()
 	}).check(t, func(c scene) bool { return c.startSyncs() != 0 })
 }
@@ -188,7 +191,8 @@ func TestWhichLossIsCalledGrave(t *testing.T) {
 		"hearsay is not passed on":          {func(c scene) { c.lose(2, 0); c.nudgedFor(c.t, holdings.GraveLoss) }, holdings.Loss},
 	}.from(func(c scene) {
 		c.unevenly()
-		c.local.Filling, c.spare.halvings = true, mostHalvings
+		c.others(func(t *candidate) { t.owned = true })
+		c.local.Filling, c.loading, c.spare.halvings = true, true, mostHalvings
 	}).check(t, func(c scene) holdings.Need { return c.needOf(c.s, c.t) })
 }
 

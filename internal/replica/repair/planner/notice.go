@@ -159,7 +159,7 @@ func (p *Planner) partnersFill() bool {
 
 // announce fills in the notice, but for its spare room.
 func (p *Planner) announce() {
-	n := Notice{Grain: p.grain, Loading: p.local.Filling || p.partnersFill(), Shards: make([]Standing, 0, len(p.shards)), Spare: p.ready.Notice.Spare, Accepts: ^uint64(0), Counts: p.counts}
+	n := Notice{Grain: p.grain, Loading: p.loading, Shards: make([]Standing, 0, len(p.shards)), Spare: p.ready.Notice.Spare, Accepts: ^uint64(0), Counts: p.counts}
 	c, far, whole, spare := &n.Counts, 0, 0, 0
 	var fewest *shard
 	count := func(s *shard) {

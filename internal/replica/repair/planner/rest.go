@@ -32,11 +32,11 @@ func (r *rest) disturb() { r.validUntil = 0 }
 
 // An outlook is what every assessment reads of the peer itself.
 type outlook struct {
-	host                                                                netip.Prefix
-	below, damaged                                                      uint64
-	absentUntil, settledAt                                              Time
-	halvings                                                            int
-	filling, hidden, faulty, busy, spares, pastBound, cutOff, suspected bool
+	host                                                                                     netip.Prefix
+	below, damaged                                                                           uint64
+	absentUntil, settledAt                                                                   Time
+	halvings                                                                                 int
+	filling, loading, hidden, faulty, busy, spares, pastBound, cutOff, suspected, overloaded bool
 }
 
 // A stance is what any may read of a partner, besides its claims.
@@ -89,8 +89,8 @@ func (p *Planner) wakeShards() {
 	l := &p.local
 	view := outlook{
 		host: p.host, below: l.Below, damaged: l.Damaged, absentUntil: p.absentUntil, settledAt: p.settledAt, halvings: int(p.spare.halvings),
-		filling: l.Filling, hidden: l.Hidden, faulty: l.Faulty, busy: p.busy, spares: p.mirrors.spares, pastBound: p.pastBound(), cutOff: p.partition.cutOff(),
-		suspected: p.partition.suspected,
+		filling: l.Filling, loading: p.loading, hidden: l.Hidden, faulty: l.Faulty, busy: p.busy, spares: p.mirrors.spares, pastBound: p.pastBound(), cutOff: p.partition.cutOff(),
+		suspected: p.partition.suspected, overloaded: p.overloaded(),
 	}
 	all := view != p.outlook
 	p.outlook, p.awake = view, p.awake[:0]

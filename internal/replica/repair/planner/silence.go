@@ -36,6 +36,8 @@ type partitionTest struct {
 type pingRound struct {
 	at                  Time
 	pending, unanswered int
+	// decides says that it ends the wait for a partition.
+	decides bool
 }
 
 // A Ping asks whether a peer can be reached.
@@ -74,10 +76,7 @@ func (p *Planner) testForPartition() {
 		*r = partitionTest{}
 		return
 	}
-	ends := r.silentSince.Add(partitionWait)
-	if r.needed, r.suspected = false, !r.clear() && p.before(ends); r.suspected {
-		p.wakeAt(ends)
-	}
+	r.needed, r.suspected = false, !r.clear() && (p.awaitsHeal() || p.overloaded() && r.healing())
 	if !r.clear() && !r.suspected && r.last.pending == 0 && !p.before(r.last.at.Add(urgentPatience)) && p.affords(p.spare.calls) {
 		p.pingSample()
 	}
@@ -110,7 +109,7 @@ func (p *Planner) drawSample(s *shard) {
 
 func (p *Planner) pingSample() {
 	r := &p.partition
-	r.last = &pingRound{p.now, len(r.sample), len(r.sample)}
+	r.last = &pingRound{at: p.now, pending: len(r.sample), unanswered: len(r.sample)}
 	for _, c := range r.sample {
 		p.spare.calls += pingCost
 		p.start(&Ping{Peer: c, pingRound: r.last})
@@ -136,18 +135,24 @@ func (j *Ping) finish(p *Planner, result Result) bool {
 	return true
 }
 
-// waitOutPartition returns true once the silence around a shard has lasted longer than a short partition.
-// The sample is pinged just before that is decided, since the holders' next pings may be ten seconds off.
-func (p *Planner) waitOutPartition(s *shard) bool {
+// awaitsHeal reports whether the silence has yet to outlast a short partition. The sample is pinged just before
+// that is decided, since the holders' next pings may be ten seconds off. An overloaded peer waits for the answers.
+func (p *Planner) awaitsHeal() bool {
 	r := &p.partition
 	ends := r.silentSince.Add(partitionWait)
 	lastLook := ends.Add(-step / 2)
-	p.wakeAt(lastLook, ends)
-	if !p.before(lastLook) && r.last.at < lastLook {
+	if p.wakeAt(lastLook, ends); !p.before(lastLook) && r.last.at < lastLook {
 		p.pingSample()
+		r.last.decides = true
 	}
-	comingBack := r.healing() && p.mayBeBack(s)
-	return !p.before(ends) && !comingBack
+	return p.before(ends) || p.overloaded() && r.last.decides && r.last.pending > 0
+}
+
+// waitOutPartition returns true once the silence around a shard has lasted longer than a short partition.
+func (p *Planner) waitOutPartition(s *shard) bool {
+	awaits := p.awaitsHeal()
+	comingBack := p.partition.healing() && p.mayBeBack(s)
+	return !awaits && !comingBack
 }
 
 // mayBeBack pings a shard's silent holders, and reports true until most have missed that.
