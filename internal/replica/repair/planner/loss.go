@@ -238,11 +238,11 @@ func (t *candidate) waitsToGo() bool {
 }
 
 // fewestCopies returns how few copies an item of a shard may have. In a backfill claims cannot show that, unless five
-// hosts have just the same. Each owner that is silent, or has just restarted, may then have been one of the item's five signers.
+// hosts have just the same. Each holder that is silent, or has just restarted, may then have been one of the item's five signers.
 func (p *Planner) fewestCopies(s *shard) int {
 	var missing, late hostSet
 	for _, t := range s.candidates {
-		switch owned := t.owned || t.wasOwner; {
+		switch owned := t.owned || t.wasOwner || t.held; {
 		case (owned || t.placed) && p.isOnlyLate(t):
 			late.add(t.host)
 		case owned && (t.liveness == silent || p.before(t.restartedAt.Add(lease))):

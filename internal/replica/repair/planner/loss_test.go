@@ -22,6 +22,14 @@ func (c scene) besideABackfill() {
 	c.s.candidates[2].claim.Positions = holdings.Positions{}
 }
 
+// inABackfill has a bridge fill this peer too, which is a little behind the other owners.
+func (c scene) inABackfill() {
+	c.besideABackfill()
+	c.local.Filling, c.loading = true, true
+	c.others(func(t *candidate) { t.owned = true })
+	c.hold(199)
+}
+
 // unevenly leaves each holder with less than this peer, and no two alike, as a backfill does.
 func (c scene) unevenly() {
 	for i, t := range c.s.candidates {
@@ -132,10 +140,7 @@ func TestWhichLossInABackfillPassesTheShare(t *testing.T) {
 			c.add(200)
 		}
 		c.t.claims(0, 201)
-		c.besideABackfill()
-		c.local.Filling, c.loading = true, true
-		c.others(func(t *candidate) { t.owned = true })
-		c.hold(199)
+		c.inABackfill()
 		c.onFullCores()
 	}).check(t, func(c scene) bool { return c.startSyncs() != 0 })
 }
@@ -159,8 +164,8 @@ func TestWhichShardIsDownToItsLastCopies(t *testing.T) {
 func TestALossDoesNotWaitForOtherWorkToBePaidFor(t *testing.T) {
 	c := newScene()
 	c.t.claims(0, 201)
-	c.besideABackfill()
-	c.local.Filling, c.spare = true, spareTime{halvings: mostHalvings, owed: 1 << 30}
+	c.inABackfill()
+	c.spare = spareTime{halvings: mostHalvings, owed: 1 << 30}
 	c.lose(1, usualPatience)
 	if c.weigh(c.s); c.startSyncs() == 0 {
 		t.Error("the fifth copy waits for spare time")
@@ -191,8 +196,8 @@ func TestWhichLossIsCalledGrave(t *testing.T) {
 		"hearsay is not passed on":          {func(c scene) { c.lose(2, 0); c.nudgedFor(c.t, holdings.GraveLoss) }, holdings.Loss},
 	}.from(func(c scene) {
 		c.unevenly()
-		c.others(func(t *candidate) { t.owned = true })
-		c.local.Filling, c.loading, c.spare.halvings = true, true, mostHalvings
+		c.inABackfill()
+		c.spare.halvings = mostHalvings
 	}).check(t, func(c scene) holdings.Need { return c.needOf(c.s, c.t) })
 }
 

@@ -91,7 +91,7 @@ func TestWhoIsAuditedOutOfTurn(t *testing.T) {
 		"even without spare time":     {func(c scene) { c.spare.spend(1) }, 1},
 		"but only once":               {func(c scene) { c.spare.spend(1); c.t.auditedAt = c.ago(usualPatience) }, 0},
 		"and not in a backfill":       {func(c scene) { c.spare.spend(1); c.local.Filling = true }, 0},
-		"unless a rescue waits on it": {func(c scene) { c.spare.spend(1); c.local.Filling = true; c.lose(3, 0) }, 1},
+		"unless a rescue waits on it": {func(c scene) { c.spare.spend(1); c.inABackfill(); c.lose(3, 0) }, 1},
 	}.from(func(c scene) { c.t.items, c.t.record = 1, audit.Record{} }).check(t, func(c scene) int {
 		wake := c.ready.Wake
 		c.attend(c.s)
