@@ -5,9 +5,6 @@ import (
 	"slices"
 )
 
-// direWindow bounds the calls in flight that may pass the share on a full machine, so that they slow down as its answers do.
-const direWindow = 8
-
 // A call is a poll or a nudge that waits for the share. Those that are due first go first, so none waits for ever.
 type call struct {
 	to      *partner
@@ -30,7 +27,7 @@ func (p *Planner) planCalls() {
 	calls := slices.Concat(p.dueNudges(), p.duePolls())
 	slices.SortStableFunc(calls, func(a, b call) int { return cmp.Compare(a.due, b.due) })
 	for _, c := range calls {
-		if c.urgency == dire && (p.polls+p.nudges < direWindow || !p.local.queued()) {
+		if p.within(c.urgency, (p.polls+p.nudges)/2) == dire {
 			c.send(p, c.to)
 		} else if (c.urgency != routine || !p.partition.suspected) && p.affords(p.spare.calls) {
 			before := len(p.ready.Start)

@@ -122,6 +122,16 @@ func (p *Planner) gapAt(t *candidate) Time { return t.differsSince.Add(lease + 3
 // turn returns the bytes after which a spare-time sync begins no further pull.
 func (s *spareTime) turn() int64 { return int64(s.share() * step.Seconds()) }
 
+// within returns the urgency of one more job of a kind, beside so many that are running. On a full
+// machine only a few pass the share at once, so that those slow down as their answers do.
+func (p *Planner) within(u urgency, running int) urgency {
+	const window = 4
+	if running >= window && p.local.queued() {
+		return min(u, lost)
+	}
+	return u
+}
+
 // hasTime reports whether a sync, an audit or a proof may start.
 func (p *Planner) hasTime(u urgency) bool {
 	return u == dire || u == lost && p.affords(p.spare.forLosses) || u == routine && !p.partition.suspected && p.affords(p.spare.owed)
