@@ -28,10 +28,11 @@ type loss struct {
 	holding, expected int
 	// queued says that this peer waits for the line of a holder to which it owes a sync. Any other may get those items first.
 	queued bool
-	// low says that it may have been down to its last copies since it has been at risk, and grave that no partition explains that.
-	// Until graveUntil a partner has said so, and until warnedUntil that there is any loss.
+	// low says that it may have been down to its last copies since it has been scarce, and grave that no partition explains that.
+	// Until graveUntil the alarmer has said so, and until warnedUntil that there is any loss.
 	low, grave              bool
 	graveUntil, warnedUntil Time
+	alarmer                 *candidate
 	// urgency is that of the work for the loss. It is routine while five copies seem to be left, or a partition is waited out.
 	urgency urgency
 }
@@ -215,7 +216,7 @@ const lastCopies = 2
 // weighGravity gives a loss its urgency. Only what this peer has seen for itself is passed on as grave.
 func (p *Planner) weighGravity(s *shard) {
 	fewest, wasGrave := p.fewestCopies(s), s.grave
-	s.low = s.state != custody.Mirror && (s.low && s.atRisk && !p.overloaded() || fewest <= lastCopies && (s.atRisk || p.before(s.lossAt.Add(lossLife))))
+	s.low = s.state != custody.Mirror && (s.low && s.atRisk && s.scarce() && !p.overloaded() || fewest <= lastCopies && (s.atRisk || p.before(s.lossAt.Add(lossLife))))
 	if s.grave = s.low && (s.awaited == 0 || p.wantDespiteSilence(s, fewest) > fewest); s.grave && !wasGrave && p.spare.pause() > step {
 		for _, t := range s.candidates {
 			t.warnedAt, t.nextNudge = 0, 0 // they may be waiting for their shares
@@ -223,7 +224,7 @@ func (p *Planner) weighGravity(s *shard) {
 	}
 	waited := !p.partition.suspected || p.before(s.warnedUntil) && !s.whole // whoever has warned a recruit has
 	switch {
-	case s.grave, p.before(s.graveUntil) && (fewest < item.Quorum || p.loading):
+	case s.grave, p.before(s.graveUntil) && (s.scarce() || s.alarmer.syncedAt < s.alarmer.warnedUsAt):
 		s.urgency = dire
 	case waited && (fewest < item.Quorum || s.scarce() && !p.overloaded()), p.isLeaving(s), slices.ContainsFunc(s.candidates, (*candidate).waitsToGo):
 		s.urgency = lost

@@ -100,7 +100,7 @@ func (p *Planner) Nudged(now Time, from transport.Contact, n holdings.Nudge) {
 			}
 		}
 		if n.Need == holdings.GraveLoss { // the dead may be peers that this one has never watched
-			s.graveUntil = q.nudgerUntil
+			s.graveUntil, s.alarmer = q.nudgerUntil, t
 		}
 		if s.inviter, s.consideredUntil = q, q.nudgerUntil; n.Need == holdings.SpareCopy {
 			s.offeredUntil = q.nudgerUntil

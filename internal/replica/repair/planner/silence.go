@@ -32,10 +32,11 @@ type partitionTest struct {
 	suspected bool
 }
 
-// A pingRound is one ping of each of the sample.
+// A pingRound is one ping of each of the sample, or of those that have missed the last.
 type pingRound struct {
-	at                  Time
-	pending, unanswered int
+	at         Time
+	pending    int
+	unanswered []transport.Contact
 	// decides says that it ends the wait for a partition.
 	decides bool
 }
@@ -78,7 +79,7 @@ func (p *Planner) testForPartition() {
 	}
 	r.needed, r.suspected = false, !r.clear() && (p.awaitsHeal() || p.overloaded() && r.healing())
 	if !r.clear() && !r.suspected && r.last.pending == 0 && !p.before(r.last.at.Add(urgentPatience)) && p.affords(p.spare.calls) {
-		p.pingSample()
+		p.pingSample(r.sample)
 	}
 }
 
@@ -104,13 +105,13 @@ func (p *Planner) drawSample(s *shard) {
 		}
 	}
 	r.suspected = !r.clear()
-	p.pingSample()
+	p.pingSample(r.sample)
 }
 
-func (p *Planner) pingSample() {
+func (p *Planner) pingSample(peers []transport.Contact) {
 	r := &p.partition
-	r.last = &pingRound{at: p.now, pending: len(r.sample), unanswered: len(r.sample)}
-	for _, c := range r.sample {
+	r.last = &pingRound{at: p.now, pending: len(peers), unanswered: slices.Clone(peers)}
+	for _, c := range peers {
 		p.spare.calls += pingCost
 		p.start(&Ping{Peer: c, pingRound: r.last})
 	}
@@ -126,11 +127,11 @@ func (j *Ping) finish(p *Planner, result Result) bool {
 		return false
 	}
 	if answered {
-		pingRound.unanswered--
+		pingRound.unanswered = slices.DeleteFunc(pingRound.unanswered, func(c transport.Contact) bool { return c == j.Peer })
 	}
-	r.missing = min(r.missing, pingRound.unanswered)
+	r.missing = min(r.missing, len(pingRound.unanswered))
 	if pingRound.pending--; pingRound.pending == 0 {
-		r.missing, r.worst = pingRound.unanswered, max(r.worst, pingRound.unanswered)
+		r.missing, r.worst = len(pingRound.unanswered), max(r.worst, len(pingRound.unanswered))
 	}
 	return true
 }
@@ -142,7 +143,7 @@ func (p *Planner) awaitsHeal() bool {
 	ends := r.silentSince.Add(partitionWait)
 	lastLook := ends.Add(-step / 2)
 	if p.wakeAt(lastLook, ends); !p.before(lastLook) && r.last.at < lastLook {
-		p.pingSample()
+		p.pingSample(r.last.unanswered)
 		r.last.decides = true
 	}
 	return p.before(ends) || p.overloaded() && r.last.decides && r.last.pending > 0
