@@ -32,6 +32,6 @@ With the rule for restarts and the death at 25 s, it had stored 4,711 of 4,800 b
 The old rule had stored 4,505 after 68 s, and that run was stopped before its end. So the load ends, and it is not shown to end as soon.
 No load on many machines has met this rule. A shard with two machines that stay silent syncs as it did in the stalled load.
 
-**Left.** One dead host, or claims that shrink at running holders, can still wait five minutes while the share is overdrawn: `TestALoneDeathIsUrgentThoughTheShareIsOverdrawn`, under the tag `open`.
+**Since then** [one bound](../one-bound-for-repair.md) has replaced the overdraft, so no loss is put off.
 
-**Tests.** `TestTrueDeathsAfterFalseOnesAreMendedInTime`, `TestALossThatWasPutOffIsTakenUpWhenItProvesTrue`, `TestWipedSignersAreUrgentThoughTheShareIsOverdrawn`, `TestWhichLossIsCalledGrave`, `TestHowFarALossMayOverdrawTheShare`.
+**Tests.** `TestTrueDeathsAfterFalseOnesAreMendedInTime`, `TestWhichLossInABackfillPassesTheShare`, `TestALossDoesNotWaitForOtherWorkToBePaidFor`, `TestWhichLossIsCalledGrave`.

@@ -31,7 +31,7 @@ const (
 	SpareCopy
 	// Place means that the peer has a place or a part, and may fill that in its spare time.
 	Place
-	// GraveLoss is a loss that slow machines do not explain, so that it must not wait for a backfill on full cores.
+	// GraveLoss is a loss that has left one or two copies, so that it must wait for no share of the peer's time.
 	GraveLoss
 )
 
