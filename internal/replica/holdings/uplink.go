@@ -188,7 +188,7 @@ func (u *Uplink) Admit(now time.Time, speed, queued int, d Demand) bool {
 }
 
 // Displaced returns the puller whose reply would take the line for long, and must give way. It can go on later.
-// One that has two other sources gives way to a last copy. One that may pass nothing on gives way to a sound puller, until it is half done.
+// One that has three other sources gives way to a last copy. One that may pass nothing on gives way to a sound puller, until it is half done.
 func (u *Uplink) Displaced(now time.Time, speed, queued int, d Demand) (netip.AddrPort, bool) {
 	if len(u.sent) == 0 || d.Mirror {
 		return netip.AddrPort{}, false
@@ -197,9 +197,9 @@ func (u *Uplink) Displaced(now time.Time, speed, queued int, d Demand) (netip.Ad
 	rank, _ := u.rankOf(now, speed, d)
 	left := last.ends.Sub(now)
 	unsent := max(left, timeFor(float64(min(queued, last.bytes)), speed)) // a booking can end before its reply does
-	hasOthers := d.Copies <= 1 && rank/2 <= 1 && last.Copies > 2 && !last.overlaps(d.Pull) && unsent > 2*backlog
+	hasPlenty := d.Copies <= 1 && rank/2 <= 1 && last.Copies >= item.Quorum-1 && !last.overlaps(d.Pull) && unsent > 2*backlog
 	mayWaste := d.Sound && rank < plentiful && d.distrusts(last.From) && left > max(askingGap, now.Sub(last.began))
-	return last.From, rank <= u.rank && (hasOthers || mayWaste)
+	return last.From, rank <= u.rank && (hasPlenty || mayWaste)
 }
 
 // Affords decides whether the line takes a pull that it has admitted, now that its size is known. A line falls

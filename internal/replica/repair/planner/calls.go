@@ -26,6 +26,7 @@ func (w *waiting) queue(now Time, u urgency) Time {
 func (p *Planner) planCalls() {
 	calls := slices.Concat(p.dueNudges(), p.duePolls())
 	slices.SortStableFunc(calls, func(a, b call) int { return cmp.Compare(a.due, b.due) })
+	p.direCallsWait = false
 	for _, c := range calls {
 		if p.within(c.urgency, (p.polls+p.nudges)/2) == dire {
 			c.send(p, c.to)
@@ -33,6 +34,8 @@ func (p *Planner) planCalls() {
 			before := len(p.ready.Start)
 			c.send(p, c.to)
 			p.spare.calls += callCost * float64(len(p.ready.Start)-before)
+		} else if c.urgency == dire {
+			p.direCallsWait = true
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // A bridge calls an item stored only at five copies, so only a loss can leave a stored item scarce. Any other difference
-// between holders may be a write on its way, and is spare-time work. After a loss, each owner at once takes in what
+// between holders may be a write on its way, and is spare-time work. After a loss, each owner takes in what
 // every holder has, unless five hosts have the same. The shard stays urgent until five have what this peer had.
 
 // lossLife is how long a loss is news: the time in which a shard should have eight copies again.

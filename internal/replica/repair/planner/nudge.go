@@ -288,5 +288,5 @@ func (j *Nudge) finish(p *Planner, r Result) bool {
 			}
 		}
 	}
-	return false
+	return p.direCallsWait
 }
