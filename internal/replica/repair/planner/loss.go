@@ -213,10 +213,10 @@ func (s *shard) urgent() bool { return s.atRisk && s.scarce() && s.urgency != ro
 // lastCopies is how few make a shard's rescue dire.
 const lastCopies = 2
 
-// weighGravity gives a loss its urgency. Only what this peer has seen for itself is passed on as grave.
+// weighGravity gives a loss its urgency. Only what a holder has seen for itself is grave: a recruit may not have met the others yet.
 func (p *Planner) weighGravity(s *shard) {
 	fewest, wasGrave := p.fewestCopies(s), s.grave
-	s.low = s.state != custody.Mirror && (s.low && s.atRisk && s.scarce() && !p.overloaded() || fewest <= lastCopies && (s.atRisk || p.before(s.lossAt.Add(lossLife))))
+	s.low = s.held.any() && s.state != custody.Mirror && (s.low && s.atRisk && s.scarce() && !p.overloaded() || fewest <= lastCopies && (s.atRisk || p.before(s.lossAt.Add(lossLife))))
 	if s.grave = s.low && (s.awaited == 0 || p.wantDespiteSilence(s, fewest) > fewest); s.grave && !wasGrave && p.spare.pause() > step {
 		for _, t := range s.candidates {
 			t.warnedAt, t.nextNudge = 0, 0 // they may be waiting for their shares
@@ -224,7 +224,7 @@ func (p *Planner) weighGravity(s *shard) {
 	}
 	waited := !p.partition.suspected || p.before(s.warnedUntil) && !s.whole // whoever has warned a recruit has
 	switch {
-	case s.grave, p.before(s.graveUntil) && (s.scarce() || s.alarmer.syncedAt < s.alarmer.warnedUsAt):
+	case s.grave, p.before(s.graveUntil) && (s.scarce() || s.alarmer.owing || s.alarmer.summaryAt < s.alarmer.warnedUsAt):
 		s.urgency = dire
 	case waited && (fewest < item.Quorum || s.scarce() && !p.overloaded()), p.isLeaving(s), slices.ContainsFunc(s.candidates, (*candidate).waitsToGo):
 		s.urgency = lost
