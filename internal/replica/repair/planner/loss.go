@@ -216,7 +216,7 @@ const lastCopies = 2
 // weighGravity gives a loss its urgency. Only what a holder has seen for itself is grave: a recruit may not have met the others yet.
 func (p *Planner) weighGravity(s *shard) {
 	fewest, wasGrave := p.fewestCopies(s), s.grave
-	s.low = s.held.any() && s.state != custody.Mirror && (s.low && s.atRisk && s.scarce() && !p.overloaded() || fewest <= lastCopies && (s.atRisk || p.before(s.lossAt.Add(lossLife))))
+	s.low = s.held.any() && s.state != custody.Mirror && (s.low && s.atRisk && s.scarce() && fewest < item.Quorum || fewest <= lastCopies && (s.atRisk || p.before(s.lossAt.Add(lossLife))))
 	if s.grave = s.low && (s.awaited == 0 || p.wantDespiteSilence(s, fewest) > fewest); s.grave && !wasGrave && p.spare.pause() > step {
 		for _, t := range s.candidates {
 			t.warnedAt, t.nextNudge = 0, 0 // they may be waiting for their shares

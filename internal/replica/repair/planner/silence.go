@@ -6,7 +6,6 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
-	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
 // sampleSize tells four fifths from a half: of a network that has lost a fifth,
@@ -23,7 +22,7 @@ type partitionTest struct {
 	sample  []transport.Contact
 	drawnAt Time // zero while there is no sample
 	last    *pingRound
-	// silentSince is when half had fallen silent, of the partners that did so together. The first may have had another cause.
+	// silentSince is when the first fell silent, of the partners that did so together.
 	silentSince Time
 	// missing is how many of the sample do not answer now, and worst the most that a whole round of pings has missed.
 	missing, worst int
@@ -99,13 +98,12 @@ func (p *Planner) drawSample(s *shard) {
 			}
 		}
 	}
-	silences := []int64{int64(s.lostAt)}
-	for _, q := range p.partners {
-		if q.liveness == silent && s.lostAt.Sub(q.since) <= noticeTime {
-			silences = append(silences, int64(q.since))
+	r.drawnAt, r.missing, r.silentSince = p.now, len(r.sample), s.lostAt
+	for _, q := range p.partners { // one that was not seen to go may have died long before
+		if q.liveness == silent && s.lostAt.Sub(q.since) <= noticeTime && q.since.Sub(q.presentAt) <= noticeTime {
+			r.silentSince = min(r.silentSince, q.since)
 		}
 	}
-	r.drawnAt, r.missing, r.silentSince = p.now, len(r.sample), min(Time(placement.Median(silences)), s.lostAt)
 	r.suspected = !r.clear()
 	p.pingSample(r.sample)
 }
