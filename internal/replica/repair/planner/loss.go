@@ -264,7 +264,7 @@ func (p *Planner) isOnlyLate(t *candidate) bool {
 	case t.liveness == silent:
 		return !p.partition.clear() && p.before(t.since.Add(partitionWait))
 	}
-	return t.liveness == unknown || t.summary == nil || t.lapsed || t.hidden || t.misses > 0 || t.timeouts.since != 0
+	return t.liveness == unknown || t.summary == nil || t.lapsed || t.hidden || t.misses > 0 || t.timeouts.since != 0 && t.timeouts.before.Sound()
 }
 
 // isRescue reports whether a sync from a partner is called for by a loss, so that it has the shard's urgency.
