@@ -48,6 +48,7 @@ func (p *Planner) noteClaim(s *shard, t *candidate) {
 		has = t.claim.Contents
 	}
 	if t.wasOwner && has.Fewer(t.has) {
+		t.shrankAt = p.now
 		s.noteLoss(p.now)
 	}
 	if has.Count() > t.has.Count() {
@@ -239,14 +240,14 @@ func (t *candidate) waitsToGo() bool {
 }
 
 // fewestCopies returns how few copies an item of a shard may have. In a backfill claims cannot show that, unless five
-// hosts have just the same. Each holder that is silent, or has just restarted, may then have been one of the item's five signers.
+// hosts have just the same. Each holder that is silent, or has just restarted or shrunk, may then have been one of the item's five signers.
 func (p *Planner) fewestCopies(s *shard) int {
 	var missing, late hostSet
 	for _, t := range s.candidates {
 		switch owned := t.owned || t.wasOwner || t.held; {
 		case (owned || t.placed) && p.isOnlyLate(t):
 			late.add(t.host)
-		case owned && (t.liveness == silent || p.before(t.restartedAt.Add(lease))):
+		case owned && (t.liveness == silent || p.before(max(t.restartedAt, t.shrankAt).Add(lease))):
 			missing.add(t.host)
 		}
 	}
@@ -268,8 +269,9 @@ func (p *Planner) isOnlyLate(t *candidate) bool {
 }
 
 // isRescue reports whether a sync from a partner is called for by a loss, so that it has the shard's urgency.
+// In a backfill on full cores, a warning is often of a host that was only slow. A bridge then gets its time, unless this peer misses a holder too.
 func (p *Planner) isRescue(s *shard, t *candidate) bool {
-	return s.state != custody.Mirror && (s.atRisk && s.rank() < item.Quorum || s.queued || t.owing)
+	return s.state != custody.Mirror && (s.urgency != routine || !p.overrun()) && (s.atRisk && s.rank() < item.Quorum || s.queued || t.owing)
 }
 
 // standsStill reports whether this peer and every other holder give their positions, which none does while a bridge fills it.
