@@ -29,10 +29,9 @@ type loss struct {
 	// queued says that this peer waits for the line of a holder to which it owes a sync. Any other may get those items first.
 	queued bool
 	// low says that it may have been down to its last copies since it has been scarce, and grave that no partition explains that.
-	// Until graveUntil the alarmer has said so, and until warnedUntil that there is any loss.
-	low, grave              bool
-	graveUntil, warnedUntil Time
-	alarmer                 *candidate
+	low, grave bool
+	// Until warnedUntil a partner has told of a loss.
+	warnedUntil Time
 	// urgency is that of the work for the loss. It is routine while five copies seem to be left, or a partition is waited out.
 	urgency urgency
 }
@@ -223,9 +222,12 @@ func (p *Planner) weighGravity(s *shard) {
 			t.warnedAt, t.nextNudge = 0, 0 // they may be waiting for their shares
 		}
 	}
+	alarms := func(t *candidate) bool {
+		return p.before(t.graveUntil) && (s.scarce() || t.owing || t.summaryAt < t.warnedUsAt)
+	}
 	waited := !p.partition.suspected || p.before(s.warnedUntil) && !s.whole // whoever has warned a recruit has
 	switch {
-	case s.grave, p.before(s.graveUntil) && (s.scarce() || s.alarmer.owing || s.alarmer.summaryAt < s.alarmer.warnedUsAt):
+	case s.grave, slices.ContainsFunc(s.candidates, alarms):
 		s.urgency = dire
 	case waited && (fewest < item.Quorum || s.scarce() && !p.overloaded()), p.isLeaving(s), slices.ContainsFunc(s.candidates, (*candidate).waitsToGo):
 		s.urgency = lost

@@ -129,7 +129,12 @@ func TestWhichLossInABackfillPassesTheShare(t *testing.T) {
 		"or most answer":                  {func(c scene) { c.lose(3, 0); c.sample(26, 0) }, true},
 		"a holder has seen more":          {func(c scene) { c.nudgedFor(c.t, holdings.GraveLoss) }, true},
 		"that was over a minute ago":      {func(c scene) { c.nudgedFor(c.t, holdings.GraveLoss); c.now = c.now.Add(lease) }, false},
-		"a holder has seen some loss":     {func(c scene) { c.nudgedFor(c.t, holdings.Loss) }, false},
+		"and another with nothing new has too": {func(c scene) {
+			c.nudgedFor(c.t, holdings.GraveLoss)
+			c.nudgedFor(c.s.candidates[1], holdings.GraveLoss)
+			c.others(func(t *candidate) { t.summaryAt = c.now })
+		}, true},
+		"a holder has seen some loss": {func(c scene) { c.nudgedFor(c.t, holdings.Loss) }, false},
 		"four signers have come back empty": {func(c scene) {
 			for _, wiped := range c.s.candidates[len(c.s.candidates)-item.Quorum+1:] {
 				wiped.claim, wiped.restartedAt, wiped.summaryAt = nil, c.now, c.now
