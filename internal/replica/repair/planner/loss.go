@@ -227,7 +227,7 @@ func (p *Planner) weighGravity(s *shard) {
 	}
 	waited := !p.partition.suspected || p.before(s.warnedUntil) && !s.whole // whoever has warned a recruit has
 	switch {
-	case s.grave, slices.ContainsFunc(s.candidates, alarms):
+	case s.grave, slices.ContainsFunc(s.candidates, alarms), p.local.Retiring: // for which an operator waits
 		s.urgency = dire
 	case waited && (fewest < item.Quorum || s.scarce() && !p.overloaded()), p.isLeaving(s), slices.ContainsFunc(s.candidates, (*candidate).waitsToGo):
 		s.urgency = lost

@@ -34,7 +34,7 @@ const (
 	routine urgency = iota
 	// lost work follows a loss. It goes before the routine, within the share.
 	lost
-	// dire work is for a shard that is down to its last copies. It waits for no share, only for the jobs in flight.
+	// dire work is for a shard that is down to its last copies, or of a peer that retires. It waits for no share, only for the jobs in flight.
 	dire
 )
 
