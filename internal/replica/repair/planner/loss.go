@@ -30,6 +30,8 @@ type loss struct {
 	queued bool
 	// low says that it may have been down to its last copies since it has been scarce, and grave that no partition explains that.
 	low, grave bool
+	// dead is the most holders that have been silent for a patience since it has been at risk. A table soon forgets them.
+	dead int
 	// Until warnedUntil a partner has told of a loss.
 	warnedUntil Time
 	// urgency is that of the work for the loss. It is routine while five copies seem to be left, or a partition is waited out.
@@ -223,7 +225,7 @@ func (p *Planner) weighGravity(s *shard) {
 		}
 	}
 	alarms := func(t *candidate) bool {
-		return p.before(t.graveUntil) && (s.scarce() || t.owing || t.summaryAt < t.warnedUsAt)
+		return p.before(t.graveUntil) && (s.scarce() || t.summaryAt < t.warnedUsAt) || t.owing && t.letdowns == 0 && t.syncedAt < t.graveUntil
 	}
 	waited := !p.partition.suspected || p.before(s.warnedUntil) && !s.whole // whoever has warned a recruit has
 	switch {
@@ -244,19 +246,23 @@ func (t *candidate) waitsToGo() bool {
 // fewestCopies returns how few copies an item of a shard may have. In a backfill claims cannot show that, unless five
 // hosts have just the same. Each holder that is silent, or has just restarted or shrunk, may then have been one of the item's five signers.
 func (p *Planner) fewestCopies(s *shard) int {
-	var missing, late hostSet
+	var missing, dead, late hostSet
 	for _, t := range s.candidates {
 		switch owned := t.owned || t.wasOwner || t.held; {
 		case (owned || t.placed) && p.isOnlyLate(t):
 			late.add(t.host)
 		case owned && (t.liveness == silent || p.before(max(t.restartedAt, t.shrankAt).Add(lease))):
-			missing.add(t.host)
+			if missing.add(t.host); t.liveness == silent && !p.before(t.since.Add(usualPatience)) {
+				dead.add(t.host)
+			}
 		}
 	}
-	if !p.loading || missing.len > 0 && s.held.All.Count() > 0 && p.isCommon(s, s.held.Settled) {
+	s.dead = max(s.dead*int(bit(s.atRisk)), dead.len)
+	gone := max(missing.len, s.dead)
+	if !p.loading || gone > 0 && s.held.All.Count() > 0 && p.isCommon(s, s.held.Settled) {
 		return s.likely + late.len
 	}
-	return min(1+s.holding+late.len, max(item.Quorum-missing.len, lastCopies))
+	return min(1+s.holding+late.len, max(item.Quorum-gone, lastCopies))
 }
 
 // isOnlyLate reports whether an overload may be all that keeps a holder from counting. One that drops pings does so now and then, and all over the network.

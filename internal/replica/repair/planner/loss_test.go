@@ -119,16 +119,20 @@ func (c scene) onFullCores() {
 // In a backfill, claims do not show which holders have an item.
 func TestWhichLossInABackfillPassesTheShare(t *testing.T) {
 	table[bool]{
-		"not two silent hosts":            {func(c scene) { c.lose(2, lease) }, false},
-		"three":                           {func(c scene) { c.lose(3, 0) }, true},
-		"but not on two hosts":            {func(c scene) { c.lose(3, 0); c.s.candidates[22].host = c.s.candidates[23].host }, false},
-		"or if they had no copy":          {func(c scene) { c.lose(3, 0); c.others(func(t *candidate) { t.owned = false }) }, false},
-		"or five have what this peer has": {func(c scene) { c.lose(3, 0); c.hold(200) }, false},
-		"or in a partition":               {func(c scene) { c.lose(3, 0); c.sample(20, 0) }, false},
-		"until that has lasted":           {func(c scene) { c.lose(3, partitionWait); c.sample(20, partitionWait) }, true},
-		"or most answer":                  {func(c scene) { c.lose(3, 0); c.sample(26, 0) }, true},
-		"a holder has seen more":          {func(c scene) { c.nudgedFor(c.t, holdings.GraveLoss) }, true},
-		"that was over a minute ago":      {func(c scene) { c.nudgedFor(c.t, holdings.GraveLoss); c.now = c.now.Add(lease) }, false},
+		"not two silent hosts":                  {func(c scene) { c.lose(2, lease) }, false},
+		"three":                                 {func(c scene) { c.lose(3, 0) }, true},
+		"but not on two hosts":                  {func(c scene) { c.lose(3, 0); c.s.candidates[22].host = c.s.candidates[23].host }, false},
+		"or if they had no copy":                {func(c scene) { c.lose(3, 0); c.others(func(t *candidate) { t.owned = false }) }, false},
+		"or five have what this peer has":       {func(c scene) { c.lose(3, 0); c.hold(200) }, false},
+		"or in a partition":                     {func(c scene) { c.lose(3, 0); c.sample(20, 0) }, false},
+		"until that has lasted":                 {func(c scene) { c.lose(3, partitionWait); c.sample(20, partitionWait) }, true},
+		"or most answer":                        {func(c scene) { c.lose(3, 0); c.sample(26, 0) }, true},
+		"a holder has seen more":                {func(c scene) { c.nudgedFor(c.t, holdings.GraveLoss) }, true},
+		"minutes ago, and is still owed a sync": {func(c scene) { c.nudgedFor(c.t, holdings.GraveLoss); c.now = c.now.Add(recordLife) }, true},
+		"minutes ago, and has had it": {func(c scene) {
+			c.nudgedFor(c.t, holdings.GraveLoss)
+			c.t.syncedAt, c.t.syncedBelow, c.now = c.now, c.local.Below, c.now.Add(recordLife)
+		}, false},
 		"and another with nothing new has too": {func(c scene) {
 			c.nudgedFor(c.t, holdings.GraveLoss)
 			c.nudgedFor(c.s.candidates[1], holdings.GraveLoss)

@@ -120,3 +120,23 @@ func TestADeathBeforeAPartitionDoesNotShortenItsWait(t *testing.T) {
 		}
 	})
 }
+
+// By then the dead have been forgotten, and every peer has some of the shard.
+func TestOnFullCoresARescueGoesOnWhenDisksHaveRoomAgain(t *testing.T) {
+	t.Parallel()
+	each(t, 4, everyKind, func(t *testing.T, w *world) {
+		w.fillCores()
+		w.backfillForEver(time.Minute)
+		survivor, _ := w.strand(0)
+		w.excuseAll(7 * time.Minute)
+		for _, n := range w.nodes {
+			if n.up && n != survivor {
+				n.store(0, oldItem, true)
+				n.faulty = true
+				n.later(7*time.Minute, func() { n.faulty = false; n.planSoon(0) })
+			}
+		}
+		w.run(7 * time.Minute)
+		w.mustRescue(t, firstItems, rescueTime+w.lineTime())
+	})
+}
