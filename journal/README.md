@@ -111,7 +111,8 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [the-stalled-tenth](the-stalled-tenth.md) | Repair's deadline fires on every peer at once, and a tenth no longer loads | |
 | [partners-on-many-machines](partners-on-many-machines.md) | Every tenth and half that partner bridges ran | [slices](slices.md) |
 | [tenths-of-today](tenths-of-today.md) | The tenth with repair's new rule, with partners and with slices | |
-| [the-collapse](the-collapse.md) | The tenth's collapse on four cores: repair starts it, and clients' calls keep it up. Not cured | |
+| [the-collapse](the-collapse.md) | The tenth's collapse on four cores: repair starts it, and clients' calls keep it up | |
+| [one-bound-for-repair](one-bound-for-repair.md) | Urgency is an order within the share, and only last copies pass it | |
 | [the-tenth-measured](the-tenth-measured.md) | Counters and profiles from inside a tenth: the load's tail, the missing mirrors and the collapse | |
 | [late-answers](late-answers.md) | Repeats back off, neighbours share pings, and a search narrows when answers are late | |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase of a tenth, beside the hardware's limit | |

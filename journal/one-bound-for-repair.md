@@ -33,17 +33,19 @@ Priorities by depth of overdraft were not built: every peer would spend that dep
 
 ## What each step gained
 
-The rig is [`experiments/scale/collapse`](../experiments/scale/collapse) at 200 µs a packet, with the deaths at 50 s and the partition from 70 to 100 s. Clients and pings were unchanged.
+The rig is [`experiments/scale/collapse`](../experiments/scale/collapse) at 200 µs a packet, with the deaths at 50 s and the partition from 70 to 100 s. Clients and pings were unchanged, but for a smaller first search in the last row.
 Each row is one run, beside much other work, and has the changes of those above it. The rig's peers still count as filling, which is the harder case.
 
 | change | syncs past the share, a second a machine, 20 s after the heal | at their deadline then | p50 then |
 | --- | --- | --- | --- |
-BASEROW
+| nothing | 6.8 | 81% | 10 s |
 | the bound | 5.8 | 69% | 10 s |
 | the wait for a partition runs from the silence that made a shard scarce. Its sample is pinged twice, not every 10 s | 5.5; 5.4 | 0%; 29% | 215 ms; 7 s |
 | a loss that shows five copies is spare-time work. Signers are counted only in a backfill | 1.9 | 0% | 212 ms |
 | a window for last copies. Haste ends with its cause. The second sample pings only those that missed | 1.3 | 0% | 196 ms |
-LASTROW
+| only a holder calls a loss grave, and a recruit's haste ends once five have the shard | 0.0 | 0% | 182 ms |
+
+In the first 10 s after the heal, the p50 was still 244 and 399 ms in two runs. In the simulation, with every core full, a peer made 100 to 178 calls in each 20 s after a fault, and now makes 17 to 19.
 
 **The bound alone did not cure it.** The exemption for last copies was as wide as the old one, for five reasons that a log of every such shard showed.
 
@@ -54,6 +56,17 @@ LASTROW
 - A recruit that had yet to meet the other holders saw none, and hurried for a minute.
 
 **A wrong guess.** That losses should all get four times the share. The tenth's counters came in time: after a load most holders differ, so any loss owes a sync with each, and that would have been more than before.
+
+## What the first version broke
+
+| fault | found by | fix |
+| --- | --- | --- |
+| repair copied 400 kB/s a machine in a load, against 70. The overdraft's debt had held all other work back, by accident | a tenth | on full cores, a warning is left to the bridge unless the peer misses a holder itself |
+| last copies waited minutes after full disks had room again. The dead had left the table, and with them the shard's urgency | `rescue_outlasts_full_disks.py` | the dead are counted for as long as the shard is at risk |
+| holders that stall audits passed for late, and hid a last copy | 2 of 40 seeds | only one that has passed an audit is merely late |
+| a second holder's alarm replaced that of the one with the last copy | 2 of 16 seeds | each holder's is kept, until this peer has its items |
+| a retirement among constant faults took over 5 minutes | the simulation | a retiring peer's own calls pass the share |
+| timing a partition from the median silence made rescues late | the simulation | it runs from the first silence of a peer that was seen to go |
 
 ## What it costs
 

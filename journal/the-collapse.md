@@ -1,6 +1,6 @@
 # The collapse after a partition
 
-**It is reproduced on four cores, and not cured.** A patch recovers from it there, but is not safe to ship.
+**It was reproduced on four cores here, and [cured later](one-bound-for-repair.md).**
 
 **Problem.** [A tenth](tenths-of-today.md#the-collapse-after-the-faults) refused 70% of requests from a partition's end until its clients stopped.
 A request then made 140 to 180 calls, against 10 before any fault. Which work fills the cores, and why does it outlast its cause?

@@ -224,8 +224,8 @@ func (p *Planner) weighGravity(s *shard) {
 			t.warnedAt, t.nextNudge = 0, 0 // they may be waiting for their shares
 		}
 	}
-	alarms := func(t *candidate) bool {
-		return p.before(t.graveUntil) && (s.scarce() || t.summaryAt < t.warnedUsAt) || t.owing && t.letdowns == 0 && t.syncedAt < t.graveUntil
+	alarms := func(t *candidate) bool { // until this peer has what that one had
+		return t.syncedAt < t.graveAt && (t.owing && t.letdowns == 0 || p.before(t.graveAt.Add(lease)) && (s.scarce() || t.summaryAt < t.graveAt))
 	}
 	waited := !p.partition.suspected || p.before(s.warnedUntil) && !s.whole // whoever has warned a recruit has
 	switch {

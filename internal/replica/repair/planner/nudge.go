@@ -37,8 +37,8 @@ type nudging struct {
 	// told is what this peer held at the last one that was answered. The last that told of a loss was answered at warnedAt.
 	told     holdings.Tally
 	warnedAt Time
-	// nudgedUsAt is when it last nudged this peer, and warnedUsAt when it last did so for a loss. Until graveUntil it has called that grave.
-	nudgedUsAt, warnedUsAt, graveUntil Time
+	// nudgedUsAt is when it last nudged this peer, and warnedUsAt when it last did so for a loss. It last called one grave at graveAt.
+	nudgedUsAt, warnedUsAt, graveAt Time
 	// declined is set once it has twice been nudged for lying in the region, and has not taken the shard.
 	declined *refusal
 }
@@ -100,7 +100,7 @@ func (p *Planner) Nudged(now Time, from transport.Contact, n holdings.Nudge) {
 			}
 		}
 		if n.Need == holdings.GraveLoss { // the dead may be peers that this one has never watched
-			t.graveUntil = q.nudgerUntil
+			t.graveAt = now
 		}
 		if s.inviter, s.consideredUntil = q, q.nudgerUntil; n.Need == holdings.SpareCopy {
 			s.offeredUntil = q.nudgerUntil
