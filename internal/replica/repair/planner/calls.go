@@ -28,13 +28,14 @@ func (p *Planner) planCalls() {
 	slices.SortStableFunc(calls, func(a, b call) int { return cmp.Compare(a.due, b.due) })
 	p.direCallsWait = false
 	for _, c := range calls {
-		if p.within(c.urgency, (p.polls+p.nudges)/2) == dire {
+		switch {
+		case p.within(c.urgency, (p.polls+p.nudges)/2) == dire:
 			c.send(p, c.to)
-		} else if (c.urgency != routine || !p.partition.suspected) && p.affords(p.spare.calls) {
+		case (c.urgency != routine || !p.partition.suspected) && p.affords(p.spare.calls):
 			before := len(p.ready.Start)
 			c.send(p, c.to)
 			p.spare.calls += callCost * float64(len(p.ready.Start)-before)
-		} else if c.urgency == dire {
+		case c.urgency == dire:
 			p.direCallsWait = true
 		}
 	}

@@ -259,6 +259,9 @@ func (p *Planner) fewestCopies(s *shard) int {
 	}
 	s.dead = max(s.dead*int(bit(s.atRisk)), dead.len)
 	gone := max(missing.len, s.dead)
+	if p.before(p.absentUntil.Add(lossLife)) { // it may have missed any number
+		gone = item.Quorum
+	}
 	if !p.loading || gone > 0 && s.held.All.Count() > 0 && p.isCommon(s, s.held.Settled) {
 		return s.likely + late.len
 	}

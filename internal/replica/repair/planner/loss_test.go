@@ -202,6 +202,7 @@ func TestWhichLossIsCalledGrave(t *testing.T) {
 		"three have":                        {func(c scene) { c.lose(3, 0) }, holdings.GraveLoss},
 		"since the first warning":           {func(c scene) { c.lose(2, 0); c.weigh(c.s); c.t.warnedAt = c.now; c.lose(3, 0) }, holdings.GraveLoss},
 		"which is given once":               {func(c scene) { c.lose(3, 0); c.weigh(c.s); c.t.warnedAt = c.now }, holdings.Place},
+		"this peer is just back":            {func(c scene) { c.absentUntil = c.ago(time.Minute) }, holdings.GraveLoss},
 		"hearsay is not passed on":          {func(c scene) { c.lose(2, 0); c.nudgedFor(c.t, holdings.GraveLoss) }, holdings.Loss},
 	}.from(func(c scene) {
 		c.unevenly()

@@ -126,7 +126,7 @@ func TestOnFullCoresARescueGoesOnWhenDisksHaveRoomAgain(t *testing.T) {
 	t.Parallel()
 	each(t, 4, everyKind, func(t *testing.T, w *world) {
 		w.fillCores()
-		w.backfillForEver(time.Minute)
+		w.backfillForEver()
 		survivor, _ := w.strand(0)
 		w.excuseAll(7 * time.Minute)
 		for _, n := range w.nodes {

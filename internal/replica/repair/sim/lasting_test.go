@@ -15,7 +15,8 @@ const overdueTime = 10 * time.Minute
 var everyKind = options{peers: 32, shardBits: 4, bundleSize: 50_000, codeSize: 50_000, index: true, grained: true}
 
 // backfillForEver keeps every owner filling. Each shard gets a new block every so often, for as long as there are any.
-func (w *world) backfillForEver(gap time.Duration) {
+func (w *world) backfillForEver() {
+	const gap = time.Minute
 	began, blocks := w.now, laterBlocks
 	var write func()
 	write = func() {
@@ -65,7 +66,7 @@ func TestNothingEndsRepairWhileAShardIsShort(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			each(t, 6, everyKind, func(t *testing.T, w *world) {
-				w.backfillForEver(time.Minute)
+				w.backfillForEver()
 				w.strand(0)
 				hinder(w)
 				w.await(t, item.Copies, repairTime)
@@ -77,7 +78,7 @@ func TestNothingEndsRepairWhileAShardIsShort(t *testing.T) {
 func TestARescuedCopyIsPassedOnDuringABackfill(t *testing.T) {
 	t.Parallel()
 	each(t, 8, options{peers: 8, shardBits: 2, bundleSize: 200_000, index: true}, func(t *testing.T, w *world) {
-		w.backfillForEver(time.Minute)
+		w.backfillForEver()
 		survivor, killed := w.strand(0)
 		survivor.speed = 1e6 / 8
 		for range killed {
@@ -109,7 +110,7 @@ func TestWhatABridgeLeavesOnFiveBusyHostsGetsEight(t *testing.T) {
 					for _, n := range w.nodes {
 						n.strained = true
 					}
-					w.backfillForEver(time.Minute)
+					w.backfillForEver()
 					w.run(w.between(0, overdueTime))
 				})
 				w.excuseAll(overdueTime - repairTime)
