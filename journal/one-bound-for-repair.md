@@ -61,7 +61,7 @@ In the first 10 s after the heal, the p50 was still 244 and 399 ms in two runs. 
 
 | fault | found by | fix |
 | --- | --- | --- |
-| repair copied 400 kB/s a machine in a load, against 70. The overdraft's debt had held all other work back, by accident | a tenth | on full cores, a warning is left to the bridge unless the peer misses a holder itself |
+| repair copied 400 kB/s a machine in a load, against 70. The overdraft's debt had held all other work back, by accident | a tenth | in a load, such syncs cost four times as much unless the peer misses a holder itself. Leaving them to the bridge for 7 minutes was tried first: every death that a peer had not seen then stranded a last copy |
 | last copies waited minutes after full disks had room again. The dead had left the table, and with them the shard's urgency | `rescue_outlasts_full_disks.py` | the dead are counted for as long as the shard is at risk |
 | so did those of a holder that came back after the others had died | `returning_in_backfill.py` | in a backfill, a peer that has been away takes its copies for the last |
 | holders that stall audits passed for late, and hid a last copy | 2 of 40 seeds | only one that has passed an audit is merely late |

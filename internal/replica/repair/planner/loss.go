@@ -248,7 +248,7 @@ func (t *candidate) waitsToGo() bool {
 func (p *Planner) fewestCopies(s *shard) int {
 	var missing, dead, late hostSet
 	for _, t := range s.candidates {
-		switch owned := t.owned || t.wasOwner || t.held; {
+		switch owned := t.owned || t.wasOwner || t.held || t.placed && t.seenPlaced; {
 		case (owned || t.placed) && p.isOnlyLate(t):
 			late.add(t.host)
 		case owned && (t.liveness == silent || p.before(max(t.restartedAt, t.shrankAt).Add(lease))):
@@ -262,8 +262,11 @@ func (p *Planner) fewestCopies(s *shard) int {
 	if p.before(p.absentUntil.Add(lossLife)) { // it may have missed any number
 		gone = item.Quorum
 	}
-	if !p.loading || gone > 0 && s.held.All.Count() > 0 && p.isCommon(s, s.held.Settled) {
+	if !p.loading {
 		return s.likely + late.len
+	}
+	if gone > 1 && s.held.All.Count() > 0 && p.isCommon(s, s.held.Settled) { // a holder of anything scarcer will say so
+		gone = 1
 	}
 	return min(1+s.holding+late.len, max(item.Quorum-gone, lastCopies))
 }
@@ -280,9 +283,8 @@ func (p *Planner) isOnlyLate(t *candidate) bool {
 }
 
 // isRescue reports whether a sync from a partner is called for by a loss, so that it has the shard's urgency.
-// In a backfill on full cores, a warning is often of a host that was only slow. A bridge then gets its time, unless this peer misses a holder too.
 func (p *Planner) isRescue(s *shard, t *candidate) bool {
-	return s.state != custody.Mirror && (s.urgency != routine || !p.overrun()) && (s.atRisk && s.rank() < item.Quorum || s.queued || t.owing)
+	return s.state != custody.Mirror && (s.atRisk && s.rank() < item.Quorum || s.queued || t.owing)
 }
 
 // standsStill reports whether this peer and every other holder give their positions, which none does while a bridge fills it.

@@ -180,6 +180,7 @@ func (p *Planner) visit(s *shard, t *candidate, w *walker) {
 		w.passed++
 		return
 	}
+	t.seenPlaced = t.seenPlaced || t.liveness == live
 	w.hosts.add(t.host)
 	s.places = append(s.places, t)
 	w.unsure = w.unsure || !p.believed(t.partner)
