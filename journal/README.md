@@ -115,6 +115,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [one-bound-for-repair](one-bound-for-repair.md) | Urgency is an order within the share, and only last copies pass it | |
 | [the-tenth-measured](the-tenth-measured.md) | Counters and profiles from inside a tenth: the load's tail, the missing mirrors and the collapse | |
 | [late-answers](late-answers.md) | Repeats back off, neighbours share pings, and a search narrows when answers are late | |
+| [spare-time](spare-time.md) | Why a tenth had no mirrors. The share leaves half of a core idle, and mirrors have a bolder one of their own | |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase of a tenth, beside the hardware's limit | |
 | [spare-time-repair](spare-time-repair.md) | A loss is urgent, and every other gap gets a share of the peer's time that follows its queues | |
 | [nudges-in-a-load](nudges-in-a-load.md) | Nudges had bypassed that share, and stalled a load on full cores. They now wait for the bridge, and say what they are for | |

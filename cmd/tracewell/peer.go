@@ -112,7 +112,7 @@ func (c *peerCmd) run(ctx context.Context, root *history.Root, dir disk.FS, logg
 		Root: root, Conn: conn, FS: dir, Capacity: int64(c.Capacity), Verifier: network.Holder(), Logger: logger,
 		UploadLimit: int64(c.UploadLimit), DownloadLimit: int64(c.DownloadLimit), MaxTransfers: c.MaxTransfers, NoMirrors: !c.Mirrors,
 	}
-	config.Starved = runqueue.NewGauge().Starved
+	config.Queue = runqueue.NewGauge().Queue
 	bound := conn.LocalAddr().(*net.UDPAddr).AddrPort()
 	config.Relisten = func() (transport.Conn, error) { return transport.Listen(bound.String()) }
 	config.NewSocket = func() (transport.Conn, error) { return transport.Listen(netip.AddrPortFrom(bound.Addr(), 0).String()) }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/netip"
 
+	"github.com/larchain/tracewell/internal/base/runqueue"
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
@@ -49,8 +50,8 @@ type Config struct {
 	MaxTransfers int
 	// NoMirrors makes it keep none. That saves their disk and traffic, and costs near clients time.
 	NoMirrors bool
-	// Starved, if not nil, reports whether the process queues for a processor. Repair then takes less of it.
-	Starved func() bool
+	// Queue, if not nil, says how long the process waits for a processor. Repair then takes less of it.
+	Queue func() runqueue.Queue
 	// Wrap, if not nil, goes around the handler of all requests.
 	Wrap func(transport.Handler) transport.Handler
 	// Logger, if not nil, is told what an operator should know.

@@ -106,7 +106,7 @@ func (s *session) run(cfg Config, found reach.Finding) {
 	repairer := repair.New(repair.Config{
 		Self: s.contact, Sharding: s.sharding, Store: s.store, Log: s.log, Table: s.table,
 		Member: s.member, Endpoint: s.endpoint, Verifier: cfg.Verifier, Fetcher: s.fetcher, HeardOfLog: syncer.Heard,
-		Folder: s.folder, NoMirrors: cfg.NoMirrors, Starved: cfg.Starved, Logger: s.logger,
+		Folder: s.folder, NoMirrors: cfg.NoMirrors, Queue: cfg.Queue, Logger: s.logger,
 	})
 	s.service = repairer.Service()
 	keeper := pointer.NewKeeper(s.sharding, cfg.Root.Hosts)

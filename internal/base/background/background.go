@@ -60,9 +60,9 @@ func Run(work func()) {
 }
 
 // RunBulk is [Run] for work that fills the machine for as long as it lasts. On a lone
-// core the second processor costs time, so there it gives way only within a minute of [NoteClient].
+// core the second processor costs time, so there it gives way only while it [HasClients].
 func RunBulk(work func()) {
-	if runtime.NumCPU() == 1 && time.Now().Unix()-lastClient.Load() > 60 {
+	if runtime.NumCPU() == 1 && !HasClients() {
 		work()
 	} else {
 		Run(work)
@@ -71,3 +71,6 @@ func RunBulk(work func()) {
 
 // NoteClient says that a client has asked for something.
 func NoteClient() { lastClient.Store(time.Now().Unix()) }
+
+// HasClients reports whether one has in the last minute.
+func HasClients() bool { return time.Now().Unix()-lastClient.Load() <= 60 }

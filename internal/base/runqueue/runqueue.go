@@ -2,32 +2,49 @@
 package runqueue
 
 import (
-	"fmt"
 	"io/fs"
 	"math/big"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 )
 
+// A Queue says how long a process waits for a processor.
+type Queue uint8
+
+// Among many processes like it, one waits as long as it runs once the processor is half full, and three times as long at three quarters.
 const (
-	// starvedRatio is how many times as long as it runs a starved process waits. Among
-	// many like it, that is so once the processor is about three quarters full.
-	starvedRatio = 3
-	// idleShare is the same bound for the cores themselves: with a quarter of one idle, they are not full.
-	idleShare = 1.0 / (starvedRatio + 1)
-	// leastSpan is the shortest time over which that is judged.
-	leastSpan = time.Second
+	// Short is anything less.
+	Short Queue = iota
+	// Long is as long as it runs, with under half of a core idle.
+	Long
+	// Starving is three times as long, with under a quarter idle.
+	Starving
 )
 
+// leastSpan is the shortest time over which a queue is judged.
+const leastSpan = time.Second
+
+// queueOf returns the queue in which a process waits for so much time in each of work.
+func queueOf(wait, work int64) Queue {
+	switch {
+	case wait > 3*work:
+		return Starving
+	case wait > work:
+		return Long
+	}
+	return Short
+}
+
 // A Gauge reads the kernel's counts of each thread's waits, and of each core's idle time. Where there
-// are none, as off Linux, the process never seems starved. It is used by one goroutine at a time.
+// are none, as off Linux, the queue always seems short. It is used by one goroutine at a time.
 type Gauge struct {
 	root fs.FS
 
-	at      time.Time
-	last    counts
-	starved bool
+	at    time.Time
+	last  counts
+	queue Queue
 }
 
 type counts struct {
@@ -41,31 +58,37 @@ type counts struct {
 // NewGauge returns the gauge of this process.
 func NewGauge() *Gauge { return &Gauge{root: os.DirFS("/")} }
 
-// Starved reports whether the process has waited far longer than it has run since it was last judged, with no idle core to be had.
+// Queue returns the queue since it was last judged: the shorter of what the process has met, and of what its cores' idle time explains.
 // Waits alone would not do: processes that wake together wait for each other, however idle their cores are otherwise.
-func (g *Gauge) Starved() bool {
-	if time.Since(g.at) >= leastSpan {
-		now, last := g.last, g.last
-		now.ran, now.waited = g.readThreads()
-		// The cores' counts are dear to read, and matter only beside such waits. So the first of those is judged over a longer span.
-		if g.starved = now.ran > last.ran && now.waited-last.waited > starvedRatio*(now.ran-last.ran); g.starved {
-			now.throttled = g.field("sys/fs/cgroup/cpu.stat", "nr_throttled")
-			now.idle, now.ticks = g.readCores()
-			g.starved = float64(now.idle-last.idle) <= idleShare*float64(now.ticks-last.ticks) || now.throttled != last.throttled
-		}
-		g.at, g.last = time.Now(), now
+func (g *Gauge) Queue() Queue {
+	if time.Since(g.at) < leastSpan {
+		return g.queue
 	}
-	return g.starved
+	now, last := g.last, g.last
+	if now.ran, now.waited = g.readThreads(); now.ran > last.ran {
+		g.queue = queueOf(int64(now.waited-last.waited), int64(now.ran-last.ran))
+	} else {
+		g.queue = Short
+	}
+	// The cores' counts are dear to read, and matter only beside such waits. So the first of those is judged over a longer span.
+	if g.queue > Short {
+		now.throttled = g.field("sys/fs/cgroup/cpu.stat", "nr_throttled")
+		if now.idle, now.ticks = g.readCores(); now.throttled == last.throttled && now.ticks > last.ticks {
+			idle := now.idle - last.idle
+			g.queue = min(g.queue, queueOf(now.ticks-last.ticks-idle, idle))
+		}
+	}
+	g.at, g.last = time.Now(), now
+	return g.queue
 }
 
 // readThreads sums the times of the threads that there are now.
 func (g *Gauge) readThreads() (ran, waited time.Duration) {
-	threads, _ := fs.Glob(g.root, "proc/self/task/*")
+	threads, _ := fs.ReadDir(g.root, "proc/self/task")
 	for _, thread := range threads {
-		var r, w time.Duration
-		if _, err := fmt.Sscan(g.text(thread+"/schedstat"), &r, &w); err == nil {
-			ran, waited = ran+r, waited+w
-		}
+		var times [2]int64
+		readNumbers(g.text("proc/self/task/"+thread.Name()+"/schedstat"), times[:])
+		ran, waited = ran+time.Duration(times[0]), waited+time.Duration(times[1])
 	}
 	return ran, waited
 }
@@ -73,16 +96,29 @@ func (g *Gauge) readThreads() (ran, waited time.Duration) {
 func (g *Gauge) readCores() (idle, ticks int64) {
 	allowed, ok := new(big.Int).SetString(strings.ReplaceAll(g.field("proc/self/status", "Cpus_allowed:"), ",", ""), 16)
 	for line := range strings.Lines(g.text("proc/stat")) {
-		var core uint16
-		var user, nice, system, unused, ioWait, irq, softIRQ, stolen int64
-		if !ok || strings.HasPrefix(line, "cpu ") { // which is the sum of all
+		name, rest, _ := strings.Cut(line, " ")
+		core, err := strconv.ParseUint(strings.TrimPrefix(name, "cpu"), 10, 16)
+		if !ok || err != nil || allowed.Bit(int(core)) == 0 {
 			continue
 		}
-		if _, err := fmt.Sscanf(line, "cpu%d %d %d %d %d %d %d %d %d", &core, &user, &nice, &system, &unused, &ioWait, &irq, &softIRQ, &stolen); err == nil && allowed.Bit(int(core)) == 1 {
-			idle, ticks = idle+unused+ioWait, user+nice+system+unused+ioWait+irq+softIRQ+stolen
+		const unused, ioWait, stolen = 3, 4, 7
+		var times [stolen + 1]int64
+		readNumbers(rest, times[:])
+		idle, ticks = idle+times[unused]+times[ioWait], 0
+		for _, t := range times {
+			ticks += t
 		}
 	}
 	return idle, ticks
+}
+
+// readNumbers reads the first words of a text. One that is missing, or is no number, gives zero.
+func readNumbers(text string, numbers []int64) {
+	for i := range numbers {
+		var word string
+		word, text, _ = strings.Cut(text, " ")
+		numbers[i], _ = strconv.ParseInt(word, 10, 64)
+	}
 }
 
 // field returns the rest of a file's line that begins with a name.

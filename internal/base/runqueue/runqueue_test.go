@@ -14,17 +14,18 @@ func TestAProcessIsStarvedWhileItMostlyWaits(t *testing.T) {
 		g := Gauge{root: threads}
 		for _, step := range []struct {
 			name, first, second string
-			want                bool
+			want                Queue
 		}{
-			{"the kernel keeps no count", "", "", false},
-			{"short waits", "100 50 1\n", "100 50 1\n", false},
-			{"one thread waits long", "200 100 2\n", "100 500 2\n", true},
-			{"that has passed", "300 150 3\n", "100 500 2\n", false},
-			{"a thread has ended", "310 2000 4\n", "", false},
+			{"the kernel keeps no count", "", "", Short},
+			{"short waits", "100 50 1\n", "100 50 1\n", Short},
+			{"one thread waits long", "200 100 2\n", "100 500 2\n", Starving},
+			{"that has passed", "300 150 3\n", "100 500 2\n", Short},
+			{"it waits twice as long as it runs", "400 350 4\n", "100 500 2\n", Long},
+			{"a thread has ended", "410 2000 5\n", "", Short},
 		} {
 			threads["proc/self/task/7/schedstat"], threads["proc/self/task/8/schedstat"] = &fstest.MapFile{Data: []byte(step.first)}, &fstest.MapFile{Data: []byte(step.second)}
-			if time.Sleep(leastSpan); g.Starved() != step.want {
-				t.Errorf("%s: starved is not %v", step.name, step.want)
+			if time.Sleep(leastSpan); g.Queue() != step.want {
+				t.Errorf("%s: the queue is not %v", step.name, step.want)
 			}
 		}
 	})
@@ -40,15 +41,16 @@ func TestAProcessWithAnIdleCoreIsNotStarved(t *testing.T) {
 			name      string
 			idle      [3]int
 			throttled int
-			want      bool
+			want      Queue
 		}{
-			{"all cores are full", [3]int{}, 0, true},
-			{"its cores are mostly idle", [3]int{0, 90, 90}, 0, false},
-			{"one of them is half idle", [3]int{0, 50, 0}, 0, false},
-			{"they are nearly full", [3]int{0, 10, 10}, 0, true},
-			{"only a core that it may not use is idle", [3]int{100, 0, 0}, 0, true},
-			{"a quota keeps it from idle cores", [3]int{90, 90, 90}, 3, true},
-			{"it is within the quota again", [3]int{90, 90, 90}, 0, false},
+			{"all cores are full", [3]int{}, 0, Starving},
+			{"its cores are mostly idle", [3]int{0, 90, 90}, 0, Short},
+			{"one of them is half idle", [3]int{0, 50, 0}, 0, Short},
+			{"less than that", [3]int{0, 20, 20}, 0, Long},
+			{"they are nearly full", [3]int{0, 10, 10}, 0, Starving},
+			{"only a core that it may not use is idle", [3]int{100, 0, 0}, 0, Starving},
+			{"a quota keeps it from idle cores", [3]int{90, 90, 90}, 3, Starving},
+			{"it is within the quota again", [3]int{90, 90, 90}, 0, Short},
 		} {
 			stat := fmt.Appendf(nil, "cpu  1 0 0 0 %d 0 0 0 0 0\n", 1000*i)
 			for core := range idle {
@@ -59,8 +61,8 @@ func TestAProcessWithAnIdleCoreIsNotStarved(t *testing.T) {
 			root["proc/stat"] = &fstest.MapFile{Data: append(stat, "intr 1 2 3\n"...)}
 			root["sys/fs/cgroup/cpu.stat"] = &fstest.MapFile{Data: fmt.Appendf(nil, "usage_usec 1\nnr_throttled %d\n", throttled)}
 			root["proc/self/task/7/schedstat"] = &fstest.MapFile{Data: fmt.Appendf(nil, "%d %d 1\n", 10*(i+1), 100*(i+1))}
-			if time.Sleep(leastSpan); g.Starved() != step.want {
-				t.Errorf("%s: starved is not %v", step.name, step.want)
+			if time.Sleep(leastSpan); g.Queue() != step.want {
+				t.Errorf("%s: the queue is not %v", step.name, step.want)
 			}
 		}
 	})

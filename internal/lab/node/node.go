@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/runqueue"
 	"github.com/larchain/tracewell/internal/lab/dishonest"
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/plan"
@@ -34,8 +35,8 @@ type Spec struct {
 	// Known fills its table at the start, which spares a large simulation the join.
 	Known    []hint.Entry `json:"-"`
 	Measured hint.Hint    `json:"-"`
-	// Starved is the peer's, if it has a process of its own.
-	Starved func() bool `json:"-"`
+	// Queue is the peer's, if it has a process of its own.
+	Queue func() runqueue.Queue `json:"-"`
 	Conduct
 }
 
@@ -105,7 +106,7 @@ func Start(spec Spec, conn *netsim.Conn, fs disk.FS, log *slog.Logger) (*Node, e
 	n := &Node{root: root, fs: fs, meter: &meter{Conn: conn}, started: time.Now()}
 	config := peer.Config{
 		Root: root, Conn: n.meter, FS: fs, Capacity: spec.Capacity,
-		Verifier: chainindex.ForHolder(root), Key: spec.Key, Known: spec.Known, Measured: spec.Measured, NoMirrors: spec.NoMirrors, Starved: spec.Starved, Logger: log,
+		Verifier: chainindex.ForHolder(root), Key: spec.Key, Known: spec.Known, Measured: spec.Measured, NoMirrors: spec.NoMirrors, Queue: spec.Queue, Logger: log,
 	}
 	n.actor = dishonest.Infect(&config, dishonest.Config{
 		Behaviour: spec.Behaviour, Seed: uint64(spec.Contact().ID), Dead: plan.DeadAddr,

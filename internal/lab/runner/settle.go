@@ -57,37 +57,36 @@ func (r *run) load(ctx context.Context) error {
 	if r.plan.BlockInterval() == 0 {
 		r.publisher.stop()
 	}
-	return r.awaitMirrors(ctx)
+	_, err := r.awaitMirrors(ctx)
+	return err
 }
 
-// awaitMirrors applies the scenario's delays without its rate limits, so that peers
-// can measure each other and make mirrors, until hardly any is due or they have stopped making any.
-func (r *run) awaitMirrors(ctx context.Context) error {
+// awaitMirrors applies the scenario's delays without its rate limits, so that peers can measure each
+// other and make mirrors. It reports whether hardly any is due, and gives up if they have stopped making any.
+func (r *run) awaitMirrors(ctx context.Context) (filled bool, _ error) {
 	if r.plan.Network == workload.LAN {
-		return nil
+		return true, nil
 	}
 	r.setWeather(unlimited)
 	limit := cmp.Or(r.plan.LoadSettle.Duration(), forever)
 	var least int64
-	reported := time.Now()
 	for began, fell := time.Now(), time.Now(); time.Since(began) < limit && time.Since(fell) < mirrorPatience; {
-		if err := beat.Sleep(ctx, min(poll, limit-time.Since(began))); err != nil {
-			return err
+		// To measure more often would take a twentieth of the peers' time.
+		if err := beat.Sleep(ctx, min(reportEvery, limit-time.Since(began))); err != nil {
+			return false, err
 		}
 		// A growing chain adds items for ever, and hints wobble, so progress is a hundredth of the mirrors less to fill.
 		now := r.fleet.Measure()
 		if time.Since(began) < placeTime || now.MirrorsDue < least-now.Mirrors/100 {
 			least, fell = now.MirrorsDue, time.Now()
 		}
-		if time.Since(reported) >= reportEvery {
-			r.log.Info("waiting for mirrors", "due", now.MirrorsDue, "copies", now.Items)
-			reported = time.Now()
-		}
+		r.log.Info("waiting for mirrors", "due", now.MirrorsDue, "copies", now.Items)
 		if time.Since(began) >= placeTime && 100*now.MirrorsDue <= now.Mirrors { // a few hints are always moving
-			break
+			return true, nil
 		}
 	}
-	return nil
+	r.log.Info("going on without every mirror")
+	return false, nil
 }
 
 // awaitJoins waits until honest peers know, on average, nearly as many peers as there are.

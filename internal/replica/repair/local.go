@@ -7,8 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/background"
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/base/codec"
+	"github.com/larchain/tracewell/internal/base/runqueue"
 	"github.com/larchain/tracewell/internal/overlay/membership"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -57,13 +59,16 @@ func (r *Repairer) local() (planner.Local, time.Time) {
 		in.version, in.grain, in.lost = st.Version(), grain, groups.lost
 		in.held, in.complete = takeStock(groups, in.held[:0], in.below)
 	}
-	stats := st.Stats()
+	stats, queue := st.Stats(), runqueue.Short
+	if r.cfg.Queue != nil {
+		queue = r.cfg.Queue()
+	}
 	local := planner.Local{
 		Addr: r.cfg.Member.Addr(), Below: in.below, Grain: grain, Held: in.held, Capacity: stats.Capacity, Free: stats.Free - stats.Over,
 		Damaged: stats.Damaged + uint64(stats.Unread+stats.SetAside)<<32,
 		Hidden:  r.cfg.Member.Reach() == wire.Unreachable, Faulty: st.Fault() != nil, NoMirrors: r.cfg.NoMirrors || r.pastBound,
 		Downlink: r.cfg.Endpoint.Downlink(), Strained: r.cfg.Endpoint.Lateness() > strainedLateness || r.cfg.Endpoint.HeldBack(),
-		Starved:     r.cfg.Starved != nil && r.cfg.Starved(),
+		Starved: queue == runqueue.Starving, Waits: queue >= runqueue.Long, Unasked: r.cfg.Queue != nil && !background.HasClients(),
 		PromptHosts: r.cfg.Member.PromptHosts(strainedLateness), Uplink: r.cfg.Endpoint.LineSpeed(),
 	}
 	stale := r.service.describe(&local, r.overlay.clock)

@@ -70,7 +70,7 @@ func (p *Planner) observeMirrors() {
 	}
 	m := &p.mirrors
 	var owned, count int64
-	m.pressed = p.local.Strained || p.local.Filling
+	m.pressed = p.local.jammed() || p.local.Filling
 	for _, s := range p.shards {
 		if s.choice = nil; s.state.Owns() {
 			owned, count = owned+s.size, count+1
@@ -79,8 +79,11 @@ func (p *Planner) observeMirrors() {
 	}
 	m.size, m.missing = owned/max(count, 1), 0
 	p.decideWilling()
-	if !m.pressed || m.lookedAt == 0 {
+	// The end of a backfill is known only a minute or two after it, so the choice is ready by then.
+	if !p.local.jammed() && (!p.local.Filling || !p.local.Starved) || m.lookedAt == 0 {
 		p.watchHints()
+	} else if p.local.Filling && m.willing {
+		m.missing++ // it cannot tell how many
 	}
 	wanted := slices.DeleteFunc(slices.Clone(m.chosen), func(c *choice) bool {
 		s, _ := p.find(c.shard)
@@ -193,27 +196,12 @@ func (p *Planner) pulls(s *shard) bool {
 	return s.mostHere || s.choice != nil && !p.before(s.choice.from)
 }
 
-// fillOrder ranks a copy by what it is for: a place, a site's only copy, another that clients are sent to as a mirror, or any other.
-func (s *shard) fillOrder() int {
-	switch {
-	case s.state != custody.Mirror && (!s.isSpare() || s.atRisk):
-		return 0
-	case s.choice.isFirst():
-		return 1
-	case s.choice != nil:
-		return 2
-	}
-	return 3
-}
-
-// idle reports whether this peer has capacity that no place needs.
-func (p *Planner) idle() bool {
-	return !p.mirrors.pressed && !slices.ContainsFunc(p.syncs, func(j *Sync) bool { return !j.Mirror && !j.salvage && j.shard.fillOrder() == 0 })
-}
-
-// countMirror enters a shard in the state [custody.Mirror] in the counts.
+// countMirror enters a shard in the counts, if it is a mirror or a spare copy that serves as one.
 func (c *Counts) countMirror(s *shard) {
-	if s.held.All.Count() > 0 {
+	if s.state != custody.Mirror && !s.isSpare() {
+		return
+	}
+	if s.state == custody.Mirror && s.held.All.Count() > 0 {
 		c.Mirrors, c.MirrorBytes = c.Mirrors+1, c.MirrorBytes+s.held.All.Bytes()
 	}
 	if s.choice != nil && !s.whole && s.hasItems() {

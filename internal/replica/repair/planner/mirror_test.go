@@ -3,7 +3,9 @@ package planner
 import (
 	"testing"
 
+	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/placement"
 	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
@@ -26,5 +28,75 @@ func TestACountedCopyBecomesAMirrorOnlyIfEveryOwnerIsKnownToHaveIt(t *testing.T)
 	}).check(t, func(c scene) custody.State {
 		c.wantMirror(c.s)
 		return c.s.state
+	})
+}
+
+func TestWhatIsCopiedFirst(t *testing.T) {
+	lacks, checks := func(c scene) { c.t.claims(0, 201) }, func(c scene) { c.t.claims(0, 100) }
+	spare := func(choice *choice) func(scene) {
+		return func(c scene) { lacks(c); c.s.duty, c.s.choice = placement.InRegion, choice }
+	}
+	table[int]{
+		"a place's gap":                      {lacks, 0},
+		"a site's only copy":                 {spare(&choice{level: hint.FirstMirrors}), 1},
+		"another mirror":                     {spare(&choice{level: hint.AllMirrors}), 2},
+		"a spare copy":                       {spare(nil), lastInOrder},
+		"a place's check of a smaller copy":  {checks, lastInOrder},
+		"but not if that may be a last copy": {func(c scene) { checks(c); c.others(func(t *candidate) { t.claims(0, 100) }); c.lose(3, 0) }, 0},
+	}.check(t, func(c scene) int {
+		c.findOffers(c.s)
+		return c.s.fillOrder()
+	})
+}
+
+func TestWhichLaneASyncTakes(t *testing.T) {
+	wanted := func(c scene) { c.s.duty, c.s.choice = placement.InRegion, &choice{} }
+	table[lane]{
+		"a place's small gap":         {func(c scene) { c.hold(199); c.spare.unasked = true }, usual},
+		"a whole place":               {asItIs, usual},
+		"that, while no client asks":  {func(c scene) { c.spare.unasked = true }, bulk},
+		"but not in a backfill":       {func(c scene) { c.spare.unasked, c.mirrors.pressed = true, true }, usual},
+		"a spare copy":                {func(c scene) { c.s.duty, c.spare.unasked = placement.InRegion, true }, extra},
+		"one that serves as a mirror": {wanted, bulk},
+		"which a backfill only slows": {func(c scene) { wanted(c); c.mirrors.pressed = true }, usual},
+	}.from(func(c scene) { c.hold(10) }).check(t, func(c scene) lane {
+		c.findOffers(c.s)
+		return c.laneOf(c.s)
+	})
+}
+
+func TestWhatAMirrorWaitsFor(t *testing.T) {
+	beside := func(j Sync, mostHere bool) func(scene) {
+		j.shard = &shard{state: custody.Owned, short: true, assessment: assessment{mostHere: mostHere}}
+		j.from = &candidate{partner: &partner{}}
+		return func(c scene) { j.began, c.syncs = c.now, []*Sync{&j} }
+	}
+	table[bool]{
+		"nothing":                      {asItIs, true},
+		"not the places' share":        {func(c scene) { c.spare.spend(1 << 30) }, true},
+		"but its own":                  {func(c scene) { c.spare.bulk = 1 }, false},
+		"not a place's small gap":      {beside(Sync{cost: mostCost}, true), true},
+		"but one that is mostly empty": {beside(Sync{}, false), false},
+		"or a loss":                    {beside(Sync{urgency: lost}, true), false},
+		"or another mirror":            {beside(Sync{lane: bulk, cost: mostCost}, true), false},
+		"or what may be a partition":   {func(c scene) { c.partition.suspected = true }, false},
+		"or a backfill":                {func(c scene) { c.mirrors.pressed = true }, false},
+	}.from(func(c scene) { c.hold(0); c.s.state, c.s.choice = custody.Mirror, &choice{} }).check(t, func(c scene) bool {
+		before := len(c.syncs)
+		c.startSyncs()
+		return len(c.syncs) > before
+	})
+}
+
+func TestWhichMirrorsAreDue(t *testing.T) {
+	table[int]{
+		"a mirror":                      {func(c scene) { c.s.state = custody.Mirror }, 1},
+		"a spare copy that is one":      {func(c scene) { c.s.duty = placement.InRegion }, 1},
+		"not one that is filled":        {func(c scene) { c.s.duty = placement.InRegion; c.hold(200) }, 0},
+		"nor one that no client awaits": {func(c scene) { c.s.duty, c.s.choice = placement.InRegion, nil }, 0},
+	}.from(func(c scene) { c.hold(10); c.s.choice = &choice{} }).check(t, func(c scene) int {
+		var counts Counts
+		counts.countMirror(c.s)
+		return counts.MirrorsDue
 	})
 }

@@ -174,14 +174,13 @@ func (p *Planner) announce() {
 		if s.state.Claim() != custody.Surplus || s.held.any() {
 			n.Shards = append(n.Shards, Standing{s.id, s.state.Claim(), s.likely, s.needsNoPointer(), s.behind})
 		}
-		switch {
+		switch c.countMirror(s); {
 		case s.state.Owns():
 			c.Copies[min(s.reported, item.Copies)]++
 			c.Unchecked += int(bit(s.reported < item.Copies && p.mayHaveMore(s)))
 			whole, spare = whole+int(bit(s.mostHere && !s.isSpare())), spare+int(bit(s.isSpare()))
 			count(s)
 		case s.state == custody.Mirror:
-			c.countMirror(s)
 		case p.local.Retiring && s.left():
 			count(s)
 		case s.held.All.Count() == 0:

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"slices"
+
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
@@ -130,10 +132,8 @@ func (p *Planner) isFar(id item.Shard) bool {
 func (p *Planner) dueNudges() (calls []call) {
 	for _, s := range p.shards {
 		p.assess(s, (*Planner).nudgeCandidates)
-		for _, t := range s.telling {
-			t.topics = append(t.topics, s)
-		}
 	}
+	p.chooseTopics()
 	for _, q := range p.partners {
 		u := routine
 		for _, s := range q.topics {
@@ -149,6 +149,26 @@ func (p *Planner) dueNudges() (calls []call) {
 	}
 	return calls
 }
+
+// chooseTopics lists the shards of which each partner is to be told. A spare copy that has been begun costs all its holders polls and
+// plans until it is whole. So they are offered only as fast as this peer could copy them, and not while it has no time for its own.
+func (p *Planner) chooseTopics() {
+	// Each holder begins with another shard, or all would offer the same copies.
+	offered, first := max(p.spare.offered, p.spare.owed), stir(p.Seed, p.round)%uint64(max(len(p.shards), 1))
+	for _, s := range slices.Concat(p.shards[first:], p.shards[:first]) {
+		for _, t := range s.telling {
+			if t.isFirstOffer() {
+				if !p.affords(offered) {
+					continue
+				}
+				offered += p.spare.price(extra) * float64(s.size)
+			}
+			t.topics = append(t.topics, s)
+		}
+	}
+}
+
+func (t *candidate) isFirstOffer() bool { return t.need == holdings.SpareCopy && t.nudges == 0 }
 
 func (p *Planner) nudgeCandidates(s *shard) {
 	if settled := p.settledFor(s); p.before(settled) {
@@ -264,12 +284,17 @@ func (p *Planner) addToNudge(j *Nudge, s *shard, t *candidate) {
 	if t.ignoredSince == 0 && len(t.summary.Claims) == 0 {
 		t.ignoredSince = p.now
 	}
+	if t.isFirstOffer() {
+		p.spare.offered += p.spare.price(extra) * float64(s.size)
+	}
 	if t.nudges++; t.nudges == 1 && !t.owns() {
 		t.waitingSince = p.now
 	}
 	first := urgentPatience
 	if s.urgent() {
 		first /= 2 // so that one lost nudge does not cost the peer its place
+	} else if s.kept >= item.Copies && !t.need.IsLoss() {
+		first = usualPatience
 	}
 	t.nextNudge = p.now.Add(backoff(first, t.nudges))
 	p.wakeAt(t.nextNudge)

@@ -42,30 +42,39 @@ const (
 type spareTime struct {
 	// halvings is how far the share is below the full one.
 	halvings float64
+	boldness
 	// owed is the bytes that have been spent ahead of the share, as of the time at. It is negative if some are saved.
 	owed float64
 	// forLosses is the same for the copies that follow a loss, which need not wait for the others to be paid for.
 	// calls is that for polls and nudges, so that neither kind of work can keep the other out.
 	forLosses, calls float64
-	at               Time
+	// extras is that for the syncs of the [extra] lane, and offered for the spare copies that this peer has asked others to make.
+	extras, offered float64
+	at              Time
 	// awaited says that the last plan has booked the next for when there is time to spare.
 	awaited bool
 }
 
 // share returns the bytes a second.
-func (s *spareTime) share() float64 { return LeastShare * math.Exp2(mostHalvings-s.halvings) }
+func (s *spareTime) share() float64 { return shareAt(s.halvings) }
 
-// advance accounts for the time since the last plan. A queue is known only of the last few seconds, however long that is.
+func shareAt(halvings float64) float64 { return LeastShare * math.Exp2(mostHalvings-halvings) }
+
+// adapt returns a share's halvings after some time. A queue is known only of the last few seconds, however long that is.
+func adapt(halvings float64, passed time.Duration, queued bool, halving, doubling time.Duration) float64 {
+	if queued {
+		return min(halvings+float64(min(passed, 2*step))/float64(halving), mostHalvings)
+	}
+	return max(halvings-float64(passed)/float64(doubling), 0)
+}
+
+// advance accounts for the time since the last plan.
 func (s *spareTime) advance(now Time, queued bool) {
 	passed := now.Sub(s.at)
 	earned := s.share() * passed.Seconds()
 	s.at, s.awaited = now, false
-	if queued {
-		s.halvings = min(s.halvings+float64(min(passed, 2*step))/float64(halvingTime), mostHalvings)
-	} else {
-		s.halvings = max(s.halvings-float64(passed)/float64(doublingTime), 0)
-	}
-	for _, owed := range [...]*float64{&s.owed, &s.forLosses, &s.calls} {
+	s.halvings = adapt(s.halvings, passed, queued, halvingTime, doublingTime)
+	for _, owed := range [...]*float64{&s.owed, &s.forLosses, &s.calls, &s.extras, &s.offered} {
 		*owed = max(*owed-earned, -s.share()*doublingTime.Seconds())
 	}
 }
@@ -91,12 +100,12 @@ func (s *spareTime) timeFor(bytes float64) time.Duration {
 	return time.Duration(bytes / s.share() * float64(time.Second))
 }
 
-// fillingPause returns the share's pause if a bridge is filling this peer. Partners are taken to be as busy.
+// fillingPause returns the bold share's pause if a bridge is filling this peer. Partners are taken to be as busy.
 func (p *Planner) fillingPause() time.Duration {
 	if !p.local.Filling {
 		return 0
 	}
-	return p.spare.pause()
+	return time.Duration(float64(p.spare.pause()) * (p.spare.share() / p.spare.boldShare()))
 }
 
 // overrun reports whether a backfill has filled the cores. Every holder then differs from every other, so a loss costs a sync of each
@@ -118,9 +127,6 @@ func (p *Planner) observeFilling(was bool) {
 
 // gapAt returns when a difference from a partner is no longer left to a bridge that is filling this peer.
 func (p *Planner) gapAt(t *candidate) Time { return t.differsSince.Add(lease + 3*p.fillingPause()) }
-
-// turn returns the bytes after which a spare-time sync begins no further pull.
-func (s *spareTime) turn() int64 { return int64(s.share() * step.Seconds()) }
 
 // within returns the urgency of one more job of a kind, beside so many that are running. On a full
 // machine only a few pass the share at once, so that those slow down as their answers do.
@@ -161,7 +167,10 @@ func (p *Planner) lossPause(s *shard) time.Duration {
 }
 
 // queued reports whether anything waits for this peer's processor or line. Liars that answer late cannot make it so.
-func (l *Local) queued() bool { return l.Starved || l.Strained && l.PromptHosts < item.Quorum }
+func (l *Local) queued() bool { return l.Waits || l.Starved || l.jammed() }
+
+// jammed reports whether the peer is strained, and too few hosts answer in time for the fault to be the others'.
+func (l *Local) jammed() bool { return l.Strained && l.PromptHosts < item.Quorum }
 
 // isPressed reports whether the peer needs room now, and not only for comfort.
 func (l *Local) isPressed(shortBy int64) bool {

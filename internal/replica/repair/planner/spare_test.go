@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/audit"
+	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
 func TestTheShareFallsFastAndGrowsSlowly(t *testing.T) {
@@ -35,7 +36,7 @@ func TestTheShareFallsFastAndGrowsSlowly(t *testing.T) {
 }
 
 func TestWhatCountsAsAQueue(t *testing.T) {
-	for local, want := range map[*Local]bool{{}: false, {Starved: true}: true, {Strained: true}: true, {Strained: true, PromptHosts: item.Quorum}: false} {
+	for local, want := range map[*Local]bool{{}: false, {Starved: true}: true, {Waits: true}: true, {Waits: true, Unasked: true}: true, {Strained: true}: true, {Strained: true, PromptHosts: item.Quorum}: false} {
 		if local.queued() != want {
 			t.Errorf("%+v: not %v", *local, want)
 		}
@@ -116,4 +117,38 @@ func TestWhichSourceIsChosen(t *testing.T) {
 		second(c).claims(0, 201)
 		second(c).speed = usualSpeed / 2
 	}).check(t, scene.startSyncs)
+}
+
+// The core is half full all the time, and full in every fourth second.
+func TestOnlyTheBulkLaneIsBolderWhileNoClientAsks(t *testing.T) {
+	for unasked, want := range map[bool]float64{false: LeastShare, true: LeastShare << mostHalvings} {
+		s, now := spareTime{at: Start, halvings: mostHalvings / 2}, Start
+		for i := range 400 {
+			local := Local{Waits: true, Starved: i%4 == 0, Unasked: unasked}
+			now = now.Add(time.Second)
+			s.embolden(now, &local)
+			s.advance(now, local.queued())
+		}
+		if s.share() != LeastShare || s.boldShare() != want {
+			t.Errorf("unasked %v: shares of %.0f and %.0f", unasked, s.share(), s.boldShare())
+		}
+	}
+}
+
+func TestHowManySpareCopiesAreOffered(t *testing.T) {
+	table[int]{
+		"all, with time to spare":      {func(c scene) { c.spare.owed, c.spare.offered = -1<<30, -1<<30 }, 7},
+		"what the share has saved for": {func(c scene) { c.spare.owed, c.spare.offered = -1<<30, -5<<20 }, 2},
+		"none while its own wait":      {func(c scene) { c.spare.owed, c.spare.offered = 1, -1<<30 }, 0},
+		"but a place is":               {func(c scene) { c.spare.owed, c.t.need = 1, holdings.Place }, 1},
+	}.from(func(c scene) {
+		c.s.telling = c.s.candidates
+		c.others(func(t *candidate) { t.need = holdings.SpareCopy })
+	}).check(t, func(c scene) (told int) {
+		wake := c.ready.Wake
+		c.chooseTopics()
+		c.ready.Wake = wake
+		c.others(func(t *candidate) { told += len(t.topics) })
+		return told
+	})
 }

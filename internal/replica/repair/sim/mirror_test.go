@@ -505,6 +505,7 @@ func TestAPeerThatABackfillKeepsFromChoosingMirrorsIsNotListed(t *testing.T) {
 	each(t, 1, options{peers: 40, shardBits: 6, bundleSize: 20_000, spread: true}, func(t *testing.T, w *world) {
 		n := w.join(w.draw())
 		w.run(118 * time.Minute)
+		n.strained = true
 		for turn := range 24 { // until a minute after its two hours
 			for _, shard := range n.stored() {
 				w.publish(shard, 1<<(8+turn), len(w.nodes))
@@ -513,6 +514,7 @@ func TestAPeerThatABackfillKeepsFromChoosingMirrorsIsNotListed(t *testing.T) {
 				t.Fatalf("it is listed at level %d, and has %+v", n.notice.Level, n.notice.Counts)
 			}
 		}
+		n.strained = false
 		if w.run(5 * time.Minute); n.notice.Level < hint.AllMirrors || n.notice.Filling {
 			t.Errorf("afterwards it says %+v", n.notice.Hint)
 		}
