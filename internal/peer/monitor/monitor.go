@@ -18,7 +18,6 @@ import (
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
-	"github.com/larchain/tracewell/internal/replica/repair/planner"
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
@@ -118,7 +117,7 @@ func (m *Monitor) judge(s peer.Stats) (State, string) {
 		return Serving, "the peer cannot prove some of its blocks, since a history file is missing or damaged. If no other peer has those hashes, the network's operator should run a bridge."
 	case s.Repair.LostBlocks > 0:
 		return Serving, "the network has no copy of some blocks. Its operator should run a bridge over them."
-	case scarce(s.Repair.Counts) > s.Repair.Unchecked, s.Repair.ScarceSurplus > 0:
+	case s.Repair.Scarce > 0:
 		return Serving, fmt.Sprintf("some of this peer's shards are on fewer than %d hosts. Keep it running while others copy them.", item.Quorum)
 	case s.Unanchored:
 		return Serving, givenNothing + fmt.Sprintf(" until it has a key that fits its address, %v. It takes one by itself, and waits longer after each change in a day.", s.Outside.Addr())
@@ -147,14 +146,6 @@ func withFolderTroubles(advice string, s store.Stats) string {
 	add(s.Unaccounted != "", "the peer cannot tell what it has held, since this is missing, unreadable or another peer's: "+s.Unaccounted+". It does not retire until that is mended and the peer is restarted: see storage.md. "+
 		"If it cannot be, or the folder had no data before, tracewell retire --abandon hands over all that is there.")
 	return advice
-}
-
-// scarce counts the shards with too few audited copies.
-func scarce(c planner.Counts) (shards int) {
-	for _, n := range c.Copies[:item.Quorum] {
-		shards += n
-	}
-	return shards
 }
 
 // givenNothing begins the advice to a peer that does not count. The dashboard looks for these words.

@@ -103,8 +103,8 @@ func TestAVolunteerIsToldWhatHappens(t *testing.T) {
 func TestAllIsNotWellWhileCopiesAreFew(t *testing.T) {
 	for want, change := range map[string]func(*repair.Stats){
 		"all is well":        func(r *repair.Stats) { r.Copies[1], r.Unchecked = 3, 3 },
-		"fewer than 5 hosts": func(r *repair.Stats) { r.Copies[1], r.Unchecked = 3, 2 },
-		"Keep it running":    func(r *repair.Stats) { r.Copies[8], r.Unchecked, r.ScarceSurplus = 3, 2, 1 },
+		"fewer than 5 hosts": func(r *repair.Stats) { r.Copies[1], r.Unchecked, r.Scarce = 3, 2, 1 },
+		"Keep it running":    func(r *repair.Stats) { r.Copies[8], r.Unchecked, r.Scarce = 3, 2, 1 },
 		"no copy of some":    func(r *repair.Stats) { r.Copies[8], r.LostBlocks = 3, 1 },
 	} {
 		stats := peer.Stats{Reach: wire.Reachable, Neighbours: 3, LogSize: 10}

@@ -93,8 +93,8 @@ type Counts struct {
 	// Shards counts those that belong on this peer, or that a retiring one has yet to
 	// hand over. Surplus counts those that it still has although they belong on others.
 	Shards, Surplus int
-	// ScarceSurplus counts the surplus that is known to have under five audited copies, this peer's included.
-	ScarceSurplus int
+	// Scarce counts those of both that are known to have under five audited copies, this peer's included.
+	Scarce int
 	// Mirrors counts the shards that it keeps for speed, in MirrorBytes, and MirrorsDue those that it has yet to fill.
 	Mirrors, MirrorsDue int
 	MirrorBytes         int64
@@ -130,7 +130,27 @@ func (p *Planner) mayHaveMore(s *shard) bool {
 	// Peers that start together have no places until they have found that they can be reached.
 	hidden := func(t *candidate) bool { return t.hidden }
 	starting := p.before(p.startedAt.Add(usualPatience)) && (!slices.ContainsFunc(s.candidates, heard) || slices.ContainsFunc(s.candidates, hidden))
-	return starting || p.isNew(s) || slices.ContainsFunc(s.places, p.unchecked)
+	return starting || p.isNew(s) || p.isLoading(s) || slices.ContainsFunc(s.places, p.unchecked)
+}
+
+// isLoading reports whether a backfill is writing around a shard that has had no loss. Its holders' claims may then be minutes behind them.
+func (p *Planner) isLoading(s *shard) bool { return p.loading && !s.atRisk }
+
+// leastCopies returns how many copies a shard's stored items are known to have. A bridge stores none on under five hosts.
+func (p *Planner) leastCopies(s *shard) int {
+	if s.reported >= item.Quorum || !p.isLoading(s) {
+		return s.reported
+	}
+	var holders hostSet
+	if s.held.All.Count() > 0 && !p.local.Hidden {
+		holders.add(p.host)
+	}
+	for _, t := range s.candidates {
+		if t.isSound() && t.isPresent() {
+			holders.add(t.host)
+		}
+	}
+	return max(s.reported, min(holders.len, item.Quorum))
 }
 
 // isNew reports whether a bridge is still placing a shard's first items, which its other holders have yet to claim.
@@ -162,9 +182,9 @@ func (p *Planner) announce() {
 	n := Notice{Grain: p.grain, Loading: p.loading, Shards: make([]Standing, 0, len(p.shards)), Spare: p.ready.Notice.Spare, Accepts: ^uint64(0), Counts: p.counts}
 	c, far, whole, spare := &n.Counts, 0, 0, 0
 	var fewest *shard
-	count := func(s *shard) {
-		if c.Shards++; fewest == nil || cmp.Or(trueFirst(!p.isNew(s), !p.isNew(fewest)), cmp.Compare(s.reported, fewest.reported)) < 0 {
-			fewest, c.FewestCopies = s, s.reported
+	count := func(s *shard, copies int) {
+		if c.Shards++; fewest == nil || cmp.Or(trueFirst(!p.isNew(s), !p.isNew(fewest)), cmp.Compare(copies, c.FewestCopies)) < 0 {
+			fewest, c.FewestCopies = s, copies
 		}
 	}
 	n.Level, n.Spares, n.Filling, c.MirrorsDue = p.mirrors.offered, p.mirrors.spares, p.mirrors.filling, p.mirrors.missing
@@ -174,18 +194,21 @@ func (p *Planner) announce() {
 		if s.state.Claim() != custody.Surplus || s.held.any() {
 			n.Shards = append(n.Shards, Standing{s.id, s.state.Claim(), s.likely, s.needsNoPointer(), s.behind})
 		}
+		copies := p.leastCopies(s)
+		scarce := int(bit(copies < item.Quorum && !p.mayHaveMore(s)))
 		switch c.countMirror(s); {
 		case s.state.Owns():
-			c.Copies[min(s.reported, item.Copies)]++
-			c.Unchecked += int(bit(s.reported < item.Copies && p.mayHaveMore(s)))
+			c.Copies[min(copies, item.Copies)]++
+			c.Unchecked += int(bit(copies < item.Copies && p.mayHaveMore(s)))
+			c.Scarce += scarce
 			whole, spare = whole+int(bit(s.mostHere && !s.isSpare())), spare+int(bit(s.isSpare()))
-			count(s)
+			count(s, copies)
 		case s.state == custody.Mirror:
 		case p.local.Retiring && s.left():
-			count(s)
+			count(s, copies)
 		case s.held.All.Count() == 0:
 		default:
-			c.ScarceSurplus += int(bit(s.reported < item.Quorum && !p.mayHaveMore(s)))
+			c.Scarce += scarce
 			if c.Surplus++; p.isFar(s.id) {
 				far++
 			}

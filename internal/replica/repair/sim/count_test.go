@@ -68,7 +68,7 @@ func TestALastCopyIsReportedThoughItsHolderDoesNotOwnIt(t *testing.T) {
 		last := owners[0]
 		last.restart(time.Second)
 		w.excuseAll(time.Hour)
-		if w.run(2 * time.Minute); last.notice.Counts.Surplus == 0 || last.notice.Counts.ScarceSurplus > 0 {
+		if w.run(2 * time.Minute); last.notice.Counts.Surplus == 0 || last.notice.Counts.Scarce > 0 {
 			t.Fatalf("among other holders: %+v", last.notice.Counts)
 		}
 		for _, n := range slices.Clone(w.shards[0].holders) {
@@ -76,7 +76,7 @@ func TestALastCopyIsReportedThoughItsHolderDoesNotOwnIt(t *testing.T) {
 				n.damage(0, firstItems)
 			}
 		}
-		if w.run(time.Minute); last.notice.Counts.ScarceSurplus != 1 {
+		if w.run(time.Minute); last.notice.Counts.Scarce != 1 {
 			t.Errorf("as the last holder: %+v", last.notice.Counts)
 		}
 	})
