@@ -44,7 +44,8 @@ An earlier start was given up after 2 minutes, since the driver compared the gue
 Larchain at bf456fa0, with all attesters restored at once, got so little processor time that it was stopped after 1,282 s, before its end. Of its answers, 11,387 were compared and all were right; 7,564, nearly all of the last walk, were not compared.
 No honest peer was banned, and none of 37,897 events was out of place. The walk got an answer to all of its 7,746 requests, but had not reached the last 49 of 2,634 stored blocks.
 **462 requests for confirmed data were refused,** 4 of them traces in JavaScript, and 129 replies were late. At the end `status` found three shards on 3 hosts, one that had lost locators, and block 2,649 lost.
-No bridge had counted that block as stored when they were killed. Whether the shards were of such blocks too was not traced.
+No bridge had counted that block as stored when they were killed. `status` lists a lost block's own shard as having lost locators, so the one shard was that block's, and the sample of locators missed none in any other.
+With block 21 left out of a sound network it lists just that block's shard, whose stored hashes all trace. Whether the shards on 3 hosts were of such blocks too was not traced.
 
 ## What it found
 
