@@ -65,7 +65,9 @@ func (p *Planner) regroup(grain item.Grain) {
 				s.state, s.regrouped = was.state, true // the same custody, under another name
 			}
 			if was.atRisk || p.before(was.lossAt.Add(lossLife)) {
-				p.shard(id).noteLoss(p.now)
+				s := p.shard(id)
+				s.noteLoss(p.now)
+				s.dead = max(s.dead, was.dead, item.Quorum*int(bit(was.low))) // the silent will not be known for its holders
 			}
 		}
 	}
