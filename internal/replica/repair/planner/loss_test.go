@@ -232,6 +232,26 @@ func TestWhoIsWarnedOfALoss(t *testing.T) {
 	}.check(t, func(c scene) bool { return c.mustWarn(c.s, c.t) })
 }
 
+// The others' disks were full for longer than a loss is news. Then a bridge has made them owners.
+func TestANewOwnerIsWarnedOfLastCopiesAtOnce(t *testing.T) {
+	c := newScene()
+	c.inABackfill()
+	c.unevenly()
+	c.lose(3, time.Minute)
+	c.t.claim, c.t.summaryAt = nil, c.now
+	c.weigh(c.s)
+	c.nudgeCandidates(c.s)
+	c.t.warnedAt, c.t.nudges, c.t.nextNudge = c.now, 7, c.now.Add(recordLife)
+
+	c.now = c.now.Add(lossLife)
+	c.t.claims(0, 1)
+	c.t.summaryAt, c.t.asked = c.now, c.round
+	c.weigh(c.s)
+	if c.nudgeCandidates(c.s); len(c.s.telling) != 1 || c.t.need != holdings.GraveLoss {
+		t.Errorf("%d are to be nudged, with the need %d", len(c.s.telling), c.t.need)
+	}
+}
+
 func TestWhoKeepsPaceWithAGrowingShard(t *testing.T) {
 	grow := func(c scene, to uint64, wait time.Duration) {
 		c.hold(to)

@@ -41,6 +41,8 @@ type nudging struct {
 	warnedAt Time
 	// nudgedUsAt is when it last nudged this peer, and warnedUsAt when it last did so for a loss. It last called one grave at graveAt.
 	nudgedUsAt, warnedUsAt, graveAt Time
+	// recruit says that it did not own the shard in the last plan.
+	recruit bool
 	// declined is set once it has twice been nudged for lying in the region, and has not taken the shard.
 	declined *refusal
 }
@@ -176,6 +178,10 @@ func (p *Planner) nudgeCandidates(s *shard) {
 		return
 	}
 	for _, t := range s.candidates {
+		if s.grave && t.recruit && t.owns() { // it may have had no room when it was warned, and have the shard from a bridge
+			t.warnedAt, t.nextNudge = 0, 0
+		}
+		t.recruit = !t.owns()
 		if t.asked != p.round || !p.believed(t.partner) || !p.needsNudge(s, t) {
 			t.nudges, t.nextNudge, t.declined = 0, 0, nil
 			continue
@@ -236,7 +242,7 @@ func (p *Planner) needsNudge(s *shard, t *candidate) bool {
 
 // mustWarn reports whether a nudge is for a loss. An owner is told of each once, and a recruit for as long as the shard is at risk.
 func (p *Planner) mustWarn(s *shard, t *candidate) bool {
-	unaware := t.warnedAt < s.lossAt && p.before(s.lossAt.Add(lossLife))
+	unaware := t.warnedAt < s.lossAt && (s.grave || p.before(s.lossAt.Add(lossLife)))
 	if t.owns() {
 		return unaware
 	}
