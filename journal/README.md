@@ -193,6 +193,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [review-of-replaced-tests](review-of-replaced-tests.md) | Which changed tests are as strict, and the strict forms of those that were eased | |
 | [review-of-corrected-tests](review-of-corrected-tests.md) | Which tests the corrections made looser, why, and the bounds that were put back | |
 | [outside-check-of-slices](outside-check-of-slices.md) | Records of slices, searches, events and an Ethereum chain amid faults, and what they found | |
+| [earlier-scripts-on-copies](earlier-scripts-on-copies.md) | Old bugs' scripts against the bound on repair, on idle and full cores, and the two stranded last copies that they found | |
 | [review-of-answers](review-of-answers.md) | An outside check of overloads, estimates and lists of hashes, and why refusals are held back | |
 | [review-of-deleting](review-of-deleting.md) | An outside check of the rule for deleting and of the bound on a host, and what left the store | |
 | [review-of-shuffle-and-certificates](review-of-shuffle-and-certificates.md) | An outside check of those, of what `retire --abandon` lists, and of the tests that changed with them | |
