@@ -15,21 +15,22 @@ Checks were left alone. "Before" is the program without the bound, and ran only 
 | `restored-peers-never-refilled` | attesters get `--root` |
 | `returning_in_backfill` | nftables for iptables. `restarting_in_backfill` is a new form, in which the holder is stopped for 90 s |
 
-## With time to spare
+## Without added load
 
 Up to 12 ran at once on 4 cores, and those that time nothing on shared ones. The early builds had the bound's first form; the late ones both fixes below, or their trials.
+A whole test suite ran over the late ones' cores, so they had little time to spare, and the two columns do not compare.
 
 | script | early | late |
 | --- | --- | --- |
-| `regroup_forgets_loss` | 8 copies in 67 s | **fails** among 12 scripts: 5 copies in 31 s, but 32 blocks under 8 after 331 s. @REGROUP@ |
+| `regroup_forgets_loss` | 8 copies in 67 s | 5 in 31 s, but **fails twice**: 32 and 67 blocks under 8 after 331 and 341 s. Before, beside the second: 8 in 327 s |
 | `rescue_not_passed_on` | 5 in 106 s | 106 s |
 | `returning_last_holder` | 5 in 33 s | 51 s |
 | `returning_in_backfill` | 5 in 16 s | |
-| `default_shards_rescue` | 5 in 17 s; the slow form passes | 32 s@RESCUE@ |
-| `deaths_before_first_poll` | 5 in 11 s; once no last copy was left | 12 s@DEATHS@ |
+| `default_shards_rescue` | 5 in 17 s; the slow form passes | 32 s and 15 s |
+| `deaths_before_first_poll` | 5 in 11 s; once no last copy was left | 12 s, twice |
 | `newest_blocks_not_rescued` | 8 in 10 s | 133 s |
-| `stale_mirror` | 8 in 61 s | @STALE@ |
-| `retire_waits_for_newcomer` | 61 s | 111 s@RETIRE@ |
+| `stale_mirror` | 8 in 61 s | no verdict in 3 runs, as before in 1: no mirror came in 150 s |
+| `retire_waits_for_newcomer` | 61 s | 111 s; then no verdict twice, as before once. In one, **10 shards were left** when it was cut short |
 | `retire_last_holder` | passes in 369 s from the deaths (before: 206 s); once cut short after 355 s | |
 | `away_when_epoch_closed`, `retire_cut_off` | pass | pass |
 | `unprovable_blocks_pass`, `restored-peers-never-refilled` | no verdict, before too, until ported | pass |
@@ -41,12 +42,12 @@ These passed on early builds, and were not run again: `file_permissions`, `retir
 
 ## On full cores
 
-The scripts were written for idle cores, where the share hardly binds. So they also ran beside 8 or 16 spinning processes on 4 cores, or on a machine with a load of 100 to 400. Both bugs showed there.
+The scripts were written for idle cores, where the share hardly binds. So they also ran beside 4 to 16 spinning processes on 4 cores, or on a machine with a load of 100 to 400. Both bugs showed there.
 
 | script | before | with the bound | with the fixes |
 | --- | --- | --- | --- |
-| `rescue_outlasts_full_disks` | no last copy alone after 15 s. 8 copies in 111 and 178 s; once **9 blocks on 4 hosts** after 304 s | **last copies alone for 260 s, 288 s, @G@**; twice 8 copies in 15 s. The first build left 38 alone for the 45 s that it ran, on cores of its own | @OUTLASTS@ |
-| `returning_in_backfill` | 5 in 101 s; once **24 blocks under 5** after 208 s | **142 to 150 blocks under 5** after about 200 s, in 4 runs of 4, nearly all on one host | 5 in 67 s@RETURNING@ |
+| `rescue_outlasts_full_disks` | no last copy alone after 15 s. 8 copies in 111 and 178 s; once **9 blocks on 4 hosts** after 304 s | **last copies alone for 260, 288 and 303 s**; twice 8 copies in 15 s. The first build left 38 alone for the 45 s that it ran, on cores of its own | 8 in 15, 15 and 30 s |
+| `returning_in_backfill` | 5 in 101 s; once **24 blocks under 5** after 208 s | **142 to 150 blocks under 5** after about 200 s, in 4 runs of 4, nearly all on one host | 5 in 67 s and 75 s |
 | `restarting_in_backfill` | **28 under 5** after 188 s | 5 in 54 s | |
 | `regroup_forgets_loss` | 8 in 76 s | 23 s | |
 | `deaths_before_first_poll` | 5 in 10 s | 25 s | |
@@ -61,5 +62,6 @@ The last two miss only the sixth to eighth copies, which full cores may delay. `
 
 - [Regrouping forgot the dead](bugs/regrouping-forgets-the-dead.md), so a holder whose line had been down took its last copies for five.
 - [New owners were not warned](bugs/new-owners-not-warned.md) of last copies once the loss was five minutes old. A first cause, that the table forgets the dead, was fixed with the bound.
+The builds with the fixes also had later changes to the bound, and this bug showed in only half the runs, so three passes prove little by themselves. A dump of the holder's state showed the cause.
 
 In both, a count that was learnt from deaths ran out while the danger had not. Neither showed in the simulator's test of the same story.

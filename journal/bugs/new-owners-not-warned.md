@@ -7,6 +7,6 @@ When room came, the bridge's writes made them owners before the holder's next nu
 
 **Fix.** A grave loss stays news, and a recruit that becomes an owner is warned again at once.
 
-To warn every owner that lacks items, for as long as the loss is grave, also passed on real processes, twice. But it repeats nudges in a load, and keeps the backoff.
+To warn every owner that lacks items, for as long as the loss is grave, gave five copies within 31 s in two runs, though one still had only five after 304 s. It repeats nudges in a load, and keeps the backoff.
 
 **Test.** `TestANewOwnerIsWarnedOfLastCopiesAtOnce`, in `internal/replica/repair/planner`.
