@@ -55,7 +55,7 @@ func (c scene) hold(to uint64) {
 // add returns one more partner, which owns the first so many bundles.
 func (c scene) add(to uint64) *candidate {
 	n := len(c.partners) + 1
-	q := &partner{Contact: transport.Contact{ID: transport.ID(n)}, host: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(n)}), 32), liveness: live, watchedAt: c.now}
+	q := &partner{Contact: transport.Contact{ID: transport.ID(n)}, host: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(n)}), 32), liveness: live, watchedAt: c.now, presentAt: c.now}
 	q.summary, q.record, q.watched = &holdings.Summary{Spare: 1 << 30}, audit.Record{}.Pass(), c.round
 	c.partners, c.byID[q.ID] = append(c.partners, q), q
 	t := c.s.candidate(q)

@@ -263,6 +263,10 @@ func (p *Planner) fewestCopies(s *shard) int {
 		gone = item.Quorum
 	}
 	if !p.loading {
+		// It is scarce whatever an overload explains. Two liars must not make its last copy pass for three, and wait for a low share.
+		if gone > 0 && s.likely+late.len < item.Quorum && !p.partition.suspected && p.spare.pause() > step {
+			return s.likely - s.stalling()
+		}
 		return s.likely + late.len
 	}
 	if gone > 1 && s.held.All.Count() > 0 && p.isCommon(s, s.held.Settled) { // a holder of anything scarcer will say so
@@ -271,15 +275,31 @@ func (p *Planner) fewestCopies(s *shard) int {
 	return min(1+s.holding+late.len, max(item.Quorum-gone, lastCopies))
 }
 
-// isOnlyLate reports whether an overload may be all that keeps a holder from counting. One that drops pings does so now and then, and all over the network.
+// stalling counts the hosts that seem to have a shard, and did not deliver when last asked. Their audits may be excused, or wait for the share.
+func (s *shard) stalling() int {
+	var hosts hostSet
+	for _, t := range s.candidates {
+		if t.complete && t.isPresent() && !t.claim.Mirror && !t.record.Faulted() && (t.slow || t.letdowns > 0 || t.excuses > 0) {
+			hosts.add(t.host)
+		}
+	}
+	return min(hosts.len, s.likely)
+}
+
+// isOnlyLate reports whether an overload may be all that keeps a holder from counting. That lets it answer now and then.
+// One that drops pings does so all over the network.
 func (p *Planner) isOnlyLate(t *candidate) bool {
 	switch {
 	case !p.overloaded() || t.summary != nil && t.has.Count() == 0:
 		return false
 	case t.liveness == silent:
 		return !p.partition.clear() && p.before(t.since.Add(partitionWait))
+	case t.liveness == unknown: // as the dead become, once no table has them
+		return t.unseenAt <= t.presentAt
+	case t.summary == nil || t.lapsed || !t.isPresent():
+		return p.before(t.presentAt.Add(lossLife))
 	}
-	return t.liveness == unknown || t.summary == nil || t.lapsed || t.hidden || t.misses > 0 || t.timeouts.since != 0 && t.timeouts.before.Sound()
+	return t.timeouts.before.Sound() && p.before(t.timeouts.since.Add(lossLife))
 }
 
 // isRescue reports whether a sync from a partner is called for by a loss, so that it has the shard's urgency.

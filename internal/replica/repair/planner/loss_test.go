@@ -166,7 +166,37 @@ func TestWhichShardIsDownToItsLastCopies(t *testing.T) {
 		"for longer than a short partition": {func(c scene) { c.lose(7, partitionWait); c.sample(10, partitionWait) }, true},
 		"the others answer no polls":        {late, true},
 		"as is usual on a full machine":     {func(c scene) { late(c); c.onFullCores() }, false},
+		"but not for minutes on end":        {func(c scene) { late(c); c.onFullCores(); c.now = c.now.Add(lossLife); c.s.noteLoss(c.now) }, true},
+		"nor if they were last found silent": {func(c scene) {
+			late(c)
+			c.onFullCores()
+			c.others(func(t *candidate) { t.liveness, t.presentAt, t.unseenAt = unknown, c.ago(2*lease), c.ago(lease) })
+		}, true},
+		"of the three that are left, one misses polls": {func(c scene) { c.lose(5, 0); c.sample(32, 0); c.t.misses = 1; c.onFullCores() }, true},
+		"or has stalled a sync":                        {func(c scene) { c.lose(5, 0); c.sample(32, 0); c.t.slow = true; c.onFullCores() }, true},
+		"or is excused an audit":                       {func(c scene) { c.lose(5, 0); c.sample(32, 0); c.t.excuses = 1; c.onFullCores() }, true},
+		"of five, three have stalled": {func(c scene) {
+			c.lose(3, 0)
+			c.onFullCores()
+			for _, t := range c.s.candidates[:3] {
+				t.slow = true
+			}
+		}, false},
 	}.check(t, func(c scene) bool { return c.Urgent() })
+}
+
+// Holders that come and go keep the sample in use, and it is not pinged while a partition is suspected.
+func TestAHealedPartitionIsNotSuspectedForGood(t *testing.T) {
+	for ago, want := range map[time.Duration]bool{lease: true, longestCutOff: false} {
+		c := newScene()
+		c.onFullCores()
+		c.sample(10, ago)
+		c.partition.missing, c.partition.needed = 0, true
+		c.partition.last = &pingRound{at: c.now}
+		if c.testForPartition(); c.partition.suspected != want {
+			t.Errorf("after %v: not %v", ago, want)
+		}
+	}
 }
 
 // One of an item's five signers has died, and spare-time copies have run far ahead of the share.

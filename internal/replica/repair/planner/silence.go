@@ -77,7 +77,7 @@ func (p *Planner) testForPartition() {
 		*r = partitionTest{}
 		return
 	}
-	r.needed, r.suspected = false, !r.clear() && (p.awaitsHeal() || p.overloaded() && r.healing())
+	r.needed, r.suspected = false, !r.clear() && (p.awaitsHeal() || p.overloaded() && r.healing() && p.before(r.drawnAt.Add(longestCutOff)))
 	if !r.clear() && !r.suspected && r.last.pending == 0 && !p.before(r.last.at.Add(urgentPatience)) && p.affords(p.spare.calls) {
 		p.pingSample(r.sample)
 	}

@@ -106,7 +106,7 @@ func (j *job) after(wait time.Duration, do func()) {
 func (j *job) call(to transport.Contact, answer func(*node)) {
 	n, other := j.n, j.n.w.byID[to.ID]
 	j.after(n.roundTrip(), func() {
-		if n.reaches(other) && n.w.random.Float64() >= n.w.loss {
+		if n.reaches(other) && !other.mute && n.w.random.Float64() >= n.w.loss {
 			answer(other)
 		} else {
 			j.fail(callTimeout, planner.Unanswered)

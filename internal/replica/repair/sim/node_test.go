@@ -82,8 +82,10 @@ type node struct {
 	rivals []transport.Contact
 	// sizeError is how far its estimate of the network's size is off.
 	sizeError int
-	// deaf says that it answers nudges, and ignores them.
-	deaf bool
+	// deaf says that it answers nudges, and ignores them, and mute that it answers only pings.
+	deaf, mute bool
+	// starved says that it queues for its processor, though replies come in time.
+	starved bool
 	// sending is the last sync that it has answered.
 	sending *job
 	// up is false while it is stopped, and gone true once it will not be back.
@@ -330,7 +332,7 @@ func (n *node) plan() {
 	for _, j := range n.jobs {
 		j.report()
 	}
-	local := planner.Local{Addr: n.Addr, Below: horizon, Grain: grain, Downlink: cmp.Or(n.fetchSpeed, downlink), Uplink: n.speed, Held: n.held, Filling: n.filling(), Capacity: n.capacity, Damaged: n.damaged, Full: n.full, Faulty: n.faulty, Retiring: n.retiring, Strained: n.strained}
+	local := planner.Local{Addr: n.Addr, Below: horizon, Grain: grain, Downlink: cmp.Or(n.fetchSpeed, downlink), Uplink: n.speed, Held: n.held, Filling: n.filling(), Capacity: n.capacity, Damaged: n.damaged, Full: n.full, Faulty: n.faulty, Retiring: n.retiring, Strained: n.strained, Starved: n.starved}
 	if w.noSpares && !n.tight {
 		local.Capacity *= 5
 	}

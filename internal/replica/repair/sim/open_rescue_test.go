@@ -30,3 +30,5 @@ func TestTricklersAddNoTimeToARescue(t *testing.T) { rescueAmongTricklers(t, 0) 
 func TestASlowLastHolderThatDoesNotKnowItsSpeedNeedsOnlyItsLinesTime(t *testing.T) {
 	rescueFromASlowHolder(t, false)
 }
+
+func TestOnBusyCoresTwoLiarsAreNotTwoOfTheFive(t *testing.T) { rescueBesideTwoLiars(t, 8, item.Quorum) }
