@@ -17,7 +17,7 @@ The median of the peers' counts is gone: five proved copies must have the greate
 | say which blocks are lost, and call the rest stored | Hosts that have lost a bundle have lost locators of any block |
 
 **Cost.** A slice makes one audit of each of its 30 peers. The tally and a restarted bridge read about 10 KB from five hosts of each shard, which is 3 GB with 16 shard bits (computed).
-With 12 peers on one busy machine and items in 60,350 shards, most with a few locators only, a tally took 47 s, 286 MB of memory and 567 MB of traffic. It has 64 audits under way, so distant peers would take an hour or two (computed).
+With 12 peers on one busy machine and items in 60,350 shards, most with a few locators only, a tally took 47 s, 286 MB of memory and 567 MB of traffic. Amid the soak's liars and faults it took about 5 minutes. It has 64 audits under way, so distant peers would take an hour or two (computed).
 The tally refuses the progress of a bridge with no slice, which counts no locators.
 
 **Left.** A draw is a sample. Five liars of one shard that keep most of it, or add a little to their counts of locators, can hide the loss of as much.

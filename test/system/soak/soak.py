@@ -45,10 +45,10 @@ def confirm(state, runs):
 
 def read_tally():
     if not backfill_over.is_set():
-        ended = backfill.ended()
+        if ended := backfill.ended():  # The tally then has the peers prove their copies, which takes minutes amid faults.
+            confirm("indexed", [[0, BLOCKS]] * net.indexed)
         confirm("stored", backfill.stored())
         if ended:
-            confirm("indexed", [[0, BLOCKS]] * net.indexed)
             backfill_over.set()
 
 
