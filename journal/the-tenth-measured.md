@@ -12,11 +12,12 @@ One machine cannot say. A tenth takes 100 cores and 350 GB of disk, and its tunn
 
 [`probe.patch`](../experiments/scale/probe.patch), on `1e9bda49`, has every process write its counters every 10 s: calls and packets by kind, repair's jobs by cause and outcome, and its planner's state.
 Each bridge lists its longest queues every 5 s. Six machines also write profiles every 30 s.
-All runs here had that patch. Its cost was not measured. Processors differ between runs, and by up to a factor of two within one.
+All runs here had that patch. Its cost was not measured. In the first three it missed the bytes of pulls that took under a second, so figures for bytes pulled are lower bounds.
+Processors differ between runs, and by up to a factor of two within one.
 
 ## The diagnosis
 
-[One run](../experiments/scale/results/tenth) of `1e9bda49`, with the lab's backups off. It loaded in 499 s, refused 20.6% of requests outside the partition and 81 of 360 final traces, and ended with 3 copies of one block.
+[One run](../experiments/scale/results/tenth-diagnosis) of `1e9bda49`, with the lab's backups off. It loaded in 499 s, refused 20.6% of requests outside the partition and 81 of 360 final traces, and ended with 3 copies of one block.
 Nothing was wrong or lost, and all 21,320 invalid responses were detected. It took 46 core-hours.
 
 ### The load
@@ -55,3 +56,33 @@ The holes that the load left were filled as if they were losses, which no share 
 - The kernel dropped no packet, and fewer were sent than before the faults. The queues were inside the peers.
 - A quarter of their goroutines waited for the socket's lock on sending: 66 in each peer. The dumps followed the writing of a profile, which overstates that.
 - No one function stood out. Serving took 22% of the peers' time, the collector 21%, sending 13% and plans 13%.
+
+## With one bound on repair
+
+**Question.** Does a tenth come through its faults once all of repair but last copies draws on the share, and late answers bring fewer calls?
+
+**Yes, but two slow machines' clients did not.** [The run](../experiments/scale/results/tenth-one-bound) was `f4420821` with the first versions of those changes. Its bridges made two offers at once for a quorum, which was later undone.
+The changes ran together, so this does not say what each gains.
+Of the 63 machines outside the cut, 61 refused nothing. No final trace was refused. One promise broke: 0.91% of requests were refused, against 0.1%.
+
+- **One machine refused 523 of its 665 requests,** from the first second, and another 41. The first gave its 40 clients 9% of its core. Their packets left up to 33 s late, and they went on writing 480 a second, where 40 is usual.
+- **The load took 623 s.** Peers signed for 9.7 MB/s against 11, on machines of the same speed. Offers took 8 s against 5, and repair pulled 0.5 MB/s or more while bridges were still at work.
+- **Its last slice was a slow machine's own.** That bridge checked 3 bundles a second, against 19, and was still reading at 470 s. The next ended 95 s sooner. The backups that had just been removed were meant for this case. That machine also wrote profiles.
+- **There were still next to no mirrors.** They waited behind the checks of 40 shards a peer that differed from some partner's.
+
+**Departures.** The mirrors' stage began 57 s after the last quorum, while half of the bridges were still at their last copies.
+
+## With one offer, and a lane for mirrors
+
+**Question.** Do the load and the mirrors recover, with one offer at a time, less repair in a load, and mirrors that do not wait behind checks?
+
+**The load is back where it was, and mirrors are still few.** [The run](../experiments/scale/results/tenth) was `72d88f23` with later versions of the changes to repair and the share.
+It loaded in 516 s. A peer had one mirror in the traffic, and five more were due. Every block ended with five honest copies or more.
+
+**One machine's clients collapsed again,** and refused 670 of 701 requests. That is 1.03% of all, and no other machine refused any outside the partition.
+At rest its peers had filled its core with half the usual packets. Its clients had a tenth of the core, and made 230 reads a second, where 23 is usual.
+Without that machine, and without the partition and the 10 s before it, p50 / p99 were 224 / 824 ms. So the targets were missed in any case.
+
+**A wrong guess.** Repair sent three times the bytes that its pulls seemed to bring, and listings were blamed. The counter was at fault: [the disks had those bytes](cost-of-a-sync.md).
+
+**Departures.** The mirrors' stage began 54 s after the last quorum, while half of the bridges were still at their last copies.
