@@ -83,7 +83,7 @@ Nothing was changed for it: a client still asks a silent peer last for 10 minute
 | idea | result |
 | --- | --- |
 | a silent peer's ping is never repeated | a starved peer drops asks that have waited 2 s, and 28 of 48 tables lost someone. It is now repeated while answers are late |
-| and the grace stays at 90 s | that is two pings in an overload, and with fewer repeats 5 runs of 7 lost an entry. It is now four pings: none of 3 runs did, nor of 3 with an overload of 7 minutes |
+| and the grace stays at 90 s | that is two pings in an overload, and with fewer repeats 5 runs of 7 lost an entry. Four pings lost none in 3 runs, but [one in four of more](bugs/deaths-noticed-late-after-an-overload.md), so it is eight |
 | an alarm skips those heard in the last 1.5 s | one that answered just before it died was found late |
 | any ping of a neighbour moves its turn | peers that joined together stayed together, and 8 mass deaths of 129 were found after 9 s. Pings out of turn now move nothing: none of 149 |
 | one neighbour always pings, and the other only waits | on paper it saves a third, not 44%, since each must have a sealed pong now and then |

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"math"
 	"net/netip"
 	"slices"
 	"sync"
@@ -31,8 +32,9 @@ const (
 
 // A delay is how much longer than a round trip one peer's answers take.
 type delay struct {
-	// worst is the most of late, and halves with each answer.
-	worst time.Duration
+	// worst is the most of late, as of worstAt. It halves with each answer. Outside an overload it halves in each round too, since answers may be rarer.
+	worst   time.Duration
+	worstAt time.Time
 	// last is that of the latest answer on a path in use, which came at lastAt. A path's first packet can be slow on an idle network too.
 	last   time.Duration
 	lastAt time.Time
@@ -43,7 +45,11 @@ type delay struct {
 func (r *roster) noteDelay(p *peer, took time.Duration, inUse bool) {
 	rtt, _ := p.rtt.Get()
 	late := max(took-min(rtt, longestPath), 0)
-	if p.delay.worst = max(late, p.delay.worst/2); !inUse {
+	halvings := 1.0
+	if !r.strained() {
+		halvings = max(halvings, float64(time.Since(p.delay.worstAt))/float64(round))
+	}
+	if p.delay.worst, p.delay.worstAt = max(late, time.Duration(float64(p.delay.worst)/math.Exp2(halvings))), time.Now(); !inUse {
 		return
 	}
 	if p.delay.last, p.delay.lastAt = late, time.Now(); late < strainedAt && !r.strained() {

@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
@@ -46,7 +45,6 @@ func spread(times []time.Duration) string {
 
 func TestDays(t *testing.T) {
 	t.Parallel()
-	defer debug.SetGCPercent(debug.SetGCPercent(800)) // a day holds a few MB
 	var total world
 	var mu sync.Mutex
 	var days errgroup.Group
