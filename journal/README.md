@@ -51,6 +51,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [clients-first](clients-first.md) | A peer checks blocks one at a time, in a thread that any read displaces | |
 | [cost-of-rest](cost-of-rest.md) | A peer copies only what has changed in a slice of its table | |
 | [cost-of-a-machine](cost-of-a-machine.md) | What stands between a peer or a gateway and its floor | the slower pings, by [review-of-mirrors-and-cost](review-of-mirrors-and-cost.md) |
+| [fewer-calls](fewer-calls.md) | Two holders while none fails, and five fewer calls in a first request. The musts for processor time stay missed | |
 | [waking](waking.md) | Raw system calls and longer trains, so that a call wakes an idle process less | |
 
 ## Writing and repair

@@ -31,3 +31,5 @@ The repeater must know that a read begins a request. So it keeps what `net/http`
 
 A caller whose requests differ in length from one to the next, whose head and body arrive in separate reads, or that opens a connection for each, still pays the old price. So `late-refusals` stays open for those.
 While newcomers wait for a connection, `net/http` answers too, since it must close some.
+
+In turns with the fifth release it kept 88, 88 and 79%, so **the 90% is still missed**. A quicker reading of the ID would gain about 1.5 points, and was not built.
