@@ -24,3 +24,14 @@ Those copies go stale unseen. `transport.md` gave an untimed round trip as 300 m
 The changelog's past releases went from 11,500 words to 1,800. It keeps the upgrade steps that no later release has made needless, and the formats.
 
 **What gave least.** The specifications of formats hardly shrank: `witness.md`, `larchain.md` and `evidence.md` lost under 2%, and `index.md` 14%. A second client needs all of that.
+
+**Figures and reasons from `reading.md`, `routing.md` and `writing.md`.** Those pages keep the messages and invariants. They no longer give these, which follow from the constants:
+
+- Checks of a shunned address wait 10 s after its fourth lie, and four times as long after each further one. That leaves a liar about a dozen lies in the first day, and then one a day.
+- A pusher needs at most one better pusher in its table, so a lying carrier draws about two copies, and not one from each holder.
+- At one trace in 20 s, meeting pushers keeps up to 50 more flows open in a router that forgets them after 30 s, or 290 after 180 s.
+- A mirror's round trip counts a third more, since any peer can choose to be listed as one.
+- Silence counts only once a later call has been answered, as in TCP's RACK. Canaries come from the other half of the key space, which neither a crowd nor one busy site controls.
+- With a fifth of the dialers lying, a hidden peer passes once in 60 times, and an open one fails once in 60,000.
+- A new host must stand for 0, 1, 5, 21, 85 or 341 minutes before a peer changes its key, since lying relays could name false addresses.
+- A backfill waits for a slow peer because scattered gaps in a shard cost repair more than a whole missing shard does. It earns 1 byte for stand-ins with each 8 that are signed for, since they only add load when most peers are slow.
