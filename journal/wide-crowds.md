@@ -31,3 +31,5 @@ False alarms among 24 and 48 peers rose from 4 and 10 in 10,000 points to 9 and 
 Identities that are spread over the whole space are drawn just as honest ones are, so no test of IDs can find them. They get their share of the places, and that is no crowd round a key.
 Between the two the evidence fades. Chance puts 32 of 40 peers in one half of the space once in 5,000 times, so 24 beside 16 honest peers, spread over a half, were missed at about one point in 5 (measured before the last two changes above).
 A missed crowd takes no copy from an honest peer within the radius, and hides none.
+
+Chance makes a crowd at one point in 400. A crowd of 20 that is spread over the radius is always found among 160 peers or more, and is missed one time in 20 among 48.

@@ -22,3 +22,5 @@ unknown hashes near it are `unavailable`.
 
 **Tests.** `TestLocatorsAreRebuiltThoughMostShardsAreEmpty`, `TestAPartialRebuildDoesNotPassForWhole`, `TestLocatorsOfBlocksThatWereAwayOutlastTheirRebuilders`, `TestAPeerThatOwesLocatorsDeniesNoHash`,
 `TestARebuildReadsItsOwnDisk`, `TestUpkeepFollowsPointers`, `TestASoundNetworkRebuildsNothing`, `TestLostLocatorsAreSeenThoughMostShardsAreEmpty` and `TestLostLocatorsArePublishedAgainThoughMostShardsAreEmpty`.
+
+**How soon.** Among 65,536 shards, the patrols find a lost one in about 12 minutes. A pass reads 64 heads a second, so 18 million blocks take over three days.
