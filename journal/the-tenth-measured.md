@@ -11,7 +11,7 @@ One machine cannot say. A tenth takes 100 cores and 350 GB of disk, and its tunn
 ## Method
 
 [`probe.patch`](../experiments/scale/probe.patch), on `1e9bda49`, has every process write its counters every 10 s: calls and packets by kind, repair's jobs by cause and outcome, and its planner's state.
-Each bridge lists its longest queues every 5 s. Six machines also write profiles every 30 s.
+Each bridge lists its longest queues every 5 s. Two to six machines also write profiles every 30 s.
 All runs here had that patch. Its cost was not measured. In the first three it missed the bytes of pulls that took under a second, so figures for bytes pulled are lower bounds.
 Processors differ between runs, and by up to a factor of two within one.
 
@@ -76,7 +76,7 @@ Of the 63 machines outside the cut, 61 refused nothing. No final trace was refus
 
 **Question.** Do the load and the mirrors recover, with one offer at a time, less repair in a load, and mirrors that do not wait behind checks?
 
-**The load is back where it was, and mirrors are still few.** [The run](../experiments/scale/results/tenth) was `72d88f23` with later versions of the changes to repair and the share.
+**The load is back where it was, and mirrors are still few.** [The run](../experiments/scale/results/tenth-one-offer) was `72d88f23` with later versions of the changes to repair and the share.
 It loaded in 516 s. A peer had one mirror in the traffic, and five more were due. Every block ended with five honest copies or more.
 
 **One machine's clients collapsed again,** and refused 670 of 701 requests. That is 1.03% of all, and no other machine refused any outside the partition.
@@ -86,3 +86,28 @@ Without that machine, and without the partition and the 10 s before it, p50 / p9
 **A wrong guess.** Repair sent three times the bytes that its pulls seemed to bring, and listings were blamed. The counter was at fault: [the disks had those bytes](cost-of-a-sync.md).
 
 **Departures.** The mirrors' stage began 54 s after the last quorum, while half of the bridges were still at their last copies.
+
+## With clients that get over a stall
+
+**Question.** Does a tenth keep every promise once a starved client sends little, and the share halves on every half-busy core?
+
+**Yes, in one run, in which the slowest machine was replaced.** [The run](../experiments/scale/results/tenth) was `9a8a81b7` with the changes to repair and the share that landed soon after. It lacked three later fixes to rescues and pings.
+Of 61,357 requests none was answered wrongly, and none for a stored transaction was refused outside the partition. No final trace was refused, and every block ended with five honest copies or more.
+
+**It misses all three targets of speed.**
+
+| run | load, s (450): half; 90%; last | p50 / p99 outside the partition, ms (180 / 620) | refused there | fewest copies; mean; mirrors | watched blocks still under eight | idle in calm traffic; after the partition, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| the diagnosis | 368; 447; 499 | 720 / refused | 20.6% | 3; 8.4; 0.0 | 62 of 88 | 15; 0 |
+| one bound | 407; 504; 623 | 246 / 4,787 | 0.91% | 4; 8.8; 0.0 | 30 of 59 | 32; 17 |
+| one offer | 371; 436; 516 | 228 / refused | 1.03% | 5; 9.2; 0.1 | 12 of 36 | 35; 18 |
+| this one | 361; 411; 522 | 217 / 720 | 0 | 5; 9.3; 0.1 | 15 of 40 | 41; 29 |
+
+**Departures.**
+
+- **One machine was replaced before the load, which flatters the result.** It had not built its blocks after 265 s, when a time limit ended its process, nor 220 s after a second start. Its idle peers filled its core.
+  Such machines broke the promise in the two runs before. Two other slow ones stayed, whose peers saw answers 480 and 690 ms late against a usual 60, and their clients were never refused. So the clients' fix has some support, and no proof.
+- The other machines idled for seven minutes meanwhile.
+- The mirrors' stage began 68 s after the last quorum, while half of the bridges were still at their last copies.
+
+The four runs took 199 core-hours. No larger size was run, since no time was left after the first tenth that kept its promises.
