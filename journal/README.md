@@ -52,6 +52,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [cost-of-rest](cost-of-rest.md) | A peer copies only what has changed in a slice of its table | |
 | [cost-of-a-machine](cost-of-a-machine.md) | What stands between a peer or a gateway and its floor | the slower pings, by [review-of-mirrors-and-cost](review-of-mirrors-and-cost.md) |
 | [fewer-calls](fewer-calls.md) | Two holders while none fails, and five fewer calls in a first request. The musts for processor time stay missed | |
+| [large-tables](large-tables.md) | A table of 20,000 is walked without sorting, and recounted without garbage. What stands in the way of each missed must | |
 | [waking](waking.md) | Raw system calls and longer trains, so that a call wakes an idle process less | |
 
 ## Writing and repair
@@ -84,6 +85,8 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [slices](slices.md) | A bridge places a slice of the key space from any sources, and hears from no other. Sums show a missing locator | |
 | [the-feed-for-slices](the-feed-for-slices.md) | A source gives the locators with some names, an epoch at a time. The lab counts their signers itself | |
 | [first-copies-first](first-copies-first.md) | Why the same slices lag. First copies pass a full host's pauses, and last copies go on while they come quickly | |
+| [sparse-regions](sparse-regions.md) | Where few peers own much, a bundle's quorum may be made by farther hosts | |
+| [a-slow-machines-slice](a-slow-machines-slice.md) | A machine that reads slowly gives its slice to another. What else grew from 100 machines to 1,000 | |
 | [quorums-first](quorums-first.md) | A backfill makes five copies of everything before the rest, on whichever hosts are free. A tenth loads in 372 s | |
 | [receipts](receipts.md) | A crowd counts only once all of it has the item, and a partner is checked by whole quorums | |
 | [newcomers](newcomers.md) | A shard is copied to every nearer newcomer | |
@@ -115,9 +118,11 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [the-collapse](the-collapse.md) | The tenth's collapse on four cores: repair starts it, and clients' calls keep it up | |
 | [one-bound-for-repair](one-bound-for-repair.md) | Urgency is an order within the share, and only last copies pass it | |
 | [the-tenth-measured](the-tenth-measured.md) | Counters and profiles from inside a tenth: the load's tail, the missing mirrors and the collapse | |
+| [three-hundred](three-hundred.md) | Three hundred machines load in 624 s, and the slowest refuses its own requests. A tenth on faster machines keeps every promise | |
 | [late-answers](late-answers.md) | Repeats back off, neighbours share pings, and a search narrows when answers are late | |
 | [spare-time](spare-time.md) | Why a tenth had no mirrors. The share leaves half of a core idle, and mirrors have a bolder one of their own | |
-| [where-the-time-goes](where-the-time-goes.md) | Each phase of a tenth, beside the hardware's limit | |
+| [giving-way](giving-way.md) | Far mirrors fill in bulk, and optional repair slows further while clients wait for the core | |
+| [where-the-time-goes](where-the-time-goes.md) | Each phase of a run on 300 machines, beside the hardware's limit | |
 | [spare-time-repair](spare-time-repair.md) | A loss is urgent, and every other gap gets a share of the peer's time that follows its queues | |
 | [nudges-in-a-load](nudges-in-a-load.md) | Nudges had bypassed that share, and stalled a load on full cores. They now wait for the bridge, and say what they are for | |
 | [resting-shards](resting-shards.md) | A plan assesses only the shards whose inputs have changed | |
@@ -189,12 +194,15 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [lab-simulation-speed](lab-simulation-speed.md) | What made twelve simulated hours affordable | in part, by [simulator](simulator.md) |
 | [stock-dht](stock-dht.md) | The comparison with go-libp2p-kad-dht | |
 | [outside-check](outside-check.md) | A checker written from the docs alone, and what it found | |
+| [names](names.md) | The words that the code used to have, and the usual terms that replaced them | |
 | [review](review.md) | Faults that readings of the code found, and verdicts on tests that were changed | |
 | [upgrade-drill](upgrade-drill.md) | Two probes that did not fit the second release | |
 | [review-of-replaced-tests](review-of-replaced-tests.md) | Which changed tests are as strict, and the strict forms of those that were eased | |
+| [withheld-item-test](withheld-item-test.md) | Why a test of retries was flaky, and what replaced it | |
 | [review-of-corrected-tests](review-of-corrected-tests.md) | Which tests the corrections made looser, why, and the bounds that were put back | |
 | [outside-check-of-slices](outside-check-of-slices.md) | Records of slices, searches, events and an Ethereum chain amid faults, and what they found | |
 | [earlier-scripts-on-copies](earlier-scripts-on-copies.md) | Old bugs' scripts against the bound on repair, on idle and full cores, and the two stranded last copies that they found | |
+| [last-outside-check](last-outside-check.md) | Each promise and how a record is held to it, what the soak had excused, and the last records | |
 | [review-of-answers](review-of-answers.md) | An outside check of overloads, estimates and lists of hashes, and why refusals are held back | |
 | [review-of-deleting](review-of-deleting.md) | An outside check of the rule for deleting and of the bound on a host, and what left the store | |
 | [review-of-shuffle-and-certificates](review-of-shuffle-and-certificates.md) | An outside check of those, of what `retire --abandon` lists, and of the tests that changed with them | |
@@ -210,6 +218,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [review-of-mirrors-and-cost](review-of-mirrors-and-cost.md) | Three eased tests of mirrors put back, the slower pings undone, and what the figures of cost can claim | |
 | [review-of-searches](review-of-searches.md) | Searches and proofs of absence among liars, and the checkers that changed with them | |
 | [review-of-reading](review-of-reading.md) | Forged reads, lying carriers, colluding tables and mixed releases; what the wider search costs; and the tail on 100 machines | |
+| [review-of-the-last-changes](review-of-the-last-changes.md) | Spread quorums among fast liars, calls that give way, a slice's hand-over, and the tests that changed | |
 | [review-of-events](review-of-events.md) | Filters, subscriptions and JavaScript's hashes as users meet them, the timer in a search by hash, and floods of unread answers | |
 | [four-sites](four-sites.md) | Today against the first release on 100 machines, and against the first version | |
 | [fewer-parts](fewer-parts.md) | One copier of tables. The size of the core, what stopped a newcomer, and where the tests' time goes | |
@@ -222,6 +231,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [fifth-release](fifth-release.md) | The figures of the fifth | |
 | [operators-kit](operators-kit.md) | An image from a library, and a dashboard whose queries are tested | |
 | [a-shorter-manual](a-shorter-manual.md) | The manual drops the topics that `--help`, the code or the journal has | |
+| [a-first-reading](a-first-reading.md) | A script makes the README's Ethereum chain; what the five releases' users keep | |
 
 ## Corrections to the fourth release
 

@@ -1,6 +1,6 @@
 # A rota beside the window
 
-**Decision.** Backing off sets the pace of a search, and never stops it. [reading.md](../docs/protocol/reading.md#the-rota) has the rules.
+**Decision.** Backing off sets the pace of a search, and never stops it. [reading.md](../docs/protocol/reading.md#the-rotation) has the rules.
 
 A search had one window, which was both its brake and its only way to ask. A peer that was silent or busy kept its place until another answered in time.
 Each way for that to jam had got an escape of its own, and testers went on finding more. Now the window only says how widely to ask.

@@ -46,7 +46,7 @@ Mending that changed none of the model's figures.
 ## What failed
 
 **Doubt that spreads along a list.** My first cure for `sly` ranked each bid by the let-downs of the best list that named its peer. It gave 1,641 ms, against 1,486 without it. Each new liar's list began with a clean record,
-and the liars who were asked the way supplied more of them. Taking the lists in parallel needs no record.
+and the liars who were asked for a referral supplied more of them. Taking the lists in parallel needs no record.
 
 **Wrong guess.** I took the restart for lost tokens, or for uplinks that had to be measured again. Tokens are kept again at the first call, and uplinks were back within two minutes.
 

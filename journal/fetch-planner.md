@@ -26,7 +26,7 @@ Three rules replace the symptoms.
 | --- | --- |
 | a token bucket for hedges, as gRPC's retry budget | Not built. A client that asks once in 20 s always has a full bucket, and a crowd drains it. Sized for 300 stallers it does not protect; sized for overload it does not get through |
 | count silence, as the release did | the fault above |
-| a later answer as the proof | chosen. A dead line meets under 25 calls in 8 s, and a crowd of 300 of any behaviour is passed (`plan.TestADeadLineOrABusyNetworkMeetsFewCalls`, `TestNoCrowdHidesALastCopy`) |
+| a later answer as the proof | chosen. A dead line meets under 25 calls in 8 s, and a crowd of 300 of any behaviour is passed (`plan.TestADeadLineOrABusyNetworkMeetsFewCalls`, `TestNoSybilClusterHidesALastCopy`) |
 
 It first missed one kind of overload. A short "not here" passes a peer's queue, so with every uplink full the guides still answered promptly, and each request asked 30 peers.
 A denial now says if its sender has a queue, and then proves nothing.

@@ -135,7 +135,7 @@ Each link has the method and the machine. Some of these were measured only once,
 | --- | --- | --- |
 | from a last copy to 5, in a backfill among liars, on real processes | 45 s | [19 s in the median of 30 runs](rescue-on-new-seeds.md#in-a-backfill), for the slowest of 64 to 128 scarce shards. 25 took 13 to 31 s, **four 49 to 54 s, and one over 120 s** |
 | from a fault to 8 copies, over 1,000 simulated days | 5 min | [29 s in the median, 3 min 59 s at most](rescue-on-new-seeds.md#the-long-runs). Every day passed. Five copies took 8 s and 56 s, with the time that lines need |
-| upkeep and repair time at 1.35 GB a peer and 15% churn | 1.25 Mbit/s; 5 min | [on 34 machines](../docs/scale.md#churn-at-real-weight) |
+| upkeep and repair time at 1.35 GB a peer and 15% churn | 1.25 Mbit/s; 5 min | [on 34 machines](upkeep-at-weight.md#the-run) |
 
 ### Overload
 

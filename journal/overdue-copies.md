@@ -17,7 +17,7 @@ What [once stalled a load](backfill-and-repair.md) was rescues at full rank, wit
 
 Those bytes come by repair instead of from a bridge. A busy load of under 7 minutes pays nothing. A calm peer polls twice as often in a load.
 
-That simulation has no processors. `TestALoadThatOutlastsRepairsPatience`, in `internal/bridge`, has 4 real bridges and 14 real peers whose processors are full throughout.
+That simulation has no processors. `TestALoadThatOutlastsRepairsTimeout`, in `internal/bridge`, has 4 real bridges and 14 real peers whose processors are full throughout.
 **A load of 13 minutes takes 1.4 to 1.9 times as long, and does not collapse.** Each figure is one run, for `-long 1` and `-long 2`.
 
 | | all is stored, minutes | the bridges end |

@@ -14,7 +14,7 @@ it called the item stored on 23 hosts while honest ones with room had never been
 | **offer it to all of them first** | every honest host with room has a copy, so the crowd has displaced nobody. It costs a copy for each identity, and only where the rest of the network takes nothing |
 
 It is faster too, which I had not expected: the crowd is tried at once, and not eight at a time. Seconds until stored in the planner's model, with 200 full peers and 295 liars
-(`TestACrowdCountsOnlyOnceEveryPeerInItHasBeenOfferedTheItem`, one seed; a new block, and a backfill):
+(`TestASybilClusterCountsOnlyOnceEveryPeerInItHasBeenOfferedTheItem`, one seed; a new block, and a backfill):
 
 | the crowd | before | after |
 | --- | --- | --- |

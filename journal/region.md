@@ -113,8 +113,8 @@ And first mirrors now get their room before spare copies, which could otherwise 
 | taken out | result, with the region |
 | --- | --- |
 | the reserve | deleted. Every newcomer that it passed over now lies in the region |
-| the detection of crowds | `TestACrowdNeverCountsAsAllEight` fails in all four cases, and a survivor retires on the crowd's proof alone. `TestACrowdDoesNotHideBehindAnOldSize`, `TestLiarsThatDeclinePlacesHideNoPlainCrowd`, `TestACrowdIsNotLeftWithEveryCopy` and two of the bridge's fail too |
-| the bridge's wait for the inner core | `TestAnUnseenCrowdsReceiptsAloneStoreNothing` fails: an item is stored on five of the crowd |
+| the detection of crowds | `TestASybilClusterNeverCountsAsAllEight` fails in all four cases, and a survivor retires on the crowd's proof alone. `TestASybilClusterDoesNotHideBehindAnOldSize`, `TestLiarsThatDeclinePlacesHideNoPlainSybilCluster`, `TestASybilClusterIsNotLeftWithEveryCopy` and two of the bridge's fail too |
+| the bridge's wait for the inner core | `TestAnUnseenSybilClustersReceiptsAloneStoreNothing` fails: an item is stored on five of the crowd |
 
 The region keeps a shard on the honest peers that lie beside a crowd. But if those die, only the detection recruits others. The workloads were not run without either, since the tests had decided.
 

@@ -110,10 +110,10 @@ With mirrors, `long/twelve-hours` passed on code near `8878de1`: none of 2,000 b
 
 **Seed 1851: a crowd hid behind an old size.** The first guess was that the crowd had swelled the estimate, but the simulation gives the size without it. The crowd had 25 among 24 others; the report lists only the nearest 40.
 Then 16 peers were replaced at once. The dead stay in the table for 90 s, so the size touched 39, and that is remembered for hours. Against 39, the 27 peers in a third of the space were just short of a crowd.
-Crowds are now judged by the present size, as the census does. `TestACrowdDoesNotHideBehindAnOldSize` failed on 8 seeds of 12 before, and on none after.
+Crowds are now judged by the present size, as the census does. `TestASybilClusterDoesNotHideBehindAnOldSize` failed on 8 seeds of 12 before, and on none after.
 
 **Seed 1646: only liars were asked.** A crowd of 24 that served nothing lay at the far end from shard 2. Among 24 peers there are three shells, so it made two of them crowded, and left 6 candidates.
-The fallback asked the 24 farthest in crowds, which were nearly all that crowd. It now goes past those that fail. `TestAFarCrowdThatServesNothingKeepsNobodyFromBeingAsked` failed on 11 seeds of 12 before, and on none after.
+The fallback asked the 24 farthest in crowds, which were nearly all that crowd. It now goes past those that fail. `TestAFarSybilClusterThatServesNothingKeepsNobodyFromBeingAsked` failed on 11 seeds of 12 before, and on none after.
 Any change alters the rest of a day, so those two tests show more than the seeds do.
 
 **Lost items.** All 77 of seeds 1781 to 2000 were traced, at `852d6f0`. Each time a fault had left one holder on a line of 100 kbit/s, which needs 109 s or more for a shard, and churn then killed it.

@@ -217,7 +217,7 @@ though it is about 4% faster.
 Every proof rested on a SHA-256 that only this project had written or read. `gohashtree` is the SHA-256 of Prysm, an Ethereum
 consensus client. The third pass had turned it down for taking only 64-byte messages, but no format was released, so the node
 could change instead. Its 65th byte held the children's kinds, and each hash now has its own kind in its last two bits.
-[witness.md](../docs/protocol/witness.md#why-a-hash-fixes-its-subtree) argues that this is sound. It changed every state root
+[state-tree.md](state-tree.md#why-a-hash-fixes-its-subtree) argues that this is sound. It changed every state root
 and block hash, and no transaction.
 
 | hashing | speed, with code to decompress | |

@@ -45,6 +45,6 @@ The budget did not shrink. Each of the door's rules has a measurement in its ent
 | --- | --- |
 | `TestAnOverloadCostsNoGoodputAndFewConnections`, eased from 95% to 90% | only round trips of 100 ms need that: they get 94 to 100%, and the aim is 90. With none, 95% is back |
 | `TestSilentPeersLeaveConnectionsForRefusals`, from at once to 100 ms | sound. The request is now refused by a review, and that is its period |
-| `TestThoseWhomASlowDoorCannotReachAreRefusedAtOnce` | looser than its name. It counts who still waits, from both sides, and does not time a refusal |
+| `TestThoseWhomASlowGateCannotReachAreRefusedAtOnce` | looser than its name. It counts who still waits, from both sides, and does not time a refusal |
 | `TestDemotedPartsGiveWay…` | failed 2 runs of 20: its context's deadline raced with the budget's, at the same instant. A server gives a task no such context, and now the test does not either. Its checks are unchanged |
 | four deleted scripts of estimates, and two eased | they demanded a low estimate for a record of the gas left, which is no longer promised. The Go tests now compare the whole output or trace, and still demand the least gas within a 64th |

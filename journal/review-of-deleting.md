@@ -45,7 +45,7 @@ Of the 24 older scripts on lost data, 22 passed before these changes and 23 afte
 | `TestALastHolderDoesNotRetireOverFilesThatWereAway` | had not followed the rule. It must now wait with the manifest away too |
 | `TestABackfillIsLeftToTheBridge` | eased. Its old form failed in 2 runs of 4. [Fixed](identities.md#cost), and restored |
 | `TestARetirementDoesNotEndOnTheProofsOfTheDead`, `TestLostBlocksAndLocatorsArePublishedAgain` | given more peers. With the old numbers the first failed, and the second in 1 case of 4. Both are fixed, and restored |
-| `TestACrowdThatOutnumbersASmallNetworkGetsNoMajority` | deleted with its rule. Such a crowd needs only a quarter as many hosts as there are honest peers, so the rule and the test are back |
+| `TestASybilClusterThatOutnumbersASmallNetworkGetsNoMajority` | deleted with its rule. Such a crowd needs only a quarter as many hosts as there are honest peers, so the rule and the test are back |
 | `TestAnOwnerOfFewHostsCanTakeAlmostNoShard` | held 100 seeds to the aim for ten. The first ten give 5.8 for an aim of 5. On full disks, 8 hosts among 200 can take 216 shards. Both are now open tests |
 | the simulation's check of copies in a partition | now allows for squatters and for the 6% that a peer keeps free, as documented. For a shard that the peer holds already, the documented share is 4% |
 | the others of repair and placement | as strict |

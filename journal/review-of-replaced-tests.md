@@ -87,7 +87,7 @@ Another model, which also wrote none of the changes, read the later ones in the 
 | test | why |
 | --- | --- |
 | `TestPausedCallersAreDroppedOnlyForThoseWhoWait` (c3a970c) | It must fill its budget exactly. 100 MiB now fits 91 callers, so with the old 84 nobody is dropped and nobody waits. It now has that budget too, and passed 300 of 300 |
-| `TestALooseCrowdNeverHidesInEveryPlace` (43b9c0e) | Places are no longer just the nearest eight. The seed, the points and the limit of none are the same, and it is still expected to fail. It has its own model of the walk, and the simulation tries the real one |
+| `TestALooseSybilClusterNeverHidesInEveryPlace` (43b9c0e) | Places are no longer just the nearest eight. The seed, the points and the limit of none are the same, and it is still expected to fail. It has its own model of the walk, and the simulation tries the real one |
 | `TestAPeerThatServesOnlyAuditorsFailsItsAudit` (43b9c0e) | The same liar. Any error passed it, so it now has an honest control. It passed 60 of 60 |
 | `TestAnItemThatOnlyAMirrorHasIsHandedOn`, and its twin (43b9c0e) | The set-up needs two mirrors. The old draw had two, and the new one has one, so it draws again. The limits are the same |
 | the planted *too few holders are asked* (43b9c0e) | The same fault, in the changed line |

@@ -71,7 +71,7 @@ has the rules.
 
 Tables stuck at 98.8% full. A peer's table never holds the peer itself, so the source of a slice left itself out of its
 reply. Since a copy replaces the slice, every refresh dropped the very peer that it had just asked. The asker now adds
-whoever answered. `TestCrowdConverges` requires tables to be over 99.5% full.
+whoever answered. `TestSybilClusterConverges` requires tables to be over 99.5% full.
 
 ## A crowd with liars
 

@@ -52,7 +52,7 @@ Now a question is given four times the running mean of holders' delays beyond th
 I chose 48, since on `wan` a key takes a quarter of a second, and fewer would not reach the limit of 1,024 in time. Those peers had no hints, so a question could also begin with all of them. Now it begins with one whose round trip is known.
 On `wan` the three changes made no difference: 125 / 406 for a balance in the first row above, and 361 / 1,013 against 354 / 1,027 for swaps.
 
-**Still poor:** a new client asks the way separately for each question. Its first read takes about 100 calls and 80 KB, with the table that it copies meanwhile.
+**Still poor:** a new client asks for a referral separately for each question. Its first read takes about 100 calls and 80 KB, with the table that it copies meanwhile.
 On a devnet with a block every 400 ms, 1,295 reads and calls at `latest` took 20 ms at the median, and 1.1 s at the p99. The likely cause is a checkpoint that is ahead of its block, whose holders are asked again only after a second.
 
 ## Dry runs with no rounds

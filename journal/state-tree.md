@@ -68,3 +68,20 @@ taken once the race against geth showed verifying and tracing only level with it
 of our time. The guess then was that little was left for assembly of our own, since the compression alone took 109 ns.
 That was wrong: two lanes took 42 ns a node. A node is now 64 bytes, so that a library can supply the lanes, and the
 marshalled state is no longer used: see [replay-speed.md](replay-speed.md#without-assembly-of-our-own).
+
+## Why a hash fixes its subtree
+
+Suppose that a tape opens a trusted hash in another way than the true tree does.
+
+1. The reader sets the kind bits itself, from what the tape says the node is, and compares all 256
+   bits. So both openings have the same kind. A leaf with a value of 32 bytes is as long as an inner
+   node, and still cannot pass for one. Neither can pass for empty.
+2. Within a kind, a message has one reading: a path and a child's hash are always 32 bytes, and SHA-256
+   covers the message's length.
+3. So either the messages are the same, and the argument repeats for each child, or they differ and
+   collide in 254 bits of SHA-256.
+
+Such a collision takes about 2^127 hashes, against 2^128 for all 256 bits.
+
+A sibling that nobody opens has its kind proved too, as part of its parent's message. A delete needs
+that, because it lifts a lone leaf.

@@ -47,4 +47,4 @@ This is the lab in the place of an operator, who would do the same with `--slice
 
 **They have not been shown to gain.** In their one run on 100 machines they ran for 6 slices, of which 5 lagged for their peers and not for their machine, so a backup only added to those peers' work.
 That load took 560 s, against 511 s without them on other machines, and the lab's process reached 509 MB.
-[A later run](the-tenth-measured.md) without them took 499 s, and showed that the last slices wait for slow hosts of peers, which a second bridge cannot help. So they are gone, and kept as [a patch](../experiments/scale/backups.patch).
+[A later run](the-tenth-measured.md) without them took 499 s, and showed that the last slices wait for slow hosts of peers, which a second bridge cannot help. So they are gone, and kept as [a patch](../experiments/scale/backups.patch). [Another kind](a-slow-machines-slice.md) has replaced them.

@@ -91,7 +91,7 @@ Without that machine, and without the partition and the 10 s before it, p50 / p9
 
 **Question.** Does a tenth keep every promise once a starved client sends little, and the share halves on every half-busy core?
 
-**Yes, in one run, in which the slowest machine was replaced.** [The run](../experiments/scale/results/tenth) was `9a8a81b7` with the changes to repair and the share that landed soon after. It lacked four later fixes to rescues, reports and pings.
+**Yes, in one run, in which the slowest machine was replaced.** [The run](../experiments/scale/results/tenth-replaced) was `9a8a81b7` with the changes to repair and the share that landed soon after. It lacked four later fixes to rescues, reports and pings.
 Of 61,357 requests none was answered wrongly, and none for a stored transaction was refused outside the partition. No final trace was refused, and every block ended with five honest copies or more.
 
 **It misses all three targets of speed.**

@@ -1,9 +1,26 @@
 # Upkeep and repair at 1.4 GB a peer, with mirrors
 
 **Finding.** Repair meets its target on real machines, and upkeep probably does. The run could not show that directly, since the first fill of mirrors outlasted it. Memory missed its limit.
-[scale.md](../docs/scale.md#churn-at-real-weight) has the figures. The program was `b654aa3`, from before [three later changes](partitions-and-floods.md#with-mirrors-on) to mirrors and ranks, and from before the redesign of repair in a backfill.
+The program was `b654aa3`, from before [three later changes](partitions-and-floods.md#with-mirrors-on) to mirrors and ranks, and from before the redesign of repair in a backfill.
 
 The seed, 8403, was the first from 8401 with at least the 7.65 deaths that 15% an hour gives. It has 9, of which the first comes after 447 s and two in the last 40 s.
+
+## The run
+
+`34-upkeep` had 102 peers on 34 machines, with 76,500 blocks: 1.4 GB a peer, before mirrors. Nine hosts left and nine joined in 30 minutes of traffic.
+`experiments/scale/upkeep 8403 workload` writes it. It needs 20 GB of disk a machine.
+
+| | must | measured |
+| --- | --- | --- |
+| answers checked; wrong; stored transactions refused | | 35,553; 0; 0 |
+| blocks lost; fewest honest copies | | 0; 7 |
+| from a death to 8 copies, median and longest of 172 | 5 min | 52 s, 136 s |
+| sent to other peers, Mbit/s a peer | 1.25 | **1.75**, since the first fill of mirrors went on throughout |
+| the same without that fill, [estimated](#the-first-fill) | 1.25 | 0.8 to 1.0 |
+| warm p50 / p99, with two to four fifths of the mirrors filled | | 121 / 489 ms |
+| a peer's peak memory, median and most | 60 MB | 58 MB, **67 MB**, before [a change to the collector](load-roofline.md#what-each-change-gains-by-itself) that saves 10 MB on one machine |
+
+A peer that is alone at its site mirrors most shards, and needs over an hour to fill them at this weight.
 
 ## The first fill
 

@@ -1,13 +1,13 @@
 # A crowd that outnumbers a small network
 
 **Decision.** Up to 160 peers, each ball round a point is compared with the rest of the key space, besides each shell with the network's size.
-[The protocol](../docs/protocol/repair.md#crowds) has the rule.
+[The protocol](../docs/protocol/repair.md#sybil-clusters) has the rule.
 
 ## The problem
 
 A loose crowd swells the estimate of a small network's size. The radius shrinks, the crowd spreads over several shells, and none is dense. But the rest of the space is then too empty for that size.
 
-Points of 1,000 at which the crowd had 5 or more of the 8 places (`TestACrowdThatOutnumbersASmallNetworkGetsNoMajority`):
+Points of 1,000 at which the crowd had 5 or more of the 8 places (`TestASybilClusterThatOutnumbersASmallNetworkGetsNoMajority`):
 
 | honest peers | crowd | in a third of the space: before | after | in a quarter: before | after |
 | --- | --- | --- | --- | --- | --- |

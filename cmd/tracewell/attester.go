@@ -95,7 +95,7 @@ func (c *attesterRunCmd) Run(ctx context.Context) error {
 	}
 	a, err := attester.Open(attester.Config{
 		FS: dir, Ethereum: own, Source: node, Ledger: ledger.Config{Seed: c.Seed, StateScale: c.StateScale}, Version: version(), Logger: slog.Default(),
-		Root: c.root, Peers: logsync.NewCanvass(endpoint),
+		Root: c.root, Peers: logsync.NewPoller(endpoint),
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Data, err)

@@ -18,7 +18,7 @@ import (
 type labChildCmd struct{}
 
 func (labChildCmd) Run() error {
-	host.BeFrugal()
+	host.TuneRuntime()
 	return world.ServeChild(os.Stdin, os.Stdout, slog.New(slog.NewTextHandler(os.Stderr, nil)))
 }
 

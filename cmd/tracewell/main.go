@@ -1,4 +1,4 @@
-// Command tracewell traces past Larchain transactions through untrusted peers,
+// Command tracewell traces past transactions through untrusted peers,
 // and runs the peers, bridges and test networks that make that possible.
 package main
 
@@ -65,7 +65,7 @@ func run() int {
 	parser := kong.Must(&common, append(slices.Concat(commands, valueReaders()),
 		kong.Vars{"version": version()},
 		kong.Name("tracewell"),
-		kong.Description("Trace past Larchain transactions through untrusted peers."),
+		kong.Description("Trace past transactions through untrusted peers."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)...)
@@ -87,8 +87,8 @@ func run() int {
 		signal.Ignore(syscall.SIGHUP)
 	}
 	log.SetOutput(stderr)
-	defer stdout.flush(exitPatience)
-	defer stderr.flush(exitPatience)
+	defer stdout.flush(exitTimeout)
+	defer stderr.flush(exitTimeout)
 	defer context.AfterFunc(ctx, func() {
 		time.Sleep(grace(command.Selected().Path()))
 		fmt.Fprintf(stderr, "tracewell: %v\n", context.Cause(ctx))

@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// linePatience is how long a line is waited for, so that the last ones before a crash are out.
-	linePatience = 250 * time.Millisecond
-	// exitPatience is how long a program that has ended waits for a reader that is behind.
-	exitPatience = 2 * time.Second
+	// lineTimeout is how long a line is waited for, so that the last ones before a crash are out.
+	lineTimeout = 250 * time.Millisecond
+	// exitTimeout is how long a program that has ended waits for a reader that is behind.
+	exitTimeout = 2 * time.Second
 	// maxSpooled bounds the bytes that wait for a reader.
 	maxSpooled = 1 << 20
 )
@@ -21,7 +21,7 @@ const (
 // stdout and stderr are for commands that must go on while nobody reads them. A result goes straight to [os.Stdout].
 var stdout, stderr = &spool{to: os.Stdout}, &spool{to: os.Stderr}
 
-// A spool is a writer that a stalled reader holds up only once, for [linePatience]. What does not fit is
+// A spool is a writer that a stalled reader holds up only once, for [lineTimeout]. What does not fit is
 // lost, and a line then says how much. It never fails, and is safe for concurrent use.
 type spool struct {
 	to io.Writer
@@ -48,7 +48,7 @@ func (s *spool) Write(p []byte) (int, error) {
 	late := s.late
 	s.mu.Unlock()
 	if !late {
-		s.flush(linePatience)
+		s.flush(lineTimeout)
 	}
 	return len(p), nil
 }
@@ -71,8 +71,8 @@ func (s *spool) drain() {
 	s.drained, s.late = nil, false
 }
 
-// flush waits until all has been written, but no longer than patience.
-func (s *spool) flush(patience time.Duration) {
+// flush waits until all has been written, but no longer than timeout.
+func (s *spool) flush(timeout time.Duration) {
 	s.mu.Lock()
 	drained := s.drained
 	s.mu.Unlock()
@@ -81,7 +81,7 @@ func (s *spool) flush(patience time.Duration) {
 	}
 	select {
 	case <-drained:
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.late = s.late || s.drained == drained

@@ -18,7 +18,7 @@ func TestASpoolWaitsOnceForAStalledReaderAndCountsWhatItLoses(t *testing.T) {
 		for i := range lines {
 			fmt.Fprintf(s, "%*d\n", size-1, i)
 		}
-		if waited := time.Since(began); waited != linePatience {
+		if waited := time.Since(began); waited != lineTimeout {
 			t.Errorf("the writer has waited for %v", waited)
 		}
 		go func() {

@@ -63,7 +63,7 @@ func (c *peerCmd) Run(ctx context.Context) error {
 
 // serve runs the peer, after adjust has seen its configuration.
 func (c *peerCmd) serve(ctx context.Context, adjust func(*peer.Config) error) error {
-	host.BeFrugal()
+	host.TuneRuntime()
 	logger := slog.New(slog.NewTextHandler(stderr, nil))
 	root, err := c.Entries.loadRoot(c.Root)
 	if err != nil {
@@ -144,12 +144,12 @@ func (c *peerCmd) run(ctx context.Context, root *history.Root, dir disk.FS, logg
 
 // advertised returns nil without --advertise. It gives a name a moment to resolve, so that a new peer's first key fits its address.
 func (c *peerCmd) advertised(ctx context.Context, bound netip.AddrPort, logger *slog.Logger) (func() netip.AddrPort, error) {
-	const patience = 5 * time.Second
+	const timeout = 5 * time.Second
 	at, err := host.ParseAdvertised(c.Advertise, bound.Port())
 	if at == "" {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if !at.Await(ctx, bound.Addr()) {
 		logger.Warn("the name in --advertise has no address. Until it has, the peer uses the one that others see", "name", at)

@@ -14,7 +14,6 @@ import (
 	"github.com/larchain/tracewell/internal/api/abi"
 	"github.com/larchain/tracewell/internal/api/gateway"
 	"github.com/larchain/tracewell/internal/api/query"
-	"github.com/larchain/tracewell/internal/client/light"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
@@ -111,13 +110,13 @@ type askFlags struct {
 	Names nameFlags `embed:"" group:"Readable output"`
 	Full  bool      `group:"Readable output" help:"Do not shorten addresses and long values."`
 
-	opened *light.Client
+	openedClient
 }
 
 // Validate finds wrong usage before anything is opened.
 func (f *askFlags) Validate() error {
 	if f.Timeout <= 0 {
-		return errors.New("--timeout must be above zero")
+		return errTimeoutFlag
 	}
 	return nil
 }
@@ -159,13 +158,6 @@ func (f *askFlags) answer(ctx context.Context, q query.Question) (*query.Answer,
 		return nil, err
 	}
 	return answer, disk.Publish(f.Evidence, file)
-}
-
-// finish saves the client's state, for which a refusal must not wait.
-func (f *askFlags) finish() {
-	if f.opened != nil {
-		closeClient(f.opened)
-	}
 }
 
 // printAnswer fails for a call that has failed, as eth_call does.

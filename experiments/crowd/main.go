@@ -42,7 +42,7 @@ var (
 
 const (
 	bootstrapPeers = 16
-	mostSampled    = 200 // honest peers whose tables are read
+	maxSampled     = 200 // honest peers whose tables are read
 )
 
 type member struct {
@@ -140,7 +140,7 @@ func report(t *testing.T, at time.Duration, members []*member) {
 		}
 	}
 	const near = 24
-	sampled := min(mostSampled, len(members)/5)
+	sampled := min(maxSampled, len(members)/5)
 	known, ghosts, neighbours, least := 0, 0, 0, len(members)
 	for i := range sampled {
 		m := members[len(members)-1-5*i-len(members)%5-1]

@@ -42,9 +42,9 @@ var (
 )
 
 // burst is how many traces a gateway gets before the next has its turn.
-const burst, mostCallers = 50, 16
+const burst, maxCallers = 50, 16
 
-var client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: mostCallers, DisableCompression: true}}
+var client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: maxCallers, DisableCompression: true}}
 
 func main() {
 	if flag.Parse(); flag.NArg() == 0 {
@@ -99,7 +99,7 @@ func run(ctx context.Context, programs []string) error {
 			return err
 		}
 		for traces := range slices.Chunk(traces, burst) {
-			callers := 1 + random.IntN(mostCallers)
+			callers := 1 + random.IntN(maxCallers)
 			for _, g := range gateways {
 				if err := g.ask(ctx, traces, callers, pass > 0); err != nil {
 					return fmt.Errorf("%s: %w", g.Path, err)

@@ -19,8 +19,8 @@ import (
 
 var matchCounts sync.Map
 
-// searchErrand returns one of seven kinds, and names it in req.Selector.
-func (r *run) searchErrand(req *record.Request, newest uint64) errand {
+// searchIndexQuery returns one of seven kinds, and names it in req.Selector.
+func (r *run) searchIndexQuery(req *record.Request, newest uint64) indexQuery {
 	random := r.plan.Random("search", req.ID)
 	draw := func() *larchain.Transaction {
 		for {
@@ -32,7 +32,7 @@ func (r *run) searchErrand(req *record.Request, newest uint64) errand {
 	}
 	switch req.Selector = []string{"absent", "quiet", "slot10", "history", "history100", "logs100", "account"}[random.IntN(7)]; req.Selector {
 	case "account":
-		return balanceErrand(query.Question{Block: larchain.Quantity(random.Uint64N(newest + 1)), Address: draw().From})
+		return balanceIndexQuery(query.Question{Block: larchain.Quantity(random.Uint64N(newest + 1)), Address: draw().From})
 	case "absent":
 		return func(ctx context.Context, b query.Backend) (result, error) {
 			_, err := query.Locate(ctx, b, vm.Keccak(fmt.Append(nil, req.ID)))
@@ -51,7 +51,7 @@ func (r *run) searchErrand(req *record.Request, newest uint64) errand {
 			return text("nothing"), err
 		}
 	case "slot10":
-		return r.slotErrand(req.ID%12, newest)
+		return r.slotIndexQuery(req.ID%12, newest)
 	}
 	if req.Selector != "history" { // finding such an address is slow
 		random = r.plan.Random(req.Selector, req.ID%24)
@@ -96,8 +96,8 @@ func list(ctx context.Context, b query.Backend, s query.Search) (all text, count
 
 var slotSearches sync.Map
 
-// slotErrand asks for the last 10 changes of a slot that has so many. It is one that a random transaction changed.
-func (r *run) slotErrand(which int, newest uint64) errand {
+// slotIndexQuery asks for the last 10 changes of a slot that has so many. It is one that a random transaction changed.
+func (r *run) slotIndexQuery(which int, newest uint64) indexQuery {
 	s, known := slotSearches.Load(which)
 	for random := r.plan.Random("slot", which); !known; {
 		b, _ := r.archive.Replay(context.Background(), 1+random.Uint64N(newest), query.AllTransactions)

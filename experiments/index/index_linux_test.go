@@ -223,7 +223,7 @@ func (w *world) measure(t *testing.T, name string, liars float64, count int, rea
 			cost := n.Cost()
 			hops, calls, kb = append(hops, time.Since(start).Seconds()), append(calls, float64(cost.Calls)), append(kb, float64(cost.Bytes)/1000)
 			if state != nil {
-				check(state.Doubts().Settle(t.Context()))
+				check(state.Discrepancies().Settle(t.Context()))
 			}
 			lied, caught, wronged := n.Verdicts()
 			if wronged > 0 {

@@ -77,6 +77,6 @@ var rules = []rule{
 	{"a fast one, and two a site", true, 99, []tier{{40, 1, 256, true}, {40, 2, 256, false}}},
 	{"5, to first copies first", true, 5, []tier{{40, 1, 256, false}, {40, 2, 256, false}, {40, 3, 256, false}}},
 	{"5, to remote sites first", true, 5, []tier{{80, 1, 256, false}, {40, 1, 256, false}, {40, 2, 256, false}}},
-	{"the product's", true, hint.MostMirrors, nil},
+	{"the product's", true, hint.MaxMirrors, nil},
 	{"the product's, cut to 3", true, 3, nil},
 }

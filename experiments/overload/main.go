@@ -56,7 +56,7 @@ func main() {
 	case "":
 		compare()
 	case "peer":
-		host.BeFrugal()
+		host.TuneRuntime()
 		check(world.ServeChild(os.Stdin, os.Stdout, logger))
 	case "lab":
 		peer := []string{"env", roleVariable + "=peer", must(os.Executable())}

@@ -26,7 +26,7 @@ const (
 	left, top               = 48, 34
 	width, height           = 232, 146
 	across                  = 3
-	fewestPeers, mostPeers  = 50, 40_000
+	fewestPeers, maxPeers   = 50, 40_000
 )
 
 func main() {
@@ -65,7 +65,7 @@ func panel(title string, rows [][]string, column int) {
 	}
 	most = (math.Floor(most/step) + 1) * step
 	x := func(peers float64) float64 {
-		return left + width*math.Log(peers/fewestPeers)/math.Log(mostPeers/fewestPeers)
+		return left + width*math.Log(peers/fewestPeers)/math.Log(maxPeers/fewestPeers)
 	}
 	y := func(v float64) float64 { return top + height*(1-v/most) }
 
@@ -74,7 +74,7 @@ func panel(title string, rows [][]string, column int) {
 		fmt.Printf(`<path d="M%d %.1fh%d" stroke="#e4e4e4"/>`+"\n", left, y(v), width)
 		text(left-6, y(v)+4, "end", fmt.Sprint(v))
 	}
-	for peers := 100.0; peers < mostPeers; peers *= 10 {
+	for peers := 100.0; peers < maxPeers; peers *= 10 {
 		fmt.Printf(`<path d="M%.1f %dv%d" stroke="#e4e4e4"/>`+"\n", x(peers), top, height)
 		text(x(peers), top+height+16, "middle", fmt.Sprint(peers))
 	}

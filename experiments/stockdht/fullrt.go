@@ -22,7 +22,7 @@ func (o *overlay) newFullRT(n *node) *fullrt.FullRT {
 	crawl := &freeCrawl{Host: n.Host, servers: o.servers}
 	client := must(fullrt.NewFullRT(crawl, prefix,
 		fullrt.DHTOption(append(n.options, dht.BucketSize(item.Copies))...), fullrt.WithCrawler(crawl),
-		fullrt.WithSuccessWaitFraction(1), fullrt.WithTimeoutPerOperation(patience),
+		fullrt.WithSuccessWaitFraction(1), fullrt.WithTimeoutPerOperation(timeout),
 		fullrt.WithIPDiversityFilterLimit(0), // all servers lie in one /16
 	))
 	for !client.Ready() {

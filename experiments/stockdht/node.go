@@ -85,7 +85,7 @@ func noise(random *rand.Rand) *rand.ChaCha8 {
 
 func (n *node) stall(_ context.Context, _ network.Stream, request *pb.Message) {
 	if _, ok := n.stalled.Load(string(request.Key)); ok && request.Type == pb.Message_GET_VALUE {
-		time.Sleep(patience)
+		time.Sleep(timeout)
 	}
 }
 

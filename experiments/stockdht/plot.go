@@ -64,12 +64,12 @@ func axes(b *bytes.Buffer) {
 
 // curve stops where fewer than three samples lie beyond it.
 func curve(b *bytes.Buffer, sorted []int, name, colour string, place float64) {
-	const steps, leastBeyond = 120, 3
+	const steps, minBeyond = 120, 3
 	fmt.Fprintf(b, `<polyline fill="none" stroke="%s" stroke-width="2" points="`, colour)
 	for step := range steps + 1 {
 		share := 1 - math.Pow(10, -nines*float64(step)/steps)
 		ms := simkit.Percentile(sorted, share)
-		if (1-share)*float64(len(sorted)) < leastBeyond || ms > longestMS {
+		if (1-share)*float64(len(sorted)) < minBeyond || ms > longestMS {
 			break
 		}
 		fmt.Fprintf(b, "%.1f,%.1f ", xOf(ms), yOf(share))

@@ -28,7 +28,7 @@ const (
 	// batchSize clients live at a time, and start their traces a stagger apart.
 	batchSize = 50
 	stagger   = 80 * time.Millisecond
-	patience  = time.Minute
+	timeout   = time.Minute
 
 	// What a trace reads, in bytes. The witness is lognormal. Code is left out, in the DHT's favour.
 	locatorSize, proofSize, bodySize = 100, 1000, 10_000
@@ -136,7 +136,7 @@ func (o *overlay) newClient(n int, side string) *client {
 
 // trace reads the locator and then the other items side by side, and returns the milliseconds that this took.
 func (c *client) trace() int {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	start := time.Now()
 	for _, keys := range [][]string{c.keys[:1], c.keys[1:]} {

@@ -102,33 +102,33 @@ func (c *Config) check() error {
 // A Bridge publishes one slice of a range of blocks. Any number may run at once, on the
 // same items or others, and none hears from another.
 type Bridge struct {
-	cfg       Config
-	sharding  item.Sharding
-	sources   []*source // in an order of this bridge's own
-	epochs    *epochs
-	replays   chan struct{} // has a value for each old run that is being verified
-	journal   *journal
-	log       *history.Log
-	table     *routing.Table
-	syncer    *logsync.Syncer
-	sender    *admit.Sender
-	endpoint  *transport.Endpoint
-	stranger  *transport.Endpoint
-	dialers   *reach.Dialers
-	backlog   *backlog
-	unsettled *backlog // stored blocks that were let go before a slow peer had them
-	lostIndex chan expected.Set
-	placer    *placer
-	packer    *packer
-	spool     *spool
-	faults    chan error // has the first that ends the run
-	warner    warner
-	vitals    *vitals
-	reads     atomic.Int32             // from the source, under way
-	cramped   [priorities]atomic.Int32 // readers that wait for memory
-	signed    atomic.Uint64            // the blocks whose tables the source has last had signed
-	sawIndex  atomic.Bool              // the source has said that it keeps one
-	indexGone atomic.Bool              // see [errIndexGone]
+	cfg        Config
+	sharding   item.Sharding
+	sources    []*source // in an order of this bridge's own
+	epochs     *epochs
+	replays    chan struct{} // has a value for each old run that is being verified
+	journal    *journal
+	log        *history.Log
+	table      *routing.Table
+	syncer     *logsync.Syncer
+	sender     *admit.Sender
+	endpoint   *transport.Endpoint
+	stranger   *transport.Endpoint
+	dialers    *reach.Dialers
+	backlog    *backlog
+	unsettled  *backlog // stored blocks that were let go before a slow peer had them
+	lostIndex  chan expected.Set
+	placer     *placer
+	packer     *packer
+	spool      *spool
+	faults     chan error // has the first that ends the run
+	logLimiter logLimiter
+	vitals     *vitals
+	reads      atomic.Int32             // from the source, under way
+	cramped    [priorities]atomic.Int32 // readers that wait for memory
+	signed     atomic.Uint64            // the blocks whose tables the source has last had signed
+	sawIndex   atomic.Bool              // the source has said that it keeps one
+	indexGone  atomic.Bool              // see [errIndexGone]
 	// ledger is nil unless the bridge has a last block.
 	ledger *ledger
 }
@@ -149,7 +149,7 @@ func Open(cfg Config) (*Bridge, error) {
 	}
 	folder := disk.NewTimed(cfg.FS)
 	cfg.FS = folder
-	b := &Bridge{cfg: cfg, sharding: item.Sharding(cfg.Root.ShardBits), packer: newPacker(), warner: warner{logger: cfg.Logger}}
+	b := &Bridge{cfg: cfg, sharding: item.Sharding(cfg.Root.ShardBits), packer: newPacker(), logLimiter: logLimiter{logger: cfg.Logger}}
 	b.backlog, b.unsettled, b.replays = b.newBacklog(nil), b.newBacklog(nil), make(chan struct{}, readers())
 	for _, i := range rand.Perm(len(cfg.Sources)) {
 		b.sources = append(b.sources, &source{Node: cfg.Sources[i], alone: len(cfg.Sources) == 1})

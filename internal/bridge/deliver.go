@@ -31,7 +31,7 @@ func (p *placer) deliver(ctx context.Context, o *offer) outcome {
 	if len(result.Receipt.Keys) > 0 {
 		p.journal.record(ctx, entry{receipt: &result.Receipt})
 	}
-	loaded := time.Since(o.began) > minPatience
+	loaded := time.Since(o.began) > minSoftTimeout
 	if rec := sample(o, result.Held); rec != nil && p.tell(ctx, func(pl *planner, now time.Time) { pl.answered(o, now) }) {
 		readBack := func(extra time.Duration) {
 			p.tell(ctx, func(pl *planner, now time.Time) { pl.readBack(step{o, extra}, now) })
@@ -66,7 +66,7 @@ var errStalled = errors.New("the peer makes no headway")
 
 // offerTo waits for a peer's answer for as long as the peer is heard from within a timeout, and could be on the slowest of lines.
 func (b *Bridge) offerTo(ctx context.Context, peer transport.Contact, batch admit.Batch, timeout time.Duration) (admit.Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, longestRest+time.Duration(batch.Size())*time.Second/slowestLine)
+	ctx, cancel := context.WithTimeout(ctx, maxBackoff+time.Duration(batch.Size())*time.Second/slowestLine)
 	defer cancel()
 	quiet := time.AfterFunc(timeout, cancel)
 	defer quiet.Stop()
@@ -104,7 +104,7 @@ func sample(o *offer, held []bool) *item.Record {
 func (b *Bridge) check(ctx context.Context, from transport.Contact, rec *item.Record, onStep func(extra time.Duration)) verdict {
 	spot, err := audit.DrawSpot(b.log, rec)
 	if err != nil {
-		b.warner.warn("cannot make a spot check", "item", rec.Key, "err", err)
+		b.logLimiter.warn("cannot make a spot check", "item", rec.Key, "err", err)
 		return unreachable
 	}
 	pass := passed

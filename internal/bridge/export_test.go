@@ -8,7 +8,7 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// Around returns a function that lists the nearest peers to a point that are in no crowd.
+// Around returns a function that lists the nearest peers to a point that are in no Sybil cluster.
 func Around(contacts []transport.Contact, size int) func(point uint64) []transport.Contact {
 	d := newDirectory(contacts, size)
 	return func(point uint64) (near []transport.Contact) {
@@ -16,7 +16,7 @@ func Around(contacts []transport.Contact, size int) func(point uint64) []transpo
 		for i, distance := range d.nearest(point) {
 			if len(near) == nearShells*item.Copies {
 				break
-			} else if !r.crowds.Has(distance) {
+			} else if !r.sybilClusters.Has(distance) {
 				near = append(near, d.contacts[i])
 			}
 		}
@@ -37,9 +37,9 @@ func (b *Bridge) InRound(ctx context.Context, f func()) (calls int, err error) {
 	return calls, err
 }
 
-// Patience returns how long the placer now gives an offer.
-func (b *Bridge) Patience(ctx context.Context) (timeout time.Duration, err error) {
-	err = b.placer.do(ctx, func(pl *planner) { timeout = pl.patience() })
+// SoftTimeout returns how long the placer now gives an offer.
+func (b *Bridge) SoftTimeout(ctx context.Context) (timeout time.Duration, err error) {
+	err = b.placer.do(ctx, func(pl *planner) { timeout = pl.softTimeout() })
 	return timeout, err
 }
 

@@ -126,7 +126,7 @@ func (b *Bridge) followIndex(ctx context.Context, tip *lane, older *backlog) err
 			}
 		}
 		if b.cfg.To != 0 && size <= b.cfg.To && b.Progress().Settled.Has(b.cfg.From) {
-			b.warner.warn("waiting for the attesters to sign the index", "signed_blocks", size)
+			b.logLimiter.warn("waiting for the attesters to sign the index", "signed_blocks", size)
 		}
 		if err := beat.Sleep(ctx, pollEvery); err != nil {
 			return err

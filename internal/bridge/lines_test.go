@@ -98,11 +98,11 @@ func TestALongBlockIsStoredOverAnUplinkOfUnderAMegabit(t *testing.T) {
 	const size, up = 1_200_000, netsim.Mbit / 3
 	model := thinUplink{netsim.Uniform{Path: netsim.Path{Delay: 10 * time.Millisecond}}, 1, up}
 	simulate(t, layout{peers: 12, blocks: 1, model: model}, func(t *testing.T, n *network) {
-		block, patience := n.mineLong(size), 2*5*8*size*time.Second/time.Duration(up)
+		block, softTimeout := n.mineLong(size), 2*5*8*size*time.Second/time.Duration(up)
 		r, began := n.bridge(setup{From: block}), time.Now()
-		n.mineEvery(r, 24*time.Second, func() bool { return r.Progress().Stored.Has(block) || time.Since(began) > patience })
+		n.mineEvery(r, 24*time.Second, func() bool { return r.Progress().Stored.Has(block) || time.Since(began) > softTimeout })
 		if !r.Progress().Stored.Has(block) {
-			t.Errorf("it is not stored in the time of 10 copies, %v: %+v", patience, r.Status())
+			t.Errorf("it is not stored in the time of 10 copies, %v: %+v", softTimeout, r.Status())
 		}
 	})
 }
@@ -163,11 +163,11 @@ func TestOneSlowPeerDoesNotStopABackfill(t *testing.T) {
 }
 
 func backfillPast(t *testing.T, slow int) {
-	const blocks, patience = 700, 10 * time.Minute
+	const blocks, softTimeout = 700, 10 * time.Minute
 	const longestPause = 20 // seconds: the whole of the control takes about that
 	simulate(t, thinLines(layout{peers: 12, blocks: blocks, blockScale: 0.5, shardBits: 4}, slow, 3*netsim.Mbit/10), func(t *testing.T, n *network) {
 		r, began, worst := n.bridge(setup{To: blocks}), time.Now(), bridge.Status{}
-		for len(r.stored()) < blocks && time.Since(began) < patience {
+		for len(r.stored()) < blocks && time.Since(began) < softTimeout {
 			time.Sleep(time.Second)
 			if s := r.Status(); s.StoredAge > worst.StoredAge {
 				worst = s

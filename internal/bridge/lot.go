@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -34,14 +35,22 @@ type lot struct {
 
 	placings        []placing
 	stored, settled bool
-	// quorum is nil until it is stored, and unless a block's roll call needs it.
+	// quorum is nil until it is stored, and unless a block's liveness check needs it.
 	quorum *quorum
 	// letGo says that it is settled only for the planner: a slow peer still lacks it.
 	letGo bool
 	// promised says that its receipts and open offers make a quorum.
 	promised bool
-	// mostHolders is the most that it has had at once.
-	mostHolders int
+	// expectsMore says that its last plan counted on a peer that has yet to sign, or that only an outage has kept from it.
+	expectsMore bool
+	// behind says that its peers seemed too slow for its quorum when [planner.spread] last looked.
+	behind bool
+	// spread says that farther hosts may make its quorum. See [planner.spread]. Its own hosts are then those
+	// within the distance own, and ownPromised says that their receipts and open offers make a quorum too.
+	spread, ownPromised bool
+	own                 uint64
+	// maxHolders is the most that it has had at once.
+	maxHolders int
 	// misses counts its offers that got no answer.
 	misses int
 	// short is when it ran out of peers to try, and parked says that it waits to be planned again.
@@ -50,10 +59,18 @@ type lot struct {
 	// relieved is when it was stored, if it had run out of peers before that.
 	relieved time.Time
 	region   region
-	resort   resort
+	fallback fallback
 }
 
 func (l *lot) held(i int) held { return held{l.records[i], l.spooled} }
+
+// places returns how many hosts it should have or be promised.
+func (l *lot) places() int {
+	if l.spread && !l.stored {
+		return spreadHosts
+	}
+	return item.Copies
+}
 
 // offered returns the lot for a batch.
 func (l *lot) offered() admit.Lot {
@@ -63,19 +80,19 @@ func (l *lot) offered() admit.Lot {
 	return admit.Lot{Records: l.records, Spooled: l.spooled}
 }
 
-// A resort is how far a lot has turned to crowds and aloof peers, for want of a quorum of other hosts.
-// Nothing tells a crowd's honest peers from its owner's, so all are offered the lot before any counts.
-type resort uint8
+// A fallback is how far a lot has turned to Sybil clusters and distrusted peers, for want of a quorum of other hosts.
+// Nothing tells a Sybil cluster's honest peers from its owner's, so all are offered the lot before any counts.
+type fallback uint8
 
 const (
-	crowdsPassed resort = iota
-	crowdsAsked
-	crowdsCount
+	sybilClustersPassed fallback = iota
+	sybilClustersAsked
+	sybilClustersCount
 )
 
 // crowded reports whether a peer's copy does not count, since one owner may have all the peers around it.
 func (l *lot) crowded(p *peer) bool {
-	return l.resort < crowdsCount && l.region.crowds.Has(uint64(p.ID)^l.point)
+	return l.fallback < sybilClustersCount && l.region.sybilClusters.Has(uint64(p.ID)^l.point)
 }
 
 // counts reports whether a placing has a receipt that counts.
@@ -84,7 +101,7 @@ func (l *lot) counts(at placing) bool { return at.stage == sound && !l.discounts
 func (l *lot) inCore(p *peer) bool { return uint64(p.ID)^l.point <= l.region.core && !l.crowded(p) }
 
 // awaitsCore reports whether a peer in the core has yet to sign, and is about to. The first
-// five to answer may all be of a crowd that is not seen, but such a crowd is not all of the core.
+// five to answer may all be of a Sybil cluster that is not seen, but such a Sybil cluster is not all of the core.
 func (l *lot) awaitsCore(now time.Time) bool {
 	return slices.ContainsFunc(l.placings, func(at placing) bool { return l.awaits(at, now) })
 }
@@ -92,7 +109,7 @@ func (l *lot) awaitsCore(now time.Time) bool {
 func (l *lot) awaits(at placing, now time.Time) bool {
 	p := at.peer
 	soon := at.pending() && p.prompt() && p.behind.IsZero() && !p.lags(now)
-	return soon && l.resort == crowdsPassed && l.inCore(p)
+	return soon && l.fallback == sybilClustersPassed && l.inCore(p)
 }
 
 // putsOff reports whether a long lot must be offered to its core before a peer. Each copy takes the bridge's own line.
@@ -181,10 +198,13 @@ func (s hostSet) with(host netip.Prefix) hostSet {
 }
 
 // holders counts the distinct hosts whose receipts count.
-func (l *lot) holders() int {
+func (l *lot) holders() int { return l.hostsWithin(math.MaxUint64, l.counts) }
+
+// hostsWithin counts the distinct hosts, up to some distance, whose placings pass a test.
+func (l *lot) hostsWithin(distance uint64, test func(placing) bool) int {
 	set := make(hostSet, 0, 2*item.Copies)
 	for _, at := range l.placings {
-		if l.counts(at) {
+		if uint64(at.peer.ID)^l.point <= distance && test(at) {
 			set = set.with(at.peer.host.prefix)
 		}
 	}

@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -15,6 +16,8 @@ const (
 	// spare and spareInCore are last copies, for which no block waits.
 	spare need = iota
 	spareInCore
+	// forOwnQuorum is for a stored lot that farther hosts have stood in for.
+	forOwnQuorum
 	// backup and awaitedInCore are for a lot whose quorum is on offer, which may yet take long.
 	backup
 	awaitedInCore
@@ -27,6 +30,8 @@ const (
 func (l *lot) needOf(p *peer) need {
 	inCore, short := l.inCore(p), !l.promised
 	switch {
+	case short && l.spread: // others can make its quorum
+		return awaitedInCore
 	case short && inCore:
 		return forQuorumInCore
 	case short:
@@ -35,6 +40,8 @@ func (l *lot) needOf(p *peer) need {
 		return awaitedInCore
 	case !l.stored:
 		return backup
+	case l.spread && !l.ownPromised:
+		return forOwnQuorum
 	case inCore:
 		return spareInCore
 	}
@@ -43,13 +50,12 @@ func (l *lot) needOf(p *peer) need {
 
 // notePromises works out whether the lot will have a quorum once its open offers to proven, prompt peers have ended.
 func (l *lot) notePromises() {
-	set := make(hostSet, 0, 2*item.Copies)
-	for _, at := range l.placings {
-		if p := at.peer; l.counts(at) || at.stage == offered && p.prompt() && !p.host.window.swamped && p.proof > noProof && !l.discounts(p) {
-			set = set.with(p.host.prefix)
-		}
+	promises := func(at placing) bool {
+		p := at.peer
+		return l.counts(at) || at.stage == offered && p.prompt() && !p.host.window.swamped && p.proof > noProof && !l.discounts(p)
 	}
-	l.promised = len(set) >= item.Quorum
+	l.promised = l.hostsWithin(math.MaxUint64, promises) >= item.Quorum && !l.lacksSpreadQuorum(promises)
+	l.ownPromised = l.spread && l.hostsWithin(l.own, promises) >= item.Quorum
 }
 
 func (p *peer) neededForQuorum() bool {

@@ -156,7 +156,7 @@ func (n *network) startPeer(i int) {
 		},
 	})
 	actor.SetLying(true)
-	if sheds := i >= n.layout.peers-n.shedding; sheds || n.unreadable != nil {
+	if refusedRead := i >= n.layout.peers-n.shedding; refusedRead || n.unreadable != nil {
 		conduct := cfg.Wrap
 		cfg.Wrap = func(honest transport.Handler) transport.Handler {
 			rest := conduct(honest)
@@ -164,7 +164,7 @@ func (n *network) startPeer(i int) {
 				if bytes.HasPrefix(req.Body, []byte{byte(wire.TypeRead)}) && n.unreadable != nil && n.unreadable() {
 					return transport.Response{}
 				}
-				if q, err := wire.DecodeRead(req.Body); err == nil && sheds && !q.Upkeep {
+				if q, err := wire.DecodeRead(req.Body); err == nil && refusedRead && !q.Upkeep {
 					return transport.Response{Body: wire.Answer{Status: wire.StatusBusy}.Encode()}
 				}
 				return rest.Serve(ctx, req)

@@ -43,7 +43,7 @@ func (b *Bridge) cutOff(ctx context.Context) bool {
 	}
 	needed := min(max((len(asked)+1)/2, 1), item.Quorum)
 	for i, c := range sample {
-		if i >= needed && beat.Sleep(ctx, firstRest/4) != nil {
+		if i >= needed && beat.Sleep(ctx, minBackoff/4) != nil {
 			break
 		}
 		pings.Go(func() {

@@ -14,9 +14,9 @@ import (
 
 const (
 	// A peer is left alone for a time that doubles with each failure in a row,
-	// up to longestPause; or to longestRest, if its failures cost more than a refusal does.
-	firstRest   = 250 * time.Millisecond
-	longestRest = 5 * time.Minute
+	// up to longestPause; or to maxBackoff, if its failures cost more than a refusal does.
+	minBackoff = 250 * time.Millisecond
+	maxBackoff = 5 * time.Minute
 	// Each report that a source has failed another peer adds a sourcePenalty, which runs down with time. It is not
 	// named while over two remain, so one bad moment or one liar's word does not count.
 	sourcePenalty = 5 * time.Second
@@ -73,17 +73,19 @@ type peer struct {
 
 	standing standing
 	proof    proof
-	// sheds says that it turned a client away at its last spot check, and aloof that most others did not.
-	sheds, aloof bool
+	// refusedRead says that its last spot check got "busy". distrusted says that most other peers served theirs, so its receipts count last.
+	refusedRead, distrusted bool
 	// signs says that it has answered an offer with a receipt.
 	signs bool
 	// pace is the most bytes a second at which it has taken an offer, since it was last slow over one.
 	pace float64
-	// brokeOffAt is when it last said that it could not fetch a batch. Its line may lose answers too. From then on, mostBytes bounds its batches.
+	// output is the bytes that it has signed for lately. See [planner.spread].
+	output int
+	// brokeOffAt is when it last said that it could not fetch a batch. Its line may lose answers too. From then on, maxBytes bounds its batches.
 	brokeOffAt time.Time
-	mostBytes  int
+	maxBytes   int
 	// strikes counts failed offers in a row, and doubts failed spot checks since one of a bundle passed.
-	strikes, doubts int
+	strikes, failedChecks int
 	// lapses counts the times that it has failed a spot check, or has been found dead.
 	lapses      int
 	restUntil   time.Time
@@ -94,7 +96,7 @@ type peer struct {
 	// pingedAt is when the last ping that has ended was sent, and aliveAt the last that it has answered. pinging says that another is open.
 	pingedAt, aliveAt time.Time
 	pinging           bool
-	// absences counts the roll calls that its silence has failed since it answered a ping, and absentAt is when the last did.
+	// absences counts the liveness checks that its silence has failed since it answered a ping, and absentAt is when the last did.
 	absences int
 	absentAt time.Time
 	// signedFor has the points of the shards that it has signed for, if the bridge will take stock.
@@ -108,12 +110,12 @@ type peer struct {
 	stale  [priorities]bool // the queue may have lots that are dropped or settled
 	open   [priorities]int  // offers
 	listed [priorities]bool // as ready, as unfed, or as waiting at its host
-	late   int              // open offers that have outlasted patience
+	late   int              // open offers that have outlasted the soft timeout
 	// behind is since when it has had work that it or its host would not take, or zero.
 	behind time.Time
-	// overdue says that this has outlasted patience and a pause.
+	// overdue says that this has outlasted the soft timeout and a pause.
 	overdue bool
-	// lagsUntil is when it ceases to be a laggard: one of a few slow peers that have brought a backfill to a stop.
+	// lagsUntil is when it ceases to be a straggler: one of a few slow peers that have brought a backfill to a stop.
 	lagsUntil time.Time
 }
 
@@ -124,7 +126,7 @@ func (p *peer) prompt() bool { return p.standing == working && p.late == 0 && !p
 func (p *peer) takesOffers() bool { return p.standing == working || p.standing == slow }
 
 // discredited reports whether the peer has failed its last spot check, or turns clients away.
-func (p *peer) discredited() bool { return p.lapses > 0 && p.proof == noProof || p.aloof }
+func (p *peer) discredited() bool { return p.lapses > 0 && p.proof == noProof || p.distrusted }
 
 func (p *peer) lags(now time.Time) bool { return now.Before(p.lagsUntil) }
 
@@ -134,8 +136,8 @@ func (p *peer) timed(size int, took time.Duration, timely bool) {
 	if !timely || pace > p.pace {
 		p.pace = pace
 	}
-	if took < maxPatience {
-		p.mostBytes = min(2*p.mostBytes, admit.BatchBytes)
+	if took < maxSoftTimeout {
+		p.maxBytes = min(2*p.maxBytes, admit.BatchBytes)
 	}
 	if pace >= slowLine {
 		p.lagsUntil = time.Time{}
@@ -145,9 +147,9 @@ func (p *peer) timed(size int, took time.Duration, timely bool) {
 // batchBytes returns the most that the peer is offered at once, unless that is one lot.
 func (p *peer) batchBytes(pr priority) int {
 	if !p.signs && pr == backfill {
-		return cmp.Or(p.mostBytes, firstBatch)
+		return cmp.Or(p.maxBytes, firstBatch)
 	}
-	return cmp.Or(p.mostBytes, admit.BatchBytes)
+	return cmp.Or(p.maxBytes, admit.BatchBytes)
 }
 
 // needsOver reports whether the peer is known to need more than a time for so many bytes.
@@ -155,8 +157,8 @@ func (p *peer) needsOver(limit time.Duration, size int) bool {
 	return p.pace > 0 && float64(size) > p.pace*limit.Seconds()
 }
 
-// toils reports whether the peer is late with an offer, and is still expected to take it.
-func (p *peer) toils() bool { return p.late > 0 && p.takesOffers() }
+// isLate reports whether the peer is late with an offer, and is still expected to take it.
+func (p *peer) isLate() bool { return p.late > 0 && p.takesOffers() }
 
 // keepsUp reports whether a backfill can count on the peer for a quorum. One that has
 // signed before is given longer, since standing in for it only adds to a general load.
@@ -202,7 +204,7 @@ func (p *peer) afterBreak() standing {
 }
 
 func (p *peer) rest(now time.Time, failures int, longest time.Duration) {
-	p.restUntil = now.Add(min(firstRest<<min(failures, 16), longest))
+	p.restUntil = now.Add(min(minBackoff<<min(failures, 16), longest))
 }
 
 // penalize notes another peer's word that this one failed it as a source.

@@ -56,7 +56,7 @@ func PublishPin(ctx context.Context, cfg Config, old history.Anchor) error {
 		select {
 		case err := <-ended:
 			return errors.Join(err, ctx.Err())
-		case <-time.After(firstRest):
+		case <-time.After(minBackoff):
 		}
 		var stuck shortage
 		if b.vitals.update(func(v *vitals) { stuck = v.stuck }); stuck.state == NoPeers || stuck.state == NoRoom {
@@ -111,7 +111,7 @@ func (b *Bridge) spreadCheckpoint(ctx context.Context) error {
 			})
 		}
 		calls.Wait()
-		if err := beat.Sleep(ctx, firstRest); err != nil {
+		if err := beat.Sleep(ctx, minBackoff); err != nil {
 			return err
 		}
 	}

@@ -23,8 +23,9 @@ type placer struct {
 	arrivals  chan []*lot
 	events    chan event
 	ended     chan struct{} // is closed once no more events are taken
-	// copied is [planner.copied], as of the last round.
-	copied atomic.Int64
+	// copied is [planner.copied], and awaitsOwn is [planner.awaitsOwnQuorums], as of the last round.
+	copied    atomic.Int64
+	awaitsOwn atomic.Bool
 }
 
 // An event is something that the planner is told or asked.
@@ -123,6 +124,7 @@ func (p *placer) run(ctx context.Context) error {
 		do := pl.take(line.budget(speed, p.endpoint.Stats().Sent, pl.now))
 		pl.lag(time.Since(began), do.offers, time.Now())
 		p.copied.Store(pl.copied)
+		p.awaitsOwn.Store(pl.awaitsOwnQuorums())
 		for _, o := range do.offers {
 			o.eachSpooled((*spooled).retain) // an offer may outlast its lots
 			deliveries.Go(func() {
@@ -147,7 +149,7 @@ func (p *placer) run(ctx context.Context) error {
 			l.countSettled()
 		}
 		if tick == nil && pl.busy() {
-			tick = time.After(firstRest) // the shortest time that the planner waits
+			tick = time.After(minBackoff) // the shortest time that the planner waits
 		}
 	}
 }
@@ -169,6 +171,6 @@ func (p *placer) tick(pl *planner, line *uplink, now time.Time) {
 func (p *placer) report(stuck shortage) {
 	p.vitals.update(func(v *vitals) { v.stuck = stuck })
 	if stuck.state != "" {
-		p.warner.warn("waiting for peers to take an item", "why", stuck.advice)
+		p.logLimiter.warn("waiting for peers to take an item", "why", stuck.advice)
 	}
 }

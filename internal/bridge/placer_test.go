@@ -40,7 +40,7 @@ func TestAPeerIsNotSlowBecauseItsAnswerHasWaitedForThePlacer(t *testing.T) {
 		r := n.bridge(setup{})
 		<-offered
 		must(r.InRound(t.Context(), func() { time.Sleep(time.Minute) }))
-		if timeout := must(r.Patience(t.Context())); timeout > 5*time.Second {
+		if timeout := must(r.SoftTimeout(t.Context())); timeout > 5*time.Second {
 			t.Errorf("it now expects offers to take %v", timeout)
 		}
 	})

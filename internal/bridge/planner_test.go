@@ -41,14 +41,20 @@ type model struct {
 	lots     []*lot
 	// onStored and onSettled, if not nil, see each lot as it is stored, and settled.
 	onStored, onSettled func(*lot)
+	// onRound, if not nil, sees the planner after each round, and the time since the first.
+	onRound func(*planner, time.Duration)
 	// lifetimes says after how long some peers fall silent.
 	lifetimes map[transport.ID]time.Duration
+	// outage is from when to when the bridge is cut off.
+	outage [2]time.Duration
 	// pressed is what the planner is told of its lanes.
 	pressed [priorities]bool
+	// uplink is the bytes that the backfill may have the bridge send at once.
+	uplink int
 }
 
 func newModel(seed uint64) *model {
-	return &model{random: rand.New(rand.NewPCG(seed, 0)), conducts: map[transport.ID]conduct{}}
+	return &model{random: rand.New(rand.NewPCG(seed, 0)), conducts: map[transport.ID]conduct{}, uplink: 4 << 20}
 }
 
 func (m *model) addPeer(id uint64, host int, c conduct) {
@@ -71,7 +77,7 @@ type modelRun struct {
 	digest          uint64
 }
 
-// run places the lots among peers of which size are in no crowd. Every lot must be stored on honest
+// run places the lots among peers of which size are in no Sybil cluster. Every lot must be stored on honest
 // hosts outside any, or else have gone to every honest peer.
 func (m *model) run(t *testing.T, size int) (r modelRun) {
 	type ending struct {
@@ -84,19 +90,20 @@ func (m *model) run(t *testing.T, size int) (r modelRun) {
 		pl       = newPlanner(history.ByAddress, rand.New(rand.NewPCG(m.random.Uint64(), 1)))
 		endings  []ending
 		trace    = fnv.New64()
-		nextTick = now.Add(firstRest)
+		nextTick = now.Add(minBackoff)
 	)
 	pl.pressed = m.pressed
 	pl.meet(newDirectory(m.contacts, size), now)
 	pl.add(m.lots, now)
 	for left := len(m.lots); left > 0; {
-		do := pl.take(wideBudget(4 << 20))
+		do := pl.take(wideBudget(m.uplink))
 		for _, o := range do.offers {
 			c := m.conducts[o.peer.ID]
-			if life, ends := m.lifetimes[o.peer.ID]; ends && now.Sub(began) >= life {
+			cutOff := m.outage[0] <= now.Sub(began) && now.Sub(began) < m.outage[1]
+			if life, ends := m.lifetimes[o.peer.ID]; cutOff || ends && now.Sub(began) >= life {
 				c = conduct{answer: silent, takes: time.Second}
 			}
-			e := ending{now.Add(c.takes + time.Duration(m.random.Int64N(int64(300*time.Millisecond)))), outcome{offer: o, answer: c.answer}}
+			e := ending{now.Add(c.takes + time.Duration(m.random.Int64N(int64(300*time.Millisecond)))), outcome{offer: o, answer: c.answer, cutOff: cutOff}}
 			switch c.answer {
 			case stalled:
 				e.at = now.Add(o.timeout)
@@ -113,16 +120,22 @@ func (m *model) run(t *testing.T, size int) (r modelRun) {
 				m.onStored(l)
 			}
 			liar := slices.ContainsFunc(l.placings, func(at placing) bool { return l.counts(at) && m.conducts[at.peer.ID].verdict != passed })
-			crowd := slices.ContainsFunc(l.placings, func(at placing) bool { return l.counts(at) && l.region.crowds.Has(uint64(at.peer.ID)^l.point) })
+			sybilCluster := slices.ContainsFunc(l.placings, func(at placing) bool { return l.counts(at) && l.region.sybilClusters.Has(uint64(at.peer.ID)^l.point) })
 			passedOver := slices.ContainsFunc(pl.listing, func(p *peer) bool { return m.conducts[p.ID] == honestly && l.stage(p) != sound })
-			if liar || l.holders() < item.Quorum || crowd && passedOver {
-				t.Fatalf("a lot was stored on %d hosts; a liar counted: %v; a crowd counted: %v", l.holders(), liar, crowd)
+			if liar || l.holders() < item.Quorum || sybilCluster && passedOver {
+				t.Fatalf("a lot was stored on %d hosts; a liar counted: %v; a crowd counted: %v", l.holders(), liar, sybilCluster)
 			}
 		}
 		for _, l := range do.settled {
+			if !l.stored {
+				t.Fatalf("a lot was settled on %d hosts, and never stored", l.holders())
+			}
 			if left, r.settled = left-1, now.Sub(began); m.onSettled != nil {
 				m.onSettled(l)
 			}
+		}
+		if m.onRound != nil {
+			m.onRound(pl, now.Sub(began))
 		}
 		if now.Sub(began) > time.Hour || left > 0 && !pl.busy() {
 			t.Fatalf("after %v, %d lots are not settled", now.Sub(began), left)
@@ -133,7 +146,7 @@ func (m *model) run(t *testing.T, size int) (r modelRun) {
 			pl.conclude(endings[0].outcome, now)
 			endings = endings[1:]
 		} else {
-			now, nextTick = nextTick, nextTick.Add(firstRest)
+			now, nextTick = nextTick, nextTick.Add(minBackoff)
 			pl.tick(now)
 		}
 	}
@@ -186,7 +199,7 @@ func TestThreeHundredIdentitiesRoundAKeyHardlyDelayStoring(t *testing.T) {
 }
 
 // Eight identities lie nearest to the key, too loosely to be seen.
-func TestAnUnseenCrowdsReceiptsAloneStoreNothing(t *testing.T) {
+func TestAnUnseenSybilClustersReceiptsAloneStoreNothing(t *testing.T) {
 	const peers, gap = 200, math.MaxUint64 / 200
 	for seed := range uint64(200) {
 		m := newModel(seed)
@@ -206,8 +219,8 @@ func TestAnUnseenCrowdsReceiptsAloneStoreNothing(t *testing.T) {
 	}
 }
 
-// The only hosts with room lie in a crowd, where nothing tells an honest one from those that will delete the item.
-func TestACrowdCountsOnlyOnceEveryPeerInItHasBeenOfferedTheItem(t *testing.T) {
+// The only hosts with room lie in a Sybil cluster, where nothing tells an honest one from those that will delete the item.
+func TestASybilClusterCountsOnlyOnceEveryPeerInItHasBeenOfferedTheItem(t *testing.T) {
 	const peers, point = 200, 0x1234 << 48
 	for _, c := range append(slices.Clip(misconducts), honestly) {
 		for pr := range priorities {
@@ -362,7 +375,7 @@ func TestAReceiptForANewBlockLeavesNoBackfillForgotten(t *testing.T) {
 		for _, o := range pl.take(wideBudget(4 << 20)).offers {
 			pl.conclude(outcome{offer: o, held: []bool{true}, verdict: passed, shown: bundleProof}, now)
 		}
-		now = now.Add(firstRest)
+		now = now.Add(minBackoff)
 		pl.tick(now)
 	}
 	if !m.lots[0].stored {
@@ -370,7 +383,7 @@ func TestAReceiptForANewBlockLeavesNoBackfillForgotten(t *testing.T) {
 	}
 }
 
-func TestALotWaitsForALaggardThatNobodyCanStandInFor(t *testing.T) {
+func TestALotWaitsForAStragglerThatNobodyCanStandInFor(t *testing.T) {
 	m := newModel(1)
 	for i := range item.Copies {
 		m.addPeer(m.random.Uint64(), i, honestly)
@@ -407,9 +420,9 @@ func TestASliceOutOfRoomLeavesBehindOnlyAFewOfItsOwnPeers(t *testing.T) {
 	pl.meet(newDirectory(m.contacts, peers), now)
 	pl.add(m.lots, now)
 	pl.press(backfill, true)
-	pl.tick(now.Add(minPatience))
+	pl.tick(now.Add(minSoftTimeout))
 	if slices.ContainsFunc(pl.listing, func(p *peer) bool { return p.lags(pl.now) }) {
-		t.Error("all of its peers are laggards")
+		t.Error("all of its peers are stragglers")
 	}
 }
 
@@ -439,7 +452,7 @@ func TestLatePeersCostOnlySoManyStandIns(t *testing.T) {
 		}
 		pl.tick(now)
 	}
-	if added, most := queued()-before, 2*(mostStandIns+int(waited.Seconds())*standInTrickle); added > most {
+	if added, most := queued()-before, 2*(maxStandIns+int(waited.Seconds())*standInTrickle); added > most {
 		t.Errorf("%d MB were queued, and %d MB more since every peer was busy", before>>20, added>>20)
 	}
 }

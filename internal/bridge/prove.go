@@ -42,14 +42,14 @@ func (t Tally) Prove(ctx context.Context, root *history.Root, e *transport.Endpo
 	table := routing.NewTable(0, root.Hosts)
 	table.Survey(ctx, routing.Native{Caller: e, Network: root.Mark()}, root.Bootstrap, nil)
 	table.VetRivals(ctx, e)
-	var peers []voucher
+	var peers []auditee
 	for _, c := range table.Counted() {
-		peers = append(peers, voucher{Contact: c})
+		peers = append(peers, auditee{Contact: c})
 	}
 	fetcher := fetch.New(fetch.Config{Root: root, Endpoint: e, Verifier: verifier, Table: table})
 	defer fetcher.Close()
 	for _, span := range spans {
-		s := newStocktake(root, e, fetcher, expected.Indexed(span.Blocks.From, span.Blocks.To-1))
+		s := newReconciliation(root, e, fetcher, expected.Indexed(span.Blocks.From, span.Blocks.To-1))
 		for shard := range item.Shard(s.sharding.Count()) {
 			s.add(shard, 0, false, t.indexed.Covers(blockset.Set{s.blocks}))
 		}

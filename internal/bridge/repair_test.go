@@ -12,10 +12,10 @@ import (
 	"github.com/larchain/tracewell/internal/peer"
 )
 
-var longSeed = flag.Uint64("long", 0, "a seed for TestALoadThatOutlastsRepairsPatience, which takes minutes")
+var longSeed = flag.Uint64("long", 0, "a seed for TestALoadThatOutlastsRepairsTimeout, which takes minutes")
 
 // Peers and bridges are real, and every processor is full for longer than repair leaves a gap to a bridge. See journal/overdue-copies.md.
-func TestALoadThatOutlastsRepairsPatience(t *testing.T) {
+func TestALoadThatOutlastsRepairsTimeout(t *testing.T) {
 	if *longSeed == 0 {
 		t.Skip("it needs -long")
 	}

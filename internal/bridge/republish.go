@@ -79,7 +79,7 @@ func (b *Bridge) republish(ctx context.Context, rescans rescanQueue) error {
 func (b *Bridge) recheck(ctx context.Context, earlier Progress) error {
 	earlier.Settled = earlier.Settled.Within(blockset.Through(b.cfg.From, b.cfg.To))
 	earlier.Indexed = earlier.Indexed.Within(b.cfg.indexRange(b.cfg.To))
-	if len(earlier.Settled)+len(earlier.Indexed) == 0 || !b.cfg.Slice.whole() { // a slice's progress has counts for its stocktake
+	if len(earlier.Settled)+len(earlier.Indexed) == 0 || !b.cfg.Slice.whole() { // a slice's progress has counts for its reconciliation
 		return nil
 	}
 	w, l := newWatch(b), newLane(b, backfill, againShare)
@@ -97,7 +97,7 @@ func (b *Bridge) recheck(ctx context.Context, earlier Progress) error {
 		if err := beat.Sleep(ctx, recountAfter); err != nil {
 			return err
 		}
-		b.warner.warn("waiting for enough peers to show that they still have the settled blocks")
+		b.logLimiter.warn("waiting for enough peers to show that they still have the settled blocks")
 	}
 }
 

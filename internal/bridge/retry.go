@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// checkpointPatience is ample for the few hundred bytes that a source has at hand.
-	checkpointPatience = firstContact
+	// checkpointTimeout is ample for the few hundred bytes that a source has at hand.
+	checkpointTimeout = firstContact
 	// maxRetryPause is how late the source's return is noticed, well within the 10 s aimed at for a new block.
 	maxRetryPause = 2 * time.Second
 	// warnEvery keeps a lasting fault in the log's last screen, without filling it.
@@ -46,7 +46,7 @@ func (r *retry) failed(what string, began time.Time, err error) error {
 	}
 	r.pause = min(max(2*r.pause, 100*time.Millisecond), maxRetryPause)
 	r.vitals.update(func(v *vitals) { r.failure.err, v.failing[r.failure] = err, struct{}{} })
-	r.warner.warn("waiting for the source", "to", what, "err", err)
+	r.logLimiter.warn("waiting for the source", "to", what, "err", err)
 	return nil
 }
 
@@ -57,23 +57,23 @@ func (r *retry) clear() {
 	}
 }
 
-// A promptFeed gives up on a checkpoint after [checkpointPatience], so that a silent source shows as soon as one that refuses.
+// A promptFeed gives up on a checkpoint after [checkpointTimeout], so that a silent source shows as soon as one that refuses.
 type promptFeed struct{ history.Feed }
 
 func (f promptFeed) Checkpoint(ctx context.Context) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, checkpointPatience)
+	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
 	defer cancel()
 	return f.Feed.Checkpoint(ctx)
 }
 
-// A warner logs each message once in a while, however often it applies.
-type warner struct {
+// A logLimiter logs each message once in a while, however often it applies.
+type logLimiter struct {
 	logger *slog.Logger
 	mu     sync.Mutex
 	last   map[string]time.Time
 }
 
-func (w *warner) warn(message string, args ...any) {
+func (w *logLimiter) warn(message string, args ...any) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.last == nil {

@@ -14,7 +14,7 @@ func (m *model) statesWhileWaiting(pressed bool, span time.Duration) (states []S
 	pl.meet(newDirectory(m.contacts, len(m.contacts)), now)
 	pl.add(m.lots, now)
 	pl.press(backfill, pressed)
-	for end := now.Add(span); now.Before(end); now = now.Add(firstRest) {
+	for end := now.Add(span); now.Before(end); now = now.Add(minBackoff) {
 		for _, o := range pl.take(wideBudget(4 << 20)).offers {
 			c := m.conducts[o.peer.ID]
 			pl.conclude(outcome{offer: o, answer: c.answer, verdict: c.verdict, held: slices.Repeat([]bool{true}, len(o.lots)), shown: bundleProof}, now)

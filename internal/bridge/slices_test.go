@@ -337,6 +337,42 @@ func TestDeadSourcesDelayOnlyTheirOwnBlocks(t *testing.T) {
 	}
 }
 
+// A counted source counts how often it is asked which blocks it has, and takes some time over each answer with locators.
+type counted struct {
+	*ranged
+	asked *atomic.Int64
+	takes time.Duration
+}
+
+func (s counted) Blocks(ctx context.Context) (blockset.Range, error) {
+	s.asked.Add(1)
+	return s.ranged.Blocks(ctx)
+}
+
+func (s counted) Locators(ctx context.Context, blocks blockset.Range, names item.Prefixes) ([]item.Item, uint64, error) {
+	time.Sleep(s.takes)
+	return s.ranged.Locators(ctx, blocks, names)
+}
+
+// Among a thousand machines one is always slow, and each question to the others takes a new connection.
+func TestASlowSourceHasNoOtherAskedAgain(t *testing.T) {
+	simulate(t, layout{peers: 8, blocks: 1280, blockScale: 0.01}, func(t *testing.T, n *network) {
+		var asked atomic.Int64
+		sources := n.ranges(32)
+		for i, node := range sources {
+			s := counted{ranged: node.Source.(*ranged), asked: &asked}
+			if i == 0 {
+				s.takes = 10 * time.Second
+			}
+			sources[i].Source = s
+		}
+		n.await([]*run{n.bridge(setup{Sources: sources, To: uint64(n.blocks), Slice: bridge.Slice{Count: 4}})}, 10*time.Minute)
+		if asked.Load() >= 2*int64(len(sources)) {
+			t.Errorf("%d sources were asked %d times", len(sources), asked.Load())
+		}
+	})
+}
+
 func TestAnotherSourceOfTheSameBlocksTakesOverFromOneThatDiesOrLies(t *testing.T) {
 	for name, spoil := range map[string]func(*ranged){
 		"dies": func(s *ranged) { s.change = func(l []item.Item) []item.Item { s.down.Store(true); return l } },

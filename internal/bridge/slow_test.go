@@ -61,7 +61,7 @@ func TestPeersThatMissedABlockBehindALongOneAreOfferedTheNext(t *testing.T) {
 		long.size, small.direct = 2_400_000, true
 		pl, began, missed := newPlanner(history.ByAddress, m.random), time.Unix(1e9, 0), map[*peer]int{}
 		pl.meet(newDirectory(m.contacts, item.Copies), began)
-		for since := time.Duration(0); since < 3*time.Minute; since += firstRest {
+		for since := time.Duration(0); since < 3*time.Minute; since += minBackoff {
 			now := began.Add(since)
 			if l := map[time.Duration]*lot{0: long, time.Minute: small}[since]; l != nil {
 				pl.add([]*lot{l}, now)
@@ -96,7 +96,7 @@ func TestPeersWhoseTrialsWaitForTheUplinkAreNotCalledAbsent(t *testing.T) {
 		p.standing, p.strikes = down, 2
 	}
 	pl.add(m.lots, now)
-	for end := now.Add(2 * slowAfter); now.Before(end); now = now.Add(firstRest) {
+	for end := now.Add(2 * slowAfter); now.Before(end); now = now.Add(minBackoff) {
 		pl.take(wideBudget(0))
 		pl.tick(now)
 	}
@@ -141,7 +141,7 @@ func TestABackfillDoesNotWaitOutAStallersTrial(t *testing.T) {
 	staller := pl.listing[0]
 	staller.standing, staller.strikes = down, 1
 	pl.add(m.lots, now)
-	for end := now.Add(grace); now.Before(end); now = now.Add(firstRest) {
+	for end := now.Add(grace); now.Before(end); now = now.Add(minBackoff) {
 		for _, o := range pl.take(wideBudget(4 << 20)).offers {
 			if o.peer != staller {
 				pl.conclude(outcome{offer: o, held: []bool{true}, verdict: passed, shown: bundleProof}, now)

@@ -54,7 +54,7 @@ func (s *source) has() blockset.Range {
 // ask returns the blocks that a source says it has.
 func (s *source) ask(ctx context.Context) (blockset.Range, error) {
 	if !s.alone && s.blocks.Load() == nil {
-		ctx, cancel := context.WithTimeout(ctx, checkpointPatience)
+		ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
 		defer cancel()
 		blocks, err := s.Source.(SliceSource).Blocks(ctx)
 		if err != nil {
@@ -275,7 +275,7 @@ func (r *reading) run(ctx context.Context) error {
 		} else if len(left) > 0 {
 			_ = unserved.failed("read blocks", time.Now(), fmt.Errorf("no source has blocks %.200v", left)) // it is not fatal
 		}
-		if len(left) > 0 && busy < maxCalled && time.Since(askedAt) > lull+time.Duration(len(all))*pollEvery { // one may have gained those blocks
+		if busy < maxCalled && time.Since(askedAt) > lull+time.Duration(len(all))*pollEvery && len(unclaimed(left, all)) > 0 { // one may have gained those blocks
 			for _, s := range r.sources {
 				s.blocks.Store(nil)
 			}
@@ -291,6 +291,16 @@ func (r *reading) run(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// unclaimed returns those of some blocks that no working source is being read for.
+func unclaimed(blocks blockset.Set, readers []reader) blockset.Set {
+	for i := range readers {
+		if has := readers[i].blocks.Load(); has != nil && readers[i].busy {
+			blocks = blocks.Minus(blockset.Of(*has))
+		}
+	}
+	return blocks
 }
 
 // turn reads from one source. Its error ends the bridge.

@@ -21,8 +21,8 @@ const (
 	spoolLimit    = 3 * maxWave
 	// spoolSpare is left free on the disk, for receipts and progress.
 	spoolSpare = 2 * receiptsFileSize
-	// leastSpooled is the smallest record that is worth a read each time that it is sent.
-	leastSpooled = 4 << 10
+	// minSpooled is the smallest record that is worth a read each time that it is sent.
+	minSpooled = 4 << 10
 )
 
 // A spool keeps a backfill's large records in the bridge's folder, until they are settled. So batches can be
@@ -77,7 +77,7 @@ func (s *spool) clear() error {
 // small, or too long to be read for each request, or the disk has no room.
 func (s *spool) put(rec *item.Record) *spooled {
 	size := admit.Size(rec)
-	if size < leastSpooled || size > admit.BatchBytes {
+	if size < minSpooled || size > admit.BatchBytes {
 		return nil
 	}
 	data := codec.Seal(appendParts(make([]byte, 0, size), rec.Parts))

@@ -11,8 +11,8 @@ import (
 const (
 	// standInShare is how many bytes must be signed for, to earn one for a stand-in.
 	standInShare = 8
-	// mostStandIns is the bytes that may be saved up, and that a bridge starts with: a first wave's worth.
-	mostStandIns = minWave
+	// maxStandIns is the bytes that may be saved up, and that a bridge starts with: a first wave's worth.
+	maxStandIns = minWave
 	// standInTrickle, in bytes a second, is earned by waiting. So hosts that stay busy only delay a lot.
 	standInTrickle = admit.BatchBytes / 30
 )
@@ -32,7 +32,7 @@ func (s *standIns) trickle(now time.Time) {
 
 // spend reports whether there is anything left, and if so takes some bytes, which may be more.
 func (s *standIns) spend(bytes int) bool {
-	left := s.spent < mostStandIns
+	left := s.spent < maxStandIns
 	if left {
 		s.spent += bytes
 	}

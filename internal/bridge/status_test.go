@@ -106,7 +106,7 @@ func TestHealthSaysWhyStoringHasStopped(t *testing.T) {
 	})
 }
 
-// Items keep getting their quorums, and each roll call fails.
+// Items keep getting their quorums, and each liveness check fails.
 func TestHealthIsNeverWellWhileNoBlockIsStoredForAMinute(t *testing.T) {
 	l := ignoringPings(layout{peers: 5, blocks: 2, blockScale: 0.03}, func(peer int) bool { return peer == 0 }, false)
 	simulate(t, l, func(t *testing.T, n *network) {

@@ -22,7 +22,7 @@ import (
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
-// Holders die, and repair moves what they had, so old receipts cannot say where the items are. A stocktake asks peers how many
+// Holders die, and repair moves what they had, so old receipts cannot say where the items are. A reconciliation asks peers how many
 // items they have of some blocks, and believes a count once the peer has sent items that were drawn from it. Only a shard
 // without five whole copies is listed item by item.
 
@@ -89,8 +89,8 @@ func (s *stock) lacks(further counts) bool {
 	return false
 }
 
-// A stocktake is one comparison of the peers' holdings with what some blocks should have.
-type stocktake struct {
+// A reconciliation is one comparison of the peers' holdings with what some blocks should have.
+type reconciliation struct {
 	root     *history.Root
 	sharding item.Sharding
 	endpoint *transport.Endpoint
@@ -108,8 +108,8 @@ type stocktake struct {
 	heard map[transport.ID]bool
 }
 
-// A voucher is a peer that is asked, with the points of the shards for which it has just signed.
-type voucher struct {
+// An auditee is a peer that is asked, with the points of the shards for which it has just signed.
+type auditee struct {
 	transport.Contact
 	signedFor map[uint64]bool
 }
@@ -127,8 +127,8 @@ type shortfall struct {
 	listed, stored uint64
 }
 
-func newStocktake(root *history.Root, e *transport.Endpoint, f *fetch.Fetcher, blocks blockset.Range) *stocktake {
-	return &stocktake{
+func newReconciliation(root *history.Root, e *transport.Endpoint, f *fetch.Fetcher, blocks blockset.Range) *reconciliation {
+	return &reconciliation{
 		root: root, sharding: item.Sharding(root.ShardBits), endpoint: e, fetcher: f, blocks: blocks,
 		persist: func(_ context.Context, call func() bool) { call() },
 		audits:  make(chan struct{}, maxAudits), open: map[item.Shard]*stock{}, heard: map[transport.ID]bool{},
@@ -136,7 +136,7 @@ func newStocktake(root *history.Root, e *transport.Endpoint, f *fetch.Fetcher, b
 }
 
 // add opens a shard that should have so many locators, unless it should have nothing.
-func (t *stocktake) add(shard item.Shard, locators int, exact, indexed bool) {
+func (t *reconciliation) add(shard item.Shard, locators int, exact, indexed bool) {
 	s := &stock{shard: shard, exact: exact}
 	for k, kind := range holdings.Kinds {
 		if kind == item.Locator {
@@ -150,16 +150,16 @@ func (t *stocktake) add(shard item.Shard, locators int, exact, indexed bool) {
 	}
 }
 
-func (t *stocktake) expected(shard item.Shard, kind item.Kind) expected.List {
+func (t *reconciliation) expected(shard item.Shard, kind item.Kind) expected.List {
 	return expected.List{Kind: kind, Sharding: t.sharding, Shard: shard}
 }
 
-func (t *stocktake) remote(peer transport.Contact) holdings.Remote {
+func (t *reconciliation) remote(peer transport.Contact) holdings.Remote {
 	return holdings.Remote{Endpoint: t.endpoint, Sharding: t.sharding, Peer: peer}
 }
 
 // try reports whether a call to a peer works.
-func (t *stocktake) try(ctx context.Context, call func() error) bool {
+func (t *reconciliation) try(ctx context.Context, call func() error) bool {
 	err := ctx.Err()
 	t.persist(ctx, func() bool {
 		for range tries {
@@ -173,7 +173,7 @@ func (t *stocktake) try(ctx context.Context, call func() error) bool {
 }
 
 // ask takes the peers' copies. It returns as soon as no shard is open, so it waits for a slow peer only if that one's copy may be needed.
-func (t *stocktake) ask(ctx context.Context, peers []voucher) {
+func (t *reconciliation) ask(ctx context.Context, peers []auditee) {
 	ctx, done := context.WithCancel(ctx)
 	defer done()
 	var calls errgroup.Group
@@ -196,7 +196,7 @@ func (t *stocktake) ask(ctx context.Context, peers []voucher) {
 
 // countsOf returns how many items of the blocks a peer claims in each shard.
 // It asks for the earlier blocks last, so another bridge's writes in between can only make the counts too low.
-func (t *stocktake) countsOf(ctx context.Context, peer transport.Contact) (map[item.Shard]counts, error) {
+func (t *reconciliation) countsOf(ctx context.Context, peer transport.Contact) (map[item.Shard]counts, error) {
 	all, err := t.remote(peer).Summary(ctx, holdings.SummaryRequest{Below: t.blocks.To})
 	earlier := &holdings.Summary{}
 	if err == nil && t.blocks.From > 0 {
@@ -221,7 +221,7 @@ func (t *stocktake) countsOf(ctx context.Context, peer transport.Contact) (map[i
 
 // weigh enters a peer's copies that are needed, until one fails its audit, and reports whether none has. Each shard has an audit of its own,
 // since a liar may keep some and claim the rest. Those for which it has just signed, under spot checks, share one.
-func (t *stocktake) weigh(ctx context.Context, p voucher, claims map[item.Shard]counts, done func()) bool {
+func (t *reconciliation) weigh(ctx context.Context, p auditee, claims map[item.Shard]counts, done func()) bool {
 	audits, ctx := errgroup.WithContext(ctx)
 	audits.SetLimit(auditsPerPeer)
 	prove := func(group map[item.Shard]counts) {
@@ -250,14 +250,14 @@ func (t *stocktake) weigh(ctx context.Context, p voucher, claims map[item.Shard]
 	return audits.Wait() == nil
 }
 
-func (t *stocktake) keepNeeded(claims map[item.Shard]counts) {
+func (t *reconciliation) keepNeeded(claims map[item.Shard]counts) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	maps.DeleteFunc(claims, func(shard item.Shard, has counts) bool { return t.open[shard] == nil || !t.open[shard].lacks(has) })
 }
 
 // audit reads an item of each kind that is drawn from some claims.
-func (t *stocktake) audit(ctx context.Context, peer transport.Contact, claims map[item.Shard]counts) error {
+func (t *reconciliation) audit(ctx context.Context, peer transport.Contact, claims map[item.Shard]counts) error {
 	var claimed []holdings.Claim
 	for shard, has := range claims {
 		c := holdings.Claim{Shard: shard}
@@ -270,7 +270,7 @@ func (t *stocktake) audit(ctx context.Context, peer transport.Contact, claims ma
 	for k := range a.Probes {
 		a.Probes[k].Section.Blocks = t.blocks
 	}
-	if a.Parts, a.Patient = audit.HeadAndOnePart, true; !beat.Send(ctx, t.audits, struct{}{}) {
+	if a.Parts, a.AllowSlow = audit.HeadAndOnePart, true; !beat.Send(ctx, t.audits, struct{}{}) {
 		return ctx.Err()
 	}
 	defer func() { <-t.audits }()
@@ -288,7 +288,7 @@ func refutes(err error) bool {
 }
 
 // enter takes a peer's proved copies, and reports whether no shard is open.
-func (t *stocktake) enter(peer transport.Contact, proved map[item.Shard]counts) bool {
+func (t *reconciliation) enter(peer transport.Contact, proved map[item.Shard]counts) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for shard, has := range proved {
@@ -302,7 +302,7 @@ func (t *stocktake) enter(peer transport.Contact, proved map[item.Shard]counts) 
 }
 
 // list finds the items of the open shards that are on under five hosts. Stand-ins may have spread a shard so that none is, though few copies are whole.
-func (t *stocktake) list(ctx context.Context) shortfall {
+func (t *reconciliation) list(ctx context.Context) shortfall {
 	short := shortfall{shards: map[item.Shard]bool{}, index: expected.Set{}}
 	var calls errgroup.Group
 	calls.SetLimit(shardsListed)
@@ -329,7 +329,7 @@ func (t *stocktake) list(ctx context.Context) shortfall {
 }
 
 // hostsOf returns the hosts that list each of a shard's items of the k-th kind, and no more than they have proved. The entries have no size.
-func (t *stocktake) hostsOf(ctx context.Context, s *stock, k int) map[store.Entry]hostSet {
+func (t *reconciliation) hostsOf(ctx context.Context, s *stock, k int) map[store.Entry]hostSet {
 	var (
 		section = holdings.Section{Shard: s.shard, Kind: holdings.Kinds[k], Blocks: t.blocks}
 		listed  = make([][]store.Entry, len(s.copies))

@@ -11,13 +11,13 @@ type group struct {
 	onStored, onSettled func()
 	// room, if not nil, is taken by the weights of its unsettled items.
 	room *room
-	// rollCall, if not nil, is what a block needs beside its items' quorums.
-	rollCall *rollCall
+	// livenessCheck, if not nil, is what a block needs beside its items' quorums.
+	livenessCheck *livenessCheck
 }
 
-// keeps returns the part of an item's weight that the group holds until its roll call is decided.
+// keeps returns the part of an item's weight that the group holds until its liveness check is decided.
 func (g *group) keeps(w weight) weight {
-	if g.rollCall == nil {
+	if g.livenessCheck == nil {
 		return weight{}
 	}
 	return weight{heap: min(w.heap, quorumOverhead)}

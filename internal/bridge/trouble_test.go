@@ -100,13 +100,13 @@ func keyNear(point uint64, bits, nth int) ed25519.PrivateKey {
 	}
 }
 
-func TestACrowdTakesNoPlaceAndDelaysNothing(t *testing.T) {
-	const honest, crowd = 40, 20
+func TestASybilClusterTakesNoPlaceAndDelaysNothing(t *testing.T) {
+	const honest, sybilCluster = 40, 20
 	sharding := item.Sharding(6)
 	point := sharding.Point(sharding.Of(item.BundleKey(1)))
 	for name, l := range map[string]layout{
 		"that stores":  {},
-		"that forgets": {behaviours: slices.Repeat([]workload.Behaviour{workload.Forget}, crowd)},
+		"that forgets": {behaviours: slices.Repeat([]workload.Behaviour{workload.Forget}, sybilCluster)},
 		"that stalls offers": {onOffer: func(ctx context.Context, peer int) (transport.Response, bool) {
 			if peer < honest {
 				return transport.Response{}, false
@@ -114,7 +114,7 @@ func TestACrowdTakesNoPlaceAndDelaysNothing(t *testing.T) {
 			return stall(ctx)
 		}},
 	} {
-		l.peers, l.blocks, l.configure = honest+crowd, 4, func(i int, cfg *peer.Config) {
+		l.peers, l.blocks, l.configure = honest+sybilCluster, 4, func(i int, cfg *peer.Config) {
 			if i >= honest {
 				cfg.Key = keyNear(point, 9, i)
 			}
@@ -126,7 +126,7 @@ func TestACrowdTakesNoPlaceAndDelaysNothing(t *testing.T) {
 				if err := r.wait(30 * time.Second); err != nil {
 					t.Fatal(err)
 				}
-				for i := honest; i < honest+crowd; i++ {
+				for i := honest; i < honest+sybilCluster; i++ {
 					for _, hosts := range r.receipts {
 						delete(hosts, n.addr(i).Addr())
 					}

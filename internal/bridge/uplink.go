@@ -8,9 +8,9 @@ import (
 
 const (
 	// uplinkQueue is how much of its own line's time a bridge promises to peers at once:
-	// enough to cover their round trips and writes, and well within their patience.
+	// enough to cover their round trips and writes, and well within their timeout.
 	uplinkQueue = 2 * time.Second
-	// Under thinLine, in bytes a second, the least that a backfill otherwise has on offer would outlast a peer's patience.
+	// Under thinLine, in bytes a second, the least that a backfill otherwise has on offer would outlast a peer's timeout.
 	// Above it, fewer offers would only leave the line idle between them.
 	thinLine = slowLine / 2
 	// slowFor is how long a line that has proved slow is taken to be so. It proves it again while it is kept full.
@@ -32,8 +32,8 @@ type uplink struct {
 	adjusted uint64 // the bytes that had been sent when that last changed
 }
 
-// mostSlack is two batches for each of a slice's peers.
-const mostSlack = 96 * admit.BatchBytes
+// maxSlack is two batches for each of a slice's peers.
+const maxSlack = 96 * admit.BatchBytes
 
 // adjust takes whether peers wait for the line, whether offers wait for the budget, and all the bytes that have been sent.
 // The slack grows only by what the line has carried, so a slow one is never promised much.
@@ -41,7 +41,7 @@ func (u *uplink) adjust(full, wanted bool, sent uint64) {
 	if full {
 		u.slack /= 2
 	} else if wanted {
-		u.slack = min(u.slack+int(min(sent-u.adjusted, 2*admit.BatchBytes)), mostSlack)
+		u.slack = min(u.slack+int(min(sent-u.adjusted, 2*admit.BatchBytes)), maxSlack)
 	}
 	u.adjusted = sent
 }

@@ -6,10 +6,10 @@ const (
 	// firstWindow lets a host's peers start together, and maxWindow is as many
 	// offers as keep a machine's processors, disk and line all at work.
 	firstWindow, maxWindow = 4, 8
-	// The pause between offers to a host is from firstRest to longestPause. At
+	// The pause between offers to a host is from minBackoff to longestPause. At
 	// that, refusing a thousand bridges takes a few hundredths of a small machine.
 	longestPause = 10 * time.Second
-	minWindow    = float64(firstRest) / float64(longestPause)
+	minWindow    = float64(minBackoff) / float64(longestPause)
 )
 
 // A window is how many of a backfill's offers one host may have open. Its peers
@@ -41,5 +41,5 @@ func (w *window) observe(timely bool, took time.Duration, now time.Time) {
 	} else {
 		w.size = max(min(w.size, float64(w.open+1))/2, minWindow) // of what was in use, as in RFC 5681
 	}
-	w.next = now.Add(min(time.Duration(float64(max(took, firstRest))*(1/w.size-1)), longestPause))
+	w.next = now.Add(min(time.Duration(float64(max(took, minBackoff))*(1/w.size-1)), longestPause))
 }

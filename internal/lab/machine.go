@@ -97,16 +97,17 @@ func (m Machine) Run(ctx context.Context, log *slog.Logger) (err error) {
 		part.Feeds = append(part.Feeds, netip.AddrPortFrom(addr, m.FirstPort))
 	}
 	// A slice that was cut short is run afresh. Its own progress could be ahead of the history, and those items would never be counted.
-	bridgeDir := filepath.Join(m.Dir, "bridge")
-	if err := os.RemoveAll(bridgeDir); err != nil {
-		return err
+	for name, folder := range map[string]*disk.FS{"bridge": &part.Folder, "backup": &part.BackupFolder} {
+		if err := os.RemoveAll(filepath.Join(m.Dir, name)); err != nil {
+			return err
+		}
+		dir, err := disk.Open(filepath.Join(m.Dir, name))
+		if err != nil {
+			return err
+		}
+		defer dir.Close()
+		*folder = dir
 	}
-	bridgeFolder, err := disk.Open(bridgeDir)
-	if err != nil {
-		return err
-	}
-	defer bridgeFolder.Close()
-	part.Folder = bridgeFolder
 
 	place, err := world.NewReal(realConfig(m.Workload, m.Command, m.Dir, machines))
 	if err != nil {

@@ -45,9 +45,8 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// runMachines runs four machines. During the traffic the last dies for good,
-// and the one before it crashes and starts again.
-func runMachines(t *testing.T) merge.Input {
+// fourMachines returns a run with no records yet, and what its machines have in common.
+func fourMachines(t *testing.T) (merge.Input, lab.Machine) {
 	s := workload.DefaultScenario()
 	s.Seed, s.Blocks, s.BlockScale, s.StateScale, s.Peers, s.Deadline, s.Settle = 1, 40, 0.1, 0.01, 16, 3, 0
 	s.Dishonest = workload.Shares{workload.Junk: 0.125}
@@ -65,6 +64,13 @@ func runMachines(t *testing.T) merge.Input {
 	for i := range byte(4) { // the process's id keeps two of these tests apart
 		m.Addrs = append(m.Addrs, netip.AddrFrom4([4]byte{127, 250 + i, byte(os.Getpid() >> 8), byte(os.Getpid())}))
 	}
+	return in, m
+}
+
+// runMachines runs four machines. During the traffic the last dies for good,
+// and the one before it crashes and starts again.
+func runMachines(t *testing.T) merge.Input {
+	in, m := fourMachines(t)
 	doomed, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	lives := [][]context.Context{{t.Context()}, {t.Context()}, {doomed, t.Context()}, {doomed}}
@@ -206,6 +212,42 @@ func TestMachines(t *testing.T) {
 	in.Reference.Machines++
 	if _, _, err := lab.Merge(in, t.TempDir()); err == nil {
 		t.Error("the merge took a reference for another number of machines")
+	}
+}
+
+// The last machine has read nothing an hour into the load, when the others have ended.
+func TestAnotherMachineRunsASliceThatLags(t *testing.T) {
+	in, m := fourMachines(t)
+	dirs := []string{t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()}
+	ctx, cancel := context.WithCancel(t.Context())
+	var machines sync.WaitGroup
+	defer machines.Wait()
+	defer cancel()
+	for i, dir := range dirs {
+		m := m
+		m.Self, m.Dir = i, dir
+		machines.Go(func() { _ = m.Run(ctx, quiet) })
+	}
+	published := func(dir string) error { return merge.Await(ctx, dir, record.Published) }
+	for _, step := range []struct {
+		dirs []string
+		do   func(dir string) error
+	}{
+		{dirs, func(dir string) error { return merge.Await(ctx, dir, record.Ready) }},
+		{dirs[:3], func(dir string) error { return merge.SetStart(dir, record.LoadStage, time.Now()) }},
+		{dirs[:3], published},
+		{dirs[3:], func(dir string) error { return merge.SetStart(dir, record.LoadStage, time.Now().Add(-time.Hour)) }},
+		{dirs[3:], published},
+		{dirs, func(dir string) error { in.Records = append(in.Records, must(merge.Collect(dir))); return nil }},
+	} {
+		for _, dir := range step.dirs {
+			if err := step.do(dir); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if r, figures, err := lab.Merge(in, t.TempDir()); err != nil || r.StoredBlocks != 40 || r.StoredUnderFive != 0 || !slices.Contains(figures.BackedUp, 3) {
+		t.Errorf("the merge gave %+v, %+v, %v", r, figures, err)
 	}
 }
 

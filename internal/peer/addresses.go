@@ -10,7 +10,7 @@ import (
 
 // addresses picks the peers for the address book: the neighbours that have
 // stayed longest, who are likeliest to stay on, and as many from all over the
-// space, so that a crowd around this peer cannot fill the book.
+// space, so that a Sybil cluster around this peer cannot fill the book.
 func (s *session) addresses() []transport.Contact {
 	neighbours := s.member.Neighbours()
 	if len(neighbours) == 0 {

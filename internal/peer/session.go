@@ -102,7 +102,7 @@ func (s *session) run(cfg Config, found reach.Finding) {
 		Status:  func() []byte { return s.service.Status() },
 	})
 	s.fetcher = fetch.New(fetch.Config{Root: cfg.Root, Endpoint: s.endpoint, Verifier: cfg.Verifier, Table: s.table, Log: s.log, Large: fetch.NewLarge()})
-	syncer := logsync.New(logsync.Config{Log: s.log, Table: s.table, Glean: heldItems{s.store, cfg.Verifier}.glean, Fetch: s.fetchEpoch, Logger: s.logger})
+	syncer := logsync.New(logsync.Config{Log: s.log, Table: s.table, RecoverHashes: heldItems{s.store, cfg.Verifier}.recoverHashes, Fetch: s.fetchEpoch, Logger: s.logger})
 	repairer := repair.New(repair.Config{
 		Self: s.contact, Sharding: s.sharding, Store: s.store, Log: s.log, Table: s.table,
 		Member: s.member, Endpoint: s.endpoint, Verifier: cfg.Verifier, Fetcher: s.fetcher, HeardOfLog: syncer.Heard,

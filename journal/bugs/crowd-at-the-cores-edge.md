@@ -10,4 +10,4 @@
 
 **Cost.** In such a crowd, holders come to send the shard to every host, 128 in each 10 minutes. A newcomer waits 10 minutes for each 128 that are farther. Nothing changes in a smaller core.
 
-**Test.** `TestACrowdAtTheRegionsEdgeOnlyDelaysANewcomer`, in `internal/replica/repair/sim`, which fails without the fix.
+**Test.** `TestASybilClusterAtTheRegionsEdgeOnlyDelaysANewcomer`, in `internal/replica/repair/sim`, which fails without the fix.

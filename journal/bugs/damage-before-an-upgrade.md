@@ -6,7 +6,7 @@
 
 **Fix.** It also takes each bundle of an earlier release's file that has a sound head and a bad body. That holds back a drop like any other that is missing.
 
-**Test.** `TestABundleThatWasDamagedBeforeAnUpgradeIsInDoubt`. **Cost.** None.
+**Test.** `TestABundleThatWasDamagedBeforeAnUpgradeIsSuspectedLost`. **Cost.** None.
 
 ## Files that were removed or cut
 
@@ -22,7 +22,7 @@ And a kill in the first start forgot the loss, so the manifest now says that an 
 
 **Rejected.** Marking the shard as unknown. A folder that repair had long since refilled could then never drop it.
 
-**Tests.** `TestWhatWasLostBeforeAnUpgradeIsInDoubt`, `TestBundlesThatAFolderOfTheFirstReleaseHasLostAreInDoubt`, and `returns/upgraded_without_tiles.py`.
+**Tests.** `TestWhatWasLostBeforeAnUpgradeIsSuspectedLost`, `TestBundlesThatAFolderOfTheFirstReleaseHasLostAreSuspectedLost`, and `returns/upgraded_without_tiles.py`.
 
 **Cost.** Such a folder may wait for items that it never had, if no peer has them either. `--abandon` then lists those too. A whole one waits for a block whose bridge stopped between its locators and its bundle, until a bridge places that.
 
@@ -68,7 +68,7 @@ Each locator is fetched and proved, so a liar can add no block. Those blocks bec
 | a census before every retirement | all of 20,000 peers are asked each time, and every peer would wait for others' losses |
 | only the lost blocks of shards near the peer | after growth, an old holder can be anywhere |
 
-**Tests.** `TestOrphansAreTheLostBlocksAndNoGap`, `TestBundlesThatAFolderOfTheFirstReleaseHasLostAreInDoubt`, and `returns/whole_shard_lost_before_an_upgrade.py` on real processes.
+**Tests.** `TestOrphansAreTheLostBlocksAndNoGap`, `TestBundlesThatAFolderOfTheFirstReleaseHasLostAreSuspectedLost`, and `returns/whole_shard_lost_before_an_upgrade.py` on real processes.
 
 **Cost.** One census for such a retirement. If the network has lost blocks, the folder waits even for those that it never had, until a bridge stores them or it is given `--abandon`.
 

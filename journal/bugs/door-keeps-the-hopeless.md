@@ -6,7 +6,7 @@
 
 **Fix.** The door measures the pace of a queue that has lasted 2 s, and at once refuses whom it would not reach in time. Hosts still take turns.
 
-**Test.** `TestThoseWhomASlowDoorCannotReachAreRefusedAtOnce`, which failed without the fix. On one core that four busy loops shared, `gateway/late_refusals.py` gave:
+**Test.** `TestThoseWhomASlowGateCannotReachAreRefusedAtOnce`, which failed without the fix. On one core that four busy loops shared, `gateway/late_refusals.py` gave:
 
 | requests a second | before: refusals after 8 s, and the slowest | after |
 | --- | --- | --- |

@@ -6,6 +6,6 @@
 
 **Fix.** They are omissions of their own tables. Their shard is dropped only if others show each of them, and a sweep keeps their code. The store compares the proof with its listing under the lock of the drop, since an item may be listed again at any moment.
 
-**Tests.** `TestBundlesThatAreSetAsideOutliveRestartsAndDrops`, `TestADoubtEndsOnlyWhenOthersShowAllOfIt`, `TestAPassingErrorEndsAtTheNextTidy`.
+**Tests.** `TestBundlesThatAreSetAsideOutliveRestartsAndDrops`, `TestASuspectedLossEndsOnlyWhenOthersShowAllOfIt`, `TestAPassingErrorEndsAtTheNextTidy`.
 
 **Cost.** A popular contract of which no copy is left keeps nearly every shard on the peer, which may then stay full.

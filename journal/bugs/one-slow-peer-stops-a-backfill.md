@@ -26,7 +26,7 @@ The slow peer pulls after every piece and a fast one after a hundred, so in most
 **What failed.** At first only a peer with a late offer was a laggard. One on 2 Mbit/s was never late, since its own offers were the only ones from which the planner was learning its patience. It still made pauses of 22 to 50 s.
 
 The first form also settled a lot when no host could stand in. A tester, which is a model, saw `--to` exit with most blocks on 6 of 9 hosts, three of which were slow.
-Such a lot now waits for its laggards: `TestALotWaitsForALaggardThatNobodyCanStandInFor`. So with under 8 fast hosts, [settling](settled-without-slow-peers.md) keeps to the slow ones' pace.
+Such a lot now waits for its laggards: `TestALotWaitsForAStragglerThatNobodyCanStandInFor`. So with under 8 fast hosts, [settling](settled-without-slow-peers.md) keeps to the slow ones' pace.
 
 **Tests.** `TestOneSlowPeerDoesNotStopABackfill` and `TestThePlannerSaysWhyNothingIsStored`, in `internal/bridge`, and `TestACallerThatSpeaksOftenHoldsNoOtherBack`, in `internal/overlay/transport`.
 

@@ -5,7 +5,7 @@
 **Cause.** Each peer judges a crowd by its own estimate of the network's size, so peers can differ about a group near the threshold. An owner that sees a crowd gives its members no places, and nudges peers beyond it.
 Those see no crowd, count eight nearer owners, and decline. When their time runs out, the owner goes on to farther ones. It never learns why they declined.
 
-**Test.** `TestOwnersThatDisagreeAboutACrowdComeToRest`, in `internal/replica/repair/sim`, does not replay seed 7110. It builds a borderline group among 212 peers, and lowers some estimates by 6.
+**Test.** `TestOwnersThatDisagreeAboutASybilClusterComeToRest`, in `internal/replica/repair/sim`, does not replay seed 7110. It builds a borderline group among 212 peers, and lowers some estimates by 6.
 These figures are for one shard, on two seeds, with the test lengthened to seven hours.
 
 | peers that see the crowd | nudges in the first hour | in each later hour | owners | peers that the first owner pings |
@@ -17,7 +17,7 @@ These figures are for one shard, on two seeds, with the test lengthened to seven
 The cost is traffic: the shard keeps its owners. Larger networks were not tried.
 
 **Fix.** The refusals are the others' view. After eight, the owner keeps only the crowds that it would see with any estimate up to an eighth larger, as `status` does. That lasts until its own view has no crowd.
-Liars can decline too. They then raise the bar by about two identities, and move a crowd's edge in by a ninth, which is how a peer with a larger table sees it anyway (`TestLiarsThatDeclinePlacesHideNoPlainCrowd`).
+Liars can decline too. They then raise the bar by about two identities, and move a crowd's edge in by a ninth, which is how a peer with a larger table sees it anyway (`TestLiarsThatDeclinePlacesHideNoPlainSybilCluster`).
 
 **A second cause.** One of the two seeds still had 18 nudges an hour. Owners asked a peer that had declined a place in the core again every 10 minutes, for ever, and each nudge has it watch, poll and audit them for a minute.
 Every peer without ample room drew those too. It is now asked again only when its status shows more room or a restart, or the asker's radius has grown (`TestAPeerThatDeclinedASpareCopyIsAskedAgainOnlyOnceItHasRoom`).

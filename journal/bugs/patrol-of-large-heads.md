@@ -6,6 +6,6 @@
 
 **Fix.** After a head from another peer, the patrol waits for as long as that takes at 4 KiB a second. That test's peer now receives 19 to 21 MB, for 27 to 35 before, against a limit of 32.
 
-**Test.** `TestAPatrolOfLargeHeadsFetchesLittle`.
+**Test.** `TestABackgroundScanOfLargeHeadsFetchesLittle`.
 
 **Cost.** None for heads of under 20 KB. A larger one also names more locators, so a loss is found about as soon.

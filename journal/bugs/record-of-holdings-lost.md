@@ -5,7 +5,7 @@ Found by a checker (a model) that had not written [the manifest](../deleting.md)
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
 | after a power loss the journal was removed. Confirmed items were gone, and nothing held back a retirement | a missing journal passed for an empty one | the manifest says whether the store was closed. If not, a missing journal is a lost record | `TestAJournalThatIsGoneAfterACrashIsMissed`, `TestAClosedStoreDoesWithoutItsJournal` |
-| a peer that had found none of its files began a new store. The old files were put back while it ran, and it would have retired over them | files with another tag were passed over in silence | they hold back drops and a retirement | `TestTheFilesOfAnotherStoreAreInDoubt` |
+| a peer that had found none of its files began a new store. The old files were put back while it ran, and it would have retired over them | files with another tag were passed over in silence | they hold back drops and a retirement | `TestTheFilesOfAnotherStoreAreSuspectedLost` |
 | both files of the manifest were removed or damaged under a running peer. After a restart it could never drop again | the manifest was saved only when it changed | it is saved again when a file is missing, and at a stop | `TestARunningStoreSavesAManifestThatIsHarmed` |
 | with all of the store's files moved out, a peer retired at once, and 24 of 24 blocks were on no peer | the folder passed for new | `identity` records the store's tag. An empty folder with that tag has a lost manifest | `TestAnEmptiedFolderDoesNotPassForNew`, `FILES=store harmed_last_holder.py` |
 

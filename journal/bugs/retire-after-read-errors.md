@@ -6,6 +6,6 @@
 
 **Fix.** `Store.Doubts` names the shards with unread data, also those that list nothing, and a retirement waits for them. The peer's health, log and metrics show them. They are tried again every 10 s at first.
 
-**Tests.** `TestUnreadFilesAreReportedAndKeptUntilTheyCanBeRead`, `TestABadSectorWhoseItemsAreBackRaisesNoDoubtAfterARestart`, `TestAVolunteerIsToldWhatHappens`.
+**Tests.** `TestUnreadFilesAreReportedAndKeptUntilTheyCanBeRead`, `TestABadSectorWhoseItemsAreBackRaisesNoSuspectedLossAfterARestart`, `TestAVolunteerIsToldWhatHappens`.
 
 **Not built.** At first any unread byte made the state `disk_failing`. A supervisor that restarts on that would restart a peer with one bad sector for ever, so only a file that gives nothing does.

@@ -25,4 +25,4 @@ A liar gains nothing that it lacked. Once there is a second history, it can clea
 
 **What remains.** A client that meets only silent peers of a second history cannot know of it, and keeps them dropped until it restarts.
 
-**Tests.** `TestSilenceAtAHearingBansNobodyOnceASecondHistoryIsProved`, `TestABanForSilenceAtAHearingIsNotForGood`, `TestPeersThatLinkToASecondHistoryAreNotBannedForGood`, `TestAPeerIsAskedNothingElseDuringItsHearing` and `TestAnyCallButTheHearingCountsAsOneAfterABan`.
+**Tests.** `TestSilenceAtAForkCheckBansNobodyOnceASecondHistoryIsProved`, `TestABanForSilenceAtAForkCheckIsNotForGood`, `TestPeersThatLinkToASecondHistoryAreNotBannedForGood`, `TestAPeerIsAskedNothingElseDuringItsForkCheck` and `TestAnyCallButTheForkCheckCountsAsOneAfterABan`.

@@ -10,4 +10,4 @@ give the shard to everyone in the core, and `status` then counts hosts as they d
 
 **Cost.** A real but faint crowd counts in full while it has under eight copies beyond it and every sound peer with room in the core holds the shard.
 
-**Test.** `TestDeathsElsewhereMakeNoCrowdOfAShardsHolders`, in `internal/replica/census`.
+**Test.** `TestDeathsElsewhereMakeNoSybilClusterOfAShardsHolders`, in `internal/replica/census`.

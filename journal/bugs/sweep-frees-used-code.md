@@ -6,7 +6,7 @@
 
 **Fix.** A table keeps *omissions*: each frame that is unread or set aside, and each unread stretch of unknown content. A shard that has any is not dropped. A sweep counts their code, and waits if it cannot read their lists of code. It rewrites a file only from frames whose checksums pass.
 
-**Tests.** `TestASweepKeepsTheCodeOfWhatItCannotRead`, `TestAFailureAtEveryCallOfASweepLosesNothing`, `TestADoubtEndsOnlyWhenOthersShowAllOfIt`.
+**Tests.** `TestASweepKeepsTheCodeOfWhatItCannotRead`, `TestAFailureAtEveryCallOfASweepLosesNothing`, `TestASuspectedLossEndsOnlyWhenOthersShowAllOfIt`.
 
 **Cost.** A last copy that is never readable again keeps its shard on the peer. If its first sector is the bad one, no code is freed until somebody supplies it. A bad sector that hides a head which no index has holds its shard for an hour from each start.
 

@@ -2,7 +2,7 @@
 
 **Found by** timing it for the first time: `go run ./readpath -command 30m -aged 5 -traces 6 -dead 0.075 -clients 400` in `experiments/`.
 
-**How it showed.** After 15 runs, half an hour apart, three traces in four still asked the way first, which is a round trip.
+**How it showed.** After 15 runs, half an hour apart, three traces in four still asked for a referral first, which is a round trip.
 
 **Cause.** A trace copies four of the table's 16 slices, and took the first four that were missing or 20 minutes old. Those were always the same.
 

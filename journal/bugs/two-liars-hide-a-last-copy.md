@@ -25,6 +25,11 @@ In 1 run of 40 with 4 MB the third copy came only after 59 s, and in 9 the fifth
 Having each holder audit the others at such a loss was no better: four of ten runs took over three minutes, against one.
 Three honest copies stay under the share by design: 16 MB reached five hosts in 250 to 350 s.
 
+**Tried, and taken back.** Recruits know who has stalled, but use that only to begin the haste. So for a minute after the loss, only holders that deliver were counted while it lasted.
+With stallers, the fifth copy of 4 MB then took over 45 s in 3 runs of 80 and 53 s at worst, against 9 of 32 and 269 s.
+But a build with that rule failed both its runs of [the collapse's rig](../the-collapse.md), with up to 33% of requests at their deadline after the heal. The build had other changes too.
+By reading, holders that come back from a partition have all let a sync down, so their return no longer ended the haste.
+
 **What held.** Up to eight peers that call every loss grave, every 5 s, put no rescue past 45 s. Four of them raised a peer's calls from 0.2 to about 3 a second.
 
 **Tests.** `TestTwoLiarsDoNotMakeALastCopyWaitForTheShare`, `TestWhichShardIsDownToItsLastCopies`, `TestAHealedPartitionIsNotSuspectedForGood`.

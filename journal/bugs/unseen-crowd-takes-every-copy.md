@@ -36,7 +36,7 @@ the copy keeps it at those too. Each further peer's worth of core divides the ri
 
 A crowd whose honest neighbours are all late or busy can still be a bridge's five, until those have signed. A partner's receipts [get the same check](partner-chooses-the-signers.md).
 
-**Tests.** `TestAnUnseenCrowdIsNotLeftWithEveryCopy` and `TestNobodyRetiresOnTheProofOfAnUnseenCrowdAlone` in `internal/replica/repair/sim`, `TestAnUnseenCrowdsReceiptsAloneStoreNothing` in `internal/bridge`,
+**Tests.** `TestAnUnseenSybilClusterIsNotLeftWithEveryCopy` and `TestNobodyRetiresOnTheProofOfAnUnseenSybilClusterAlone` in `internal/replica/repair/sim`, `TestAnUnseenSybilClustersReceiptsAloneStoreNothing` in `internal/bridge`,
 and `core_test.go` in `internal/replica/placement`, which gives the figures.
 
 The fix changed which shard `TestEveryScarceShardIsRescuedInTime/heavy_shards` draws, and seeds 3 and 14 then failed. With those draws, shards 127 and 113, they fail without the fix too: slow survivors share many scarce shards.

@@ -13,6 +13,6 @@ Found by a tester (a model), on real processes. [The fix for one bad byte](bad-b
 
 **Second fix.** The guess is gone: [a bundle leaves the manifest only with its shard](../deleting.md), whatever its bytes look like.
 
-**Tests.** `TestABundleThatIsDamagedInAnyWayIsInDoubt`, `TestAGoodCopyOfAFileBringsEveryBlockBack`, `TestATornManifestForgetsNothing`, `TestNoTimeExcusesUnreadBytes`.
+**Tests.** `TestABundleThatIsDamagedInAnyWayIsSuspectedLost`, `TestAGoodCopyOfAFileBringsEveryBlockBack`, `TestATornManifestForgetsNothing`, `TestNoTimeExcusesUnreadBytes`.
 
 **Cost.** A last copy with one bad byte holds back its shard and a retirement, until its operator gives it up.

@@ -32,10 +32,15 @@ groups:
         labels: {severity: critical}
         annotations: {summary: 'The bridge has stored it again. Find out why its holders left.'}
       - alert: TracewellFewCopies
-        expr: tracewell_fewest_copies < 5 and tracewell_shards > 0
+        expr: tracewell_scarce_shards > 0
         for: 10m
         labels: {severity: critical}
         annotations: {summary: 'The network is not restoring copies. Add peers.'}
+      - alert: TracewellCopiesUnconfirmed
+        expr: tracewell_fewest_copies < 5 and tracewell_shards > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: 'For an hour the peer has not found 5 copies of every shard. Run "tracewell status --check".'}
       - alert: TracewellPeerNotServing
         expr: tracewell_state{state="serving"} == 0
         for: 10m

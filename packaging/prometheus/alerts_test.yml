@@ -54,13 +54,26 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'tracewell_fewest_copies{instance="bad"}', values: 4x200}
-      - {series: 'tracewell_fewest_copies{instance="well"}', values: 0x200}
       - {series: 'tracewell_shards{instance="bad"}', values: 9x200}
+      - {series: 'tracewell_scarce_shards{instance="bad"}', values: 1x200}
+      - {series: 'tracewell_fewest_copies{instance="well"}', values: 0x200}
       - {series: 'tracewell_shards{instance="well"}', values: 0x200}
+      - {series: 'tracewell_scarce_shards{instance="well"}', values: 0x200}
+      - {series: 'tracewell_fewest_copies{instance="counting"}', values: 8x90 1x40 8x70}
+      - {series: 'tracewell_shards{instance="counting"}', values: 9x200}
+      - {series: 'tracewell_scarce_shards{instance="counting"}', values: 0x200}
+      - {series: 'tracewell_fewest_copies{instance="stuck"}', values: 1x200}
+      - {series: 'tracewell_shards{instance="stuck"}', values: 9x200}
+      - {series: 'tracewell_scarce_shards{instance="stuck"}', values: 0x200}
     alert_rule_test:
       - eval_time: 2h
         alertname: TracewellFewCopies
         exp_alerts: [{exp_labels: {severity: critical, instance: bad}, exp_annotations: {summary: 'The network is not restoring copies. Add peers.'}}]
+      - eval_time: 2h
+        alertname: TracewellCopiesUnconfirmed
+        exp_alerts:
+          - {exp_labels: {severity: warning, instance: bad}, exp_annotations: &unconfirmed {summary: 'For an hour the peer has not found 5 copies of every shard. Run "tracewell status --check".'}}
+          - {exp_labels: {severity: warning, instance: stuck}, exp_annotations: *unconfirmed}
   - interval: 1m
     input_series:
       - {series: 'tracewell_state{state="serving",instance="bad"}', values: 0x200}

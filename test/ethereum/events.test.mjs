@@ -3,14 +3,13 @@
 import assert from "node:assert/strict";
 import test from "node:test";
 import { ethers } from "ethers";
-import { bash, devnet, hex, manual, node, rpc, start, traffic, until } from "./harness.mjs";
+import { bash, devnet, exampleChain, hex, node, rpc, start, traffic, until } from "./harness.mjs";
 
 const place = (event) => (event.logIndex ? `${event.blockHash} ${event.logIndex}` : (event.hash ?? event));
 
 test("filters and subscriptions give geth's logs and headers once, in order, also from the past", async (t) => {
   const newest = async (url) => Number(await rpc(url, "eth_blockNumber"));
-  await bash("geth", manual("Try it")[0]);
-  await until("geth answers", () => rpc(node, "eth_chainId").catch(() => {}));
+  await bash("geth", exampleChain);
   const load = start("traffic", traffic(1e6, 3, 100));
   await until("there are blocks", async () => (await newest(node)) > 40);
   const net = await devnet("events", "genesis.json", "--depth", "0", "--peers", "10");

@@ -16,7 +16,7 @@ assert.deepEqual(Object.keys(networkInterfaces()), ["lo"], "geth may run only wh
 /** The folder in which every command runs. */
 export const dir = mkdtempSync(join(process.env.WORK, "test-"));
 
-/** The URL at which the manual starts geth. */
+/** The URL at which the example chain's geth listens. */
 export const node = "http://127.0.0.1:8545";
 
 /** Gives the blocks of commands under one heading of the manual's page. */
@@ -25,14 +25,16 @@ export function manual(heading) {
   return [...section.matchAll(/```sh\n(.*?)```/gs)].map((m) => m[1]);
 }
 
+/** The script that the README and the manual start geth with. */
+export const exampleChain = readFileSync(new URL("../../scripts/example-chain", import.meta.url), "utf8");
+
 /**
- * Starts geth as the manual does, on a chain whose config gains a fork at some block, and gives the fork's time.
+ * Starts geth as that script does, on a chain whose config gains a fork at some block, and gives the fork's time.
  * The chain begins tomorrow, so each block is one second after the last, on a machine of any speed.
  */
 export async function startForkingGeth(block, addFork) {
   const genesisTime = Math.floor(Date.now() / 1000) + 86400, forkTime = genesisTime + block;
-  await bash("geth", manual("Try it")[0].replace("| .gasLimit", `| .timestamp = "${hex(genesisTime)}" | ${addFork(forkTime)} | .gasLimit`));
-  await until("geth answers", () => rpc(node, "eth_chainId").catch(() => {}));
+  await bash("geth", exampleChain.replace("| .gasLimit", `| .timestamp = "${hex(genesisTime)}" | ${addFork(forkTime)} | .gasLimit`));
   return forkTime;
 }
 

@@ -2,15 +2,16 @@
 
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
-import { rmSync } from "node:fs";
+import { readFileSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import test from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { chromium } from "playwright-core";
 import { browserPath } from "../clients/browser.mjs";
-import { bash, commandOf, devnet, dir, hex, kill, manual, mapAtOnce, node, peakMB, percentile, raw, rpc, start, statusAt, traffic, until } from "./harness.mjs";
+import { bash, commandOf, devnet, dir, exampleChain, hex, kill, manual, mapAtOnce, node, peakMB, percentile, raw, rpc, start, statusAt, traffic, until } from "./harness.mjs";
 
-const [startGeth, tryDevnet] = manual("Try it"), [runNetwork] = manual("Run a network");
+const [tryDevnet] = manual("Try it"), [runNetwork] = manual("Run a network");
+const readme = readFileSync(new URL("../../README.md", import.meta.url), "utf8");
 const { ROUNDS = 10, SENDERS = 100 } = process.env;
 
 const tracers = [
@@ -32,8 +33,8 @@ let geth, signed, served;
 const leavesAt = async (feed, count) => Buffer.from(await (await fetch(`http://${feed}/feed/1/headers/0/${count}`)).arrayBuffer());
 
 test("the manual's commands go from a new geth chain to verified traces", async () => {
-  geth = await bash("geth", startGeth);
-  await until("geth answers", () => rpc(node, "eth_chainId").catch(() => {}));
+  geth = await bash("geth", exampleChain);
+  assert.match((await bash("readme", readme.match(/^tracewell devnet --genesis.*/m)[0])).output(), /^Verified[^]*^Transaction +1:0 /m);
   await bash("traffic", traffic(ROUNDS, SENDERS).join(" "));
   assert.match((await bash("try", tryDevnet)).output(), /^Verified/m);
   const network = await bash("network", runNetwork);

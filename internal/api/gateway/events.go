@@ -84,7 +84,7 @@ type page struct {
 // read returns a watch's events from a cursor on, up to the newest block, or as many as fit in about limit bytes and in the context's time.
 // It fails only if it could not read a single block. The page's cursor holds either way, and ctx's task pays for the page.
 func (e *events) read(ctx context.Context, w watch, at cursor, newest uint64, limit int) (p page, err error) {
-	ctx, cancel := context.WithDeadline(ctx, query.Deadline(ctx).Add(-query.Patience(ctx)))
+	ctx, cancel := context.WithDeadline(ctx, query.Deadline(ctx).Add(-query.SoftTimeout(ctx)))
 	defer cancel()
 	p.cursor = at
 	for last := min(newest, w.last); p.next <= last && p.size < limit && ctx.Err() == nil; {

@@ -111,7 +111,7 @@ func TestCallersThatAskAgainAtOnceAreRefusedSlowly(t *testing.T) {
 
 func TestRefusalsAreHeldUnlessTheyShortenTheBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := brake{released: make(chan struct{})}
+		b := throttle{released: make(chan struct{})}
 		for i, step := range []struct {
 			backlog          int
 			overrun, release bool

@@ -20,7 +20,7 @@ func Serve(ctx context.Context, l net.Listener, h http.Handler) error {
 }
 
 func serve(ctx context.Context, l net.Listener, h http.Handler, backlog func() (waiting, limit int)) error {
-	callers := newLobby(ctx.Done(), backlog)
+	callers := newConnLimiter(ctx.Done(), backlog)
 	server := &http.Server{
 		Handler: callers.watch(h), ConnContext: callers.admit, ConnState: callers.note, MaxHeaderBytes: maxHeaderSize,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 30 * time.Second, IdleTimeout: idleTimeout,

@@ -243,11 +243,11 @@ func TestSlowCallersGiveUpTheirConnections(t *testing.T) {
 				for range maxConnections + 500 {
 					s.send(text)
 				}
-				time.Sleep(leastStay / 2)
+				time.Sleep(minStay / 2)
 				if open := s.open.Load(); open != maxConnections+1 { // one is accepted, and waits for a place
 					t.Errorf("%d connections are open", open)
 				}
-				s.expect(t, posting("now", 100, false), http.StatusOK, leastStay)
+				s.expect(t, posting("now", 100, false), http.StatusOK, minStay)
 				if synctest.Wait(); s.open.Load() > maxConnections {
 					t.Errorf("%d connections are open", s.open.Load())
 				}
@@ -265,7 +265,7 @@ func TestCallersWhoDoNotReadGiveUpTheirConnections(t *testing.T) {
 			s.send(posting("long", 100, false))
 		}
 		synctest.Wait()
-		s.expect(t, posting("now", 100, false), http.StatusOK, leastStay)
+		s.expect(t, posting("now", 100, false), http.StatusOK, minStay)
 	})
 }
 
@@ -278,12 +278,12 @@ func TestBusyCallersGiveUpTheirConnections(t *testing.T) {
 			s.callers.Go(func() {
 				for range 6 {
 					_, _ = io.WriteString(near, posting("now", 100, false))
-					time.Sleep(leastStay / 2)
+					time.Sleep(minStay / 2)
 				}
 			})
 		}
 		synctest.Wait()
-		s.expect(t, posting("now", 100, false), http.StatusOK, leastStay)
+		s.expect(t, posting("now", 100, false), http.StatusOK, minStay)
 	})
 }
 
@@ -317,14 +317,14 @@ func TestHeadersAreBounded(t *testing.T) {
 
 func TestACallerIsNotClosedWhileTheServerHasYetToReadIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := newLobby(nil, func() (int, int) { return 0, 0 })
+		l := newConnLimiter(nil, func() (int, int) { return 0, 0 })
 		var last *conn
 		for range maxConnections {
 			_, far := net.Pipe()
 			last = &conn{Conn: far}
 			l.admit(t.Context(), last)
 		}
-		if time.Sleep(2 * leastStay); l.makeRoom() {
+		if time.Sleep(2 * minStay); l.makeRoom() {
 			t.Error("a connection was closed that nobody had tried to read")
 		}
 		go func() { _, _ = last.Read(make([]byte, 1)) }()
@@ -338,7 +338,7 @@ func TestACallerIsNotClosedWhileTheServerHasYetToReadIt(t *testing.T) {
 // The server's read, by which it notices a hang-up, goes on while a starved processor has yet to send the answer.
 func TestACallerIsNotClosedWhileTheServerHasYetToAnswerIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := newLobby(nil, func() (int, int) { return 0, 0 })
+		l := newConnLimiter(nil, func() (int, int) { return 0, 0 })
 		var last *conn
 		var ctx context.Context
 		for range maxConnections {
@@ -349,11 +349,11 @@ func TestACallerIsNotClosedWhileTheServerHasYetToAnswerIt(t *testing.T) {
 		defer last.Close()
 		go func() { _, _ = last.Read(make([]byte, 1)) }()
 		l.watch(http.NotFoundHandler()).ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil))
-		if time.Sleep(2 * leastStay); l.makeRoom() {
+		if time.Sleep(2 * minStay); l.makeRoom() {
 			t.Error("a connection was closed before its answer was sent")
 		}
 		l.note(last, http.StateIdle)
-		if time.Sleep(2 * leastStay); !l.makeRoom() {
+		if time.Sleep(2 * minStay); !l.makeRoom() {
 			t.Error("an idle connection was kept")
 		}
 	})

@@ -12,9 +12,9 @@ import (
 // limitUnsent has the system keep little of an answer that the caller has no room for, so that a write returns as soon as the
 // caller reads. Otherwise it takes megabytes, and no more until a third of them have gone: a steady reader would seem to pause.
 func limitUnsent(c net.Conn) {
-	const mostUnsent = 64 << 10
+	const maxUnsent = 64 << 10
 	// A system that lacks the option serves all the same.
-	onSocket(c, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, mostUnsent) })
+	onSocket(c, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) })
 }
 
 // onSocket calls f with the descriptor of a connection or a listener, if it is an open socket.

@@ -37,8 +37,8 @@ func (r *runner) estimate(x *vm.Execution) (uint64, error) {
 	return enough, nil
 }
 
-// A conduct is what a transaction has done with some gas. It is zero if that has asked for other state than with ample gas.
-type conduct struct {
+// An effect is what a transaction has done with some gas. It is zero if that has asked for other state than with ample gas.
+type effect struct {
 	// calls is a digest of whom each call was to, and how it ended. It leaves out those below one that has lost all its gas.
 	calls [sha256.Size]byte
 	// burnt is the part of used that such calls have lost. They would have lost any amount.
@@ -47,7 +47,7 @@ type conduct struct {
 	changes      map[larchain.Key]string
 }
 
-func (c conduct) hasEffectsOf(other conduct) bool {
+func (c effect) hasEffectsOf(other effect) bool {
 	return c.calls == other.calls && c.output == other.output && c.logs == other.logs && maps.Equal(c.changes, other.changes)
 }
 
@@ -71,8 +71,8 @@ func endingOf(result *vm.Result) ending {
 }
 
 // conductWith runs a transaction again with some gas.
-func (r *runner) conductWith(ample *vm.Execution, gas uint64) (c conduct, err error) {
-	var open []conduct // as it was when each call began
+func (r *runner) conductWith(ample *vm.Execution, gas uint64) (c effect, err error) {
+	var open []effect // as it was when each call began
 	note := func(event ...byte) { c.calls = sha256.Sum256(append(c.calls[:], event...)) }
 	hooks := vm.Hooks{
 		Tick: r.tick,
@@ -100,11 +100,11 @@ func (r *runner) conductWith(ample *vm.Execution, gas uint64) (c conduct, err er
 		return err
 	}); {
 	case errors.Is(err, vm.ErrStrayed), errors.Is(err, vm.ErrBlockFull):
-		return conduct{}, nil
+		return effect{}, nil
 	case errors.Is(err, context.DeadlineExceeded):
-		return conduct{}, r.late()
+		return effect{}, r.late()
 	case err != nil:
-		return conduct{}, err
+		return effect{}, err
 	}
 	c.used, c.logs, c.changes = x.Receipt.GasUsed, (&larchain.Receipt{Logs: x.Receipt.Logs}).Hash(), map[larchain.Key]string{}
 	for _, a := range x.Accounts {

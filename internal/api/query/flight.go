@@ -77,10 +77,12 @@ func Deadline(ctx context.Context) time.Time {
 	return never
 }
 
-const patienceShare = 5
+const softTimeoutShare = 5
 
-// Patience returns how long a request may wait for what it can do without: a fifth of the time that it has left.
-func Patience(ctx context.Context) time.Duration { return time.Until(Deadline(ctx)) / patienceShare }
+// SoftTimeout returns how long a request may wait for what it can do without: a fifth of the time that it has left.
+func SoftTimeout(ctx context.Context) time.Duration {
+	return time.Until(Deadline(ctx)) / softTimeoutShare
+}
 
 func newFlight(w *waiter, txs int) *flight {
 	f := &flight{txs: txs, aside: w.overdue, closes: w.deadline, abandoned: make(chan struct{}), landed: make(chan struct{})}

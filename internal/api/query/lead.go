@@ -11,8 +11,8 @@ const (
 	paceChecks = 10
 	// A call does not wait for a leader that lacks smallShare times as many keys.
 	smallShare = 4
-	// The lead is worth others' waiting only if it makes a call leastGain times as fast. It does not where round trips are the bound.
-	leastGain = 1.3
+	// The lead is worth others' waiting only if it makes a call minGain times as fast. It does not where round trips are the bound.
+	minGain = 1.3
 	// To find out that it needs the lead costs a call up to lostChecks intervals: two of measuring, and one for the others' reads to end.
 	lostChecks = 3
 )
@@ -100,7 +100,7 @@ func (p *pace) check(lacks func() int) <-chan struct{} {
 		left *= 2
 	}
 	switch {
-	case holder == p && rate <= leastGain*p.shared:
+	case holder == p && rate <= minGain*p.shared:
 		p.resign(rate)
 	case holder != p && !p.spent:
 		if p.shared, p.measured = rate, true; rate*left.Seconds() < float64(lacks()) {
@@ -116,7 +116,7 @@ func (p *pace) claim(lacks int, firm bool) {
 	l := p.lead
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if leastGain*p.shared > l.alone && time.Now().Before(l.aloneUntil) {
+	if minGain*p.shared > l.alone && time.Now().Before(l.aloneUntil) {
 		return
 	}
 	if l.holder != nil {
@@ -151,7 +151,7 @@ func (p *pace) resign(rate float64) {
 	defer p.leave()
 	p.lead.mu.Lock()
 	defer p.lead.mu.Unlock()
-	if rate > 0 && leastGain*rate > p.shared { // or else something of its own holds it up
+	if rate > 0 && minGain*rate > p.shared { // or else something of its own holds it up
 		p.lead.alone, p.lead.aloneUntil = rate, p.deadline
 	}
 }

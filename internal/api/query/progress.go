@@ -34,7 +34,7 @@ func (p Progress) serves(w *waiter) bool { return w.overdue && w.txs > 0 && w.tx
 // worthAwaiting reports whether an overdue waiter had better stay than fetch its transactions afresh: it needs
 // much of the block, so the two fetches would halve the line, or its part is coming at a pace that is enough.
 func (p Progress) worthAwaiting(w *waiter) bool {
-	return p.Ran > 0 && (w.txs > p.Of/4 || p.Ran*patienceShare >= w.txs)
+	return p.Ran > 0 && (w.txs > p.Of/4 || p.Ran*softTimeoutShare >= w.txs)
 }
 
 // advanced notes a flight's progress, and wakes the waiters if that serves one.

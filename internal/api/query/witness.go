@@ -28,7 +28,7 @@ func readKey(ctx context.Context, b Backend, q Question) (*Answer, error) {
 	var beside panics.Group
 	var seen *Answer
 	beside.Go(func() {
-		if _ = beat.Sleep(waiting, Patience(ctx)); racing.Err() != nil || next == 0 {
+		if _ = beat.Sleep(waiting, SoftTimeout(ctx)); racing.Err() != nil || next == 0 {
 			return
 		}
 		ctx, task := budget.Fork(racing)

@@ -1,7 +1,7 @@
 package budget
 
-// mostAside bounds the tasks that have stepped aside. Each lets another begin, whose goroutines nobody has paid for: 32 MB in all.
-const mostAside = 1024
+// maxAside bounds the tasks that have stepped aside. Each lets another begin, whose goroutines nobody has paid for: 32 MB in all.
+const maxAside = 1024
 
 // OnAside says what [Task.StepAside] does.
 func (t *Task) OnAside(aside func() (back func())) {
@@ -22,7 +22,7 @@ func (t *Task) StepAside() (back func()) {
 
 func (t *Task) noteAside() bool {
 	defer t.lock()()
-	if t.err != nil || t.aside == nil || t.forks > 0 || len(t.budget.steppedAside) >= mostAside {
+	if t.err != nil || t.aside == nil || t.forks > 0 || len(t.budget.steppedAside) >= maxAside {
 		return false
 	}
 	t.budget.steppedAside[t] = true

@@ -11,7 +11,7 @@ import (
 // that a long line makes no request dearer. The rest is gone through at each [review].
 type line struct{ waiters []*waiter }
 
-// A waiter is a task's wait for the door, for a core, or for bytes of memory.
+// A waiter is a task's wait for the gate, for a core, or for bytes of memory.
 type waiter struct {
 	task *Task
 	line *line

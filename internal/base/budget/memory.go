@@ -19,7 +19,7 @@ type memory struct {
 	pins       map[any]*pin
 	changed    bool // since heavy waiters were last served
 	// Those wait in growing, by age, or for a seat in unseated. The others are hungry, by the free memory that they need.
-	hungry, growing, unseated line
+	memoryLine, growing, unseated line
 	// idleOrdinary and idleHeavy are the bytes held by waiters that have no seat.
 	idleOrdinary, idleHeavy int
 	onCaller                map[*Task]bool
@@ -113,10 +113,10 @@ func (m *memory) hand(t *Task, bytes, keep int) bool {
 // behind reports whether an older task is the next to get memory.
 func (m *memory) behind(t *Task) bool {
 	older := func(l *line) bool { return l.len() > 0 && byArrival(l.first().task, t) < 0 }
-	return older(&m.growing) || older(&m.unseated) || older(&m.hungry)
+	return older(&m.growing) || older(&m.unseated) || older(&m.memoryLine)
 }
 
-func (m *memory) memoryWaiters() int { return m.hungry.len() + m.growing.len() + m.unseated.len() }
+func (m *memory) memoryWaiters() int { return m.memoryLine.len() + m.growing.len() + m.unseated.len() }
 
 // awaitMemory waits in the task's line. One with no seat gives up what it holds instead, if such waiters hold too much for others to finish.
 func (t *Task) awaitMemory(bytes int) error {
@@ -141,7 +141,7 @@ func (t *Task) awaitMemory(bytes int) error {
 		return t.await(&m.unseated, 0, bytes)
 	}
 	_, keep := m.reserve(t, bytes)
-	return t.await(&m.hungry, bytes+keep, bytes)
+	return t.await(&m.memoryLine, bytes+keep, bytes)
 }
 
 // give takes bytes back from a task.
@@ -152,7 +152,7 @@ func (m *memory) give(t *Task, bytes int) {
 // serveMemory grants what fits. Of the tasks that wait, it looks at the first of each line, and at the few that have seats.
 func (m *memory) serveMemory(now time.Time) {
 	grant := func(w *waiter) bool { return m.grant(w.task, w.bytes) }
-	if m.hungry.serve(grant); m.changed {
+	if m.memoryLine.serve(grant); m.changed {
 		m.changed = false
 		for _, w := range m.growing.snapshot() {
 			if grant(w) {
@@ -191,7 +191,7 @@ func (m *memory) displace(t *Task) {
 // answersHold returns the memory of the answers that have begun, and whose callers have not paused.
 func (m *memory) answersHold(now time.Time) (bytes int) {
 	for t := range m.answering {
-		if m.paused(t, now, patience) {
+		if m.paused(t, now, idleTimeout) {
 			continue
 		}
 		if bytes += m.share(t); t.parent != nil {

@@ -7,12 +7,12 @@ import (
 )
 
 const (
-	// patience is how long a caller may send or read nothing while others wait
+	// idleTimeout is how long a caller may send or read nothing while others wait
 	// for memory. It is half of the second in which a light request is to be answered.
-	patience = 500 * time.Millisecond
-	// heavyPatience takes its place while only heavy requests wait, and leaves them most of a usual timeout.
+	idleTimeout = 500 * time.Millisecond
+	// heavyIdleTimeout takes its place while only heavy requests wait, and leaves them most of a usual timeout.
 	// A caller's system shows that it has read only about every 128 KB.
-	heavyPatience = 3 * time.Second
+	heavyIdleTimeout = 3 * time.Second
 )
 
 type flowKey struct{}
@@ -39,9 +39,9 @@ func (m *memory) paused(t *Task, now time.Time, limit time.Duration) bool {
 
 // dropPaused hangs up on the paused caller whose task holds the most, if such tasks hold more than their part.
 func (m *memory) dropPaused(now time.Time) {
-	limit := heavyPatience
-	if m.hungry.len() > 0 {
-		limit = patience
+	limit := heavyIdleTimeout
+	if m.memoryLine.len() > 0 {
+		limit = idleTimeout
 	}
 	var largest *Task
 	held := 0

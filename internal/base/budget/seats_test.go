@@ -98,7 +98,7 @@ func TestSteadyReadersLeaveRoomForNewcomers(t *testing.T) {
 		readers := startCrowd(t, b, 400, func(t *Task) error {
 			err := cmp.Or(t.Take(mb), t.Commit())
 			for i := 0; i < 100 && err == nil; i++ {
-				err = t.AwaitCaller(func() {}, func() error { time.Sleep(patience / 2); return nil })
+				err = t.AwaitCaller(func() {}, func() error { time.Sleep(idleTimeout / 2); return nil })
 			}
 			return err
 		})

@@ -14,8 +14,8 @@ import (
 	"github.com/larchain/tracewell/internal/base/panics"
 )
 
-// mostKept is the memory that a result may hold while it waits for its turn. A window of such leaves room for the largest request.
-const mostKept = 4 << 20
+// maxKept is the memory that a result may hold while it waits for its turn. A window of such leaves room for the largest request.
+const maxKept = 4 << 20
 
 // A batch runs entries side by side, and answers them in order. No entry fails for another's sake: one that is
 // ready before its turn gives up its place in the window, or else its memory, and one that lacked memory runs again alone.
@@ -135,7 +135,7 @@ func (b *batch) park(ctx context.Context, index int, p *place, o outcome) entry 
 		if text.long {
 			o.task.Exempt()
 		}
-		if o.task.Size() <= mostKept || b.turn.Load() == int64(index) {
+		if o.task.Size() <= maxKept || b.turn.Load() == int64(index) {
 			return b.keep(p, o)
 		}
 		text, o.err = &earlyText{overflowed: true, long: text.long}, nil

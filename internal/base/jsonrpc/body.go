@@ -133,8 +133,13 @@ func (s *Server) turnAway(w http.ResponseWriter, r *http.Request) bool {
 	return true
 }
 
-// idOf returns the ID of a body that is one call, or nil.
+// idOf returns the ID of a body that is one call, or nil. If that begins as most clients' do, the rest is not read.
 func idOf(body []byte) json.RawMessage {
+	if rest, usual := bytes.CutPrefix(body, []byte(`{"jsonrpc":"2.0","id":`)); usual {
+		if id, _, _ := bytes.Cut(rest, []byte(",")); json.Valid(id) {
+			return id
+		}
+	}
 	var c struct{ ID json.RawMessage }
 	if json.Unmarshal(body, &c) != nil {
 		return nil

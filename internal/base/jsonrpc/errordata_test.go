@@ -13,7 +13,7 @@ import (
 )
 
 func TestALongErrorIsPaidForOrDroppedUntilItsTurn(t *testing.T) {
-	for _, size := range []int{mostKept / 2, 2 * mostKept} {
+	for _, size := range []int{maxKept / 2, 2 * maxKept} {
 		synctest.Test(t, func(t *testing.T) {
 			shared, data, runs, held := budget.New(2, 256<<20), strings.Repeat("d", size), 0, 0
 			s := &Server{Budget: shared, Window: 4, Timeout: time.Minute, Methods: Methods{

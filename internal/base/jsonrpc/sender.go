@@ -18,8 +18,8 @@ const (
 	// sendSize is how much goes to the caller at a time, and writeTimeout how long that may take.
 	sendSize     = 32 << 10
 	writeTimeout = 30 * time.Second
-	// leastCompressed is about one packet. A shorter response would arrive no sooner.
-	leastCompressed = 1400
+	// minCompressed is about one packet. A shorter response would arrive no sooner.
+	minCompressed = 1400
 	// compressorSize is the memory of a gzip.Writer at its fastest level.
 	compressorSize = 1 << 20
 )
@@ -101,7 +101,7 @@ func (s *sender) send(task *budget.Task, pieces ...[]byte) error {
 	for _, p := range pieces {
 		size += len(p)
 	}
-	if s.compress && size >= leastCompressed && s.request.TryTake(compressorSize) {
+	if s.compress && size >= minCompressed && s.request.TryTake(compressorSize) {
 		s.w.Header().Set("Content-Encoding", "gzip")
 		s.zip = compressors.Get().(*gzip.Writer)
 		s.zip.Reset(s)

@@ -28,7 +28,7 @@ func TestCallerThatHalfClosesIsAnsweredAndOneThatHangsUpIsNot(t *testing.T) {
 		case <-ctx.Done():
 		}
 		ended <- ctx.Err()
-		return strings.Repeat("z", 2*leastCompressed), ctx.Err()
+		return strings.Repeat("z", 2*minCompressed), ctx.Err()
 	}
 	server := httptest.NewServer(s)
 	defer server.Close()
@@ -58,7 +58,7 @@ func TestCallerThatHalfClosesIsAnsweredAndOneThatHangsUpIsNot(t *testing.T) {
 		body, _ = gzip.NewReader(body)
 	}
 	var answer struct{ Result string }
-	if err := errors.Join(json.NewDecoder(body).Decode(&answer), <-ended); err != nil || len(answer.Result) != 2*leastCompressed {
+	if err := errors.Join(json.NewDecoder(body).Decode(&answer), <-ended); err != nil || len(answer.Result) != 2*minCompressed {
 		t.Errorf("after a half-close: %d bytes, and %v", len(answer.Result), err)
 	}
 

@@ -23,8 +23,8 @@ const (
 	Starving
 )
 
-// leastSpan is the shortest time over which a queue is judged.
-const leastSpan = time.Second
+// minSpan is the shortest time over which a queue is judged.
+const minSpan = time.Second
 
 // queueOf returns the queue in which a process waits for so much time in each of work.
 func queueOf(wait, work int64) Queue {
@@ -61,7 +61,7 @@ func NewGauge() *Gauge { return &Gauge{root: os.DirFS("/")} }
 // Queue returns the queue since it was last judged: the shorter of what the process has met, and of what its cores' idle time explains.
 // Waits alone would not do: processes that wake together wait for each other, however idle their cores are otherwise.
 func (g *Gauge) Queue() Queue {
-	if time.Since(g.at) < leastSpan {
+	if time.Since(g.at) < minSpan {
 		return g.queue
 	}
 	now, last := g.last, g.last

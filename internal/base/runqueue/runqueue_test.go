@@ -24,7 +24,7 @@ func TestAProcessIsStarvedWhileItMostlyWaits(t *testing.T) {
 			{"a thread has ended", "410 2000 5\n", "", Short},
 		} {
 			threads["proc/self/task/7/schedstat"], threads["proc/self/task/8/schedstat"] = &fstest.MapFile{Data: []byte(step.first)}, &fstest.MapFile{Data: []byte(step.second)}
-			if time.Sleep(leastSpan); g.Queue() != step.want {
+			if time.Sleep(minSpan); g.Queue() != step.want {
 				t.Errorf("%s: the queue is not %v", step.name, step.want)
 			}
 		}
@@ -61,7 +61,7 @@ func TestAProcessWithAnIdleCoreIsNotStarved(t *testing.T) {
 			root["proc/stat"] = &fstest.MapFile{Data: append(stat, "intr 1 2 3\n"...)}
 			root["sys/fs/cgroup/cpu.stat"] = &fstest.MapFile{Data: fmt.Appendf(nil, "usage_usec 1\nnr_throttled %d\n", throttled)}
 			root["proc/self/task/7/schedstat"] = &fstest.MapFile{Data: fmt.Appendf(nil, "%d %d 1\n", 10*(i+1), 100*(i+1))}
-			if time.Sleep(leastSpan); g.Queue() != step.want {
+			if time.Sleep(minSpan); g.Queue() != step.want {
 				t.Errorf("%s: the queue is not %v", step.name, step.want)
 			}
 		}

@@ -85,10 +85,10 @@ func Of(ctx context.Context, x *chain.Execution) (*Frame, error) {
 // written when it begins. The transaction runs once for each page of frames instead. Nearly
 // every tree is one page. Pages grow with the cost of a run, so writing one takes about as long.
 func Stream(x *chain.Execution, onlyTop bool, expect func(bytes int) error, tick func(work, bytes int) error) iter.Seq2[*Frame, error] {
-	const leastPage, largestPage = 1 << 20, 8 << 20
+	const minPage, largestPage = 1 << 20, 8 << 20
 	return func(yield func(*Frame, error) bool) {
 		for first, more := 0, true; more; {
-			p := &page{first: first, limit: min(max(x.Work, leastPage), largestPage), onlyTop: onlyTop}
+			p := &page{first: first, limit: min(max(x.Work, minPage), largestPage), onlyTop: onlyTop}
 			err := expect(p.needs(x))
 			if err == nil {
 				err = p.fill(x, tick)

@@ -19,8 +19,8 @@ const (
 	addressDigits = 40
 	// nearlyAHash is the length from which any word is taken for a damaged hash.
 	nearlyAHash = 48
-	// leastInput is the length of a selector and one argument.
-	leastInput = 8 + hashDigits
+	// minInput is the length of a selector and one argument.
+	minInput   = 8 + hashDigits
 	separators = ",;\t|"
 )
 
@@ -211,7 +211,7 @@ func hashesIn(text string) ([]query.Target, error) {
 			digits -= 2
 		}
 		// Among others, a longer word may be a transaction's input, and a shorter one an address.
-		input := digits >= leastInput && digits%hashDigits == leastInput%hashDigits && !strings.ContainsAny(word[2:], "xX")
+		input := digits >= minInput && digits%hashDigits == minInput%hashDigits && !strings.ContainsAny(word[2:], "xX")
 		if alone := len(all) == 1 && digits < len(word); !alone && (digits < nearlyAHash || input) {
 			continue
 		}

@@ -85,7 +85,7 @@ func TestTheBlocksOfHashesThatAreFoundLateComeSideBySide(t *testing.T) {
 			targets = append(targets, query.ByHash(larchain.Hash{1 + i, 4}))
 		}
 		began := time.Now()
-		const oneByOne = 90 * 2 * patience
+		const oneByOne = 90 * 2 * targetLatency
 		if lines := traceAll(t, &lateHolders{}, targets); len(lines) != 90 || time.Since(began) > oneByOne/2 {
 			t.Errorf("%d lines came in %v", len(lines), time.Since(began))
 		}

@@ -11,8 +11,8 @@ import (
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 )
 
-// Behind a search that lingers, mostHeld targets may wait, with lines of heldBytes in all. Up to mostLingering of them may linger too.
-const mostHeld, heldBytes, mostLingering = 1 << 14, 32 << 20, 512
+// Behind a search that lingers, maxHeld targets may wait, with lines of heldBytes in all. Up to maxLingering of them may linger too.
+const maxHeld, heldBytes, maxLingering = 1 << 14, 32 << 20, 512
 
 // An output writes and reports targets in order. While the search for one lingers, it keeps the lines of later ones, so that the run goes on.
 type output struct {
@@ -35,7 +35,7 @@ type held struct {
 // add takes the next target. Its error ends the run.
 func (o *output) add(ctx context.Context, f fetched) error {
 	if f.late == nil || o.lingering >= o.slots.width() { // a run of late ones gathers first, to be fetched side by side
-		if err := o.drain(ctx, mostHeld); err != nil {
+		if err := o.drain(ctx, maxHeld); err != nil {
 			return err
 		}
 	}
@@ -68,7 +68,7 @@ func (o *output) hold(ctx context.Context, f fetched) bool {
 func (o *output) drain(ctx context.Context, leave int) error {
 	for len(o.held) > 0 {
 		if late := o.held[0].late; late != nil {
-			if len(late) == 0 && len(o.held) <= leave && o.lingering < mostLingering {
+			if len(late) == 0 && len(o.held) <= leave && o.lingering < maxLingering {
 				break
 			}
 			o.catchUp(ctx)

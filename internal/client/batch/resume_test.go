@@ -298,7 +298,7 @@ func (b timedBackend) Replay(ctx context.Context, block uint64, _ int) (*query.B
 }
 
 func TestOnlyAFullLineEarnsASecondTry(t *testing.T) {
-	for others, want := range map[time.Duration]time.Duration{time.Hour: time.Minute, time.Millisecond: time.Minute, 2 * patience: 2 * time.Minute} {
+	for others, want := range map[time.Duration]time.Duration{time.Hour: time.Minute, time.Millisecond: time.Minute, 2 * targetLatency: 2 * time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
 			list, _, err := ParseRange("1..3")
 			must(t, err)

@@ -15,11 +15,11 @@ import (
 )
 
 const (
-	// patience is the time that a usual fetch may take. It is several round
+	// targetLatency is the time that a usual fetch may take. It is several round
 	// trips on a long path, so a slower one has been waiting for the line.
-	patience = time.Second
-	// leastSlots fetches at once keep a slow line busy between round trips.
-	leastSlots = 3
+	targetLatency = time.Second
+	// minSlots fetches at once keep a slow line busy between round trips.
+	minSlots = 3
 	// damping is the lead of quick fetches over slow ones, or the reverse, that
 	// moves a slot. News of a change takes a second, and without it slots swing.
 	damping = 4
@@ -49,7 +49,7 @@ type throttle struct {
 }
 
 func newThrottle(most int) *throttle {
-	t := &throttle{free: make(chan struct{}, most), line: semaphore.NewWeighted(int64(most)), written: make(chan struct{}, 1), slots: min(leastSlots, most)}
+	t := &throttle{free: make(chan struct{}, most), line: semaphore.NewWeighted(int64(most)), written: make(chan struct{}, 1), slots: min(minSlots, most)}
 	for range t.slots {
 		t.free <- struct{}{}
 	}
@@ -131,7 +131,7 @@ func (t *throttle) inSlot(ctx context.Context, fetch attempt) error {
 		sharers, err := t.try(ctx, alone, func() error {
 			began := time.Now()
 			return fetch(func() {
-				if begun.Store(true); time.Since(began) > patience {
+				if begun.Store(true); time.Since(began) > targetLatency {
 					t.crowding.Add(1)
 				}
 			})
@@ -141,7 +141,7 @@ func (t *throttle) inSlot(ctx context.Context, fetch attempt) error {
 			return err
 		}
 		slow, unavailable := sharers > 0, errors.Is(err, query.Unavailable) && !alone
-		shared := unavailable && sharers > leastSlots
+		shared := unavailable && sharers > minSlots
 		if shared && t.shed(sharers) {
 			if err := await(ctx, t.free); err != nil {
 				return err
@@ -181,7 +181,7 @@ func (t *throttle) try(ctx context.Context, alone bool, fetch func() error) (sha
 	err = fetch()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.running--; time.Since(start) <= patience {
+	if t.running--; time.Since(start) <= targetLatency {
 		return 0, err
 	}
 	t.slow++
@@ -206,7 +206,7 @@ func (t *throttle) shed(sharers int) bool {
 			idle = false
 		}
 	}
-	if t.slots <= leastSlots {
+	if t.slots <= minSlots {
 		return false
 	}
 	t.slots--
@@ -225,7 +225,7 @@ func (t *throttle) move(slow bool) int {
 		return 0
 	}
 	t.lead = 0
-	if slots := t.slots + step; slots < leastSlots || slots > cap(t.free) {
+	if slots := t.slots + step; slots < minSlots || slots > cap(t.free) {
 		return 0
 	}
 	t.slots += step

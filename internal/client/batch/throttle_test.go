@@ -50,7 +50,7 @@ type largeBlocks struct {
 }
 
 func (b *largeBlocks) Replay(_ context.Context, number uint64, _ int) (*query.Block, error) {
-	time.Sleep(2 * patience)
+	time.Sleep(2 * targetLatency)
 	b.fetched.Add(1)
 	return &query.Block{Header: chain.Header{Number: number}, Size: 4 << 20}, nil
 }
@@ -184,7 +184,7 @@ func TestUnknownHashesTakeNoSlotsAndNoSecondTry(t *testing.T) {
 					if tries.Add(1); i < targets/2 {
 						return nil
 					}
-					time.Sleep(4 * patience)
+					time.Sleep(4 * targetLatency)
 					return query.RefuseHash("a peer is silent")
 				})
 			})

@@ -114,7 +114,7 @@ func optionsOf(ctx context.Context, r *query.Result, name string, traces list) (
 		set("disableStack", !some("stack"))
 		set("disableStorage", !some("storage"))
 		if slices.ContainsFunc(traces, func(trace any) bool { return field(trace, "truncated") == true }) {
-			options["limit"] = leastLimit(traces)
+			options["limit"] = minLimit(traces)
 		}
 	case "erc7562Tracer":
 		set("withLog", some("logs"))
@@ -161,8 +161,8 @@ func isEmptyAccount(o object) bool {
 	return ok && balance == "" && !has(o, "nonce") && !has(o, "code") && !has(o, "codeHash")
 }
 
-// leastLimit returns the least limit of the struct logger that lets every trace reach its last step.
-func leastLimit(traces list) int {
+// minLimit returns the least limit of the struct logger that lets every trace reach its last step.
+func minLimit(traces list) int {
 	limit := 1
 	for _, trace := range traces {
 		steps, _ := field(trace, "structLogs").(list)

@@ -60,7 +60,7 @@ func (c Checked) use(ctx context.Context, do func() error) error {
 	if c.state == "" {
 		return errors.New("this user has no cache folder")
 	}
-	ctx, cancel := context.WithTimeout(ctx, openPatience)
+	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
 	return inBackground(func() error {
 		if err := occupant.Check(c.state, occupant.Client); err != nil {

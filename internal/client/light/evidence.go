@@ -98,7 +98,7 @@ func (c *Client) Link(ctx context.Context, short *history.Unlinked) (history.Pro
 func (c *Client) linkFrom(ctx context.Context, peer transport.Contact, short *history.Unlinked) (history.Proven, error) {
 	caller := &namingCaller{Fetcher: c.fetcher}
 	header, err := logsync.Link(ctx, caller, peer, short)
-	if errors.Is(err, history.ErrMissed) && c.fetcher.Anchor().Advances() { // no message gives a link with signatures, so there can be no hearing
+	if errors.Is(err, history.ErrMissed) && c.fetcher.Anchor().Advances() { // no message gives a link with signatures, so there can be no fork check
 		err = fmt.Errorf("%w, %w", err, fetch.ErrUnproved)
 	}
 	if fetch.IsLie(err) {

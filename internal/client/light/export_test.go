@@ -13,7 +13,7 @@ func (c *Client) Fetcher() *fetch.Fetcher { return c.fetcher }
 func Unhurried(c *Client, err error) (*Client, error) {
 	if err == nil {
 		<-c.folder.adopting.done
-		c.folder.patience = time.Minute
+		c.folder.timeout = time.Minute
 	}
 	return c, err
 }

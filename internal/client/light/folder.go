@@ -62,9 +62,9 @@ func Open(root *history.Root, stateDir string, bootstrap ...string) (*Client, er
 	// proof is taken to another pin only once the two are shown to be of one history.
 	f := &folder{
 		own: subfolder(stateDir, root.Identity()), banDirs: banDirsOf(stateDir, root),
-		bootstrap: joining.Bootstrap, root: root, pinned: root.Anchor(), patience: requestPatience,
+		bootstrap: joining.Bootstrap, root: root, pinned: root.Anchor(), timeout: requestTimeout,
 	}
-	opening, cancel := context.WithTimeout(context.Background(), openPatience)
+	opening, cancel := context.WithTimeout(context.Background(), openTimeout)
 	defer cancel()
 	c := Config{Root: joining}
 	var checking *job
@@ -128,7 +128,7 @@ type folder struct {
 	bootstrap          []string
 	key                ed25519.PrivateKey
 
-	patience     time.Duration // of a request, for the save that it has set off
+	timeout      time.Duration // of a request, for the save that it has set off
 	loading      *job          // which the others follow
 	adopting     *job
 	stopAdopting context.CancelFunc

@@ -224,7 +224,7 @@ func misleadOnce(t *testing.T, blocks uint64) {
 	if _, err := query.FindWithin(t.Context(), timeout, misled, query.ByBlock(4)); !errors.Is(err, query.ConflictingCheckpoints) {
 		t.Errorf("the fork's root file gives %v", err)
 	}
-	misled.Fetcher().Ban(t.Context(), n.Peers[0].Contact, transport.PublicKey{1}, history.ErrInvalid) // as if it had missed its hearing
+	misled.Fetcher().Ban(t.Context(), n.Peers[0].Contact, transport.PublicKey{1}, history.ErrInvalid) // as if it had missed its fork check
 	must(t, misled.Close())
 
 	c := open(t, n, dir)

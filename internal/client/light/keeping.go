@@ -14,9 +14,9 @@ import (
 // A disk can stall for any time, and nothing interrupts it. So the folder is
 // used only in the background, and whoever waits for it does so for one of these.
 const (
-	openPatience    = 3 * time.Second
-	requestPatience = 250 * time.Millisecond
-	closePatience   = 10 * time.Second
+	openTimeout    = 3 * time.Second
+	requestTimeout = 250 * time.Millisecond
+	closeTimeout   = 10 * time.Second
 )
 
 var errStalled = errors.New("the disk of the state folder does not answer")
@@ -93,8 +93,8 @@ func (c *Client) serve(ctx context.Context) (end func()) {
 	if f == nil {
 		return func() {}
 	}
-	f.adopting.awaitYoung(ctx, min(adoptTime, time.Since(f.adopting.began)+query.Patience(ctx)))
-	return func() { f.keep(c.fetcher).awaitYoung(context.Background(), f.patience) }
+	f.adopting.awaitYoung(ctx, min(adoptTime, time.Since(f.adopting.began)+query.SoftTimeout(ctx)))
+	return func() { f.keep(c.fetcher).awaitYoung(context.Background(), f.timeout) }
 }
 
 // keep has what is new saved, now and once more when the table has settled. It
@@ -179,7 +179,7 @@ func (f *folder) close(from *fetch.Fetcher) error {
 	}
 	saving := f.saving
 	f.mu.Unlock()
-	ctx, cancel := context.WithTimeout(context.Background(), closePatience)
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
 	if err := errors.Join(f.adopting.await(ctx), saving.await(ctx)); ctx.Err() != nil {
 		return errStalled

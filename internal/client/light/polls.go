@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// mostPolls have no answer at once. That bounds what a dead line costs, however many callers wait. A few callers never wait for each other.
-	mostPolls = 4
+	// maxPolls have no answer at once. That bounds what a dead line costs, however many callers wait. A few callers never wait for each other.
+	maxPolls = 4
 	// A caller that has one answer gives the others one part in stragglersShare of its time. The rest is for the read that follows.
 	stragglersShare = 5
 )
@@ -75,7 +75,7 @@ func (ps *polls) join(ctx context.Context, ask func(context.Context, func()) err
 // start begins the next poll, if there is room for it. It needs the lock.
 func (ps *polls) start() {
 	p := ps.next
-	if p == nil || ps.running == mostPolls {
+	if p == nil || ps.running == maxPolls {
 		return
 	}
 	ps.next, ps.running = nil, ps.running+1

@@ -50,7 +50,7 @@ func TestPeersOfASecondHistoryAreNotBanned(t *testing.T) {
 				}
 				cancel()
 			}
-			w.client.Fetcher().Close() // it waits for the hearings
+			w.client.Fetcher().Close() // it waits for the fork checks
 			for _, p := range fork.Peers {
 				if w.client.Fetcher().Banned(p.Contact) {
 					t.Errorf("%d blocks longer: %v is banned", longer, p.Addr)

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// leastWidth lookups begin at once.
-	leastWidth = 4
-	// A lookup holds others back for one part in holdShare of its patience.
+	// minWidth lookups begin at once.
+	minWidth = 4
+	// A lookup holds others back for one part in holdShare of its soft timeout.
 	holdShare = 4
 )
 
@@ -43,7 +43,7 @@ func (ls *lookups) locate(ctx context.Context, hash larchain.Hash, fetch func(co
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	l := &lookup{hash: hash, turn: make(chan struct{}), cancel: cancel}
-	hold := query.Patience(ctx) / holdShare
+	hold := query.SoftTimeout(ctx) / holdShare
 	ls.change(func() { ls.open[l], ls.waiting = true, append(ls.waiting, l) })
 	select {
 	case <-l.turn:
@@ -71,7 +71,7 @@ func (ls *lookups) change(f func()) {
 	if len(ls.open) == 0 {
 		ls.open, ls.extra = map[*lookup]bool{}, 0
 	}
-	for f(); len(ls.waiting) > 0 && ls.holding < leastWidth+ls.extra; ls.holding++ {
+	for f(); len(ls.waiting) > 0 && ls.holding < minWidth+ls.extra; ls.holding++ {
 		i := rand.IntN(len(ls.waiting))
 		ls.waiting[i].holds = true
 		close(ls.waiting[i].turn)

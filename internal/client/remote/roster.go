@@ -98,7 +98,7 @@ func (r *roster) ask(ctx context.Context, m *member, f func(context.Context, Gat
 }
 
 // first returns the first thing that a gateway proves. The next one is asked when one fails, or
-// after a [query.Patience], since silence cannot be told from a slow line. The error is [failures].
+// after a [query.SoftTimeout], since silence cannot be told from a slow line. The error is [failures].
 func first[T any](ctx context.Context, r *roster, prove func(context.Context, Gateway) (T, error)) (proved T, _ error) {
 	var calls panics.Group
 	defer calls.Wait()
@@ -124,7 +124,7 @@ func first[T any](ctx context.Context, r *roster, prove func(context.Context, Ga
 					return err
 				})
 			})
-			asked, overdue = asked+1, time.After(query.Patience(ctx))
+			asked, overdue = asked+1, time.After(query.SoftTimeout(ctx))
 		}
 		select {
 		case <-overdue:
@@ -155,7 +155,7 @@ func (m *member) checkpoint(ctx context.Context) ([]byte, error) {
 // poll gives f the checkpoints of all gateways at once. It fails with [failures] if it works for none, or if checkpoints conflict.
 // Once it has worked for one, the others have all but a tenth of the time, however fast that one was, or half if
 // they have been silent since the last poll. One that is late counts with what it has shown other polls, and its checkpoint may still count for the next.
-// While they are awaited, from half of a [query.Patience] on, it calls meanwhile, and again after each answer.
+// While they are awaited, from half of a [query.SoftTimeout] on, it calls meanwhile, and again after each answer.
 func (r *roster) poll(ctx context.Context, meanwhile func(), f func(checkpoint []byte) error) error {
 	type answer struct {
 		from *member
@@ -164,7 +164,7 @@ func (r *roster) poll(ctx context.Context, meanwhile func(), f func(checkpoint [
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
 	members, deadline := r.inOrder(), query.Deadline(ctx)
-	span, overdue := time.Until(deadline), time.Now().Add(query.Patience(ctx)/2)
+	span, overdue := time.Until(deadline), time.Now().Add(query.SoftTimeout(ctx)/2)
 	answers, awaited := make(chan answer, len(members)), map[*member]time.Time{}
 	for _, m := range members {
 		if awaited[m] = deadline.Add(-span / 10); m.silent.Load() {

@@ -12,10 +12,10 @@ import (
 	"github.com/larchain/tracewell/internal/larchain"
 )
 
-// A laggard's files arrive in time, but use up a second for each block of their range, as if the verifier were that slow.
-type laggard struct{ *fake }
+// A straggler's files arrive in time, but use up a second for each block of their range, as if the verifier were that slow.
+type straggler struct{ *fake }
 
-func (l laggard) Call(ctx context.Context, method string, params ...string) ([]byte, error) {
+func (l straggler) Call(ctx context.Context, method string, params ...string) ([]byte, error) {
 	file, err := l.fake.Call(ctx, method, params...)
 	var f query.Filter
 	if len(params) > 0 && json.Unmarshal([]byte(params[0]), &f) == nil {
@@ -37,7 +37,7 @@ func TestASilentGatewayDoesNotHideThatAHashIsAbsent(t *testing.T) {
 func TestLogsThatTakeTooLongToVerifyNameAShorterRange(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		const all = `{"fromBlock":"0x1","toBlock":"0x13"}`
-		p := newProvider(t, w.Root, laggard{w.gateway(w.Root)})
+		p := newProvider(t, w.Root, straggler{w.gateway(w.Root)})
 		failure := p.Call(t.Context(), io.Discard, "eth_getLogs", []byte("["+all+"]"))
 		if failure == nil || failure.Code != -32002 {
 			t.Fatalf("got %v", failure)

@@ -34,7 +34,7 @@ type tracer struct {
 	config  json.RawMessage
 	logger  logger.Config
 	timeout time.Duration
-	appetite
+	retention
 }
 
 func newTracer(forks *params.ChainConfig, options json.RawMessage) (chain.Tracer, error) {

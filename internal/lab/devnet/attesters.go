@@ -75,7 +75,7 @@ func lostQuorum(ctx context.Context, pages []netip.AddrPort) error {
 			stuck = append(stuck, fmt.Errorf("attester %d: %s: %s", i+1, s.State, s.Advice))
 		}
 	}
-	if len(pages)-len(stuck) >= history.LeastQuorum(len(pages)) {
+	if len(pages)-len(stuck) >= history.MinQuorum(len(pages)) {
 		return nil
 	}
 	return fmt.Errorf("too few attesters can sign the node's chain. If its folder came from a backup, restore a newer one\n%w", errors.Join(stuck...))

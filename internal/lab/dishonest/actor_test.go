@@ -197,7 +197,7 @@ func TestSlyPassesAuditsAndFailsClients(t *testing.T) {
 			t.Errorf("a first read of an item that it lacks got %+v: %v", answer, err)
 		}
 		reply, _ = call(holdings.SummaryRequest{}.Append(nil))
-		if s, err := holdings.ParseSummary(reply, shardBits); err != nil || !s.Doubts || !slices.Contains(s.Suspects, honestPeer.ID) {
+		if s, err := holdings.ParseSummary(reply, shardBits); err != nil || !s.Distrusts || !slices.Contains(s.Suspects, honestPeer.ID) {
 			t.Errorf("its summary is %+v: %v", s, err)
 		}
 		var stalled, dripped, late int

@@ -61,7 +61,7 @@ func (c *dripConn) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
 	} else if t, ok := packet.Request(b[:n]); ok && !known && (t == wire.TypeRead || isPull(t)) {
 		c.calls.Put(id, &drip{lead: c.lead()})
 		if t == wire.TypeRead && id%4 == 0 && c.victim(from) {
-			packet.ClearProof(b) // the reply then says that it was refused, and the reader doubts its others
+			packet.ClearProof(b) // the reply then says that it was refused, and the reader suspects its others
 		}
 	}
 	return n, from, nil

@@ -38,7 +38,7 @@ func (a *Actor) overclaim(request []byte, s *holdings.Summary) {
 // slander names honest neighbours as suspects, and tells the asker that its own copies do not count.
 func (a *Actor) slander(ctx context.Context, x exchange) []byte {
 	return a.restated(x, func(s *holdings.Summary) {
-		if s.Doubts, s.Suspects = true, nil; len(s.Claims) == 0 {
+		if s.Distrusts, s.Suspects = true, nil; len(s.Claims) == 0 {
 			return
 		}
 		nearest := wire.Nearest{Point: a.sharding.Point(s.Claims[0].Shard), Count: 2 * holdings.MaxSuspects}

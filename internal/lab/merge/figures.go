@@ -42,7 +42,9 @@ type Figures struct {
 	// Bundles counts those that five hosts signed for.
 	Unstored int `json:"unstored"`
 	Bundles  int `json:"bundles_stored"`
-	Receipts int `json:"receipts"`
+	// BackedUp lists the machines that read so slowly that others ran their slices.
+	BackedUp []int `json:"backed_up,omitempty"`
+	Receipts int   `json:"receipts"`
 	// RepairS runs from a watched block's fall below its full copies until it
 	// has them again. Unrepaired counts those that were still short at the end.
 	RepairS    Spread `json:"repair_s"`
@@ -90,7 +92,7 @@ func measure(in Input) *Figures {
 			case *e.Milestone == record.Joining:
 				started = e.At
 			case *e.Milestone == record.Joined:
-				joins = append(joins, float64(e.At-started)/1000)
+				joins = append(joins, float64(e.At-r.reached(record.Started))/1000)
 			case *e.Milestone == record.Ready:
 				readies = append(readies, float64(e.At-started)/1000)
 			case *e.Milestone == record.Publishing:
@@ -107,6 +109,9 @@ func measure(in Input) *Figures {
 		}
 		for block := range r.stored {
 			stored[block] = true
+		}
+		if r.first(func(e record.Entry) bool { return e.Placed != nil && e.Placed.Backup }) != never {
+			f.BackedUp = append(f.BackedUp, r.Machine.Index)
 		}
 	}
 	f.Swept = len(swept)
@@ -142,6 +147,9 @@ func (f *Figures) Summarize(w io.Writer) {
 	fmt.Fprintf(w, "join       median %.0f s, longest %.0f s; all were ready after %.0f s\n", f.JoinS.Median, f.JoinS.Max, f.ReadyS.Max)
 	if f.BlocksPerS > 0 {
 		fmt.Fprintf(w, "backfill   %.0f s, %.1f blocks a second; %.0f s from the start\n", f.BackfillS, f.BlocksPerS, f.LoadS)
+	}
+	if len(f.BackedUp) > 0 {
+		fmt.Fprintf(w, "backups    other machines ran %d slow ones' slices\n", len(f.BackedUp))
 	}
 	if f.Unstored > 0 {
 		fmt.Fprintf(w, "unstored   all %d blocks, since a slice has not ended; %d bundles are stored\n", f.Unstored, f.Bundles)

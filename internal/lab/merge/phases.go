@@ -60,14 +60,14 @@ const (
 	notable = 25
 )
 
-// A stint is one machine's time in a phase. It ends never if the machine did not finish.
-type stint struct {
+// A phaseTime is one machine's time in a phase. It ends never if the machine did not finish.
+type phaseTime struct {
 	*Record
 	from, to record.MS
 }
 
-// until returns when the stint ended, or else the traffic cut it short, or the record ends.
-func (s stint) until() record.MS {
+// until returns when the phase time ended, or else the traffic cut it short, or the record ends.
+func (s phaseTime) until() record.MS {
 	if traffic := s.reached(record.Running); s.to == never && s.from < traffic {
 		return min(traffic, s.end())
 	}
@@ -95,17 +95,18 @@ func phases(in Input, lastCopies map[int]record.MS) (all []Phase) {
 		}
 	}
 	var names []string
-	stints := map[string][]stint{}
+	phaseTimes := map[string][]phaseTime{}
 	for _, r := range in.Records {
 		add := func(name string, from, to record.MS) {
 			if r == in.Records[0] {
 				names = append(names, name)
 			}
 			if from != never && from <= to && (to != never || !slices.Contains(in.Destroyed, r.Machine.Index)) {
-				stints[name] = append(stints[name], stint{r, from, to})
+				phaseTimes[name] = append(phaseTimes[name], phaseTime{r, from, to})
 			}
 		}
-		add("join", r.reached(record.Joining), r.reached(record.Joined))
+		add("build", r.reached(record.Joining), r.reached(record.Started))
+		add("join", r.reached(record.Started), r.reached(record.Joined))
 		add("join and build", r.reached(record.Joining), r.reached(record.Ready))
 		add("load, until stored", r.reached(record.Publishing), r.placed())
 		add("load, until the bridge ends", r.reached(record.Publishing), r.reached(record.Published))
@@ -115,17 +116,17 @@ func phases(in Input, lastCopies map[int]record.MS) (all []Phase) {
 		add("sweep", r.first(func(e record.Entry) bool { return e.Phase != nil && *e.Phase == record.Sweep }), r.reached(record.Swept))
 	}
 	for _, name := range names {
-		if len(stints[name]) > 0 {
-			all = append(all, phaseOf(name, stints[name]))
+		if len(phaseTimes[name]) > 0 {
+			all = append(all, phaseOf(name, phaseTimes[name]))
 		}
 	}
 	return all
 }
 
-func phaseOf(name string, stints []stint) Phase {
-	p, began, heard := Phase{Name: name, Machines: len(stints)}, never, -never
+func phaseOf(name string, phaseTimes []phaseTime) Phase {
+	p, began, heard := Phase{Name: name, Machines: len(phaseTimes)}, never, -never
 	var ends []float64
-	for _, s := range stints {
+	for _, s := range phaseTimes {
 		if s.to == never {
 			p.Unfinished++
 		}
@@ -138,7 +139,7 @@ func phaseOf(name string, stints []stint) Phase {
 	var all, finished tally
 	var paces []float64
 	most = min(most, heard)
-	for _, s := range stints {
+	for _, s := range phaseTimes {
 		all.add(s.Record, began, most)
 		finished.add(s.Record, s.to, most)
 		paces = append(paces, float64(new(tally).add(s.Record, began, min(s.to, heard)).usage().pace()))
@@ -149,8 +150,8 @@ func phaseOf(name string, stints []stint) Phase {
 		return p
 	}
 	usual := report.Percentile(paces, 0.5)
-	slices.SortStableFunc(stints, func(a, b stint) int { return cmp.Compare(b.to, a.to) })
-	for _, s := range stints[:min(len(stints), stragglers)] {
+	slices.SortStableFunc(phaseTimes, func(a, b phaseTime) int { return cmp.Compare(b.to, a.to) })
+	for _, s := range phaseTimes[:min(len(phaseTimes), stragglers)] {
 		to := min(s.to, heard)
 		late := Straggler{Machine: s.Machine.Index, EndS: since(s.to), Usage: new(tally).add(s.Record, began, to).usage()}
 		if late.Pace, late.Tail = late.Usage.pace()/usual, late.Usage; half < to {

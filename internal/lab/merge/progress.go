@@ -49,7 +49,7 @@ func (r *Record) Progress(now time.Time, failure error) string {
 		return line + "STOPPED"
 	}
 	switch state {
-	case record.Joining, record.Joined, record.Ready:
+	case record.Joining, record.Started, record.Joined, record.Ready:
 		return line + fmt.Sprintf("%s, knows %d", state, pulse.Known/peers)
 	case record.Publishing:
 		return line + fmt.Sprintf("%d bundles stored, %d%%, %s", len(r.Stored[storedBlock]), pulse.Bundles/10, r.outlook(load, at))

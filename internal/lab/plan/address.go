@@ -41,6 +41,9 @@ func RangeBridgeAddr(machine int) netip.AddrPort { return address(bridgeBase, ma
 // CheckerAddr returns the address from which a machine's bridge makes its spot checks. A lone bridge is machine 0's.
 func CheckerAddr(machine int) netip.AddrPort { return address(checkerBase, machine, 1) }
 
+// BackupAddr returns the address that a machine's second bridge has in place of one of the first's.
+func BackupAddr(first netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(first.Addr(), 2) }
+
 // StrangerAddr returns the address from which the nth forgery comes.
 func StrangerAddr(n int) netip.AddrPort { return address(serviceBase+2, n%(hostBase-serviceBase-2), 1) }
 

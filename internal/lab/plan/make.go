@@ -13,8 +13,8 @@ import (
 
 const (
 	// The root file names a sixteenth of the hosts, within these bounds.
-	leastBootstrap, mostBootstrap = 16, 32
-	never                         = time.Duration(math.MaxInt64)
+	minBootstrap, maxBootstrap = 16, 32
+	never                      = time.Duration(math.MaxInt64)
 )
 
 type host struct {
@@ -127,7 +127,7 @@ func (p *planner) up(at time.Duration) []int {
 func (p *planner) renewBootstrap(at time.Duration) {
 	var list []netip.AddrPort
 	up := slices.DeleteFunc(p.up(at), func(h int) bool { return p.Cast[p.hosts[h].peers[0]].Unreachable })
-	for _, h := range up[:min(len(up), max(len(up)/16, leastBootstrap), mostBootstrap)] {
+	for _, h := range up[:min(len(up), max(len(up)/16, minBootstrap), maxBootstrap)] {
 		list = append(list, peerAddr(h, 0))
 	}
 	if len(list) == 0 && len(p.Bootstrap) > 0 {

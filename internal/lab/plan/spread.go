@@ -12,7 +12,7 @@ import (
 )
 
 // A Spread deals a plan's hosts, clients and blocks out to machines. Each
-// machine has a bridge and a probe too. Its sockets are numbered: the bridge's two,
+// machine has a bridge and a probe too. Its sockets are numbered: two each for the bridge and its backup,
 // the probe, its clients, and then the peers of each of its hosts in turn.
 type Spread struct {
 	// Hosts lists each machine's hosts, and Homes each host's machine.
@@ -28,7 +28,9 @@ type Spread struct {
 
 const (
 	bridgeSocket = iota
+	backupSocket
 	checkerSocket
+	backupCheckerSocket
 	probeSocket
 	firstClientSocket
 )
@@ -123,9 +125,9 @@ func (s *Spread) Locate(addr netip.AddrPort) (machine, socket int, ok bool) {
 	n, machines := int(binary.BigEndian.Uint32(ip[12:])), len(s.Hosts)
 	switch {
 	case n >= checkerBase:
-		machine, socket = n-checkerBase, checkerSocket
+		machine, socket = n-checkerBase, checkerSocket+int(addr.Port())-1
 	case n >= bridgeBase:
-		machine, socket = n-bridgeBase, bridgeSocket
+		machine, socket = n-bridgeBase, bridgeSocket+int(addr.Port())-1
 	case n >= probeBase:
 		machine, socket = n-probeBase, probeSocket
 	case n >= clientBase:
@@ -150,6 +152,10 @@ func (s *Spread) Address(machine, socket int) (netip.AddrPort, bool) {
 		return RangeBridgeAddr(machine), true
 	case socket == checkerSocket:
 		return CheckerAddr(machine), true
+	case socket == backupSocket:
+		return BackupAddr(RangeBridgeAddr(machine)), true
+	case socket == backupCheckerSocket:
+		return BackupAddr(CheckerAddr(machine)), true
 	case socket == probeSocket:
 		return ProbeAddr(machine), true
 	case peer < 0:

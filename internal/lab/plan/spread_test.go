@@ -33,7 +33,7 @@ func TestSpreadGivesEveryoneASocketOfTheirOwn(t *testing.T) {
 	}
 	next := uint64(1)
 	for machine := range machines {
-		everyone = append(everyone, plan.RangeBridgeAddr(machine), plan.ProbeAddr(machine))
+		everyone = append(everyone, plan.RangeBridgeAddr(machine), plan.BackupAddr(plan.RangeBridgeAddr(machine)), plan.BackupAddr(plan.CheckerAddr(machine)), plan.ProbeAddr(machine))
 		from, to := s.Range(machine)
 		if from != next || to < from {
 			t.Errorf("machine %d has blocks %d to %d, after %d", machine, from, to, next-1)

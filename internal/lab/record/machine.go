@@ -32,7 +32,8 @@ type Milestone string
 
 // The milestones, in order.
 const (
-	Joining    Milestone = "joining"    // its peers have started
+	Joining    Milestone = "joining"    // it has begun
+	Started    Milestone = "started"    // its peers have started
 	Joined     Milestone = "joined"     // they know nearly all the others
 	Ready      Milestone = "ready"      // it has built its range of blocks too, and serves them
 	Publishing Milestone = "publishing" // its bridge has started
@@ -46,13 +47,15 @@ const (
 
 // Milestones lists them in order.
 func Milestones() []Milestone {
-	return []Milestone{Joining, Joined, Ready, Publishing, Published, Mirroring, Mirrored, Running, Settling, Swept}
+	return []Milestone{Joining, Started, Joined, Ready, Publishing, Published, Mirroring, Mirrored, Running, Settling, Swept}
 }
 
 // Placed says that a machine's bridge has counted all of its slice as stored.
 type Placed struct {
 	// Locators counts, by shard, those that five hosts had signed for by then.
 	Locators map[item.Shard]int `json:"locators"`
+	// Backup says that the bridge was another machine's, since this one read too slowly.
+	Backup bool `json:"backup,omitempty"`
 }
 
 // A Pulse is how a machine stands. The counts sum up its serving peers.

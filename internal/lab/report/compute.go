@@ -91,7 +91,7 @@ func (h *history) add(e record.Entry) {
 		h.counts.AskedAfterBan++
 	case e.Stored != nil:
 		h.stored[e.Stored.Block] = true
-		h.counts.StoredUnderFive += count(e.Stored.Hosts < leastReceipts)
+		h.counts.StoredUnderFive += count(e.Stored.Hosts < minReceipts)
 	case e.Fault != nil:
 		h.fault(e.At, e.Fault.Do)
 	case e.Fresh != nil:
@@ -204,7 +204,7 @@ func (h *history) safety() Safety {
 			s.Repairs = append(s.Repairs, Repair{k.item, Figure(math.Inf(1)), Figure(math.Inf(1))})
 		}
 		r := &s.Repairs[index[k]]
-		if e.Repaired.Copies >= leastReceipts {
+		if e.Repaired.Copies >= minReceipts {
 			r.ToFiveS = min(r.ToFiveS, seconds(e.At-k.at))
 		}
 		if e.Repaired.Copies >= item.Copies {

@@ -9,14 +9,14 @@ import (
 
 // Index covers the requests that go through the index. Its fields are nil if the workload has none.
 type Index struct {
-	State   *Errands `json:"state,omitempty"`
-	Call    *Errands `json:"call,omitempty"`
-	History *Errands `json:"history,omitempty"`
+	State   *IndexQueries `json:"state,omitempty"`
+	Call    *IndexQueries `json:"call,omitempty"`
+	History *IndexQueries `json:"history,omitempty"`
 	// ShortHistory has those of the histories that were refused, or have at most shortHistory transactions.
-	ShortHistory *Errands `json:"short_history,omitempty"`
+	ShortHistory *IndexQueries `json:"short_history,omitempty"`
 	// Calls has the calls by the function that they name.
-	Calls map[string]*Errands `json:"calls_by_selector,omitempty"`
-	Pages *record.IndexCopies `json:"index,omitempty"`
+	Calls map[string]*IndexQueries `json:"calls_by_selector,omitempty"`
+	Pages *record.IndexCopies      `json:"index,omitempty"`
 	// FalseAnswers counts the hints, rows, pieces and guesses that clients took from liars, and FalseDropped
 	// those whose sender that client dropped, then or later. A denial or a wrong guess proves nothing.
 	FalseAnswers int `json:"false_answers,omitempty"`
@@ -28,8 +28,8 @@ type Index struct {
 
 const shortHistory = 100
 
-// Errands is the requests of one kind. The times and sizes leave out the warm-up, and each client's first request.
-type Errands struct {
+// IndexQueries is the requests of one kind. The times and sizes leave out the warm-up, and each client's first request.
+type IndexQueries struct {
 	Group
 	// KBMean is the replies to the request's own calls. SocketKBMean is all that reached the client meanwhile:
 	// packets' headers, the audit that follows, and any other request that was under way.
@@ -43,15 +43,15 @@ type pair [2]netip.AddrPort
 
 func (h *history) index(stored outcomes) Index {
 	by := func(by workload.By) outcomes { return stored.where(func(o outcome) bool { return o.By == by }) }
-	x := Index{State: h.errands(by(workload.ByState)), Call: h.errands(by(workload.ByCall)), Calls: map[string]*Errands{}, Pages: h.pages}
-	x.History = h.errands(by(workload.ByHistory))
-	x.ShortHistory = h.errands(by(workload.ByHistory).where(func(o outcome) bool { return o.Entries <= shortHistory }))
+	x := Index{State: h.indexQueries(by(workload.ByState)), Call: h.indexQueries(by(workload.ByCall)), Calls: map[string]*IndexQueries{}, Pages: h.pages}
+	x.History = h.indexQueries(by(workload.ByHistory))
+	x.ShortHistory = h.indexQueries(by(workload.ByHistory).where(func(o outcome) bool { return o.Entries <= shortHistory }))
 	calls := map[string]outcomes{}
 	for _, o := range by(workload.ByCall) {
 		calls["0x"+o.Selector] = append(calls["0x"+o.Selector], o)
 	}
 	for selector, same := range calls {
-		x.Calls[selector] = h.errands(same)
+		x.Calls[selector] = h.indexQueries(same)
 	}
 	for _, p := range h.falseAnswers {
 		x.FalseAnswers, x.FalseDropped = x.FalseAnswers+1, x.FalseDropped+count(h.bans[p])
@@ -62,12 +62,12 @@ func (h *history) index(stored outcomes) Index {
 	return x
 }
 
-func (h *history) errands(all outcomes) *Errands {
+func (h *history) indexQueries(all outcomes) *IndexQueries {
 	if len(all) == 0 {
 		return nil
 	}
 	warm := all.where(func(o outcome) bool { return !o.First && o.Due >= h.warmFrom() })
-	e := &Errands{Group: Group{len(all), len(all.where(outcome.refused)), warm.percentile(0.5), warm.percentile(0.99)}}
+	e := &IndexQueries{Group: Group{len(all), len(all.where(outcome.refused)), warm.percentile(0.5), warm.percentile(0.99)}}
 	for _, o := range warm {
 		e.KBMean += Figure(o.Spent.Bytes) / 1000
 		e.SocketKBMean += Figure(o.Cost.ArrivedBytes) / 1000
@@ -81,9 +81,9 @@ func (h *history) errands(all outcomes) *Errands {
 func (x Index) summarize(row func(name, format string, args ...any)) {
 	for _, e := range []struct {
 		name string
-		*Errands
+		*IndexQueries
 	}{{"state", x.State}, {"calls", x.Call}, {"histories", x.History}, {"short ones", x.ShortHistory}} {
-		if e.Errands != nil {
+		if e.IndexQueries != nil {
 			row(e.name, "p50 %.0f ms, p99 %.0f ms; %.1f KB in %.1f calls (%d requests, %d refused)", e.P50MS, e.P99MS, e.KBMean, e.CallsMean, e.Requests, e.Refused)
 		}
 	}

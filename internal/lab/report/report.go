@@ -82,7 +82,7 @@ type Safety struct {
 	InvalidReceived int `json:"invalid_received"`
 	InvalidDetected int `json:"invalid_detected"`
 	Bans            int `json:"bans"`
-	// AskedAfterBan counts the requests to a peer that the client had dropped, or called to a hearing.
+	// AskedAfterBan counts the requests to a peer that the client had dropped, or called to a fork check.
 	AskedAfterBan   int      `json:"asked_after_ban"`
 	HonestBanned    int      `json:"honest_banned"`
 	Crashes         int      `json:"peer_crashes"`
@@ -150,7 +150,7 @@ type Pace struct {
 
 // The limits that a run is held to.
 const (
-	leastReceipts     = 5
+	minReceipts       = 5
 	promisedFreshness = 30 * 60 // seconds
 	targetFreshness   = 120
 	promisedRefused   = 0.001
@@ -193,9 +193,9 @@ func (r *Report) judge(finished bool) {
 	note(&r.Broken, r.UnexcusedShare > promisedRefused, "%.2f%% of requests for stored transactions were refused outside partitions", 100*r.UnexcusedShare)
 	note(&r.Broken, r.FreshMaxS > promisedFreshness, "a block was not traceable within 30 minutes")
 	note(&r.Missed, r.FreshMaxS > targetFreshness, "a block took %.0f s to become traceable", r.FreshMaxS)
-	note(&r.Missed, r.MinCopies < leastReceipts, "an item has only %.0f copies", r.MinCopies)
+	note(&r.Missed, r.MinCopies < minReceipts, "an item has only %.0f copies", r.MinCopies)
 	if r.Pages != nil {
-		note(&r.Missed, r.Pages.Fewest < leastReceipts, "a page or a tile has only %d copies", r.Pages.Fewest)
+		note(&r.Missed, r.Pages.Fewest < minReceipts, "a page or a tile has only %d copies", r.Pages.Fewest)
 	}
 	r.KeptUp = !(r.SendLagP99MS > tolerableLagMS || r.PacketLateP99MS > tolerableLagMS)
 }

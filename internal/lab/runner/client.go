@@ -29,10 +29,10 @@ type client struct {
 
 	mu      sync.Mutex // also guards each of its attempts
 	dropped map[netip.AddrPort]bool
-	// doubted has those that have had a hearing. The lab signs one history, so no other call may follow it.
-	doubted map[netip.AddrPort]bool
+	// disputed has those that have had a fork check. The lab signs one history, so no other call may follow it.
+	disputed map[netip.AddrPort]bool
 	// undetected has the invalid replies whose senders it has yet to drop, where a fetch's end is not the time
-	// to judge: those to errands, whose fetches overlap, and those whose senders are having a hearing.
+	// to judge: those to index queries, whose fetches overlap, and those whose senders are having a fork check.
 	undetected []pending
 }
 
@@ -52,11 +52,11 @@ func pendingInvalid(i record.Invalid, due time.Time) pending {
 type attempt struct {
 	spent record.Spent
 	// fetching is the time that has gone into fetches.
-	fetching record.MS
-	invalid  []record.Invalid // in the fetches that are under way
-	suspects []openSuspect    // likewise
-	block    uint64
-	errand   bool
+	fetching   record.MS
+	invalid    []record.Invalid // in the fetches that are under way
+	suspects   []openSuspect    // likewise
+	block      uint64
+	indexQuery bool
 }
 
 type attemptKey struct{}
@@ -75,7 +75,7 @@ func (r *run) newClient(addr netip.AddrPort) (*client, error) {
 		return nil, err
 	}
 	conn.BehindRouter()
-	c := &client{run: r, addr: addr, meter: newMeter(conn), dropped: map[netip.AddrPort]bool{}, doubted: map[netip.AddrPort]bool{}}
+	c := &client{run: r, addr: addr, meter: newMeter(conn), dropped: map[netip.AddrPort]bool{}, disputed: map[netip.AddrPort]bool{}}
 	c.Client = light.New(light.Config{Root: r.root(), Conn: c.meter, Observer: c})
 	return c, nil
 }
@@ -94,7 +94,7 @@ func (c *client) Close() error {
 
 // trace makes a request, and fills in its outcome. It fails only if ctx ends.
 func (c *client) trace(ctx context.Context, g goal, req *record.Request) error {
-	a := &attempt{block: req.Block, errand: g.errand != nil}
+	a := &attempt{block: req.Block, indexQuery: g.indexQuery != nil}
 	c.meter.begin()
 	req.Sent = c.run.history.Time(time.Now())
 	asking, cancel := context.WithTimeout(context.WithValue(ctx, attemptKey{}, a), c.run.plan.Deadline.Duration())
@@ -145,7 +145,7 @@ func (c *client) contact(peer transport.Contact) record.Contact {
 func (c *client) Asked(ctx context.Context, peer transport.Contact) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.count(ctx, peer, c.dropped[peer.Addr] || c.doubted[peer.Addr])
+	c.count(ctx, peer, c.dropped[peer.Addr] || c.disputed[peer.Addr])
 }
 
 // count notes a call. It needs c.mu.
@@ -178,7 +178,7 @@ func (c *client) Consumed(ctx context.Context, got fetch.Consumption) {
 	defer c.mu.Unlock()
 	a := attemptOf(ctx)
 	invalid := record.Invalid{Contact: c.contact(got.From), Item: got.Key.String()}
-	if a.errand {
+	if a.indexQuery {
 		c.undetected = append(c.undetected, pendingInvalid(invalid, c.due(0)))
 	} else if !slices.ContainsFunc(a.invalid, func(i record.Invalid) bool { return i.Peer == got.From.Addr && !i.Detected }) {
 		a.invalid = append(a.invalid, invalid)
@@ -193,14 +193,14 @@ func (c *client) due(wait time.Duration) time.Time {
 	return time.Now().Add(wait)
 }
 
-// Doubted implements [fetch.Observer]. The peer's replies in this fetch count as detected if it is dropped by the end of its hearing.
-func (c *client) Doubted(ctx context.Context, peer transport.Contact) {
+// Disputed implements [fetch.Observer]. The peer's replies in this fetch count as detected if it is dropped by the end of its fork check.
+func (c *client) Disputed(ctx context.Context, peer transport.Contact) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.count(ctx, peer, c.dropped[peer.Addr])
-	c.doubted[peer.Addr] = true
-	a, due := attemptOf(ctx), c.due(fetch.HearingTime)
-	if a.errand {
+	c.disputed[peer.Addr] = true
+	a, due := attemptOf(ctx), c.due(fetch.ForkCheckTime)
+	if a.indexQuery {
 		for i, p := range c.undetected {
 			if p.peer == peer.Addr && !time.Now().After(p.due) {
 				c.undetected[i].due = due

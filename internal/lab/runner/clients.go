@@ -38,10 +38,10 @@ type clients struct {
 
 // An Answer names a request that was answered.
 type Answer struct {
-	ID     int
-	Target query.Target
-	Tracer string
-	errand errand
+	ID         int
+	Target     query.Target
+	Tracer     string
+	indexQuery indexQuery
 }
 
 func newClients(r *run) *clients {
@@ -68,7 +68,7 @@ func (cs *clients) aim(line workload.Request, req *record.Request) goal {
 	hashes, _ := r.hashes.TxHashes(req.Block) // a block that does not exist yet has none
 	g := goal{target: Aim(line, hashes, req)}
 	if req.By.NeedsIndex() {
-		g.errand = r.errandOf(req)
+		g.indexQuery = r.indexQueryOf(req)
 	}
 	return g
 }
@@ -100,7 +100,7 @@ func (cs *clients) note(g goal, req *record.Request, ended time.Time) {
 	if req.Digest != "" {
 		cs.mu.Lock()
 		defer cs.mu.Unlock()
-		cs.answered[req.Block] = append(cs.answered[req.Block], Answer{req.ID, g.target, req.Tracer, g.errand})
+		cs.answered[req.Block] = append(cs.answered[req.Block], Answer{req.ID, g.target, req.Tracer, g.indexQuery})
 	}
 }
 
@@ -196,14 +196,14 @@ func Check(ctx context.Context, archive query.Backend, answers []Answer, found f
 	for _, a := range answers {
 		question := trace{a.Target, a.Tracer}
 		want, known := digests[question]
-		if !known || a.errand != nil {
+		if !known || a.indexQuery != nil {
 			// If the archive gives no answer the digest is empty, and the client's is wrong.
 			want = ""
-			if result, err := (goal{a.Target, a.errand}).ask(ctx, archive); err == nil {
+			if result, err := (goal{a.Target, a.indexQuery}).ask(ctx, archive); err == nil {
 				want, _ = digest(ctx, result, a.Tracer)
 			}
 		}
-		if a.errand == nil {
+		if a.indexQuery == nil {
 			digests[question] = want
 		}
 		if ctx.Err() != nil {

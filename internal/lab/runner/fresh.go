@@ -14,8 +14,8 @@ const (
 	// freshGap is the least time between two blocks whose freshness is measured.
 	freshGap  = 500 * time.Millisecond
 	freshPoll = 100 * time.Millisecond
-	// tipPatience is how long after the chain has stopped its last blocks may take.
-	tipPatience = 3 * time.Minute
+	// tipTimeout is how long after the chain has stopped its last blocks may take.
+	tipTimeout = 3 * time.Minute
 )
 
 // watchFreshness times new blocks, from passing 128 deep until a new client
@@ -87,7 +87,7 @@ func (r *run) awaitTip(ctx context.Context) error {
 	}
 	select {
 	case <-r.timed:
-	case <-time.After(tipPatience):
+	case <-time.After(tipTimeout):
 	case <-ctx.Done():
 	}
 	return ctx.Err()

@@ -15,9 +15,9 @@ import (
 	"github.com/larchain/tracewell/internal/lab/world"
 	"github.com/larchain/tracewell/internal/larchain/chainindex"
 	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/peerselect"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
-	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -46,7 +46,7 @@ func (r *run) headStart(ctx context.Context) error {
 	for _, peer := range reachable {
 		group.Go(func() error { return r.fill(ctx, sim.Folder(peer), r.plan.Cast[peer].Capacity, holdings[peer]) })
 	}
-	r.setWeather(limited) // nothing is left to copy, and the peers go on measuring their lines
+	r.setConditions(limited) // nothing is left to copy, and the peers go on measuring their lines
 	first := r.fleet.All()[:r.plan.Peers]
 	if err := errors.Join(group.Wait(), r.fleet.Start(first, r.root().Marshal())); err != nil {
 		return err
@@ -121,7 +121,7 @@ func (r *run) place(table *routing.Table, index map[transport.ID]int, shards []d
 			continue
 		}
 		point := item.Sharding(r.plan.Sharding()).Point(item.Shard(id))
-		for _, e := range table.Walk(point, way.MostNearest) {
+		for _, e := range table.Walk(point, peerselect.MaxNearest) {
 			pairs = append(pairs, pair{e.Contact, id, point ^ uint64(e.ID)})
 		}
 	}

@@ -52,7 +52,7 @@ func (r *run) awaitIndex(ctx context.Context) error {
 	for grew := time.Now(); r.indexed && r.publisher.bridge.Progress().Indexed.Len() <= r.plan.Blocks; {
 		if now := r.truth.Len(); now > placed {
 			placed, grew = now, time.Now()
-		} else if time.Since(grew) > loadPatience {
+		} else if time.Since(grew) > loadTimeout {
 			return fmt.Errorf("the load is stuck with the index of blocks %v", r.publisher.bridge.Progress().Indexed)
 		}
 		if err := beat.Sleep(ctx, poll); err != nil {

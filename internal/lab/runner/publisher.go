@@ -25,11 +25,10 @@ import (
 
 // A publisher runs the product's bridge, and counts its receipts again for itself.
 type publisher struct {
-	run  *run
-	addr netip.AddrPort
-	// to is as in a [bridge.Config], and self is the machine.
-	to   uint64
-	self int
+	run *run
+	// The bridge has addr, and makes its spot checks from checker.
+	addr, checker netip.AddrPort
+	to            uint64 // as in a [bridge.Config]
 	// configure gives a bridge its sources, and whom it tells of its progress.
 	configure func(*bridge.Config)
 
@@ -48,7 +47,7 @@ type publisher struct {
 }
 
 func newPublisher(r *run) *publisher {
-	f := &publisher{run: r, addr: plan.BridgeAddr(), disk: disktest.NewMem(), signers: map[catalog.ID][]netip.Addr{}, stored: map[uint64]bool{}}
+	f := &publisher{run: r, addr: plan.BridgeAddr(), checker: plan.CheckerAddr(0), disk: disktest.NewMem(), signers: map[catalog.ID][]netip.Addr{}, stored: map[uint64]bool{}}
 	f.configure = func(c *bridge.Config) {
 		c.Sources, c.OnReceipt, c.OnStored = []bridge.Node{{Source: catalogued{r.archive, r.truth}, Index: r.indexSource()}}, f.onReceipt, f.onStored
 	}
@@ -83,7 +82,7 @@ func (f *publisher) start() error {
 	if err != nil {
 		return err
 	}
-	stranger, err := r.world.Listen(plan.CheckerAddr(f.self), netsim.Peer)
+	stranger, err := r.world.Listen(f.checker, netsim.Peer)
 	if err != nil {
 		return errors.Join(err, conn.Close())
 	}

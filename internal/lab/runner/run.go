@@ -59,8 +59,8 @@ type run struct {
 // Run runs a workload, and writes its history to out. An error means that the
 // run could not be finished; a broken promise is for the report to find.
 func Run(ctx context.Context, w *workload.Workload, place world.World, out io.Writer, log *slog.Logger) (err error) {
-	if hosts := (w.Peers + w.PeersPerHost - 1) / w.PeersPerHost; hosts < leastHosts {
-		return fmt.Errorf("the workload has %d hosts, and no block can be stored on fewer than %d", hosts, leastHosts)
+	if hosts := (w.Peers + w.PeersPerHost - 1) / w.PeersPerHost; hosts < minHosts {
+		return fmt.Errorf("the workload has %d hosts, and no block can be stored on fewer than %d", hosts, minHosts)
 	}
 	r := &run{plan: plan.Make(w), world: place, log: log, indexed: w.NeedsIndex(), truth: catalog.New(), timed: make(chan struct{})}
 	r.history = record.NewWriter(out, record.Run{Simulated: place.Simulated(), Scenario: w.Scenario})
@@ -78,7 +78,7 @@ func Run(ctx context.Context, w *workload.Workload, place world.World, out io.Wr
 	r.fleet = fleet.New(r.plan, place, r.history)
 	defer r.fleet.Close()
 	r.publisher = newPublisher(r)
-	place.SetWeather(world.Weather{Links: plan.Links{Seed: w.Seed}, FirstPacket: w.FirstPacket.Duration()})
+	place.SetConditions(world.Conditions{Links: plan.Links{Seed: w.Seed}, FirstPacket: w.FirstPacket.Duration()})
 	defer r.publisher.stop()
 	r.clients = newClients(r)
 	defer r.clients.close()
@@ -132,7 +132,7 @@ func (r *run) prepareTraffic() error {
 	if err := r.fleet.OnDisks(rolledBack, func(_ int, d world.Disk) error { return d.Snapshot() }); err != nil {
 		return err
 	}
-	r.setWeather(limited)
+	r.setConditions(limited)
 	r.fleet.StartMetering()
 	return nil
 }

@@ -16,20 +16,20 @@ import (
 )
 
 const (
-	leastHosts  = 5
+	minHosts    = 5
 	poll        = time.Second
 	reportEvery = 10 * time.Second
 	forever     = time.Duration(math.MaxInt64)
-	// joinPatience bounds the wait for tables of peers to fill.
-	joinPatience = 2 * time.Minute
-	// loadPatience is how long the load may go without progress before it has failed.
-	loadPatience = 2 * time.Minute
-	// copyPatience is how long it may go without a new copy before it is over.
-	copyPatience = 45 * time.Second
+	// joinTimeout bounds the wait for tables of peers to fill.
+	joinTimeout = 2 * time.Minute
+	// loadTimeout is how long the load may go without progress before it has failed.
+	loadTimeout = 2 * time.Minute
+	// copyTimeout is how long it may go without a new copy before it is over.
+	copyTimeout = 45 * time.Second
 	// placeTime is how long peers may take to measure their places and choose their first mirrors.
 	placeTime = 100 * time.Second
-	// mirrorPatience outlasts the 45 s for which a peer waits before it begins a mirror.
-	mirrorPatience = time.Minute
+	// mirrorTimeout outlasts the 45 s for which a peer waits before it begins a mirror.
+	mirrorTimeout = time.Minute
 )
 
 func (r *run) load(ctx context.Context) error {
@@ -51,7 +51,7 @@ func (r *run) load(ctx context.Context) error {
 	if err := r.awaitIndex(ctx); err != nil {
 		return err
 	}
-	if _, err := r.awaitCopies(ctx, 0, cmp.Or(r.plan.LoadSettle.Duration(), forever), copyPatience); err != nil {
+	if _, err := r.awaitCopies(ctx, 0, cmp.Or(r.plan.LoadSettle.Duration(), forever), copyTimeout); err != nil {
 		return err
 	}
 	if r.plan.BlockInterval() == 0 {
@@ -67,10 +67,10 @@ func (r *run) awaitMirrors(ctx context.Context) (filled bool, _ error) {
 	if r.plan.Network == workload.LAN {
 		return true, nil
 	}
-	r.setWeather(unlimited)
+	r.setConditions(unlimited)
 	limit := cmp.Or(r.plan.LoadSettle.Duration(), forever)
 	var least int64
-	for began, fell := time.Now(), time.Now(); time.Since(began) < limit && time.Since(fell) < mirrorPatience; {
+	for began, fell := time.Now(), time.Now(); time.Since(began) < limit && time.Since(fell) < mirrorTimeout; {
 		// To measure more often would take a twentieth of the peers' time.
 		if err := beat.Sleep(ctx, min(reportEvery, limit-time.Since(began))); err != nil {
 			return false, err
@@ -94,7 +94,7 @@ func (r *run) awaitJoins(ctx context.Context) error {
 	const enough = 0.95
 	want := enough * float64(len(r.fleet.Serving())) * float64(len(r.plan.Reachable())-1)
 	began := time.Now()
-	for float64(r.fleet.Measure().Known) < want && time.Since(began) < joinPatience {
+	for float64(r.fleet.Measure().Known) < want && time.Since(began) < joinTimeout {
 		if err := beat.Sleep(ctx, poll); err != nil {
 			return err
 		}
@@ -114,7 +114,7 @@ func (r *run) awaitStored(ctx context.Context) error {
 		}
 		if now := uint64(len(r.publisher.storedBlocks())); now > stored {
 			stored, grew = now, time.Now()
-		} else if time.Since(grew) > loadPatience {
+		} else if time.Since(grew) > loadTimeout {
 			return fmt.Errorf("the load is stuck at %d of %d blocks: have the peers room for them?", stored, r.plan.Blocks)
 		}
 		if time.Since(reported) >= reportEvery || stored == r.plan.Blocks {
@@ -126,13 +126,13 @@ func (r *run) awaitStored(ctx context.Context) error {
 }
 
 // awaitCopies returns a census once every published item has all its copies, so many
-// of them on honest hosts, or limit has passed, or no peer has gained an item for patience. A census
+// of them on honest hosts, or limit has passed, or no peer has gained an item for the timeout. A census
 // reads every disk, so one is taken only when the peers' own counts stand still.
-func (r *run) awaitCopies(ctx context.Context, honest int, limit, patience time.Duration) (*fleet.Census, error) {
+func (r *run) awaitCopies(ctx context.Context, honest int, limit, timeout time.Duration) (*fleet.Census, error) {
 	const shortestLull = 2 * time.Second
 	began := time.Now()
 	var items int64
-	for changed, lull := began, shortestLull; time.Since(began) < limit && time.Since(changed) < patience; {
+	for changed, lull := began, shortestLull; time.Since(began) < limit && time.Since(changed) < timeout; {
 		if now := r.fleet.Measure().Items; now != items {
 			items, changed, lull = now, time.Now(), shortestLull
 		}
@@ -159,7 +159,7 @@ func (r *run) settleAndSweep(ctx context.Context) error {
 	}
 	stored := r.publisher.storedBlocks()
 	// Misrouters may hold eight copies while honest holders still wait out a silence, and the sweep counts only honest ones.
-	census, err := r.awaitCopies(ctx, leastHosts, r.plan.Settle.Duration()-time.Since(began), forever)
+	census, err := r.awaitCopies(ctx, minHosts, r.plan.Settle.Duration()-time.Since(began), forever)
 	if err != nil {
 		return err
 	}

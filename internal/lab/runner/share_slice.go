@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"runtime/debug"
 	"slices"
 	"sync"
 
@@ -35,35 +36,40 @@ func (s *share) serve(ctx context.Context, model *ledger.Ledger) error {
 	}
 	serving, stop := context.WithCancel(context.Background())
 	ended := make(chan error, 1)
-	go func() {
-		ended <- gateway.Serve(serving, listener, feed.NewServer(feed.Config{Node: extract}).Handler())
-	}()
-	s.stopServing = sync.OnceValue(func() error {
+	handler := feed.NewServer(feed.Config{Node: extract}).Handler()
+	handler.HandleFunc("POST "+backupPath+"{slice}/{read}", s.serveBackup)
+	go func() { ended <- gateway.Serve(serving, listener, handler) }()
+	s.stopServing = func() error {
 		stop()
 		return errors.Join(<-ended, extract.Close())
-	})
+	}
 	return nil
 }
 
-// A slice is a machine's part of the load. It counts its bridge's receipts again for itself.
+// A slice is a machine's part of the load, or a [backup] of another's. It counts its bridge's receipts again for itself.
 type slice struct {
 	*share
 	bridge.Slice
-	sharding item.Sharding
-	bundles  int // in the slice
-	remotes  []*feed.Remote
+	publisher *publisher
+	sharding  item.Sharding
+	bundles   int // in the slice
+	remotes   []*feed.Remote
 
 	mu       sync.Mutex
 	prints   map[uint64]catalog.Print
 	signers  map[item.Key][item.Quorum]uint32 // IPv4 addresses
+	read     int                              // bundles
 	stored   int                              // bundles with five
 	locators map[item.Shard]int               // likewise
 	placed   blockset.Set
+	// kept has a backup's entries, which belong in another machine's record.
+	kept   []record.Entry
+	closed bool
 }
 
-func newSlice(s *share) *slice {
+func newSlice(s *share, f *publisher, index int) *slice {
 	l := &slice{
-		share: s, Slice: bridge.Slice{Index: s.Machine, Count: len(s.Feeds)}, sharding: item.Sharding(s.plan.Sharding()),
+		share: s, publisher: f, Slice: bridge.Slice{Index: index, Count: len(s.Feeds)}, sharding: item.Sharding(s.plan.Sharding()),
 		prints: map[uint64]catalog.Print{}, signers: map[item.Key][item.Quorum]uint32{}, locators: map[item.Shard]int{},
 	}
 	for block := range s.plan.Blocks {
@@ -71,8 +77,7 @@ func newSlice(s *share) *slice {
 			l.bundles++
 		}
 	}
-	f := s.publisher
-	f.addr, f.self, f.to, f.configure = plan.RangeBridgeAddr(s.Machine), s.Machine, s.plan.Blocks, l.configure
+	f.addr, f.checker, f.to, f.configure = plan.RangeBridgeAddr(s.Machine), plan.CheckerAddr(s.Machine), s.plan.Blocks, l.configure
 	return l
 }
 
@@ -87,14 +92,17 @@ func (l *slice) configure(c *bridge.Config) {
 	}
 }
 
-// close lets go of what only a running bridge needs.
+// close stops the bridge, and lets go of what only that needs.
 func (l *slice) close() {
+	defer debug.FreeOSMemory()
+	l.publisher.stop()
+	l.publisher.bridge, l.publisher.disk = nil, nil
 	for _, remote := range l.remotes {
 		remote.Close()
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.remotes, l.signers, l.prints = nil, nil, nil
+	l.remotes, l.signers, l.prints, l.closed = nil, nil, nil, true
 }
 
 // printed is a source whose bundles' prints are noted.
@@ -117,6 +125,7 @@ func (l *slice) note(items []item.Item, err error) ([]item.Item, error) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.prints[items[0].Block] = bundle
+		l.read = len(l.prints)
 	}
 	return items, err
 }
@@ -135,7 +144,7 @@ func (l *slice) onReceipt(receipt admit.Receipt) {
 			l.locators[l.sharding.Of(key)]++
 		case key.Kind == item.Bundle:
 			l.stored++
-			l.history.Add(record.Entry{Stored: &record.Stored{Block: key.Block(), Hosts: item.Quorum, Print: l.prints[key.Block()]}})
+			l.enter(record.Entry{Stored: &record.Stored{Block: key.Block(), Hosts: item.Quorum, Print: l.prints[key.Block()]}})
 		}
 	}
 }
@@ -158,7 +167,16 @@ func (l *slice) onPlaced(run bridge.Run) {
 	defer l.mu.Unlock()
 	before := l.isPlaced()
 	if l.placed.Add(run.Blocks); !before && l.isPlaced() {
-		l.history.Add(record.Entry{Placed: &record.Placed{Locators: l.locators}})
+		l.enter(record.Entry{Placed: &record.Placed{Locators: l.locators, Backup: l.Index != l.Machine}})
+	}
+}
+
+// enter needs l.mu.
+func (l *slice) enter(e record.Entry) {
+	if l.Index == l.Machine {
+		l.history.Add(e)
+	} else {
+		l.kept = append(l.kept, e)
 	}
 }
 
@@ -175,4 +193,14 @@ func (l *slice) progress() int {
 		return 1000
 	}
 	return 1000 * l.stored / l.bundles
+}
+
+// readShare returns the thousandths of the slice's bundles that its bridge has read.
+func (l *slice) readShare() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.bundles == 0 {
+		return 1000
+	}
+	return 1000 * l.read / l.bundles
 }

@@ -60,10 +60,10 @@ func (r *run) take(number int, s plan.Step) error {
 		r.fleet.SetPaused(s.Peers, s.Do == workload.Pause)
 	case workload.Partition:
 		r.partitions = append(r.partitions, s)
-		r.setWeather(limited)
+		r.setConditions(limited)
 	case plan.Heal:
 		r.partitions = slices.DeleteFunc(r.partitions, func(p plan.Step) bool { return p.Event == s.Event })
-		r.setWeather(limited)
+		r.setConditions(limited)
 	case workload.Bottleneck:
 		sim, ok := r.world.(*world.Sim)
 		if !ok {
@@ -107,10 +107,10 @@ type lines bool
 
 const limited, unlimited lines = false, true
 
-func (r *run) setWeather(l lines) {
-	w := world.Weather{Links: plan.LinksOf(&r.plan.Scenario), Unlimited: l == unlimited, FirstPacket: r.plan.FirstPacket.Duration()}
+func (r *run) setConditions(l lines) {
+	w := world.Conditions{Links: plan.LinksOf(&r.plan.Scenario), Unlimited: l == unlimited, FirstPacket: r.plan.FirstPacket.Duration()}
 	for _, p := range r.partitions {
 		w.Partitions = append(w.Partitions, p.Inside)
 	}
-	r.world.SetWeather(w)
+	r.world.SetConditions(w)
 }

@@ -32,7 +32,7 @@ func recordOf(t *testing.T, events func(context.Context, fetch.Observer)) (entri
 	p := plan.Make(&workload.Workload{Scenario: workload.Scenario{Peers: 1, PeersPerHost: 1, CapacityMB: []float64{1, 1}}})
 	p.Cast[0].Addr, p.Cast[0].Behaviour = liar.Addr, workload.Junk
 	r.fleet = fleet.New(p, nil, r.history)
-	events(context.WithValue(t.Context(), attemptKey{}, &attempt{}), &client{run: r, dropped: map[netip.AddrPort]bool{}, doubted: map[netip.AddrPort]bool{}})
+	events(context.WithValue(t.Context(), attemptKey{}, &attempt{}), &client{run: r, dropped: map[netip.AddrPort]bool{}, disputed: map[netip.AddrPort]bool{}})
 	if err := r.history.Flush(); err != nil {
 		t.Fatal(err)
 	}
@@ -92,17 +92,17 @@ func TestAPartIsJudgedAtTheEndOfItsOwnFetch(t *testing.T) {
 	}
 }
 
-func TestAnyCallButTheHearingCountsAsOneAfterABan(t *testing.T) {
-	doubted := func(ctx context.Context, o fetch.Observer) { o.Doubted(ctx, liar) }
+func TestAnyCallButTheForkCheckCountsAsOneAfterABan(t *testing.T) {
+	disputed := func(ctx context.Context, o fetch.Observer) { o.Disputed(ctx, liar) }
 	asked := func(ctx context.Context, o fetch.Observer) { o.Asked(ctx, liar) }
 	banned := func(ctx context.Context, o fetch.Observer) { o.Banned(ctx, liar, item.ErrInvalid) }
 	for name, c := range map[string]struct {
 		first, then func(context.Context, fetch.Observer)
 		want        bool
 	}{
-		"a hearing":             {asked, doubted, false},
-		"a call in a hearing":   {doubted, asked, true},
-		"a hearing after a ban": {banned, doubted, true},
+		"a hearing":             {asked, disputed, false},
+		"a call in a hearing":   {disputed, asked, true},
+		"a hearing after a ban": {banned, disputed, true},
 	} {
 		entries := recordOf(t, func(ctx context.Context, o fetch.Observer) {
 			c.first(ctx, o)

@@ -21,8 +21,8 @@ const (
 	// linger is how long after an answer a client's traffic is still charged to that request.
 	linger = time.Second
 	// An ageing client asks once in usualGap. With a head start it makes as many requests, as little
-	// as leastGap apart, in which most are answered and the copies that follow them have begun.
-	usualGap, leastGap = 20 * time.Second, 400 * time.Millisecond
+	// as minGap apart, in which most are answered and the copies that follow them have begun.
+	usualGap, minGap = 20 * time.Second, 400 * time.Millisecond
 )
 
 // A user is one of the workload's clients, which exists from its first request to its last.
@@ -68,7 +68,7 @@ func (cs *clients) age(ctx context.Context) error {
 	}
 	cs.enrol(each)
 	if r.plan.HeadStart { // a request a second for each peer is the reference workload's rate
-		gap = min(max(time.Duration(len(cs.users))*time.Second/time.Duration(r.plan.Peers), leastGap), usualGap)
+		gap = min(max(time.Duration(len(cs.users))*time.Second/time.Duration(r.plan.Peers), minGap), usualGap)
 	}
 	later := map[int][]int64{}
 	for _, line := range r.plan.Requests {
@@ -93,7 +93,7 @@ func (cs *clients) age(ctx context.Context) error {
 	}
 	slices.SortStableFunc(lines, func(a, b workload.Request) int { return cmp.Compare(a.AtMS, b.AtMS) })
 	r.log.Info("ageing the clients", "clients", len(cs.users), "requests", len(lines))
-	r.setWeather(limited)
+	r.setConditions(limited)
 	return cs.sendLines(ctx, time.Now(), lines, func(int) *record.Request { return &record.Request{ID: cs.newID(), Ageing: true} })
 }
 
@@ -112,7 +112,7 @@ func (cs *clients) sendLines(ctx context.Context, start time.Time, lines []workl
 			u, req := cs.users[line.Client], request(i)
 			req.Client, req.Due, req.First = line.Client, cs.run.history.Time(due), len(u.asked) == 0
 			g := cs.aim(line, req)
-			if g.errand == nil {
+			if g.indexQuery == nil {
 				req.Repeat, u.asked[req.Block] = u.asked[req.Block], true
 			} else {
 				u.asked[0] = true // it fetches no block, but the client is no longer new

@@ -99,11 +99,11 @@ func (e *Event) validate(s *Scenario) problems {
 		p.require(f.set || !needed, "%s needs %s", e.Do, f.name)
 		p.require(!f.set || needed || slices.Contains(fields.may, f.name), "%s takes no %s", e.Do, f.name)
 	}
-	mostShare := 1.0
+	maxShare := 1.0
 	if e.Do == Join {
-		mostShare = 100
+		maxShare = 100
 	}
-	p.between("share", e.Share, 0, mostShare)
+	p.between("share", e.Share, 0, maxShare)
 	p.between("at_s", float64(e.At), 0, maxSeconds)
 	p.between("for_s", float64(e.For), 0, maxSeconds)
 	p.between("keep", float64(e.Keep), 0, MaxPeers)

@@ -47,9 +47,9 @@ type Real struct {
 	network *netsim.Network
 	profile profile
 
-	// changing is held for reading while a child starts, so that none misses a change of weather.
-	changing sync.RWMutex
-	weather  Weather
+	// changing is held for reading while a child starts, so that none misses a change of conditions.
+	changing   sync.RWMutex
+	conditions Conditions
 
 	mu       sync.Mutex
 	children map[*child]struct{}
@@ -66,7 +66,7 @@ func NewReal(c RealConfig) (*Real, error) {
 	}
 	return &Real{
 		config: c, layout: site{c.Machines, layout}, lock: lock, network: netsim.New(netsim.LAN(), c.Seed),
-		weather: Weather{Links: plan.Links{Seed: c.Seed}}, children: map[*child]struct{}{},
+		conditions: Conditions{Links: plan.Links{Seed: c.Seed}}, children: map[*child]struct{}{},
 	}, nil
 }
 
@@ -98,13 +98,13 @@ func (r *Real) folder(peer int) folder {
 	return folder(filepath.Join(r.config.DataDir, strconv.Itoa(peer)))
 }
 
-// SetWeather implements [World].
-func (r *Real) SetWeather(w Weather) {
+// SetConditions implements [World].
+func (r *Real) SetConditions(w Conditions) {
 	r.changing.Lock()
 	defer r.changing.Unlock()
-	r.weather = w
+	r.conditions = w
 	w.apply(r.network)
-	r.eachChild(func(c *child) { c.setWeather(&w) })
+	r.eachChild(func(c *child) { c.setConditions(&w) })
 }
 
 func (r *Real) eachChild(do func(*child)) {
@@ -127,7 +127,7 @@ func (r *Real) Start(spec node.Spec) (Peer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := c.ask(birth{spec, string(r.folder(spec.Index)), r.layout, r.weather, r.config.PowerLoss}); err != nil {
+	if _, err := c.ask(birth{spec, string(r.folder(spec.Index)), r.layout, r.conditions, r.config.PowerLoss}); err != nil {
 		c.Kill(true)
 		return nil, fmt.Errorf("%w: see %s", err, log)
 	}
@@ -170,16 +170,16 @@ type child struct {
 	mu      sync.Mutex // held for one order and its reply
 	decoder *json.Decoder
 	paused  bool
-	missed  *Weather // while paused
+	missed  *Conditions // while paused
 }
 
-// patience is how long a child may take over an order before it counts as dead.
-const patience = 2 * time.Minute
+// timeout is how long a child may take over an order before it counts as dead.
+const timeout = 2 * time.Minute
 
 // ask sends a birth or an order. The caller holds c.mu, or is alone.
 func (c *child) ask(message any) (node.Status, error) {
 	var r reply
-	deadline := time.Now().Add(patience)
+	deadline := time.Now().Add(timeout)
 	err := errors.Join(c.orders.SetDeadline(deadline), c.replies.SetDeadline(deadline), json.NewEncoder(c.orders).Encode(message))
 	if err == nil {
 		err = c.decoder.Decode(&r)
@@ -206,11 +206,11 @@ func (c *child) tell(o order) {
 	}
 }
 
-func (c *child) setWeather(w *Weather) {
+func (c *child) setConditions(w *Conditions) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.missed = w
-	c.tell(order{Weather: w})
+	c.tell(order{Conditions: w})
 }
 
 func (c *child) SetPaused(paused bool) {
@@ -221,7 +221,7 @@ func (c *child) SetPaused(paused bool) {
 		return
 	}
 	c.process.Signal(syscall.SIGCONT)
-	c.tell(order{Weather: c.missed})
+	c.tell(order{Conditions: c.missed})
 }
 
 func (c *child) Kill(powerLoss bool) {

@@ -39,8 +39,8 @@ func (s *Sim) Listen(addr netip.AddrPort, role netsim.Role) (*netsim.Conn, error
 	return s.network.Listen(addr, role)
 }
 
-// SetWeather implements [World].
-func (s *Sim) SetWeather(w Weather) { w.apply(s.network) }
+// SetConditions implements [World].
+func (s *Sim) SetConditions(w Conditions) { w.apply(s.network) }
 
 // Narrow has all packets share one line of a rate, which queues a second of traffic.
 func (s *Sim) Narrow(rate netsim.Rate) { s.network.Narrow(rate, time.Second) }

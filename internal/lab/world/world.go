@@ -19,8 +19,8 @@ type World interface {
 	Simulated() bool
 	// Listen opens a socket for something that runs in the lab's own process.
 	Listen(addr netip.AddrPort, role netsim.Role) (*netsim.Conn, error)
-	// SetWeather changes the network for everyone, now and later.
-	SetWeather(Weather)
+	// SetConditions changes the network for everyone, now and later.
+	SetConditions(Conditions)
 	// Start starts a peer on its disk, which is empty the first time.
 	Start(node.Spec) (Peer, error)
 	Disk(peer int) Disk
@@ -52,8 +52,8 @@ type Disk interface {
 	Erase() error
 }
 
-// Weather is the state of the network.
-type Weather struct {
+// Conditions is the state of the network.
+type Conditions struct {
 	plan.Links
 	// Unlimited keeps the paths' delays and losses, and lifts the lines' limits.
 	Unlimited bool
@@ -67,7 +67,7 @@ type unlimited struct{ netsim.Model }
 
 func (unlimited) AccessOf(netip.AddrPort, netsim.Role) netsim.Access { return netsim.Access{} }
 
-func (w Weather) apply(n *netsim.Network) {
+func (w Conditions) apply(n *netsim.Network) {
 	model := w.Model()
 	if w.Unlimited {
 		model = unlimited{model}

@@ -22,8 +22,8 @@ type market struct {
 }
 
 const (
-	mostHolders  = 12_000 // of the most popular token; the others have fewer, by Zipf's law
-	leastHolders = 12
+	maxHolders = 12_000 // of the most popular token; the others have fewer, by Zipf's law
+	minHolders = 12
 )
 
 func (f *founder) foundExchange() {
@@ -36,7 +36,7 @@ func (f *founder) foundExchange() {
 	f.markets = make([]market, f.scaled(tokenCount, 8))
 	f.popularity = zipf(len(f.markets))
 	for rank := range f.markets {
-		holders := f.scaled(mostHolders/(rank+1), leastHolders)
+		holders := f.scaled(maxHolders/(rank+1), minHolders)
 		m := &f.markets[rank]
 		m.token = f.issue(f.deployToken(rank, managed), f.random.index(len(f.accounts)-holders), holders)
 		f.approve(&m.token, f.router.address, 94)
@@ -180,15 +180,15 @@ func (l *Ledger) revoke() {
 // disperse pays many holders at once. Some senders run dry before the end, and
 // the router swallows those reverts.
 func (l *Ledger) disperse() {
-	const mostPayees = 32
+	const maxPayees = 32
 	r, t := &l.random, &l.anyMarket().token
 	holder := t.anyHolder(r)
 	if l.cells[t.approved.at(holder)] == 0 {
 		l.setApproval(t, holder, 1)
 		return
 	}
-	var room [mostPayees]int
-	payees, from := room[:2+r.index(mostPayees-1)], t.balances.at(holder)
+	var room [maxPayees]int
+	payees, from := room[:2+r.index(maxPayees-1)], t.balances.at(holder)
 	amount := 1 + r.below(l.cells[from]*5/4/uint64(len(payees)))
 	for i := range payees {
 		if payees[i] = t.anyHolder(r); l.cells[from] >= amount {

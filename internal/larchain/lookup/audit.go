@@ -83,8 +83,8 @@ func (s *State) judgeHints(claims []hintClaim, row *index.Row) []hintClaim {
 	})
 }
 
-// Doubts are the answers of which some may be lies: pieces that did not join, and hints that differed.
-type Doubts struct {
+// Discrepancies are the answers of which some may be lies: pieces that did not join, and hints that differed.
+type Discrepancies struct {
 	state  *State
 	pieces []pieceClaim
 	hints  []dispute
@@ -96,9 +96,9 @@ type dispute struct {
 	claims []hintClaim
 }
 
-// Doubts takes the doubts that finished reads have left, or returns nil if there are none. It sends nothing.
-func (s *State) Doubts() *Doubts {
-	d := &Doubts{state: s, pieces: s.takePieces(func(c pieceClaim) bool { return c.read.ended.Load() })}
+// Discrepancies takes the discrepancies that finished reads have left, or returns nil if there are none. It sends nothing.
+func (s *State) Discrepancies() *Discrepancies {
+	d := &Discrepancies{state: s, pieces: s.takePieces(func(c pieceClaim) bool { return c.read.ended.Load() })}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	d.pieces = slices.DeleteFunc(d.pieces, func(c pieceClaim) bool { return c.top == nil || c.Whole() || s.header != nil && s.joins(c) })
@@ -131,8 +131,8 @@ func (s *State) joins(c pieceClaim) bool {
 	return proved && hash == *c.top
 }
 
-// Settle finds who has lied, and blames them. No honest holder is blamed, and no answer needs to wait for it. Nil doubts cost nothing.
-func (d *Doubts) Settle(ctx context.Context) error {
+// Settle finds who has lied, and blames them. No honest holder is blamed, and no answer needs to wait for it. Nil discrepancies cost nothing.
+func (d *Discrepancies) Settle(ctx context.Context) error {
 	if d == nil {
 		return nil
 	}

@@ -26,7 +26,7 @@ type read struct {
 	state    *State
 	path     smt.Path
 	withCode bool
-	// A thorough read asks every holder before it takes a page for lost, and tells a full row from that. A hasty one is cheaper.
+	// A thorough read asks every holder before it takes a page for lost, and tells a full row from that. A fail-fast one is cheaper.
 	thorough bool
 	// guessed, if it is not nil, is told of new guesses. If wantsGuesses is set, a holder is asked for some.
 	guessed      func()
@@ -76,8 +76,8 @@ func (r *read) next() (target, bool) {
 	return t, true
 }
 
-// doubt forgets one claim of the origin that a target follows, which may be false.
-func (r *read) doubt(t target) {
+// dropClaim forgets one claim of the origin that a target follows, which may be false.
+func (r *read) dropClaim(t target) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	origins := r.origins[t.gap.Hash]
@@ -109,7 +109,7 @@ func (r *read) run(ctx context.Context) error {
 			return nil
 		}
 		if t == previous {
-			r.doubt(t)
+			r.dropClaim(t)
 			t, _ = r.next()
 		}
 		if previous = t; pass > 0 && t.term() == term {

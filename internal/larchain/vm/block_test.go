@@ -196,14 +196,14 @@ func checkRerun(t *testing.T, x *vm.Execution) {
 }
 
 func TestTicksComeOftenAndCanEndARun(t *testing.T) {
-	const mostWork = 1 << 18
+	const maxWork = 1 << 18
 	for name, body := range map[string][]byte{
 		"arithmetic": vmtest.Asm(3, vm.POP), "hashing": vmtest.Asm(4096, 0, vm.KECCAK256, vm.POP), "transient storage": vmtest.Asm(1, vm.GAS, vm.TSTORE),
 	} {
 		tx := &larchain.Transaction{Gas: 5_000_000, Input: vmtest.Asm(vm.JUMPDEST, body, 0, vm.JUMP)}
 		block, total, held := vm.NewBlock(vm.Env{}, vm.NewMemoryState()), 0, 0
 		block.Tick = func(work, bytes int) error {
-			if total, held = total+work, bytes; work > mostWork {
+			if total, held = total+work, bytes; work > maxWork {
 				t.Errorf("%s: %d work between ticks", name, work)
 			}
 			return nil

@@ -114,20 +114,20 @@ func newState(r Reader) *state {
 	return s
 }
 
-// mostEntries bounds each list and table that is kept for reuse.
-const mostEntries = 2048
+// maxEntries bounds each list and table that is kept for reuse.
+const maxEntries = 2048
 
 // shed lets go of what only an unusual transaction needs, once that has ended. Otherwise a block would hold the most of each kind at once.
 func (s *state) shed() {
-	const mostBytes = 64 << 10
-	if max(cap(s.journal.accounts), cap(s.journal.slots), cap(s.logs)) > mostEntries || max(s.topics.size(), s.logData.size(), s.transient.size()) > mostBytes {
+	const maxBytes = 64 << 10
+	if max(cap(s.journal.accounts), cap(s.journal.slots), cap(s.logs)) > maxEntries || max(s.topics.size(), s.logData.size(), s.transient.size()) > maxBytes {
 		s.journal, s.logs, s.topics, s.logData, s.transient = journal{}, nil, arena[larchain.Hash]{}, arena[byte]{}, transient{}
 	}
 }
 
 // release returns s to the pool, unless an unusual block has made it large.
 func (s *state) release() {
-	if max(len(s.accounts.chains), len(s.slots.chains)) > mostEntries {
+	if max(len(s.accounts.chains), len(s.slots.chains)) > maxEntries {
 		return
 	}
 	s.shed()

@@ -82,7 +82,7 @@ type Archive struct {
 	unsigned, stray atomic.Bool
 	proposals       []uint64 // the sizes that the chain has proposed while unsigned
 	// roll is nil unless the chain is from a folder, and may have been signed.
-	roll      *rollCall
+	roll      *rollbackCheck
 	regrowing sync.Mutex
 
 	mining sync.Mutex // is held for each change to the chain, and guards miner
@@ -149,7 +149,7 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 			a.proposals = slices.Compact(append(a.journal.proposed, a.Tip()-Depth+1))
 			a.unsigned.Store(true)
 		} else {
-			a.roll = &rollCall{tally: a.attested.(*history.Tally), attesters: len(c.Attesters), published: c.Pin != nil, heard: map[int]history.Standing{}}
+			a.roll = &rollbackCheck{tally: a.attested.(*history.Tally), attesters: len(c.Attesters), published: c.Pin != nil, heard: map[int]history.Standing{}}
 		}
 		// The proposals come first, so a journal without them has been signed.
 		if err = a.journal.saveProposals(a.proposals); err == nil {

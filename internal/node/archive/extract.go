@@ -29,6 +29,8 @@ type Extract struct {
 	offsets []int64
 	blobs   map[item.BlobHash]item.Blob
 	listed  []*bundle.Listing
+	// names has each locator's first four bytes above its block's place in listed, in order. So a slice costs only its own.
+	names []uint64
 	// hashes has the headers of whole epochs, from block base on.
 	base   uint64
 	hashes [][32]byte
@@ -55,12 +57,16 @@ func (x *Index) Extract(ctx context.Context, l *ledger.Ledger, from, to uint64, 
 		end := e.offsets[len(e.offsets)-1]
 		kept := r.records[block-r.base]
 		e.listed = append(e.listed, bundle.NewListing(kept.header, slices.Clone(kept.txHashes)))
+		for _, it := range items[1:] {
+			e.names = append(e.names, uint64(binary.BigEndian.Uint32(it.Key.Name[:]))<<32|(block-from))
+		}
 		data = codec.Seal(e.appendItems(data[:0], items[:1]))
 		if err := fsys.WriteAt(extractFile, data, end); err != nil {
 			return nil, err
 		}
 		e.offsets = append(e.offsets, end+int64(len(data)))
 	}
+	slices.Sort(e.names)
 	return e, ctx.Err()
 }
 
@@ -102,7 +108,14 @@ func (e *Extract) Locators(ctx context.Context, blocks blockset.Range, names ite
 		return nil, 0, fmt.Errorf("block %d: %w", blocks.From, query.ErrUnknown)
 	}
 	blocks.To = min(blocks.To, e.blocks().To)
+	wanted := make([]bool, len(e.listed))
+	for i, _ := slices.BinarySearch(e.names, uint64(names.First)<<32); i < len(e.names) && uint32(e.names[i]>>32) <= names.Last; i++ {
+		wanted[uint32(e.names[i])] = true
+	}
 	return feed.GatherLocators(ctx, blocks, func(block uint64) ([]item.Item, error) {
+		if !wanted[block-e.from] {
+			return nil, nil
+		}
 		return e.listed[block-e.from].Locators(names), nil
 	})
 }

@@ -34,7 +34,7 @@ func (a *Archive) AwaitQuorum(ctx context.Context) error {
 
 // Cast passes on an attester's vote, as [history.Tally.Cast] says. A new chain
 // turns away an attester that has signed what it never proposed, since it would take the place of that one's.
-// Any other gives [history.ErrBehind] in place of a longer history than the attester has, until its [rollCall] has confirmed it.
+// Any other gives [history.ErrBehind] in place of a longer history than the attester has, until its [rollbackCheck] has confirmed it.
 func (a *Archive) Cast(ctx context.Context, v history.Vote) (proposed uint64, err error) {
 	tally, ok := a.attested.(*history.Tally)
 	if !ok {

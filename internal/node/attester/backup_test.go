@@ -82,7 +82,7 @@ func (n *network) up(attesters ...int) {
 	for _, i := range attesters {
 		c := config(n.disks[i], n.Archive)
 		if c.Root = n.givenRoot; n.overlay != nil {
-			c.Peers = n.overlay.canvass()
+			c.Peers = n.overlay.poller()
 		}
 		n.attesters[i], n.stops[i] = run(n.t, c)
 	}

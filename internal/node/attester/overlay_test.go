@@ -77,8 +77,8 @@ func (o *overlay) listen(h transport.Handler) *transport.Endpoint {
 	return endpoint
 }
 
-// canvass returns that of an attester that has just started.
-func (o *overlay) canvass() Peers { return logsync.NewCanvass(o.listen(nil)) }
+// poller returns that of an attester that has just started.
+func (o *overlay) poller() Peers { return logsync.NewPoller(o.listen(nil)) }
 
 // bridge tells one peer of the node's checkpoint, unless that is of a second history, and lets the news spread.
 func (o *overlay) bridge(node history.Feed) {

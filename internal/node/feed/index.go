@@ -35,7 +35,7 @@ func (s *Server) routeIndex(mux *http.ServeMux) {
 		mux.Handle(feedPath+"index/", http.NotFoundHandler())
 		return
 	}
-	mux.HandleFunc("POST "+feedPath+"index/votes", serveVotes(s.door, a.CastIndex))
+	mux.HandleFunc("POST "+feedPath+"index/votes", serveVotes(s.gate, a.CastIndex))
 	mux.HandleFunc("GET "+feedPath+"index/size", func(w http.ResponseWriter, r *http.Request) {
 		size, err := a.IndexSize(r.Context())
 		writeAnswer(w, strconv.AppendUint(nil, size, 10), err)
@@ -46,7 +46,7 @@ func (s *Server) routeIndex(mux *http.ServeMux) {
 			http.Error(w, "the path has something other than a key", http.StatusBadRequest)
 			return
 		}
-		body, err := s.door.laneOf(r).build(r.Context(), func() ([]byte, error) {
+		body, err := s.gate.laneOf(r).build(r.Context(), func() ([]byte, error) {
 			it, err := a.IndexItem(r.Context(), item.Key{Kind: item.Kind(key[0]), Name: [32]byte(key[1:])})
 			return encodeItems([]item.Item{it}, nil), err
 		})

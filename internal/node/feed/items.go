@@ -67,9 +67,9 @@ func appendPart(b []byte, p item.Part, has prefixes) []byte {
 	return b
 }
 
-func readPart(r *codec.Reader, mostBlobs int, has map[item.BlobHash]item.Blob) item.Part {
+func readPart(r *codec.Reader, maxBlobs int, has map[item.BlobHash]item.Blob) item.Part {
 	p := item.Part{Data: bytes.Clone(r.Bytes())}
-	for range r.Int(mostBlobs) {
+	for range r.Int(maxBlobs) {
 		if size := r.Int(byHash); size != byHash {
 			p.Blobs = append(p.Blobs, item.NewBlob(bytes.Clone(r.Take(size))))
 		} else if blob, ok := has[r.Hash()]; ok {

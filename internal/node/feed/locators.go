@@ -45,7 +45,7 @@ func (s *Server) locators(r *http.Request, first, count uint64) ([]byte, error) 
 	if _, err := fmt.Sscanf(r.PathValue("names"), "%8x-%8x", &names.First, &names.Last); err != nil {
 		return nil, fmt.Errorf("%w: names are such as 40000000-7fffffff", errBadPath)
 	}
-	return s.door.laneOf(r).build(r.Context(), func() ([]byte, error) {
+	return s.gate.laneOf(r).build(r.Context(), func() ([]byte, error) {
 		locators, next, err := s.cfg.Node.Locators(r.Context(), blockset.Range{From: first, To: first + count}, names)
 		return encodeLocators(first, locators, next), err
 	})

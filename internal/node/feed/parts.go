@@ -31,7 +31,7 @@ func (s *Server) serveParts(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	begun := false
-	_, err = s.door.laneOf(r).build(r.Context(), func() ([]byte, error) {
+	_, err = s.gate.laneOf(r).build(r.Context(), func() ([]byte, error) {
 		for part, err := range s.cfg.Parts(r.Context(), block) {
 			if err == nil {
 				w.Header().Set("Content-Type", "application/octet-stream")

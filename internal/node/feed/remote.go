@@ -108,10 +108,10 @@ func (r *Remote) ItemsWithin(ctx context.Context, block uint64, size int) ([]ite
 }
 
 func (r *Remote) items(ctx context.Context, block uint64, size int, has *listed) ([]item.Item, error) {
-	const mostKept = 2 << 20
+	const maxKept = 2 << 20
 	room := itemBodies.Get().(*bytes.Buffer)
 	defer func() {
-		if room.Cap() <= mostKept {
+		if room.Cap() <= maxKept {
 			itemBodies.Put(room)
 		}
 	}()

@@ -76,13 +76,13 @@ type Config struct {
 // A Server serves a node's feed. Nothing there can change the chain.
 type Server struct {
 	cfg   Config
-	door  door
+	gate  gate
 	built itemCache
 }
 
 // NewServer returns the server of a node. All of its handlers share its bounds.
 func NewServer(cfg Config) *Server {
-	return &Server{cfg, newDoor(cfg.Attesters), itemCache{blocks: recent.New[uint64, func() ([]item.Item, error)](cachedBlocks)}}
+	return &Server{cfg, newGate(cfg.Attesters), itemCache{blocks: recent.New[uint64, func() ([]item.Item, error)](cachedBlocks)}}
 }
 
 // Handler returns a new mux with the feed's paths.
@@ -109,7 +109,7 @@ func (s *Server) Handler() *http.ServeMux {
 		writeAnswer(w, body, err)
 	})
 	if voting := s.cfg.Voting; voting != nil {
-		mux.HandleFunc("POST "+feedPath+"votes", serveVotes(s.door, voting.Cast))
+		mux.HandleFunc("POST "+feedPath+"votes", serveVotes(s.gate, voting.Cast))
 		route(chainIDPath, func(r *http.Request, _, _ uint64) ([]byte, error) {
 			id, err := voting.AskChainID(r.Context())
 			return strconv.AppendUint(nil, id, 10), err
@@ -138,7 +138,7 @@ func (s *Server) Handler() *http.ServeMux {
 		return history.AppendHashes(nil, hashes), err
 	})
 	route("items/{first}", func(r *http.Request, block, _ uint64) ([]byte, error) {
-		return s.door.laneOf(r).build(r.Context(), func() ([]byte, error) {
+		return s.gate.laneOf(r).build(r.Context(), func() ([]byte, error) {
 			items, err := s.items(r.Context(), block)
 			return encodeItems(items, parseList(r.Header.Get(codeHeader))), err
 		})
@@ -206,7 +206,7 @@ func (c *itemCache) get(block uint64, build func() ([]item.Item, error)) ([]item
 	return items, err
 }
 
-func serveVotes[Vote any](d door, cast func(context.Context, Vote) (uint64, error)) http.HandlerFunc {
+func serveVotes[Vote any](d gate, cast func(context.Context, Vote) (uint64, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		var v Vote
 		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxVote)).Decode(&v); err != nil {

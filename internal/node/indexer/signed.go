@@ -81,7 +81,7 @@ func (s *Signed) counts() []uint64 {
 func (s *Signed) SignedSize() uint64 {
 	counts := s.counts()
 	slices.Sort(counts)
-	return min(counts[len(counts)-history.LeastQuorum(len(counts))], s.Size())
+	return min(counts[len(counts)-history.MinQuorum(len(counts))], s.Size())
 }
 
 // Count keeps a vote's signatures as far as the index is built, and returns the block from which that attester should sign next.
@@ -126,7 +126,7 @@ func (s *Signed) Count(v Vote) (next uint64, err error) {
 
 // SignWith signs all that is built, for one who has the attesters' keys.
 func (s *Signed) SignWith(keys []ed25519.PrivateKey) error {
-	for _, key := range keys[:history.LeastQuorum(len(keys))] {
+	for _, key := range keys[:history.MinQuorum(len(keys))] {
 		next, err := s.Count(Vote{Attester: key.Public().(ed25519.PublicKey)})
 		for err == nil && next < s.Size() {
 			var v Vote
@@ -158,7 +158,7 @@ func (s *Signed) Page(id index.PageID) (item.Item, error) {
 			continue
 		}
 		seal = index.Signatures{Signers: seal.Signers | 1<<i, Bytes: append(seal.Bytes, signature...)}
-		if len(seal.Bytes) == history.LeastQuorum(len(s.attesters))*ed25519.SignatureSize {
+		if len(seal.Bytes) == history.MinQuorum(len(s.attesters))*ed25519.SignatureSize {
 			page, err := s.files.Page(id, seal)
 			return page, s.noteDamage(id.Table, err)
 		}

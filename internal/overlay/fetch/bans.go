@@ -20,7 +20,7 @@ import (
 const (
 	// A liar's key is banned for good. Its address is shunned only for a
 	// time: it may pass to an honest peer, and a lie proves a key, not an address.
-	leastShun, mostShun = 10 * time.Minute, 24 * time.Hour
+	minShun, maxShun = 10 * time.Minute, 24 * time.Hour
 	// maxShunned addresses are remembered, and up to twice as many. It is twice the liars among 20,000 peers.
 	maxShunned = 8192
 	// maxCleared is room for a crowd's worth of contacts that have been cleared, or have appealed.
@@ -75,12 +75,12 @@ func (o offence) hearsAppeals() bool {
 
 // worthSaving holds for a day for each lie, so that a liar that pauses does not start afresh.
 func (o offence) worthSaving() bool {
-	return time.Since(o.last) < mostShun*time.Duration(min(max(o.lies, 1), savedLies))
+	return time.Since(o.last) < maxShun*time.Duration(min(max(o.lies, 1), savedLies))
 }
 
 // recent holds, after the last lie, for as long as the lies went on. So a liar that keeps making new keys stays among those who are asked last.
 func (o offence) recent() bool {
-	return time.Since(o.last) < min(max(o.last.Sub(o.first), leastShun), mostShun)
+	return time.Since(o.last) < min(max(o.last.Sub(o.first), minShun), maxShun)
 }
 
 // bans are by key, but a contact has only an address and a 64-bit ID. A liar on the path
@@ -100,8 +100,8 @@ type bans struct {
 	appealed *recent.Map[transport.Contact, time.Time]
 	// served holds who last delivered a verified item from each address.
 	served *recent.Map[netip.AddrPort, transport.ID]
-	// hearings counts those under way at each address, and secondHistory is the conflict that one has proved, or nil.
-	hearings      map[netip.AddrPort]int
+	// forkChecks counts those under way at each address, and secondHistory is the conflict that one has proved, or nil.
+	forkChecks    map[netip.AddrPort]int
 	secondHistory error
 	// news counts what has been learnt at first hand.
 	news uint64
@@ -112,11 +112,11 @@ func newBans() *bans {
 	return &bans{
 		ctx: ctx, stop: stop, keys: map[transport.ID][]ban{}, addrs: recent.New[netip.AddrPort, offence](maxShunned),
 		cleared: recent.New[transport.Contact, struct{}](maxCleared), appealed: recent.New[transport.Contact, time.Time](maxCleared),
-		served: recent.New[netip.AddrPort, transport.ID](maxCleared), hearings: map[netip.AddrPort]int{},
+		served: recent.New[netip.AddrPort, transport.ID](maxCleared), forkChecks: map[netip.AddrPort]int{},
 	}
 }
 
-// close ends the appeals, and waits for the hearings.
+// close ends the appeals, and waits for the fork checks.
 func (b *bans) close() {
 	b.mu.Lock()
 	b.stop()
@@ -190,7 +190,7 @@ func (b *bans) bars(c transport.Contact) bool {
 		offended = !hasServed || id != c.ID
 	}
 	// A call that names no key may reach the liar's own.
-	if len(b.keys[c.ID]) > 0 || offended && (o.recent() || c.ID == 0 && time.Since(o.last) < mostShun) {
+	if len(b.keys[c.ID]) > 0 || offended && (o.recent() || c.ID == 0 && time.Since(o.last) < maxShun) {
 		_, cleared := b.cleared.Get(c)
 		return !cleared
 	}
@@ -222,7 +222,7 @@ func (f *Fetcher) Ban(ctx context.Context, liar transport.Contact, key transport
 	f.bans.caught(liar, scope, o.lies)
 	f.cfg.Observer.Banned(ctx, liar, why)
 	f.bans.mu.Unlock()
-	f.experience.letDown(liar)
+	f.experience.noteFailure(liar)
 }
 
 // Banned reports whether a contact may not be asked now.
@@ -243,7 +243,7 @@ func (f *Fetcher) ShunIfBanned(key transport.PublicKey, from netip.AddrPort) boo
 	return banned
 }
 
-// open starts a call, unless the peer is banned or is having a hearing. Every other call of a Fetcher starts here.
+// open starts a call, unless the peer is banned or is having a fork check. Every other call of a Fetcher starts here.
 // A caller that has named a banned peer has no other in mind, so that peer gets an appeal.
 func (f *Fetcher) open(ctx context.Context, to transport.Contact, ask transport.Ask) (*transport.Stream, error) {
 	b := f.bans
@@ -258,8 +258,8 @@ func (f *Fetcher) open(ctx context.Context, to transport.Contact, ask transport.
 		}
 		return nil, ErrBanned
 	}
-	if b.hearings[to.Addr] > 0 && b.secondHistory == nil {
-		return nil, errInHearing
+	if b.forkChecks[to.Addr] > 0 && b.secondHistory == nil {
+		return nil, errInForkCheck
 	}
 	f.cfg.Observer.Asked(ctx, to)
 	return f.cfg.Endpoint.Open(ctx, to, ask), nil

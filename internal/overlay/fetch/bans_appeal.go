@@ -90,7 +90,7 @@ func (f *Fetcher) appeal(ctx context.Context, c transport.Contact, known []trans
 // hasNamesake reports whether a peer near a liar's ID knows another key that has it.
 func (f *Fetcher) hasNamesake(ctx context.Context, liar transport.Contact, known []transport.Contact) bool {
 	near := slices.DeleteFunc(routing.Contacts(f.table.EntriesAround(uint64(liar.ID), 2*referees)), f.Banned)
-	if len(near) < 2*referees { // the table's are better, since they stand apart from any crowd
+	if len(near) < 2*referees { // the table's are better, since they stand apart from any Sybil cluster
 		known = slices.DeleteFunc(known, func(c transport.Contact) bool { return f.Banned(c) || slices.Contains(near, c) })
 		routing.SortByDistance(known, uint64(liar.ID))
 		near = append(near, known[:min(len(known), 2*referees-len(near))]...)

@@ -331,7 +331,7 @@ func TestSavedBansStopGrowing(t *testing.T) {
 // The liar has the only copy, so each search gives it an appeal. The client restarts after every lie.
 func TestALiarThatWaitsForItsAppealsGainsFewLiesInThreeDays(t *testing.T) { appealForThreeDays(t, 16) }
 
-func appealForThreeDays(t *testing.T, mostLies int) {
+func appealForThreeDays(t *testing.T, maxLies int) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, wan, 8, listItem(0, 0))
 		c, liar, lies := w.client(), w.place(0, w.peers[7:])[0], 0
@@ -346,7 +346,7 @@ func appealForThreeDays(t *testing.T, mostLies int) {
 				t.Fatal("the bans do not load")
 			}
 		}
-		if lies < 8 || lies > mostLies {
+		if lies < 8 || lies > maxLies {
 			t.Errorf("%d lies in three days", lies)
 		}
 	})

@@ -31,9 +31,9 @@ const (
 	linger = 25 * time.Millisecond
 	// maxHeardOf peers give each of the slices sources of its own.
 	maxHeardOf = 4 * sliceCount
-	// A call for several slices brings about mostCopied entries at most: half of one slice among 20,000 peers. It
-	// names leastBits at least, so that no two peers can give a client its whole table.
-	mostCopied, leastBits = 600, 2
+	// A call for several slices brings about maxCopied entries at most: half of one slice among 20,000 peers. It
+	// names minBits at least, so that no two peers can give a client its whole table.
+	maxCopied, minBits = 600, 2
 	// lastCopies is how long a client that knows few peers waits for its copies, if it ends with a trace.
 	lastCopies = time.Second
 )
@@ -53,8 +53,8 @@ type directory struct {
 	deadline time.Time             // of the latest fetch, or zero. Closing never waits past it
 	copied   [sliceCount]time.Time // zero if never
 	tried    [sliceCount]time.Time
-	// seconded has the peers of each slice that are in its latest copy, and that two sources of that or an earlier one have named.
-	seconded [sliceCount]map[transport.ID]bool
+	// seconded has the peers of each slice that are in its latest copy, and that two sources of that or an earlier one have named. They are in order.
+	seconded [sliceCount][]transport.ID
 	// heardOf are the peers that the latest searches were told of, while the table is not complete.
 	heardOf []transport.Contact
 	metAt   time.Time // see [directory.meet]
@@ -74,7 +74,7 @@ func (d *directory) covers(point uint64) bool {
 	d.mu.Lock()
 	copied := !d.copied[sliceOf(point)].IsZero()
 	d.mu.Unlock()
-	return copied && (d.complete() || len(d.f.table.In(wire.SliceOf(point, routing.SurveyBits))) >= 2*item.Copies)
+	return copied && (d.complete() || d.f.table.LenIn(wire.SliceOf(point, routing.SurveyBits)) >= 2*item.Copies)
 }
 
 // vouch marks those of the table's peers that two sources have lately named. One source alone may have invented any.
@@ -82,9 +82,14 @@ func (d *directory) vouch(peers []plan.Peer) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for i, p := range peers {
-		slice := sliceOf(uint64(p.ID))
-		peers[i].Vouched = d.seconded[slice][p.ID] && time.Since(d.copied[slice]) < staleAfter
+		peers[i].Vouched = d.isSeconded(p.ID) && time.Since(d.copied[sliceOf(uint64(p.ID))]) < staleAfter
 	}
+}
+
+// isSeconded runs with d.mu held.
+func (d *directory) isSeconded(id transport.ID) bool {
+	_, found := slices.BinarySearch(d.seconded[sliceOf(uint64(id))], id)
+	return found
 }
 
 // complete reports whether every slice has been copied.
@@ -213,7 +218,7 @@ func (d *directory) fill(lacking []int, sources func() []transport.Contact) {
 // bits returns the length of the prefix to copy at a time.
 func (d *directory) bits() int {
 	bits := routing.SurveyBits
-	for size := d.usualSlice(); size > 0 && 2*size <= mostCopied && bits > leastBits; size *= 2 {
+	for size := d.usualSlice(); size > 0 && 2*size <= maxCopied && bits > minBits; size *= 2 {
 		bits--
 	}
 	return bits
@@ -225,7 +230,7 @@ func (d *directory) usualSlice() (size int) {
 	defer d.mu.Unlock()
 	for i, at := range d.copied {
 		if !at.IsZero() {
-			size = max(size, 1+len(d.f.table.In(sliceAt(i, routing.SurveyBits))))
+			size = max(size, 1+d.f.table.LenIn(sliceAt(i, routing.SurveyBits)))
 		}
 	}
 	return size
@@ -254,12 +259,8 @@ func (d *directory) copy(slice wire.Slice, sources []transport.Contact) {
 		copier.Standard = routing.ForClient
 	}
 	d.mu.Unlock()
-	namings := map[transport.Contact]int{}
-	copier.Heard = func(named []hint.Entry) {
-		for c := range setOf(routing.Contacts(named)) {
-			namings[c]++
-		}
-	}
+	var heard [][]hint.Entry
+	copier.Heard = func(named []hint.Entry) { heard = append(heard, named) }
 	copier.Sources = func(round int) []transport.Contact {
 		if round > 0 { // the first sources may all be one liar's word, and other slices have come by now
 			sources = slices.Concat(d.soundPeers(2), sources)
@@ -272,28 +273,22 @@ func (d *directory) copy(slice wire.Slice, sources []transport.Contact) {
 	}
 	d.f.table.ReplaceEntries(slice, entries)
 	d.f.experience.hintsChanged()
+	entries = d.f.table.EntriesIn(slice)
+	namings := routing.Namings(entries, heard)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for i := first; i <= last; i++ {
-		seconded := map[transport.ID]bool{}
-		for _, e := range entries {
-			if sliceOf(uint64(e.ID)) == i {
-				seconded[e.ID] = namings[e.Contact] > 1 || d.seconded[i][e.ID]
-			}
+	var seconded [sliceCount][]transport.ID
+	for n, e := range entries {
+		if i := sliceOf(uint64(e.ID)); namings[n] > 1 || d.isSeconded(e.ID) {
+			seconded[i] = append(seconded[i], e.ID)
 		}
-		d.seconded[i] = seconded
+	}
+	for i := first; i <= last; i++ {
+		d.seconded[i] = seconded[i]
 		if d.copied[i] = time.Now(); proof == routing.Disputed {
 			d.copied[i] = d.copied[i].Add(-staleAfter)
 		}
 	}
-}
-
-func setOf(contacts []transport.Contact) map[transport.Contact]bool {
-	set := make(map[transport.Contact]bool, len(contacts))
-	for _, c := range contacts {
-		set[c] = true
-	}
-	return set
 }
 
 // soundPeers draws up to n peers from the table whose hints say that they serve.

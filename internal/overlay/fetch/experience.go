@@ -15,16 +15,16 @@ import (
 
 const (
 	// maxGuides peers with the shortest round trips are kept whatever their age. Any peer's
-	// table can stand in for the node's own, so these are the cheapest to ask the way.
+	// table can stand in for the node's own, so these are the cheapest to ask for a referral.
 	maxGuides = 12
 	// maxTimed round trips fix a place well, though a fifth of the peers lie about theirs.
 	maxTimed = 48
-	// With fewer than leastTimed and none of them short, a place may be on the wrong continent.
-	leastTimed = 8
+	// With fewer than minTimed and none of them short, a place may be on the wrong continent.
+	minTimed = 8
 	// A node with no near peer asks all the holders in one search of exploreEvery.
 	exploreEvery = 3
-	// If one likely holder in ten fails, all of leastWidth do once in a thousand searches.
-	leastWidth, mostWidth = 3, 6
+	// If one likely holder in ten fails, all of minWidth do once in a thousand searches.
+	minWidth, maxWidth = 3, 6
 	// Under rareFailures in a search, both of calmWidth fail as seldom. A node starts at firstFailures, so it takes six searches to get there, and nine after a failure.
 	calmWidth                   = 2
 	rareFailures, firstFailures = 0.025, 0.12
@@ -103,7 +103,7 @@ func (e *experience) where() (place hint.Place, sure bool) {
 		e.place, e.unfit = hint.Fit(samples), 0
 	}
 	// A node that seems far from everyone may only never have asked its neighbours.
-	remote := e.place.RTT(e.place) > 3*hint.Near && (len(e.timed) < leastTimed || rand.N(exploreEvery) == 0)
+	remote := e.place.RTT(e.place) > 3*hint.Near && (len(e.timed) < minTimed || rand.N(exploreEvery) == 0)
 	return e.place, e.place.Known() && !remote
 }
 
@@ -136,11 +136,11 @@ func (e *experience) nearest() (guides []transport.Contact) {
 // searched records the peers that a search has written off.
 func (e *experience) searched(failed []transport.Contact) {
 	for _, c := range failed {
-		e.letDown(c)
+		e.noteFailure(c)
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.failures += (float64(min(len(failed), mostWidth)) - e.failures) / 4
+	e.failures += (float64(min(len(failed), maxWidth)) - e.failures) / 4
 }
 
 // width returns how many likely holders to ask at once: four more for each that fails in a usual search.
@@ -150,11 +150,11 @@ func (e *experience) width() int {
 	if e.failures < rareFailures {
 		return calmWidth
 	}
-	return min(leastWidth+int(4*e.failures+0.5), mostWidth)
+	return min(minWidth+int(4*e.failures+0.5), maxWidth)
 }
 
-// letDown records that a peer has lied, or has not answered or delivered in time.
-func (e *experience) letDown(c transport.Contact) {
+// noteFailure records that a peer has lied, or has not answered or delivered in time.
+func (e *experience) noteFailure(c transport.Contact) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.failedAt.Put(c, time.Now())

@@ -32,12 +32,12 @@ func TestGrudgesReorderAShortlistAndDoNotWidenIt(t *testing.T) {
 		e.Settled = true
 		f.experience.time(timing{Contact: e.Contact, rtt: 2 * time.Millisecond, claimed: e.Place})
 		if i < len(entries)-1 {
-			f.experience.letDown(e.Contact)
+			f.experience.noteFailure(e.Contact)
 		}
 	}
 	list := (&finding{f: f}).shortlist(entries)
-	if first, want := list.Peers[0].Contact, entries[len(entries)-1].Contact; list.Width != leastWidth || first != want {
-		t.Errorf("it asks %d peers, and %v first; want %d and %v", list.Width, first, leastWidth, want)
+	if first, want := list.Peers[0].Contact, entries[len(entries)-1].Contact; list.Width != minWidth || first != want {
+		t.Errorf("it asks %d peers, and %v first; want %d and %v", list.Width, first, minWidth, want)
 	}
 }
 

@@ -16,13 +16,13 @@ import (
 )
 
 const (
-	// A gathering ends after gatherPatience with no new blob, unless bytes are coming as on a slow line. Up to mostUnproven of those count.
-	gatherPatience = 2 * time.Second
-	mostUnproven   = 4 * wire.MaxBlobReply
+	// A gathering ends after gatherTimeout with no new blob, unless bytes are coming as on a slow line. Up to maxUnproven of those count.
+	gatherTimeout = 2 * time.Second
+	maxUnproven   = 4 * wire.MaxBlobReply
 	// It looks at its line so many times in that.
 	ticks = 20
-	// mostHolders are as many as a holderSet has room for.
-	mostHolders = 63
+	// maxHolders are as many as a holderSet has room for.
+	maxHolders = 63
 )
 
 // A gathering shares some blobs out among holders, and asks for about as many at a time as the line carries in a second.
@@ -39,13 +39,13 @@ type gathering struct {
 	room    int            // for unpacked bytes
 	unknown *item.BlobHash // a name that every holder has failed
 
-	lacking  []*wanted
-	asks     []*blobAsk
-	appetite appetite
-	ended    int // bytes that came for the asks that are over
-	turn     int // of the holder that is asked next
-	progress progress
-	line     struct { // at the last tick
+	lacking   []*wanted
+	asks      []*blobAsk
+	blobSizer blobSizer
+	ended     int // bytes that came for the asks that are over
+	turn      int // of the holder that is asked next
+	progress  progress
+	line      struct { // at the last tick
 		at    time.Time
 		bytes uint64
 		spare int
@@ -114,9 +114,9 @@ func (g *gathering) fetch(names []item.BlobHash) error {
 		})
 	}
 	if g.began = time.Now(); g.askSize() < askedBytes {
-		g.appetite.each = askedBytes / fewestAsked // so one small blob does not have dozens of large ones asked for
+		g.blobSizer.each = askedBytes / fewestAsked // so one small blob does not have dozens of large ones asked for
 	}
-	tick := time.NewTicker(g.patience() / ticks)
+	tick := time.NewTicker(g.timeout() / ticks)
 	defer tick.Stop()
 	g.progress = progress{at: time.Now()}
 	for g.idle(); len(g.lacking) > 0 && g.unknown == nil && g.room >= 0; {
@@ -138,7 +138,7 @@ func (g *gathering) fetch(names []item.BlobHash) error {
 			spare := g.idle()
 			full := g.earlier > 0 && spare == 0 // replies are then lost or late for that alone
 			for _, a := range g.asks {
-				a.quiet = (a.quiet || !full) && a.stream != nil && time.Since(a.began) > g.patience()/10 && a.stream.Progress().Received == 0
+				a.quiet = (a.quiet || !full) && a.stream != nil && time.Since(a.began) > g.timeout()/10 && a.stream.Progress().Received == 0
 			}
 			for range spare {
 				if a := g.next(true); a != nil {
@@ -153,17 +153,17 @@ func (g *gathering) fetch(names []item.BlobHash) error {
 // stalled reports whether neither a blob, nor the bytes that a slow line would bring, have come for too long.
 func (g *gathering) stalled() bool {
 	p, received := &g.progress, g.received()
-	if received-p.bytes >= plan.LeastLine*int(gatherPatience/time.Second) && received-p.proven <= mostUnproven {
+	if received-p.bytes >= plan.MinLine*int(gatherTimeout/time.Second) && received-p.proven <= maxUnproven {
 		p.at, p.bytes = time.Now(), received
 	}
-	return time.Since(p.at) >= g.patience()
+	return time.Since(p.at) >= g.timeout()
 }
 
 // idle ends a tick, and returns how many more asks the line has room for. That doubles while it carries under half of what it can.
 func (g *gathering) idle() int {
 	l, line := &g.line, g.run.f.cfg.Endpoint
 	bytes := line.Stats().Received
-	if l.spare = min(2*l.spare+1, mostAsks); float64(bytes-l.bytes) > time.Since(l.at).Seconds()*float64(g.speed()*g.sharers())/2 {
+	if l.spare = min(2*l.spare+1, maxAsks); float64(bytes-l.bytes) > time.Since(l.at).Seconds()*float64(g.speed()*g.sharers())/2 {
 		l.spare = 0
 	}
 	l.at, l.bytes = time.Now(), bytes
@@ -185,14 +185,14 @@ func (g *gathering) askSize() int {
 	if g.earlier == 0 {
 		return askedBytes
 	}
-	return min(max(g.speed(), plan.LeastLine)/2, askedBytes)
+	return min(max(g.speed(), plan.MinLine)/2, askedBytes)
 }
 
 func (g *gathering) sharers() int { return max(int(g.run.f.sharers.Load()), 1) }
 
-// patience allows for the queue of a slow line, which may be full of the replies that the gathering replaces.
-func (g *gathering) patience() time.Duration {
-	return max(gatherPatience, 2*askedBytes*time.Second/time.Duration(max(g.speed(), plan.LeastLine)))
+// timeout allows for the queue of a slow line, which may be full of the replies that the gathering replaces.
+func (g *gathering) timeout() time.Duration {
+	return max(gatherTimeout, 2*askedBytes*time.Second/time.Duration(max(g.speed(), plan.MinLine)))
 }
 
 func (g *gathering) received() int {
@@ -219,7 +219,7 @@ func (g *gathering) next(spare bool) *blobAsk {
 	repeat := spare || expected+askedBytes <= g.speed()/4
 	for range g.holders {
 		holder := g.turn
-		if g.turn = (g.turn + 1) % len(g.holders); open[holder] > g.appetite.atOnce() { // one more than that keeps its line busy
+		if g.turn = (g.turn + 1) % len(g.holders); open[holder] > g.blobSizer.atOnce() { // one more than that keeps its line busy
 			continue
 		}
 		if some := g.pick(1<<holder, repeat); len(some) > 0 {
@@ -231,7 +231,7 @@ func (g *gathering) next(spare bool) *blobAsk {
 
 // pick returns blobs for one reply, of those that the fewest others are at.
 func (g *gathering) pick(holder holderSet, repeat bool) (some []*wanted) {
-	fewest, most := 0, g.appetite.perAskOf(g.askSize())
+	fewest, most := 0, g.blobSizer.perAskOf(g.askSize())
 	if repeat {
 		fewest = len(g.holders)
 	}
@@ -262,8 +262,8 @@ func (g *gathering) open(ctx context.Context, a *blobAsk) {
 	for _, w := range a.wanted {
 		w.asking |= 1 << a.holder
 	}
-	if a.expect, g.asks = g.askSize(), append(g.asks, a); g.appetite.each > 0 {
-		a.expect = min(len(a.wanted)*g.appetite.each, askedBytes)
+	if a.expect, g.asks = g.askSize(), append(g.asks, a); g.blobSizer.each > 0 {
+		a.expect = min(len(a.wanted)*g.blobSizer.each, askedBytes)
 	}
 	// A long read gives way to those of other clients.
 	ask := transport.Ask{Body: a.request().Encode(), Class: transport.Urgent, Limit: wire.MaxBlobReply}
@@ -296,7 +296,7 @@ func (g *gathering) finish(a *blobAsk) {
 	if g.asks = slices.DeleteFunc(g.asks, func(other *blobAsk) bool { return other == a }); a.stream != nil {
 		g.ended += a.stream.Progress().Received
 	}
-	g.appetite.note(a.blobs, a.size)
+	g.blobSizer.note(a.blobs, a.size)
 	for i, w := range a.wanted {
 		switch w.asking &^= 1 << a.holder; {
 		case w.come:

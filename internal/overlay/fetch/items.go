@@ -34,8 +34,8 @@ type Batch struct {
 	Received *atomic.Int64
 	// Stored has the blobs that need not be asked for.
 	Stored BlobSource
-	// Swell, if not nil, is called before the reply or its blobs take more memory than a usual batch's. It may wait.
-	Swell func(context.Context) error
+	// BeforeGrowth, if not nil, is called before the reply or its blobs take more memory than a usual batch's. It may wait.
+	BeforeGrowth func(context.Context) error
 	// Large keeps the blobs of a batch that breaks off, and shares those of a large one. It may be nil.
 	Large *Large
 	// Wanted, if not nil, chooses the items that are worth checking.
@@ -44,10 +44,10 @@ type Batch struct {
 	Memory *slab.Bytes
 	// Each takes every item that passes. Its error ends the batch.
 	Each func(item.Verified) error
-	// Stumps are those of which the request has bookmarks.
-	Stumps []wire.Stump
+	// PartialReads are those of which the request has bookmarks.
+	PartialReads []wire.PartialRead
 	// BrokeOff, if not nil, is given what has come of an item in which the reply breaks off.
-	BrokeOff func(wire.Stump)
+	BrokeOff func(wire.PartialRead)
 
 	// fill, if not nil, gives the log, durably, what the source's short stubs of an old epoch need.
 	fill func(epoch uint64) error
@@ -116,7 +116,7 @@ func (p *Puller) Items(ctx context.Context, source Source, b Batch) (err error) 
 	if err = p.read(ctx, pull, stream); err == nil || IsLie(err) {
 		return err
 	}
-	if !errors.Is(err, wire.ErrSwollen) && !errors.Is(err, history.ErrBehind) {
+	if !errors.Is(err, wire.ErrTooManyBlobs) && !errors.Is(err, history.ErrBehind) {
 		pull.Large.leftovers.keep(pull.blobs)
 	}
 	if errors.Is(err, context.Canceled) && errors.Is(context.Cause(ctx), ErrGaveWay) {
@@ -135,8 +135,8 @@ func (p *Puller) read(ctx context.Context, pull *pull, stream *transport.Stream)
 		return err
 	}
 	if stream.Progress().Total > usualBlobs {
-		if pull.working.Store(true); b.Swell != nil {
-			if err := b.Swell(ctx); err != nil {
+		if pull.working.Store(true); b.BeforeGrowth != nil {
+			if err := b.BeforeGrowth(ctx); err != nil {
 				return err
 			}
 		}
@@ -151,7 +151,7 @@ func (p *Puller) read(ctx context.Context, pull *pull, stream *transport.Stream)
 	var behind error
 	filled := map[uint64]error{}
 	items := wire.NewItemReader(reply, pull.blobs)
-	for items.Memory, items.Stumps = b.Memory, b.Stumps; ; {
+	for items.Memory, items.PartialReads = b.Memory, b.PartialReads; ; {
 		pull.working.Store(false)
 		it, stub, err := items.Next()
 		pull.working.Store(true)
@@ -159,8 +159,8 @@ func (p *Puller) read(ctx context.Context, pull *pull, stream *transport.Stream)
 		case errors.Is(err, io.EOF):
 			return behind
 		case err != nil:
-			if b.BrokeOff != nil && !IsLie(err) && !errors.Is(err, wire.ErrSwollen) {
-				b.BrokeOff(items.Stump())
+			if b.BrokeOff != nil && !IsLie(err) && !errors.Is(err, wire.ErrTooManyBlobs) {
+				b.BrokeOff(items.PartialRead())
 			}
 			return err
 		case b.Wanted != nil && !b.Wanted(it.Key):

@@ -178,7 +178,7 @@ func TestALongReplyIsNotTakenInBeforeItsTurn(t *testing.T) {
 		it := listItem(0, 1<<20, blobs...)
 		var received atomic.Int64
 		early := int64(-1)
-		source := &batchSource{blobs: shelve(blobs...), places: 1, reader: fetch.Batch{Received: &received, Swell: func(context.Context) error {
+		source := &batchSource{blobs: shelve(blobs...), places: 1, reader: fetch.Batch{Received: &received, BeforeGrowth: func(context.Context) error {
 			time.Sleep(10 * time.Second)
 			early = received.Load()
 			return nil

@@ -69,8 +69,8 @@ func (t *Turn) take() <-chan struct{} {
 	return nil
 }
 
-// A rescue waits only behind a pull that gets briskBytes in each briskSpell, and so has the largest item within a minute.
-const briskBytes, briskSpell = 5 * 256 << 10, 5 * time.Second
+// A rescue waits only behind a pull that gets fastBytes in each fastInterval, and so has the largest item within a minute.
+const fastBytes, fastInterval = 5 * 256 << 10, 5 * time.Second
 
 // Press takes a turn for a rescue. It ends the read that has the turn if that can yield. It waits for any
 // other for as long as that is brisk, so a slow source costs memory, and does not hold up a last copy.
@@ -95,8 +95,8 @@ func (t *Turn) Press(ctx context.Context) error {
 		select {
 		case <-freed:
 			slow = 0
-		case <-time.After(briskSpell):
-			if slow = 0; l.overlap.added.Load()-before < briskBytes {
+		case <-time.After(fastInterval):
+			if slow = 0; l.overlap.added.Load()-before < fastBytes {
 				slow = readers
 			}
 		case <-ctx.Done():

@@ -4,8 +4,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/larchain/tracewell/internal/overlay/peerselect"
 	"github.com/larchain/tracewell/internal/overlay/transport"
-	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -15,8 +15,8 @@ const (
 	meetShare = 32
 	// firstMet are known after any first trace.
 	firstMet = 64
-	// Each is a flow in the client's router. So mostMet are met at a time, and meetPause apart.
-	mostMet   = 32
+	// Each is a flow in the client's router. So maxMet are met at a time, and meetPause apart.
+	maxMet    = 32
 	meetPause = 10 * time.Second
 	// drawsEach shards are looked at for each peer that may be met.
 	drawsEach = 4
@@ -26,7 +26,7 @@ const (
 // are the pushers of random shards, so the near, the fast and those that hold the most come first. The caller holds d.mu.
 func (d *directory) meet() {
 	f := d.f
-	wanted := min((f.cfg.Endpoint.Acquaintances()-firstMet)/meetShare, mostMet)
+	wanted := min((f.cfg.Endpoint.Acquaintances()-firstMet)/meetShare, maxMet)
 	if wanted <= 0 || d.closing || time.Since(d.metAt) < meetPause {
 		return
 	}
@@ -40,7 +40,7 @@ func (d *directory) meet() {
 		self, drawn := f.asPushedTo(place, known.Addr), map[transport.Contact]bool{}
 		for draws := drawsEach * wanted; draws > 0 && len(drawn) < wanted; draws-- {
 			sharding := f.sharding()
-			shortlist := way.Shortlist(f.table, sharding.Point(sharding.Of(item.BundleKey(rand.Uint64()))))
+			shortlist := peerselect.Shortlist(f.table, sharding.Point(sharding.Of(item.BundleKey(rand.Uint64()))))
 			if pushers := self.Pushers(shortlist); len(pushers) > 0 && !drawn[pushers[0].Contact] && !f.cfg.Endpoint.Met(pushers[0].Addr) {
 				drawn[pushers[0].Contact] = true
 				f.meet(pushers[0].Contact)
@@ -49,11 +49,11 @@ func (d *directory) meet() {
 	})
 }
 
-// meet is transport.Endpoint.Meet for peers that are not banned, and have no hearing.
+// meet is transport.Endpoint.Meet for peers that are not banned, and have no fork check.
 func (f *Fetcher) meet(peer transport.Contact) {
 	f.bans.mu.Lock()
 	defer f.bans.mu.Unlock()
-	if !f.bans.bars(peer) && f.bans.hearings[peer.Addr] == 0 {
+	if !f.bans.bars(peer) && f.bans.forkChecks[peer.Addr] == 0 {
 		f.cfg.Endpoint.Meet(peer)
 	}
 }

@@ -9,14 +9,14 @@ import (
 
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/peerselect"
 	"github.com/larchain/tracewell/internal/overlay/transport"
-	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 )
 
 // pushersOf returns the holders that carriers pick for a client, the pusher first.
 func (w *world) pushersOf(c *tracer, block uint64) (pushers []*testPeer) {
-	client := way.Client{Key: c.ep.Key(), Addr: c.addr().Addr(), Place: w.peers[0].hint.Place}
+	client := peerselect.Client{Key: c.ep.Key(), Addr: c.addr().Addr(), Place: w.peers[0].hint.Place}
 	var holders []hint.Entry
 	for _, p := range w.ranked(block)[:8] {
 		holders = append(holders, hint.Entry{Contact: p.Contact, Hint: p.hint})

@@ -29,13 +29,13 @@ func (p *pull) named(ctx context.Context, names []item.BlobHash) error {
 	var (
 		left    = p.Large.leftovers.among(names)
 		lacking []int
-		hunger  appetite
+		sizer   blobSizer
 	)
 	p.blobs = make([]item.Blob, len(names))
 	for i := 0; i < len(names) || len(lacking) > 0; {
 		var err error
 		switch p.working.Store(true); {
-		case i < len(names) && len(lacking) < hunger.atOnce()*wire.MaxBlobsAsked && p.size <= item.MaxSize:
+		case i < len(names) && len(lacking) < sizer.atOnce()*wire.MaxBlobsAsked && p.size <= item.MaxSize:
 			blob, ok := left[names[i]]
 			if !ok {
 				blob, ok = p.held(names[i])
@@ -47,12 +47,12 @@ func (p *pull) named(ctx context.Context, names []item.BlobHash) error {
 			}
 			i++
 		case len(lacking) == 0, p.sent > item.MaxSize:
-			return wire.ErrSwollen
+			return wire.ErrTooManyBlobs
 		default:
 			if blob, ok := p.Large.overlap.find(names[lacking[0]]); ok {
 				lacking, err = lacking[1:], p.take(ctx, lacking[0], blob)
 			} else {
-				lacking, err = p.askRound(ctx, names, lacking, &hunger)
+				lacking, err = p.askRound(ctx, names, lacking, &sizer)
 			}
 		}
 		if err != nil {
@@ -72,8 +72,8 @@ func (p *pull) take(ctx context.Context, i int, blob item.Blob) error {
 	case before > usualBlobs:
 		p.Large.overlap.add(p, blob)
 	case p.size > usualBlobs:
-		if p.Swell != nil {
-			if err := p.Swell(ctx); err != nil {
+		if p.BeforeGrowth != nil {
+			if err := p.BeforeGrowth(ctx); err != nil {
 				return err
 			}
 		}
@@ -102,7 +102,7 @@ func lacksBlob(p item.Part) bool {
 
 // askRound asks for the first of the lacking blobs, in as many calls at once as their size calls for, and returns those that still
 // lack. It outwaits a busy peer: the batch itself may take up all the memory that the peer allows one asker.
-func (p *pull) askRound(ctx context.Context, names []item.BlobHash, lacking []int, hunger *appetite) ([]int, error) {
+func (p *pull) askRound(ctx context.Context, names []item.BlobHash, lacking []int, sizer *blobSizer) ([]int, error) {
 	type call struct {
 		*transport.Stream
 		q wire.Blobs
@@ -113,7 +113,7 @@ func (p *pull) askRound(ctx context.Context, names []item.BlobHash, lacking []in
 			p.close(c.Stream)
 		}
 	}()
-	limit, atOnce := wire.MaxBlobReply, hunger.atOnce()
+	limit, atOnce := wire.MaxBlobReply, sizer.atOnce()
 	for places := range slices.Chunk(lacking[:min(len(lacking), atOnce*wire.MaxBlobsAsked)], wire.MaxBlobsAsked) {
 		var q wire.Blobs
 		for _, i := range places {
@@ -130,7 +130,7 @@ func (p *pull) askRound(ctx context.Context, names []item.BlobHash, lacking []in
 		p.working.Store(false)
 		reply, err := c.Finish()
 		if err != nil {
-			if *hunger = (appetite{}); n > 0 { // it will be asked for alone
+			if *sizer = (blobSizer{}); n > 0 { // it will be asked for alone
 				return lacking, nil
 			} else if errors.Is(err, transport.ErrBusy) {
 				err = beat.Sleep(ctx, busyPause)
@@ -145,7 +145,7 @@ func (p *pull) askRound(ctx context.Context, names []item.BlobHash, lacking []in
 			return nil, ErrWithheld
 		}
 		p.credit(len(blobs) * len(item.BlobHash{})) // a tiny blob takes as long to ask for as any
-		hunger.note(blobs, len(reply.Body))
+		sizer.note(blobs, len(reply.Body))
 		for _, blob := range blobs {
 			if err := p.take(ctx, lacking[0], blob); err != nil {
 				return nil, err

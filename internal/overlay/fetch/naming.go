@@ -18,8 +18,8 @@ const (
 	// A reply is very long if it has more than veryLong bytes to go, as no ordinary block has. One of its parts
 	// must first bring earnest bytes, more than most whole fetches take, so that a mere claim delays nobody.
 	veryLong, provenLong = 2 << 20, 256 << 10
-	// After the names of mostPlain senders have failed, it is likelier that nobody serves the blobs than that all have lied.
-	mostPlain = 3
+	// After the names of maxPlain senders have failed, it is likelier that nobody serves the blobs than that all have lied.
+	maxPlain = 3
 )
 
 // naming is a run's state in that.
@@ -31,7 +31,7 @@ type naming struct {
 }
 
 func (n *naming) asks(c transport.Contact) bool {
-	return n.on && len(n.plain) < mostPlain && !slices.Contains(n.plain, c.Addr)
+	return n.on && len(n.plain) < maxPlain && !slices.Contains(n.plain, c.Addr)
 }
 
 // lacking returns the blobs that a delivery names, and that have not come. A malformed one waits for none.
@@ -68,7 +68,7 @@ func (r *run) gather() {
 	if len(names) == 0 {
 		return
 	}
-	g := &gathering{run: r, earlier: r.planner.Recalled(), holders: r.planner.Sources(item.Copies, mostHolders), blobs: map[item.BlobHash]item.Blob{}, room: 2 * item.MaxSize}
+	g := &gathering{run: r, earlier: r.planner.Recalled(), holders: r.planner.Sources(item.Copies, maxHolders), blobs: map[item.BlobHash]item.Blob{}, room: 2 * item.MaxSize}
 	for _, blob := range r.gathered {
 		g.room -= len(blob.Bytes())
 	}
@@ -115,7 +115,7 @@ func (r *run) settleNames(g *gathering, namers []delivery) {
 	}); i >= 0 {
 		namer := namers[i].from.Addr
 		r.naming.plain = append(r.naming.plain, namer)
-		r.stumps.add(stump{namers[i].from, namers[i].index, namers[i].frame}) // the line may only have been down
+		r.partialReads.add(partialRead{namers[i].from, namers[i].index, namers[i].frame}) // the line may only have been down
 		r.discard(func(d delivery) bool { return d.from.Addr == namer && len(r.lacking(d)) > 0 })
 	}
 }

@@ -15,9 +15,9 @@ type Observer interface {
 	Asked(ctx context.Context, peer transport.Contact)
 	// Consumed comes before each piece of a reply is checked.
 	Consumed(ctx context.Context, c Consumption)
-	// Doubted comes for a reply whose path misses the checkpoint. It stands for the one call of its sender's hearing.
-	// Until a second history is proved, that peer is asked nothing else, and is banned within [HearingTime].
-	Doubted(ctx context.Context, peer transport.Contact)
+	// Disputed comes for a reply whose path misses the checkpoint. It stands for the one call of its sender's fork check.
+	// Until a second history is proved, that peer is asked nothing else, and is banned within [ForkCheckTime].
+	Disputed(ctx context.Context, peer transport.Contact)
 	// Banned comes for each invalid reply.
 	Banned(ctx context.Context, peer transport.Contact, why error)
 	// Fetched comes at the end of each Get or From.
@@ -51,8 +51,8 @@ func (Unobserved) Asked(context.Context, transport.Contact) {}
 // Consumed implements [Observer].
 func (Unobserved) Consumed(context.Context, Consumption) {}
 
-// Doubted implements [Observer].
-func (Unobserved) Doubted(context.Context, transport.Contact) {}
+// Disputed implements [Observer].
+func (Unobserved) Disputed(context.Context, transport.Contact) {}
 
 // Banned implements [Observer].
 func (Unobserved) Banned(context.Context, transport.Contact, error) {}

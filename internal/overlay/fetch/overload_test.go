@@ -76,7 +76,7 @@ func TestANarrowSearchGetsPastTheDead(t *testing.T) {
 	})
 }
 
-// Every new client meets them, so each is asked the way once, and never for a table.
+// Every new client meets them, so each is asked for a referral once, and never for a table.
 func TestANewClientSparesTheBootstrapPeers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, delayed(20*time.Millisecond), 100, listItem(0, 2000, someBlobs(40)...))

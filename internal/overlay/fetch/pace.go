@@ -10,16 +10,16 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/transport"
 )
 
-// leastLargeSpeed, in bytes a second, is what a source must send while others wait for it. The largest item then takes four minutes.
-const leastLargeSpeed = 64 << 10
+// minLargeSpeed, in bytes a second, is what a source must send while others wait for it. The largest item then takes four minutes.
+const minLargeSpeed = 64 << 10
 
 // ErrGaveWay ends a batch that was coming, but too slowly to keep others waiting.
 var ErrGaveWay = errors.New("the source is too slow while others wait")
 
-// A Pace is the least that a source must send in each spell, of whole seconds, that it is waited for. The zero Pace is none.
+// A Pace is the least that a source must send in each interval, of whole seconds, that it is waited for. The zero Pace is none.
 type Pace struct {
-	Bytes int64
-	Spell time.Duration
+	Bytes    int64
+	Interval time.Duration
 	// Pressed, if not nil, reports whether others wait for the memory that the batch has. The source must then send 64 KiB a second.
 	Pressed func() bool
 }
@@ -58,12 +58,12 @@ func (w *watch) close(call *transport.Stream) {
 	w.ended += int64(call.Progress().Received)
 }
 
-// start adds what comes to received each second, unless that is nil. It calls giveUp after a spell that was too slow,
+// start adds what comes to received each second, unless that is nil. It calls giveUp after an interval that was too slow,
 // with [ErrGaveWay] if it would have done but for others.
 func (w *watch) start(pace Pace, received *atomic.Int64, giveUp func(cause error)) {
 	var (
 		waited       time.Duration
-		last, before int64 // the bytes at the last second, and at the start of the spell
+		last, before int64 // the bytes at the last second, and at the start of the interval
 	)
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -85,13 +85,13 @@ func (w *watch) start(pace Pace, received *atomic.Int64, giveUp func(cause error
 		if last = now; waiting {
 			waited += time.Second
 		}
-		if waited < pace.Spell {
+		if waited < pace.Interval {
 			return
 		}
 		switch sent := now - before; {
 		case sent < pace.Bytes:
 			giveUp(nil)
-		case sent < int64(pace.Spell.Seconds()*leastLargeSpeed) && pace.Pressed != nil && pace.Pressed():
+		case sent < int64(pace.Interval.Seconds()*minLargeSpeed) && pace.Pressed != nil && pace.Pressed():
 			giveUp(ErrGaveWay)
 		}
 		waited, before = 0, now

@@ -11,7 +11,7 @@ import (
 func TestARescueWaitsOnlyBehindAPullThatIsBrisk(t *testing.T) {
 	const blobs = 200
 	blob := item.NewBlob(make([]byte, item.MaxBlobSize))
-	for each, want := range map[time.Duration]time.Duration{100 * time.Millisecond: blobs * 100 * time.Millisecond, time.Second: briskSpell} {
+	for each, want := range map[time.Duration]time.Duration{100 * time.Millisecond: blobs * 100 * time.Millisecond, time.Second: fastInterval} {
 		synctest.Test(t, func(t *testing.T) {
 			large, began := NewLarge(), time.Now()
 			first, second := Turn{Of: large}, Turn{Of: large}

@@ -57,7 +57,7 @@ type reply struct {
 	// skipped is the start of the first part, which the read has asked to be left off.
 	skipped []byte
 	// cut, if not nil, is given what had come of a part when the reply broke off.
-	cut func(stump)
+	cut func(partialRead)
 
 	in       *bufio.Reader
 	consumed int
@@ -134,7 +134,7 @@ func (r *reply) parts(deliver func(delivery)) error {
 			d.broken = err
 		case err != nil:
 			if r.cut != nil {
-				r.cut(stump{r.from, i, d.frame})
+				r.cut(partialRead{r.from, i, d.frame})
 			}
 			return err
 		}

@@ -83,8 +83,8 @@ func TestACheckpointThatComesDuringASearchTakesItBeyondTheRegion(t *testing.T) {
 
 func TestUnknownHashesStayCheap(t *testing.T) {
 	for name, c := range map[string]struct {
-		hashes, dead, mostReads int
-		within                  time.Duration
+		hashes, dead, maxReads int
+		within                 time.Duration
 	}{
 		"where all answer":        {1, 0, 50, time.Second},
 		"beside a dead peer":      {1, 1, 110, 10 * time.Second},
@@ -114,8 +114,8 @@ func TestUnknownHashesStayCheap(t *testing.T) {
 			searches.Wait()
 			each, took := int(reads.Load())/c.hashes, time.Since(start)
 			t.Logf("%s: %d reads for each, in %v", name, each, took)
-			if each > c.mostReads || took > c.within {
-				t.Errorf("%s: want at most %d reads, in %v", name, c.mostReads, c.within)
+			if each > c.maxReads || took > c.within {
+				t.Errorf("%s: want at most %d reads, in %v", name, c.maxReads, c.within)
 			}
 		})
 	}

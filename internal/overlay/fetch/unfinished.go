@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// leastUnfinished is the shortest start of an item that is kept, which bounds their number.
-	leastUnfinished = 16 << 10
+	// minUnfinished is the shortest start of an item that is kept, which bounds their number.
+	minUnfinished = 16 << 10
 	// maxSenders bounds those that are remembered of one start.
 	maxSenders = 4 * item.Copies
 )
@@ -27,9 +27,9 @@ type Unfinished struct {
 	starts []*itemStart
 }
 
-// An itemStart is a stump, on which all its senders agree as far as each has come.
+// An itemStart is a partial read, on which all its senders agree as far as each has come.
 type itemStart struct {
-	wire.Stump
+	wire.PartialRead
 	// stretches are in order of their ends. Each stays of use when a liar has added to it.
 	stretches []stretch
 	expiry    *time.Timer
@@ -42,40 +42,40 @@ type stretch struct {
 	speed  float64
 }
 
-// For returns the stumps of wanted items that a source is to be told of, the longest last. Its own come before others'.
-func (u *Unfinished) For(source netip.AddrPort, wanted func(item.Item) bool) []wire.Stump {
+// For returns the partial reads of wanted items that a source is to be told of, the longest last. Its own come before others'.
+func (u *Unfinished) For(source netip.AddrPort, wanted func(item.Item) bool) []wire.PartialRead {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	var own, others []wire.Stump
+	var own, others []wire.PartialRead
 	for _, s := range u.starts {
 		if !wanted(item.Item{Key: s.Key, Block: s.Block}) {
 			continue
 		}
 		for _, sent := range s.stretches {
-			if part := (wire.Stump{Key: s.Key, Block: s.Block, Bytes: s.Bytes[:sent.end]}); sent.sender == source {
+			if part := (wire.PartialRead{Key: s.Key, Block: s.Block, Bytes: s.Bytes[:sent.end]}); sent.sender == source {
 				own = append(own, part)
 			} else {
 				others = append(others, part)
 			}
 		}
 	}
-	byLength := func(stumps []wire.Stump) []wire.Stump {
-		slices.SortFunc(stumps, func(a, b wire.Stump) int { return len(a.Bytes) - len(b.Bytes) })
-		return stumps
+	byLength := func(partialReads []wire.PartialRead) []wire.PartialRead {
+		slices.SortFunc(partialReads, func(a, b wire.PartialRead) int { return len(a.Bytes) - len(b.Bytes) })
+		return partialReads
 	}
 	all := append(byLength(others), byLength(own)...)
 	return byLength(all[max(len(all)-wire.MaxBookmarks, 0):])
 }
 
-// Keep takes a stump from a pull that has lasted some time, and returns how much further it goes than any before.
+// Keep takes a partial read from a pull that has lasted some time, and returns how much further it goes than any before.
 // Where room is short, what came fastest goes: it is the cheapest to get again, and so is a flood of junk.
-func (u *Unfinished) Keep(source netip.AddrPort, stump wire.Stump, took time.Duration) (added int) {
-	if len(stump.Bytes) < leastUnfinished {
+func (u *Unfinished) Keep(source netip.AddrPort, partialRead wire.PartialRead, took time.Duration) (added int) {
+	if len(partialRead.Bytes) < minUnfinished {
 		return 0
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	kept, end := &itemStart{Stump: stump}, len(stump.Bytes)
+	kept, end := &itemStart{PartialRead: partialRead}, len(partialRead.Bytes)
 	u.drop(kept.absorb)
 	added = end
 	for _, sent := range kept.stretches {
@@ -98,7 +98,7 @@ func (u *Unfinished) Keep(source netip.AddrPort, stump wire.Stump, took time.Dur
 	return added
 }
 
-// Forget drops the stumps of an item that has come.
+// Forget drops the partial reads of an item that has come.
 func (u *Unfinished) Forget(key item.Key) {
 	u.mu.Lock()
 	defer u.mu.Unlock()

@@ -20,9 +20,9 @@ const (
 	fitSteps = 12
 	// starts is how many of the nearest samples a fit is begun from.
 	starts = 3
-	// mostHeight is the share of its shortest round trip that a node's own line may
+	// maxHeight is the share of its shortest round trip that a node's own line may
 	// explain. Without a bound, remote sites sink into the middle and grow tall.
-	mostHeight = 0.6
+	maxHeight = 0.6
 )
 
 // A reading is a sample in ms.
@@ -31,8 +31,8 @@ type reading struct {
 	rtt, tolerance float64
 }
 
-// misfit returns the reading's error at a point, in units of the error that it may have.
-func (r reading) misfit(p point) float64 { return (r.rtt - p.rtt(r.point)) / r.tolerance }
+// residual returns the reading's error at a point, in units of the error that it may have.
+func (r reading) residual(p point) float64 { return (r.rtt - p.rtt(r.point)) / r.tolerance }
 
 // readings are samples with known places, nearest first.
 type readings []reading
@@ -61,7 +61,7 @@ func Fit(samples []Sample) Place {
 func (rs readings) typicalMisfit(p point) float64 {
 	misfits := make([]float64, len(rs))
 	for i, r := range rs {
-		misfits[i] = math.Abs(r.misfit(p))
+		misfits[i] = math.Abs(r.residual(p))
 	}
 	slices.Sort(misfits)
 	return misfits[len(misfits)/2]
@@ -90,7 +90,7 @@ func (rs readings) best(points []point, scale float64) (best point) {
 // loss returns the Cauchy loss of a point, which grows only slowly with an outlier's error.
 func (rs readings) loss(p point, scale float64) (sum float64) {
 	for _, r := range rs {
-		e := r.misfit(p) / scale
+		e := r.residual(p) / scale
 		sum += math.Log1p(e * e)
 	}
 	return sum
@@ -114,7 +114,7 @@ func (rs readings) settle(p point, scale float64) point {
 			}
 		}
 		if step%2 == 1 {
-			p.height = max(min(p.height+move.height/total, mostHeight*rs[0].rtt), 1)
+			p.height = max(min(p.height+move.height/total, maxHeight*rs[0].rtt), 1)
 			continue
 		}
 		for i := range p.axes {

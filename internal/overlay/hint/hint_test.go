@@ -111,7 +111,7 @@ func TestMirrorsAreBoundedOnAnyMapAndNoneIsRuledOut(t *testing.T) {
 	for range 500 {
 		walk := scattered(r, 100*r.Float64())
 		_, mirrors := Holders(walk, byAddress)
-		if len(mirrors) > MostMirrors {
+		if len(mirrors) > MaxMirrors {
 			t.Fatalf("%d mirrors", len(mirrors))
 		}
 		for _, e := range mirrors {
@@ -142,7 +142,7 @@ func TestARemotePeerOutranksTheNeedsOfCrowdedSites(t *testing.T) {
 	walk := scattered(rand.New(rand.NewPCG(4, 4)), 30)
 	remote := &walk[Depth-1]
 	remote.Addr, remote.Hint = netip.MustParseAddrPort("127.0.1.1:1"), Hint{Place: point{axes: [3]float64{300}}.place(), Settled: true, Level: AllMirrors}
-	if _, mirrors := Holders(walk, byAddress); len(mirrors) != MostMirrors-1 || !slices.Contains(mirrors, *remote) {
+	if _, mirrors := Holders(walk, byAddress); len(mirrors) != MaxMirrors-1 || !slices.Contains(mirrors, *remote) {
 		t.Errorf("the mirrors are %v", mirrors)
 	}
 }

@@ -11,7 +11,7 @@ const (
 	// taken, up to coldest. So places are exact at first and then stand still: with a
 	// fixed bar, liars who follow the others drag the whole frame along for ever.
 	cooling, coldest = 0.01, 0.25
-	// lost is the typical misfit at which a place explains nothing, and the search starts again.
+	// lost is the typical residual at which a place explains nothing, and the search starts again.
 	lost = 2
 	// A search begins with roughSteps in which every sample may be out by the same, from roughSteps
 	// times roughness (in ms) down to once that. Without them, half of all frames had a whole site
@@ -54,11 +54,11 @@ func (t *Tracker) Step(samples []Sample, random *rand.Rand) (moved bool) {
 		}
 		return t.place != from
 	}
-	starts, misfit := rs.nearStarts(), 0.0
+	starts, residual := rs.nearStarts(), 0.0
 	if from.Known() {
-		starts, misfit = append(starts, from.point()), rs.typicalMisfit(from.point())
+		starts, residual = append(starts, from.point()), rs.typicalMisfit(from.point())
 	}
-	if t.lostFor++; misfit <= lost {
+	if t.lostFor++; residual <= lost {
 		t.lostFor = 0
 	}
 	// One that no place suits must not search for ever.
@@ -75,7 +75,7 @@ func (t *Tracker) Step(samples []Sample, random *rand.Rand) (moved bool) {
 		return true
 	}
 	// While most samples fit badly, none may be taken for an outlier.
-	scale := max(1, misfit)
+	scale := max(1, residual)
 	to := rs.best(starts, scale).place()
 	if gain := rs.loss(from.point(), scale) - rs.loss(to.point(), scale); gain >= min(cooling*float64(t.steps), coldest)*float64(len(rs)) {
 		t.place = to

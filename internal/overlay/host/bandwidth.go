@@ -11,8 +11,8 @@ import (
 // Bandwidth is a speed in bytes a second. Zero stands for no limit.
 type Bandwidth int64
 
-// leastBandwidth is what pings and audits need, with a little to spare.
-const leastBandwidth = 100_000 / 8
+// minBandwidth is what pings and audits need, with a little to spare.
+const minBandwidth = 100_000 / 8
 
 // A lone "b" is refused: "10mb" is written for both bits and bytes, and the
 // wrong guess would take eight times what was offered.
@@ -33,7 +33,7 @@ func (b *Bandwidth) UnmarshalText(text []byte) error {
 	if m[2] != "" {
 		size /= 8
 	}
-	if size < leastBandwidth {
+	if size < minBandwidth {
 		return fmt.Errorf("%s is too slow: a peer needs at least 100kbit/s", trimmed)
 	}
 	*b = Bandwidth(size)

@@ -8,7 +8,7 @@ func FuzzOptions(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		var speed Bandwidth
-		if speed.UnmarshalText([]byte(text)) == nil && speed != 0 && speed < leastBandwidth {
+		if speed.UnmarshalText([]byte(text)) == nil && speed != 0 && speed < minBandwidth {
 			t.Errorf("%q is the speed %d", text, speed)
 		}
 		if addr, err := ParseAdvertised(text, 7847); err == nil && addr != "" {

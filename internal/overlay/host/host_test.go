@@ -91,7 +91,7 @@ func TestListenWaitsForALateAddress(t *testing.T) {
 
 func TestTheCollectorFollowsTheHeap(t *testing.T) {
 	t.Setenv("GOGC", "")
-	BeFrugal()
+	TuneRuntime()
 	settlesAt := func(want uint64) {
 		t.Helper()
 		percent := []metrics.Sample{{Name: "/gc/gogc:percent"}}

@@ -10,9 +10,9 @@ import (
 	"github.com/larchain/tracewell/internal/base/background"
 )
 
-// BeFrugal tunes the Go runtime, for good, for a process that is a guest on its
+// TuneRuntime tunes the Go runtime, for good, for a process that is a guest on its
 // machine. GOMAXPROCS, GOGC and GOMEMLIMIT in the environment override it.
-func BeFrugal() {
+func TuneRuntime() {
 	background.Enable(os.Getenv("GOMAXPROCS") == "")
 	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
 		retune(tuning{})
@@ -23,10 +23,10 @@ func BeFrugal() {
 
 const (
 	// Garbage may take the runtime's memory to usualMemory, which with the program is 51 MB resident. It is never
-	// held under leastGarbage, nor let past quietGarbage unless collections come under busyGap apart, as in a backfill.
-	usualMemory                = 31 << 20
-	leastGarbage, quietGarbage = 4 << 20, 6 << 20
-	busyGap                    = time.Second
+	// held under minGarbage, nor let past quietGarbage unless collections come under busyGap apart, as in a backfill.
+	usualMemory              = 31 << 20
+	minGarbage, quietGarbage = 4 << 20, 6 << 20
+	busyGap                  = time.Second
 )
 
 // A tuning is what the collector has been told.
@@ -72,7 +72,7 @@ func memoryInUse() (live, beside uint64) {
 
 // garbageFor returns what may pile up before the next collection, given the time between the last two.
 func garbageFor(live, beside uint64, gap time.Duration) uint64 {
-	room := max(usualMemory-min(live+beside, usualMemory), leastGarbage)
+	room := max(usualMemory-min(live+beside, usualMemory), minGarbage)
 	if gap < busyGap {
 		return room
 	}

@@ -39,11 +39,11 @@ func (s *Syncer) Serve(ctx context.Context, req transport.Request) transport.Res
 		if err != nil && req.Proved && s.cfg.Source != nil && log.Fill(ctx, s.cfg.Source, q.number/history.EpochSize) == nil {
 			hashes, err = log.HeaderHashes(ctx, q.number, q.count)
 		}
-	case TypeRemnant:
-		body, err = log.Remnant(q.number, q.count)
-	case TypeGleanings:
+	case TypePartialEpoch:
+		body, err = log.PartialEpoch(q.number, q.count)
+	case TypeRecoveredHashes:
 		if err = history.ErrBehind; req.Proved && q.number <= log.Size()/history.EpochSize {
-			if found := s.gleaner.stored(q.number); found != nil {
+			if found := s.epochRecovery.stored(q.number); found != nil {
 				hashes, err = found[:], nil
 			}
 		}

@@ -51,8 +51,8 @@ type Config struct {
 	// Source, if not nil, has every epoch. A bridge has one, and answers from it
 	// those peers that missed the end of an epoch while no bridge was running.
 	Source history.Feed
-	// Glean, if not nil, returns what the node's stored items show of an epoch, or nil. It may be slow.
-	Glean func(epoch uint64) *Gleanings
+	// RecoverHashes, if not nil, returns what the node's stored items show of an epoch, or nil. It may be slow.
+	RecoverHashes func(epoch uint64) *RecoveredHashes
 	// Fetch, if not nil, reads the header hashes in an epoch's item from its holders.
 	Fetch func(ctx context.Context, epoch uint64) ([][32]byte, error)
 	// Logger, if not nil, is told of conflicting checkpoints and failed writes.
@@ -61,10 +61,10 @@ type Config struct {
 
 // A Syncer keeps one log current, and serves it. Route [Types] to it, and call Run.
 type Syncer struct {
-	cfg     Config
-	wake    chan struct{}
-	lacks   chan struct{} // is signalled at each poll at which an epoch is missing
-	gleaner *gleaner
+	cfg           Config
+	wake          chan struct{}
+	lacks         chan struct{} // is signalled at each poll at which an epoch is missing
+	epochRecovery *epochRecovery
 	// unsaved says that the last save failed. Only Run touches it.
 	unsaved bool
 	scrubAt time.Time // only Run touches it
@@ -86,7 +86,7 @@ type lead struct {
 func New(cfg Config) *Syncer {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	return &Syncer{
-		cfg: cfg, wake: make(chan struct{}, 1), lacks: make(chan struct{}, 1), gleaner: newGleaner(cfg.Glean),
+		cfg: cfg, wake: make(chan struct{}, 1), lacks: make(chan struct{}, 1), epochRecovery: newEpochRecovery(cfg.RecoverHashes),
 		shunned: recent.New[netip.AddrPort, time.Time](64), asked: recent.New[netip.AddrPort, time.Time](64),
 		chosen: recent.New[netip.AddrPort, time.Time](64),
 	}
@@ -202,7 +202,7 @@ func (s *Syncer) Run(ctx context.Context, c routing.Caller) {
 
 // save logs only the first of a run of failures, since a dead disk fails for every block.
 func (s *Syncer) save() {
-	err := s.cfg.Log.Tend()
+	err := s.cfg.Log.Maintain()
 	if err != nil && !s.unsaved {
 		s.cfg.Logger.Warn("cannot save history", "err", err)
 	}
@@ -230,7 +230,7 @@ func (s *Syncer) pull(ctx context.Context, c routing.Caller, l lead) {
 		s.cfg.Logger.Error("refused a checkpoint", "from", l.from.Addr, "err", err)
 	}
 	if l.size == 0 && err == nil {
-		s.gleaner.glean(ctx, c, l.from, log)
+		s.epochRecovery.recoverHashes(ctx, c, l.from, log)
 	}
 	if log.Size() < l.size {
 		s.mu.Lock()
@@ -285,7 +285,7 @@ func (s *Syncer) fetchEpochs(ctx context.Context) {
 		missing := log.Missing()
 		for _, i := range rand.Perm(len(missing)) {
 			hashes, err := s.cfg.Fetch(ctx, missing[i])
-			if err != nil || len(hashes) != history.EpochSize || !log.Rebuild(missing[i], (*Gleanings)(hashes)) {
+			if err != nil || len(hashes) != history.EpochSize || !log.Rebuild(missing[i], (*RecoveredHashes)(hashes)) {
 				break
 			}
 		}

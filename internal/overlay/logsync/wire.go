@@ -35,16 +35,16 @@ const (
 	TypeHeaderHashes wire.Type = 0x23
 	// TypeAnnounce says what size the caller's log has.
 	TypeAnnounce wire.Type = 0x24
-	// TypeRemnant asks for a checkpoint that ends inside an epoch, with more of that epoch's hashes than the count.
-	TypeRemnant wire.Type = 0x25
-	// TypeGleanings asks for the header hashes of an epoch that the peer's items show.
-	TypeGleanings wire.Type = 0x26
+	// TypePartialEpoch asks for a checkpoint that ends inside an epoch, with more of that epoch's hashes than the count.
+	TypePartialEpoch wire.Type = 0x25
+	// TypeRecoveredHashes asks for the header hashes of an epoch that the peer's items show.
+	TypeRecoveredHashes wire.Type = 0x26
 	// TypeLink asks for the path from the node of a height over a block, up to a pin of a size.
 	TypeLink wire.Type = 0x27
 )
 
 // Types lists the requests that a [Syncer] serves.
-var Types = []wire.Type{TypeNewest, TypeTip, TypeEpochRoots, TypeHeaderHashes, TypeAnnounce, TypeRemnant, TypeGleanings, TypeLink}
+var Types = []wire.Type{TypeNewest, TypeTip, TypeEpochRoots, TypeHeaderHashes, TypeAnnounce, TypePartialEpoch, TypeRecoveredHashes, TypeLink}
 
 // The first byte of a reply.
 const (
@@ -64,9 +64,9 @@ const (
 	// A pull stops asking for missing epochs once the node has lacked maxUnfilled, since nobody may have them.
 	maxUnfilled = 4
 
-	// A call may take patience, and long enough for its hashes at 16 KB/s.
-	patience        = 3 * time.Second
-	patiencePerHash = 2 * time.Millisecond
+	// A call may take [timeout], and long enough for its hashes at 16 KB/s.
+	timeout        = 3 * time.Second
+	timeoutPerHash = 2 * time.Millisecond
 )
 
 type request struct {
@@ -87,7 +87,7 @@ func (q request) encode() []byte {
 // hashes returns the most that the reply has in a list.
 func (q request) hashes() int {
 	switch q.kind {
-	case TypeRemnant, TypeGleanings:
+	case TypePartialEpoch, TypeRecoveredHashes:
 		return history.EpochSize
 	case TypeLink:
 		return 0
@@ -106,7 +106,7 @@ func decodeRequest(body []byte) (request, error) {
 
 // call returns a reader of what follows the status in a peer's reply.
 func (q request) call(ctx context.Context, c routing.Caller, to transport.Contact, expect, limit int) (*codec.Reader, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience+time.Duration(q.hashes())*patiencePerHash)
+	ctx, cancel := context.WithTimeout(ctx, timeout+time.Duration(q.hashes())*timeoutPerHash)
 	defer cancel()
 	reply, err := c.Do(ctx, to, transport.Ask{Body: q.encode(), Expect: expect, Limit: limit})
 	if err != nil {
@@ -183,13 +183,13 @@ func fillMissing(ctx context.Context, c routing.Caller, from transport.Contact, 
 }
 
 // Fill has a log take the header hashes of an epoch from another node, or else
-// a longer remnant of it than its own. [history.ErrBehind] means that the node has neither.
+// a longer partial epoch of it than its own. [history.ErrBehind] means that the node has neither.
 func Fill(ctx context.Context, c routing.Caller, from transport.Contact, log *history.Log, epoch uint64) error {
 	err := log.Fill(ctx, &remote{caller: c, peer: from}, epoch)
 	if !errors.Is(err, history.ErrBehind) {
 		return err
 	}
-	r, unsent := request{kind: TypeRemnant, number: epoch, count: log.RemnantLength(epoch)}.call(ctx, c, from, 0, maxCheckpoint+32*history.EpochSize)
+	r, unsent := request{kind: TypePartialEpoch, number: epoch, count: log.PartialEpochLength(epoch)}.call(ctx, c, from, 0, maxCheckpoint+32*history.EpochSize)
 	if unsent != nil {
 		return err // a node that does not know the request has not lied
 	}

@@ -37,7 +37,7 @@ func refusals(t *testing.T, nodes []*node, peer transport.Contact) int {
 // A fifth of the dialers say that nobody can be reached.
 func TestDialersFindOutAFalseClaimAndPassATrueOne(t *testing.T) {
 	t.Parallel()
-	for f, size := range map[filter]int{byPort: 16, byAddress: *crowd} {
+	for f, size := range map[filter]int{byPort: 16, byAddress: *sybilCluster} {
 		t.Run(fmt.Sprint(f, " among ", size), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {

@@ -87,7 +87,7 @@ func (m *Member) lookUpSelf(ctx context.Context, c routing.Caller) {
 	m.learn(home, wire.Slice{}, routing.Entries(heard), m.table.MergeEntries)
 }
 
-// learn takes in hearsay about a slice, and has apply put what it believes of that into the table.
+// learn takes in gossip about a slice, and has apply put what it believes of that into the table.
 // A peer in the home slice, or one that has been dropped, is believed only once it has answered a ping.
 func (m *Member) learn(home, s wire.Slice, contacts []hint.Entry, apply func(wire.Slice, []hint.Entry)) {
 	var unheard []hint.Entry
@@ -194,13 +194,13 @@ func (m *Member) copyAll(ctx context.Context, c routing.Caller) (sum news, postp
 		})
 	}
 
-	before := len(m.table.In(own))
+	before := m.table.LenIn(own)
 	start(home)
 	for depth := top + 1; depth <= home.Bits; depth++ {
 		start(wire.SliceOf(self^1<<(64-depth), depth))
 	}
 	if m.table.Len() >= largeTable {
-		if copies.Wait(); len(m.table.In(own)) > before+before/32 {
+		if copies.Wait(); m.table.LenIn(own) > before+before/32 {
 			return sum, true
 		}
 	}

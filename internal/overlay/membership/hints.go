@@ -163,10 +163,10 @@ func (m *Member) takeOwnHint(p *peer, said hint.Hint) {
 	m.table.SetHint(p.Contact, m.applyFindings(p.Contact, said, held.Failing && held.Place.Agrees(said.Place)))
 }
 
-// applyFindings returns a peer's hint with its Failing flag set by this peer's findings, or if it has none by hearsay.
+// applyFindings returns a peer's hint with its Failing flag set by this peer's findings, or if it has none by gossip.
 // It renews the finding on a peer that is still watched.
-func (m *Member) applyFindings(c transport.Contact, h hint.Hint, hearsay bool) hint.Hint {
-	h.Failing = hearsay
+func (m *Member) applyFindings(c transport.Contact, h hint.Hint, gossip bool) hint.Hint {
+	h.Failing = gossip
 	if found, ok := m.findings.Get(c); ok && slices.Contains(m.watched, c) {
 		h.Failing = found.failing
 		m.findings.Put(c, finding{found.failing, time.Now()})
@@ -197,13 +197,13 @@ func (m *Member) preferFirstHand(home wire.Slice, copied []hint.Entry) {
 		if e.Hint == (hint.Hint{}) {
 			continue
 		}
-		h, hearsay := e.Hint, e.Failing
+		h, gossip := e.Hint, e.Failing
 		if p := m.alive(e.Contact); p != nil && (home.Contains(e.ID) || p.quiet() < round) {
 			h = p.said
 			if e.Failing = h.Failing; !h.Agrees(e.Hint) && p.quiet() > round && m.checking.Allow() {
 				m.pingUnlessStrained(e.Contact)
 			}
 		}
-		copied[i].Hint = m.applyFindings(e.Contact, h, hearsay)
+		copied[i].Hint = m.applyFindings(e.Contact, h, gossip)
 	}
 }

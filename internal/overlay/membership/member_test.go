@@ -26,7 +26,7 @@ import (
 	"github.com/larchain/tracewell/internal/proof/history"
 )
 
-var crowd = flag.Int("peers", 300, "peers that join at once in the tests of crowds")
+var sybilCluster = flag.Int("peers", 300, "peers that join at once in the tests of crowds")
 
 func addr(i int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 1 + byte(i>>16), byte(i >> 8), byte(i)}), 7000)
@@ -125,10 +125,10 @@ func known(from, to []*node) float64 {
 	return float64(hits) / float64(pairs)
 }
 
-func TestCrowdConverges(t *testing.T) {
+func TestSybilClusterConverges(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		_, nodes := network(t, *crowd)
+		_, nodes := network(t, *sybilCluster)
 		for start := time.Now(); time.Since(start) < 2*time.Minute; {
 			time.Sleep(5 * time.Second)
 			share, sent := known(nodes, nodes), uint64(0)
@@ -187,7 +187,7 @@ func TestInventedPeersDoNotSpread(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := netsim.New(netsim.WAN{Seed: 1}, 1)
 		var honest, all []*node
-		for i := range *crowd {
+		for i := range *sybilCluster {
 			if i%6 == 5 {
 				all = append(all, joinAs(t, n, i, workload.Misroute))
 			} else {
@@ -199,7 +199,7 @@ func TestInventedPeersDoNotSpread(t *testing.T) {
 		invented := 0
 		for _, p := range honest {
 			for _, c := range p.table.In(wire.Slice{}) {
-				if c.Addr.Compare(addr(*crowd)) >= 0 {
+				if c.Addr.Compare(addr(*sybilCluster)) >= 0 {
 					invented++
 				}
 			}
@@ -268,7 +268,7 @@ func TestJoinsWhenTheNetworkComesUpLate(t *testing.T) {
 	})
 }
 
-func TestAPeerInACrowdIsStillKnown(t *testing.T) {
+func TestAPeerInASybilClusterIsStillKnown(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n, honest := network(t, 40)

@@ -23,13 +23,17 @@ func (m *Member) recall(ctx context.Context, c routing.Caller) {
 		if m.Reach() != wire.Reachable || rand.N(m.table.Len()+1) >= homeSize {
 			continue
 		}
-		met := map[netip.AddrPort]bool{m.Addr(): true}
-		for _, known := range m.table.In(wire.Slice{}) {
-			met[known.Addr] = true
+		lists, absent := [][]transport.Contact{slices.Clone(m.cfg.Known), routing.Resolved(m.cfg.Bootstrap)}, map[netip.AddrPort]bool{}
+		for _, c := range slices.Concat(lists...) {
+			absent[c.Addr] = true
+		}
+		delete(absent, m.Addr())
+		for known := range m.table.All() {
+			delete(absent, known.Addr)
 		}
 		var calls sync.WaitGroup
-		for _, list := range [][]transport.Contact{slices.Clone(m.cfg.Known), routing.Resolved(m.cfg.Bootstrap)} {
-			if list = slices.DeleteFunc(list, func(c transport.Contact) bool { return met[c.Addr] || m.leavesAlone(c.Addr) }); len(list) > 0 {
+		for _, list := range lists {
+			if list = slices.DeleteFunc(list, func(c transport.Contact) bool { return !absent[c.Addr] || m.leavesAlone(c.Addr) }); len(list) > 0 {
 				calls.Go(func() { m.meet(ctx, c, list[rand.N(len(list))].Addr) })
 			}
 		}

@@ -67,7 +67,7 @@ func (l late) Between(from, to netip.AddrPort) netsim.Path {
 }
 
 // The late ones may be on a full machine, or may be liars that want deaths to go unseen.
-func TestALateMinorityGainsPatienceOnlyForItself(t *testing.T) {
+func TestALateMinorityGainsTimeOnlyForItself(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n, nodes := network(t, 20)

@@ -36,7 +36,7 @@ func onAnnouncement(cfg *peer.Config, tell func(pointer.Announcement)) {
 	}
 }
 
-// Even a healthy network has a few far holders, where peers lie so densely by chance that they are taken for a crowd.
+// Even a healthy network has a few far holders, where peers lie so densely by chance that they are taken for a Sybil cluster.
 func TestOnlyFarHoldersAnnounce(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/larchain/tracewell/internal/overlay/peerselect"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
-	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -112,7 +112,7 @@ func TestEveryKeeperThatIsAskedHasBeenTold(t *testing.T) {
 	}
 }
 
-func TestACrowdAtEveryPointDisplacesNoKeeperWithinTheRadius(t *testing.T) {
+func TestASybilClusterAtEveryPointDisplacesNoKeeperWithinTheRadius(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	honest := somePeers(rng, 2000, 1)
 	for range 50 {
@@ -124,7 +124,7 @@ func TestACrowdAtEveryPointDisplacesNoKeeperWithinTheRadius(t *testing.T) {
 		}
 		table := tableOf(0, peers)
 		p, reached := planFor(table, sharding, []item.Shard{shard}), 0
-		// They must also come early, so that silent crowds cost little time.
+		// They must also come early, so that silent Sybil clusters cost little time.
 		for _, c := range Keepers(table, sharding, shard)[:32] {
 			if slices.Contains(honest, c) && p[c].Has(shard) {
 				reached++
@@ -174,7 +174,7 @@ func TestAHolderAmongFewHostsIsInTheSearchOrLeavesPointers(t *testing.T) {
 		peers := append(somePeers(rng, size[0], size[1]), holder)
 		client, announced := tableOf(0, peers), far(tableOf(holder.ID, peers), holder, coarse, allShards(coarse))
 		for _, shard := range allShards(coarse) {
-			if !slices.Contains(announced, shard) && !slices.Contains(way.Members(client, coarse.Point(shard), client.Size()), holder) {
+			if !slices.Contains(announced, shard) && !slices.Contains(peerselect.Members(client, coarse.Point(shard), client.Size()), holder) {
 				t.Fatalf("%d peers, %d to a host: nothing leads to its copy of shard %d", size[0], size[1], shard)
 			}
 		}

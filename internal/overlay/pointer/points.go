@@ -13,9 +13,9 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/overlay/peerselect"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
-	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -44,7 +44,7 @@ var (
 )
 
 // searchedPeers is three quarters of the nearest peers among whom a client counts those hosts.
-const searchedPeers = 3 * way.MostNearest / 4
+const searchedPeers = 3 * peerselect.MaxNearest / 4
 
 // within returns the peers in the narrowest slice around a point that covers the scope.
 func (s scope) within(t *routing.Table, radius, point uint64) []transport.Contact {
@@ -69,8 +69,8 @@ func hostsOf(t *routing.Table, peers []transport.Contact, limit int) (set []neti
 }
 
 // Keepers returns the peers to ask for pointers to a shard: about 13, unless
-// there is a crowd at one of its points. A crowd adds to the list, and displaces
-// nobody within the radius. The points take turns, so that a crowd at one of
+// there is a Sybil cluster at one of its points. A Sybil cluster adds to the list, and displaces
+// nobody within the radius. The points take turns, so that a Sybil cluster at one of
 // them does not delay the others.
 func Keepers(t *routing.Table, sharding item.Sharding, shard item.Shard) []transport.Contact {
 	radius := t.Radius(asked.expected)
@@ -84,7 +84,7 @@ func Keepers(t *routing.Table, sharding item.Sharding, shard item.Shard) []trans
 		for n < len(peers) && (uint64(peers[n].ID)^point <= radius || len(hostsOf(t, peers[:n], asked.hosts)) < asked.hosts) {
 			n++
 		}
-		// The farthest come first: a crowd gathers at the point itself.
+		// The farthest come first: a Sybil cluster gathers at the point itself.
 		for i, c := range slices.Backward(peers[:n]) {
 			if _, listed := turn[c]; !listed {
 				keepers, turn[c] = append(keepers, c), n-i

@@ -14,9 +14,9 @@ const (
 	renewalSpacing = 100 * time.Millisecond
 	// A pointer lasts for so many renewals, so that it survives an outage of two.
 	renewalsToLive = 3
-	// Keepers restart together. So each that has forgotten brings forward the renewals of so many others, but to no less than leastRenewal after their last.
-	hastened     = 4
-	leastRenewal = time.Minute
+	// Keepers restart together. So each that has forgotten brings forward the renewals of so many others, but to no less than minRenewal after their last.
+	hastened   = 4
+	minRenewal = time.Minute
 )
 
 // A schedule decides when each keeper is told. It reads no clock, sends
@@ -73,7 +73,7 @@ type call struct {
 
 // next returns up to limit calls that are due, each of which must be reported to ended.
 // News comes before renewals and retries. Otherwise the order is random, so
-// that a crowd cannot put itself ahead of the honest keepers.
+// that a Sybil cluster cannot put itself ahead of the honest keepers.
 func (s *schedule) next(now time.Time, limit int) []call {
 	var news, others []transport.Contact
 	for c, d := range s.keepers {
@@ -136,7 +136,7 @@ func (s *schedule) ended(c call, result outcome, now time.Time) {
 func (s *schedule) hasten(now time.Time) {
 	left := hastened
 	for _, d := range s.keepers {
-		soonest := d.kept.Add(max(leastRenewal, now.Sub(d.kept)))
+		soonest := d.kept.Add(max(minRenewal, now.Sub(d.kept)))
 		if !d.calling && !d.forgot && d.backoff == 0 && d.due.After(soonest) {
 			if d.due, left = soonest, left-1; left == 0 {
 				return

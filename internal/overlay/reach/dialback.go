@@ -24,8 +24,8 @@ const (
 	probesASecond = 16
 	// callersKept is how many of the peers that have asked for a check are remembered.
 	callersKept = 512
-	// mostSpent is how many of a small network's strangers a peer dials before its own verdict. At its start, somebody must.
-	mostSpent = 1
+	// maxSpent is how many of a small network's strangers a peer dials before its own verdict. At its start, somebody must.
+	maxSpent = 1
 )
 
 // Types lists the requests that a [Checker] serves.
@@ -136,7 +136,7 @@ func (k *Checker) spares(ip netip.Addr) bool {
 		hosts = withHost(hosts, c)
 	}
 	k.verdict.spent++
-	return k.verdict.spent <= mostSpent || len(hosts) >= missesToFail
+	return k.verdict.spent <= maxSpent || len(hosts) >= missesToFail
 }
 
 // once lets an ask go out as one datagram, with no padding.

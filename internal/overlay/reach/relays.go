@@ -44,7 +44,7 @@ func (k *Checker) relays(n int, callers []transport.Contact) draw {
 		// Liars can choose to be called last, but there they are too few to make a proof.
 		if otherHosts(k.cfg.Table) < 4*missesToFail {
 			slices.SortStableFunc(called, func(a, b transport.Contact) int { return k.cfg.Sent.compare(b.Addr.Addr(), a.Addr.Addr()) })
-			if rand.N(doubtFactor) > 0 { // so it draws from all no more often than it does without a doubt
+			if rand.N(recheckFactor) > 0 { // so it draws from all no more often than it does without a doubt
 				pool = slices.Concat(called, slices.DeleteFunc(pool, func(c transport.Contact) bool { return slices.Contains(called, c) }))
 			}
 		}
@@ -155,7 +155,7 @@ func (k *Checker) pickAddress(seen wire.Observation) netip.AddrPort {
 		quorum = 1
 	}
 	var inUse netip.Addr
-	if k.verdict.reach == wire.Reachable || k.verdict.passed > 0 && !k.verdict.doubted() || k.verdict.opening.rounds > 0 {
+	if k.verdict.reach == wire.Reachable || k.verdict.passed > 0 && !k.verdict.seemsFiltered() || k.verdict.opening.rounds > 0 {
 		inUse = k.addr.Addr()
 	}
 	ip := k.verdict.votes.elect(inUse, k.cfg.Local, quorum)

@@ -28,7 +28,7 @@ const (
 	// A vote lapses once it is voteAge old and votesKept later ones have been cast, by whichever
 	// hosts. Otherwise, in a small network, those of hosts that have left would stand for good.
 	voteAge = time.Minute
-	// cellBits divides the space for counting dialers, so that a crowd counts as a few.
+	// cellBits divides the space for counting dialers, so that a Sybil cluster counts as a few.
 	cellBits = 6
 )
 
@@ -142,8 +142,8 @@ func beyondLiars(hosts int) int { return min(missesToFail, hosts/4+1) }
 
 func hostOf(c transport.Contact) netip.Prefix { return transport.HostOf(c.Addr.Addr()) }
 
-// doubted reports whether there seems to be a router that filters by address.
-func (v *verdict) doubted() bool { return len(v.strangers.apart) > 1 && !v.visited }
+// seemsFiltered reports whether there seems to be a router that filters by address.
+func (v *verdict) seemsFiltered() bool { return len(v.strangers.apart) > 1 && !v.visited }
 
 // suspected reports whether a host that is known to exist was kept out as a stranger. That takes only one liar.
 func (v *verdict) suspected() bool {
@@ -168,7 +168,7 @@ func (v *verdict) worthAsking(dialer transport.Contact) bool {
 		return false
 	}
 	// Until a called host has been tried, the router may filter by port.
-	again := v.doubted() && (v.passed > 0 || v.called.count > 0) || v.reach == wire.Unreachable
+	again := v.seemsFiltered() && (v.passed > 0 || v.called.count > 0) || v.reach == wire.Unreachable
 	return !v.strangers.involve(dialer) || again && (v.reach != wire.Reachable || v.strangers.count < missesToFail)
 }
 
@@ -276,7 +276,7 @@ func (v *verdict) provedTogether(hosts func() int) bool {
 
 // check decides for a peer that is not known to be reachable, after a round in which a called host got through or none did.
 func (v *verdict) check(passed bool) step {
-	unblamed := !v.doubted() && !v.suspected() && v.rests == 0
+	unblamed := !v.seemsFiltered() && !v.suspected() && v.rests == 0
 	switch {
 	case passed && unblamed && v.passed >= v.roundsToPass():
 		v.reached()
@@ -349,10 +349,10 @@ func (vs votes) elect(inUse netip.Addr, local []netip.Addr, quorum int) (best ne
 	return best
 }
 
-// otherHosts counts the hosts in a table, with a crowd's counted as few.
+// otherHosts counts the hosts in a table, with a Sybil cluster's counted as few.
 func otherHosts(t *routing.Table) int {
 	hosts := map[netip.Prefix]bool{}
-	for _, c := range t.In(wire.Slice{}) {
+	for c := range t.All() {
 		hosts[hostOf(c)] = true
 	}
 	return min(len(hosts), t.Size()-1)

@@ -20,10 +20,11 @@ type bucket []byte
 type record []byte
 
 const (
-	idRest = 8 - bucketBits/8
+	idRest   = 8 - bucketBits/8
+	ipOffset = idRest + hint.Size + 2
 	// These are the lengths of records.
-	recordV4 = idRest + hint.Size + 2 + 4
-	recordV6 = recordV4 + 16 - 4
+	recordV4 = ipOffset + 4
+	recordV6 = ipOffset + 16
 )
 
 // id returns the identity, which begins with its bucket's number.
@@ -34,15 +35,18 @@ func (r record) id(first int) transport.ID {
 func (r record) hint() []byte { return r[idRest : idRest+hint.Size] }
 
 func (r record) ip() netip.Addr {
-	ip, _ := netip.AddrFromSlice(r[idRest+hint.Size+2:])
-	return ip.Unmap()
+	if len(r) == recordV4 {
+		return netip.AddrFrom4([4]byte(r[ipOffset:]))
+	}
+	return netip.AddrFrom16([16]byte(r[ipOffset:])).Unmap()
+}
+
+func (r record) contact(first int) transport.Contact {
+	return transport.Contact{ID: r.id(first), Addr: netip.AddrPortFrom(r.ip(), binary.BigEndian.Uint16(r[idRest+hint.Size:]))}
 }
 
 func (r record) entry(first int) hint.Entry {
-	return hint.Entry{
-		Contact: transport.Contact{ID: r.id(first), Addr: netip.AddrPortFrom(r.ip(), binary.BigEndian.Uint16(r[idRest+hint.Size:]))},
-		Hint:    hint.From([hint.Size]byte(r.hint())),
-	}
+	return hint.Entry{Contact: r.contact(first), Hint: hint.From([hint.Size]byte(r.hint()))}
 }
 
 func appendRecord(b []byte, e hint.Entry) []byte {

@@ -107,7 +107,7 @@ func TestACopyEndsWhenNobodyAnswers(t *testing.T) {
 	}
 }
 
-func TestACrowdThatNamesOnlyItselfIsNotBelieved(t *testing.T) {
+func TestASybilClusterThatNamesOnlyItselfIsNotBelieved(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		rng := rand.New(rand.NewPCG(6, 6))

@@ -2,9 +2,6 @@ package routing
 
 import (
 	"cmp"
-	"hash/maphash"
-	"maps"
-	"math"
 	"math/bits"
 	"net/netip"
 	"slices"
@@ -29,6 +26,8 @@ type tally struct {
 	buckets [1 << bucketBits]bucket
 	// counted has the peers that count, for each host that has too many: those that have answered, and then the others, senior first.
 	counted map[netip.Prefix][]transport.Contact
+	// excess has the others of those hosts, but for the unanchored.
+	excess map[transport.ID]bool
 	// challengers are, for such hosts, the names that would count for good if they answered. They are in order of rank.
 	challengers [][]transport.Contact
 	// rivals are the peers that count on the owner's host, if the owner does not.
@@ -67,7 +66,7 @@ func (t *Table) tally() *tally {
 	if t.self != 0 && !t.selfUnanchored() {
 		perBucket[bucketOf(uint64(t.self))]++
 	}
-	now := &tally{version: t.version, buckets: t.buckets, counted: map[netip.Prefix][]transport.Contact{}}
+	now := &tally{version: t.version, buckets: t.buckets, counted: map[netip.Prefix][]transport.Contact{}, excess: map[transport.ID]bool{}}
 	for host, peers := range t.largeHosts() {
 		counted, challengers := t.choose(peers, last)
 		if now.counted[host] = counted; len(challengers) > 0 {
@@ -77,6 +76,7 @@ func (t *Table) tally() *tally {
 			if slices.Contains(counted, c) {
 				continue
 			}
+			now.excess[c.ID] = true
 			if perBucket[bucketOf(uint64(c.ID))]--; c.ID == t.self {
 				now.rivals = counted
 			}
@@ -122,7 +122,7 @@ func (in *tally) has(c transport.Contact) bool {
 	b := bucketOf(uint64(c.ID))
 	for r := range in.buckets[b].records() {
 		if r.id(b) == c.ID {
-			return r.entry(b).Contact == c
+			return r.contact(b) == c
 		}
 	}
 	return false
@@ -141,67 +141,6 @@ func (t *Table) noteAnswer(c transport.Contact) {
 		t.hintsVersion++
 	}
 }
-
-// largeHosts returns the peers, the table's owner included, of each host that has more than may count. Unanchored ones are no rivals.
-// Usually there is none, so it first counts by a cheaper means than a map of hosts.
-func (t *Table) largeHosts() map[netip.Prefix][]transport.Contact {
-	bound, counts, over := t.hosts.PeersPerHost(), newHostCounts(t.count+1), false
-	withSelf := t.addr.IsValid() && !t.selfUnanchored()
-	if withSelf {
-		counts.add(t.hosts.Of(t.addr.Addr()))
-	}
-	for _, packed := range t.buckets {
-		for r := range packed.records() {
-			over = counts.add(t.hosts.Of(r.ip())) > bound || over
-		}
-	}
-	if !over {
-		return nil
-	}
-	large := map[netip.Prefix][]transport.Contact{}
-	if withSelf {
-		large[t.hosts.Of(t.addr.Addr())] = []transport.Contact{{ID: t.self, Addr: t.addr}}
-	}
-	for b, packed := range t.buckets {
-		for r := range packed.records() {
-			if host := t.hosts.Of(r.ip()); int(counts.slot(host).count) > bound && !t.unanchored[r.id(b)] {
-				large[host] = append(large[host], r.entry(b).Contact)
-			}
-		}
-	}
-	maps.DeleteFunc(large, func(_ netip.Prefix, peers []transport.Contact) bool { return len(peers) <= bound })
-	return large
-}
-
-// hostCounts is an open-addressed hash table. Hosts may share a slot, so a count can be too high.
-type hostCounts []hostCount
-
-type hostCount struct{ tag, count uint16 }
-
-func newHostCounts(hosts int) hostCounts { return make(hostCounts, hosts+hosts/2+1) }
-
-func (c hostCounts) slot(host netip.Prefix) *hostCount {
-	hash := hashHost(host)
-	i, _ := bits.Mul64(hash, uint64(len(c)))
-	tag := uint16(hash)
-	for c[i].count > 0 && c[i].tag != tag {
-		if i++; i == uint64(len(c)) {
-			i = 0
-		}
-	}
-	c[i].tag = tag
-	return &c[i]
-}
-
-func (c hostCounts) add(host netip.Prefix) int {
-	s := c.slot(host)
-	s.count = min(s.count, math.MaxUint16-1) + 1
-	return int(s.count)
-}
-
-var hostSeed = maphash.MakeSeed()
-
-func hashHost(host netip.Prefix) uint64 { return maphash.Comparable(hostSeed, host.Addr().As16()) }
 
 // SetAddr says at which address other tables hold this one's owner, or that they do not. The
 // owner is then ranked among the peers of that host, as it is in those tables.

@@ -72,7 +72,7 @@ func TestEveryPeersTableAgreesOnWhoCounts(t *testing.T) {
 
 // BenchmarkSize measures what a change to a full table adds to its next use.
 func BenchmarkSize(b *testing.B) {
-	for name, each := range map[string]int{"1 a host": 1, "20 a host": 20} {
+	for name, each := range map[string]int{"1 a host": 1, "4 a host": 4, "20 a host": 20} {
 		b.Run(name, func(b *testing.B) {
 			all := sharing(rand.New(rand.NewPCG(1, 1)), 20_000/each, each, 0)
 			table := tableOf(all)
@@ -83,5 +83,21 @@ func BenchmarkSize(b *testing.B) {
 				table.Size()
 			}
 		})
+	}
+}
+
+func TestAHostIsOneInEveryFormOfItsAddresses(t *testing.T) {
+	for name, addresses := range map[string][]string{
+		"IPv4":   {"1.2.3.1:1", "1.2.3.2:1", "1.2.3.255:1"},
+		"mapped": {"1.2.3.1:1", "[::ffff:1.2.3.2]:1", "[::ffff:1.2.3.3]:1"},
+		"IPv6":   {"[2001:db8:1::1]:1", "[2001:db8:1:2::1]:1", "[2001:db8:1:ffff::1]:1"},
+	} {
+		table := routing.NewTable(0, history.BySubnet.WithPeersPerHost(2))
+		for i, at := range append(addresses, "1.2.4.1:1", "[2001:db8:2::1]:1") {
+			table.Add(transport.Contact{ID: transport.ID(1+i) << 60, Addr: netip.MustParseAddrPort(at)})
+		}
+		if walked := len(table.Walk(0, 5)); table.Size() != 4 || walked != 4 {
+			t.Errorf("%s: the size is %d, and a walk meets %d; want 4", name, table.Size(), walked)
+		}
 	}
 }

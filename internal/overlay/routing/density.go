@@ -12,12 +12,12 @@ import (
 )
 
 // Honest identities fall evenly over the space. Anyone can grind identities that
-// lie around one key, but such a crowd is far denser than chance allows. So the
+// lie around one key, but such a Sybil cluster is far denser than chance allows. So the
 // network is measured where it is even, and a region is named by its radius,
-// which a crowd cannot shrink, and not by a count of the nearest, which it can fill.
+// which a Sybil cluster cannot shrink, and not by a count of the nearest, which it can fill.
 
 // Size estimates how many peers of the network count, the table's owner included.
-// It is their exact number unless the table has a crowd, which it leaves out.
+// It is their exact number unless the table has a Sybil cluster, which it leaves out.
 func (t *Table) Size() int {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
@@ -30,12 +30,12 @@ func estimateSize(perBucket []int) int {
 	for b, n := range perBucket {
 		perSlice[b>>(bucketBits-SurveyBits)] += n
 	}
-	// Many tight crowds stand out among buckets, and one loose crowd among slices.
+	// Many tight Sybil clusters stand out among buckets, and one loose Sybil cluster among slices.
 	return int(math.Round(min(evenMean(perBucket)*(1<<bucketBits), evenMean(perSlice)*(1<<SurveyBits))))
 }
 
 // evenMean returns the mean of counts that should be alike, without those that
-// chance cannot explain. It starts from the lesser half, which holds no crowd,
+// chance cannot explain. It starts from the lesser half, which holds no Sybil cluster,
 // and takes in greater counts for as long as they fit. It sorts counts.
 func evenMean(counts []int) float64 {
 	slices.Sort(counts)
@@ -51,7 +51,7 @@ func evenMean(counts []int) float64 {
 }
 
 // Plausible returns the most peers that chance puts in a region where so many
-// are expected. A Poisson count passes it less than once in a million. More is a crowd.
+// are expected. A Poisson count passes it less than once in a million. More is a Sybil cluster.
 func Plausible(expected float64) int { return int(expected + 5*math.Sqrt(expected) + 5) }
 
 // Radius returns the distance from any point within which a network of some
@@ -80,9 +80,9 @@ func (t *Table) Within(point, radius uint64) []transport.Contact {
 }
 
 // EntriesAround returns n entries for someone who looks for a point, nearest first.
-// They are the nearest, unless a crowd has taken those places. Then a quarter
+// They are the nearest, unless a Sybil cluster has taken those places. Then a quarter
 // are the nearest, and the others are those of the region that stand apart from
-// the crowd. No short list can be proof against every crowd: [Table.Within] is.
+// the Sybil cluster. No short list can be proof against every Sybil cluster: [Table.Within] is.
 func (t *Table) EntriesAround(point uint64, n int) []hint.Entry {
 	expected := (n + 1) / 2
 	radius := t.Radius(expected)

@@ -33,7 +33,7 @@ func near(got, want int, tolerance float64) bool {
 	return math.Abs(float64(got-want)) <= tolerance*float64(want)
 }
 
-func TestSizeIsExactWithoutACrowd(t *testing.T) {
+func TestSizeIsExactWithoutASybilCluster(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	for _, size := range []int{0, 1, 5, 8, 60, 500, 20_000} {
 		for range 20 {
@@ -44,14 +44,14 @@ func TestSizeIsExactWithoutACrowd(t *testing.T) {
 	}
 }
 
-func TestCrowdsDoNotInflateSize(t *testing.T) {
+func TestSybilClustersDoNotInflateSize(t *testing.T) {
 	rng := rand.New(rand.NewPCG(2, 2))
-	for _, c := range []struct{ size, crowds, tighter int }{
+	for _, c := range []struct{ size, sybilClusters, tighter int }{
 		{8, 1, 1 << 10}, {60, 1, 1}, {60, 1, 8}, {60, 1, 1 << 20}, {60, 20, 1 << 10}, {500, 5, 1}, {20_000, 30, 1},
 	} {
 		for range 10 {
 			table := tableOf(scatter(rng, c.size, 0, math.MaxUint64, 0))
-			for i := range c.crowds {
+			for i := range c.sybilClusters {
 				table.Merge(wire.Slice{}, scatter(rng, 300, rng.Uint64(), routing.Radius(c.size, 8)/uint64(c.tighter), 30_000+300*i))
 			}
 			if got := table.Size(); !near(got, c.size, 0.3) {
@@ -61,12 +61,12 @@ func TestCrowdsDoNotInflateSize(t *testing.T) {
 	}
 }
 
-func TestACrowdPushesNobodyOut(t *testing.T) {
+func TestASybilClusterPushesNobodyOut(t *testing.T) {
 	rng := rand.New(rand.NewPCG(4, 4))
-	for _, c := range []struct{ size, crowd, tighter int }{{60, 300, 64}, {2000, 300, 64}, {20_000, 300, 1}, {20_000, 5000, 1 << 10}} {
+	for _, c := range []struct{ size, sybilCluster, tighter int }{{60, 300, 64}, {2000, 300, 64}, {20_000, 300, 1}, {20_000, 5000, 1 << 10}} {
 		key, radius := rng.Uint64(), routing.Radius(c.size, 8)
 		honest := scatter(rng, c.size, 0, math.MaxUint64, 0)
-		table := tableOf(scatter(rng, c.crowd, key, radius/uint64(c.tighter), 30_000), honest)
+		table := tableOf(scatter(rng, c.sybilCluster, key, radius/uint64(c.tighter), 30_000), honest)
 		region, around := table.Within(key, radius), routing.Contacts(table.EntriesAround(key, 32))
 		for _, h := range tableOf(honest).Within(key, radius) {
 			if !slices.Contains(region, h) {
@@ -79,7 +79,7 @@ func TestACrowdPushesNobodyOut(t *testing.T) {
 	}
 }
 
-func TestAroundIsNearestWithoutACrowd(t *testing.T) {
+func TestAroundIsNearestWithoutASybilCluster(t *testing.T) {
 	rng := rand.New(rand.NewPCG(5, 5))
 	table := tableOf(scatter(rng, 3000, 0, math.MaxUint64, 0))
 	for range 500 {

@@ -19,15 +19,15 @@ const (
 	// contacts it has two such: everyone knows those few addresses, so they must be spared.
 	tablePaths = 3
 	// While nobody has answered, it starts waveSize more paths from entries, and as many from the table, in each [transport.RetryTime].
-	// It tries every entry, and mostKnown of the table.
-	waveSize, mostKnown = 16, 128
-	lookupSteps         = 8
+	// It tries every entry, and maxKnown of the table.
+	waveSize, maxKnown = 16, 128
+	lookupSteps        = 8
 )
 
 // Lookup asks its way toward a point, and returns the peers that it heard of,
 // nearest first: up to n from each peer that it asked. It starts from the
 // table and from some bootstrap entries, which lets the halves of a split
-// network find each other. The contacts are hearsay, and the table is not changed.
+// network find each other. The contacts are gossip, and the table is not changed.
 func Lookup(ctx context.Context, c Caller, t *Table, bootstrap []string, point uint64, n int) []transport.Contact {
 	heard, _ := LookupDepth(ctx, c, t, bootstrap, point, n)
 	return heard
@@ -73,7 +73,7 @@ func LookupDepth(ctx context.Context, c Caller, t *Table, bootstrap []string, po
 			}
 		})
 	}
-	known := t.Nearest(point, mostKnown)
+	known := t.Nearest(point, maxKnown)
 	if len(bootstrap) == 0 { // it is a routine of a node that has joined, and must not add to an overload
 		known = known[:min(len(known), tablePaths)]
 	}

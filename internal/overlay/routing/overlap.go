@@ -39,6 +39,24 @@ func OverlapOf(a, b []hint.Entry) (o Overlap) {
 	return o
 }
 
+// Namings returns, for each entry, how many of the lists have its contact. It sorts the entries first, and the lists.
+func Namings(entries []hint.Entry, lists [][]hint.Entry) []int {
+	SortEntries(entries, 0)
+	namings := make([]int, len(entries))
+	for _, list := range lists {
+		SortEntries(list, 0)
+		for i, e := range entries {
+			for len(list) > 0 && byContact(list[0], e) < 0 {
+				list = list[1:]
+			}
+			if len(list) > 0 && list[0].Contact == e.Contact {
+				namings[i]++
+			}
+		}
+	}
+	return namings
+}
+
 // Without returns the entries whose contacts are neither among others, which it sorts, nor in a slice.
 func Without(entries, others []hint.Entry, s wire.Slice) []hint.Entry {
 	SortEntries(others, 0)

@@ -55,7 +55,7 @@ const (
 	memberCopies = 3
 	// A survey asks up to surveyCopies peers, surveyRound at a time. It stops at surveyCredible, since more would only let shared errors through.
 	surveyCopies, surveyRound, surveyCredible = 12, 2, 4
-	// isolatedChecked is how many of a slice's peers that stand apart from any crowd a copy is checked against.
+	// isolatedChecked is how many of a slice's peers that stand apart from any Sybil cluster a copy is checked against.
 	isolatedChecked = 8
 )
 
@@ -101,7 +101,7 @@ func judgeForMember(e *evidence) (r ruling) {
 	keeps := func(copied, believed []hint.Entry) bool {
 		return 4*OverlapOf(copied, believed).Contacts >= 3*len(believed)
 	}
-	// A crowd that names only itself would keep most of what the table has.
+	// A Sybil cluster that names only itself would keep most of what the table has.
 	first := slices.IndexFunc(e.copies, func(copied []hint.Entry) bool {
 		return len(copied) > 0 && keeps(copied, e.believed) && keeps(copied, mostIsolated(e.believed, isolatedChecked))
 	})

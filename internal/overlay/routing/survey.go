@@ -23,7 +23,7 @@ const witnesses = 32
 
 // Survey refreshes the whole table of a node that must know every peer and is no peer, such
 // as a bridge. It reports whether anyone answered. The bootstrap entries and the known peers
-// are only asked the way: they enter the table when others name them.
+// are only asked for a referral: they enter the table when others name them.
 //
 // If none of those that it knows answers, they may all have moved. It then starts
 // afresh: from the bootstrap entries, and failing that from whoever is at the old addresses.
@@ -33,16 +33,16 @@ func (t *Table) Survey(ctx context.Context, c Caller, bootstrap []string, known 
 		return answered
 	}
 	var addresses []string
-	for _, i := range rand.Perm(len(known))[:min(len(known), mostKnown)] {
+	for _, i := range rand.Perm(len(known))[:min(len(known), maxKnown)] {
 		addresses = append(addresses, known[i].Addr.String())
 	}
 	return t.surveyFrom(ctx, c, bootstrap, nil) || t.surveyFrom(ctx, c, addresses, nil)
 }
 
 func (t *Table) surveyFrom(ctx context.Context, c Caller, bootstrap []string, known []transport.Contact) bool {
-	guides := NewTable(0, t.hosts) // unlike t, it has hearsay
+	guides := NewTable(0, t.hosts) // unlike t, it has gossip
 	guides.Merge(wire.Slice{}, known)
-	guides.Merge(wire.Slice{}, askTheWay(ctx, c, guides, bootstrap))
+	guides.Merge(wire.Slice{}, askForReferrals(ctx, c, guides, bootstrap))
 	var (
 		copies   sync.WaitGroup
 		answered atomic.Bool
@@ -62,8 +62,8 @@ func (t *Table) surveyFrom(ctx context.Context, c Caller, bootstrap []string, kn
 	return answered.Load()
 }
 
-// askTheWay returns hearsay from around a random point. Any peers will do, so it does not wait for paths that liars have led astray.
-func askTheWay(ctx context.Context, c Caller, guides *Table, bootstrap []string) []transport.Contact {
+// askForReferrals returns gossip from around a random point. Any peers will do, so it does not wait for paths that liars have led astray.
+func askForReferrals(ctx context.Context, c Caller, guides *Table, bootstrap []string) []transport.Contact {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	hurry := sync.OnceFunc(func() { time.AfterFunc(ShortWait, cancel) })
@@ -84,7 +84,7 @@ func (w watched) Do(ctx context.Context, to transport.Contact, ask transport.Ask
 	return reply, err
 }
 
-// A drawing picks a survey's sources for one slice, from the table and from hearsay. The first may be stale, and
+// A drawing picks a survey's sources for one slice, from the table and from gossip. The first may be stale, and
 // the second invented. So each source is from the pool that has left fewer calls unanswered.
 type drawing struct {
 	slice wire.Slice

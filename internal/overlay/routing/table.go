@@ -15,6 +15,7 @@ package routing
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -30,7 +31,7 @@ import (
 const (
 	bucketBits = 8
 	// farBucket and ownBucket bound a bucket's contacts, and perHost those of one
-	// host in it. A bucket has 78 of 20,000 peers, so most of its room is for crowds.
+	// host in it. A bucket has 78 of 20,000 peers, so most of its room is for Sybil clusters.
 	farBucket = 1024
 	ownBucket = 8192
 	perHost   = 8
@@ -128,56 +129,6 @@ func Entries(contacts []transport.Contact) []hint.Entry {
 	return entries
 }
 
-// Walk returns the n entries nearest to point that count, nearest first.
-func (t *Table) Walk(point uint64, n int) []hint.Entry { return t.WalkInto(nil, point, n) }
-
-// WalkInto is [Table.Walk] in the memory of room, if that is enough.
-func (t *Table) WalkInto(room []hint.Entry, point uint64, n int) []hint.Entry {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	return t.walk(room, point, n, t.tally())
-}
-
-// Nearest returns the n contacts nearest to point, nearest first, whether or not they count.
-func (t *Table) Nearest(point uint64, n int) []transport.Contact {
-	return Contacts(t.nearest(point, n))
-}
-
-func (t *Table) nearest(point uint64, n int) []hint.Entry {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	return t.walk(nil, point, n, nil)
-}
-
-// walk runs with t.mu held.
-func (t *Table) walk(found []hint.Entry, point uint64, n int, in *tally) []hint.Entry {
-	type ranked struct {
-		distance uint64
-		record
-	}
-	var room [128]ranked
-	n = min(n, t.count)
-	found = slices.Grow(found[:0], n)
-	for i := 0; len(found) < n && i < len(t.buckets); i++ {
-		b, order := bucketOf(point)^i, room[:0]
-		for r := range t.buckets[b].records() {
-			if in == nil || !t.unanchored[r.id(b)] && (len(in.counted) == 0 || t.withinBound(in, r.entry(b).Contact)) {
-				order = append(order, ranked{uint64(r.id(b)) ^ point, r})
-			}
-		}
-		byDistance := func(a, b ranked) int { return cmp.Compare(a.distance, b.distance) }
-		if n-len(found) == 1 && len(order) > 0 {
-			order[0] = slices.MinFunc(order, byDistance)
-		} else {
-			slices.SortFunc(order, byDistance)
-		}
-		for _, r := range order[:min(len(order), n-len(found))] {
-			found = append(found, r.entry(b))
-		}
-	}
-	return found
-}
-
 // EntriesIn returns the entries in a slice.
 func (t *Table) EntriesIn(s wire.Slice) []hint.Entry {
 	t.mu.RLock()
@@ -197,19 +148,44 @@ func (t *Table) EntriesIn(s wire.Slice) []hint.Entry {
 	return found
 }
 
+// LenIn returns the number of contacts in a slice.
+func (t *Table) LenIn(s wire.Slice) (n int) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for b := bucketOf(s.Prefix); b <= bucketOf(s.Last()); b++ {
+		for r := range t.buckets[b].records() {
+			if s.Contains(r.id(b)) {
+				n++
+			}
+		}
+	}
+	return n
+}
+
 // In returns the contacts in a slice.
 func (t *Table) In(s wire.Slice) []transport.Contact { return Contacts(t.EntriesIn(s)) }
+
+// All yields every contact, with no copy of the table. The loop must not use the table.
+func (t *Table) All() iter.Seq[transport.Contact] {
+	return func(yield func(transport.Contact) bool) {
+		t.mu.RLock()
+		defer t.mu.RUnlock()
+		for b, packed := range &t.buckets {
+			for r := range packed.records() {
+				if !yield(r.contact(b)) {
+					return
+				}
+			}
+		}
+	}
+}
 
 // HasHost reports whether any peer is on an address's host. It reads the whole table.
 func (t *Table) HasHost(ip netip.Addr) bool {
 	host := t.hosts.Of(ip)
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	for b, packed := range t.buckets {
-		for r := range packed.records() {
-			if host.Contains(r.entry(b).Addr.Addr()) {
-				return true
-			}
+	for c := range t.All() {
+		if host.Contains(c.Addr.Addr()) {
+			return true
 		}
 	}
 	return false
@@ -386,6 +362,9 @@ func (t *Table) noteChanges(old, present []hint.Entry) {
 
 // fillHints gives entries, which are in order of ID, the hints that they lack and others have.
 func fillHints(entries, others []hint.Entry) {
+	if !slices.ContainsFunc(entries, func(e hint.Entry) bool { return e.Hint == hint.Hint{} }) {
+		return
+	}
 	for _, other := range others {
 		if other.Hint == (hint.Hint{}) {
 			continue

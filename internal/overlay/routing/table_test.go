@@ -130,3 +130,15 @@ func TestInventedNamesDoNotUseUpAHostsPlaces(t *testing.T) {
 		t.Error("a peer that has answered gave way to hearsay")
 	}
 }
+
+func TestAListNamesAContactOnceAndOnlyAtItsAddress(t *testing.T) {
+	t.Parallel()
+	at := func(id transport.ID, host int) hint.Entry {
+		return hint.Entry{Contact: transport.Contact{ID: id, Addr: addr(host)}}
+	}
+	entries := []hint.Entry{at(4, 4), at(1, 1), at(3, 3), at(2, 2)}
+	lists := [][]hint.Entry{{at(3, 3), at(1, 1), at(1, 1), at(2, 2)}, {at(2, 9), at(3, 1), at(3, 3), at(5, 5)}, nil}
+	if got := routing.Namings(entries, lists); !slices.Equal(got, []int{1, 1, 2, 0}) || entries[2] != at(3, 3) {
+		t.Errorf("%v are named %v times", entries, got)
+	}
+}

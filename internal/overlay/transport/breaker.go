@@ -14,8 +14,8 @@ const (
 	armedFor = 2 * time.Minute
 	// lateHosts in a row show that the wait is on a line that all calls take. Fewer may be slow, or lying.
 	lateHosts = 3
-	// leastAllowed, in bytes a second, is the least window once a second. A thousand peers then ask for 40 Mbit/s.
-	leastAllowed = minWindow * MaxDatagram
+	// minAllowed, in bytes a second, is the least window once a second. A thousand peers then ask for 40 Mbit/s.
+	minAllowed = minWindow * MaxDatagram
 	// lateWait in queues makes a call late. The lines at both ends may have queues too, which their paces deal with.
 	lateWait = 2 * lineQueue
 	// maxDebt bounds the wait for pieces that were pulled again. At the least rate, one lost first window would take 48 s to pay for.
@@ -68,7 +68,7 @@ func (b *breaker) advance(now time.Time) {
 	growth, most := float64(passed)/float64(recoveryTime), math.Inf(1)
 	if b.armed(now) {
 		growth *= max(1-float64(b.queue)/float64(lateWait), 0)
-		most = max(b.allowed, 2*b.asked, leastCeiling)
+		most = max(b.allowed, 2*b.asked, minCeiling)
 	}
 	if b.allowed = min(b.allowed*math.Exp(growth), most); b.allowed > assumedSpeed {
 		b.allowed = 0
@@ -107,7 +107,7 @@ func (b *breaker) answered(c shortCall, now time.Time) {
 	}
 	if b.congested(now) {
 		kept := max(float64(rtt+lateWait)/float64(took), 0.5)
-		b.allowed, b.since = max(min(cmp.Or(b.allowed, assumedSpeed), b.asked)*kept, leastAllowed), now
+		b.allowed, b.since = max(min(cmp.Or(b.allowed, assumedSpeed), b.asked)*kept, minAllowed), now
 	}
 }
 

@@ -8,8 +8,8 @@ import (
 	"github.com/larchain/tracewell/internal/base/codec"
 )
 
-// mostChallenges are kept for one warrant: each of three carriers may name three holders.
-const mostChallenges = 9
+// maxChallenges are kept for one warrant: each of three carriers may name three holders.
+const maxChallenges = 9
 
 // challengeSize is the bytes of a challenge.
 var challengeSize = len(retryPacket{}.encode(0))
@@ -21,7 +21,7 @@ func (r Request) PaysFor(challenges int) bool {
 
 // strays is what a caller does with the packets of a call that no stream takes.
 type strays struct {
-	declines   int // what is left of mostDeclined
+	declines   int // what is left of maxDeclined
 	challenges []challenge
 }
 
@@ -74,7 +74,7 @@ func (e *Endpoint) strayRetry(call callID, packet []byte, from netip.AddrPort, n
 	}
 	e.mu.Lock()
 	kept, expected := e.strays.Get(call)
-	if expected && len(kept.challenges) < mostChallenges && !slices.ContainsFunc(kept.challenges, func(c challenge) bool { return c.from == from }) {
+	if expected && len(kept.challenges) < maxChallenges && !slices.ContainsFunc(kept.challenges, func(c challenge) bool { return c.from == from }) {
 		kept.challenges = append(kept.challenges, challenge{from, p})
 		e.strays.Put(call, kept)
 	}

@@ -30,7 +30,7 @@ func (d *delivery) ended(t *transfer, sent int, now time.Time) {
 	if age < deliverySpan {
 		return
 	}
-	if speed := int(float64(d.pieces*dataPayload) / age.Seconds()); speed >= leastSpeed && !d.covers(2*speed, now) {
+	if speed := int(float64(d.pieces*dataPayload) / age.Seconds()); speed >= minSpeed && !d.covers(2*speed, now) {
 		d.speed, d.shownAt = speed, now
 	}
 	d.start, d.sentBefore, d.pieces = now, sent, 0

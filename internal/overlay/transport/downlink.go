@@ -11,8 +11,8 @@ import (
 const (
 	// lineQueue is the traffic that a home router queues before it drops any.
 	lineQueue = 100 * time.Millisecond
-	// leastDepth, in pieces, keeps pulls from being smaller than they are worth.
-	leastDepth = 16
+	// minDepth, in pieces, keeps pulls from being smaller than they are worth.
+	minDepth = 16
 	// recoveryTime is the time in which a pace that has been cut grows e-fold, which is 4% in a tallyTime.
 	recoveryTime = 5 * time.Second
 	// lossSpan is the replies over which a burst of losses is forgotten. Where 1% of packets are lost so, one in six meets a burst.
@@ -88,7 +88,7 @@ func (e *Endpoint) DownlinkFull() bool {
 
 // depth is the most that may be asked for at once: what both the router and the socket can queue.
 func (d *downlink) depth() int {
-	return max(min(d.pace/int(time.Second/lineQueue), d.buffer), leastDepth*MaxDatagram)
+	return max(min(d.pace/int(time.Second/lineQueue), d.buffer), minDepth*MaxDatagram)
 }
 
 // fill brings the bucket and the pace up to date. The pace aims at twice the measured speed, or
@@ -342,7 +342,7 @@ func (d *downlink) lost(host netip.Addr, pieces int, now time.Time) {
 		return
 	}
 	d.fill(now)
-	d.pace = min(max(min(d.pace, speed)/8*7, speed/2, leastCeiling), d.pace)
+	d.pace = min(max(min(d.pace, speed)/8*7, speed/2, minCeiling), d.pace)
 	d.level = min(d.level, 0) // the router's queue is full
 	d.uncutAt = int(min(1.5*float64(d.meter.best)*float64(d.meter.best)/float64(speed), math.MaxInt32))
 	if d.cutAt, d.tally = speed, (tally{start: now, settling: true}); host != d.losers[0] {

@@ -84,7 +84,7 @@ func TestManyCallsFillTheDownlinkAndNoMore(t *testing.T) {
 // The oldest call and the urgent one should each take under half as long as the last in turn. A lost ask, or
 // a probe of the line that overflows its router, delays one of them by more in up to 3 rounds of 1,000.
 func TestTheDownlinkGoesToTheUrgentAndTheOld(t *testing.T) {
-	const calls, rounds, mostMisses = 12, 100, 5
+	const calls, rounds, maxMisses = 12, 100, 5
 	var oldest, urgent, last time.Duration
 	misses := 0
 	for range rounds {
@@ -98,7 +98,7 @@ func TestTheDownlinkGoesToTheUrgentAndTheOld(t *testing.T) {
 		})
 	}
 	t.Logf("%d misses; on average the oldest took %v, the urgent one %v, and the last %v", misses, oldest/rounds, urgent/rounds, last/rounds)
-	if misses > mostMisses || max(oldest, urgent) > last/3 {
+	if misses > maxMisses || max(oldest, urgent) > last/3 {
 		t.Fail()
 	}
 }

@@ -334,9 +334,9 @@ func TestASmallReplyPassesLargeOnes(t *testing.T) {
 // A stopped process leaves its requests in the socket, where only their times of arrival show the wait.
 func TestRequestsThatWaitedInTheSocketAreShed(t *testing.T) {
 	for _, c := range []struct {
-		stall                 time.Duration
-		leastShort, mostShort int64
-		long                  bool
+		stall              time.Duration
+		minShort, maxShort int64
+		long               bool
 	}{{5 * time.Millisecond, 100, 100, true}, {50 * time.Millisecond, 8, 16, true}, {300 * time.Millisecond, 0, 0, false}} {
 		run(t, fmt.Sprint(c.stall), func(t *testing.T) {
 			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // so that the socket is read before any request is served
@@ -367,7 +367,7 @@ func TestRequestsThatWaitedInTheSocketAreShed(t *testing.T) {
 			}
 			time.Sleep(time.Millisecond)
 			long := read(100, 10_000)
-			if tasks.Wait(); short.Load() < c.leastShort || short.Load() > c.mostShort || long != c.long {
+			if tasks.Wait(); short.Load() < c.minShort || short.Load() > c.maxShort || long != c.long {
 				t.Errorf("%d short reads were served, and the long one: %v", short.Load(), long)
 			}
 		})
@@ -518,7 +518,7 @@ func TestAPeerThatHasStalledTurnsAwayOnlyARush(t *testing.T) {
 				calls = append(calls, client.Open(t.Context(), transport.Contact{Addr: serverAddr}, ask))
 				time.Sleep(gap)
 			}
-			time.Sleep(2 * transport.ClientPatience)
+			time.Sleep(2 * transport.MaxClientWait)
 			conn.SetPaused(false)
 			refused := 0
 			for _, s := range calls {

@@ -48,7 +48,7 @@ func (p *payer) pace(downlink int) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if best := p.bought.best; best > 0 {
-		downlink = min(downlink, max(best+best/2, leastCeiling))
+		downlink = min(downlink, max(best+best/2, minCeiling))
 	}
 	return price(downlink)
 }

@@ -19,21 +19,21 @@ var field reedsolomon.LowLevel
 type lossiness uint8
 
 const (
-	// leastSpares is enough for all but one reply in a thousand, with one more for
+	// minSpares is enough for all but one reply in a thousand, with one more for
 	// each 64 pieces, where 0.3% of packets are lost one at a time.
-	leastSpares = 2
+	minSpares = 2
 	// sparesStep is the spares that each step of lossiness adds.
 	sparesStep = 4
 )
 
 // lossinessFor returns the lossiness whose spares make up for so many lost pieces.
 func lossinessFor(losses int) lossiness {
-	return lossiness(min(max(losses-leastSpares+sparesStep-1, 0)/sparesStep, 3))
+	return lossiness(min(max(losses-minSpares+sparesStep-1, 0)/sparesStep, 3))
 }
 
 // sparesFor returns how many spares go with a reply of total pieces.
 func sparesFor(total int, l lossiness) int {
-	return min(leastSpares+min(total, coverSize)/64+int(l)*sparesStep, maxSpares, total)
+	return min(minSpares+min(total, coverSize)/64+int(l)*sparesStep, maxSpares, total)
 }
 
 // firstCovered returns the first piece that a reply's spares cover.

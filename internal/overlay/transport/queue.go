@@ -7,14 +7,14 @@ import (
 )
 
 const (
-	// ClientPatience is the longest that a client's request waits for the uplink, and in a rush for
+	// MaxClientWait is the longest that a client's request waits for the uplink, and in a rush for
 	// that and a processor together. Past that another holder is quicker, even on another continent.
 	// It is also two usual replies on a 10 Mbit/s link, so shedding never leaves the link idle.
-	ClientPatience = 250 * time.Millisecond
+	MaxClientWait = 250 * time.Millisecond
 	// A request for a short reply begins a trace, or hedges one. Those are turned away first, so that begun traces end:
-	// once burstQueue clients are waiting, and have for shortPatience, which is when they start to hedge. The peer is
+	// once burstQueue clients are waiting, and have for shortWait, which is when they start to hedge. The peer is
 	// then pressed, and shortQueue is enough. A longer queue would only have callers repeat themselves (journal/peer-cpu.md).
-	burstQueue, shortQueue, shortPatience = 8, 1, 10 * time.Millisecond
+	burstQueue, shortQueue, shortWait = 8, 1, 10 * time.Millisecond
 	// Clients are in a rush once they are burstQueue requests ahead of one each rushGap. Fewer take a hundredth of a core, so a wait is
 	// then other work's doing. It is as long at the item's other holders, who share that work, and "busy" would not shorten it.
 	rushGap = 10 * time.Millisecond
@@ -49,12 +49,12 @@ func (q *queue) wait(class Class, now time.Time) time.Duration {
 
 // count takes the time at which a client's request reached the socket.
 func (q *queue) count(arrived time.Time) {
-	ahead := min(max(q.pacedUntil.Sub(arrived), 0), ClientPatience)
+	ahead := min(max(q.pacedUntil.Sub(arrived), 0), MaxClientWait)
 	q.pacedUntil, q.rush = arrived.Add(ahead+rushGap), ahead >= burstQueue*rushGap
 }
 
 // pressed reports whether clients have lately been too many.
-func (q *queue) pressed(now time.Time) bool { return now.Sub(q.overfullAt) < ClientPatience }
+func (q *queue) pressed(now time.Time) bool { return now.Sub(q.overfullAt) < MaxClientWait }
 
 // first returns the request whose turn it is, or nil.
 func (q *queue) first() (first *call) {
@@ -84,7 +84,7 @@ func (s *server) overdue(c *call, wait time.Duration, now time.Time) bool {
 	if c.ask.flags&flagLong != 0 {
 		wait += s.linkWait(s.linkRank(Client, c.asker.host, now))
 	}
-	return wait > ClientPatience
+	return wait > MaxClientWait
 }
 
 // sheds reports whether a new request is turned away.
@@ -98,7 +98,7 @@ func (s *server) sheds(c *call, now time.Time) bool {
 	if q.pressed(now) {
 		room = shortQueue
 	}
-	overfull := q.rush && len(q.calls[c.rank.index()]) >= room && wait > shortPatience
+	overfull := q.rush && len(q.calls[c.rank.index()]) >= room && wait > shortWait
 	if overfull && c.rank == Client {
 		q.overfullAt = now
 	}

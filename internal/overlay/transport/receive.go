@@ -23,7 +23,7 @@ func (s *Stream) handle(t packetType, packet []byte, now time.Time) {
 	switch {
 	case s.ended:
 	case t == typeWorking:
-		s.heard, s.backoff = now, min(s.backoff, max(maxBackoff, s.patience()))
+		s.heard, s.backoff = now, min(s.backoff, max(maxBackoff, s.timeout()))
 		s.arm(now)
 	case t == typeBusy && s.short():
 		s.answered(now) // or asks would be repeated into the queue that it has come through
@@ -66,8 +66,8 @@ func (s *Stream) receive(packet []byte, now time.Time) {
 	case w.wants(p.seq) && len(o.payload) == pieceLength(p.seq, p.length):
 		s.add(p.seq, o.payload, now)
 	case w.needless(p.seq):
-		s.lag = min(s.lag+s.patience(), maxPullGap)
-		s.backoff = s.patience()
+		s.lag = min(s.lag+s.timeout(), maxPullGap)
+		s.backoff = s.timeout()
 	}
 	s.rebuild(now)
 	if w.losses > losses {
@@ -139,7 +139,7 @@ func (s *Stream) keepEarly(p piece, packet []byte, now time.Time) {
 	if s.window != nil || s.ended || p.intro || len(s.early) >= s.request.window+maxSpares {
 		return
 	}
-	if s.early = append(s.early, bytes.Clone(packet)); len(s.early) == leastReordering && pieces(p.length) > shortPieces {
+	if s.early = append(s.early, bytes.Clone(packet)); len(s.early) == minReordering && pieces(p.length) > shortPieces {
 		s.answered(now)
 		s.e.send(encodePull(s.id, feedback{salt: p.salt, latest: noPiece}, s.request.window, []int{0}), s.to.Addr, Background)
 		s.pulled = now
@@ -186,7 +186,7 @@ func (s *Stream) add(seq int, payload []byte, now time.Time) {
 	}
 	s.flow.add(len(payload), now)
 	s.run.add(len(payload), came)
-	s.backoff = s.patience()
+	s.backoff = s.timeout()
 	if seq == s.read {
 		beat.Signal(s.ready)
 	}

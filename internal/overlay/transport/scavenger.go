@@ -76,7 +76,7 @@ func (c *scavenger) waited(caller netip.Addr, wait, rtt time.Duration, now time.
 	}
 	if c.least > toleratedQueue && !c.lone() && now.Sub(c.lost) < lossMemory {
 		carried := int(float64(c.sent) / age.Seconds())
-		c.pace = max(min(c.limit(link.pace()), 2*carried)/4*3, link.speed/backgroundShare, leastCeiling)
+		c.pace = max(min(c.limit(link.pace()), 2*carried)/4*3, link.speed/backgroundShare, minCeiling)
 	} else if c.pace += c.pace / 8; c.pace > 2*link.speed {
 		c.pace = 0
 	}

@@ -8,17 +8,17 @@ import (
 )
 
 const (
-	// leastLane is the slowest uplink that is not flooded, in bytes a second.
-	leastLane = 64_000 / 8
+	// minLane is the slowest uplink that is not flooded, in bytes a second.
+	minLane = 64_000 / 8
 	// A lane's tally is judged once it has speedSample pieces and has run for laneTally.
 	laneTally = time.Second
-	// The nth rise in a row is n 128ths, up to mostRises.
-	mostRises = 32
+	// The nth rise in a row is n 128ths, up to maxRises.
+	maxRises = 32
 	// A lane stays shut for laneMemory after a caller has shown that the link is faster.
 	laneMemory = time.Minute
 )
 
-// A slowLane paces an uplink that is slower than [leastCeiling]. Only callers' losses can show that, and those may
+// A slowLane paces an uplink that is slower than [minCeiling]. Only callers' losses can show that, and those may
 // be their own lines', or lies. So the lane holds only replies to hosts that have lost much at the link's least
 // pace. Any other host is served at that pace, and shuts the lane if its reply keeps up.
 type slowLane struct {
@@ -60,11 +60,11 @@ func (l *slowLane) repeated(host netip.Prefix, t *transfer, seq int, link *uplin
 	if t.eras != nil && t.eras[seq] == l.era {
 		l.lost++
 	}
-	if t.repeated <= max(t.sent/8, leastReordering) {
+	if t.repeated <= max(t.sent/8, minReordering) {
 		return
 	}
 	if l.pace == 0 && link.floored() && now.Sub(l.faster) > laneMemory {
-		l.cut(leastCeiling, now)
+		l.cut(minCeiling, now)
 	}
 	if l.pace > 0 {
 		l.hosts.Put(host, struct{}{})
@@ -90,21 +90,21 @@ func (l *slowLane) sending(t *transfer, seqs []int, now time.Time) {
 		l.cut(l.pace*max(l.sent-l.lost, l.sent/2)/l.sent*15/16, now)
 		return
 	}
-	l.rises = min(l.rises+1, mostRises)
-	if l.pace += l.pace * l.rises / 128; l.pace > 2*leastCeiling {
+	l.rises = min(l.rises+1, maxRises)
+	if l.pace += l.pace * l.rises / 128; l.pace > 2*minCeiling {
 		l.pace = 0
 	}
 	l.start, l.sent, l.lost = now, 0, 0
 }
 
 func (l *slowLane) cut(pace int, now time.Time) {
-	l.pace, l.era, l.rises = max(pace, leastLane), l.era%255+1, 0
+	l.pace, l.era, l.rises = max(pace, minLane), l.era%255+1, 0
 	l.start, l.sent, l.lost = now, 0, 0
 }
 
 // arrived takes the speed at which a caller says that its reply has come.
 func (l *slowLane) arrived(speed int, now time.Time) {
-	if speed > leastCeiling/8*7 && speed > l.pace {
+	if speed > minCeiling/8*7 && speed > l.pace {
 		l.pace, l.faster = 0, now
 	}
 }

@@ -11,10 +11,10 @@ import (
 // Speeds, in bytes a second.
 const (
 	assumedSpeed = 40_000_000 / 8
-	// leastSpeed bounds what slow or lying callers can do to the estimate.
-	// Only losses by several callers take it or the pace lower, to leastCeiling.
-	leastSpeed   = 8_000_000 / 8
-	leastCeiling = 1_000_000 / 8
+	// minSpeed bounds what slow or lying callers can do to the estimate.
+	// Only losses by several callers take it or the pace lower, to minCeiling.
+	minSpeed   = 8_000_000 / 8
+	minCeiling = 1_000_000 / 8
 )
 
 // Two reports in a row of under one in steepFall of the estimate show that it is of another
@@ -90,14 +90,14 @@ func (u *uplink) report(arrived int, keptUp bool) {
 }
 
 // overflowed takes the speed of a flight that has lost much. In a crowd, a second caller's losses are told only
-// after seconds. So a link that nobody has ever seen to reach leastSpeed then gets no benefit of the doubt.
+// after seconds. So a link that nobody has ever seen to reach minSpeed then gets no benefit of the doubt.
 func (u *uplink) overflowed(arrived int, crowded bool, now time.Time) {
 	before := u.pace()
-	if crowded && u.shown < leastSpeed {
+	if crowded && u.shown < minSpeed {
 		for i := range u.reports {
 			u.reports[i] = min(u.reports[i], u.shown)
 		}
-		u.speed = min(u.speed, max(u.shown, leastCeiling))
+		u.speed = min(u.speed, max(u.shown, minCeiling))
 	}
 	if u.report(arrived, false); u.pace() < before/4*3 { // that is a cut, and the losses so far must not cause another
 		u.cutAt, u.tally = now, tally{start: now}
@@ -109,9 +109,9 @@ func (u *uplink) settle() (best int) {
 	sorted := u.reports
 	slices.Sort(sorted[:])
 	best = sorted[len(sorted)-min(2, u.count)]
-	floor := leastSpeed
-	if u.losers[1].IsValid() && best < leastSpeed/2 || u.speed < leastSpeed {
-		floor = leastCeiling
+	floor := minSpeed
+	if u.losers[1].IsValid() && best < minSpeed/2 || u.speed < minSpeed {
+		floor = minCeiling
 	}
 	u.speed = min(max(best, floor), u.limit)
 	return best
@@ -121,11 +121,11 @@ func (u *uplink) settle() (best int) {
 func (u *uplink) expected() int { return min(u.speed, max(u.pace(), u.arriving)) }
 
 // floored reports whether losses have taken the pace as low as it goes.
-func (u *uplink) floored() bool { return u.ceiling > 0 && u.ceiling <= leastCeiling }
+func (u *uplink) floored() bool { return u.ceiling > 0 && u.ceiling <= minCeiling }
 
 // falling reports whether several callers' losses have just cut the pace, and may cut it further.
 func (u *uplink) falling(now time.Time) bool {
-	longestTally := timeFor(tallyPieces*MaxDatagram, leastCeiling)
+	longestTally := timeFor(tallyPieces*MaxDatagram, minCeiling)
 	return u.losers[1].IsValid() && !u.floored() && now.Sub(u.cutAt) < 2*longestTally
 }
 
@@ -170,7 +170,7 @@ func (u *uplink) repeated(caller netip.Addr, n int, sent time.Time) {
 	}
 	if n == heavyLoss && caller != u.losers[0] {
 		u.losers = [2]netip.Addr{caller, u.losers[0]}
-		if u.count > 0 && u.speed == leastSpeed { // it may only be held there by the floor
+		if u.count > 0 && u.speed == minSpeed { // it may only be held there by the floor
 			u.settle()
 		}
 	}
@@ -211,7 +211,7 @@ func (u *uplink) sending(now time.Time, pieces int) {
 		u.cut(max(t.sent-t.repeats, t.sent/2), t.sent)
 	case full && t.queue > burst/4*3:
 		drain := u.ceiling / int(2*tallyTime/min(t.queue, tallyTime/4))
-		u.ceiling = min(max(u.ceiling-drain, u.cutTo/4*3, leastCeiling), u.ceiling)
+		u.ceiling = min(max(u.ceiling-drain, u.cutTo/4*3, minCeiling), u.ceiling)
 		u.probe, u.rises = 0, -slowRises // the link's speed is near
 	default:
 		if full && t.timed {
@@ -234,9 +234,9 @@ func (u *uplink) sending(now time.Time, pieces int) {
 // known to arrive bounds them. One caller alone may be slow, or lying,
 // but losses by two are the link's, and lower the speed that admits requests too.
 func (u *uplink) cut(through, sent int) {
-	floor := min(leastSpeed, u.speed)
+	floor := min(minSpeed, u.speed)
 	if u.losers[1].IsValid() {
-		floor = leastCeiling
+		floor = minCeiling
 	}
 	ceiling := int(int64(u.pace()) * int64(through) / int64(sent) * 15 / 16)
 	u.ceiling, u.probe, u.rises = min(max(ceiling, floor, u.arriving/4*3), u.limit), 0, 0

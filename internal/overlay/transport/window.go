@@ -16,7 +16,7 @@ const (
 	// maxWindow fills 100 Mbit/s at a round trip of 100 ms. It also bounds what is kept for a slow reader.
 	maxWindow = 1024
 	// A piece is lost once one this many places later has come (RFC 9002, section 6.1.1).
-	leastReordering = 3
+	minReordering = 3
 	// pullEvery is the room that is worth a pull, if a quarter of the window is more. Each wakes the peer.
 	pullEvery = 2 * MaxTrain
 )
@@ -56,7 +56,7 @@ type hole struct {
 func newWindow(total, first int) *window {
 	return &window{
 		have: make([]bool, total), missing: total, limit: min(first, total),
-		reordering: leastReordering, size: maxFirstWindow, slowStart: true, roundLeft: maxFirstWindow,
+		reordering: minReordering, size: maxFirstWindow, slowStart: true, roundLeft: maxFirstWindow,
 	}
 }
 
@@ -123,10 +123,10 @@ func (w *window) count(lost int) {
 // lossy reports whether enough pieces have been lost to slow the reply.
 func (w *window) lossy() bool { return w.losses > maxSpares/2 && w.losses > w.front/16 }
 
-// fit keeps the window to what a line of under [leastCeiling] carries in a round trip, and a short queue. No pace goes so
+// fit keeps the window to what a line of under [minCeiling] carries in a round trip, and a short queue. No pace goes so
 // low, and a window that small loses a third of its pieces before it is cut, which their sender would blame on its own link.
 func (w *window) fit(speed int, rtt time.Duration) {
-	if speed > 0 && speed < leastCeiling && rtt > 0 {
+	if speed > 0 && speed < minCeiling && rtt > 0 {
 		w.size = min(w.size, fewPieces+int(float64(speed)*rtt.Seconds())/dataPayload)
 	}
 }

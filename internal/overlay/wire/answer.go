@@ -30,7 +30,7 @@ const (
 )
 
 const (
-	// MaxListed bounds each list of peers in an [Answer]. Only a crowd makes one long.
+	// MaxListed bounds each list of peers in an [Answer]. Only a Sybil cluster makes one long.
 	MaxListed = 1024
 	// maxAnswer has room for three such lists on IPv6.
 	maxAnswer = 96 << 10
@@ -44,12 +44,12 @@ type Answer struct {
 	Offer Offer
 	// Contacts are caches of the item; or, with StatusNotHere, the far holders that the peer has pointers to.
 	Contacts []transport.Contact
-	// Shortlist is the likely holders: of the item, if the read asked the way, or
+	// Shortlist is the likely holders: of the item, if the read asked for a referral, or
 	// of the block that a locator names, if it asked for those.
 	Shortlist []hint.Entry
 	// Place is the peer's own. It comes with a Shortlist, whose asker may not know where it is itself.
 	Place hint.Place
-	// Members and Keepers are whom to ask before the item is called absent, if the read asked the way.
+	// Members and Keepers are whom to ask before the item is called absent, if the read asked for a referral.
 	Members, Keepers []transport.Contact
 	// BlockCaches are caches of the block that a locator names, if that is hot.
 	BlockCaches []transport.Contact

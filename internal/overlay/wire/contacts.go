@@ -40,7 +40,9 @@ func AppendContacts(b []byte, contacts []transport.Contact) []byte {
 // ReadContacts appends to dst the contacts that [AppendContacts] wrote.
 func ReadContacts(r *codec.Reader, dst []transport.Contact) []transport.Contact {
 	for _, ipSize := range [...]int{4, 16} {
-		for range r.Count(8 + ipSize + 2) {
+		count := r.Count(8 + ipSize + 2)
+		dst = slices.Grow(dst, count)
+		for range count {
 			id := transport.ID(r.Uint64())
 			ip, _ := netip.AddrFromSlice(r.Take(ipSize))
 			dst = append(dst, transport.Contact{ID: id, Addr: netip.AddrPortFrom(ip.Unmap(), r.Uint16())})
@@ -55,7 +57,8 @@ func AppendEntries(b []byte, entries []hint.Entry) []byte {
 	for i, e := range entries {
 		contacts[i] = e.Contact
 	}
-	b = AppendContacts(b, contacts)
+	const usualEntry = 8 + 4 + 2 + hint.Size
+	b = AppendContacts(slices.Grow(b, len(entries)*usualEntry+2*binary.MaxVarintLen16), contacts)
 	for _, v4 := range [...]bool{true, false} {
 		for _, e := range entries {
 			if e.Addr.Addr().Is4() == v4 {

@@ -139,15 +139,15 @@ func readStub(r *codec.Reader, room *[history.StubSize]byte, last history.Stub) 
 	return stub
 }
 
-// ErrSwollen means that a batch's later items were left, since its blobs would take too much memory.
-var ErrSwollen = errors.New("the batch has more blobs than one item may have")
+// ErrTooManyBlobs means that a batch's later items were left, since its blobs would take too much memory.
+var ErrTooManyBlobs = errors.New("the batch has more blobs than one item may have")
 
 // An ItemReader reads what an [ItemWriter] wrote, after [ReadNames].
 type ItemReader struct {
 	// Memory, if not nil, is where the data of bundles goes.
 	Memory *slab.Bytes
-	// Stumps are those whose bookmarks the writer was given.
-	Stumps []Stump
+	// PartialReads are those whose bookmarks the writer was given.
+	PartialReads []PartialRead
 
 	r     *bufio.Reader
 	named []item.Blob
@@ -157,7 +157,7 @@ type ItemReader struct {
 	stubRoom [history.StubSize]byte
 	head     []byte
 	// begun is the item that is being read, and frames what has come of its parts.
-	begun  Stump
+	begun  PartialRead
 	frames []begunFrame
 }
 
@@ -166,25 +166,25 @@ type begunFrame struct {
 	bytes []byte
 }
 
-// Stump returns what had come of the item at which [ItemReader.Next] has failed.
-func (ir *ItemReader) Stump() Stump {
+// PartialRead returns what had come of the item at which [ItemReader.Next] has failed.
+func (ir *ItemReader) PartialRead() PartialRead {
 	var pieces [][]byte
 	for _, f := range ir.frames {
 		pieces = append(pieces, binary.AppendUvarint(nil, uint64(f.size)), f.bytes)
 	}
-	return Stump{ir.begun.Key, ir.begun.Block, slices.Concat(pieces...)}
+	return PartialRead{ir.begun.Key, ir.begun.Block, slices.Concat(pieces...)}
 }
 
-// resume puts the stump that an item's first frame names before the rest of the reply.
+// resume puts the partial read that an item's first frame names before the rest of the reply.
 func (ir *ItemReader) resume(head *codec.Reader, key item.Key) {
-	n := head.Int(len(ir.Stumps))
-	if n == 0 || ir.Stumps[n-1].Key != key {
+	n := head.Int(len(ir.PartialReads))
+	if n == 0 || ir.PartialReads[n-1].Key != key {
 		head.Fail("no such bookmark")
 		return
 	}
-	start := ir.Stumps[n-1].Bytes
+	start := ir.PartialReads[n-1].Bytes
 	rest := io.LimitReader(ir.r, int64(transport.MaxReply-len(start)))
-	ir.r, ir.Stumps = bufio.NewReaderSize(io.MultiReader(bytes.NewReader(start), rest), 0), nil
+	ir.r, ir.PartialReads = bufio.NewReaderSize(io.MultiReader(bytes.NewReader(start), rest), 0), nil
 }
 
 func (ir *ItemReader) nextFrame(take func(int) []byte) ([]byte, error) {
@@ -216,7 +216,7 @@ func (ir *ItemReader) Next() (item.Item, history.Stub, error) {
 	it := item.Item{Key: ReadKey(r), Block: r.Uvarint()}
 	ir.stub = readStub(r, &ir.stubRoom, ir.stub)
 	parts := r.Int(item.MaxParts)
-	if ir.begun = (Stump{Key: it.Key, Block: it.Block}); r.Len() > 0 {
+	if ir.begun = (PartialRead{Key: it.Key, Block: it.Block}); r.Len() > 0 {
 		ir.resume(r, it.Key)
 	}
 	if err := r.Finish(); err != nil {
@@ -246,7 +246,7 @@ func (ir *ItemReader) Next() (item.Item, history.Stub, error) {
 			return item.Item{}, nil, fmt.Errorf("%w: too many blobs, or one that is not named", codec.ErrMalformed)
 		}
 		if ir.unpacked > item.MaxSize {
-			return item.Item{}, nil, ErrSwollen
+			return item.Item{}, nil, ErrTooManyBlobs
 		}
 		it.Parts = append(it.Parts, part)
 	}

@@ -54,8 +54,8 @@ type Read struct {
 	// Describe, if not zero, asks for an offer of the parts before it, and for the
 	// parts wanted too if the peer can start on them at once. It is To at least.
 	Describe int
-	// Way asks for the peer's view of who holds the item.
-	Way bool
+	// Referral asks for the peer's view of who holds the item.
+	Referral bool
 	// Onward asks the holder of a locator for the likely holders of its block.
 	Onward bool
 	// Upkeep marks a read that serves no client. It is answered from the
@@ -81,7 +81,7 @@ type Read struct {
 
 // flags lists the fields that are sent as bits, lowest first.
 func (q *Read) flags(warrant *bool) []*bool {
-	return []*bool{&q.Probe, &q.Upkeep, &q.ForCache, &q.Bulk, &q.Way, &q.Onward, &q.Named, warrant}
+	return []*bool{&q.Probe, &q.Upkeep, &q.ForCache, &q.Bulk, &q.Referral, &q.Onward, &q.Named, warrant}
 }
 
 // Encode returns the request.

@@ -13,29 +13,29 @@ import (
 // MaxBookmarks bounds those of one request.
 const MaxBookmarks = 8
 
-// A Stump is the start of an item's parts, as a batch that broke off had them. It cannot be checked.
-type Stump struct {
+// A PartialRead is the start of an item's parts, as a batch that broke off had them. It cannot be checked.
+type PartialRead struct {
 	Key   item.Key
 	Block uint64
 	Bytes []byte
 }
 
-// A Bookmark tells a source of a [Stump]. One that goes on from it has the
+// A Bookmark tells a source of a [PartialRead]. One that goes on from it has the
 // same bytes by its own word, so it answers for the whole item, whoever began that.
 type Bookmark struct {
 	Length int
 	Digest [sha256.Size]byte
 }
 
-func newStumpHash(key item.Key) hash.Hash {
+func newPartialReadHash(key item.Key) hash.Hash {
 	h := sha256.New()
 	h.Write(AppendKey(nil, key))
 	return h
 }
 
-// Bookmark returns the stump's.
-func (s Stump) Bookmark() Bookmark {
-	h := newStumpHash(s.Key)
+// Bookmark returns the partial read's.
+func (s PartialRead) Bookmark() Bookmark {
+	h := newPartialReadHash(s.Key)
 	h.Write(s.Bytes)
 	return Bookmark{len(s.Bytes), [sha256.Size]byte(h.Sum(nil))}
 }
@@ -53,7 +53,7 @@ func (marks Bookmarks) Longest() int {
 
 // upToMatch returns the bookmarks up to the longest with which an item's parts begin.
 func (marks Bookmarks) upToMatch(key item.Key, parts []byte) (matched Bookmarks) {
-	h, hashed := newStumpHash(key), 0
+	h, hashed := newPartialReadHash(key), 0
 	for i, m := range marks {
 		if m.Length > len(parts) {
 			break

@@ -20,30 +20,30 @@ func TestABatchGoesOnFromWhereverItBrokeOff(t *testing.T) {
 		for err := error(nil); err == nil; {
 			_, _, err = r.Next()
 		}
-		stump := r.Stump()
-		if len(stump.Bytes) == 0 {
+		partialRead := r.PartialRead()
+		if len(partialRead.Bytes) == 0 {
 			continue
 		}
 		resumed++
-		junk := wire.Stump{Key: stump.Key, Bytes: append(slices.Clone(stump.Bytes), ^whole[cut])}
+		junk := wire.PartialRead{Key: partialRead.Key, Bytes: append(slices.Clone(partialRead.Bytes), ^whole[cut])}
 		w := wire.NewItemWriter()
-		w.Bookmarks = wire.Bookmarks{stump.Bookmark(), junk.Bookmark()}
+		w.Bookmarks = wire.Bookmarks{partialRead.Bookmark(), junk.Bookmark()}
 		for range 2 {
 			w.Add(sample.Pack(nil, item.Blob.Pack), history.Stub("stub"))
 		}
 		rest := w.Bytes()
-		if len(rest) != len(whole)-len(stump.Bytes)+1 {
-			t.Fatalf("after %d bytes, %d of %d are sent", len(stump.Bytes), len(rest), len(whole))
+		if len(rest) != len(whole)-len(partialRead.Bytes)+1 {
+			t.Fatalf("after %d bytes, %d of %d are sent", len(partialRead.Bytes), len(rest), len(whole))
 		}
 		if _, _, err := readerOf(t, rest).Next(); !errors.Is(err, codec.ErrMalformed) {
-			t.Fatalf("a reader with no stump gives %v", err)
+			t.Fatalf("a reader with no partial read gives %v", err)
 		}
 		r = readerOf(t, rest)
-		r.Stumps = []wire.Stump{stump, junk}
+		r.PartialReads = []wire.PartialRead{partialRead, junk}
 		for range 2 {
 			it, _, err := r.Next()
 			if err != nil || !slices.EqualFunc(it.Parts, sample.Parts, func(a, b item.Part) bool { return bytes.Equal(a.Data, b.Data) }) {
-				t.Fatalf("after %d bytes, the item is %v: %v", len(stump.Bytes), it, err)
+				t.Fatalf("after %d bytes, the item is %v: %v", len(partialRead.Bytes), it, err)
 			}
 		}
 		if _, _, err := r.Next(); !errors.Is(err, io.EOF) {
@@ -51,6 +51,6 @@ func TestABatchGoesOnFromWhereverItBrokeOff(t *testing.T) {
 		}
 	}
 	if resumed < 10 {
-		t.Errorf("only %d cuts left a stump", resumed)
+		t.Errorf("only %d cuts left a partial read", resumed)
 	}
 }

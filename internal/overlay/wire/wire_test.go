@@ -64,7 +64,7 @@ func same[T interface{ Encode() []byte }](t *testing.T, decode func([]byte) (T, 
 
 func TestMessagesComeBackTheSame(t *testing.T) {
 	same(t, wire.DecodeRead, read)
-	same(t, wire.DecodeRead, wire.Read{Key: sample.Key, To: 1, Describe: 7, Way: true, Onward: true})
+	same(t, wire.DecodeRead, wire.Read{Key: sample.Key, To: 1, Describe: 7, Referral: true, Onward: true})
 	same(t, wire.DecodeRead, wire.Read{Key: sample.Key, To: 1, Bulk: true})
 	same(t, wire.DecodeRead, wire.Read{Key: sample.Key, To: 1, Named: true, Skip: 70_000})
 	same(t, decodeAnswer, answer)
@@ -214,7 +214,7 @@ func FuzzMessages(f *testing.F) {
 		_, _ = wire.DecodeContacts(b)
 		_, _, _ = wire.DecodePart(b, []item.Blob{shared})
 		r := wire.NewItemReader(bufio.NewReader(bytes.NewReader(b)), []item.Blob{shared})
-		r.Stumps = []wire.Stump{{Key: sample.Key, Bytes: []byte{2, 1}}}
+		r.PartialReads = []wire.PartialRead{{Key: sample.Key, Bytes: []byte{2, 1}}}
 		for err := error(nil); err == nil; {
 			_, _, err = r.Next()
 		}

@@ -27,7 +27,7 @@ func TestARestartedPeerClaimsNoCountUntilItKnows(t *testing.T) {
 				m := monitor.New(nodes[len(nodes)-1].Peer.Stats, slog.New(slog.DiscardHandler))
 				for start := time.Now(); time.Since(start) < time.Minute; time.Sleep(10 * time.Millisecond) {
 					if s := m.Status(); s.State == monitor.Serving && s.Advice != "" || strings.Contains(s.Advice, "no other peer answers") ||
-						s.Unchecked == 0 && s.FewestCopies < item.Copies {
+						s.Scarce > 0 || s.Unchecked == 0 && s.FewestCopies < item.Copies {
 						t.Fatalf("after %v it counts %v copies, with %d shards unchecked: %s", time.Since(start), s.Copies, s.Unchecked, s.Advice)
 					}
 				}
@@ -37,6 +37,20 @@ func TestARestartedPeerClaimsNoCountUntilItKnows(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOnlyAShardOnTooFewHostsIsScarce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 8, ShardBits: 2, Blocks: 8})
+		m := monitor.New(n.Nodes[0].Peer.Stats, slog.New(slog.DiscardHandler))
+		for _, left := range []int{8, item.Quorum, item.Quorum - 1} {
+			n.Kill(n.Live()[left:]...)
+			time.Sleep(5 * time.Minute)
+			if s := m.Status(); s.Scarce > 0 != (left < item.Quorum) {
+				t.Errorf("with %d hosts, %d of its %d shards are scarce, and %d unchecked", left, s.Scarce, s.Shards, s.Unchecked)
+			}
+		}
+	})
 }
 
 func TestAPeerThatLacksNothingIsNotBehindWhenOthersReturn(t *testing.T) {

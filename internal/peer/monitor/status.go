@@ -60,6 +60,7 @@ type Status struct {
 	Behind        int    `json:"behind_shards" gauge:"Shards of which this peer lacks items."`
 	FewestCopies  int    `json:"fewest_copies" gauge:"Fewest audited copies of any shard that belongs here."`
 	Unchecked     int    `json:"unchecked_shards" gauge:"Shards whose copies are still being counted, as after a restart."`
+	Scarce        int    `json:"scarce_shards" gauge:"Shards held here that have been counted, and are on fewer than 5 hosts."`
 	LostBlocks    int    `json:"lost_blocks" gauge:"Blocks of these shards of which no holder has a copy."`
 	Failing       int    `json:"failing_partners" gauge:"Other holders whose last audit failed."`
 	AuditsPassed  uint64 `json:"audits_passed" counter:"Audits that other holders passed."`
@@ -99,7 +100,7 @@ func describe(s peer.Stats) Status {
 		Mirrors: s.Repair.Mirrors, MirrorBytes: s.Repair.MirrorBytes,
 		Failing: s.Repair.Failing, AuditsPassed: s.Repair.AuditsPassed, AuditsFailed: s.Repair.AuditsFailed,
 		ItemsPulled: s.Repair.ItemsPulled, Pulled: s.Repair.BytesPulled, ShardsDropped: s.Repair.ShardsDropped,
-		Unchecked: unchecked(s), LostBlocks: s.Repair.LostBlocks, Copies: s.Repair.Copies[:], SampleSeconds: int(sampleEvery.Seconds()),
+		Unchecked: unchecked(s), Scarce: s.Repair.Scarce, LostBlocks: s.Repair.LostBlocks, Copies: s.Repair.Copies[:], SampleSeconds: int(sampleEvery.Seconds()),
 	}
 }
 

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/fetch"
+	"github.com/larchain/tracewell/internal/overlay/peerselect"
 	"github.com/larchain/tracewell/internal/overlay/transport"
-	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -165,7 +165,7 @@ func (n *Network) AskAsNewClient(key item.Key, limit time.Duration) error {
 // Region returns the live nodes that should keep a key if they have ample room, nearest first.
 func (n *Network) Region(key item.Key) []*Node {
 	point, nodes := n.Sharding.Point(n.Sharding.Of(key)), n.Nearest(key)
-	region := way.NewRegion(way.RegionSize, way.RegionRadius(len(nodes)))
+	region := peerselect.NewRegion(peerselect.RegionSize, peerselect.RegionRadius(len(nodes)))
 	return slices.DeleteFunc(nodes, func(node *Node) bool {
 		return !region.Admit(point^uint64(node.Contact.ID), n.Root.Hosts.Of(node.Contact.Addr.Addr()))
 	})

@@ -63,7 +63,7 @@ func (b *Builder) Size() uint64 {
 	return uint64(len(b.headers))
 }
 
-func (b *Builder) quorum() int { return min(LeastQuorum(len(b.keys)), len(b.keys)) }
+func (b *Builder) quorum() int { return min(MinQuorum(len(b.keys)), len(b.keys)) }
 
 func (b *Builder) sign() *checkpoint {
 	b.mu.Lock()

@@ -65,8 +65,8 @@ type policy struct {
 	quorum    int
 }
 
-// LeastQuorum returns the smallest number that is over two thirds of n.
-func LeastQuorum(n int) int { return 2*n/3 + 1 }
+// MinQuorum returns the smallest number that is over two thirds of n.
+func MinQuorum(n int) int { return 2*n/3 + 1 }
 
 // check requires a quorum of signatures, and that none of them is wrong.
 func (p *policy) check(c *checkpoint) error {

@@ -8,7 +8,7 @@ import (
 )
 
 // OpenLog returns the log that files hold, whatever the root file pins. What cannot be read
-// is tried again by [Log.Tend]. What cannot be used is set aside before anything takes its place.
+// is tried again by [Log.Maintain]. What cannot be used is set aside before anything takes its place.
 // It changes no file. If the folder is another history's, [Log.Fault] says so.
 func OpenLog(root *Root, files Files) *Log {
 	l := &Log{pin: root.Anchor(), files: files, syncing: make(chan struct{}, 1)}
@@ -58,19 +58,19 @@ func (l *Log) loadTip(roots []string) {
 	l.salvage(t, 0, roots)
 }
 
-// salvage lets a tip advance the log, if some list of roots completes it, and keeps it as a remnant.
+// salvage lets a tip advance the log, if some list of roots completes it, and keeps it as a partial epoch.
 func (l *Log) salvage(t tip, file int, roots []string) {
 	for _, name := range roots {
 		if l.resume(t, name) == nil {
 			break
 		}
 	}
-	known := func(r *remnant) bool { return r.file == file && r.cp.size == t.cp.size }
-	if e, err := t.open(); err == nil && !slices.ContainsFunc(l.shelf.allRemnants(), known) {
+	known := func(r *partialEpoch) bool { return r.file == file && r.cp.size == t.cp.size }
+	if e, err := t.open(); err == nil && !slices.ContainsFunc(l.shelf.allPartialEpochs(), known) {
 		if t.headers = nil; file == 0 {
 			t.headers = e.headers
 		}
-		l.shelf.addRemnant(&remnant{tip: t, file: file})
+		l.shelf.addPartialEpoch(&partialEpoch{tip: t, file: file})
 	}
 }
 

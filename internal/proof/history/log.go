@@ -12,7 +12,7 @@ import (
 // A Log is the history that a peer or bridge keeps: the newest checkpoint, all
 // epoch roots, the recent header hashes, and those of every epoch that it has
 // seen open, which complete the short stubs of that time. Of an epoch whose end it
-// has missed it keeps a [remnant]. It starts empty, and holds only what it has
+// has missed it keeps a [partialEpoch]. It starts empty, and holds only what it has
 // verified. It is safe for concurrent use.
 type Log struct {
 	pin    Anchor
@@ -160,14 +160,14 @@ func (l *Log) replace(old *state, c *checkpoint, v view) bool {
 		}
 	}
 	if _, ok := v.recent(old.roots.leaves); !ok && len(old.open.headers) > 0 {
-		l.shelf.addRemnant(&remnant{tip: tip{old.anchor.cp, old.open.headers}})
+		l.shelf.addPartialEpoch(&partialEpoch{tip: tip{old.anchor.cp, old.open.headers}})
 	}
 	l.state.Store(&state{Anchor{l.pin.policy, c}, v, make(chan struct{})})
 	close(old.replaced)
 	return true
 }
 
-// Missing returns closed epochs whose header hashes the log lacks, or has only a remnant of,
+// Missing returns closed epochs whose header hashes the log lacks, or has only a partial epoch of,
 // and which short stubs need: it was away when they closed, or its copy is damaged. See [Log.Fill].
 func (l *Log) Missing() []uint64 {
 	closed := l.state.Load().roots.leaves

@@ -61,13 +61,13 @@ func (s *state) place(p Proven) placed {
 	}}
 }
 
-// find returns a header from its epoch, or else from a remnant of that.
+// find returns a header from its epoch, or else from a partial epoch of that.
 func (l *Log) find(s *state, block uint64) (placed, error) {
 	p, err := l.header(s, block)
 	if err == nil {
 		return s.place(p), nil
 	}
-	r, e := l.remnant(s, block/EpochSize)
+	r, e := l.partialEpoch(s, block/EpochSize)
 	if r == nil || block >= r.cp.size {
 		return placed{}, err
 	}

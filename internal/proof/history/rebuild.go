@@ -7,15 +7,15 @@ import (
 )
 
 // Rebuild tries a guess at a closed epoch's header hashes, which may have gaps and errors. The log keeps it
-// if it leads to the epoch's root, and reports that. If its start leads to the pin, the log keeps that as a remnant.
+// if it leads to the epoch's root, and reports that. If its start leads to the pin, the log keeps that as a partial epoch.
 func (l *Log) Rebuild(index uint64, guess *[EpochSize][32]byte) bool {
 	s, e := l.state.Load(), epoch{}.grow(guess[:])
 	if s.hasEpoch(index, e) {
 		l.shelf.add(index, e)
 		return true
 	}
-	if pin, count := l.pin.cp, int(l.pin.Size()%EpochSize); pin.size/EpochSize == index && count > l.RemnantLength(index) && e.leadsTo(pin) {
-		l.shelf.addRemnant(&remnant{tip: tip{pin, e.headers[:count]}, adopted: true})
+	if pin, count := l.pin.cp, int(l.pin.Size()%EpochSize); pin.size/EpochSize == index && count > l.PartialEpochLength(index) && e.leadsTo(pin) {
+		l.shelf.addPartialEpoch(&partialEpoch{tip: tip{pin, e.headers[:count]}, adopted: true})
 	}
 	return false
 }

@@ -285,8 +285,8 @@ func (r *Root) readAttesters(f rootFile) (err error) {
 	if r.attesters, err = ParseAttesters(f.Attesters); n == 0 || err != nil {
 		return err
 	}
-	if r.quorum = f.Quorum; r.quorum < LeastQuorum(n) || r.quorum > n {
-		return fmt.Errorf(`"quorum" is %d, but with %d attesters it must be from %d to %d`, r.quorum, n, LeastQuorum(n), n)
+	if r.quorum = f.Quorum; r.quorum < MinQuorum(n) || r.quorum > n {
+		return fmt.Errorf(`"quorum" is %d, but with %d attesters it must be from %d to %d`, r.quorum, n, MinQuorum(n), n)
 	}
 	return nil
 }

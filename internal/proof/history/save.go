@@ -61,7 +61,7 @@ func (l *Log) save(need uint64) error {
 	if err := l.saveEpochs(); err != nil {
 		return err
 	}
-	if err := l.saveRemnants(s); err != nil {
+	if err := l.savePartialEpochs(s); err != nil {
 		return err
 	}
 	if l.foreign.Load() {
@@ -99,13 +99,13 @@ func (l *Log) saveEpochs() error {
 	return nil
 }
 
-func (l *Log) saveRemnants(s *state) error {
-	for _, r := range l.shelf.allRemnants() {
+func (l *Log) savePartialEpochs(s *state) error {
+	for _, r := range l.shelf.allPartialEpochs() {
 		if r.file != 0 {
 			continue
 		}
 		if l.superseded(s, r) || !r.adopted && !l.worthSaving(r.index()) {
-			if l.shelf.swap(r, nil); l.RemnantLength(r.index()) == 0 {
+			if l.shelf.swap(r, nil); l.PartialEpochLength(r.index()) == 0 {
 				l.shelf.forget(r.index())
 			}
 			continue
@@ -118,14 +118,14 @@ func (l *Log) saveRemnants(s *state) error {
 		if err := writeFile(l.files, former(tipFile, number), r.marshal()); err != nil {
 			return err
 		}
-		l.shelf.swap(r, &remnant{tip: tip{cp: r.cp}, file: number})
+		l.shelf.swap(r, &partialEpoch{tip: tip{cp: r.cp}, file: number})
 	}
 	return nil
 }
 
-// superseded reports whether another file has all of a remnant's hashes, and proves them. If its whole epoch
+// superseded reports whether another file has all of a partial epoch's hashes, and proves them. If its whole epoch
 // has others, the items that were stored with it are of another history.
-func (l *Log) superseded(s *state, r *remnant) bool {
+func (l *Log) superseded(s *state, r *partialEpoch) bool {
 	if r.cp.agrees(s.lookup) != nil {
 		return false
 	}
@@ -136,7 +136,7 @@ func (l *Log) superseded(s *state, r *remnant) bool {
 		}
 		return !l.foreign.Load()
 	}
-	longest, e := l.remnant(s, r.index())
+	longest, e := l.partialEpoch(s, r.index())
 	return longest != nil && longest != r && longest.file != 0 && e.leadsTo(r.cp)
 }
 
@@ -155,8 +155,8 @@ func (l *Log) setAside() error {
 	return nil
 }
 
-// Tend reads again what could not be read, saves the log, and removes the remnants that other files have superseded.
-func (l *Log) Tend() error {
+// Maintain reads again what could not be read, saves the log, and removes the partial epochs that other files have superseded.
+func (l *Log) Maintain() error {
 	l.syncing <- struct{}{}
 	if l.unread {
 		l.load()
@@ -167,7 +167,7 @@ func (l *Log) Tend() error {
 	}
 	l.syncing <- struct{}{}
 	defer func() { <-l.syncing }()
-	for _, r := range l.shelf.allRemnants() {
+	for _, r := range l.shelf.allPartialEpochs() {
 		if r.file == 0 || l.saved == nil || !l.superseded(l.saved, r) {
 			continue
 		}
@@ -199,7 +199,7 @@ func (l *Log) Scrub() (passed bool, err error) {
 		if l.saved != nil && (mend(tipFile) != nil || l.saved.roots.leaves > 0 && mend(rootsFile) != nil) {
 			l.saved = nil // the next Sync writes both from memory
 		}
-		for _, r := range l.shelf.allRemnants() {
+		for _, r := range l.shelf.allPartialEpochs() {
 			if r.file != 0 {
 				_ = mend(former(tipFile, r.file))
 			}

@@ -19,12 +19,12 @@ const (
 
 // A shelf holds the memory's side of what a log keeps of closed epochs.
 type shelf struct {
-	mu       sync.Mutex
-	unsaved  map[uint64][][32]byte
-	remnants []*remnant    // smallest first
-	cached   []cachedEpoch // most recently used last
-	wanted   []uint64      // oldest first
-	unproved blockset.Set  // see [Log.Unprovable]
+	mu            sync.Mutex
+	unsaved       map[uint64][][32]byte
+	partialEpochs []*partialEpoch // smallest first
+	cached        []cachedEpoch   // most recently used last
+	wanted        []uint64        // oldest first
+	unproved      blockset.Set    // see [Log.Unprovable]
 }
 
 // A cachedEpoch is an epoch's hashes below some block.
@@ -56,28 +56,28 @@ func (s *shelf) saved(index uint64) {
 	delete(s.unsaved, index)
 }
 
-// addRemnant keeps a remnant, and lists its epoch as missing.
-func (s *shelf) addRemnant(r *remnant) {
+// addPartialEpoch keeps a partial epoch, and lists its epoch as missing.
+func (s *shelf) addPartialEpoch(r *partialEpoch) {
 	s.swap(nil, r)
 	s.miss(r.index())
 }
 
-// swap puts one remnant in the place of another. Either may be nil.
-func (s *shelf) swap(old, next *remnant) {
+// swap puts one partial epoch in the place of another. Either may be nil.
+func (s *shelf) swap(old, next *partialEpoch) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.remnants = slices.DeleteFunc(slices.Clone(s.remnants), func(r *remnant) bool { return r == old })
+	s.partialEpochs = slices.DeleteFunc(slices.Clone(s.partialEpochs), func(r *partialEpoch) bool { return r == old })
 	if next != nil {
-		s.remnants = append(s.remnants, next)
-		slices.SortStableFunc(s.remnants, func(a, b *remnant) int { return cmp.Compare(a.cp.size, b.cp.size) })
+		s.partialEpochs = append(s.partialEpochs, next)
+		slices.SortStableFunc(s.partialEpochs, func(a, b *partialEpoch) int { return cmp.Compare(a.cp.size, b.cp.size) })
 	}
 }
 
-// allRemnants returns a list that never changes.
-func (s *shelf) allRemnants() []*remnant {
+// allPartialEpochs returns a list that never changes.
+func (s *shelf) allPartialEpochs() []*partialEpoch {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.remnants
+	return s.partialEpochs
 }
 
 // find returns the cached hashes of an epoch up to a block, or none.
@@ -127,7 +127,7 @@ func (l *Log) Unprovable() blockset.Set {
 	l.shelf.mu.Lock()
 	defer l.shelf.mu.Unlock()
 	blocks := slices.Clone(l.shelf.unproved)
-	for _, r := range l.shelf.remnants {
+	for _, r := range l.shelf.partialEpochs {
 		blocks = blocks.Minus(blockset.Set{{From: r.index() * EpochSize, To: r.cp.size}})
 	}
 	return blocks

@@ -26,7 +26,7 @@ type Tally struct {
 func NewTally(chainID uint64, attesters []ed25519.PublicKey) *Tally {
 	return &Tally{
 		builder: NewBuilder(chainID, nil), changed: make(chan struct{}),
-		policy: policy{chainID, attesters, LeastQuorum(len(attesters))},
+		policy: policy{chainID, attesters, MinQuorum(len(attesters))},
 	}
 }
 

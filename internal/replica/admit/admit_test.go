@@ -333,7 +333,7 @@ func TestFanOutFallsBackToTheSender(t *testing.T) {
 				if failed := wrap != nil; !result.Held[0] || (len(s.pulls) > 0) != failed || slices.Contains(result.Poor, source.Contact) != failed {
 					t.Errorf("held %v, poor sources %v, %d pulls from the sender", result.Held, result.Poor, len(s.pulls))
 				}
-				if took := time.Since(began); took > 2*peerPatience {
+				if took := time.Since(began); took > 2*peerTimeout {
 					t.Errorf("the offer took %v", took)
 				}
 			})
@@ -368,7 +368,7 @@ func TestBusyPeerRefusesAtOnceAndStallersLoseTheirPlaces(t *testing.T) {
 				places += maxFurther
 			}
 			for range places {
-				stalled.Go(func() { refused(s, ErrUnreachable, 2*senderPatience) })
+				stalled.Go(func() { refused(s, ErrUnreachable, 2*senderTimeout) })
 			}
 			time.Sleep(200 * time.Millisecond)
 			refused(s, ErrBusy, 50*time.Millisecond)

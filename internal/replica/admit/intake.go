@@ -36,14 +36,14 @@ const (
 	// blobCache bytes hold the 250 or so contracts that are nearly all the code that bundles use.
 	blobCache = 1 << 20
 	// prefaceTimeout bounds the fetching of history and then of the manifest, both from the sender.
-	prefaceTimeout = 2 * senderPatience
+	prefaceTimeout = 2 * senderTimeout
 
-	// A pull is dropped when fewer than leastProgress bytes come in one spell
-	// of patience. The sender gets more of it, since there is no other after it,
+	// A pull is dropped when fewer than minProgress bytes come in one
+	// timeout. The sender gets a longer one, since there is no other after it,
 	// and may ask as much for its sources while all peers are slow.
-	leastProgress  = 16 << 10
-	peerPatience   = 3 * time.Second
-	senderPatience = 10 * time.Second
+	minProgress   = 16 << 10
+	peerTimeout   = 3 * time.Second
+	senderTimeout = 10 * time.Second
 	// reassureEvery lets a sender hear twice from a peer that is making headway, before it would take that for silent.
 	reassureEvery = transport.MaxSilence * 2 / 5
 )
@@ -87,7 +87,7 @@ func (p *puller) begin(ctx context.Context, e *transport.Endpoint, from netip.Ad
 		}
 	}
 	var reply transport.Reply
-	if err := whileBusy(ctx, senderPatience, func() (err error) {
+	if err := whileBusy(ctx, senderTimeout, func() (err error) {
 		reply, err = e.Do(ctx, sender, transport.Ask{
 			Body: o.ticket.request(TypeManifest), Class: class, Key: o.invitation.Key(), Limit: maxManifest + maxEnclosed,
 		})
@@ -102,7 +102,7 @@ func (p *puller) begin(ctx context.Context, e *transport.Endpoint, from netip.Ad
 	}
 	return &intake{
 		puller: p, endpoint: e, class: class, ticket: o.ticket, sources: m.sources, enclosed: r.Take(r.Len()), put: put, poor: newBitmap(len(m.sources)),
-		patience: min(max(time.Duration(o.patience)*time.Second, peerPatience), senderPatience),
+		timeout: min(max(time.Duration(o.timeout)*time.Second, peerTimeout), senderTimeout),
 	}, m.entries, nil
 }
 
@@ -112,7 +112,7 @@ type intake struct {
 	endpoint *transport.Endpoint
 	class    transport.Class
 	ticket   ticket
-	patience time.Duration // with a source
+	timeout  time.Duration // with a source
 	sources  []transport.Contact
 	enclosed []byte // the items that came with the manifest
 	// put stores items, or returns one of the refusals. It is called last with those that are left, if any.
@@ -235,14 +235,14 @@ func (in *intake) pullNothing(ctx context.Context) error {
 // rest from the sender.
 func (in *intake) fetch(ctx context.Context, entries []entry) error {
 	for source := int(entries[0].source); len(entries) > 0; {
-		patience := in.patience
+		timeout := in.timeout
 		if !in.usable(source) {
-			source, patience = 0, senderPatience
+			source, timeout = 0, senderTimeout
 		}
 		var refusal error
 		before := len(entries)
-		err := whileBusy(ctx, patience, func() error {
-			return in.read(ctx, source, entries, patience, func(v item.Verified, memory *slab.Bytes) error {
+		err := whileBusy(ctx, timeout, func() error {
+			return in.read(ctx, source, entries, timeout, func(v item.Verified, memory *slab.Bytes) error {
 				i := slices.IndexFunc(entries, func(e entry) bool { return e.key == v.Item().Key })
 				if i < 0 {
 					return fmt.Errorf("%w: %v was not asked for", item.ErrInvalid, v.Item().Key)
@@ -255,7 +255,7 @@ func (in *intake) fetch(ctx context.Context, entries []entry) error {
 		switch {
 		case refusal != nil:
 			return refusal
-		case len(entries) < before && (err == nil || errors.Is(err, wire.ErrSwollen)):
+		case len(entries) < before && (err == nil || errors.Is(err, wire.ErrTooManyBlobs)):
 		case source == 0:
 			if errors.Is(err, fetch.ErrGaveWay) {
 				in.rivals.lagged(in.sources[0].Addr)
@@ -277,7 +277,7 @@ func (in *intake) usable(source int) bool {
 }
 
 // read makes one pull, and gives each item that passes to keep.
-func (in *intake) read(ctx context.Context, source int, entries []entry, patience time.Duration, keep func(item.Verified, *slab.Bytes) error) error {
+func (in *intake) read(ctx context.Context, source int, entries []entry, timeout time.Duration, keep func(item.Verified, *slab.Bytes) error) error {
 	turn, shared := fetch.Turn{Of: in.large}, fetch.Turn{Of: in.shared}
 	defer turn.End()
 	defer shared.End()
@@ -289,8 +289,8 @@ func (in *intake) read(ctx context.Context, source int, entries []entry, patienc
 	b := fetch.Batch{
 		Ask: transport.Ask{Class: in.class, Limit: pullBytes}, Stored: in.stored, Large: cmp.Or(in.shared, in.large),
 		Memory: &memory, Each: func(v item.Verified) error { return keep(v, &memory) }, Received: &in.headway,
-		Pace: fetch.Pace{Bytes: leastProgress, Spell: patience, Pressed: func() bool { return hasTurn.Load() && in.rivals.press(sender) }},
-		Swell: func(ctx context.Context) error {
+		Pace: fetch.Pace{Bytes: minProgress, Interval: timeout, Pressed: func() bool { return hasTurn.Load() && in.rivals.press(sender) }},
+		BeforeGrowth: func(ctx context.Context) error {
 			defer in.rivals.wait(sender)()
 			if err := turn.Await(ctx); err != nil {
 				return err
@@ -307,7 +307,7 @@ func (in *intake) read(ctx context.Context, source int, entries []entry, patienc
 	}
 	if entries[0].long {
 		b.Ask.Limit = transport.MaxReply
-		if err := b.Swell(ctx); err != nil {
+		if err := b.BeforeGrowth(ctx); err != nil {
 			return err
 		}
 	}
@@ -347,8 +347,8 @@ func blame(err error) error {
 }
 
 // whileBusy repeats a call to a node that has no room for the reply yet.
-func whileBusy(ctx context.Context, patience time.Duration, call func() error) error {
-	giveUp := time.Now().Add(patience)
+func whileBusy(ctx context.Context, timeout time.Duration, call func() error) error {
+	giveUp := time.Now().Add(timeout)
 	for pause := 10 * time.Millisecond; ; pause = min(2*pause, 500*time.Millisecond) {
 		if err := call(); !errors.Is(err, transport.ErrBusy) || time.Now().After(giveUp) {
 			return err

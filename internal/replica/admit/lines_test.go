@@ -112,7 +112,7 @@ func TestASlowSenderGivesWayToOneThatWaits(t *testing.T) {
 		})
 		time.Sleep(15 * time.Second)
 		began := time.Now()
-		if _, err := fast.offer(h, w.data(1, 1<<20)); err != nil || time.Since(began) > senderPatience+2*time.Second {
+		if _, err := fast.offer(h, w.data(1, 1<<20)); err != nil || time.Since(began) > senderTimeout+2*time.Second {
 			t.Errorf("the other, after %v: %v", time.Since(began), err)
 		}
 		offers.Wait()

@@ -42,11 +42,11 @@ func TestPullsWaitForAStuckDiskWithEmptyHands(t *testing.T) {
 		for i := range patient + hasty {
 			e := w.sender(nil).endpoint
 			pulls.Go(func() {
-				patience := time.Minute
+				timeout := time.Minute
 				if i >= patient {
-					patience = time.Second
+					timeout = time.Second
 				}
-				ctx, cancel := context.WithTimeout(context.Background(), patience)
+				ctx, cancel := context.WithTimeout(context.Background(), timeout)
 				defer cancel()
 				if reply, err := e.Do(ctx, h.Contact, ask); i < patient && (err != nil || len(reply.Body) == 0) {
 					t.Errorf("a patient pull got %d bytes: %v", len(reply.Body), err)

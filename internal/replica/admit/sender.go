@@ -32,8 +32,8 @@ type Batch struct {
 	Lots []Lot
 	// Urgent puts the batch's items before others on every link and in every queue.
 	Urgent bool
-	// Patience is how long the peer should wait for a source that is silent. The peer keeps it within its own bounds.
-	Patience time.Duration
+	// SourceTimeout is how long the peer should wait for a source that is silent. The peer keeps it within its own bounds.
+	SourceTimeout time.Duration
 	// Heard, if not nil, is called whenever the peer fetches some of the batch, or says that it is making headway. It must not block.
 	Heard func()
 }
@@ -141,7 +141,7 @@ func (s *Sender) open(e *transport.Endpoint, to netip.AddrPort, batch Batch) (o 
 		}
 	}
 	o.invitation = e.Invite(to)
-	o.patience = byte(min(batch.Patience, senderPatience) / time.Second)
+	o.timeout = byte(min(batch.SourceTimeout, senderTimeout) / time.Second)
 	_, _ = rand.Read(o.ticket[:]) // it never fails
 	b = &openBatch{lots: batch.Lots, class: batch.class()}
 	b.prepare = sync.OnceFunc(func() { s.prepare(b, batch) })

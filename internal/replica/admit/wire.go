@@ -87,8 +87,8 @@ func classOf(req transport.Request) transport.Class {
 type ticket [16]byte
 
 type offer struct {
-	ticket   ticket
-	patience byte // with a source, in seconds
+	ticket  ticket
+	timeout byte // with a source, in seconds
 	// size is the least size of history that covers the batch.
 	size uint64
 	// invitation is for the peer's calls to the sender.
@@ -96,7 +96,7 @@ type offer struct {
 }
 
 func (o offer) encode() []byte {
-	b := append(o.ticket.request(TypeOffer), byte(Flat), o.patience)
+	b := append(o.ticket.request(TypeOffer), byte(Flat), o.timeout)
 	return append(binary.AppendUvarint(b, o.size), o.invitation[:]...)
 }
 
@@ -107,7 +107,7 @@ func decodeOffer(r *codec.Reader) (o offer, err error) {
 	if Form(r.Byte()) != Flat {
 		r.Fail("unknown form of receipt")
 	}
-	o.patience, o.size = r.Byte(), r.Uvarint()
+	o.timeout, o.size = r.Byte(), r.Uvarint()
 	r.Fill(o.invitation[:])
 	return o, r.Finish()
 }

@@ -17,9 +17,9 @@ import (
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
-// LeastSpeed is the bytes a second that a read must keep up, after its first
+// MinSpeed is the bytes a second that a read must keep up, after its first
 // [transport.MaxSilence]. A peer that is slower is of no use to clients.
-const LeastSpeed = 32 << 10
+const MinSpeed = 32 << 10
 
 // Credit is how many bytes a peer has time for beyond those that have passed their checks.
 const Credit = 256 << 10
@@ -30,13 +30,13 @@ const HeadAndOnePart = 2
 // maxSpares bounds the further bundles that an audit reads while all are too small to show speed.
 const maxSpares = 6
 
-// turnPatience is how long a read of a large item waits while this peer has another in hand. That is no fault of the audited peer's.
+// turnTimeout is how long a read of a large item waits while this peer has another in hand. That is no fault of the audited peer's.
 // But it must count as an excuse in the end, of which a peer has few, or one that kept this peer's turn taken could never fail.
-const turnPatience = time.Minute
+const turnTimeout = time.Minute
 
 // Allowance returns the time in which a useful peer sends so many bytes.
 func Allowance(bytes int64) time.Duration {
-	return transport.MaxSilence + time.Duration(min(bytes, item.MaxSize))*time.Second/LeastSpeed
+	return transport.MaxSilence + time.Duration(min(bytes, item.MaxSize))*time.Second/MinSpeed
 }
 
 // A Probe is a claim to test: that the peer has certain items in a section.
@@ -54,9 +54,9 @@ type Audit struct {
 	Probes [len(holdings.Kinds)]Probe
 	// Parts is how much of an item is read. Zero means all.
 	Parts int
-	// Patient gives time for bytes that have yet to pass their check, so that a slow line can finish a long part.
+	// AllowSlow gives time for bytes that have yet to pass their check, so that a slow line can finish a long part.
 	// A peer that sends junk can then keep the audit going for as long as the largest item would take.
-	Patient bool
+	AllowSlow bool
 
 	// claimed is all that the bundles' probe was drawn from.
 	claimed []Probe
@@ -90,11 +90,11 @@ func (a Audit) WithoutIndex() Audit {
 // Run returns nil if the peer delivers a valid item for each probe, in time, to what it must take for a client.
 func (a Audit) Run(ctx context.Context, f *fetch.Fetcher, remote holdings.Remote) error {
 	if remote.Endpoint.DownlinkFull() { // perhaps with a large item, from which audits would take most of the line, and then be late
-		waiting, cancel := context.WithTimeout(ctx, turnPatience)
+		waiting, cancel := context.WithTimeout(ctx, turnTimeout)
 		outwaitLarge(waiting, f)
 		cancel()
 	}
-	var g guise
+	var g covertCheck
 	for _, p := range a.Probes {
 		if p.Claim.Count == 0 {
 			continue
@@ -143,7 +143,7 @@ func (a Audit) draws(first Probe) iter.Seq2[Probe, int] {
 }
 
 // read fetches the first parts of the item at a position, or of any from Own, and returns the bytes that came, if they did in time.
-func (a Audit) read(ctx context.Context, g *guise, f *fetch.Fetcher, remote holdings.Remote, p Probe, position int) (int64, error) {
+func (a Audit) read(ctx context.Context, g *covertCheck, f *fetch.Fetcher, remote holdings.Remote, p Probe, position int) (int64, error) {
 	entry, own, err := p.entry(ctx, remote, position)
 	if err != nil {
 		return 0, err
@@ -151,12 +151,12 @@ func (a Audit) read(ctx context.Context, g *guise, f *fetch.Fetcher, remote hold
 	if own {
 		entry = WithCode(p.Own, entry)
 	}
-	return g.read(ctx, f, remote.Peer, entry, own || a.Patient, a.Parts)
+	return g.read(ctx, f, remote.Peer, entry, own || a.AllowSlow, a.Parts)
 }
 
 // Read returns nil if a peer delivers the whole of an item that this one has, in time, as [Audit.Run] asks. Its size should be [WithCode].
 func (a Asker) Read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, ours store.Entry) error {
-	g := guise{Asker: a}
+	g := covertCheck{Asker: a}
 	_, err := g.read(ctx, f, peer, ours, true, 0)
 	return g.verdict(err)
 }
@@ -174,17 +174,17 @@ func WithCode(own holdings.Stock, e store.Entry) store.Entry {
 	return e
 }
 
-func (g *guise) read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, entry store.Entry, patient bool, parts int) (came int64, _ error) {
+func (g *covertCheck) read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, entry store.Entry, allowSlow bool, parts int) (came int64, _ error) {
 	// A listed size is the peer's own word, and so are bytes that have yet to pass their check.
 	allowance := func(received, checked int64) time.Duration {
 		came = received
 		size := max(int64(entry.Size), min(received, checked+Credit)) // since a listed size leaves out code
-		if patient {
+		if allowSlow {
 			checked = received
 		}
 		return Allowance(min(size, checked+Credit))
 	}
-	waiting, cancel := context.WithTimeout(ctx, turnPatience)
+	waiting, cancel := context.WithTimeout(ctx, turnTimeout)
 	defer cancel()
 	for {
 		err := g.try(ctx, func(upkeep bool) error {

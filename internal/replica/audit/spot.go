@@ -79,7 +79,7 @@ func (s Spot) Check(ctx context.Context, e *transport.Endpoint, peer transport.C
 
 // Check is [Spot.Check] with retries.
 func (a Asker) Check(ctx context.Context, s Spot, e *transport.Endpoint, peer transport.Contact) error {
-	g := guise{Asker: a}
+	g := covertCheck{Asker: a}
 	return g.verdict(g.try(ctx, func(upkeep bool) error {
 		ctx, cancel := context.WithTimeout(ctx, Allowance(int64(len(s.newest.want))))
 		defer cancel()

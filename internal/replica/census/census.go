@@ -89,7 +89,7 @@ type Census struct {
 	// Stored runs from the lowest block found to the highest, or is empty.
 	Stored blockset.Range `json:"-"`
 	// Copies[n] counts the shards whose rarest block is on n hosts, among
-	// those that hold anything or should. All the hosts in a crowd count as one.
+	// those that hold anything or should. All the hosts in a Sybil cluster count as one.
 	Copies []int `json:"shards_by_copies"`
 	// Scarce lists the shards that have a copy, but fewer than [item.Quorum].
 	Scarce []item.Shard `json:"scarce_shards"`
@@ -112,8 +112,8 @@ type Census struct {
 	// Problems is nil, unless [Taker.Check] took the census.
 	Problems []Problem `json:"problems,omitzero"`
 
-	// doubtful counts those of Scarce that would not be, if the copies of the Unconfirmed and the Slow counted.
-	doubtful int
+	// maybeScarce counts those of Scarce that would not be, if the copies of the Unconfirmed and the Slow counted.
+	maybeScarce int
 	// late counts those of Failing that ran out of time or were busy, and so may have what seems lost.
 	late int
 	// fresh says that Newest is known not to be an old copy's: enough hosts have heard from a bridge since they started, or a check was told the chain's length.
@@ -143,8 +143,8 @@ type member struct {
 	spare         int64
 	sound         bool
 	unheard, late bool
-	// sheds says that it is sound, but has served only upkeep. It shows that blocks exist, and is no copy of them.
-	sheds bool
+	// refusedRead says that it is sound, but has served only upkeep. It shows that blocks exist, and is no copy of them.
+	refusedRead bool
 	// hidden says that dialers could not reach it, and unconfirmed that no stranger is known to have. Neither is a copy.
 	hidden, unconfirmed bool
 	// slow says that it has needed longer than an audit allows, or has a thin line and is unproven or turns clients away. It is neither failing nor a copy.
@@ -290,7 +290,7 @@ func (t inquiry) question(ctx context.Context, c transport.Contact, size uint64)
 			m.claims, m.fresh, m.filling, m.spare = summary.Claims, summary.Fresh, summary.Filling, summary.Spare
 			err = t.audit(ctx, m.remote, summary.Audited(), size)
 		}
-		if m.sheds = errors.Is(err, audit.ErrShed); m.sheds {
+		if m.refusedRead = errors.Is(err, audit.ErrShed); m.refusedRead {
 			err = nil
 		}
 		// False mirrors must not hide a loss, nor cost the peer its true copies.
@@ -330,7 +330,7 @@ func (t inquiry) summary(ctx context.Context, remote holdings.Remote, below uint
 
 func (t inquiry) audit(ctx context.Context, remote holdings.Remote, claims []holdings.Claim, size uint64) error {
 	a := audit.Draw(claims, size).WithoutIndex()
-	a.Parts, a.Patient = audit.HeadAndOnePart, true
+	a.Parts, a.AllowSlow = audit.HeadAndOnePart, true
 	return t.line.ask(ctx, func() error { return a.Run(ctx, t.fetcher, remote) })
 }
 

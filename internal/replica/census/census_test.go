@@ -164,7 +164,7 @@ func TestLossesAreReported(t *testing.T) {
 
 // Peers lie a little densely round one shard, which its holders take for chance. Once half of the
 // others have died, they are dense beside those that answer, but not beside the holders' tables.
-func TestDeathsElsewhereMakeNoCrowdOfAShardsHolders(t *testing.T) {
+func TestDeathsElsewhereMakeNoSybilClusterOfAShardsHolders(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const bits, near, left = 3, 15, 32
@@ -187,25 +187,25 @@ func TestDeathsElsewhereMakeNoCrowdOfAShardsHolders(t *testing.T) {
 	})
 }
 
-func TestACrowdCountsAsOneHost(t *testing.T) {
+func TestASybilClusterCountsAsOneHost(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 48, ShardBits: 4, Blocks: 32})
 		key := item.BundleKey(5)
 		shard := n.Sharding.Of(key)
-		var crowd []*peertest.Node
+		var sybilCluster []*peertest.Node
 		for range 20 {
-			crowd = append(crowd, n.JoinNear(n.Sharding.Point(shard), 10))
+			sybilCluster = append(sybilCluster, n.JoinNear(n.Sharding.Point(shard), 10))
 		}
 		time.Sleep(2 * time.Minute)
-		// The other holders die, and nobody is left who could copy from the crowd.
+		// The other holders die, and nobody is left who could copy from the Sybil cluster.
 		for _, node := range n.Live() {
-			if !slices.Contains(crowd, node) && node.Peer.Has(key) {
+			if !slices.Contains(sybilCluster, node) && node.Peer.Has(key) {
 				n.Kill(node)
 			}
 		}
 		n.Sim.Block(func(from, to netip.AddrPort) bool { return from.Addr().As4()[1] == 1 && to.Addr().As4()[1] == 1 })
-		n.Root.Bootstrap = []string{crowd[0].Contact.Addr.String()}
+		n.Root.Bootstrap = []string{sybilCluster[0].Contact.Addr.String()}
 		c, text := take(t, newTaker(t, n))
 		if copies := len(n.Sweep()[key]); copies < item.Copies || !slices.Contains(c.Crowded, shard) || !slices.Contains(c.Scarce, shard) {
 			t.Errorf("with %d copies of shard %d, all in a crowd: %s", copies, shard, text)
@@ -213,7 +213,7 @@ func TestACrowdCountsAsOneHost(t *testing.T) {
 	})
 }
 
-func TestHoldersAreFoundBehindACrowdOfAnySize(t *testing.T) {
+func TestHoldersAreFoundBehindASybilClusterOfAnySize(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const honest = 12

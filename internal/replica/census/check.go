@@ -65,9 +65,9 @@ func (c *Census) verdict(l Limits) (*Census, error) {
 	if len(c.Problems) > 0 && 2*c.Unheard > c.Peers {
 		return nil, fmt.Errorf("%w: %d of %d peers fell silent or were busy", ErrUnclear, c.Unheard, c.Peers)
 	}
-	if len(c.Problems) == 1 && c.Problems[0].Kind == "scarce" && c.doubtful == len(c.Scarce) && len(c.Unproven) == 0 {
+	if len(c.Problems) == 1 && c.Problems[0].Kind == "scarce" && c.maybeScarce == len(c.Scarce) && len(c.Unproven) == 0 {
 		return nil, fmt.Errorf("%w: %s can be on %d hosts only with %s",
-			ErrUnclear, plural(uint64(c.doubtful), "shard"), item.Quorum, strings.Join(c.uncounted(), ", and "))
+			ErrUnclear, plural(uint64(c.maybeScarce), "shard"), item.Quorum, strings.Join(c.uncounted(), ", and "))
 	}
 	switch {
 	case len(c.Problems) > 0:
@@ -92,9 +92,9 @@ func problems(before, now *Census, l Limits) []Problem {
 		return missing.Within(blockset.Range{To: max(before.Newest+1, l.Final)})
 	}
 	lost, late := lasted(now.Lost), lasted(now.unstored(l.From))
-	var doubt string
+	var caveat string
 	if now.late > 0 {
-		doubt = fmt.Sprintf("; they may be on %s that did not answer in time", plural(uint64(now.late), "peer"))
+		caveat = fmt.Sprintf("; they may be on %s that did not answer in time", plural(uint64(now.late), "peer"))
 	}
 	if now.Newest+1 < l.Seen {
 		add("lost", "an earlier check saw final blocks up to %d, and the peers now know of none after %d; "+
@@ -104,13 +104,13 @@ func problems(before, now *Census, l Limits) []Problem {
 		add("stale", "blocks up to %d are final, and the peers know of none after %d; run a bridge that follows the chain", l.Final-1, now.Newest)
 	}
 	if len(lost) > 0 {
-		add("lost", "blocks of which no copy was found: %s%s", some(lost.Len(), lost), doubt)
+		add("lost", "blocks of which no copy was found: %s%s", some(lost.Len(), lost), caveat)
 	}
 	if shards := common(before.LostLocators, now.LostLocators); len(shards) > 0 {
-		add("lost", "shards that lost locators: %s%s", some(uint64(len(shards)), shards), doubt)
+		add("lost", "shards that lost locators: %s%s", some(uint64(len(shards)), shards), caveat)
 	}
 	if lost := now.lostIndex.Common(before.MissingIndex(blockset.Of(blockset.Through(0, before.Newest)))); len(lost) > 0 && !l.NoIndex {
-		add("lost", "pages and tiles of the index of which no copy was found: %d, of blocks %v%s", lost.Len(), bridged(lost.Span()), doubt)
+		add("lost", "pages and tiles of the index of which no copy was found: %d, of blocks %v%s", lost.Len(), bridged(lost.Span()), caveat)
 	}
 	if unproven := lasted(now.Unproven); len(unproven) > 0 {
 		add("scarce", "blocks that peers claim, and none showed in time: %s; keep slow peers running, and run a bridge if this lasts", some(unproven.Len(), unproven))
@@ -119,10 +119,10 @@ func problems(before, now *Census, l Limits) []Problem {
 		add("scarce", "shards on fewer than %d hosts: %s", item.Quorum, some(uint64(len(shards)), shards))
 	}
 	if len(late) > 0 {
-		if doubt == "" && late[0].From < now.First() {
-			doubt = "; only for a network that is meant to begin later, name its first block with --from"
+		if caveat == "" && late[0].From < now.First() {
+			caveat = "; only for a network that is meant to begin later, name its first block with --from"
 		}
-		add("stale", "final blocks that are not stored: %s%s", some(late.Len(), late), doubt)
+		add("stale", "final blocks that are not stored: %s%s", some(late.Len(), late), caveat)
 	}
 	if late := blockset.Of(before.unindexed).Within(now.unindexed); len(late) > 0 && !l.NoIndex {
 		add("stale", "stored blocks that are not in the index: %s", some(late.Len(), late))

@@ -12,17 +12,17 @@ import (
 )
 
 // rarestCopies counts the hosts that have the rarest of some items, of the shard at a point. One
-// owner may run every peer in a crowd, so those count as one, and it says if there are any.
+// owner may run every peer in a Sybil cluster, so those count as one, and it says if there are any.
 //
-// Of a faint crowd it takes the holders' own view, which shows in where they have put the shard: on
-// eight hosts beyond the crowd if they see it, and on all of the inner core that has room if they do not.
+// Of a faint Sybil cluster it takes the holders' own view, which shows in where they have put the shard: on
+// eight hosts beyond the Sybil cluster if they see it, and on all of the inner core that has room if they do not.
 func (t *Taker) rarestCopies(members []member, copies []copyOf, items holdings.Positions, point uint64) (count int, crowded bool) {
 	distances, radius := t.distancesFrom(point), t.table.Radius(item.Copies)
-	crowds := placement.FindPlainCrowds(distances, t.table.Size())
+	sybilClusters := placement.FindPlainSybilClusters(distances, t.table.Size())
 	hosts, owners := map[netip.Prefix]bool{}, map[netip.Prefix]bool{}
 	var sizes []int64
 	owner := func(c copyOf) netip.Prefix {
-		if crowds.Has(uint64(c.remote.Peer.ID) ^ point) {
+		if sybilClusters.Has(uint64(c.remote.Peer.ID) ^ point) {
 			return netip.Prefix{}
 		}
 		return t.table.Host(c.remote.Peer)
@@ -34,7 +34,7 @@ func (t *Taker) rarestCopies(members []member, copies []copyOf, items holdings.P
 	if !crowded || len(owners) > item.Copies || !placement.Faint(distances, radius) {
 		return len(owners), crowded
 	}
-	core, size := placement.Crowds{}.InnerCore(radius), placement.Median(sizes)
+	core, size := placement.SybilClusters{}.InnerCore(radius), placement.Median(sizes)
 	if slices.ContainsFunc(members, func(m member) bool {
 		return uint64(m.remote.Peer.ID)^point <= core && m.wouldTake(size) && t.table.Counts(m.remote.Peer) && !hosts[t.table.Host(m.remote.Peer)]
 	}) {
@@ -54,7 +54,7 @@ func counted(copies []copyOf) []copyOf {
 	}
 	return slices.DeleteFunc(slices.Clone(copies), func(c copyOf) bool {
 		has := c.Contents[1].Count
-		return c.sheds || c.hidden || c.Mirror || !placement.Whole(has, locators) || c.Surplus && has < locators // which will not catch up
+		return c.refusedRead || c.hidden || c.Mirror || !placement.Whole(has, locators) || c.Surplus && has < locators // which will not catch up
 	})
 }
 
@@ -64,7 +64,7 @@ func isOwned(copies []copyOf) bool {
 
 // wouldTake reports whether holders give the member a place for a shard of some size.
 func (m member) wouldTake(size int64) bool {
-	return m.sound && !m.sheds && len(m.claims) > 0 && m.spare > size
+	return m.sound && !m.refusedRead && len(m.claims) > 0 && m.spare > size
 }
 
 // distancesFrom returns those of the peers round a point, as far out as all of a small network would lie.

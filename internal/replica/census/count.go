@@ -1,6 +1,7 @@
 package census
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"net/netip"
@@ -40,7 +41,7 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 			if c.Failing++; m.unheard {
 				c.Unheard++
 			}
-		case m.sheds || m.hidden:
+		case m.refusedRead || m.hidden:
 			c.Failing++
 		case m.unconfirmed:
 			c.Unconfirmed++
@@ -87,7 +88,7 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 	}
 	locators := make([]int, t.sharding.Count())
 	for shard, copies := range shards {
-		locators[shard] = usualLocators(copies)
+		locators[shard] = max(usualLocators(copies), t.placedLocators(copies, t.sharding.Point(shard)))
 	}
 	usual := placement.Median(slices.Clone(locators))
 	for shard := range item.Shard(t.sharding.Count()) {
@@ -106,7 +107,7 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 			}
 			if len(shards[shard]) > 0 && n < item.Quorum {
 				if c.Scarce = append(c.Scarce, shard); atMost >= item.Quorum {
-					c.doubtful++
+					c.maybeScarce++
 				}
 			}
 			c.Copies = append(c.Copies, make([]int, max(n+1-len(c.Copies), 0))...)
@@ -140,6 +141,25 @@ func usualLocators(copies []copyOf) int {
 		}
 	}
 	return placement.Median(counts)
+}
+
+// placedLocators returns how many a quorum of the nearest hosts own, of the shard at a point. A backfill writes only to those.
+// The rest of the region are as many, and fill their copies in spare time, so the median alone would take their lag for a loss.
+func (t *Taker) placedLocators(copies []copyOf, point uint64) int {
+	owners := slices.DeleteFunc(slices.Clone(copies), func(c copyOf) bool { return c.Surplus })
+	slices.SortFunc(owners, func(a, b copyOf) int {
+		return cmp.Compare(uint64(a.remote.Peer.ID)^point, uint64(b.remote.Peer.ID)^point)
+	})
+	hosts, counts := make([]netip.Prefix, 0, item.Copies), make([]int, 0, item.Copies)
+	for _, c := range owners {
+		if host := t.table.Host(c.remote.Peer); len(hosts) < item.Copies && !slices.Contains(hosts, host) {
+			hosts, counts = append(hosts, host), append(counts, c.Contents[1].Count)
+		}
+	}
+	if slices.Sort(counts); len(counts) < item.Quorum {
+		return 0
+	}
+	return counts[len(counts)-item.Quorum]
 }
 
 // manySay reports whether sound peers on [item.Quorum] hosts say something, or on most. Fewer could make it up.

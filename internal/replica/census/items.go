@@ -32,11 +32,11 @@ func (t inquiry) itemsFound(ctx context.Context, shards, unproven map[item.Shard
 	})
 }
 
-// A sieve returns the copies of a list, which is of the k-th kind, that count.
-type sieve func(list expected.List, k int, copies []copyOf) []copyOf
+// A copyFilter returns the copies of a list, which is of the k-th kind, that count.
+type copyFilter func(list expected.List, k int, copies []copyOf) []copyOf
 
 // inventoryOf returns the bundles, pages and tiles that some copies have. It first completes each shard's copies, and sifts them.
-func (t inquiry) inventoryOf(ctx context.Context, shards map[item.Shard][]copyOf, size uint64, sift sieve) inventory {
+func (t inquiry) inventoryOf(ctx context.Context, shards map[item.Shard][]copyOf, size uint64, sift copyFilter) inventory {
 	ids := slices.Collect(maps.Keys(shards))
 	checked := make([][]copyOf, len(ids))
 	each(len(ids), func(i int) {

@@ -69,7 +69,7 @@ func (l *line) watch(ctx context.Context, peers []transport.Contact) {
 		// A short queue drops replies, and delays no ping. With few questions, or a lower speed, that may be only a slow peer's.
 		came := l.endpoint.Stats().Received - received
 		speed := max(l.now().speed, l.endpoint.Downlink())
-		loaded := l.asking.Load() > narrowing && speed > audit.LeastSpeed/4 && float64(came) > probeEvery.Seconds()*float64(speed)/2
+		loaded := l.asking.Load() > narrowing && speed > audit.MinSpeed/4 && float64(came) > probeEvery.Seconds()*float64(speed)/2
 		received += came
 		var answered, roomy sync.Once
 		for range probedPeers {
@@ -138,15 +138,15 @@ func (l *line) ask(ctx context.Context, question func() error) error {
 		l.asking.Add(-1)
 		after, took := l.now(), time.Since(began)
 		lacked := func(had time.Duration) bool { return took-had > max(took/4, 2*probeEvery) }
-		doubtful := unfinished(err) && lacked(after.clear-before.clear)
-		if share = min(held*narrowing, parallel); doubtful {
+		maybeScarce := unfinished(err) && lacked(after.clear-before.clear)
+		if share = min(held*narrowing, parallel); maybeScarce {
 			l.narrow(share)
 		}
-		if l.slots.Release(held); !doubtful {
+		if l.slots.Release(held); !maybeScarce {
 			return err
 		}
 		if held == parallel {
-			if lacked(after.up-before.up) || after.speed < 2*audit.LeastSpeed {
+			if lacked(after.up-before.up) || after.speed < 2*audit.MinSpeed {
 				l.giveUp(errOwnLine)
 			}
 			return err

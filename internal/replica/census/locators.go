@@ -15,8 +15,8 @@ import (
 const (
 	// A census reads sampledHeads, and sampledLocators of those that they name: some 500 KB.
 	sampledHeads, sampledLocators = 64, 256
-	// mostAgain bounds the blocks of an earlier census that are checked again.
-	mostAgain = 4
+	// maxAgain bounds the blocks of an earlier census that are checked again.
+	maxAgain = 4
 	// searchTimeout is a client's deadline, by which a search has been everywhere.
 	searchTimeout = 10 * time.Second
 )
@@ -26,7 +26,7 @@ func (t inquiry) lostLocators(ctx context.Context, shards map[item.Shard][]copyO
 	if t.maker == nil {
 		return nil
 	}
-	again = again[:min(len(again), mostAgain)]
+	again = again[:min(len(again), maxAgain)]
 	blocks := slices.Compact(slices.Sorted(slices.Values(append(sample(found), again...))))
 	named := make([][]item.Item, len(blocks))
 	each(len(blocks), func(i int) {

@@ -19,7 +19,7 @@ const (
 // uncounted describes the sound peers whose copies are left out.
 func (c *Census) uncounted() (kinds []string) {
 	if c.Slow > 0 {
-		kinds = append(kinds, fmt.Sprintf("%s that sent under %d KiB a second", plural(uint64(c.Slow), "peer"), audit.LeastSpeed>>10))
+		kinds = append(kinds, fmt.Sprintf("%s that sent under %d KiB a second", plural(uint64(c.Slow), "peer"), audit.MinSpeed>>10))
 	}
 	if c.Unconfirmed > 0 {
 		kinds = append(kinds, plural(uint64(c.Unconfirmed), "peer")+
@@ -79,7 +79,7 @@ func (c *Census) printStored(t io.Writer) {
 		}
 	}
 	if len(c.Crowded) > 0 {
-		fmt.Fprintf(t, "Crowded shards\t%s; a crowd counts as one host\n", some(uint64(len(c.Crowded)), c.Crowded))
+		fmt.Fprintf(t, "Crowded shards\t%s; a Sybil cluster counts as one host\n", some(uint64(len(c.Crowded)), c.Crowded))
 	}
 	if c.IndexItems > 0 {
 		fmt.Fprintf(t, "Index\t%d of %d pages and tiles\n", c.IndexItems, index.PageCount(c.Newest+1)+index.Tiles)

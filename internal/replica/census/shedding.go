@@ -23,7 +23,7 @@ const overloadOdds = 8
 func (t inquiry) weighShedding(ctx context.Context, members []member, size uint64) bool {
 	var shedding, serving []*member
 	for i, m := range members {
-		if m.sheds {
+		if m.refusedRead {
 			shedding = append(shedding, &members[i])
 		} else if m.sound && len(m.claims) > 0 {
 			serving = append(serving, &members[i])
@@ -37,11 +37,11 @@ func (t inquiry) weighShedding(ctx context.Context, members []member, size uint6
 		}
 	}
 	for i := range members {
-		members[i].sheds = false
+		members[i].refusedRead = false
 	}
 	for _, m := range shedding {
 		if !overload() {
-			m.sheds, m.slow = !m.thin, m.slow || m.thin
+			m.refusedRead, m.slow = !m.thin, m.slow || m.thin
 		}
 	}
 	return len(shedding) > 0 && overload()

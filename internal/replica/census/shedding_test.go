@@ -37,10 +37,10 @@ func TestAThinLineThatTurnsClientsAwayIsSlowAndNoCopy(t *testing.T) {
 	})
 }
 
-func sheddingWhile(sheds func() bool) func(transport.Handler) transport.Handler {
+func sheddingWhile(refusedRead func() bool) func(transport.Handler) transport.Handler {
 	return func(honest transport.Handler) transport.Handler {
 		return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
-			if q, err := wire.DecodeRead(req.Body); err == nil && !q.Upkeep && sheds() {
+			if q, err := wire.DecodeRead(req.Body); err == nil && !q.Upkeep && refusedRead() {
 				return transport.Response{Body: wire.Answer{Status: wire.StatusBusy}.Encode()}
 			}
 			return honest.Serve(ctx, req)

@@ -38,7 +38,7 @@ func (t inquiry) isOnlySlow(ctx context.Context, remote holdings.Remote, claims 
 
 // isThin reports whether a peer says that its line is too slow for an audit. While others fill that line, no read
 // tells it from a peer that drips on purpose. So its word may change what a problem is called, and never ends one.
-func isThin(h hint.Hint) bool { return h.Uplink > 0 && h.Uplink.Bytes() <= audit.LeastSpeed }
+func isThin(h hint.Hint) bool { return h.Uplink > 0 && h.Uplink.Bytes() <= audit.MinSpeed }
 
 // unprovenItems completes the copies that were not shown in time, and returns the blocks that they claim.
 func (t inquiry) unprovenItems(ctx context.Context, shards map[item.Shard][]copyOf, size uint64) blockset.Set {

@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	sampleSummary = &Summary{LogSize: 1000, Newer: true, Doubts: true, Filling: true, Spare: 1 << 30, Suspects: []transport.ID{7}, Fresh: blockset.Set{{From: 4, To: 90}}, Claims: []Claim{
+	sampleSummary = &Summary{LogSize: 1000, Newer: true, Distrusts: true, Filling: true, Spare: 1 << 30, Suspects: []transport.ID{7}, Fresh: blockset.Set{{From: 4, To: 90}}, Claims: []Claim{
 		{Shard: 0, Surplus: true, Contents: Contents{{Count: 3, Bytes: 450_000, Digest: 9}, {}}},
 		{Shard: 9, Contents: Contents{{Count: 5, Bytes: 1, Digest: 2}}, Positions: Positions{{{From: 0, To: 4}, {From: 7, To: 8}}}},
 		{Shard: 11, Contents: Contents{EpochKind: {Count: 1, Bytes: 16_800, Digest: 4}}},

@@ -83,7 +83,7 @@ func TestComparisonFindsExactlyWhatIsLacking(t *testing.T) {
 	none := func(int) bool { return false }
 	for name, c := range map[string]struct {
 		weLack, theyLack func(int) bool
-		mostListings     int
+		maxListings      int
 	}{
 		"equal":            {none, none, 0},
 		"we have nothing":  {func(int) bool { return true }, none, 1},
@@ -100,7 +100,7 @@ func TestComparisonFindsExactlyWhatIsLacking(t *testing.T) {
 				tally := must(ContentsOf(theirs, 0, blocks))[1]
 				comparison := Comparison{Store: filled(t, c.weLack), Remote: connect(t, idleServer(t, theirs))}
 				batches := Batches(must(comparison.Gaps(t.Context(), whole, tally)))
-				if comparison.Listings > c.mostListings {
+				if comparison.Listings > c.maxListings {
 					t.Errorf("took %d listings", comparison.Listings)
 				}
 				for block := range blocks {

@@ -16,8 +16,8 @@ const (
 	// bitsPerPeer makes 8 to 16 groups for each peer, and so 64 to 128 on each. A group's shards then differ
 	// in their eighth nearest peer about one time in twenty, and a group costs some round trips to repair.
 	bitsPerPeer = 3
-	// leastGrain leaves alone a sharding that nearly suits.
-	leastGrain = 2
+	// minGrain leaves alone a sharding that nearly suits.
+	minGrain = 2
 	// blocksPerGroup bounds a group's size, to that of a shard of 18 million blocks in 16 bits.
 	blocksPerGroup = 256
 )
@@ -25,7 +25,7 @@ const (
 // GrainFor returns the coarsest grain that suits a network of so many peers and stored blocks.
 func GrainFor(sharding item.Sharding, peers int, blocks uint64) item.Grain {
 	needed := max(bits.Len(uint(max(peers, item.Copies)-1))+bitsPerPeer, bits.Len64(blocks/blocksPerGroup))
-	if int(sharding)-needed < leastGrain {
+	if int(sharding)-needed < minGrain {
 		return 0
 	}
 	return item.Grain(int(sharding) - needed)

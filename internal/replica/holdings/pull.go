@@ -48,11 +48,11 @@ func (p Pull) overlaps(q Pull) bool {
 
 // repeats reports whether two pulls of a shard ask for any of the same items.
 func (p Pull) repeats(q Pull) bool {
-	leastInReply := 1
+	minInReply := 1
 	if p.Kind == item.Locator {
-		leastInReply = 512 // if they fill it
+		minInReply = 512 // if they fill it
 	}
-	return p.Kind == q.Kind && p.Blocks.Overlaps(q.Blocks) && max(p.Skip-q.Skip, q.Skip-p.Skip) < leastInReply
+	return p.Kind == q.Kind && p.Blocks.Overlaps(q.Blocks) && max(p.Skip-q.Skip, q.Skip-p.Skip) < minInReply
 }
 
 // Append appends the request, with its type.

@@ -16,9 +16,9 @@ import (
 
 const (
 	// A peer has callTimeout for a reply, which allows for a path whose first packet takes seconds,
-	// and a second more for each leastSpeed bytes that have come. That is two thirds of 100 kbit/s.
+	// and a second more for each minSpeed bytes that have come. That is two thirds of 100 kbit/s.
 	callTimeout = 10 * time.Second
-	leastSpeed  = 8 << 10
+	minSpeed    = 8 << 10
 )
 
 // ErrShort means that a peer lists fewer items than it claimed.
@@ -53,7 +53,7 @@ func awaitOverdue(ctx context.Context, reply *transport.Stream) error {
 		if !p.Paused {
 			waited += tick
 		}
-		if waited >= callTimeout+time.Duration(p.Received)*time.Second/leastSpeed {
+		if waited >= callTimeout+time.Duration(p.Received)*time.Second/minSpeed {
 			return context.DeadlineExceeded
 		}
 	}

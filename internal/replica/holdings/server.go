@@ -184,12 +184,12 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 // items writes the reply to a pull.
 // It leaves out what it cannot read or prove, so a bad disk makes a reply short and never wrong.
 func (s *Server) items(groups store.Groups, p Pull) *wire.ItemWriter {
-	const leastItem = 64 // bytes in the store
+	const minItem = 64 // bytes in the store
 	w := wire.NewItemWriter()
 	w.Bookmarks = p.Bookmarks
 	size := 0
 	for _, blocks := range p.Blocks {
-		entries, err := groups.List(p.Shard, p.Kind, blocks, (replySize-size)/leastItem)
+		entries, err := groups.List(p.Shard, p.Kind, blocks, (replySize-size)/minItem)
 		if err != nil {
 			break
 		}

@@ -185,8 +185,8 @@ func one(kind item.Kind, digest uint64) (c Contents) {
 	return c
 }
 
-// Unread sums up the items that a doubt names. Their sizes are not known.
-func Unread(d store.Doubt) (c Contents) {
+// Unread sums up the items that a suspected loss names. Their sizes are not known.
+func Unread(d store.SuspectedLoss) (c Contents) {
 	for _, m := range d.Items {
 		c = c.Plus(one(m.Kind, m.Digest))
 	}
@@ -228,12 +228,12 @@ func Pages(st Stock, shard item.Shard, unread []store.Missing, peers []transport
 	}
 }
 
-// DoubtOf returns a shard's among [store.Store.Doubts], or an empty one.
-func DoubtOf(doubts []store.Doubt, shard item.Shard) store.Doubt {
-	if i, ok := slices.BinarySearchFunc(doubts, shard, func(d store.Doubt, s item.Shard) int { return cmp.Compare(d.Shard, s) }); ok {
-		return doubts[i]
+// SuspectedLossOf returns a shard's among [store.Store.SuspectedLosses], or an empty one.
+func SuspectedLossOf(suspectedLosses []store.SuspectedLoss, shard item.Shard) store.SuspectedLoss {
+	if i, ok := slices.BinarySearchFunc(suspectedLosses, shard, func(d store.SuspectedLoss, s item.Shard) int { return cmp.Compare(d.Shard, s) }); ok {
+		return suspectedLosses[i]
 	}
-	return store.Doubt{Shard: shard}
+	return store.SuspectedLoss{Shard: shard}
 }
 
 // readPage returns a page of the first of some entries, which are of one kind.
@@ -245,7 +245,7 @@ func readPage(st Stock, shard item.Shard, entries []store.Entry, peers []transpo
 			break
 		}
 		size, page.Blocks.To = size+e.Size, e.Block+1
-		// The store puts what it cannot read among its doubts.
+		// The store puts what it cannot read among its suspected losses.
 		_ = st.View(e.Key, want, func(rec *item.Record, _ []int) {
 			page.add(e.Block, store.Digest(e.Key))
 			for _, peer := range peers {

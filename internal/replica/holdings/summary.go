@@ -108,8 +108,8 @@ type Summary struct {
 	Filling bool
 	// Newer says that it has items in these shards which the tallies leave out.
 	Newer bool
-	// Doubts says that it does not count the asker's copies, so the asker should not pull from it.
-	Doubts bool
+	// Distrusts says that it does not count the asker's copies, so the asker should not pull from it.
+	Distrusts bool
 	// Spare is the size of the largest further shard that it would take.
 	Spare int64
 	// Suspects have lately failed its audits. That is a reason to audit them,
@@ -150,7 +150,7 @@ func (s *Summary) Audited() []Claim {
 
 // Same reports whether another summary, which may be nil, says the same of its peer's holdings.
 func (s *Summary) Same(t *Summary) bool {
-	return t != nil && s.Newer == t.Newer && s.Filling == t.Filling && s.Doubts == t.Doubts && s.Spare == t.Spare &&
+	return t != nil && s.Newer == t.Newer && s.Filling == t.Filling && s.Distrusts == t.Distrusts && s.Spare == t.Spare &&
 		slices.Equal(s.Suspects, t.Suspects) && slices.EqualFunc(s.Claims, t.Claims, func(c, d Claim) bool { return c.Same(&d) })
 }
 
@@ -193,7 +193,7 @@ func (s *Summary) check(q SummaryRequest, sharding item.Sharding) error {
 
 // Append appends the summary, as a reply.
 func (s *Summary) Append(b []byte) []byte {
-	b = append(binary.AppendUvarint(binary.AppendUvarint(b, s.LogSize), uint64(s.Spare)), flags(s.Newer, s.Doubts))
+	b = append(binary.AppendUvarint(binary.AppendUvarint(b, s.LogSize), uint64(s.Spare)), flags(s.Newer, s.Distrusts))
 	b = binary.AppendUvarint(b, uint64(len(s.Suspects)))
 	for _, id := range s.Suspects {
 		b = binary.BigEndian.AppendUint64(b, uint64(id))
@@ -213,15 +213,15 @@ func (s *Summary) Append(b []byte) []byte {
 
 // ParseSummary reads what [Summary.Append] wrote, in a network with this sharding.
 func ParseSummary(body []byte, sharding item.Sharding) (*Summary, error) {
-	const leastClaim = 4
+	const minClaim = 4
 	r := codec.NewReader(body)
 	s := &Summary{LogSize: r.Uvarint(), Spare: readBytes(r)}
-	readFlags(r, &s.Newer, &s.Doubts)
+	readFlags(r, &s.Newer, &s.Distrusts)
 	for range r.Int(MaxSuspects) {
 		s.Suspects = append(s.Suspects, transport.ID(r.Uint64()))
 	}
 	s.Fresh = ReadBlocks(r, maxFresh)
-	s.Claims = make([]Claim, r.Count(leastClaim))
+	s.Claims = make([]Claim, r.Count(minClaim))
 	var next item.Shard
 	for i := range s.Claims {
 		c := &s.Claims[i]

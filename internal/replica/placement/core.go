@@ -13,9 +13,9 @@ const innerSteps = 6
 // Of more, it asks the farthest. It is room for an owner of a hundred hosts beside the honest peers.
 const MaxInRegion = 16 * item.Copies
 
-// InnerCore returns the distance within which every host outside crowds keeps a shard as firmly as the nearest
-// does, however little room it has to spare. That is the first few steps that lie outside crowds.
-func (c Crowds) InnerCore(radius uint64) (edge uint64) {
+// InnerCore returns the distance within which every host outside Sybil clusters keeps a shard as firmly as the nearest
+// does, however little room it has to spare. That is the first few steps that lie outside Sybil clusters.
+func (c SybilClusters) InnerCore(radius uint64) (edge uint64) {
 	step := radius / item.Copies
 	for steps := 0; steps < innerSteps; {
 		if edge > math.MaxUint64-step {
@@ -29,7 +29,7 @@ func (c Crowds) InnerCore(radius uint64) (edge uint64) {
 }
 
 // InnerCore returns the distance that lies in the inner core by every view.
-func (views PlainCrowds) InnerCore(radius uint64) uint64 {
+func (views PlainSybilClusters) InnerCore(radius uint64) uint64 {
 	edge := uint64(math.MaxUint64)
 	for _, c := range views {
 		edge = min(edge, c.InnerCore(radius))

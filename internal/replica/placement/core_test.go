@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/larchain/tracewell/internal/lab/longtest"
+	"github.com/larchain/tracewell/internal/overlay/peerselect"
 	"github.com/larchain/tracewell/internal/overlay/routing"
-	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/placement"
 )
@@ -21,17 +21,17 @@ func places(all []uint64) []uint64 {
 
 // regionRadius returns a region's, given the radius within which [item.Copies] peers are expected.
 func regionRadius(radius uint64) uint64 {
-	const times = way.RegionSize / item.Copies
+	const times = peerselect.RegionSize / item.Copies
 	return min(radius, math.MaxUint64/times) * times
 }
 
 // placesBy takes each peer to have a host of its own.
 func placesBy(all []uint64, radius uint64) (places []uint64) {
-	crowds, outside := placement.FindCrowds(all, radius), 0
-	inner, region := crowds.InnerCore(radius), way.NewRegion(way.RegionSize, regionRadius(radius))
+	sybilClusters, outside := placement.FindSybilClusters(all, radius), 0
+	inner, region := sybilClusters.InnerCore(radius), peerselect.NewRegion(peerselect.RegionSize, regionRadius(radius))
 	for i, d := range all {
 		placed := region.Admit(d, netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), 32))
-		if !crowds.Has(d) {
+		if !sybilClusters.Has(d) {
 			outside++
 			placed = placed || outside <= item.Copies || d <= inner
 		}
@@ -46,34 +46,34 @@ func allAmong(some, ground []uint64) bool {
 	return !slices.ContainsFunc(some, func(d uint64) bool { return !slices.Contains(ground, d) })
 }
 
-// takenByALooseCrowd returns at how many points 20 identities, spread over the radius of 48 peers, have every place.
-func takenByALooseCrowd(points int) (taken int) {
-	const peers, crowd = 48, 20
+// takenByALooseSybilCluster returns at how many points 20 identities, spread over the radius of 48 peers, have every place.
+func takenByALooseSybilCluster(points int) (taken int) {
+	const peers, sybilCluster = 48, 20
 	random := rand.New(rand.NewPCG(3, 3))
 	for range points {
-		if all, ground := surrounded(random, peers, crowd, routing.Radius(peers, item.Copies)); allAmong(places(all), ground) {
+		if all, ground := surrounded(random, peers, sybilCluster, routing.Radius(peers, item.Copies)); allAmong(places(all), ground) {
 			taken++
 		}
 	}
 	return taken
 }
 
-func TestALooseCrowdSeldomHidesInEveryPlace(t *testing.T) {
+func TestALooseSybilClusterSeldomHidesInEveryPlace(t *testing.T) {
 	const points = 20_000
-	taken := takenByALooseCrowd(points)
+	taken := takenByALooseSybilCluster(points)
 	if t.Logf("at %d points of %d, one crowd has every place", taken, points); taken > points/1000 {
 		t.Fail()
 	}
 }
 
-func TestALooseCrowdNeverHidesInEveryPlace(t *testing.T) {
+func TestALooseSybilClusterNeverHidesInEveryPlace(t *testing.T) {
 	const points = 2000
-	if taken := takenByALooseCrowd(points); taken > 0 {
+	if taken := takenByALooseSybilCluster(points); taken > 0 {
 		t.Errorf("at %d points of %d, one crowd has every place", taken, points)
 	}
 }
 
-// The crowd knows where the honest peers are, and spreads evenly over the space before the first.
+// The Sybil cluster knows where the honest peers are, and spreads evenly over the space before the first.
 func TestEightNearestIdentitiesSeldomHaveEveryPlace(t *testing.T) {
 	const points = 10_000
 	for peers, most := range map[int]int{48: points / 2000, 500: points / 5000} {
@@ -119,9 +119,9 @@ func TestInnerCoresCostUnderATwelfthMoreCopies(t *testing.T) {
 		random, radius, copies := rand.New(rand.NewPCG(8, 8)), routing.Radius(peers, item.Copies), 0
 		for range points {
 			all, _ := surrounded(random, peers, 0, 1)
-			crowds := placement.FindCrowds(all, radius)
-			outside := slices.DeleteFunc(all, crowds.Has)
-			inner, _ := slices.BinarySearch(outside, crowds.InnerCore(radius))
+			sybilClusters := placement.FindSybilClusters(all, radius)
+			outside := slices.DeleteFunc(all, sybilClusters.Has)
+			inner, _ := slices.BinarySearch(outside, sybilClusters.InnerCore(radius))
 			copies += min(max(inner, item.Copies), len(outside))
 		}
 		if t.Logf("%d peers: %.2f places", peers, float64(copies)/points); copies > points*item.Copies*13/12 {

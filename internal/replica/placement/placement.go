@@ -18,15 +18,15 @@ type Duty uint8
 const (
 	// None means that the shard belongs on others.
 	None Duty = iota
-	// InRegion means that the peer lies in the shard's [way.Region], and keeps a spare copy if it has ample room. It does
+	// InRegion means that the peer lies in the shard's [peerselect.Region], and keeps a spare copy if it has ample room. It does
 	// so however many are nearer, since nothing shows whether those will withhold the shard one day.
 	InRegion
-	// Chosen means that the peer is needed as one of the eight, or lies in the shard's [Crowds.InnerCore].
+	// Chosen means that the peer is needed as one of the eight, or lies in the shard's [SybilClusters.InnerCore].
 	Chosen
 )
 
 // MaxInRadius bounds the peers within the [routing.Radius] to which a bridge offers a shard. It is more than chance puts there.
-// Of too many, the farthest are taken, which are honest if a crowd is packed around the point.
+// Of too many, the farthest are taken, which are honest if a Sybil cluster is packed around the point.
 const MaxInRadius = 3 * item.Copies
 
 // BridgeWait is how long a bridge waits for a busy peer before it turns to others.

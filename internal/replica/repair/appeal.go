@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// An appeal for a shard is repeated no sooner than after appealRest, and a second for each peer that it went to.
-	appealRest = time.Minute
+	// An appeal for a shard is repeated no sooner than after appealCooldown, and a second for each peer that it went to.
+	appealCooldown = time.Minute
 	// maxAppeals bounds the shards for which others' appeals wait.
 	maxAppeals = 64
 )
@@ -48,10 +48,10 @@ func (b *rebuilder) appeal(ctx context.Context, lost item.Item) {
 			}
 		}
 	}
-	b.appealed[a.Shard] = time.Now().Add(appealRest + time.Duration(asked)*time.Second)
+	b.appealed[a.Shard] = time.Now().Add(appealCooldown + time.Duration(asked)*time.Second)
 }
 
-// Serve implements [transport.Handler] for [holdings.TypeAppeal]. It only notes where the patrol should look.
+// Serve implements [transport.Handler] for [holdings.TypeAppeal]. It only notes where the background scan should look.
 func (r *Repairer) Serve(_ context.Context, req transport.Request) transport.Response {
 	if !req.Proved {
 		return transport.Response{NeedProof: true}

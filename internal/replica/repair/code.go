@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// A search for code that finds less than all is made again after a second, and then twice as late each time, up to longestCodeRest.
-	longestCodeRest = 2 * time.Minute
+	// A search for code that finds less than all is made again after a second, and then twice as late each time, up to maxCodeBackoff.
+	maxCodeBackoff = 2 * time.Minute
 	// codeTimeout brings the longest reply at 50 kbit/s.
 	codeTimeout = 30 * time.Second
 	// maxDenials bounds those that one search remembers.
@@ -41,7 +41,7 @@ func (r *Repairer) regainCode(ctx context.Context) {
 				break // The store reports its own faults.
 			}
 		}
-		if rest = min(max(2*rest, time.Second), longestCodeRest); whole {
+		if rest = min(max(2*rest, time.Second), maxCodeBackoff); whole {
 			rest, due = 0, nil
 		} else {
 			due = time.After(beat.Align(rest))

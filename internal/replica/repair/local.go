@@ -86,28 +86,28 @@ func (r *Repairer) local() (planner.Local, time.Time) {
 
 // takeStock appends what a store has or may have, in order of shard, and reports whether all its tallies could be read.
 func takeStock(st provable, held []planner.Holding, below uint64) (_ []planner.Holding, complete bool) {
-	shards, doubts := st.Shards(), st.Doubts()
+	shards, suspectedLosses := st.Shards(), st.SuspectedLosses()
 	_, err := holdings.ContentsOf(st, 0, 0)
 	if complete = err == nil; !complete { // a folder that cannot be read lists no shards, and may have any
 		shards = append(shards, 0)
 	}
-	for _, d := range doubts {
+	for _, d := range suspectedLosses {
 		shards = append(shards, d.Shard)
 	}
 	slices.Sort(shards)
 	for _, shard := range slices.Compact(shards) {
-		h, err := holdingOf(st, doubts, shard, below)
+		h, err := holdingOf(st, suspectedLosses, shard, below)
 		held, complete = append(held, h), complete && err == nil
 	}
 	return held, complete
 }
 
 // holdingOf returns what a store has or may have of a shard. With an error, that is unknown.
-func holdingOf(st holdings.Stock, doubts []store.Doubt, shard item.Shard, below uint64) (planner.Holding, error) {
+func holdingOf(st holdings.Stock, suspectedLosses []store.SuspectedLoss, shard item.Shard, below uint64) (planner.Holding, error) {
 	all, err := holdings.ContentsOf(st, shard, everything)
 	settled, err2 := holdings.ContentsOf(st, shard, below)
-	doubt, err := holdings.DoubtOf(doubts, shard), cmp.Or(err, err2)
-	return planner.Holding{Shard: shard, All: all, Settled: settled, Unread: holdings.Unread(doubt), Unknown: doubt.Unknown || err != nil}, err
+	suspectedLoss, err := holdings.SuspectedLossOf(suspectedLosses, shard), cmp.Or(err, err2)
+	return planner.Holding{Shard: shard, All: all, Settled: settled, Unread: holdings.Unread(suspectedLoss), Unknown: suspectedLoss.Unknown || err != nil}, err
 }
 
 func (r *Repairer) moveHorizon() (moved bool) {

@@ -357,7 +357,7 @@ func TestLocatorsAreRebuiltThoughTheNearestPeersWillNot(t *testing.T) {
 	}
 }
 
-func TestAPatrolOfLargeHeadsFetchesLittle(t *testing.T) {
+func TestABackgroundScanOfLargeHeadsFetchesLittle(t *testing.T) {
 	simulate(t, peertest.Options{Seed: 71, Peers: 24, Blocks: 32, BundleSize: 200_000, Locators: 1}, func(t *testing.T, n *peertest.Network) {
 		const period, limit = 5 * time.Minute, 15_000 // bytes a second, with audits
 		received := func(s peer.Stats) uint64 { return s.Transport.Received }

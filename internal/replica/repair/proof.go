@@ -23,8 +23,8 @@ import (
 const fewBundles = 2 * item.Copies
 
 // samplingBytes bounds the samples that all proofs are reading, since a retiring peer may be asking
-// hundreds of holders at once. A read counts for leastSampleBytes at least.
-const samplingBytes, leastSampleBytes = 2 << 20, 32 << 10
+// hundreds of holders at once. A read counts for minSampleBytes at least.
+const samplingBytes, minSampleBytes = 2 << 20, 32 << 10
 
 // A holder that has not served its samples is next asked so many more times for each, while it says "not now".
 // One that is short of processor time serves a few clients by chance, and a whole proof is too rare a chance.
@@ -81,7 +81,7 @@ func (r worker) prove(ctx context.Context, j *planner.Proof) ([]planner.Verdict,
 	var missing []store.Missing
 	ours := r.service.provable(r.grain)
 	if !j.Abandon {
-		missing = holdings.DoubtOf(ours.Doubts(), j.Held.Shard).Items
+		missing = holdings.SuspectedLossOf(ours.SuspectedLosses(), j.Held.Shard).Items
 	}
 	for page, err := range holdings.Pages(ours, j.Held.Shard, missing, showing) {
 		if err != nil {
@@ -172,7 +172,7 @@ func (r worker) sample(ctx context.Context, asker audit.Asker, peer transport.Co
 		}
 	}
 	// So large an item is read alone, as this peer has one in hand at a time. Retries cost less than to read it twice.
-	if bytes = min(max(bytes, leastSampleBytes), samplingBytes*3/4); bytes > samplingBytes/2 {
+	if bytes = min(max(bytes, minSampleBytes), samplingBytes*3/4); bytes > samplingBytes/2 {
 		asker.Retries = sampleRetries
 	}
 	if err := r.sampling.Acquire(ctx, bytes); err != nil {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
-	"github.com/larchain/tracewell/internal/overlay/way"
+	"github.com/larchain/tracewell/internal/overlay/peerselect"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/replica/repair/custody"
@@ -30,14 +30,14 @@ const (
 
 // A rebuilder sees to it that the locators round its peer exist, since a block's head says exactly which should.
 //
-// It patrols the heads slowly, for good. One lost locator shows that any number may be, so the peer then owes a pass
+// It scans the heads slowly, for good. One lost locator shows that any number may be, so the peer then owes a pass
 // over every block. Only that pass ends the debt, whatever others seem to have rebuilt. It is slow on a long
 // chain, but needs no bridge and no trust. The other holders get the locators as they would any.
-// The patrol goes on beside a pass, which may take months where most blocks were never stored.
+// The background scan goes on beside a pass, which may take months where most blocks were never stored.
 type rebuilder struct {
 	*Repairer
 	maker item.LocatorMaker
-	// round is the patrol's. appealed is the pass's, and says until when the appeal for a shard rests.
+	// round is the background scan's. appealed is the pass's, and says until when the appeal for a shard rests.
 	round    round
 	appealed map[item.Shard]time.Time
 	// indebted wakes the pass.
@@ -51,7 +51,7 @@ type rebuilder struct {
 	forgotten bool
 	// refused says that the pass's last write has failed.
 	refused bool
-	// appeals are those of others, which the patrol has yet to look into.
+	// appeals are those of others, which the background scan has yet to look into.
 	appeals []holdings.Appeal
 }
 
@@ -85,7 +85,7 @@ func (b *rebuilder) run(ctx context.Context) {
 		return
 	}
 	for !b.oriented() {
-		if beat.Sleep(ctx, beat.Align(patrolPause)) != nil {
+		if beat.Sleep(ctx, beat.Align(backgroundScanPause)) != nil {
 			return
 		}
 	}
@@ -93,10 +93,10 @@ func (b *rebuilder) run(ctx context.Context) {
 		b.owe(0)
 	}
 	b.tasks.Go(func() { b.pay(ctx) })
-	// A calm patrol does not begin at once. All peers hear of a backfill together, and would search for blocks that none has yet.
+	// A calm background scan does not begin at once. All peers hear of a backfill together, and would search for blocks that none has yet.
 	for turn := 1; ctx.Err() == nil; turn++ {
-		b.patrol(ctx, turn)
-		_ = beat.Sleep(ctx, beat.Align(patrolPause))
+		b.backgroundScan(ctx, turn)
+		_ = beat.Sleep(ctx, beat.Align(backgroundScanPause))
 	}
 }
 
@@ -107,7 +107,7 @@ func (b *rebuilder) pay(ctx context.Context) {
 		switch d := b.owed(); {
 		case d.paid():
 		case !b.oriented(), b.service.posted().Loading:
-			due = time.After(beat.Align(patrolPause))
+			due = time.After(beat.Align(backgroundScanPause))
 		case len(d.Unread) > 0:
 			began := time.Now()
 			b.step(ctx)
@@ -236,10 +236,10 @@ func (b *rebuilder) remake(head fetch.Result) (locators []item.Verified, err err
 
 // lacking returns the locators that a head lists, which are this peer's concern and not on its disk.
 func (b *rebuilder) lacking(head fetch.Result) []item.Item {
-	notice, radius, owed := b.service.posted(), way.RegionRadius(b.cfg.Table.Size()), b.owedShards()
+	notice, radius, owed := b.service.posted(), peerselect.RegionRadius(b.cfg.Table.Size()), b.owedShards()
 	return slices.DeleteFunc(b.maker.Locators(head.Check), func(it item.Item) bool {
 		id := b.cfg.Sharding.Of(it.Key)
-		// A shard that is lost has no owner. A crowd can be the nearest to it, but cannot fill the region.
+		// A shard that is lost has no owner. A Sybil cluster can be the nearest to it, but cannot fill the region.
 		concern := notice.StandingAt(0, id).State == custody.Owned || slices.Contains(owed, id) ||
 			b.cfg.Sharding.Point(id)^uint64(b.cfg.Self.ID) <= radius || b.nearer(b.cfg.Sharding.Point(id), item.Copies) < item.Copies
 		return !concern || b.cfg.Store.Has(it.Key)

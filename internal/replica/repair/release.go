@@ -81,13 +81,13 @@ func (sv *Service) drop(grain item.Grain, proved planner.Proved) error {
 		}
 	}()
 	groups := sv.store.At(grain)
-	doubts := groups.Doubts()
-	h, _ := holdingOf(groups, doubts, proved.Shard, everything)
+	suspectedLosses := groups.SuspectedLosses()
+	h, _ := holdingOf(groups, suspectedLosses, proved.Shard, everything)
 	if !idle || !mayGo(proved.Case, h.Copy(false)) {
 		return store.ErrChanged
 	}
 	return sv.store.DropProved(store.Proof{
-		Shard: h.Shard, Grain: grain, Bundles: store.Summary(h.All[0]), Locators: store.Summary(h.All[1]), Shown: holdings.DoubtOf(doubts, h.Shard).Items,
+		Shard: h.Shard, Grain: grain, Bundles: store.Summary(h.All[0]), Locators: store.Summary(h.All[1]), Shown: holdings.SuspectedLossOf(suspectedLosses, h.Shard).Items,
 		Pages: store.Summary(h.All[2]), Tiles: store.Summary(h.All[3]), Epochs: store.Summary(h.All[4]),
 	})
 }
@@ -137,7 +137,7 @@ func unreadable(ours provable) (lines []string) {
 		}
 	}
 	var files []string
-	for _, d := range ours.Doubts() {
+	for _, d := range ours.SuspectedLosses() {
 		files = append(files, d.Files...)
 		for _, m := range d.Items {
 			blocks[slices.Index(holdings.Kinds[:], m.Kind)].Add(blockset.One(m.Block))

@@ -79,7 +79,7 @@ func keysOf(n *peertest.Network, node *peertest.Node) []item.Key {
 }
 
 // The proof of one shard is held up. Meanwhile the holders of another die, which was proved long before, and nobody can copy that.
-// The survivors lie in one quarter of the space, which must not make them a crowd.
+// The survivors lie in one quarter of the space, which must not make them a Sybil cluster.
 func TestARetirementDoesNotEndOnTheProofsOfTheDead(t *testing.T) {
 	var heldUp, stranded atomic.Pointer[item.Shard]
 	o := peertest.Options{Seed: 47, Peers: 36, Configure: refusing(func(_ *peertest.Node, req transport.Request) bool {

@@ -65,8 +65,8 @@ func TestALastCopyIsRescuedDuringABackfill(t *testing.T) {
 	}
 }
 
-// The crowd stores the shard and passes audits, and could delete it at will.
-func TestACrowdIsNotLeftWithEveryCopy(t *testing.T) {
+// The Sybil cluster stores the shard and passes audits, and could delete it at will.
+func TestASybilClusterIsNotLeftWithEveryCopy(t *testing.T) {
 	t.Parallel()
 	for name, bits := range map[string]int{"packed": 12, "spread": 3} {
 		t.Run(name, func(t *testing.T) {

@@ -14,13 +14,13 @@ import (
 func (t *transfer) resume(ctx context.Context, pull holdings.Pull, b fetch.Batch) error {
 	source, began := t.job.Peer, time.Now()
 	wanted := func(it item.Item) bool { return pull.Asks(it, t.cfg.Sharding) && b.Wanted(it.Key) }
-	b.BrokeOff = func(s wire.Stump) {
+	b.BrokeOff = func(s wire.PartialRead) {
 		if wanted(item.Item{Key: s.Key, Block: s.Block}) {
 			t.run.unfinished.Add(int64(t.unfinished.Keep(source.Addr, s, time.Since(began))))
 		}
 	}
-	b.Stumps = t.unfinished.For(source.Addr, wanted)
-	for _, s := range b.Stumps {
+	b.PartialReads = t.unfinished.For(source.Addr, wanted)
+	for _, s := range b.PartialReads {
 		pull.Bookmarks = append(pull.Bookmarks, s.Bookmark())
 	}
 	b.Ask.Body = pull.Append(nil)

@@ -14,7 +14,7 @@ import (
 )
 
 // A provable is a store as its peer can hand it over. The items of lost blocks, whose hashes
-// its history lacks, cannot be sent to anybody. So they are among the doubts, and not listed.
+// its history lacks, cannot be sent to anybody. So they are among the suspected losses, and not listed.
 type provable struct {
 	store.Groups
 	lost blockset.Set
@@ -90,10 +90,10 @@ func (p provable) Random(shard item.Shard, kind item.Kind, blocks store.Range, s
 	return first[0], nil
 }
 
-func (p provable) Doubts() []store.Doubt {
-	doubts := p.Groups.Doubts()
+func (p provable) SuspectedLosses() []store.SuspectedLoss {
+	suspectedLosses := p.Groups.SuspectedLosses()
 	if len(p.lost) == 0 {
-		return doubts
+		return suspectedLosses
 	}
 	for _, shard := range p.Shards() {
 		for _, kind := range holdings.Kinds {
@@ -101,16 +101,16 @@ func (p provable) Doubts() []store.Doubt {
 			if err == nil && len(omitted) == 0 {
 				continue
 			}
-			i, found := slices.BinarySearchFunc(doubts, shard, func(d store.Doubt, s item.Shard) int { return cmp.Compare(d.Shard, s) })
+			i, found := slices.BinarySearchFunc(suspectedLosses, shard, func(d store.SuspectedLoss, s item.Shard) int { return cmp.Compare(d.Shard, s) })
 			if !found {
-				doubts = slices.Insert(doubts, i, store.Doubt{Shard: shard})
+				suspectedLosses = slices.Insert(suspectedLosses, i, store.SuspectedLoss{Shard: shard})
 			}
-			d := &doubts[i]
+			d := &suspectedLosses[i]
 			d.Unknown, d.Files = d.Unknown || err != nil, append(d.Files, "history.*")
 			for _, e := range omitted {
 				d.Items = append(d.Items, store.Missing{Kind: kind, Block: e.Block, Digest: store.Digest(e.Key)})
 			}
 		}
 	}
-	return doubts
+	return suspectedLosses
 }

@@ -1,9 +1,9 @@
 package serve
 
 import (
+	"github.com/larchain/tracewell/internal/overlay/peerselect"
 	"github.com/larchain/tracewell/internal/overlay/pointer"
 	"github.com/larchain/tracewell/internal/overlay/transport"
-	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
@@ -12,10 +12,10 @@ import (
 func (s *Server) directions(q wire.Read, rec *item.Record) (a wire.Answer) {
 	switch t := s.cfg.Table; {
 	case q.Onward && rec != nil && q.Key.Kind == item.Locator:
-		a.Shortlist = way.Shortlist(t, s.point(item.BundleKey(rec.Block)))
-	case q.Way:
+		a.Shortlist = peerselect.Shortlist(t, s.point(item.BundleKey(rec.Block)))
+	case q.Referral:
 		point := s.point(q.Key)
-		a.Shortlist, a.Members = way.Shortlist(t, point), way.Members(t, point, t.Size())
+		a.Shortlist, a.Members = peerselect.Shortlist(t, point), peerselect.Members(t, point, t.Size())
 		a.Keepers = pointer.Keepers(t, s.sharding, s.sharding.Of(q.Key))
 	}
 	if len(a.Shortlist) > 0 {

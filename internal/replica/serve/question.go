@@ -44,7 +44,7 @@ func (s *Server) question(ctx context.Context, q wire.Read, req transport.Reques
 	switch {
 	case ctx.Err() != nil:
 		return transport.Response{}
-	case errors.Is(shelf.refused, errCrowded):
+	case errors.Is(shelf.refused, errQueueFull):
 		return say(wire.Answer{Status: wire.StatusBusy})
 	case errors.Is(err, history.ErrBehind):
 		return say(wire.Answer{Status: wire.StatusBehind})
@@ -156,7 +156,7 @@ func newOpener() *opener { return &opener{turn: make(chan struct{}, 1)} }
 // await takes the turn.
 func (o *opener) await(ctx context.Context, asker netip.Prefix) error {
 	if !o.enter(asker) {
-		return errCrowded
+		return errQueueFull
 	}
 	select {
 	case o.turn <- struct{}{}:
@@ -196,7 +196,7 @@ func (o *opener) get(awaitTurn func() error, view View, key item.Key, maxSize in
 	return next, nil
 }
 
-var errCrowded = errors.New("too many questions are waiting")
+var errQueueFull = errors.New("too many questions are waiting")
 
 // enter gives a host a place in the queue if it has fewer than are free, so that no few hosts can take them all.
 func (o *opener) enter(asker netip.Prefix) bool {

@@ -9,20 +9,20 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/peerselect"
 	"github.com/larchain/tracewell/internal/overlay/transport"
-	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 const (
-	// named caches go in each answer, out of leastCaches to mostCaches.
-	named                   = 2
-	leastCaches, mostCaches = 3, 128
+	// named caches go in each answer, out of minCaches to maxCaches.
+	named                = 2
+	minCaches, maxCaches = 3, 128
 	// A cache is filled in about usualFill. One that takes longer may be dead, and holds up no other.
 	usualFill = 500 * time.Millisecond
-	// mostSpread items have caches at once.
-	mostSpread = 8
+	// maxSpread items have caches at once.
+	maxSpread = 8
 	// No line counts for more than fastLine, in bytes a second, so a boast draws few clients.
 	fastLine = 50_000_000 / 8
 	// usualPart is the bytes that are expected in each part of a block which the peer does not hold.
@@ -59,7 +59,7 @@ func (s *Server) spread(want wire.Keep, wanted int) []transport.Contact {
 	count, filling, speed, asked := 0, 0, 0, false
 	for _, r := range ring {
 		// Caches fill from each other, so their number doubles. All at once would share a last copy's line, and none would finish.
-		if count >= leastCaches && speed >= wanted*linkShare || filling >= leastCaches+len(ready) {
+		if count >= minCaches && speed >= wanted*linkShare || filling >= minCaches+len(ready) {
 			break
 		}
 		// Asking again shows that a cache is still there, and keeps its copy alive.
@@ -103,13 +103,13 @@ func (s *Server) recruit(r *recruit, keep wire.Keep) {
 // peers that are near them, so those at this peer's site come first. Others there choose the same.
 func (s *Server) ring(key item.Key) []*recruit {
 	point, here := s.point(key), s.cfg.Self().Place
-	holders := way.Shortlist(s.cfg.Table, point)
+	holders := peerselect.Shortlist(s.cfg.Table, point)
 	walk := slices.DeleteFunc(s.cfg.Table.Walk(point, hint.Depth), func(e hint.Entry) bool { return e.Failing || slices.Contains(holders, e) })
 	speed := func(e hint.Entry) int { return min(cmp.Or(e.Uplink.Bytes(), hint.UsualSpeed), fastLine) }
 	slices.SortStableFunc(walk, func(a, b hint.Entry) int {
 		return cmp.Or(cmp.Compare(a.Place.Apart(here)/hint.Near, b.Place.Apart(here)/hint.Near), cmp.Compare(speed(b)*3/2/fastLine, speed(a)*3/2/fastLine))
 	})
-	ring := make([]*recruit, min(len(walk), mostCaches))
+	ring := make([]*recruit, min(len(walk), maxCaches))
 	for i := range ring {
 		ring[i] = &recruit{Contact: walk[i].Contact, speed: speed(walk[i])}
 	}

@@ -16,7 +16,7 @@ const (
 	// Turns take one part in turnShare of the link, and there are none past longestWait of queue.
 	turnShare   = 8
 	longestWait = 2 * time.Second
-	mostWaiting = 512
+	maxWaiting  = 512
 )
 
 // turns decides who joins the link's queue. On a full link each gap goes to whoever asks most
@@ -31,7 +31,7 @@ type turns struct {
 // refusals are the first and last that a host has had since it was served.
 type refusals struct{ first, last time.Time }
 
-func newTurns() *turns { return &turns{waiting: recent.New[netip.Prefix, refusals](mostWaiting)} }
+func newTurns() *turns { return &turns{waiting: recent.New[netip.Prefix, refusals](maxWaiting)} }
 
 // admits reports whether a client gets a long reply of so many bytes, or the offer of one if that is zero.
 // A host may run further ahead of the share the longer it has waited, so in the end it comes before all others.

@@ -55,12 +55,12 @@ func roomOn(device *syscall.Statfs_t, unit int64) (int64, error) {
 
 // spareInodes returns how many files a program may make on a device. It leaves the last to the machine's own work.
 func spareInodes(device *syscall.Statfs_t) int64 {
-	const mostKept = 1 << 10
+	const maxKept = 1 << 10
 	all, free := float64(device.Files), float64(device.Ffree)
 	if all == 0 { // It does not count them.
 		return Unlimited
 	}
-	return int64(min(free-min(free, all/50, mostKept), Unlimited))
+	return int64(min(free-min(free, all/50, maxKept), Unlimited))
 }
 
 // SpareFiles returns how many more files the device had room for at the last probe.

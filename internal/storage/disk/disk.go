@@ -119,15 +119,15 @@ func ReplaceWith(fsys FS, name string, fill func(*Writer) error) error {
 	return nil
 }
 
-// Hasty returns a view of a folder that syncs nothing, and does not look whether a restart would find it.
+// NoSync returns a view of a folder that syncs nothing, and does not look whether a restart would find it.
 // A file that is replaced there may be torn after a power loss.
-func Hasty(fsys FS) FS { return hasty{fsys} }
+func NoSync(fsys FS) FS { return noSync{fsys} }
 
-type hasty struct{ FS }
+type noSync struct{ FS }
 
-func (hasty) Sync(string) error     { return nil }
-func (hasty) SyncDir() error        { return nil }
-func (hasty) Probe() (int64, error) { return Unlimited, nil }
+func (noSync) Sync(string) error     { return nil }
+func (noSync) SyncDir() error        { return nil }
+func (noSync) Probe() (int64, error) { return Unlimited, nil }
 
 // A Writer appends to the file that [ReplaceWith] is making.
 type Writer struct {

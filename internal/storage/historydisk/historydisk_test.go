@@ -45,7 +45,7 @@ func check(t *testing.T, errs ...error) {
 func pull(t *testing.T, log *history.Log, sizes ...uint64) {
 	t.Helper()
 	for _, size := range sizes {
-		check(t, log.Pull(t.Context(), chain(size)), log.Tend())
+		check(t, log.Pull(t.Context(), chain(size)), log.Maintain())
 	}
 }
 
@@ -61,7 +61,7 @@ func wantProofs(t *testing.T, what string, log *history.Log, blocks ...uint64) {
 	}
 }
 
-// held has a block for each kind of file in a usedFolder: a whole epoch, a remnant, and the tip's two epochs.
+// held has a block for each kind of file in a usedFolder: a whole epoch, a partial epoch, and the tip's two epochs.
 var held = []uint64{590, 2*epoch + 3, 6*epoch + 9, 7*epoch + 200}
 
 func usedFolder(t *testing.T) *disktest.Mem {
@@ -147,7 +147,7 @@ func TestAFileThatCannotBeReadIsNeitherLostNorGivenUp(t *testing.T) {
 				if failing.contents = nil; restart {
 					log = historydisk.Open(firstRoot, mem.PowerLoss(nil))
 				}
-				check(t, log.Tend())
+				check(t, log.Maintain())
 				wantProofs(t, fmt.Sprint(name, restart, next), log, held...)
 			}
 		}
@@ -182,7 +182,7 @@ func TestPowerLossAtAnyStepLosesNoProof(t *testing.T) {
 		})
 		b := chain(20 * epoch)
 		check(t, log.Pull(t.Context(), b), log.Fill(t.Context(), b, 2))
-		done = log.Tend() == nil
+		done = log.Maintain() == nil
 		wantProofs(t, fmt.Sprint("step ", steps), historydisk.Open(firstRoot, mem.PowerLoss(nil)), held...)
 		if _, err := mem.Size("history.tip.1"); done && err == nil {
 			t.Error("a remnant is kept beside its whole epoch")
@@ -212,7 +212,7 @@ func TestFilesWithoutParityOpenWholeAndGetIt(t *testing.T) {
 	log := historydisk.Open(chain(30*epoch).Root(8), mem)
 	wantProofs(t, "at first", log, held...)
 	_, err := log.Scrub()
-	check(t, err, log.Tend())
+	check(t, err, log.Maintain())
 	sizes, err := disk.List(mem)
 	check(t, err)
 	for name := range sizes {
@@ -237,7 +237,7 @@ func TestBesideAFullStoreHistoryStaysWithinItsRoom(t *testing.T) {
 		for range 300 + step/50*1000 {
 			b.Append(header(b.Size()))
 		}
-		check(t, log.Pull(t.Context(), b), log.Tend())
+		check(t, log.Pull(t.Context(), b), log.Maintain())
 	}
 	if log = historydisk.Open(firstRoot, mem.PowerLoss(nil)); log.Size() != b.Size() {
 		t.Errorf("a restart took the log from size %d to %d", b.Size(), log.Size())
@@ -253,11 +253,11 @@ func TestEpochsThatNoItemNeedsMakeWayForTheTip(t *testing.T) {
 	check(t, err)
 	log := historydisk.Open(firstRoot, quota)
 	log.Beside(full(590))
-	if check(t, log.Pull(t.Context(), chain(11*epoch))); log.Tend() == nil || !errors.Is(log.Fault(), disk.ErrFull) {
+	if check(t, log.Pull(t.Context(), chain(11*epoch))); log.Maintain() == nil || !errors.Is(log.Fault(), disk.ErrFull) {
 		t.Fatalf("in a full folder the fault is %v", log.Fault())
 	}
 	_, _ = log.Scrub() // it finds no room to give the tip parity
-	check(t, log.Tend(), log.Fault())
+	check(t, log.Maintain(), log.Fault())
 	if log = historydisk.Open(firstRoot, mem); log.Size() != 11*epoch {
 		t.Errorf("the saved log has size %d", log.Size())
 	}
@@ -270,7 +270,7 @@ func TestTheRootFindsAWrongBitInAFileWithoutParity(t *testing.T) {
 		flip(t, mem, "history.1", off)
 		log := historydisk.Open(firstRoot, mem)
 		_, err := log.Scrub()
-		check(t, err, log.Tend())
+		check(t, err, log.Maintain())
 		wantProofs(t, fmt.Sprint("byte ", off), historydisk.Open(firstRoot, mem), 590)
 	}
 }

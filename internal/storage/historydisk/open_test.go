@@ -26,7 +26,7 @@ func TestEpochsThatNoItemNeedsDoNotPileUp(t *testing.T) {
 		for range epoch / 2 {
 			b.Append(header(b.Size()))
 		}
-		check(t, log.Pull(t.Context(), b), log.Tend())
+		check(t, log.Pull(t.Context(), b), log.Maintain())
 		_, err := log.Scrub()
 		check(t, err)
 	}

@@ -225,7 +225,7 @@ func TestMergingAGroundRowTakesLittleMemory(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer dir.Close()
-	probe, notes := &memoryProbe{FS: disk.Hasty(dir)}, make([]index.Note, 40_000)
+	probe, notes := &memoryProbe{FS: disk.NoSync(dir)}, make([]index.Note, 40_000)
 	b, before := build(t, probe, 0), liveMemory()
 	for n := range uint64(64) {
 		for i := range notes {

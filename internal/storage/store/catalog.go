@@ -56,8 +56,8 @@ func (p *catalogPage) recount(id tableID, old Summary, t *table) {
 	}
 }
 
-// A gist is what can be known of a table without unpacking it.
-type gist struct {
+// A tableMeta is what can be known of a table without unpacking it.
+type tableMeta struct {
 	id    tableID
 	end   int64
 	total Summary
@@ -66,7 +66,9 @@ type gist struct {
 	recent int
 }
 
-func (t *table) gist() gist { return gist{t.id, t.end, t.total, t.blocks, len(t.recent)} }
+func (t *table) tableMeta() tableMeta {
+	return tableMeta{t.id, t.end, t.total, t.blocks, len(t.recent)}
+}
 
 // spanning returns the least range that covers two, of which the first may be empty.
 func spanning(a, b Range) Range {
@@ -78,7 +80,7 @@ func spanning(a, b Range) Range {
 
 // packable reports whether a table is short, and has nothing that [table.pack] leaves out.
 func (t *table) packable() bool {
-	sound := !t.stale && !t.spotty && !t.harmed && t.readErr == nil && len(t.forgotten)+len(t.omitted)+len(t.missing)+len(t.gone) == 0
+	sound := !t.stale && !t.badSectors && !t.harmed && t.readErr == nil && len(t.forgotten)+len(t.omitted)+len(t.missing)+len(t.gone) == 0
 	return sound && t.id.kind() != blobKind && t.dataFile != "" && len(t.recent)+len(t.index.firsts) <= shortTable
 }
 
@@ -89,7 +91,7 @@ func appendUvarints(b []byte, numbers ...uint64) []byte {
 	return b
 }
 
-// pack appends the table's gist, and then its files, its recent entries and its index. Differences may wrap around.
+// pack appends the table's metadata, and then its files, its recent entries and its index. Differences may wrap around.
 func (t *table) pack(b []byte) []byte {
 	x, span := t.index, t.blocks
 	b = binary.BigEndian.AppendUint64(b, t.total.Digest)
@@ -108,8 +110,8 @@ func (t *table) pack(b []byte) []byte {
 	return b
 }
 
-func readGist(r *codec.Reader, id tableID) gist {
-	g := gist{id: id}
+func readTableMeta(r *codec.Reader, id tableID) tableMeta {
+	g := tableMeta{id: id}
 	g.total.Digest, g.end, g.total.Count = r.Uint64(), int64(r.Uvarint()), int(r.Uvarint())
 	g.total.Bytes, g.blocks.From = g.end-int64(r.Uvarint()), r.Uvarint()
 	g.blocks.To, g.recent = g.blocks.From+r.Uvarint(), int(r.Uvarint())
@@ -118,7 +120,7 @@ func readGist(r *codec.Reader, id tableID) gist {
 
 func (f *folder) unpack(id tableID, packed []byte) *table {
 	r := codec.NewReader(packed)
-	g, t := readGist(r, id), f.emptyTable(id)
+	g, t := readTableMeta(r, id), f.emptyTable(id)
 	for _, file := range readHolding(r).files {
 		t = t.followedBy(file)
 	}
@@ -173,21 +175,21 @@ func (c *catalog) table(f *folder, id tableID) *table {
 	return noTable
 }
 
-// gist is zero if there is no such table.
-func (c *catalog) gist(id tableID) gist {
+// tableMeta is zero if there is no such table.
+func (c *catalog) tableMeta(id tableID) tableMeta {
 	if t := c.unpacked[id]; t != nil {
-		return t.gist()
+		return t.tableMeta()
 	}
 	if _, packed, _ := c.find(id); len(packed) > 0 {
-		return readGist(codec.NewReader(packed), id)
+		return readTableMeta(codec.NewReader(packed), id)
 	}
-	return gist{}
+	return tableMeta{}
 }
 
 // set removes a table if it is given [noTable].
 func (c *catalog) set(id tableID, t *table) {
 	page := c.pages[id/pageTables]
-	page.recount(id, c.gist(id).total, t)
+	page.recount(id, c.tableMeta(id).total, t)
 	c.pages[id/pageTables] = page
 	_, was := c.unpacked[id]
 	delete(c.unpacked, id)
@@ -219,45 +221,45 @@ func (c *catalog) pagesIn(first, last tableID) (pages []tableID) {
 	return pages
 }
 
-// appendGists appends those of a page's tables that are from first to last.
-func (c *catalog) appendGists(gists []gist, page, first, last tableID) []gist {
+// appendTableMetas appends those of a page's tables that are from first to last.
+func (c *catalog) appendTableMetas(tableMetas []tableMeta, page, first, last tableID) []tableMeta {
 	for r := codec.NewReader(c.pages[page].records); r.Len() > 0; {
 		switch id, packed := page*pageTables+tableID(r.Byte()), r.Bytes(); {
 		case id < first:
 		case id > last:
-			return gists
+			return tableMetas
 		case len(packed) > 0:
-			gists = append(gists, readGist(codec.NewReader(packed), id))
+			tableMetas = append(tableMetas, readTableMeta(codec.NewReader(packed), id))
 		default:
-			gists = append(gists, c.unpacked[id].gist())
+			tableMetas = append(tableMetas, c.unpacked[id].tableMeta())
 		}
 	}
-	return gists
+	return tableMetas
 }
 
 // lastTable is the highest id.
 const lastTable = ^tableID(0)
 
-// gists yields those of the tables from first to last, in order. The store may change meanwhile.
-func (s *Store) gists(first, last tableID) iter.Seq[gist] {
-	return func(yield func(gist) bool) {
+// tableMetas yields those of the tables from first to last, in order. The store may change meanwhile.
+func (s *Store) tableMetas(first, last tableID) iter.Seq[tableMeta] {
+	return func(yield func(tableMeta) bool) {
 		s.mu.RLock()
 		if first == last {
-			g := s.tables.gist(first)
+			g := s.tables.tableMeta(first)
 			s.mu.RUnlock()
-			if g != (gist{}) {
+			if g != (tableMeta{}) {
 				yield(g)
 			}
 			return
 		}
 		pages := s.tables.pagesIn(first/pageTables, last/pageTables)
 		s.mu.RUnlock()
-		var gists []gist
+		var tableMetas []tableMeta
 		for _, page := range pages {
 			s.mu.RLock()
-			gists = s.tables.appendGists(gists[:0], page, first, last)
+			tableMetas = s.tables.appendTableMetas(tableMetas[:0], page, first, last)
 			s.mu.RUnlock()
-			for _, g := range gists {
+			for _, g := range tableMetas {
 				if !yield(g) {
 					return
 				}
@@ -266,9 +268,9 @@ func (s *Store) gists(first, last tableID) iter.Seq[gist] {
 	}
 }
 
-// gistsOf yields those of every table of a kind.
-func (s *Store) gistsOf(kind item.Kind) iter.Seq[gist] {
-	return s.gists(tableOf(kind, 0), tableOf(kind, item.MaxShard))
+// tableMetasOf yields those of every table of a kind.
+func (s *Store) tableMetasOf(kind item.Kind) iter.Seq[tableMeta] {
+	return s.tableMetas(tableOf(kind, 0), tableOf(kind, item.MaxShard))
 }
 
 // sumOfPages returns that of the tables from first to last, if the sums of their pages tell it for some blocks.

@@ -25,7 +25,7 @@ func liveHeap() float64 {
 
 // A peer's 60 MB leave its store about 15, and with 16 shard bits it may have 131,072 data files.
 func TestManyShardsTakeLittleMemory(t *testing.T) {
-	const mostPerFile = 150
+	const maxPerFile = 150
 	config, mem := Config{Sharding: 16, Network: "test"}, disktest.NewMem()
 	s, err := tryOpen(mem, 1<<30, config)
 	must(t, err)
@@ -37,7 +37,7 @@ func TestManyShardsTakeLittleMemory(t *testing.T) {
 	reopened, err := tryOpen(mem, 1<<30, config)
 	must(t, err)
 	taken, files := int((liveHeap()-before)*1e6), len(reopened.allTables())
-	if t.Logf("%d files take %d bytes each", files, taken/files); files < 25_000 || taken > files*mostPerFile {
+	if t.Logf("%d files take %d bytes each", files, taken/files); files < 25_000 || taken > files*maxPerFile {
 		t.Fail()
 	}
 	if found := served(t, reopened, items); len(found) != len(items) {

@@ -56,7 +56,7 @@ func (s *Store) Blob(hash item.BlobHash) (item.PackedBlob, error) {
 		if !errors.Is(err, ErrNotFound) {
 			return item.PackedBlob{Hash: hash, Packed: packed}, err
 		}
-		for g := range s.gistsOf(codeKind) {
+		for g := range s.tableMetasOf(codeKind) {
 			if packed, err = s.lookIn(g.id).get(hash, new(reading).take); !errors.Is(err, ErrNotFound) {
 				s.lastCode.Store(uint32(g.id.shard()))
 				break

@@ -325,7 +325,7 @@ func TestCrashOrFailureAtEveryWriteOfTheJournalsLaps(t *testing.T) {
 						l.confirmed = append(l.confirmed, half...)
 					}
 				}
-				if !s.journal.doubtful {
+				if !s.journal.mayBeTorn {
 					_ = s.journal.rewind()
 				}
 			}

@@ -149,7 +149,7 @@ func holdsExactly(t testing.TB, s *Store, items []item.Verified) {
 }
 
 func (s *Store) allTables() (tables []*table) {
-	for g := range s.gists(0, lastTable) {
+	for g := range s.tableMetas(0, lastTable) {
 		tables = append(tables, s.table(g.id))
 	}
 	return tables
@@ -160,7 +160,7 @@ func checkPages(t testing.TB, s *Store) {
 	t.Helper()
 	for id, page := range s.tables.pages {
 		var want catalogPage
-		for g := range s.gists(id*pageTables, (id+1)*pageTables-1) {
+		for g := range s.tableMetas(id*pageTables, (id+1)*pageTables-1) {
 			if want.total.merge(g.total); g.total.Count == 0 {
 				continue
 			}
@@ -181,7 +181,7 @@ func checkTally(t testing.TB, s *Store) {
 	want := tally{shards: len(s.Shards()), longest: s.longest, troubled: map[tableID]*table{}, due: map[tableID]*table{}}
 	for _, tab := range s.allTables() {
 		want.byKind[tab.id.kind()].merge(tab.total)
-		want.recent, want.backlog, want.longest = want.recent+len(tab.recent), want.backlog+tab.gist().backlog(), max(want.longest, tab.total.Count)
+		want.recent, want.backlog, want.longest = want.recent+len(tab.recent), want.backlog+tab.tableMeta().backlog(), max(want.longest, tab.total.Count)
 		keepIf(want.troubled, tab.id, tab, len(tab.omitted)+len(tab.missing) > 0)
 		keepIf(want.due, tab.id, tab, tab.indexDue())
 	}
@@ -241,7 +241,7 @@ func indexAll(s *Store) error {
 }
 
 func (s *Store) eachBundle(visit func(*table, entry) error) error {
-	for g := range s.gistsOf(item.Bundle) {
+	for g := range s.tableMetasOf(item.Bundle) {
 		t := s.table(g.id)
 		entries, err := t.entries(All)
 		for i := 0; i < len(entries) && err == nil; i++ {

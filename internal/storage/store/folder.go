@@ -187,8 +187,8 @@ type listing struct {
 	journalSize        int64
 	// foreign names a file of another store, if there is one.
 	foreign string
-	// litter is what a crash left half made or half removed.
-	litter []string
+	// debris is what a crash left half made or half removed.
+	debris []string
 	// orphans are the tables that have an index and no data file.
 	orphans []tableID
 	// current says that a file was made by this version, after its manifest.
@@ -225,7 +225,7 @@ func (f *folder) list() (l listing, err error) {
 		case f.isNamed(name, salvagePrefix):
 			l.salvage = append(l.salvage, name)
 		case name == "neighbours": // which peers kept in version 4
-			l.litter = append(l.litter, name)
+			l.debris = append(l.debris, name)
 		}
 		m := filePattern.FindStringSubmatch(name)
 		if m != nil && m[5] != f.tag && m[7] == ".data" {
@@ -237,7 +237,7 @@ func (f *folder) list() (l listing, err error) {
 		id := fileID{tableOf(item.Kind(slices.Index(kindNames[:], m[1])), item.Shard(parseHex(m[2]))), generation(parseHex(m[3]))}
 		switch {
 		case strings.HasSuffix(name, disk.TempSuffix):
-			l.litter = append(l.litter, name)
+			l.debris = append(l.debris, name)
 		case name == f.name(id):
 			l.data, l.current = append(l.data, sizedFile{id, size}), l.current || id.gen&^standIn != 0
 		case name == f.indexOf(id.table):

@@ -29,11 +29,11 @@ func (g Groups) View(key item.Key, want Want, use func(*item.Record, []int)) err
 	return g.store.View(key, want, use)
 }
 
-// gists yields those of a group's tables of one kind that may have entries in some blocks, in order.
-func (g Groups) gists(group item.Shard, kind item.Kind, blocks Range) iter.Seq[gist] {
-	return func(yield func(gist) bool) {
+// tableMetas yields those of a group's tables of one kind that may have entries in some blocks, in order.
+func (g Groups) tableMetas(group item.Shard, kind item.Kind, blocks Range) iter.Seq[tableMeta] {
+	return func(yield func(tableMeta) bool) {
 		first, last := g.grain.Bounds(group, 0)
-		for t := range g.store.gists(tableOf(kind, first), tableOf(kind, last)) {
+		for t := range g.store.tableMetas(tableOf(kind, first), tableOf(kind, last)) {
 			if blocks.Overlaps(t.blocks) && !yield(t) {
 				return
 			}
@@ -55,22 +55,22 @@ func (g Groups) Shards() (groups []item.Shard) {
 	return slices.Compact(groups)
 }
 
-// Doubts is [Store.Doubts], with one for each group.
-func (g Groups) Doubts() (doubts []Doubt) {
-	for _, d := range g.store.Doubts() {
-		if d.Shard = g.grain.Group(d.Shard); len(doubts) == 0 || doubts[len(doubts)-1].Shard != d.Shard {
-			doubts = append(doubts, d)
+// SuspectedLosses is [Store.SuspectedLosses], with one for each group.
+func (g Groups) SuspectedLosses() (suspectedLosses []SuspectedLoss) {
+	for _, d := range g.store.SuspectedLosses() {
+		if d.Shard = g.grain.Group(d.Shard); len(suspectedLosses) == 0 || suspectedLosses[len(suspectedLosses)-1].Shard != d.Shard {
+			suspectedLosses = append(suspectedLosses, d)
 			continue
 		}
-		last := &doubts[len(doubts)-1]
+		last := &suspectedLosses[len(suspectedLosses)-1]
 		last.Items, last.Unknown = append(last.Items, d.Items...), last.Unknown || d.Unknown
 		last.Files = append(last.Files, d.Files...)
 	}
-	for i, d := range doubts {
+	for i, d := range suspectedLosses {
 		slices.Sort(d.Files)
-		doubts[i].Files = slices.Compact(d.Files)
+		suspectedLosses[i].Files = slices.Compact(d.Files)
 	}
-	return doubts
+	return suspectedLosses
 }
 
 // Summary is [Store.Summary] of a group.
@@ -81,7 +81,7 @@ func (g Groups) Summary(group item.Shard, kind item.Kind, blocks Range) (Summary
 		if sum, ok := g.store.sumOfPages(tableOf(kind, first), tableOf(kind, last), blocks); ok {
 			return sum, nil
 		}
-		for t := range g.gists(group, kind, blocks) {
+		for t := range g.tableMetas(group, kind, blocks) {
 			if !blocks.Covers(t.blocks) {
 				if t.total, err = g.store.lookIn(t.id).summary(blocks); err != nil {
 					return Summary{}, err
@@ -99,7 +99,7 @@ func (g Groups) Positions(group item.Shard) (blockset.Set, error) {
 	return vouch(g.store, func() (blockset.Set, error) {
 		var runs []Range
 		add := func(block uint64) { runs = append(runs, blockset.One(block>>groupBits)) }
-		for t := range g.gists(group, item.Bundle, All) {
+		for t := range g.tableMetas(group, item.Bundle, All) {
 			if uint64(t.total.Count) == (t.blocks.Len()-1)>>shardBits+1 { // it has no gap
 				for block := t.blocks.From; block < t.blocks.To; block += 1 << shardBits {
 					add(block)
@@ -126,7 +126,7 @@ func (l located) name() (Entry, error) {
 // eachIn calls visit for a group's entries in a range of blocks, in no particular order.
 func (g Groups) eachIn(group item.Shard, kind item.Kind, blocks Range, visit func(located)) error {
 	blocks = g.store.listedBlocks(kind, blocks)
-	for found := range g.gists(group, kind, blocks) {
+	for found := range g.tableMetas(group, kind, blocks) {
 		t := g.store.lookIn(found.id)
 		if err := t.eachIn(blocks, func(e entry) { visit(located{e, t}) }); err != nil {
 			return err

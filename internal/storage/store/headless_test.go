@@ -56,14 +56,14 @@ func TestHeadsAreKeptWhileTheirBodiesAreUnread(t *testing.T) {
 			age(s, longestWait)
 			must(t, errors.Join(s.Tidy(), s.Tidy()))
 			holdsExactly(t, s, items)
-			if len(s.Doubts()) > 0 || len(s.journal.salvaged) > 0 {
-				t.Errorf("the doubts %v and the files %v are left", s.Doubts(), s.journal.salvaged)
+			if len(s.SuspectedLosses()) > 0 || len(s.journal.salvaged) > 0 {
+				t.Errorf("the doubts %v and the files %v are left", s.SuspectedLosses(), s.journal.salvaged)
 			}
 		})
 	}
 }
 
-func TestAnItemWithTwoFramesIsInDoubtOnce(t *testing.T) {
+func TestAnItemWithTwoFramesIsSuspectedLostOnce(t *testing.T) {
 	mem, m := disktest.NewMem(), newMaker(48)
 	s, items := open(t, mem, roomy), m.blocks(1, 2, 500, 0)
 	must(t, errors.Join(s.Put(items), s.Drop()))
@@ -75,7 +75,7 @@ func TestAnItemWithTwoFramesIsInDoubtOnce(t *testing.T) {
 	scrubAll(t, s)
 	must(t, s.Close())
 	s = open(t, mem, roomy)
-	if d := s.Doubts(); len(d) != 1 || len(d[0].Items) != 1 || s.Stats().SetAside != 1 {
+	if d := s.SuspectedLosses(); len(d) != 1 || len(d[0].Items) != 1 || s.Stats().SetAside != 1 {
 		t.Errorf("the doubts are %+v, with %+v", d, s.Stats().Omissions)
 	}
 }

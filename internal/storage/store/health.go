@@ -43,7 +43,7 @@ func (s *Store) unlisted() error {
 // recover returns nil only if all that the store holds is durable, and the
 // disk has taken a write since its last fault.
 func (s *Store) recover() error {
-	if s.Fault() == nil && !s.journal.doubtful {
+	if s.Fault() == nil && !s.journal.mayBeTorn {
 		return nil
 	}
 	if err := s.checkFolder(); err != nil {
@@ -131,7 +131,7 @@ func (s *Store) isAsChecked() bool {
 }
 
 func (s *Store) tableIDs(yield func(tableID) bool) {
-	for g := range s.gists(0, lastTable) {
+	for g := range s.tableMetas(0, lastTable) {
 		if !yield(g.id) {
 			return
 		}

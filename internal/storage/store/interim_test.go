@@ -119,8 +119,8 @@ func TestAJournalThatIsAwayAtAnUpgradeIsMissedUntilItIsBack(t *testing.T) {
 				putBack(1)
 			}
 			s := open(t, mem, roomy)
-			if s.Retire(); (len(s.Doubts()) > 0) != away || !away && s.Stats().Locators != whole {
-				t.Errorf("%s: it has %+v of %+v, and the doubts %v", version, s.Stats().Locators, whole, s.Doubts())
+			if s.Retire(); (len(s.SuspectedLosses()) > 0) != away || !away && s.Stats().Locators != whole {
+				t.Errorf("%s: it has %+v of %+v, and the doubts %v", version, s.Stats().Locators, whole, s.SuspectedLosses())
 			}
 			must(t, s.Close())
 		}

@@ -68,9 +68,9 @@ type journal struct {
 	// refused holds the writes of a batch that failed, and may yet be in the files.
 	// Of a head it has the zeros that undo it, and of the others only the place.
 	refused []write
-	// doubtful says that the disk failed. Files may then hold writes that
+	// mayBeTorn says that the disk failed. Files may then hold writes that
 	// were refused, or have lost those that an fsync could not save.
-	doubtful bool
+	mayBeTorn bool
 
 	// unfinished is why the disk has not let the start do its work. Anyone may read it. Meanwhile
 	// late has the files that a replay has changed.
@@ -88,13 +88,13 @@ type journal struct {
 
 // trial finds out whether the disk takes a batch. The journal must be empty, and is left so.
 func (j *journal) trial() error {
-	j.doubtful = true
+	j.mayBeTorn = true
 	j.length.Store(batchSize)
 	return errors.Join(j.fs.WriteAt(j.journalFile, make([]byte, batchSize), 0), j.fs.Sync(j.journalFile), j.checkpoint())
 }
 
 // commit makes headless bodies durable, and then the writes in a frame, which
-// must have room for its parity. If it fails, the journal is doubtful, and
+// must have room for its parity. If it fails, the journal is possibly torn, and
 // takes no more until it has been settled.
 func (j *journal) commit(bodies []write, frame []byte) (err error) {
 	if err := j.unsettled(); err != nil {
@@ -102,7 +102,7 @@ func (j *journal) commit(bodies []write, frame []byte) (err error) {
 	}
 	writes := parseWrites(frame[bodyStart:])
 	defer func() {
-		if j.doubtful = err != nil; j.doubtful {
+		if j.mayBeTorn = err != nil; j.mayBeTorn {
 			for _, w := range writes {
 				j.refused = append(j.refused, write{fileID: w.fileID, off: w.off})
 			}
@@ -143,7 +143,7 @@ func (j *journal) commit(bodies []write, frame []byte) (err error) {
 
 // unsettled returns nil if the journal may take more frames.
 func (j *journal) unsettled() error {
-	if j.doubtful {
+	if j.mayBeTorn {
 		return errUnsettled
 	}
 	return j.fault()
@@ -154,7 +154,7 @@ func (j *journal) writeBodies(bodies []write) error {
 		return nil
 	}
 	if j.length.Load() == 0 {
-		// Should their fsync fail, only a journal that is not empty makes a start doubt the data files.
+		// Should their fsync fail, only a journal that is not empty makes a start distrust the data files.
 		if err := j.fs.WriteAt(j.journalFile, []byte{0}, 0); err != nil {
 			return err
 		}
@@ -218,11 +218,11 @@ func (j *journal) settle() error {
 
 // checkpoint syncs the data files, and empties the journal.
 func (j *journal) checkpoint() error {
-	if j.length.Load() == 0 && !j.doubtful {
+	if j.length.Load() == 0 && !j.mayBeTorn {
 		return j.manifest.save()
 	}
 	err := j.syncAndEmpty()
-	j.doubtful = err != nil
+	j.mayBeTorn = err != nil
 	return err
 }
 
@@ -233,7 +233,7 @@ func (j *journal) rewind() error {
 		return err
 	}
 	if err := errors.Join(j.syncUnsynced(), j.manifest.save()); err != nil {
-		j.doubtful = true
+		j.mayBeTorn = true
 		return err
 	}
 	j.beginLap()
@@ -272,7 +272,7 @@ func (j *journal) beginLap() {
 
 func (j *journal) syncAndEmpty() error {
 	save := j.syncUnsynced
-	if j.doubtful {
+	if j.mayBeTorn {
 		save = j.replay
 	}
 	if err := save(); err != nil {

@@ -93,9 +93,9 @@ func TestMissingPagesAndTilesHoldBackADrop(t *testing.T) {
 				takeOut(t, mem, s.stem(id))
 			}
 			s = open(t, mem, roomy)
-			doubts := s.Doubts()
-			if len(doubts) != 1 || len(doubts[0].Items) != lost || !doubts[0].ShownBy(held) {
-				t.Fatalf("%s %s: the doubts are %v, and it held %v", kindNames[kind], harm, doubts, held)
+			suspectedLosses := s.SuspectedLosses()
+			if len(suspectedLosses) != 1 || len(suspectedLosses[0].Items) != lost || !suspectedLosses[0].ShownBy(held) {
+				t.Fatalf("%s %s: the doubts are %v, and it held %v", kindNames[kind], harm, suspectedLosses, held)
 			}
 			proof := listed(t, s, shard)
 			proof.Pages, _ = s.Summary(shard, item.Page, All)
@@ -104,8 +104,8 @@ func TestMissingPagesAndTilesHoldBackADrop(t *testing.T) {
 				t.Errorf("%s %s: a proof of the rest gives %v", kindNames[kind], harm, err)
 			}
 			refilled := open(t, mem.Clone(), roomy)
-			if must(t, refilled.Put(items)); len(refilled.Doubts()) > 0 {
-				t.Errorf("%s %s: once they are stored again, the doubts are %v", kindNames[kind], harm, refilled.Doubts())
+			if must(t, refilled.Put(items)); len(refilled.SuspectedLosses()) > 0 {
+				t.Errorf("%s %s: once they are stored again, the doubts are %v", kindNames[kind], harm, refilled.SuspectedLosses())
 			}
 			proof.Shown = held
 			must(t, s.DropProved(proof))
@@ -137,7 +137,7 @@ func TestAnEpochIsKeptAndMissedLikeAnyItem(t *testing.T) {
 	}
 	must(t, s.Close())
 	takeOut(t, mem, s.stem(tableOf(item.Epoch, shard)))
-	if d := open(t, mem, roomy).Doubts(); len(d) != 1 || !slices.Equal(d[0].Items, []Missing{{item.Epoch, it.Block, Digest(it.Key)}}) {
+	if d := open(t, mem, roomy).SuspectedLosses(); len(d) != 1 || !slices.Equal(d[0].Items, []Missing{{item.Epoch, it.Block, Digest(it.Key)}}) {
 		t.Errorf("the doubts are %v", d)
 	}
 }

@@ -22,7 +22,7 @@ func (s *Store) strandNext(bundles int) (err error) {
 	if s.unstranded == 0 {
 		return nil
 	}
-	for g := range s.gists(s.unstranded, lastTable) {
+	for g := range s.tableMetas(s.unstranded, lastTable) {
 		if !g.id.needsCode() {
 			continue
 		}
@@ -87,7 +87,7 @@ func (s *Store) lackingCode(t *table) []item.BlobHash {
 // Those that the disk will not take are served from memory until it does.
 func (s *Store) PutCode(shard item.Shard, blobs []item.Blob) error {
 	return s.change(func() error {
-		if len(s.doubt(shard).Items) == 0 { // The shard may have been dropped.
+		if len(s.suspectedLoss(shard).Items) == 0 { // The shard may have been dropped.
 			return nil
 		}
 		if err := s.putCode(shard, blobs); err != nil && !s.keepUnwritten(shard, blobs) {

@@ -112,7 +112,7 @@ func TestABackfillEndsNoWaitForTheBlocksAroundIt(t *testing.T) {
 			s := open(t, mem, roomy)
 			must(t, errors.Join(s.Put(items), s.Tidy(), s.Close()))
 			if i == 0 { // Nor does damage to the new files.
-				for g := range s.gistsOf(item.Bundle) {
+				for g := range s.tableMetasOf(item.Bundle) {
 					flip(t, mem, s.table(g.id).dataFile, 100)
 				}
 			}
@@ -152,7 +152,7 @@ func TestAFileThatReadsHaveMissedStaysInTheManifest(t *testing.T) {
 }
 
 // No bytes tell whether a good copy of a file exists.
-func TestABundleThatIsDamagedInAnyWayIsInDoubt(t *testing.T) {
+func TestABundleThatIsDamagedInAnyWayIsSuspectedLost(t *testing.T) {
 	items := newMaker(72).blocks(0, 32, 10_000, 0)
 	for _, indexed := range []bool{false, true} {
 		sound := filled(t, items, indexed)
@@ -163,12 +163,12 @@ func TestABundleThatIsDamagedInAnyWayIsInDoubt(t *testing.T) {
 				must(t, mem.WriteAt(file.dataFile, harm, off))
 				s := open(t, mem, roomy)
 				scrubAll(t, s)
-				lacks, d := len(items)-len(served(t, s, items)), s.Doubts()
+				lacks, d := len(items)-len(served(t, s, items)), s.SuspectedLosses()
 				if len(d) != 1 || len(d[0].Items) != lacks || !slices.Equal(d[0].Files, []string{file.dataFile}) || s.Stats().Awaited != file.dataFile {
 					t.Fatalf("with %d bytes changed at %d, it lacks %d bundles, and doubts %+v", len(harm), off, lacks, d)
 				}
-				if must(t, s.Put(items)); len(s.Doubts()) > 0 {
-					t.Fatalf("with all stored again, it doubts %+v", s.Doubts())
+				if must(t, s.Put(items)); len(s.SuspectedLosses()) > 0 {
+					t.Fatalf("with all stored again, it doubts %+v", s.SuspectedLosses())
 				}
 			}
 		}
@@ -237,8 +237,8 @@ func TestAGoodCopyOfAFileBringsEveryBlockBack(t *testing.T) {
 					holdsExactly(t, open(t, other, roomy), mine)
 					s.Retire()
 				}
-				if err := s.DropProved(listed(t, s, awayShard)); !errors.Is(err, ErrUnproved) || len(s.Doubts()) == 0 {
-					t.Errorf("it lists %d of %d blocks, drops them with %v, and doubts %v", len(served(t, s, mine)), len(mine), err, s.Doubts())
+				if err := s.DropProved(listed(t, s, awayShard)); !errors.Is(err, ErrUnproved) || len(s.SuspectedLosses()) == 0 {
+					t.Errorf("it lists %d of %d blocks, drops them with %v, and doubts %v", len(served(t, s, mine)), len(mine), err, s.SuspectedLosses())
 				}
 				if err := s.Drop(allButAway...); lost != errors.Is(err, ErrUnproved) || !lost && err != nil {
 					t.Errorf("dropping the other shards gives %v", err)
@@ -248,7 +248,7 @@ func TestAGoodCopyOfAFileBringsEveryBlockBack(t *testing.T) {
 				if lost {
 					want = items
 				}
-				if s = open(t, mem, roomy); len(s.Doubts()) == 0 && (!lost || len(doubtsOfRetiring(s)) == 0) {
+				if s = open(t, mem, roomy); len(s.SuspectedLosses()) == 0 && (!lost || len(suspectedLossesOfRetiring(s)) == 0) {
 					t.Error("a restart ends the doubt")
 				}
 				must(t, disk.Replace(mem, name, good))
@@ -272,15 +272,15 @@ func TestALostManifestStopsARetirementUntilItIsBack(t *testing.T) {
 		mem = mem.PowerLoss(nil)
 		s := open(t, mem, roomy)
 		s.Retire()
-		if err := s.DropProved(listed(t, s, 1)); !errors.Is(err, ErrUnproved) || len(s.Doubts()) != 8 || s.Stats().Unaccounted != "roll.*" {
-			t.Fatalf("the drop gives %v, with the doubts %v", err, s.Doubts())
+		if err := s.DropProved(listed(t, s, 1)); !errors.Is(err, ErrUnproved) || len(s.SuspectedLosses()) != 8 || s.Stats().Unaccounted != "roll.*" {
+			t.Fatalf("the drop gives %v, with the doubts %v", err, s.SuspectedLosses())
 		}
 		if must(t, disk.Replace(mem, name, saved)); restart {
 			s = open(t, mem, roomy)
 		}
 		must(t, errors.Join(s.Tidy(), s.DropProved(listed(t, s, 1))))
 		for _, s := range []*Store{s, open(t, mem.Clone().PowerLoss(nil), roomy)} {
-			if d := s.Doubts(); len(d) != 1 || d[0].Shard != awayShard || len(d[0].Items) != 4 || d[0].Unknown {
+			if d := s.SuspectedLosses(); len(d) != 1 || d[0].Shard != awayShard || len(d[0].Items) != 4 || d[0].Unknown {
 				t.Errorf("with the manifest back, the doubts are %+v", d)
 			}
 		}
@@ -293,10 +293,10 @@ func TestANewFolderHasAManifest(t *testing.T) {
 		reached = failAt(mem, n, forever, disktest.ErrPowerLost)
 		_, _ = tryOpen(mem, roomy, testConfig)
 		mem = mem.PowerLoss(rand.New(rand.NewPCG(uint64(n), 6)))
-		if d := doubtsOfRetiring(open(t, mem, roomy)); len(d) > 0 {
+		if d := suspectedLossesOfRetiring(open(t, mem, roomy)); len(d) > 0 {
 			t.Fatalf("after a power loss at change %d of its first start, a store doubts %v", n, d)
 		}
-		if takeOut(t, mem, "roll"); len(doubtsOfRetiring(open(t, mem, roomy))) == 0 {
+		if takeOut(t, mem, "roll"); len(suspectedLossesOfRetiring(open(t, mem, roomy))) == 0 {
 			t.Fatal("its absence is no fault")
 		}
 	}
@@ -313,7 +313,7 @@ func TestTheManifestDoesNotLagBehindReceipts(t *testing.T) {
 		takeOut(t, mem, "bundles")
 		s = open(t, mem, roomy)
 		var doubted []Missing
-		for _, d := range s.Doubts() {
+		for _, d := range s.SuspectedLosses() {
 			if doubted = append(doubted, d.Items...); d.Unknown {
 				t.Fatalf("after change %d, the doubt is %+v", n, d)
 			}
@@ -371,7 +371,7 @@ func TestNoTimeExcusesUnreadBytes(t *testing.T) {
 		must(t, s.Tidy())
 		refusesToDrop(t, s, awayShard)
 		proof := listed(t, s, awayShard)
-		proof.Shown = s.Doubts()[0].Items
+		proof.Shown = s.SuspectedLosses()[0].Items
 		if err := s.DropProved(proof); err != nil || proof.Bundles.Count+len(proof.Shown) != 8 {
 			t.Errorf("the proof %+v gives %v", proof, err)
 		}

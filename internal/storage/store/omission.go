@@ -47,7 +47,7 @@ func (t table) omitting(o omission) *table {
 	return &t
 }
 
-// replacing returns the table without its doubts about items that have been stored again.
+// replacing returns the table without its suspected losses about items that have been stored again.
 func (t table) replacing(stored []entry) *table {
 	if len(t.omitted) == 0 {
 		return &t

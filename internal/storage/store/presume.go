@@ -11,7 +11,7 @@ import (
 
 // Earlier releases recorded no positions for pages and tiles, and the first two none for bundles. If such a table has lost
 // bytes, nothing says which items they were. So the manifest is given all that the table could have had, and
-// the doubt ends like any other: when the file is back, the items are fetched, or others show them.
+// the suspected loss ends like any other: when the file is back, the items are fetched, or others show them.
 
 // unnamed returns the tables whose items the manifest does not name, as an earlier release has left it.
 func (m *manifest) unnamed() (ids []tableID) {
@@ -79,7 +79,7 @@ func (s *Store) Unlisted() bool {
 	return s.manifest.upgrading&unlistedBit != 0
 }
 
-// Presume takes the store to have been given the bundles of some blocks. Those that it lacks become a [Doubt].
+// Presume takes the store to have been given the bundles of some blocks. Those that it lacks become a [SuspectedLoss].
 func (s *Store) Presume(blocks blockset.Set) error {
 	positions := map[item.Shard]blockset.Set{}
 	for block := range blocks.Values() {

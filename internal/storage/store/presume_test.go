@@ -22,7 +22,7 @@ var losses = map[string]func(*testing.T, *disktest.Mem, *table){
 	"headless": func(t *testing.T, mem *disktest.Mem, of *table) { flip(t, mem, of.dataFile, 5) },
 }
 
-func TestWhatWasLostBeforeAnUpgradeIsInDoubt(t *testing.T) {
+func TestWhatWasLostBeforeAnUpgradeIsSuspectedLost(t *testing.T) {
 	const shard, blocks = 3, 200
 	m := newMaker(2)
 	items := m.blocks(1, blocks, 100, 40)
@@ -39,7 +39,7 @@ func TestWhatWasLostBeforeAnUpgradeIsInDoubt(t *testing.T) {
 	for _, id := range slices.Collect(s.manifest.tables()) {
 		s.manifest.set(id, holding{files: s.manifest.holding(id).files})
 	}
-	if must(t, s.Close()); len(open(t, whole.Clone(), roomy).Doubts()) > 0 {
+	if must(t, s.Close()); len(open(t, whole.Clone(), roomy).SuspectedLosses()) > 0 {
 		t.Error("a whole folder has doubts")
 	}
 	for _, kind := range []item.Kind{item.Bundle, item.Page, item.Tile} {
@@ -55,18 +55,18 @@ func TestWhatWasLostBeforeAnUpgradeIsInDoubt(t *testing.T) {
 						lost = append(lost, Missing{kind, it.Block, Digest(it.Key)})
 					}
 				}
-				if d := upgraded.Doubts(); len(d) != 1 || len(d[0].Items) != len(lost) || !d[0].ShownBy(lost) {
+				if d := upgraded.SuspectedLosses(); len(d) != 1 || len(d[0].Items) != len(lost) || !d[0].ShownBy(lost) {
 					t.Fatalf("it has lost %d items, and its doubts are %v", len(lost), d)
 				}
-				if must(t, upgraded.Put(items)); len(upgraded.Doubts()) > 0 {
-					t.Errorf("once they are stored again, the doubts are %v", upgraded.Doubts())
+				if must(t, upgraded.Put(items)); len(upgraded.SuspectedLosses()) > 0 {
+					t.Errorf("once they are stored again, the doubts are %v", upgraded.SuspectedLosses())
 				}
 			})
 		}
 	}
 }
 
-func TestBundlesThatAFolderOfTheFirstReleaseHasLostAreInDoubt(t *testing.T) {
+func TestBundlesThatAFolderOfTheFirstReleaseHasLostAreSuspectedLost(t *testing.T) {
 	for _, c := range []struct {
 		gone  string
 		block uint64
@@ -82,7 +82,7 @@ func TestBundlesThatAFolderOfTheFirstReleaseHasLostAreInDoubt(t *testing.T) {
 			if !c.sure {
 				must(t, s.Presume(blockset.Of(blockset.One(c.block))))
 			}
-			if d := s.Doubts(); len(d) != 1 || len(d[0].Items) != 1 || d[0].Items[0].Block != c.block {
+			if d := s.SuspectedLosses(); len(d) != 1 || len(d[0].Items) != 1 || d[0].Items[0].Block != c.block {
 				t.Errorf("without %s, the doubts are %+v", c.gone, d)
 			}
 			if awaited := s.omissions().Awaited; (awaited != "") != c.sure {
@@ -99,8 +99,8 @@ func TestAnUpgradeThatIsCutShortForgetsNoLoss(t *testing.T) {
 		takeOut(t, mem, "bundles-000002.v2-3e3302c8-0c609e71.data")
 		reached = failAt(mem, n, forever, disktest.ErrPowerLost)
 		_, _ = tryOpen(mem, roomy, testConfig)
-		if s := open(t, mem.Clone(), roomy); len(s.Doubts()) != 1 || len(s.Doubts()[0].Items) != 1 || !s.Unlisted() {
-			t.Fatalf("after a kill at change %d, the doubts are %+v, and it is unlisted: %t", n, s.Doubts(), s.Unlisted())
+		if s := open(t, mem.Clone(), roomy); len(s.SuspectedLosses()) != 1 || len(s.SuspectedLosses()[0].Items) != 1 || !s.Unlisted() {
+			t.Fatalf("after a kill at change %d, the doubts are %+v, and it is unlisted: %t", n, s.SuspectedLosses(), s.Unlisted())
 		}
 	}
 }
@@ -114,7 +114,7 @@ func TestOnlyAFolderThatHadNoManifestIsUnlisted(t *testing.T) {
 	}
 }
 
-func TestAPresumedBundleIsInDoubtUntilItIsStored(t *testing.T) {
+func TestAPresumedBundleIsSuspectedLostUntilItIsStored(t *testing.T) {
 	s, items := open(t, disktest.NewMem(), roomy), newMaker(3).blocks(1, 40, 100, 4)
 	must(t, s.Put(items[:len(items)/2]))
 	before := s.Version()
@@ -125,14 +125,14 @@ func TestAPresumedBundleIsInDoubtUntilItIsStored(t *testing.T) {
 			lacking++
 		}
 	}
-	for _, d := range s.Doubts() {
+	for _, d := range s.SuspectedLosses() {
 		doubted += len(d.Items)
 	}
 	if lacking == 0 || doubted != lacking || s.Version() == before {
 		t.Errorf("it lacks %d bundles, and doubts %d", lacking, doubted)
 	}
-	if must(t, s.Put(items)); len(s.Doubts()) > 0 {
-		t.Errorf("once they are stored, the doubts are %v", s.Doubts())
+	if must(t, s.Put(items)); len(s.SuspectedLosses()) > 0 {
+		t.Errorf("once they are stored, the doubts are %v", s.SuspectedLosses())
 	}
 }
 
@@ -147,7 +147,7 @@ func TestAnUpgradeOnAFullDiskForgetsNoLoss(t *testing.T) {
 	})
 	_, _ = tryOpen(mem, roomy, testConfig)
 	mem.SetFault(nil)
-	if d := open(t, mem, roomy).Doubts(); len(d) != 1 || len(d[0].Items) != 1 || d[0].Items[0].Block != 2 {
+	if d := open(t, mem, roomy).SuspectedLosses(); len(d) != 1 || len(d[0].Items) != 1 || d[0].Items[0].Block != 2 {
 		t.Errorf("the doubts are %+v", d)
 	}
 	if _, err := mem.Size("bundles-000002.v2-3e3302c8-0c609e71.index"); err == nil {
@@ -172,7 +172,7 @@ func TestAWholeFolderWaitsForNoGapInTheChain(t *testing.T) {
 	s := open(t, mem, roomy)
 	must(t, s.Put(slices.Concat(m.blocks(1, 3, 100, 40), m.blocks(50, 52, 100, 40))))
 	s.manifest.upgrading, s.manifest.dirty = unnamedBundlesBit, true
-	if must(t, s.Close()); len(open(t, mem, roomy).Doubts()) > 0 {
+	if must(t, s.Close()); len(open(t, mem, roomy).SuspectedLosses()) > 0 {
 		t.Error("it has doubts")
 	}
 }
@@ -182,7 +182,7 @@ func TestAWholeFolderWaitsForNoBlockBeforeTheNetworksFirst(t *testing.T) {
 	s := open(t, mem, roomy)
 	must(t, s.Put(append(m.blocks(3, 5, 100, 40), m.blocks(50, 52, 100, 40)...)))
 	s.manifest.upgrading, s.manifest.dirty = unnamedBundlesBit, true
-	if must(t, s.Close()); len(open(t, mem, roomy).Doubts()) > 0 {
+	if must(t, s.Close()); len(open(t, mem, roomy).SuspectedLosses()) > 0 {
 		t.Error("it has doubts")
 	}
 }

@@ -175,7 +175,7 @@ func TestAFileThatNoManifestNamesOutlastsDrops(t *testing.T) {
 	mem := filled(t, items, true)
 	putBack := takeOut(t, mem, "bundles-000003")
 	s := open(t, mem, roomy)
-	must(t, s.DropProved(Proof{Shard: awayShard, Shown: s.Doubts()[0].Items}))
+	must(t, s.DropProved(Proof{Shard: awayShard, Shown: s.SuspectedLosses()[0].Items}))
 	putBack(1)
 	used := s.Stats().Used
 	must(t, errors.Join(s.DropProved(Proof{Shard: awayShard}), s.Tidy()))
@@ -217,8 +217,8 @@ func TestAFileComesBackBesideItsSuccessor(t *testing.T) {
 		}
 		must(t, s.Tidy())
 		for _, s := range []*Store{s, open(t, mem.Clone().PowerLoss(nil), roomy)} {
-			if holdsExactly(t, s, slices.Concat(old, fresh)); len(s.Doubts()) > 0 {
-				t.Errorf("the doubts are %v", s.Doubts())
+			if holdsExactly(t, s, slices.Concat(old, fresh)); len(s.SuspectedLosses()) > 0 {
+				t.Errorf("the doubts are %v", s.SuspectedLosses())
 			}
 		}
 		must(t, s.Drop(s.Shards()...))
@@ -266,17 +266,17 @@ func TestSalvageThatHasNoRoomGoesWithItsShards(t *testing.T) {
 		if err := s.DropProved(proof); !errors.Is(err, ErrUnproved) {
 			t.Fatalf("a drop with no proof of the salvage: %v", err)
 		}
-		proof.Shown = s.Doubts()[0].Items
+		proof.Shown = s.SuspectedLosses()[0].Items
 		must(t, s.DropProved(proof))
-		if _, err := mem.Size(s.salvageFile("1")); len(s.Doubts()) != 1-i || (err == nil) != (i == 0) {
-			t.Fatalf("after the drop of shard %d there are %d doubts, and the salvage gives %v", shard, len(s.Doubts()), err)
+		if _, err := mem.Size(s.salvageFile("1")); len(s.SuspectedLosses()) != 1-i || (err == nil) != (i == 0) {
+			t.Fatalf("after the drop of shard %d there are %d doubts, and the salvage gives %v", shard, len(s.SuspectedLosses()), err)
 		}
 		if rest := outside(items, 2, shard); len(served(t, open(t, mem.Clone(), roomy), rest)) != len(rest) {
 			t.Fatalf("the drop of shard %d has cost other items", shard)
 		}
 	}
-	if must(t, s.Tidy()); len(s.Doubts()) > 0 || s.Stats().Awaited != "" {
-		t.Errorf("the doubts are %v, and %q is awaited", s.Doubts(), s.Stats().Awaited)
+	if must(t, s.Tidy()); len(s.SuspectedLosses()) > 0 || s.Stats().Awaited != "" {
+		t.Errorf("the doubts are %v, and %q is awaited", s.SuspectedLosses(), s.Stats().Awaited)
 	}
 }
 

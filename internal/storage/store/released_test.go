@@ -25,7 +25,7 @@ func releasedFolder(t *testing.T, name string) *disktest.Mem {
 	return mem
 }
 
-func TestWhatAFolderOfVersion4LacksStaysInDoubt(t *testing.T) {
+func TestWhatAFolderOfVersion4LacksStaysSuspectedLost(t *testing.T) {
 	for _, damaged := range []bool{false, true} {
 		mem := releasedFolder(t, "v4")
 		f, err := findFolder(mem)
@@ -34,20 +34,20 @@ func TestWhatAFolderOfVersion4LacksStaysInDoubt(t *testing.T) {
 		}
 		takeOut(t, mem, "bundles-000000")
 		for range 2 {
-			if d := doubtsOfRetiring(open(t, mem, roomy)); len(d) == 0 || d[0].Unknown != damaged || !damaged && (len(d) > 1 || d[0].Items[0].Block != 0) {
+			if d := suspectedLossesOfRetiring(open(t, mem, roomy)); len(d) == 0 || d[0].Unknown != damaged || !damaged && (len(d) > 1 || d[0].Items[0].Block != 0) {
 				t.Errorf("with its list damaged (%v), the doubts are %+v", damaged, d)
 			}
 		}
 	}
 }
 
-func TestABundleThatWasDamagedBeforeAnUpgradeIsInDoubt(t *testing.T) {
+func TestABundleThatWasDamagedBeforeAnUpgradeIsSuspectedLost(t *testing.T) {
 	mem := releasedFolder(t, "v2")
 	const stem = "bundles-000004.v2-3e3302c8-0c609e71"
 	must(t, mem.Remove(stem+".index"))
 	flip(t, mem, stem+".data", bodyStart+20)
 	for range 2 {
-		if d := open(t, mem, roomy).Doubts(); len(d) != 1 || len(d[0].Items) != 1 || d[0].Items[0].Block != 1 {
+		if d := open(t, mem, roomy).SuspectedLosses(); len(d) != 1 || len(d[0].Items) != 1 || d[0].Items[0].Block != 1 {
 			t.Errorf("the doubts are %+v", d)
 		}
 	}
@@ -75,7 +75,7 @@ func TestAReleasedFolderOpensWhole(t *testing.T) {
 					l.confirmed = l.all()
 				}
 				mem = mem.PowerLoss(rand.New(rand.NewPCG(uint64(n), 4)))
-				for _, d := range open(t, mem.Clone(), roomy).Doubts() {
+				for _, d := range open(t, mem.Clone(), roomy).SuspectedLosses() {
 					t.Fatalf("after a power loss at change %d, the store doubts %+v", n, d)
 				}
 				l.recovers(t, mem)

@@ -15,7 +15,7 @@ import (
 // may have ended before an fsync, or after one that failed. Linux gives up on
 // the pages of a failed fsync, and may go on showing them to reads.
 func openJournal(f *folder, m *manifest, found listing) *journal {
-	j := &journal{folder: f, manifest: m, size: found.journalSize, salvaged: found.salvage, unsynced: map[fileID]bool{}, routes: map[fileID]route{}, doubtful: true}
+	j := &journal{folder: f, manifest: m, size: found.journalSize, salvaged: found.salvage, unsynced: map[fileID]bool{}, routes: map[fileID]route{}, mayBeTorn: true}
 	if j.length.Store(j.size); j.size > 0 {
 		// Which files a damaged frame named is unknown, so all are synced.
 		for _, id := range found.data {

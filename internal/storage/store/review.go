@@ -71,7 +71,7 @@ type review struct {
 
 // publishReviewed publishes the state that a review of t arrives at.
 func (s *Store) publishReviewed(t *table) error {
-	r := review{table: t, hasBlob: s.blobFinder(t.id.shard()), unsettled: s.journal.doubtful && s.journal.covers(t), found: map[uint64][]entry{}}
+	r := review{table: t, hasBlob: s.blobFinder(t.id.shard()), unsettled: s.journal.mayBeTorn && s.journal.covers(t), found: map[uint64][]entry{}}
 	if err := r.run(); err != nil {
 		return err
 	}
@@ -118,7 +118,7 @@ func (s *Store) account(t *table, listed, corrupt []entry) {
 		gen, at := t.locate(o.off)
 		written := indexOf(held.files, gen)
 		t.omitted[i].accounted = t.id.kind() == item.Bundle && gen != 0 && written >= 0 && at+int64(o.size) <= held.files[written].size ||
-			t.id.kind() == item.Locator && o.cause == gap && t.spotty && time.Since(t.unreadSince) >= PassingError
+			t.id.kind() == item.Locator && o.cause == gap && t.badSectors && time.Since(t.unreadSince) >= PassingError
 	}
 	if t.harmed = sound < t.last().size; !t.id.hasPositions() {
 		return

@@ -174,9 +174,9 @@ func TestAJournalThatCannotBeReplayedAtTheStartIsKept(t *testing.T) {
 			})
 			s, all := open(t, mem, roomy), c.all()
 			servesAll(t, s, c.synced)
-			if doubts := s.Doubts(); !slices.ContainsFunc(doubts, func(d Doubt) bool { return d.Unknown }) {
+			if suspectedLosses := s.SuspectedLosses(); !slices.ContainsFunc(suspectedLosses, func(d SuspectedLoss) bool { return d.Unknown }) {
 				unproved := 0
-				for _, d := range doubts {
+				for _, d := range suspectedLosses {
 					unproved += len(d.Items)
 				}
 				if unserved := len(all) - len(served(t, s, all)); unproved < unserved {
@@ -193,8 +193,8 @@ func TestAJournalThatCannotBeReplayedAtTheStartIsKept(t *testing.T) {
 			mem.SetFault(nil)
 			must(t, errors.Join(s.Tidy(), s.Tidy(), s.Fault()))
 			holdsExactly(t, s, all)
-			if doubts := s.Doubts(); len(doubts) > 0 {
-				t.Errorf("doubts are left: %v", doubts)
+			if suspectedLosses := s.SuspectedLosses(); len(suspectedLosses) > 0 {
+				t.Errorf("doubts are left: %v", suspectedLosses)
 			}
 			holdsExactly(t, open(t, mem.PowerLoss(nil), roomy), all)
 		})

@@ -37,7 +37,7 @@ func (s *Store) ResumeScrub(from ScrubPlace) {
 func (s *Store) Scrub(budget int64) (passed bool, err error) {
 	s.scrubbing.Lock()
 	defer s.scrubbing.Unlock()
-	for t := range s.gists(s.scrubbed.table, lastTable) {
+	for t := range s.tableMetas(s.scrubbed.table, lastTable) {
 		finished, err := s.scrubTable(t.id, &budget)
 		if err != nil {
 			// An unreadable file must not keep the others from being checked.

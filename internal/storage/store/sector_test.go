@@ -111,16 +111,16 @@ func TestABadSectorBlocksNoBatch(t *testing.T) {
 		must(t, s.Put(items))
 		holdsExactly(t, s, items)
 		// Only if the sector hides a head that no index has can the store not tell that all is back.
-		if doubts := s.Doubts(); len(doubts) > 0 {
-			if len(doubts) > 1 || len(doubts[0].Items) > 0 || s.Stats().ReadError != "" {
-				t.Fatalf("with all stored again, the doubts are %+v, and the stats %+v", doubts, s.Stats())
+		if suspectedLosses := s.SuspectedLosses(); len(suspectedLosses) > 0 {
+			if len(suspectedLosses) > 1 || len(suspectedLosses[0].Items) > 0 || s.Stats().ReadError != "" {
+				t.Fatalf("with all stored again, the doubts are %+v, and the stats %+v", suspectedLosses, s.Stats())
 			}
 			age(s, PassingError-time.Minute)
 			must(t, s.Tidy())
-			if refusesToDrop(t, s, doubts[0].Shard); !strings.HasPrefix(doubts[0].Files[0], "locators") {
-				t.Errorf("the manifest does not account for %v", doubts[0].Files)
+			if refusesToDrop(t, s, suspectedLosses[0].Shard); !strings.HasPrefix(suspectedLosses[0].Files[0], "locators") {
+				t.Errorf("the manifest does not account for %v", suspectedLosses[0].Files)
 			}
-			if doubts[0].Shard == 1 {
+			if suspectedLosses[0].Shard == 1 {
 				return
 			}
 		}

@@ -19,8 +19,8 @@ type table struct {
 	// stale says that a restart would not arrive at this state until the
 	// index is written again.
 	stale bool
-	// spotty says that the disk gives other parts of the file than the unread, so that those are bad sectors.
-	spotty bool
+	// badSectors says that the disk gives other parts of the file than the unread, so that those are bad sectors.
+	badSectors bool
 	// harmed says that the last segment has bytes that are damaged or unread.
 	harmed bool
 
@@ -239,7 +239,7 @@ func (t *table) reindex() (*table, error) {
 	var fsys disk.FS = t.fs
 	if !t.stale && len(t.omitted) == 0 && x.pages() == 1 {
 		// A scan finds all that it says, and as quickly. With many shards, every few items need such an index.
-		fsys = disk.Hasty(fsys)
+		fsys = disk.NoSync(fsys)
 	}
 	err := writeIndex(fsys, t.indexFile(), t.indexSalt(), x, t.recorded(), func(visit func(entry) bool) error { return t.each(0, math.MaxUint64, visit) })
 	next := *t

@@ -22,14 +22,14 @@ func (s *Store) withdraw(id tableID) { s.replaceTable(id, noTable) }
 func (s *Store) replaceTable(id tableID, t *table) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	old := s.tables.gist(id)
+	old := s.tables.tableMeta(id)
 	s.shards -= s.listsShardOf(id)
 	s.tables.set(id, t)
 	keepIf(s.troubled, id, t, len(t.omitted)+len(t.missing) > 0)
 	keepIf(s.due, id, t, t.indexDue())
 	s.shards += s.listsShardOf(id)
 	s.recent += len(t.recent) - old.recent
-	s.backlog += t.gist().backlog() - old.backlog()
+	s.backlog += t.tableMeta().backlog() - old.backlog()
 	s.byKind[id.kind()].merge(Summary{t.total.Count - old.total.Count, t.total.Bytes - old.total.Bytes, t.total.Digest - old.total.Digest})
 	s.longest = max(s.longest, t.total.Count)
 }
@@ -37,7 +37,7 @@ func (s *Store) replaceTable(id tableID, t *table) {
 // remeasure lowers longest, after tables have gone. The caller is the writer.
 func (s *Store) remeasure() {
 	longest := 0
-	for g := range s.gists(0, lastTable) {
+	for g := range s.tableMetas(0, lastTable) {
 		longest = max(longest, g.total.Count)
 	}
 	s.mu.Lock()
@@ -56,7 +56,7 @@ func keepIf(tables map[tableID]*table, id tableID, t *table, keep bool) {
 // listsShardOf returns 1 if a table is of a shard that lists any item, and otherwise 0. The caller holds mu.
 func (s *Store) listsShardOf(id tableID) int {
 	for _, kind := range itemKinds {
-		if !id.isCode() && s.tables.gist(tableOf(kind, id.shard())).total.Count > 0 {
+		if !id.isCode() && s.tables.tableMeta(tableOf(kind, id.shard())).total.Count > 0 {
 			return 1
 		}
 	}

@@ -12,9 +12,9 @@ import (
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
-func doubtsOfRetiring(s *Store) []Doubt {
+func suspectedLossesOfRetiring(s *Store) []SuspectedLoss {
 	s.Retire()
-	return s.Doubts()
+	return s.SuspectedLosses()
 }
 
 // Whenever the power goes, a journal that is then removed takes no confirmed bundle along unnoticed.
@@ -32,7 +32,7 @@ func TestAJournalThatIsGoneAfterACrashIsMissed(t *testing.T) {
 		must(t, open(t, mem, roomy).Close())
 		s = open(t, mem, roomy)
 		if s.Retire(); len(served(t, s, l.confirmed)) < len(l.confirmed) && !errors.Is(s.Drop(0), ErrUnproved) {
-			t.Fatalf("after change %d, confirmed items are gone, and the doubts are %v", n, s.Doubts())
+			t.Fatalf("after change %d, confirmed items are gone, and the doubts are %v", n, s.SuspectedLosses())
 		}
 	}
 }
@@ -42,8 +42,8 @@ func TestAClosedStoreDoesWithoutItsJournal(t *testing.T) {
 	mem := filled(t, items, false)
 	takeOut(t, mem, "journal")
 	s := open(t, mem, roomy)
-	if holdsExactly(t, s, items); len(doubtsOfRetiring(s)) > 0 {
-		t.Errorf("the doubts are %v", s.Doubts())
+	if holdsExactly(t, s, items); len(suspectedLossesOfRetiring(s)) > 0 {
+		t.Errorf("the doubts are %v", s.SuspectedLosses())
 	}
 }
 
@@ -63,30 +63,30 @@ func TestARunningStoreSavesAManifestThatIsHarmed(t *testing.T) {
 		} else {
 			must(t, s.Close())
 		}
-		if d := open(t, mem.PowerLoss(nil), roomy).Doubts(); len(d) != 1 || d[0].Unknown || len(d[0].Items) != 4 {
+		if d := open(t, mem.PowerLoss(nil), roomy).SuspectedLosses(); len(d) != 1 || d[0].Unknown || len(d[0].Items) != 4 {
 			t.Errorf("%s: the doubts are %+v", how, d)
 		}
 	}
 }
 
 // A peer that has found none of its store's files begins another store. Then they are put back.
-func TestTheFilesOfAnotherStoreAreInDoubt(t *testing.T) {
+func TestTheFilesOfAnotherStoreAreSuspectedLost(t *testing.T) {
 	mem := filled(t, newMaker(98).blocks(0, 16, 500, 2), false)
 	putBack := takeOut(t, mem, "")
 	s := open(t, mem, roomy)
 	must(t, s.Tidy())
 	own, version := mustList(t, mem), s.Version()
 	putBack(1)
-	if must(t, s.Tidy()); s.Version() == version || !slices.ContainsFunc(s.Doubts(), func(d Doubt) bool { return d.Unknown }) {
-		t.Errorf("the doubts are %v", s.Doubts())
+	if must(t, s.Tidy()); s.Version() == version || !slices.ContainsFunc(s.SuspectedLosses(), func(d SuspectedLoss) bool { return d.Unknown }) {
+		t.Errorf("the doubts are %v", s.SuspectedLosses())
 	}
 	for name := range mustList(t, mem) {
 		if _, ok := own[name]; !ok {
 			must(t, mem.Remove(name))
 		}
 	}
-	if must(t, s.Tidy()); len(s.Doubts()) > 0 {
-		t.Errorf("with the files moved out, the doubts are %v", s.Doubts())
+	if must(t, s.Tidy()); len(s.SuspectedLosses()) > 0 {
+		t.Errorf("with the files moved out, the doubts are %v", s.SuspectedLosses())
 	}
 }
 
@@ -112,8 +112,8 @@ func TestAFullFileIsFollowedByAnother(t *testing.T) {
 			must(t, s.Put(batch))
 		}
 		scrubAll(t, s)
-		if holdsExactly(t, s, items); len(s.Doubts()) > 0 || len(s.table(tableOf(item.Bundle, awayShard)).files()) < 2 {
-			t.Fatalf("after change %d, the doubts are %v, and the files %v", n, s.Doubts(), mustList(t, mem))
+		if holdsExactly(t, s, items); len(s.SuspectedLosses()) > 0 || len(s.table(tableOf(item.Bundle, awayShard)).files()) < 2 {
+			t.Fatalf("after change %d, the doubts are %v, and the files %v", n, s.SuspectedLosses(), mustList(t, mem))
 		}
 		must(t, s.Drop(awayShard))
 		names, err := disk.List(mem)
@@ -156,8 +156,8 @@ func TestAnEmptiedFolderDoesNotPassForNew(t *testing.T) {
 			must(t, s.Put(m.blocks(16, 32, 500, 2)))
 			mem = mem.PowerLoss(nil)
 			start()
-			if err := s.Drop(1); err != nil || len(s.Doubts()) > 0 {
-				t.Fatalf("it does not work like a new store: %v, %v", err, s.Doubts())
+			if err := s.Drop(1); err != nil || len(s.SuspectedLosses()) > 0 {
+				t.Fatalf("it does not work like a new store: %v, %v", err, s.SuspectedLosses())
 			}
 			if s.Retire(); s.Stats().Unaccounted == "" {
 				t.Fatal("it could retire")
@@ -177,8 +177,8 @@ func TestAnEmptiedFolderDoesNotPassForNew(t *testing.T) {
 			if must(t, s.Tidy()); c.back == "bundles" && !errors.Is(s.Drop(2), ErrUnproved) {
 				t.Error("it drops a shard that is partly back")
 			}
-			if s.Retire(); (len(s.Doubts()) > 0) != c.waits {
-				t.Fatalf("the doubts are %v", s.Doubts())
+			if s.Retire(); (len(s.SuspectedLosses()) > 0) != c.waits {
+				t.Fatalf("the doubts are %v", s.SuspectedLosses())
 			}
 			if !c.waits {
 				servesAll(t, s, items)
@@ -193,7 +193,7 @@ func TestAStoreThatHasLostItsManifestCanFreeRoom(t *testing.T) {
 	s := open(t, mem, roomy)
 	scrubAll(t, s)
 	must(t, s.DropProved(listed(t, s, 1)))
-	if s.Retire(); !slices.ContainsFunc(s.Doubts(), func(d Doubt) bool { return d.Unknown }) {
+	if s.Retire(); !slices.ContainsFunc(s.SuspectedLosses(), func(d SuspectedLoss) bool { return d.Unknown }) {
 		t.Error("it could retire")
 	}
 }
@@ -211,7 +211,7 @@ func TestAJournalThatIsBackEndsTheWait(t *testing.T) {
 	must(t, s.Close())
 	s = open(t, c.mem, roomy)
 	must(t, s.Put(more))
-	if s.Retire(); len(s.Doubts()) == 0 {
+	if s.Retire(); len(s.SuspectedLosses()) == 0 {
 		t.Fatal("it could retire without its journal")
 	}
 	putBack(1)
@@ -220,8 +220,8 @@ func TestAJournalThatIsBackEndsTheWait(t *testing.T) {
 	for range 2 {
 		mem = mem.PowerLoss(nil)
 		s = open(t, mem, roomy)
-		if s.Retire(); len(s.Doubts()) > 0 {
-			t.Errorf("the doubts are %v", s.Doubts())
+		if s.Retire(); len(s.SuspectedLosses()) > 0 {
+			t.Errorf("the doubts are %v", s.SuspectedLosses())
 		}
 		servesAll(t, s, slices.Concat(c.journaled, more))
 	}
@@ -234,7 +234,7 @@ func TestABadSectorInLocatorsHoldsItsShardOnlyWhileItMayPass(t *testing.T) {
 	must(t, s.Close())
 	s = open(t, &badSector{mem, name, sectorSize}, roomy)
 	proof := listed(t, s, 1)
-	proof.Shown = s.Doubts()[0].Items
+	proof.Shown = s.SuspectedLosses()[0].Items
 	if err := s.DropProved(proof); !errors.Is(err, ErrUnproved) {
 		t.Errorf("at first, Drop = %v", err)
 	}

@@ -28,7 +28,7 @@ func (s *Store) reviewDue() (err error) {
 		}
 		// A failed read may be slow, so a file that still gives nothing is only sampled.
 		sampled := *s.table(t.id)
-		if s.ageUnread(&sampled); t.spotty || sampled.spotty || errors.Is(sampled.readErr, errPassed) {
+		if s.ageUnread(&sampled); t.badSectors || sampled.badSectors || errors.Is(sampled.readErr, errPassed) {
 			err = cmp.Or(err, s.review(t.id))
 		} else {
 			s.publish(&sampled)
@@ -51,7 +51,7 @@ func (s *Store) ageUnread(t *table) {
 // diagnose finds out, for an unpublished table, why and how widely the disk refuses bytes, of which e is some.
 func (s *Store) diagnose(t *table, e entry) {
 	t.readErr = t.refusal(e)
-	t.spotty = s.readsAround(t, e)
+	t.badSectors = s.readsAround(t, e)
 }
 
 var errPassed = errors.New("a read has failed")
@@ -81,7 +81,7 @@ func (s *Store) readsAround(t *table, e entry) bool {
 
 // untroubledTable returns any table but one that lists something and omits nothing, or nil.
 func (s *Store) untroubledTable(but tableID) *table {
-	for g := range s.gists(0, lastTable) {
+	for g := range s.tableMetas(0, lastTable) {
 		if g.id == but || g.total.Count == 0 {
 			continue
 		}

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	blocks   = 2500 // more than all the steps store
-	patience = 3 * time.Minute
+	blocks  = 2500 // more than all the steps store
+	timeout = 3 * time.Minute
 )
 
 // Run records a recovery for each loss of power, and probes. An error means that the run broke off.
@@ -60,7 +60,7 @@ func (n *network) fullDisk(ctx context.Context) error {
 		return err
 	}
 	n.Log.Probe("a peer whose disk is full says so", full.awaitStatus(ctx, "/health", http.StatusServiceUnavailable))
-	n.Log.Probe("the other four sign for whole blocks", drive.Await(ctx, patience, func() error {
+	n.Log.Probe("the other four sign for whole blocks", drive.Await(ctx, timeout, func() error {
 		for _, p := range n.peers[1:] {
 			if calls, err := n.signed(ctx, p); err != nil || len(calls) < 100 {
 				return errors.Join(fmt.Errorf("%s has signed for too little", p.addr), err)
@@ -77,7 +77,7 @@ func (n *network) fullDisk(ctx context.Context) error {
 	if err := full.disk.Free(); err != nil {
 		return err
 	}
-	n.Log.Probe("a peer carries on once its disk has room", drive.Await(ctx, patience, func() error {
+	n.Log.Probe("a peer carries on once its disk has room", drive.Await(ctx, timeout, func() error {
 		if stored, err := n.stored(); stored == 0 {
 			return errors.Join(errors.New("nothing is stored"), err)
 		}
@@ -93,7 +93,7 @@ func (n *network) resume(ctx context.Context) error {
 
 // cutInLap cuts the power when most of the peers are overwriting their journals.
 func (n *network) cutInLap(ctx context.Context) error {
-	n.Log.Probe("peers under load reuse their journals", drive.Await(ctx, patience, func() error {
+	n.Log.Probe("peers under load reuse their journals", drive.Await(ctx, timeout, func() error {
 		reusing := 0
 		for _, p := range n.peers {
 			if folder.InReusedLap(p.data()) {

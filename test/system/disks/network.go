@@ -36,7 +36,7 @@ func (p *peer) data() string { return filepath.Join(p.disk.Dir, "data") }
 
 // awaitStatus waits until one of the peer's pages gives an HTTP status.
 func (p *peer) awaitStatus(ctx context.Context, path string, want int) error {
-	return drive.Await(ctx, patience, func() error {
+	return drive.Await(ctx, timeout, func() error {
 		status, body, err := drive.HTTP(ctx, http.MethodGet, "http://"+p.http+path, "")
 		if err == nil && status != want {
 			err = fmt.Errorf("%s of %s gives %d: %.200s", path, p.addr, status, body)
@@ -65,7 +65,7 @@ func (n *network) create(ctx context.Context) error {
 		" --hosts address --anchor-bits 8 --bootstrap %s", n.Seed, blocks, strings.Join(bootstrap, ",")); err != nil {
 		return err
 	}
-	return drive.Await(ctx, patience, func() error {
+	return drive.Await(ctx, timeout, func() error {
 		_, err := archive.Block(ctx, 1)
 		return err
 	})

@@ -58,7 +58,7 @@ func (n *network) examine(ctx context.Context, p *peer) error {
 		return err
 	}
 	if err := errors.Join(p.awaitStatus(ctx, "/status", http.StatusOK),
-		drive.Await(ctx, patience, func() error { return gateway.Do(ctx, drive.NewCall("eth_chainId"), new(any)) })); err != nil {
+		drive.Await(ctx, timeout, func() error { return gateway.Do(ctx, drive.NewCall("eth_chainId"), new(any)) })); err != nil {
 		return err
 	}
 	if err := askAll(ctx, calls); err != nil {

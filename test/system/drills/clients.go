@@ -81,7 +81,7 @@ func (n *network) gateway(ctx context.Context, port int) (client, error) {
 		return nil, err
 	}
 	return n.recorded(name, drive.RefusalLimit, func(ctx context.Context, q question) record.Outcome { return node.Ask(ctx, q.call) }),
-		drive.Await(ctx, patience, func() error {
+		drive.Await(ctx, timeout, func() error {
 			_, _, err := drive.HTTP(ctx, http.MethodGet, string(node), "")
 			return err
 		})

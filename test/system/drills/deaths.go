@@ -63,7 +63,7 @@ func Deaths(ctx context.Context, c drive.Setup) error {
 		return nil
 	}
 	for i := range waves {
-		if err := drive.Await(ctx, patience, func() error { return awaitCounted(1 + i*backfill/6) }); err != nil {
+		if err := drive.Await(ctx, timeout, func() error { return awaitCounted(1 + i*backfill/6) }); err != nil {
 			return err
 		}
 		if err := errors.Join(n.kill(n.honest()[:wave]), n.join(n.designed[large+i*wave:][:wave])); err != nil {
@@ -87,7 +87,7 @@ func Deaths(ctx context.Context, c drive.Setup) error {
 	if err := n.conclude(ctx, from, stop); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	n.Log.Probe("the slices exit with 0", errors.Join(bridges[0].Wait(ctx), bridges[1].Wait(ctx)))
 	return nil

@@ -41,7 +41,7 @@ func Distant(ctx context.Context, c drive.Setup) (err error) {
 	passedOn := func(when string) {
 		const enough = 30
 		before := l.pushed.Load()
-		n.Log.Probe("reads are passed on "+when, drive.Await(ctx, patience, func() error {
+		n.Log.Probe("reads are passed on "+when, drive.Await(ctx, timeout, func() error {
 			if pushed := l.pushed.Load() - before; pushed < enough {
 				return fmt.Errorf("only %d were", pushed)
 			}

@@ -8,10 +8,10 @@ import (
 
 // The limits of docs/protocol/larchain.md.
 const (
-	mostTransactions, fullTransactions = 4000, 10 // a block has the gas for ten that use all of theirs
-	longestInput, longestCode          = 128 << 10, 24_576
-	mostWeight, keyWeight              = 14 << 20, 1536
-	mostKeys, mostLongCodes            = mostWeight / keyWeight, mostWeight / (longestCode + keyWeight)
+	maxTransactions, fullTransactions = 4000, 10 // a block has the gas for ten that use all of theirs
+	longestInput, longestCode         = 128 << 10, 24_576
+	maxWeight, keyWeight              = 14 << 20, 1536
+	maxKeys, maxLongCodes             = maxWeight / keyWeight, maxWeight / (longestCode + keyWeight)
 )
 
 // An extreme is a legal block with as much of one thing as fits.
@@ -24,7 +24,7 @@ type extreme struct {
 
 // extremes deploys what the extreme blocks need, and returns them.
 func extremes(m *miner) []extreme {
-	long, short := m.deploy(m.inert(mostLongCodes, longestCode)...), m.deploy(m.inert(mostKeys, 8)...)
+	long, short := m.deploy(m.inert(maxLongCodes, longestCode)...), m.deploy(m.inert(maxKeys, 8)...)
 	// full has all of a block's gas spent by one contract.
 	full := func(name, code string) extreme {
 		call := m.call(m.deploy(code)[0], "")
@@ -38,20 +38,20 @@ func extremes(m *miner) []extreme {
 	}
 	greedy := m.deploy(spend("5f5fa0"), spend("5a5f55"), spend("5a805d"), spend("5a5f5d"), lateMemory, nestedMemory)
 	return []extreme{
-		{"transactions", mostTransactions, func(n int) []transaction {
+		{"transactions", maxTransactions, func(n int) []transaction {
 			return times(n, func(int) transaction { return m.call(m.random(20), "") })
 		}},
 		// The node takes no more in one request.
 		{"input", 19, func(n int) []transaction {
 			return times(n, func(int) transaction { return m.call(m.random(20), m.random(longestInput)) })
 		}},
-		{"code", mostLongCodes, func(n int) []transaction { return callers(long[:n]) }},
-		{"contracts", mostKeys, func(n int) []transaction { return callers(short[:n]) }},
+		{"code", maxLongCodes, func(n int) []transaction { return callers(long[:n]) }},
+		{"contracts", maxKeys, func(n int) []transaction { return callers(short[:n]) }},
 		{"new code", 56, func(n int) []transaction {
 			return times(n, func(int) transaction { return m.deployment(m.inert(1, longestCode)[0]) })
 		}},
-		{"slots read", mostKeys / 10, func(n int) []transaction { return slices.Repeat([]transaction{m.create(countDown(n, "805450"))}, 10) }},
-		{"slots written", mostKeys / 10, func(n int) []transaction { return slices.Repeat([]transaction{m.create(countDown(n, "808055"))}, 10) }},
+		{"slots read", maxKeys / 10, func(n int) []transaction { return slices.Repeat([]transaction{m.create(countDown(n, "805450"))}, 10) }},
+		{"slots written", maxKeys / 10, func(n int) []transaction { return slices.Repeat([]transaction{m.create(countDown(n, "808055"))}, 10) }},
 		full("hashing", spend("6104005f2050")),
 		full("logs", spend("5f5fa0")),
 		full("log data", spend("6104005fa0")),
@@ -63,7 +63,7 @@ func extremes(m *miner) []extreme {
 		full("depth", callSelf),
 		full("memory in nested calls", nestedMemory),
 		full("memory after nested calls", lateMemory),
-		{"code and memory of each kind", mostLongCodes, func(n int) []transaction {
+		{"code and memory of each kind", maxLongCodes, func(n int) []transaction {
 			return append(callers(long[:n]), times(len(greedy), func(i int) transaction { return m.call(greedy[i], "") })...)
 		}},
 	}

@@ -33,7 +33,7 @@ func Growth(ctx context.Context, c drive.Setup) error {
 	}
 	for i, p := range newcomers {
 		if i%2 == 0 {
-			p.flags = leastCapacity
+			p.flags = minCapacity
 		} else {
 			p.name = filepath.Join(disk.Dir, p.name)
 		}

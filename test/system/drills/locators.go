@@ -77,7 +77,7 @@ func Locators(ctx context.Context, c drive.Setup) error {
 	if err := n.kill(n.peers[rebuilder : rebuilder+1]); err != nil {
 		return err
 	}
-	err = drive.Await(ctx, 2*patience, func() error {
+	err = drive.Await(ctx, 2*timeout, func() error {
 		drive.Sleep(ctx, 3*time.Second)
 		return shortfall(lost, n.holders("locators-*"), 1)
 	})

@@ -32,7 +32,7 @@ func Mirrors(ctx context.Context, c drive.Setup) (err error) {
 		return err
 	}
 	defer stop()
-	if err := drive.Await(ctx, patience, func() error { return n.mirrored(ctx) }); err != nil {
+	if err := drive.Await(ctx, timeout, func() error { return n.mirrored(ctx) }); err != nil {
 		return err
 	}
 

@@ -23,10 +23,10 @@ import (
 
 const (
 	archive = drive.Node("http://127.0.0.1:8546")
-	// patience bounds the steps that only set a drill up.
-	patience      = 5 * time.Minute
-	leastCapacity = "--capacity 4.37MB"
-	shardBits     = 8
+	// timeout bounds the steps that only set a drill up.
+	timeout     = 5 * time.Minute
+	minCapacity = "--capacity 4.37MB"
+	shardBits   = 8
 )
 
 // A network is an archive, peers and their clients. Its files are in the working directory.
@@ -64,7 +64,7 @@ func create(ctx context.Context, c drive.Setup, blocks, peers int, liars ...plan
 
 // design is create, but starts nothing.
 func design(c drive.Setup, blocks, peers int, liars ...plan.Behaviour) *network {
-	const mostBootstrap = 16
+	const maxBootstrap = 16
 	n := &network{Setup: c, random: rand.New(rand.NewPCG(c.Seed, 0))}
 	var bootstrap []string
 	for i, rank := range n.random.Perm(peers) {
@@ -79,7 +79,7 @@ func design(c drive.Setup, blocks, peers int, liars ...plan.Behaviour) *network 
 	}
 	n.designed = slices.Clone(n.peers)
 	n.chain = fmt.Sprintf("larchain node --seed %d --blocks %d --block-interval 0 %s --bootstrap %s",
-		c.Seed, blocks, strings.Join(c.Settings.ArchiveFlags(shardBits), " "), strings.Join(bootstrap[:min(peers, mostBootstrap)], ","))
+		c.Seed, blocks, strings.Join(c.Settings.ArchiveFlags(shardBits), " "), strings.Join(bootstrap[:min(peers, maxBootstrap)], ","))
 	return n
 }
 
@@ -120,7 +120,7 @@ func (n *network) startArchive(ctx context.Context, flags string) (err error) {
 	if n.archive, err = n.start("archive", "%s --root-out root.json %s", n.chain, flags); err != nil {
 		return err
 	}
-	return drive.Await(ctx, patience, func() error {
+	return drive.Await(ctx, timeout, func() error {
 		_, err := archive.Block(ctx, 1)
 		_, unwritten := os.Stat("root.json") // the node answers first
 		return errors.Join(err, unwritten)
@@ -164,7 +164,7 @@ func (n *network) honest() []*peer {
 // await returns the peer's ID once it is in one of the states.
 func (p *peer) await(ctx context.Context, states ...string) (id string, err error) {
 	var status struct{ ID, State string }
-	err = drive.Await(ctx, patience, func() error {
+	err = drive.Await(ctx, timeout, func() error {
 		if err := drive.Get(ctx, "http://"+p.http+"/status", &status); err != nil || slices.Contains(states, status.State) {
 			return err
 		}
@@ -199,14 +199,14 @@ func (n *network) load(ctx context.Context, from, to uint64) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return errors.Join(n.learn(ctx, from, to), bridge.Wait(ctx), n.awaitPeers(ctx, "serving"))
 }
 
 // awaitStored waits until the bridge with a folder counts a block that passes a test as stored.
 func awaitStored(ctx context.Context, dir string, wanted func(block uint64) bool) error {
-	return drive.Await(ctx, patience, func() error {
+	return drive.Await(ctx, timeout, func() error {
 		progress, err := folder.ReadProgress(dir)
 		if err == nil && !slices.ContainsFunc(progress.Stored, wanted) {
 			err = fmt.Errorf("%s has stored %d blocks, but not the one awaited", dir, len(progress.Stored))

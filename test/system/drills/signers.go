@@ -29,7 +29,7 @@ func Signers(ctx context.Context, c drive.Setup) (err error) {
 		l.routers.Store(p.addr.Addr(), flatterer)
 	}
 	for _, p := range honest[len(honest)-full:] {
-		p.flags = leastCapacity // They are dialers, and fit only a few items.
+		p.flags = minCapacity // They are dialers, and fit only a few items.
 	}
 	n.keepNoMirrors()
 	remove, err := l.interpose()
@@ -83,7 +83,7 @@ func Signers(ctx context.Context, c drive.Setup) (err error) {
 	if err := errors.Join(n.startPeer(fifth), n.learn(ctx, 1, blocks)); err != nil {
 		return err
 	}
-	n.Log.Probe("five hosts with room are enough", drive.Await(ctx, patience, func() error {
+	n.Log.Probe("five hosts with room are enough", drive.Await(ctx, timeout, func() error {
 		progress, err := folder.ReadProgress("bridge")
 		if err == nil && len(progress.Stored) < blocks {
 			err = fmt.Errorf("%d blocks are stored", len(progress.Stored))

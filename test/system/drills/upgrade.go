@@ -162,7 +162,7 @@ func (n *network) carryOn(ctx context.Context, blocks uint64, receipts string) e
 
 // awaitIndexed waits until the bridge with a folder has placed the index of blocks 0 to last.
 func awaitIndexed(ctx context.Context, dir string, last uint64) error {
-	return drive.Await(ctx, patience, func() error {
+	return drive.Await(ctx, timeout, func() error {
 		progress, err := folder.ReadProgress(dir)
 		if runs := progress.Indexed; err == nil && (len(runs) == 0 || runs[0][0] > 0 || runs[0][1] < last) {
 			err = fmt.Errorf("%s has placed the index of blocks %v", dir, runs)

@@ -108,7 +108,7 @@ func CountAsks(from netip.AddrPort, to []netip.Addr, during func()) (sent Sent, 
 		return sent, err
 	}
 	defer unix.Close(fd)
-	patience := unix.NsecToTimeval(int64(50 * time.Millisecond))
+	timeout := unix.NsecToTimeval(int64(50 * time.Millisecond))
 	// The kernel passes on only the heads of UDP datagrams from that address and a client's port.
 	const load, equal, above, leave = unix.BPF_LD | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ, unix.BPF_JMP | unix.BPF_JGT, unix.BPF_RET
 	// As docs/protocol/transport.md and routing.md have them, past the IP and UDP headers:
@@ -122,7 +122,7 @@ func CountAsks(from netip.AddrPort, to []netip.Addr, during func()) (sent Sent, 
 	}
 	if err := errors.Join(
 		unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}),
-		unix.SetsockoptTimeval(fd, unix.SOL_SOCKET, unix.SO_RCVTIMEO, &patience),
+		unix.SetsockoptTimeval(fd, unix.SOL_SOCKET, unix.SO_RCVTIMEO, &timeout),
 	); err != nil {
 		return sent, err
 	}

@@ -85,7 +85,7 @@ func (b *board) read() (n notice) {
 
 // await waits until every peer's host has reached a stage.
 func (b *board) await(ctx context.Context, peers map[int]plan.Peer, want stage) error {
-	return drive.Await(ctx, patience, func() error {
+	return drive.Await(ctx, timeout, func() error {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		for i := range peers {
@@ -132,7 +132,7 @@ func (f *follower) read() notice {
 // reach reports a stage, and waits for the notice that lets the host go on.
 func (f *follower) reach(ctx context.Context, s stage, next func(notice) bool) (n notice, err error) {
 	f.tell(func(r *report) { r.Stage = s })
-	err = drive.Await(ctx, 2*patience, func() error {
+	err = drive.Await(ctx, 2*timeout, func() error {
 		if n = f.read(); !next(n) {
 			return errors.New("no word from the source")
 		}

@@ -30,8 +30,8 @@ const (
 	fewBits     = 6
 	boardPort   = 7845
 	archivePort = 8546
-	// patience bounds the waits that no promise bounds.
-	patience = 7 * time.Minute
+	// timeout bounds the waits that no promise bounds.
+	timeout = 7 * time.Minute
 )
 
 // Config is the same on every host of a machine, but for Index.

@@ -84,7 +84,7 @@ func (s *source) startArchive(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	return drive.Await(ctx, patience, func() error {
+	return drive.Await(ctx, timeout, func() error {
 		_, err := s.archive.Block(ctx, 1)
 		_, unwritten := os.Stat(s.root()) // the node answers first
 		return errors.Join(err, unwritten)
@@ -141,7 +141,7 @@ func (s *source) load(ctx context.Context) error {
 
 // awaitStored waits until the bridge has counted every block up to the given one.
 func (s *source) awaitStored(ctx context.Context, want uint64) error {
-	return drive.Await(ctx, patience, func() error {
+	return drive.Await(ctx, timeout, func() error {
 		if stored := s.board.read().Stored; uint64(len(stored)) < want || stored[want-1] != want {
 			return fmt.Errorf("the bridge has stored only %d blocks", len(stored))
 		}
@@ -171,7 +171,7 @@ func (s *source) strike(ctx context.Context, kind plan.Kind, hold func()) error 
 	switch kind {
 	case plan.Reorg:
 		depth := []int{1, 127, 1 + s.rand().IntN(127)}[s.rand().IntN(3)]
-		return drive.Await(ctx, patience, func() error { return s.archive.Do(ctx, drive.NewCall("larchain_reorg", depth), new(any)) })
+		return drive.Await(ctx, timeout, func() error { return s.archive.Do(ctx, drive.NewCall("larchain_reorg", depth), new(any)) })
 	case plan.ArchiveOutage:
 		s.log.Probe("the archive keeps running", s.node.Kill())
 		hold()

@@ -1,13 +1,11 @@
 """Checks a soak's record against the promises: check.py FOLDER. It exits with 1 if any is broken."""
-import json, math, re, sys
+import hashlib, json, math, re, socket, sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
 REASONS = ("too_recent", "unavailable", "invalid_proof", "too_large", "not_found")
 DEADLINES = {"gateway": 8.5, "js": 8, "go": 10.5, "cli": 11, "verify": 11}  # each with some time for the driver
-PEAK_BYTES = {"peer": 60e6, "anchor": 60e6, "gateway": 512e6}
-REFUSED_SHARE = 0.001  # of requests for what is stored
-HEALING_SECONDS = 10
+PEAK_BYTES = {"memory is bounded": {"peer": 128e6, "anchor": 128e6, "gateway": 512e6}, "a peer meets the target for memory": {"peer": 60e6, "anchor": 60e6}}
 
 
 def absent_only_before(q):
@@ -35,6 +33,13 @@ def compared(request):
     return "value" if role(request["who"]) == "js" else "bytes"
 
 
+def same(q, truth):
+    if "page" in q and "page" in truth:
+        return same_page(q, truth)
+    worded = role(q["who"]) in ("gateway", "js")  # A failed call's message must be the archive's too.
+    return truth.get(compared(q)) == q[compared(q)] and not (worded and q.get("why") != truth.get("why"))
+
+
 def same_page(q, truth):
     """Two pages of one history may end at different blocks, but have whole blocks, and 25 transactions if there are more."""
     short, long = sorted((q, truth), key=lambda e: len(e["page"]))
@@ -52,6 +57,12 @@ def spread(values):
 
 
 TILES, LEVELS = 1024, [(1, 1), (64, 16), (2048, 256), (65536, 8192)]  # each level's blocks and pages
+
+
+def position(ip):
+    """The bits with which the ID of a peer at an address must begin, by docs/protocol/routing.md."""
+    host = bytes(10) + b"\xff\xff" + socket.inet_aton(ip)[:3] + bytes(1)
+    return hashlib.sha256(b"tracewell position" + host).hexdigest()[:4]
 
 
 def last_block(kind, name):
@@ -72,8 +83,8 @@ class Check:
             self.readable[n] = latest = max(latest, self.indexed.get(n, math.inf) if self.indexed else 0, self.stored.get(n, math.inf) if n else 0)
         self.phases = {e["name"]: e["t"] for e in self.events["phase"]}
         self.answers()
-        self.refusals()
         self.blocks(receipts)
+        self.refusals()
         self.streams()
         self.bans()
         self.processes(logs)
@@ -82,30 +93,39 @@ class Check:
         self.events[e["event"]].append(e)
         outages = self.outages[e.get("who", "network")]
         if e["event"] in ("down", "partition"):
-            outages.append([e["t"], math.inf])
+            outages.append([e["t"], math.inf, e.get("fault")])
         elif e["event"] in ("up", "healed") and outages:
             outages[-1][1] = e["t"]
         elif e["event"] in ("stored", "indexed"):
             getattr(self, e["event"]).update(dict.fromkeys(e["blocks"], e["t"]))
 
-    def hit(self, who, request, after=0):
-        return any(began <= request["t"] and request["began"] <= ended + after for began, ended in self.outages[who])
+    def faults_during(self, q):
+        return {fault for began, ended, fault in self.outages[q["who"]] if began <= q["t"] and q["began"] <= ended}
+
+    def out_of_reach(self, q, since):
+        """Whether the peers in a client's reach lacked something that it may need, when it asked. Only a trace's items are known exactly."""
+        lacked = lambda item: since.get(item, math.inf) > q["began"]
+        if kind(q) == "trace":
+            target = json.loads(q["question"])[1][0]
+            return lacked(f"bundle {q['block']}") or len(target) == 66 and lacked("locator " + target)
+        last = max(self.final) if kind(q) == "absence" else q["block"]
+        return any(lacked(item) for item, n in self.confirmed.items() if n <= last and self.readable[n] < q["t"] and not item.startswith("locator"))
 
     def answers(self):
         truths = {e["question"]: e for e in self.events["truth"]}
         for q in self.events["request"]:
             if q["out"] != "ok":
                 continue
-            truth, field = truths.get(q["question"]), compared(q)
-            if not truth:
+            if not (truth := truths.get(q["question"])):
                 self.broken["every answer is compared"].append(q)
-            elif not (same_page(q, truth) if "page" in q and "page" in truth else truth.get(field) == q[field]):
+            elif not same(q, truth):
                 self.broken["an answer is the archive's"].append((q, truth))
             else:
                 self.counts["right answers"].update(["all", kind(q), role(q["who"])])
 
     def refusals(self):
-        times, refused = defaultdict(list), []
+        times, self.refused = defaultdict(list), self.broken["nothing is refused with a holder in reach"]
+        held = {tuple(request): e["since"] for e in self.events["in reach"] for request in e["requests"]}
         for q in self.events["request"]:
             took, due = q["t"] - q["began"], (self.stored if kind(q) == "trace" else self.readable).get(q["block"], math.inf) < q["began"]
             if kind(q) == "absence":  # It needs the tables of every block that the client has heard of.
@@ -113,12 +133,16 @@ class Check:
             if q["out"] == "not_found" and not absent_only_before(q):  # no fault excuses that
                 self.broken["refusals are explicit and true"].append(q)
                 continue
-            if self.hit(q["who"], q):
-                self.counts["requests during a fault of the client itself"][q["out"]] += 1
+            if (own := self.faults_during(q)) - {"cut"}:
+                self.counts["requests while the client itself was down"][q["out"]] += 1
                 continue
             if took > DEADLINES[role(q["who"])]:
                 self.broken["replies come in time"].append(q)
-            if q["out"] == "ok" or (kind(q), q["out"]) == ("absence", "not_found"):
+            if q["who"] == "verify" and q["out"] != q["command"]:
+                self.broken["evidence gives its command's outcome"].append(q)
+            elif q["who"] == "verify" and q["out"] == "not_found":  # It asks no holder, and the command's refusal is judged by itself.
+                self.counts["proofs of absence verified"]["all"] += 1
+            elif q["out"] == "ok" or (kind(q), q["out"]) == ("absence", "not_found"):
                 times[kind(q)].append(took)
             elif q["out"] not in REASONS:
                 self.broken["refusals are explicit and true"].append(q)
@@ -126,14 +150,13 @@ class Check:
                 self.counts["searches refused with a shorter range"][role(q["who"])] += 1
             elif not due:
                 self.counts["refused before it was confirmed"][q["out"]] += 1
-            elif self.hit("network", q, HEALING_SECONDS):
-                self.counts["refused in a partition"][f"{q['who']} {q['out']}"] += 1
+            elif own:
+                self.counts["refused while the client was cut off"][q["out"]] += 1
+            elif (since := held.get((q["who"], q["began"]))) is not None and self.out_of_reach(q, since):
+                self.counts["refused in a partition, with an item out of reach"][f"{q['who']} {kind(q)} {q['out']}"] += 1
             else:
-                self.counts["refused though confirmed"][f"{role(q['who'])} {kind(q)} {q['out']}"] += 1
-                refused.append(q)
-        self.refused = refused
-        if len(refused) > REFUSED_SHARE * sum(map(len, times.values())):
-            self.broken["at most 0.1% of what is stored is refused"] = refused
+                self.counts["refused with a holder in reach"][f"{role(q['who'])} {kind(q)} {q['out']}"] += 1
+                self.refused.append(q)
         self.counts["times"] = {name: spread(values) for name, values in times.items()}
 
     def blocks(self, receipts):
@@ -141,19 +164,21 @@ class Check:
         for line in receipts:
             item, key, addr = line.split("\t")
             signers[item].add((key, addr.rsplit(".", 1)[0]))
-        for n in self.stored.keys() & self.final.keys():
-            for item in [f"bundle {n}"] + ["locator " + h for h in [self.final[n]["hash"], *self.final[n]["txs"]]]:
-                self.counts["blocks"]["items whose receipts were counted"] += 1
-                if min(len({signer[i] for signer in signers[item]}) for i in (0, 1)) < 5:
-                    self.broken["stored means five receipts"].append(item)
-        enough = Counter(last_block(*item.split()) for item, some in signers.items()
-                         if item.startswith(("page", "tile")) and min(len({signer[i] for signer in some}) for i in (0, 1)) >= 5)
+        signed = {item for item, some in signers.items() if min(len({signer[i] for signer in some}) for i in (0, 1)) >= 5}
+        index = {item: n for item in signed if item.startswith(("page", "tile")) and (n := last_block(*item.split())) in self.indexed}
+        self.confirmed = index | {item: n for n in self.stored for item in [f"bundle {n}"] + ["locator " + h for h in [self.final[n]["hash"], *self.final[n]["txs"]]]}
+        self.broken["stored means five receipts"] = sorted(self.confirmed.keys() - signed)
+        enough = Counter(index.values())
         self.broken["stored means five receipts"] += [f"the pages and tiles of block {n}" for n in self.indexed
                                                       if enough[n] != TILES * (n == 0) + sum(pages for blocks, pages in LEVELS if (n + 1) % blocks == 0)]
         walk = [q for q in self.events["request"] if q["who"] == "gateway3"]
         self.broken["no confirmed block is lost"] = [q for q in walk if q["out"] != "ok"] + sorted(self.stored.keys() - {q["block"] for q in walk})
+        disks, = self.events["copies"] or [dict(honest={}, audited={})]
+        self.counts["confirmed items, by their honest copies at the end"] = Counter(min(disks["honest"].get(item, 0), 8) for item in self.confirmed)
+        self.broken["no confirmed item is lost"] = [item for item in self.confirmed if item not in disks["honest"]]
+        self.broken["five copies come back"] = [item for item in self.confirmed if disks["honest"].get(item, 0) + disks["audited"].get(item, 0) < 5]
         self.broken["new blocks arrive"] = [n for n, e in self.final.items() if self.readable[n] == math.inf and e["t"] < self.phases.get("calm", 0)]
-        self.counts["blocks"].update(stored=len(self.stored), indexed=len(self.indexed), walked=len(walk))
+        self.counts["blocks"].update(stored=len(self.stored), indexed=len(self.indexed), items=len(self.confirmed), walked=len(walk))
         new = [(n, e["t"]) for n, e in self.final.items() if e["t"] > self.phases["faults"] and self.readable[n] < math.inf]
         self.counts["from final"] = {name: spread(when[n] - t for n, t in new) for name, when in (("to stored", self.stored), ("to indexed", self.readable))}
 
@@ -194,12 +219,15 @@ class Check:
             self.counts["banned IDs and addresses"][f"{who} {kinds.get(banned)}"] += 1
             if kinds.get(banned, "honest") == "honest":
                 self.broken["no honest peer is banned"].append((who, banned))
+        self.broken["an ID follows from its address"] = [e for e in self.events["identity"] if not e["id"].startswith(position(e["ip"]))]
         if not self.counts["banned IDs and addresses"]["gateway0 junk"]:
             self.broken["liars are banned"].append("gateway0 banned none")
 
     def processes(self, logs):
         retired = {e["who"] for e in self.events["retiring"]}
-        self.broken["no source leaves locators out"] = self.events["short"]
+        self.broken["no source leaves locators out"] = [e for e in self.events["tally"] if e["report"].get("short")]
+        if not any(e["ended"] and e["report"]["placed"] == [[1, e["blocks"]]] for e in self.events["tally"]):
+            self.broken["a tally adds up the slices"].append(self.events["tally"][-1:])
         self.broken["no program ends by itself"] = [e for e in self.events["exited"] if e["code"] or e["who"] not in retired and role(e["who"]) != "slice"]
         self.broken["a retirement ends"] = [e for e in self.events["retired"] if e.get("overdue")]
         self.broken["no program panics"] = [name for name, text in logs.items() if re.search(r"panic|fatal error", text)]
@@ -208,8 +236,9 @@ class Check:
         self.broken["the driver ran to its end"] = self.events["driver_error"] + ["no end"] * ("end" not in self.phases)
         for e in {e["who"]: e for e in sorted(self.events["memory"], key=lambda e: e["peak"]) if e["kind"] == "honest"}.values():
             self.counts["peak MB"][e["role"]] = max(self.counts["peak MB"][e["role"]], round(e["peak"] / 1e6))
-            if e["peak"] > PEAK_BYTES.get(e["role"], math.inf):
-                self.broken["memory is bounded"].append(e)
+            for promise, limits in PEAK_BYTES.items():
+                if e["peak"] > limits.get(e["role"], math.inf):
+                    self.broken[promise].append(e)
         self.counts["faults"] = Counter(f"{e['role']} {e['fault']}" for e in self.events["down"]) + Counter({k: len(self.events[k]) for k in ("reorg", "partition")})
 
 
@@ -221,13 +250,16 @@ def load(folder):
 
 def main(folder):
     check = Check(*load(folder))
-    print(len(check.events["request"]), "requests; phases began at", check.phases)
+    requests = check.events["request"]
+    print(f"{len(requests)} requests in {requests[-1]['t'] - requests[0]['began']:.0f} s; phases began at", check.phases)
     for name, counts in check.counts.items():
         print(name + ":", dict(sorted(counts.items())))
-    for e in check.events["shrunk"] + check.events["retired"] + check.events["copies"]:
+    for e in check.events["shrunk"] + check.events["retired"] + check.events["tally"][-1:] + check.events["status"]:
         print(json.dumps(e)[:1200])
     for q in check.refused[:40]:
         print(f"refused at {q['t']:.0f} s ({check.load_at(q['t'])}): {q['who']} {q['method']} block {q['block']}: {q['why']}")
+    for q in check.broken["replies come in time"][:40]:
+        print(f"late at {q['t']:.0f} s ({check.load_at(q['t'])}): {q['who']} {q['method']} {q['out']} after {q['t'] - q['began']:.1f} s")
     for promise, cases in check.broken.items():
         if cases:
             print(f"BROKEN {len(cases)} times: {promise}", *(json.dumps(case)[:1500] for case in cases[::math.ceil(len(cases) / 4)]), sep="\n    ")

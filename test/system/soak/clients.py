@@ -56,7 +56,8 @@ def command_line(request):
 class Clients:
     def __init__(self, net):
         self.net, self.blocks, self.unchecked, self.checked = net, {}, collections.deque(), set()
-        self.emitters = collections.Counter()
+        self.emitters, self.refused = collections.Counter(), collections.deque()
+        self.confirmed = {"stored": set(), "indexed": set()}
 
     def follow(self):
         """Learns the blocks that have become final, with their calls and the keys that they touch."""
@@ -128,16 +129,32 @@ class Clients:
             first = max(first, last - 30)
         return Request(last, "eth_getLogs", [query | {"fromBlock": hex(first), "toBlock": hex(last)}])
 
-    def note(self, who, began, request, result):
+    def look_at_disks(self):
+        """Records what the peers in a client's reach hold, and since when, for each refusal in a partition."""
+        waiting = collections.defaultdict(list)
+        for _ in range(len(self.refused)):
+            peers, *refusal = self.refused.popleft()
+            waiting[peers].append(refusal)
+        for peers, refusals in waiting.items():
+            shards = [f"locators-00{first[2:6]}" for _, _, (first, *_) in refusals if isinstance(first, str) and len(first) == 66]
+            self.net.note("in reach", requests=[refusal[:2] for refusal in refusals], since=self.net.on_disks(peers, ["bundles", "pages", "tiles", *shards], min))
+
+    def note(self, who, began, request, result, *reaches):
         question = json.dumps(request[1:])
         self.net.note("request", who=who, began=began, block=request.block, method=request.method, question=question, **result)
         if result["out"] == "ok":
             self.unchecked.append(question)
+        elif (reaches := sum(reaches, [])) and (request.block in self.confirmed["stored"] or not request.block and result["out"] != "not_found"):
+            self.refused.append((frozenset.intersection(*reaches), who, began, request.params))
+
+    def reach(self, ip):
+        """Lists the set of peers that a client can reach, if there is a partition. JavaScript has no address, and can always ask the first gateway."""
+        return [self.net.in_reach(ip or self.net.of("gateway")[0].ip)] if self.net.cuts.get("partition") else []
 
     def ask(self, server, request):
-        began = now()
+        reach, began = self.reach(server.ip), now()
         try:
-            self.note(server.name, began, request, outcome(post(server.http, request.method, request.params)))
+            self.note(server.name, began, request, outcome(post(server.http, request.method, request.params)), reach, self.reach(server.ip))
         except BROKEN as error:
             self.note(server.name, began, request, dict(out="broken", why=repr(error)))
             time.sleep(0.5)
@@ -147,14 +164,14 @@ class Clients:
         request = self.draw(r)
         if not (command := command_line(request)):
             return
-        state, evidence, began = self.net.path(name), self.net.path(name + ".evidence"), now()
+        state, evidence, reach, began = self.net.path(name), self.net.path(name + ".evidence"), self.reach(ip), now()
         flags = ["--evidence", evidence] if r.random() < 0.25 else []
         result = exit_outcome(self.net.run(*command, "--json", "--state", state, *flags, ip=ip))
-        self.note(name, began, request, result)
+        self.note(name, began, request, result, reach, self.reach(ip))
         if os.path.exists(evidence):
             began, tracer = now(), command[1:3] if command[0] == "trace" else []
             target = ["--tx", command[-1]] if result["out"] == "not_found" else []  # It is evidence of absence.
-            self.note("verify", began, request, exit_outcome(self.net.run("verify", "--json", *tracer, *target, evidence, ip=ip)))
+            self.note("verify", began, request, dict(exit_outcome(self.net.run("verify", "--json", *tracer, *target, evidence, ip=ip)), command=result["out"]))
             os.remove(evidence)
         self.net.note_bans(name, state)
         if fresh:

@@ -3,10 +3,10 @@ import json, os, subprocess
 
 import clients, faults, network
 from clients import Request
-from network import ARCHIVE, PROGRAM, Process, archive, wait
+from network import ARCHIVE, HERE, PROGRAM, Process, archive, wait
 
 GETH = [os.environ.get("GETH"), "--nat", "none", "--nodiscover", "--maxpeers", "0"]
-TRAFFIC = os.path.join(os.path.dirname(os.path.abspath(__file__)), "../../ethereum/traffic.mjs")
+TRAFFIC = os.path.join(HERE, "../../ethereum/traffic.mjs")
 OWNER = "f39fd6e51aad88f6f4ce6ab8827279cfffb92266"  # the account that traffic.mjs pays from
 
 faults.BY_ROLE["node"] = 40, faults.COMMON + ["wipe"]  # A follower needs no backup.

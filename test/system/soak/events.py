@@ -55,6 +55,17 @@ class Follower:
                     self.last = None if self.query is None else event[0]
                     self.note("events", events=[event])
 
+    def listen(self):
+        """JavaScript's one subscription serves for the whole run, and its messages are in its log."""
+        self.call("eth_subscribe", "logs", self.query)["result"]
+        self.note("session", first_by=len(self.clients.blocks) + 10)
+        with open(self.server.log) as log:
+            text = ""
+            while not self.over.wait(1):
+                *lines, text = (text + log.read()).split("\n")
+                if logs := [json.loads(line)["data"]["result"] for line in lines if '"eth_subscription"' in line]:
+                    self.note("events", events=list(map(of_log, logs)))
+
     def poll(self):
         """One ID serves for the whole run."""
         made = (self.call("eth_newBlockFilter") if self.query is None else self.call("eth_newFilter", self.query))["result"]
@@ -79,4 +90,4 @@ def followers(net, clients, over):
     tokens = [address for address, _ in clients.emitters.most_common(12)]
     rare, busy = {"address": tokens[len(tokens) // 2:]}, {"topics": [TRANSFER], "address": tokens[:2]}
     kinds = [("subscribe", None), ("subscribe", busy), ("subscribe", rare), ("poll", None), ("poll", rare)]
-    return [Follower(net, clients, over, server, *kind) for server in net.of("gateway") for kind in kinds] + [Follower(net, clients, over, js, "poll", rare) for js in net.of("js")]
+    return [Follower(net, clients, over, server, *kind) for server in net.of("gateway") for kind in kinds] + [Follower(net, clients, over, js, how, rare) for js in net.of("js") for how in ("poll", "listen")]

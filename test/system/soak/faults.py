@@ -5,7 +5,7 @@ from network import FEED, fetch, sh, wait
 
 COMMON = ["kill", "stop", "pause", "roll_back"]
 BY_ROLE = {  # a weight, and the faults
-    "peer": (50, COMMON + ["cut", "cut", "wipe", "replace", "shrink", "shrink", "retire"]),
+    "peer": (50, COMMON + ["cut", "cut", "wipe", "replace", "shrink", "shrink", "retire", "move"]),
     "anchor": (10, COMMON + ["cut", "wipe"]),
     "attester": (14, COMMON + ["roll_back", "wipe"]),
     "bridge": (12, COMMON + ["cut", "wipe"]),
@@ -26,7 +26,7 @@ class Faults:
         """Starts a fault. A role meets each of its faults before any comes again."""
         r = self.r
         role = r.choices(list(BY_ROLE), [weight for weight, _ in BY_ROLE.values()])[0]
-        if free := [p for p in self.net.of(role) if p.kind == "honest" and p.child and p.name not in self.busy]:
+        if free := [p for p in self.net.of(role) if p.kind == "honest" and p.child and not p.away and p.name not in self.busy]:
             kinds = BY_ROLE[role][1]
             self.left[role] = self.left[role] or r.sample(kinds, len(kinds))
             self.begin(self.left[role].pop(), r.choice(free), r.uniform(1, 8) if r.random() < 0.65 else r.uniform(20, 80))
@@ -116,6 +116,12 @@ class Faults:
         self.net.note("shrunk", who=p.name, capacity=p.flags[1], used=p.status()["used_bytes"])
         p.flags = []
         self.restart(p, "stop")
+
+    def move(self, p, seconds):
+        """The peer comes back at another host's address, where its key does not fit."""
+        def relocate():
+            p.ip = "127.%d.%s" % (int(p.ip.split(".")[1]) + 1, p.ip.split(".", 2)[2])
+        self.restart(p, "move", seconds, relocate)
 
     def replace(self, p, _, kind="replace"):
         p.down(kind)

@@ -1,12 +1,12 @@
 """A network of real processes with a public network's defaults, and its record."""
-import contextlib, glob, http.client, json, os, signal, socket, subprocess, threading, time, traceback
+import contextlib, glob, http.client, json, os, signal, socket, subprocess, sys, threading, time, traceback
 
 PROGRAM, GOSERVER = os.environ["TRACEWELL"], os.environ["GOSERVER"]
 ARCHIVE, FEED = "127.0.0.1:8546", "127.0.0.1:8547"
 ANCHORS = 3  # bootstrap peers that keep their keys and addresses through every fault
 BOOTSTRAP, STATE_SCALE, BLOCK_SCALE = 6, 0.2, 0.3
 BROKEN = (OSError, ValueError, KeyError, http.client.HTTPException)
-START = time.time()
+HERE, START = os.path.dirname(os.path.abspath(__file__)), time.time()
 
 
 def now():
@@ -49,7 +49,7 @@ class Process:
     def __init__(self, net, role, index, command, ip=None, port=None, uid=None, kind="honest"):
         self.net, self.role, self.name, self.command, self.ip, self.uid, self.kind = net, role, f"{role}{index}", command, ip, uid, kind
         self.http, self.dir, self.log = f"127.0.0.1:{port}", net.path(self.name), net.path(self.name + ".log")
-        self.flags, self.child, self.id, self.away, self.code = [], None, None, False, None
+        self.flags, self.child, self.id, self.away, self.code = [], None, None, role in ("peer", "anchor"), None
         net.processes.append(self)
 
     def argv(self):
@@ -128,8 +128,8 @@ class Network:
                 sh(f"ip route replace local 127.0.0.0/8 dev lo src {ip} table {uid} && ip rule add pref 10 iif lo ipproto udp uidrange {uid}-{uid} lookup {uid}")
             return self.users[ip]
 
-    def run(self, *args, ip=None):
-        return subprocess.run([PROGRAM, *map(str, args)], capture_output=True, env=self.env, timeout=600, user=ip and self.user(ip))
+    def run(self, *args, ip=None, timeout=600):
+        return subprocess.run([PROGRAM, *map(str, args)], capture_output=True, env=self.env, timeout=timeout, user=ip and self.user(ip))
 
     def start_chain(self):
         chain = ["--seed", self.seed, "--state-scale", STATE_SCALE]
@@ -171,7 +171,7 @@ class Network:
 
     def add_packages(self):
         Process(self, "go", 0, lambda p: [GOSERVER, self.root, p.dir, p.http], "127.4.1.1", 9300, self.user("127.4.1.1")).start()
-        script, gateways = os.path.join(os.path.dirname(os.path.abspath(__file__)), "provider.mjs"), ["http://" + g.http for g in reversed(self.of("gateway"))]
+        script, gateways = os.path.join(HERE, "provider.mjs"), ["http://" + g.http for g in reversed(self.of("gateway"))]
         Process(self, "js", 0, lambda p: ["node", script, self.root, 9301, *gateways], port=9301).start()
 
     def cut(self, name, side=()):
@@ -180,6 +180,16 @@ class Network:
             self.cuts[name] = ", ".join(side)
             rules = "".join(f"meta l4proto udp ip {a} {{ {ips} }} ip {b} != {{ {ips} }} drop\n" for ips in self.cuts.values() if ips for a, b in (("saddr", "daddr"), ("daddr", "saddr")))
             sh("nft -f -", "add table ip faults\ndelete table ip faults\ntable ip faults {\nchain in {\ntype filter hook input priority 0;\n" + rules + "}\n}\n")
+
+    def in_reach(self, ip):
+        """The honest peers that are up, and that no cut parts from an address."""
+        sides = [side.split(", ") for side in list(self.cuts.values())]
+        return frozenset(p for p in self.honest_peers() if all((p.ip in side) == (ip in side) for side in sides))
+
+    def on_disks(self, peers, prefixes, summary):
+        """Sums up, for each item, the times at which its copies were written."""
+        found = json.loads(subprocess.check_output([sys.executable, os.path.join(HERE, "disks.py"), ",".join(prefixes), *(p.dir for p in peers)]))
+        return {item: summary([round(max(t - START, 0), 1) for t in times]) for item, times in found.items()}
 
     def note_bans(self, who, state):
         """Records the IDs that a state folder bans, and the addresses that it holds for liars'."""

@@ -1,15 +1,15 @@
 """A backfill in slices from several sources, while slices, sources and holders die. `tracewell tally` says what is stored."""
 import json, os, time
 
-from network import FEED, PROGRAM, Process, fetch, wait
+from network import FEED, HERE, PROGRAM, Process, fetch, now, wait
 
 SLICES, SOURCES = 4, 3
 
 
 class Backfill:
     def __init__(self, net, blocks):
-        relay = os.path.join(os.path.dirname(os.path.abspath(__file__)), "relay.mjs")
-        self.net, self.blocks = net, blocks
+        relay = os.path.join(HERE, "relay.mjs")
+        self.net, self.blocks, self.tallied = net, blocks, False
         self.sources = [Process(net, "source", i, lambda p, i=i: ["node", relay, 9400 + i, FEED.split(":")[1]], port=9400 + i).start() for i in range(SOURCES)]
         for source in self.sources:
             wait(lambda: fetch(source.http, "/feed/1/blocks"), 60, source.name)
@@ -21,13 +21,14 @@ class Backfill:
         """The runs that `tally` calls placed."""
         if not (folders := [p.dir for p in self.slices if os.path.exists(p.dir + "/progress.json")]):
             return []
-        tally = json.loads(self.net.run("tally", "--json", *folders).stdout)
-        if tally.get("short"):
-            self.net.note("short", tally=tally)
+        began, ended = now(), self.ended()
+        tally = json.loads(self.net.run("tally", "--json", *folders, timeout=None).stdout)
+        self.net.note("tally", began=began, ended=ended, blocks=self.blocks, report=tally)
+        self.tallied = ended
         return tally.get("placed") or []
 
     def ended(self):
-        return all(p.code == 0 for p in self.slices)
+        return all((child.poll() if (child := p.child) else p.code) == 0 for p in self.slices)
 
     def disturb(self, faults):
         """One slice is run again with its folder, and one with a new one. A source dies, another hangs, and four holders die for good."""

@@ -1,5 +1,5 @@
-"""Records uneven load amid faults: soak.py FOLDER SECONDS SEED. The script `run` starts it in namespaces of its own."""
-import collections, contextlib, json, os, random, shutil, sys, threading, time
+"""Records uneven load amid faults: soak.py FOLDER SECONDS SEED RATE. The script `run` starts it in namespaces of its own."""
+import contextlib, json, os, random, shutil, sys, threading, time
 from concurrent.futures import ThreadPoolExecutor
 
 from clients import Clients, Request
@@ -15,10 +15,10 @@ BLOCKS, PEERS = Network.backfill, Network.size
 LIARS = {5: "junk", 9: "junk", 13: "stall", 17: "deny", 21: "misroute", 25: "forget", 29: "sly", 33: "junk"}
 WAVES, WAVE_SECONDS, CALM_SECONDS = 3, 50, 45
 
-net, seconds = Network(os.path.abspath(sys.argv[1]), int(sys.argv[3])), int(sys.argv[2])
-r, over, backfill_over = random.Random(net.seed), threading.Event(), threading.Event()
+net, seconds, rate = Network(os.path.abspath(sys.argv[1]), int(sys.argv[3])), int(sys.argv[2]), float(sys.argv[4])
+r, over = random.Random(net.seed), threading.Event()
 clients, faults = Clients(net), Faults(net, r)
-confirmed = {"stored": set(), "indexed": set()}
+confirmed = clients.confirmed
 
 
 def phase(name):
@@ -32,9 +32,12 @@ def every(gap, f):
             f()
 
 
-def at_rate(rate, f, own):
-    while not over.wait(own.expovariate(rate)):
-        f(own)
+def caller(share, f):
+    """Starts a thread that sends a share of the requests, one at a time. After slow answers it makes up for 10 s at most."""
+    def call(own, due):
+        while not over.wait((due := max(due, now() - 10) + own.expovariate(share * rate)) - now()):
+            f(own)
+    return net.spawn(call, random.Random(r.random()), now())
 
 
 def confirm(state, runs):
@@ -44,12 +47,9 @@ def confirm(state, runs):
 
 
 def read_tally():
-    if not backfill_over.is_set():
-        if ended := backfill.ended():  # The tally then has the peers prove their copies, which takes minutes amid faults.
-            confirm("indexed", [[0, BLOCKS]] * net.indexed)
+    """The first tally after the slices' end has the peers prove their copies. It must end before the run does."""
+    while not backfill.tallied and not over.wait(2):
         confirm("stored", backfill.stored())
-        if ended:
-            backfill_over.set()
 
 
 def note_load():
@@ -60,6 +60,9 @@ def note_load():
 
 
 def read_progress():
+    if backfill.ended():
+        confirm("stored", [[1, BLOCKS]])
+        confirm("indexed", [[0, BLOCKS]] * net.indexed)
     for bridge in net.of("bridge"):
         with contextlib.suppress(FileNotFoundError), open(bridge.dir + "/progress.json") as file:
             progress = json.load(file)
@@ -80,11 +83,16 @@ def sample():
         net.note_bans(p.name, p.dir)
 
 
-def count_copies(when):
-    """Counts the honest peers that have a file of each kind and shard, and asks `status` too."""
-    files = collections.Counter(shard for p in net.honest_peers() for shard in {f.split(".")[0] for f in os.listdir(p.dir) if f.endswith(".data")})
-    copies = {kind: sorted(collections.Counter(n for shard, n in files.items() if shard.startswith(kind)).items()) for kind in ("bundles", "locators", "pages", "tiles")}
-    net.note("copies", when=when, copies=copies, status=net.run("status", "--json", ip="127.3.99.1").stdout.decode())
+def count_copies():
+    """Counts each item on the honest peers' disks, and on those of liars that pass audits. It also notes each peer's ID."""
+    kinds = ["bundles", "locators", "pages", "tiles"]
+    for p in net.honest_peers():
+        net.note("identity", who=p.name, ip=p.ip, id=p.status()["id"])
+    net.note("copies", honest=net.on_disks(net.honest_peers(), kinds, len), audited=net.on_disks([p for p in net.peers() if p.kind in ("misroute", "sly")], kinds, len))
+
+
+def ask_status():
+    net.note("status", report=net.run("status", "--json", ip="127.3.99.1").stdout.decode())
 
 
 def start():
@@ -96,18 +104,19 @@ def start():
         json.dump({"peers": [{"id": p.id, "addr": p.ip + ":7847", "behaviour": p.kind} for p in net.peers() if p.kind != "honest"]}, file)
     clients.follow()
     backfill = Backfill(net, BLOCKS)
+    net.spawn(read_tally)
     for i in range(2):
         net.add_bridge(i, BLOCKS + 1)
     for i in range(3):
         net.add_gateway(i)
     net.add_packages()
-    threads = [net.spawn(every, *job) for job in [(0.5, clients.follow), (0.5, read_progress), (2, read_tally), (2, note_load), (0.5, clients.ask_archive), (10, sample), (40, faults.reorg)]]
-    for server, callers in zip(net.of("gateway", "go", "js"), (10, 5, 2, 6, 3)):
+    threads = [net.spawn(every, *job) for job in [(0.5, clients.follow), (0.5, read_progress), (2, note_load), (0.5, clients.ask_archive), (1, clients.look_at_disks), (10, sample), (40, faults.reorg)]]
+    for server, callers in zip(net.of("gateway", "go", "js"), (20, 10, 4, 12, 6)):
         server.await_up()
-        threads += [net.spawn(at_rate, 4, lambda own, server=server: clients.ask(server, clients.draw(own)), random.Random(r.random())) for _ in range(callers)]
+        threads += [caller(1 / 60, lambda own, server=server: clients.ask(server, clients.draw(own))) for _ in range(callers)]
         if server.role != "go":
-            threads += [net.spawn(at_rate, 0.5, lambda own, server=server: clients.ask(server, clients.draw_search(own)), random.Random(r.random())) for _ in range(2)]
-    return threads + [net.spawn(at_rate, 2, lambda own, i=i: clients.ask_command(f"cli{i}", f"127.3.{i + 1}.1", own, fresh=i > 0), random.Random(r.random())) for i in range(3)]
+            threads += [caller(1 / 140, lambda own, server=server: clients.ask(server, clients.draw_search(own))) for _ in range(2)]
+    return threads + [caller(1 / 40, lambda own, i=i: clients.ask_command(f"cli{i}", f"127.3.{i + 1}.1", own, fresh=i > 0)) for i in range(3)]
 
 
 def partitions(span):
@@ -146,7 +155,6 @@ phase("no bridge")  # From here on, only repair keeps the data.
 for bridge in net.of("bridge", "slice"):
     bridge.stop()
     net.spawn(net.save_receipts, bridge)
-count_copies("before the waves")
 for _ in range(WAVES):
     for p in r.sample([p for p in net.honest_peers() if p.name != "anchor0"], 3):  # One bootstrap peer stays.
         net.spawn(faults.replace, p, 0)
@@ -157,10 +165,13 @@ for thread in threads + following:
     thread.join()
 for stream in streams:
     stream.note_truth(BLOCKS - 10, len(clients.blocks))
-counting = net.spawn(count_copies, "after the waves")
+counting, asking = net.spawn(count_copies), net.spawn(ask_status)
 walk()
+clients.look_at_disks()
+clients.follow()
 clients.ask_archive()
 counting.join()
+asking.join(30)  # Its report is only printed.
 sample()
 phase("end")
 for p in net.processes:

@@ -7,15 +7,15 @@ import (
 )
 
 const (
-	// A spell is the time over which a fetch's speed is taken: longer than any usual round trip.
-	spell = 500 * time.Millisecond
+	// An interval is the time over which a fetch's speed is taken: longer than any usual round trip.
+	interval = 500 * time.Millisecond
 	// runUp is how long reads have to reach the speed of an earlier try.
-	runUp = 3 * spell
-	// LeastLine is the slowest that is told from a drip, in bytes a second.
-	LeastLine = 64_000 / 8
-	// A trial lasts trialSpells. The pause before the next one doubles, up to mostRest spells.
-	trialSpells, mostRest = 2, 32
-	triesPerTrial         = 3
+	runUp = 3 * interval
+	// MinLine is the slowest that is told from a drip, in bytes a second.
+	MinLine = 64_000 / 8
+	// A trial lasts trialIntervals. The pause before the next one doubles, up to maxRest intervals.
+	trialIntervals, maxRest = 2, 32
+	triesPerTrial           = 3
 )
 
 // A bottleneck notices when a fetch fills the asker's own line. Every reply is then slow, and pauses, through
@@ -28,22 +28,22 @@ type bottleneck struct {
 	// recalled says that an earlier try has had the line for all of its time. That stands in for the signs of a queue.
 	recalled bool
 
-	first time.Time // the first spell
-	began time.Time // the present spell; zero until bytes flow
+	first time.Time // the first interval
+	began time.Time // the present interval; zero until bytes flow
 	bytes int       // that have come in it
-	best  int       // the speed of the best spell. It fades
-	// The next trial is due in untilTrial spells, and the present one ends in trialLeft.
+	best  int       // the speed of the best interval. It fades
+	// The next trial is due in untilTrial intervals, and the present one ends in trialLeft.
 	untilTrial, trialLeft, rest int
 }
 
 // recall takes the line to be full from the start, if an earlier try came at some speed that is no drip.
 // A trial takes much of a short try, so only one in triesPerTrial begins with one.
 func (b *bottleneck) recall(earlier Try) {
-	if earlier.Speed < LeastLine {
+	if earlier.Speed < MinLine {
 		return
 	}
-	if b.full, b.recalled, b.best, b.rest = true, true, earlier.Speed, mostRest; earlier.Number%triesPerTrial != 0 {
-		b.untilTrial = mostRest
+	if b.full, b.recalled, b.best, b.rest = true, true, earlier.Speed, maxRest; earlier.Number%triesPerTrial != 0 {
+		b.untilTrial = maxRest
 	}
 }
 
@@ -57,7 +57,7 @@ func (p *Planner) Recalled() int {
 	return 0
 }
 
-// gaugeLine ends a spell if it is time, and then stops the reads that a full line has no room for.
+// gaugeLine ends an interval if it is time, and then stops the reads that a full line has no room for.
 func (p *Planner) gaugeLine(shown int) {
 	b := &p.bottleneck
 	if b.began.IsZero() {
@@ -67,12 +67,12 @@ func (p *Planner) gaugeLine(shown int) {
 		return
 	}
 	took := p.now.Sub(b.began)
-	if took < spell {
+	if took < interval {
 		return
 	}
 	speedOf := func(bytes int) int { return int(float64(bytes*p.line.Sharers) / took.Seconds()) }
 	speed := speedOf(b.bytes)
-	level := speed >= max(b.best/2, shown/4, LeastLine) && speed <= b.best*3/2
+	level := speed >= max(b.best/2, shown/4, MinLine) && speed <= b.best*3/2
 	b.full = level && (b.recalled || p.count(func(q *peer) bool { return q.squeezed }) >= 2) || b.runningUp(p.now) || b.recalled && p.line.Gathering
 	b.began, b.bytes, b.best = p.now, 0, max(speed, b.best-b.best/16)
 	for _, c := range p.calls {
@@ -95,9 +95,9 @@ func (p *Planner) excused(c *call) bool {
 // tryAnother gives the parts of the slowest read to another holder as well, if a trial is due.
 func (p *Planner) tryAnother() {
 	b := &p.bottleneck
-	if last, finish, left := p.slowest(); b.untilTrial < -trialSpells && last != nil && p.relieve(last, finish, left) {
-		b.rest = min(2*b.rest+trialSpells, mostRest)
-		b.trialLeft, b.untilTrial = trialSpells+1, b.rest
+	if last, finish, left := p.slowest(); b.untilTrial < -trialIntervals && last != nil && p.relieve(last, finish, left) {
+		b.rest = min(2*b.rest+trialIntervals, maxRest)
+		b.trialLeft, b.untilTrial = trialIntervals+1, b.rest
 	}
 }
 
@@ -119,7 +119,7 @@ func (p *Planner) endRaces() {
 		if end := min(c.wanted.To, kept[last].wanted.To); p.alone(c, end) < p.alone(kept[last], end) {
 			c, kept[last] = kept[last], c
 		}
-		if c.begun && p.now.Sub(c.flow.First) >= spell && !c.flow.Held { // or its peak says nothing of its sender
+		if c.begun && p.now.Sub(c.flow.First) >= interval && !c.flow.Held { // or its peak says nothing of its sender
 			c.peer.shown = max(c.peak/p.line.Sharers, 1)
 		}
 		p.cancel(c)
@@ -136,14 +136,14 @@ func (p *Planner) cancel(c *call) {
 	p.out.Stop = append(p.out.Stop, c.ID)
 }
 
-// lags reports whether a read would fill the line for over a spell with parts that have come already.
+// lags reports whether a read would fill the line for over an interval with parts that have come already.
 func (p *Planner) lags(c *call) bool {
-	return c.wanted.From > c.Parts.From && timeFor(p.outlook(c).left(p.share(c, c.wanted.From)), p.bottleneck.best/p.line.Sharers) > spell
+	return c.wanted.From > c.Parts.From && timeFor(p.replyEstimate(c).left(p.share(c, c.wanted.From)), p.bottleneck.best/p.line.Sharers) > interval
 }
 
 // alone returns when a read would have brought the parts before end, at the best speed that it has shown.
 func (p *Planner) alone(c *call, end int) time.Duration {
-	o := p.outlook(c)
+	o := p.replyEstimate(c)
 	// If they should have come already, only the reply's end is sure to bring them.
 	left := cmp.Or(o.left(p.share(c, end)), o.left(1))
 	if b := &p.bottleneck; c.peer == p.resumer && (c.peak >= b.best/4 || p.now.Sub(b.first) < runUp) {

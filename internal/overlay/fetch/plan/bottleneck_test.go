@@ -13,9 +13,9 @@ func TestOnlyAReadThatHadItsChanceMarksItsSenderAsSlow(t *testing.T) {
 		shown int
 	}{
 		"not begun":  {Flow{}, 0},
-		"just begun": {Flow{Received: 3000, First: now.Add(-spell / 10)}, 0},
-		"held back":  {Flow{Received: 3000, First: now.Add(-2 * spell), Held: true}, 0},
-		"slow":       {Flow{Received: 3000, First: now.Add(-2 * spell)}, 6000},
+		"just begun": {Flow{Received: 3000, First: now.Add(-interval / 10)}, 0},
+		"held back":  {Flow{Received: 3000, First: now.Add(-2 * interval), Held: true}, 0},
+		"slow":       {Flow{Received: 3000, First: now.Add(-2 * interval)}, 6000},
 	} {
 		p := &Planner{goal: Goal{Sizes: []int{1 << 20}}, now: now, line: Line{}.share(), bottleneck: bottleneck{full: true}}
 		read := func(id CallID, flow Flow, peak int) *call {
@@ -23,7 +23,7 @@ func TestOnlyAReadThatHadItsChanceMarksItsSenderAsSlow(t *testing.T) {
 			return &call{Call: Call{ID: id, Parts: all}, peer: &peer{standing: holds}, wanted: all, begun: flow.Received > 0, flow: flow, peak: peak}
 		}
 		lost := read(2, loser.flow, 2*loser.flow.Received)
-		p.calls = []*call{read(1, Flow{Received: 60_000, First: now.Add(-2 * spell), Last: now}, 60_000), lost}
+		p.calls = []*call{read(1, Flow{Received: 60_000, First: now.Add(-2 * interval), Last: now}, 60_000), lost}
 		if p.endRaces(); !slices.Equal(p.out.Stop, []CallID{lost.ID}) || lost.peer.shown != loser.shown {
 			t.Errorf("%s: calls %v are stopped, and its sender is taken to send %d bytes a second", name, p.out.Stop, lost.peer.shown)
 		}

@@ -25,7 +25,7 @@ type Answer struct {
 	Offer wire.Offer
 	// Named are caches of the item; or, with wire.StatusNotHere, the holders that the peer has pointers to.
 	Named []Peer
-	// Shortlist and Region answer [Call.Way].
+	// Shortlist and Region answer [Call.Referral].
 	Shortlist Shortlist
 	Region    Region
 }
@@ -58,7 +58,7 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 	q.late = !q.rttGuessed && now.Sub(c.sent) > cmp.Or(q.RTT, transport.AssumedRTT)*9/8+strainedWait
 	q.squeezed = q.squeezed || !p.bottleneck.began.IsZero() && now.Sub(p.due(c)) > strainedWait
 	p.timed(now.Sub(c.sent), !prompt && !q.rttGuessed)
-	q.Doubtful = q.Doubtful || q.RTT > 0 && !q.entry && a.RTT > q.RTT*3/2+2*margin // it is not where its hint said
+	q.Unreliable = q.Unreliable || q.RTT > 0 && !q.entry && a.RTT > q.RTT*3/2+2*margin // it is not where its hint said
 	q.Contact, q.RTT, q.Proved = a.From, cmp.Or(a.RTT, q.RTT), true
 	q.answered, q.denied, q.unsure = true, a.Status == wire.StatusNotHere && !a.Unsure, a.Unsure
 	p.search.timeAnswer(now.Sub(c.sent))
@@ -92,8 +92,8 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 			q.offer = a.Offer
 		}
 		if a.Status == wire.StatusOffer && c.Mode == Eager && a.Offer.Wait < margin { // only a queue excuses that
-			q.Doubtful = true
-			p.letDowns++
+			q.Unreliable = true
+			p.brokenOffers++
 		}
 		if a.Status == wire.StatusParts && c.Mode == Probe { // the item is short enough to answer a probe
 			c.wanted, c.spare = c.Parts, true
@@ -110,15 +110,15 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 		p.silence.heard(c.sent)
 	}
 	// A peer's second list counts only if it may be better, or a liar could outvote the others alone.
-	if c.Way && len(a.Region.Members) > 0 && (!q.gaveUnsureWay || !a.Unsure || p.thin()) {
-		q.gaveUnsureWay = a.Unsure
+	if c.Referral && len(a.Region.Members) > 0 && (!q.gaveUnsureReferral || !a.Unsure || p.thin()) {
+		q.gaveUnsureReferral = a.Unsure
 		known := len(p.peers)
 		if q.standing == holds { // no table lists its own peer
 			a.Shortlist.Peers = append(a.Shortlist.Peers, q.Peer)
 		}
 		p.addShortlist(a.Shortlist)
 		for _, q := range p.peers[known:] { // the asker's own table outranks a guide's word
-			q.Doubtful = q.Doubtful || !p.goal.Shortlist.Hearsay
+			q.Unreliable = q.Unreliable || !p.goal.Shortlist.Gossip
 		}
 		p.addRegion(a.Region, !a.Unsure)
 		p.search.ways++
@@ -181,7 +181,7 @@ func (p *Planner) Failed(id CallID, err error, now time.Time) {
 // end forgets a call that has not brought its parts.
 func (p *Planner) end(c *call) {
 	if p.forget(c); c.Mode == Firm && !c.peer.trouble.writtenOff {
-		p.letDowns++
+		p.brokenOffers++
 	}
 }
 
@@ -193,7 +193,7 @@ func (p *Planner) Lied(addr netip.AddrPort) []CallID {
 	q := p.learn(Peer{Contact: transport.Contact{Addr: addr}}) // its part may be from an earlier fetch
 	q.standing, q.lied, q.answered, q.denied = banned, true, true, false
 	p.search.widen()
-	p.letDowns++
+	p.brokenOffers++
 	return p.drop(func(c *call) bool { return c.peer == q })
 }
 

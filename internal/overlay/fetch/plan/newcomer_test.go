@@ -17,7 +17,7 @@ func TestFarPeersOfTheRootFileDoNotWidenAFirstSearch(t *testing.T) {
 		entries[i].RTT, holders[i].RTT = rtt, rtt
 	}
 	nobody := func() []plan.Peer { return nil }
-	p := plan.New(plan.Goal{Sizes: sizes(), Shortlist: plan.Shortlist{Hearsay: true}, Guides: nobody, Latest: nobody}, 1)
+	p := plan.New(plan.Goal{Sizes: sizes(), Shortlist: plan.Shortlist{Gossip: true}, Guides: nobody, Latest: nobody}, 1)
 	p.AddEntries(entries)
 	first := p.Step(epoch, w, w.line).Start[0]
 	p.Answered(first.ID, plan.Answer{
@@ -26,7 +26,7 @@ func TestFarPeersOfTheRootFileDoNotWidenAFirstSearch(t *testing.T) {
 	asked := 0
 	for at := rtt; at < 2*rtt; at += time.Millisecond { // until the holders' answers are due
 		for _, c := range p.Step(epoch.Add(at), w, w.line).Start {
-			if c.To.ID >= holders[0].ID && !c.Way {
+			if c.To.ID >= holders[0].ID && !c.Referral {
 				asked++
 			}
 		}

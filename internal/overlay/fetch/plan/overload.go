@@ -20,8 +20,8 @@ const (
 
 const (
 	// A fifth of the canaries may feign a queue. They then bring a client to overloadedAt for 2% of the time, and to swampedAt for 0.1%.
-	// The count stops at mostStrain, so that the few who get through an overload do not end it.
-	overloadedAt, swampedAt, mostStrain = 3, 5, 8
+	// The count stops at maxStrain, so that the few who get through an overload do not end it.
+	overloadedAt, swampedAt, maxStrain = 3, 5, 8
 	// A network is swamped only after swampedAfter, which outlasts a stall, and
 	// only within swampedFor of a canary's answer, so that recovery is seen as soon. New fetches are rationed for twice as long.
 	swampedAfter, swampedFor = 2 * time.Second, time.Second
@@ -29,13 +29,13 @@ const (
 	OverloadLife = 5 * time.Second
 	// Debt is a retry budget. A fetch adds one to its client's debt when it begins, and n when it is turned away for the nth time. It pays off two if it is served.
 	// So peers are offered about two traces for each that they serve, however many are wanted.
-	mostDebt = 8
+	maxDebt = 8
 	// usualSharers is more fetches than a client has in hand, unless it reads in bulk.
 	usualSharers = 4
 )
 
-// A Strain is a client's one budget for asking an overloaded network, over all of its fetches. The zero Strain is ready.
-type Strain struct {
+// A RetryBudget is a client's one budget for asking an overloaded network, over all of its fetches. The zero value is ready.
+type RetryBudget struct {
 	// level counts the canaries that were busy or had a queue, less those that had none.
 	// Peers round the key could feign that, and those near the client may be alone in it.
 	level       int
@@ -57,16 +57,16 @@ type sender struct {
 
 // Shunned reports whether the root file's peers have turned away a client that has no table, and so no canaries, since it was last served or shown the way.
 // Each of its searches would ask those same few, so one at a time is as good as many.
-func (s *Strain) Shunned() bool { return s.shunned }
+func (s *RetryBudget) Shunned() bool { return s.shunned }
 
 // Add takes what a fetch has heard since it last did.
-func (s *Strain) Add(p *Planner, now time.Time) {
+func (s *RetryBudget) Add(p *Planner, now time.Time) {
 	s.noteSenders(p, now)
-	if p.rota.overloaded.After(s.confirmed) {
-		s.confirmed = p.rota.overloaded
+	if p.rotation.overloaded.After(s.confirmed) {
+		s.confirmed = p.rotation.overloaded
 	}
 	s.shunned = p.search.ways == 0 && (s.shunned || p.search.hasEntries && len(p.search.canaries) == 0 && p.turnedAway())
-	s.debt = min(s.debt+p.debt, mostDebt)
+	s.debt = min(s.debt+p.debt, maxDebt)
 	if p.strain != 0 {
 		s.count(p.strain, now)
 	}
@@ -75,7 +75,7 @@ func (s *Strain) Add(p *Planner, now time.Time) {
 
 // noteSenders records whether so many peers are sending bundles to the client that the canaries' queues
 // may be its own doing: more than usualSharers, or than a fifth of a small network.
-func (s *Strain) noteSenders(p *Planner, now time.Time) {
+func (s *RetryBudget) noteSenders(p *Planner, now time.Time) {
 	for _, c := range p.calls {
 		if !c.begun || len(p.goal.Sizes) <= 1 {
 			continue
@@ -88,32 +88,32 @@ func (s *Strain) noteSenders(p *Planner, now time.Time) {
 	}
 }
 
-func (s *Strain) count(net int, now time.Time) {
+func (s *RetryBudget) count(net int, now time.Time) {
 	if now.Sub(s.last) > OverloadLife {
 		s.level = 0
 	}
 	if s.level < overloadedAt {
 		s.since = now
 	}
-	s.level, s.last, s.rising = min(max(s.level+net, 0), mostStrain), now, net > 0
+	s.level, s.last, s.rising = min(max(s.level+net, 0), maxStrain), now, net > 0
 }
 
 // Admit charges the budget for a new fetch, or reports false if none may begin. A client that is swamped, or was
 // at the last answer, begins one in each swampedFor. It must not resume merely because answers have stopped: they are slowest in the worst overload.
-func (s *Strain) Admit(sharers int, now time.Time) bool {
+func (s *RetryBudget) Admit(sharers int, now time.Time) bool {
 	if s.spent(sharers, now) && now.Sub(s.tried) < swampedFor {
 		return false
 	}
 	if min(now.Sub(s.tried), now.Sub(s.last)) > 2*swampedFor { // it has added nothing to the load meanwhile
 		s.debt = 0
 	}
-	s.debt, s.tried = min(s.debt+1, mostDebt), now
+	s.debt, s.tried = min(s.debt+1, maxDebt), now
 	return true
 }
 
-// Readmit is [Strain.Admit] for a fetch that has had to wait. There may be hundreds, so when
+// Readmit is [RetryBudget.Admit] for a fetch that has had to wait. There may be hundreds, so when
 // the canaries' word lapses they stay for one more turn, in which a search renews it.
-func (s *Strain) Readmit(sharers int, now time.Time) bool {
+func (s *RetryBudget) Readmit(sharers int, now time.Time) bool {
 	if s.spent(sharers, now.Add(-swampedFor)) && now.Sub(s.tried) < swampedFor {
 		return false
 	}
@@ -122,13 +122,13 @@ func (s *Strain) Readmit(sharers int, now time.Time) bool {
 
 // Refuses reports whether a fetch that has waited for its turn since asked should wait no longer: a canary that was asked
 // later has shown that the overload goes on. Fetches that waited on would keep the network full for seconds after the load had ended.
-func (s *Strain) Refuses(asked time.Time, sharers int, now time.Time) bool {
+func (s *RetryBudget) Refuses(asked time.Time, sharers int, now time.Time) bool {
 	return s.spent(sharers, now) && s.confirmed.After(asked)
 }
 
 // Served takes a fetch that has got its item. A canary that has not answered by then counts as calm:
 // otherwise near ones that are busy would always be heard, and far ones that are idle seldom.
-func (s *Strain) Served(p *Planner, now time.Time) {
+func (s *RetryBudget) Served(p *Planner, now time.Time) {
 	for _, c := range p.calls {
 		if c.guiding && c.peer.asCanary {
 			p.strain--
@@ -145,7 +145,7 @@ func (s *Strain) Served(p *Planner, now time.Time) {
 }
 
 // Load returns what the canaries have shown, to a client that is fetching so many bundles.
-func (s *Strain) Load(sharers int, now time.Time) Load {
+func (s *RetryBudget) Load(sharers int, now time.Time) Load {
 	switch {
 	case s.level < overloadedAt || now.Sub(s.last) > OverloadLife:
 		return Normal
@@ -157,14 +157,14 @@ func (s *Strain) Load(sharers int, now time.Time) Load {
 
 // spent reports whether a client has used up its budget, in an overload that has lasted.
 // One that is being sent many bundles may be the load itself, and slows down as they wait.
-func (s *Strain) spent(sharers int, now time.Time) bool {
+func (s *RetryBudget) spent(sharers int, now time.Time) bool {
 	lasting := s.level >= swampedAt && s.rising && s.last.Sub(s.since) >= swampedAfter && now.Sub(s.last) <= 2*swampedFor
-	return lasting && s.debt == mostDebt && (sharers <= usualSharers || now.Sub(s.fed) > swampedFor)
+	return lasting && s.debt == maxDebt && (sharers <= usualSharers || now.Sub(s.fed) > swampedFor)
 }
 
 // hedges reports whether a probe only tests the line, or goes beside a call that may yet do its job.
 func (p *Planner) hedges(c *call) bool {
-	return c.guiding && !c.Way || slices.ContainsFunc(p.calls, func(other *call) bool {
+	return c.guiding && !c.Referral || slices.ContainsFunc(p.calls, func(other *call) bool {
 		return other != c && !other.Hedge && (!other.unsent || other.Mode != Probe) && other.peer.trouble.since.IsZero() && (c.guiding || !other.guiding)
 	})
 }
@@ -179,7 +179,7 @@ func (p *Planner) mayQueue() bool {
 	return p.line.Load == Normal && queued < p.count(worthWaitingFor)/2
 }
 
-// worthWaitingFor reports whether a peer has been busy with other work than a rush for this item. A crowd that
+// worthWaitingFor reports whether a peer has been busy with other work than a rush for this item. A Sybil cluster that
 // waited for a hot item would fill the links that its caches and its repair need.
 func worthWaitingFor(q *peer) bool { return q.wasBusy && !q.Cache && !q.namedCaches }
 
@@ -199,7 +199,7 @@ func (p *Planner) noteStrain(c *call, strained bool) {
 	switch {
 	case !c.guiding || !c.peer.asCanary:
 	case strained:
-		p.strain, p.rota.overloaded = p.strain+1, c.sent
+		p.strain, p.rotation.overloaded = p.strain+1, c.sent
 	default:
 		p.strain--
 	}

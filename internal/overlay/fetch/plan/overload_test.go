@@ -6,7 +6,7 @@ import (
 )
 
 func TestShedHedgesNarrowLaterFetchesButRefuseNone(t *testing.T) {
-	var s Strain
+	var s RetryBudget
 	now := time.Now()
 	for range 5 {
 		s.Served(&Planner{hedgeShed: true, hedgeAnswered: true}, now)
@@ -17,7 +17,7 @@ func TestShedHedgesNarrowLaterFetchesButRefuseNone(t *testing.T) {
 	for i := range 100 {
 		now = now.Add(100 * time.Millisecond)
 		s.Served(&Planner{hedgeShed: true}, now)
-		s.Add(&Planner{debt: mostDebt}, now)
+		s.Add(&Planner{debt: maxDebt}, now)
 		if load := s.Load(1, now); i > 0 && load != Overloaded || !s.Admit(1, now) {
 			t.Fatalf("after %d fetches the load is %d, or the next is refused", i+1, load)
 		}
@@ -29,12 +29,12 @@ func TestShedHedgesNarrowLaterFetchesButRefuseNone(t *testing.T) {
 
 // One queue that is met some seconds after an overload must not bring back its refusals.
 func TestAClientThatHasPausedOwesNothing(t *testing.T) {
-	var s Strain
+	var s RetryBudget
 	now := time.Now()
 	for range 10 {
 		now = now.Add(swampedFor / 2)
 		s.Admit(1, now)
-		s.Add(&Planner{strain: 1, debt: mostDebt}, now)
+		s.Add(&Planner{strain: 1, debt: maxDebt}, now)
 	}
 	if load := s.Load(1, now); load != Swamped {
 		t.Fatalf("the load is %d in a lasting overload", load)

@@ -116,7 +116,7 @@ func TestNoReadWaitsForAHotItem(t *testing.T) {
 	}
 }
 
-func TestNoCrowdHidesALastCopy(t *testing.T) {
+func TestNoSybilClusterHidesALastCopy(t *testing.T) {
 	for does := denies; does <= lies; does++ {
 		for seed := range uint64(5) {
 			for _, exists := range []bool{false, true} {
@@ -295,7 +295,7 @@ func TestADeadLineOrABusyNetworkMeetsFewCalls(t *testing.T) {
 		for _, n := range w.nodes {
 			n.does = does
 		}
-		// The window makes 25 at most. The rota adds two laps of 16, less those that the window has asked.
+		// The window makes 25 at most. The rotation adds two laps of 16, less those that the window has asked.
 		if w.fetch(); len(w.log) > 48 || w.planner.Verdict() != plan.Unavailable {
 			t.Errorf("where every peer %v: verdict %d after %d calls", does, w.planner.Verdict(), len(w.log))
 		}

@@ -46,7 +46,7 @@ func (p *Planner) runOn(c *call) {
 	for !rest.empty() && p.parts.Has(rest.From) {
 		rest.From++
 	}
-	if !rest.empty() && p.outlook(c).until(p.share(c, rest.From+1)) < p.rtt(c.peer) {
+	if !rest.empty() && p.replyEstimate(c).until(p.share(c, rest.From+1)) < p.rtt(c.peer) {
 		c.wanted, c.spare = Span{rest.From, rest.From + 1}, true
 	}
 }
@@ -73,10 +73,10 @@ func (p *Planner) schedule() bool {
 	case p.bottleneck.full, slices.ContainsFunc(p.calls, p.flows):
 	case len(s.told) > 0:
 		p.race(s.told...)
-		confirmed = p.letDowns == 0 // or it needs more lists
+		confirmed = p.brokenOffers == 0 // or it needs more lists
 	case p.goal.Shortlist.FailedWithin > 0:
 		p.race(slices.DeleteFunc(slices.Clone(s.owners), func(q *peer) bool { return q.RTT < p.goal.Shortlist.FailedWithin }))
-	case p.letDowns > 0 || slices.ContainsFunc(p.calls, (*call).troubled):
+	case p.brokenOffers > 0 || slices.ContainsFunc(p.calls, (*call).troubled):
 		p.race(s.owners)
 	}
 	for _, c := range p.calls {
@@ -137,7 +137,7 @@ func (p *Planner) gap(from int) Span {
 func (p *Planner) bids() (bids []bid) {
 	sure, mayReadUnseen := p.silence.trials == 0, p.goal.Exists && p.mayReadUnseen()
 	for _, q := range p.peers {
-		unseen := (sure || mayReadUnseen) && (p.unsent(q) != nil || p.awaited(q)) || mayReadUnseen && q.standing == unasked && !q.Doubtful
+		unseen := (sure || mayReadUnseen) && (p.unsent(q) != nil || p.awaited(q)) || mayReadUnseen && q.standing == unasked && !q.Unreliable
 		if (q.standing == holds || q == p.resumer && q.standing == asked && q.tries == 1) && q.trouble.since.IsZero() || q.likely && unseen {
 			bids = append(bids, p.bid(q))
 		}
@@ -178,7 +178,7 @@ func (p *Planner) fill(gap Span) bool {
 		if a.peer == p.resumer || b.peer == p.resumer {
 			return rank(b.peer == p.resumer) - rank(a.peer == p.resumer)
 		}
-		if p.letDowns > 0 && a.peer.delivered != b.peer.delivered {
+		if p.brokenOffers > 0 && a.peer.delivered != b.peer.delivered {
 			return cmp.Compare(rank(b.peer.delivered), rank(a.peer.delivered))
 		}
 		return cmp.Compare(a.finish(size), b.finish(size))
@@ -192,7 +192,7 @@ func (p *Planner) fill(gap Span) bool {
 		return true
 	}
 	// As many more are tried as have let the fetch down, which gets past a crowd of them in a few round trips.
-	copies := p.letDowns
+	copies := p.brokenOffers
 	if len(bids) > 1 && p.worthRacing(best.peer, bids[1].peer, size) {
 		copies = max(copies, 2)
 	}
@@ -210,7 +210,7 @@ func (p *Planner) race(lists ...[]*peer) {
 	missing := Span{p.parts.Next(), p.parts.End()}
 	// The caches of a hot item are on no other list, and must have their turn first.
 	cached := slices.ContainsFunc(p.calls, func(c *call) bool { return c.counts() && c.peer.Cache })
-	if cached && p.letDowns == 0 || missing.empty() || p.parts.Has(missing.From) || !p.calm() || p.silence.trials > 2 {
+	if cached && p.brokenOffers == 0 || missing.empty() || p.parts.Has(missing.From) || !p.calm() || p.silence.trials > 2 {
 		return
 	}
 	for _, list := range lists {
@@ -317,7 +317,7 @@ func (p *Planner) relieve(c *call, finish time.Duration, left int) bool {
 
 // split finds where a bidder should take over from a call, so that the later of the
 // two finishes soonest. Waiting for both is a risk, which must gain the margin.
-func (p *Planner) split(c *call, o outlook, b bid) (at int, finish time.Duration) {
+func (p *Planner) split(c *call, o replyEstimate, b bid) (at int, finish time.Duration) {
 	own, theirs := p.sizes(c.peer), p.sizes(b.peer)
 	if !b.peer.delivered && sum(theirs, c.wanted) < sum(own, c.wanted) && c.begun {
 		theirs = own

@@ -5,15 +5,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/overlay/peerselect"
 	"github.com/larchain/tracewell/internal/overlay/transport"
-	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 const (
-	// A peer has had its chance after [transport.RetryTime], or after patientHops times the second slowest answer.
+	// A peer has had its chance after [transport.RetryTime], or after chanceHops times the second slowest answer.
 	// The slowest may have met a lost packet, so it is only doubled.
-	patientHops = 4
+	chanceHops = 4
 	// A fetch blames the proofs while a holder is silent only if it has seen more than this many lie for each such holder.
 	liesPerSilent = 2
 )
@@ -95,7 +95,7 @@ func (p *Planner) Tally() (asked, answered int) {
 	return p.count(func(q *peer) bool { return q.tries > 0 }), p.count(func(q *peer) bool { return q.answered })
 }
 
-// judgeAbsence gives up before the deadline, unless the search has patience left for a likely holder that is silent.
+// judgeAbsence gives up before the deadline, unless the search has time left for a likely holder that is silent.
 // A patient search lingers as soon as the silent are far later than all others, which is long before they have had their chance.
 func (p *Planner) judgeAbsence() {
 	s := &p.search
@@ -103,15 +103,15 @@ func (p *Planner) judgeAbsence() {
 		return
 	}
 	last := p.lastUnanswered()
-	waited := p.reached(last.Add(max(transport.RetryTime, patientHops*s.secondSlowest, 2*s.slowest)))
-	late := p.goal.Patience > 0 && p.calm() && p.reached(last.Add(2*s.slowest+margin))
+	waited := p.reached(last.Add(max(transport.RetryTime, chanceHops*s.secondSlowest, 2*s.slowest)))
+	late := p.goal.GracePeriod > 0 && p.calm() && p.reached(last.Add(2*s.slowest+margin))
 	if (waited || late) && p.denied() {
-		p.out.Lingers = !waited || slices.ContainsFunc(p.peers, p.owesAnswer) && !p.reached(p.rota.began.Add(p.goal.Patience))
+		p.out.Lingers = !waited || slices.ContainsFunc(p.peers, p.owesAnswer) && !p.reached(p.rotation.began.Add(p.goal.GracePeriod))
 		p.out.Absent = !p.out.Lingers
 	}
 }
 
-// lastUnanswered returns when the latest peer was first asked that has never answered, or the latest open call asked the way.
+// lastUnanswered returns when the latest peer was first asked that has never answered, or the latest open call asked for a referral.
 func (p *Planner) lastUnanswered() (last time.Time) {
 	for _, q := range p.peers {
 		if q.tries > 0 && !q.answered && q.standing != banned && q.firstAsked.After(last) {
@@ -119,7 +119,7 @@ func (p *Planner) lastUnanswered() (last time.Time) {
 		}
 	}
 	for _, c := range p.calls {
-		if c.Way && c.sent.After(last) {
+		if c.Referral && c.sent.After(last) {
 			last = c.sent
 		}
 	}
@@ -132,10 +132,10 @@ func (p *Planner) deserted() bool {
 	if !p.goal.Dispensable || !p.search.wentWide || !p.calm() || p.count(claims) > 0 || p.count(isBusy) > 1 {
 		return false
 	}
-	if p.goal.Patience > 0 && 2*p.count(func(q *peer) bool { return q.named > 0 && q.denied }) > p.count(func(q *peer) bool { return q.named > 0 }) {
+	if p.goal.GracePeriod > 0 && 2*p.count(func(q *peer) bool { return q.named > 0 && q.denied }) > p.count(func(q *peer) bool { return q.named > 0 }) {
 		return true
 	} else if p.denied() { // then only a search for what must exist goes on for long
-		return p.goal.Exists && p.reached(p.rota.began.Add(transport.RetryTime))
+		return p.goal.Exists && p.reached(p.rotation.began.Add(transport.RetryTime))
 	}
 	unheard := slices.DeleteFunc(p.likelyHolders(), func(q *peer) bool { return q.answered && !q.unsure || q.wasBusy })
 	return len(unheard) > 0 && !slices.ContainsFunc(unheard, func(q *peer) bool {
@@ -170,7 +170,7 @@ func (p *Planner) nearestOf(peers []*peer, n int) []*peer {
 func (p *Planner) thin() bool {
 	named := p.count(func(q *peer) bool { return q.asMember > 0 })
 	_, answered := p.Tally()
-	return named == 0 || named < way.LikelyHosts && 4*answered > 5*named
+	return named == 0 || named < peerselect.LikelyHosts && 4*answered > 5*named
 }
 
 // denied reports whether the region and its pointers have been searched, and whether most
@@ -183,5 +183,5 @@ func (p *Planner) denied() bool {
 	members := p.nearest(len(p.peers), func(q *peer) bool { return q.standing != banned && p.believed(q, q.asMember) })
 	keepers := p.nearest(len(p.peers), func(q *peer) bool { return q.standing != banned && p.believed(q, q.asKeeper) })
 	mostDeny := func(peers []*peer) bool { return 2*count(peers, func(q *peer) bool { return q.denied }) > len(peers) }
-	return mostDeny(members[:min(way.LikelyHosts, len(members))]) && mostDeny(members) && (len(keepers) == 0 || mostDeny(keepers))
+	return mostDeny(members[:min(peerselect.LikelyHosts, len(members))]) && mostDeny(members) && (len(keepers) == 0 || mostDeny(keepers))
 }

@@ -84,10 +84,10 @@ type world struct {
 	// entries, unless nil, are the root file's peers, and all that the asker knows.
 	entries []*node
 	// wait is the queue that every answer reports.
-	wait     time.Duration
-	patience time.Duration
-	line     plan.Line
-	deadline time.Duration
+	wait        time.Duration
+	gracePeriod time.Duration
+	line        plan.Line
+	deadline    time.Duration
 
 	planner *plan.Planner
 	now     time.Time
@@ -149,9 +149,9 @@ func (w *world) fetch() (got bool, took time.Duration) {
 	region := func() plan.Region { return plan.Region{Members: known(w.members), Keepers: known(w.keepers)} }
 	goal := plan.Goal{Point: w.point, Sizes: sizes(), Exists: w.exists, Guides: func() []plan.Peer { return known(w.guides) }, Region: func() plan.Region { return plan.Region{} }}
 	goal.Latest = func() []plan.Peer { return known(w.keepers[:1]) }
-	if goal.Patience = w.patience; w.entries != nil {
+	if goal.GracePeriod = w.gracePeriod; w.entries != nil {
 		nobody := func() []plan.Peer { return nil }
-		goal.Guides, goal.Latest, goal.Shortlist.Hearsay = nobody, nobody, true
+		goal.Guides, goal.Latest, goal.Shortlist.Gossip = nobody, nobody, true
 	} else if w.restarting == 0 {
 		goal.Shortlist, goal.Region = plan.Shortlist{Peers: known(w.shortlist), Width: 3, FailedWithin: w.failedWithin}, func() plan.Region {
 			own := region()
@@ -219,7 +219,7 @@ func (w *world) call(c plan.Call, region func() plan.Region) {
 		})
 	}
 	a := plan.Answer{From: n.Contact, Status: wire.StatusParts, Offer: wire.Offer{Speed: n.speed, Sizes: sizes(), Wait: w.wait}}
-	if c.Way {
+	if c.Referral {
 		if a.Region = region(); w.forgotten {
 			a.Region.Members = slices.DeleteFunc(a.Region.Members, func(p plan.Peer) bool { return w.nodes[p.Addr].does == dead })
 		}

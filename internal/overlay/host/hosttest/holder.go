@@ -26,7 +26,7 @@ func Main(m *testing.M, hold func(file string) (addr string, err error)) {
 		m.Run()
 		return
 	}
-	host.BeFrugal()
+	host.TuneRuntime()
 	addr, err := hold(file)
 	if err == nil {
 		fmt.Println(addr)

@@ -19,7 +19,7 @@ type waiting struct{ since Time }
 // queue returns when a call is due. One that no loss calls for lets a [lease] of the others pass.
 func (w *waiting) queue(now Time, u urgency) Time {
 	w.since = cmp.Or(w.since, now)
-	return [...]Time{routine: w.since.Add(lease), lost: w.since, dire: 0}[u]
+	return [...]Time{routine: w.since.Add(lease), lost: w.since, critical: 0}[u]
 }
 
 // planCalls makes the polls and nudges that the share has time for.
@@ -29,13 +29,16 @@ func (p *Planner) planCalls() {
 	p.direCallsWait = false
 	for _, c := range calls {
 		switch {
-		case p.within(c.urgency, (p.polls+p.nudges)/2) == dire:
+		case p.within(c.urgency, (p.polls+p.nudges)/2) == critical:
 			c.send(p, c.to)
-		case (c.urgency != routine || !p.partition.suspected) && p.affords(p.spare.calls):
+		case (c.urgency != routine || !p.partition.suspected && p.affords(p.spare.routineCalls)) && p.affords(p.spare.calls):
 			before := len(p.ready.Start)
 			c.send(p, c.to)
-			p.spare.calls += callCost * float64(len(p.ready.Start)-before)
-		case c.urgency == dire:
+			cost := callCost * float64(len(p.ready.Start)-before)
+			if p.spare.calls += cost; c.urgency == routine {
+				p.spare.routineCalls += cost
+			}
+		case c.urgency == critical:
 			p.direCallsWait = true
 		}
 	}

@@ -110,7 +110,7 @@ func (c *coverage) hosts(of *target) int {
 // credits reports whether the items that a partner claims, and this peer lacks, are taken to exist. They are until they have
 // been asked for and have not come. A peer that is not about to ask goes by its own copy, which nobody can inflate.
 func (p *Planner) credits(s *shard, t *candidate) bool {
-	asks := (p.pulls(s) && !p.before(p.settledAt) || p.before(s.invitedUntil)) && !t.summary.Doubts
+	asks := (p.pulls(s) && !p.before(p.settledAt) || p.before(s.invitedUntil)) && !t.summary.Distrusts
 	return asks && t.promising() && !p.hasAbsorbed(t)
 }
 
@@ -210,7 +210,7 @@ func (p *Planner) weigh(s *shard) {
 		}
 	}
 	p.weighLosses(s)
-	m, patience := p.measure(s), p.sparePatience(0)
+	m, timeout := p.measure(s), p.spareTimeout(0)
 	var copies, likely, reported coverage
 	var kept hostSet
 	at, holds := s.held.Positions, s.held.All.Count() > 0
@@ -238,12 +238,12 @@ func (p *Planner) weigh(s *shard) {
 			theirs.known, theirs.claimed = entire, entire
 		}
 		t.complete, t.whole = theirs.known == entire && (s.mostHere || theirs.most), theirs.place || t.whole && !t.current
-		if p.keepsPace(t, &m.place, patience) {
+		if p.keepsPace(t, &m.place, timeout) {
 			if t.whole = true; p.local.Filling { // each holder is then ahead of the others in something
 				theirs.known, theirs.claimed = entire, entire
 			}
 		}
-		if t.liveness != live || t.hidden || p.bars(t) || s.near.crowds.Has(s.distance(t.partner)) {
+		if t.liveness != live || t.hidden || p.bars(t) || s.near.sybilClusters.Has(s.distance(t.partner)) {
 			continue
 		}
 		if t.claim.Mirror {
@@ -286,7 +286,7 @@ func (l *lastWhole) keepUp(now Time, round uint64, whole bool, has int) share {
 	if whole {
 		l.wholeIn, l.had, l.catchUpBy = round, has, 0
 	} else if l.wholeIn != 0 && l.wholeIn == round-1 {
-		l.catchUpBy = now.Add(usualPatience)
+		l.catchUpBy = now.Add(usualTimeout)
 	}
 	if has < l.had || now >= l.catchUpBy {
 		return none

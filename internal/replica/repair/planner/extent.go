@@ -107,7 +107,7 @@ func (p *Planner) observeExtent() {
 	if e.version != p.version || p.local.Retiring || len(leaving) > 0 {
 		e.version, e.listed = p.version, p.listedHosts()
 	}
-	// The table has hearsay, so it is believed only where that cannot keep a small network's peers from retiring.
+	// The table has gossip, so it is believed only where that cannot keep a small network's peers from retiring.
 	if len(e.present) >= item.Copies {
 		for _, h := range e.listed {
 			e.present.add(h)
@@ -134,8 +134,8 @@ func (p *Planner) hasRetired(host netip.Prefix) bool {
 }
 
 func (p *Planner) listedHosts() (listed hostList) {
-	const mostListed = 160
-	for _, c := range p.Overlay.Nearest(uint64(p.Self.ID), mostListed) {
+	const maxListed = 160
+	for _, c := range p.Overlay.Nearest(uint64(p.Self.ID), maxListed) {
 		if q, host := p.byID[c.ID], p.Overlay.Host(c); host != p.host && (q == nil || !p.before(q.leavingUntil)) {
 			listed.add(hostOf{c, host})
 		}

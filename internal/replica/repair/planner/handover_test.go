@@ -37,20 +37,20 @@ func TestWhoLosesAPlaceForFailingProofs(t *testing.T) {
 	failing := func(holders int, since time.Duration) func(scene) {
 		return func(c scene) {
 			for i, t := range c.s.candidates {
-				if t.testimony = (&testimony{shown: c.s.held.All, shownAt: c.now}); i < holders {
-					t.testimony = &testimony{failingSince: c.ago(since)}
+				if t.proofRecord = (&proofRecord{shown: c.s.held.All, shownAt: c.now}); i < holders {
+					t.proofRecord = &proofRecord{failingSince: c.ago(since)}
 				}
 			}
 		}
 	}
 	table[bool]{
-		"one, for a patience": {failing(1, usualPatience), true},
-		"one, for less":       {failing(1, usualPatience/2), false},
-		"three of seven":      {failing(3, usualPatience), true},
-		"four of seven":       {failing(4, time.Hour), false},
+		"one, for a timeout": {failing(1, usualTimeout), true},
+		"one, for less":      {failing(1, usualTimeout/2), false},
+		"three of seven":     {failing(3, usualTimeout), true},
+		"four of seven":      {failing(4, time.Hour), false},
 	}.check(t, func(c scene) bool {
 		c.s.witnesses = c.s.candidates
-		c.barIfAlone(c.s, c.t, usualPatience)
+		c.barIfAlone(c.s, c.t, usualTimeout)
 		return c.bars(c.t)
 	})
 }
@@ -62,10 +62,10 @@ func TestWhoKeepsAPlace(t *testing.T) {
 	table[bool]{
 		"a whole owner":             {asItIs, true},
 		"one that fails audits":     {func(c scene) { fail(c.t) }, false},
-		"one that fails proofs":     {func(c scene) { c.t.testimony = &testimony{barredUntil: c.now.Add(time.Second)} }, false},
+		"one that fails proofs":     {func(c scene) { c.t.proofRecord = &proofRecord{barredUntil: c.now.Add(time.Second)} }, false},
 		"a recruit":                 {empty(time.Second), true},
-		"one that has done nothing": {empty(usualPatience), false},
-		"which may be as busy":      {func(c scene) { empty(usualPatience)(c); c.spare.halvings, c.local.Filling = mostHalvings, true }, true},
+		"one that has done nothing": {empty(usualTimeout), false},
+		"which may be as busy":      {func(c scene) { empty(usualTimeout)(c); c.spare.halvings, c.local.Filling = maxHalvings, true }, true},
 		"one with no room":          {func(c scene) { c.t.claim, c.t.summary.Spare = nil, 0 }, false},
 	}.check(t, func(c scene) bool {
 		wake := c.ready.Wake

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
@@ -29,8 +30,8 @@ const laneRatio = 8
 // no client asks may share its machine with many that they do.
 const boldHalving, boldDoubling = 2 * time.Second, 4 * time.Second
 
-// A boldness is the bulk lane's share, which is the usual one unless the peer is unasked.
-type boldness struct {
+// A bulkShare is the bulk lane's share, which is the usual one unless the peer is unasked.
+type bulkShare struct {
 	// unasked says that no client has come lately.
 	unasked      bool
 	boldHalvings float64
@@ -42,17 +43,16 @@ func (s *spareTime) boldShare() float64 {
 	if s.unasked {
 		return shareAt(s.boldHalvings)
 	}
-	return s.share()
+	return s.optionalShare()
 }
 
-// embolden accounts for the time since the last plan, before [spareTime.advance] does.
-func (s *spareTime) embolden(now Time, l *Local) {
-	passed := now.Sub(s.at)
-	if s.bulk -= s.boldShare() * passed.Seconds(); !s.unasked {
-		s.boldHalvings = s.halvings
+// isShunned reports whether a quorum of partners doubt this peer. Clients then avoid it, so that their absence says nothing.
+func (p *Planner) isShunned() bool {
+	distrusts := 0
+	for _, q := range p.partners {
+		distrusts += int(bit(p.believed(q) && q.summary.Distrusts))
 	}
-	s.unasked, s.boldHalvings = l.Unasked, adapt(s.boldHalvings, passed, l.Starved || l.jammed(), boldHalving, boldDoubling)
-	s.bulk = max(s.bulk, -s.boldShare()*doublingTime.Seconds())
+	return distrusts >= item.Quorum
 }
 
 // fillOrder ranks a sync by what it is for: a place, a site's only copy, another that clients are sent to as a mirror, or anything else.
@@ -82,13 +82,13 @@ func (p *Planner) laneOf(s *shard) lane {
 	return usual
 }
 
-// price returns what a byte costs in a lane. None is slower than the least share.
+// price returns what a byte costs in a lane. It slows none below the least share.
 func (s *spareTime) price(l lane) float64 {
 	switch {
 	case l == bulk && s.unasked:
 		return 1.0 / laneRatio
 	case l == extra:
-		return min(s.share()/LeastShare, laneRatio)
+		return min(s.share()/MinShare, laneRatio)
 	}
 	return 1
 }

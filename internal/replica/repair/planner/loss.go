@@ -30,7 +30,7 @@ type loss struct {
 	queued bool
 	// low says that it may have been down to its last copies since it has been scarce, and grave that no partition explains that.
 	low, grave bool
-	// dead is the most holders that have been silent for a patience since it has been at risk. A table soon forgets them.
+	// dead is the most holders that have been silent for a timeout since it has been at risk. A table soon forgets them.
 	dead int
 	// Until warnedUntil a partner has told of a loss.
 	warnedUntil Time
@@ -81,7 +81,7 @@ func (s *shard) endanger() {
 }
 
 // lastDeath returns when a holder last died or failed, and when one last fell silent that may yet be back. Either may be zero.
-// One silent host may only be slow, so it gets a patience if it leaves four copies.
+// One silent host may only be slow, so it gets a timeout if it leaves four copies.
 func (p *Planner) lastDeath(s *shard) (last, silentAt Time) {
 	var silentHosts hostSet
 	for _, t := range s.candidates {
@@ -92,12 +92,12 @@ func (p *Planner) lastDeath(s *shard) (last, silentAt Time) {
 			last = max(last, t.restartedAt)
 		}
 		// A peer that never gave a summary may be a liar's invention, so it counts only while the shard is new here.
-		unheard := t.summaryAt == 0 && t.since > s.since.Add(usualPatience)
+		unheard := t.summaryAt == 0 && t.since > s.since.Add(usualTimeout)
 		if t.liveness != silent || unheard || !p.before(t.since.Add(lossLife)) {
 			continue
 		}
 		silentHosts.add(t.host)
-		if silentAt = max(silentAt, t.since); !p.before(t.since.Add(usualPatience)) {
+		if silentAt = max(silentAt, t.since); !p.before(t.since.Add(usualTimeout)) {
 			last = max(last, t.since)
 		}
 	}
@@ -140,13 +140,13 @@ func (p *Planner) weighLosses(s *shard) {
 		}
 		t.dueBelow = min(t.blocks, p.local.Below)
 		t.owing = p.owesSync(s, t)
-		s.queued = s.queued || t.letdowns == 0 && (t.refusals > 0 || t.slow) && t.owing
+		s.queued = s.queued || t.emptySyncs == 0 && (t.refusals > 0 || t.slow) && t.owing
 	}
 }
 
 // isLeaving reports whether this peer's copy of a shard is of no use to clients, or must soon give up its room.
 func (p *Planner) isLeaving(s *shard) bool {
-	return p.local.leaving() || p.mustGo(s) || !s.state.Owns() && (p.local.Full || s.unproved > 0 && p.local.isPressed(p.local.shortBy(0)))
+	return p.local.leaving() || p.mustGo(s) || !s.state.Owns() && (p.local.Full || s.unproved > 0 && p.isPressed(p.local.shortBy(0)))
 }
 
 // noteSynced records that a partner has nothing which this peer lacks, or that both have the same.
@@ -212,25 +212,25 @@ func (p *Planner) isCommon(s *shard, items holdings.Contents) bool {
 // urgent reports whether a loss has left a shard scarce.
 func (s *shard) urgent() bool { return s.atRisk && s.scarce() && s.urgency != routine }
 
-// lastCopies is how few make a shard's rescue dire.
+// lastCopies is how few make a shard's rescue critical.
 const lastCopies = 2
 
 // weighGravity gives a loss its urgency. Only what a holder has seen for itself is grave: a recruit may not have met the others yet.
 func (p *Planner) weighGravity(s *shard) {
 	fewest, wasGrave := p.fewestCopies(s), s.grave
 	s.low = s.held.any() && s.state != custody.Mirror && (s.low && s.atRisk && s.scarce() && fewest < item.Quorum || fewest <= lastCopies && (s.atRisk || p.before(s.lossAt.Add(lossLife))))
-	if s.grave = s.low && (s.awaited == 0 || p.wantDespiteSilence(s, fewest) > fewest); s.grave && !wasGrave && p.spare.pause() > step {
+	if s.grave = s.low && (s.awaited == 0 || p.wantDespiteSilence(s, fewest) > fewest); s.grave && !wasGrave && !p.spare.isAmple() {
 		for _, t := range s.candidates {
 			t.warnedAt, t.nextNudge = 0, 0 // they may be waiting for their shares
 		}
 	}
 	alarms := func(t *candidate) bool { // until this peer has what that one had
-		return t.syncedAt < t.graveAt && (t.owing && t.letdowns == 0 || p.before(t.graveAt.Add(lease)) && (s.scarce() || t.summaryAt < t.graveAt))
+		return t.syncedAt < t.graveAt && (t.owing && t.emptySyncs == 0 || p.before(t.graveAt.Add(lease)) && (s.scarce() || t.summaryAt < t.graveAt))
 	}
 	waited := !p.partition.suspected || p.before(s.warnedUntil) && !s.whole // whoever has warned a recruit has
 	switch {
 	case s.grave, slices.ContainsFunc(s.candidates, alarms), p.local.Retiring: // for which an operator waits
-		s.urgency = dire
+		s.urgency = critical
 	case waited && (fewest < item.Quorum || s.scarce() && !p.overloaded()), p.isLeaving(s), slices.ContainsFunc(s.candidates, (*candidate).waitsToGo):
 		s.urgency = lost
 	default:
@@ -252,7 +252,7 @@ func (p *Planner) fewestCopies(s *shard) int {
 		case (owned || t.placed) && p.isOnlyLate(t):
 			late.add(t.host)
 		case owned && (t.liveness == silent || p.before(max(t.restartedAt, t.shrankAt).Add(lease))):
-			if missing.add(t.host); t.liveness == silent && !p.before(t.since.Add(usualPatience)) {
+			if missing.add(t.host); t.liveness == silent && !p.before(t.since.Add(usualTimeout)) {
 				dead.add(t.host)
 			}
 		}
@@ -264,7 +264,7 @@ func (p *Planner) fewestCopies(s *shard) int {
 	}
 	if !p.loading {
 		// It is scarce whatever an overload explains. Two liars must not make its last copy pass for three, and wait for a low share.
-		if gone > 0 && s.likely+late.len < item.Quorum && !p.partition.suspected && p.spare.pause() > step {
+		if gone > 0 && s.likely+late.len < item.Quorum && !p.partition.suspected && !p.spare.isAmple() {
 			return s.likely - s.stalling()
 		}
 		return s.likely + late.len
@@ -279,7 +279,7 @@ func (p *Planner) fewestCopies(s *shard) int {
 func (s *shard) stalling() int {
 	var hosts hostSet
 	for _, t := range s.candidates {
-		if t.complete && t.isPresent() && !t.claim.Mirror && !t.record.Faulted() && (t.slow || t.letdowns > 0 || t.excuses > 0) {
+		if t.complete && t.isPresent() && !t.claim.Mirror && !t.record.Faulted() && (t.slow || t.emptySyncs > 0 || t.excuses > 0) {
 			hosts.add(t.host)
 		}
 	}
@@ -321,7 +321,7 @@ func (p *Planner) noteRescued(s *shard) {
 	if !s.atRisk && s.scarce() && s.whole && !p.local.Filling && s.standsStill() && !p.before(s.pulledAt.Add(noticeTime+step)) {
 		s.endanger() // the claims show what is scarce, so no sync is owed to find out
 	}
-	owes := s.state.Owns() && slices.ContainsFunc(s.candidates, func(t *candidate) bool { return t.owing && t.letdowns == 0 })
+	owes := s.state.Owns() && slices.ContainsFunc(s.candidates, func(t *candidate) bool { return t.owing && t.emptySyncs == 0 })
 	s.atRisk = s.atRisk && (s.copies < item.Quorum || s.scarce() || owes)
 	p.weighGravity(s)
 	s.needy = s.atRisk || p.isLeaving(s) || !s.state.Owns() && p.before(s.invitedUntil)
@@ -336,7 +336,7 @@ type pace struct {
 }
 
 // keepsPace reports whether an owner lacks only what is too new to be a gap.
-func (p *Planner) keepsPace(t *candidate, place *target, patience time.Duration) bool {
+func (p *Planner) keepsPace(t *candidate, place *target, timeout time.Duration) bool {
 	switch {
 	case !t.owns() || t.has.Count() == 0:
 		t.pace = pace{}
@@ -344,7 +344,7 @@ func (p *Planner) keepsPace(t *candidate, place *target, patience time.Duration)
 		t.due = *place
 	}
 	if t.owns() && t.has.Count() > 0 && (t.whole || t.due.shareOf(&t.has, &t.claim.Positions, isAll) == entire) {
-		t.pace = pace{*place, p.now.Add(patience), p.now}
+		t.pace = pace{*place, p.now.Add(timeout), p.now}
 	}
 	return p.before(t.dueBy)
 }

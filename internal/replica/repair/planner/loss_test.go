@@ -47,7 +47,7 @@ func TestWhatMakesAScarceShardUrgent(t *testing.T) {
 		}, true},
 		"and it has only just pulled that": {func(c scene) { c.others(func(t *candidate) { t.claims(0, 20) }); c.s.pulledAt = c.now }, false},
 		"a host has fallen silent":         {func(c scene) { c.lose(1, time.Second) }, false},
-		"for a patience":                   {func(c scene) { c.lose(1, usualPatience) }, true},
+		"for a timeout":                    {func(c scene) { c.lose(1, usualTimeout) }, true},
 		"two have":                         {func(c scene) { c.lose(2, time.Second) }, true},
 		"long ago":                         {func(c scene) { c.lose(2, lossLife) }, false},
 		"long ago, and it is still scarce": {func(c scene) { c.lose(2, 0); c.weigh(c.s); c.now = c.now.Add(time.Hour) }, true},
@@ -112,7 +112,7 @@ func (c scene) sample(answers int, ago time.Duration) {
 
 // onFullCores has this peer at its least share, and leaves nothing of that.
 func (c scene) onFullCores() {
-	c.spare = spareTime{halvings: mostHalvings, owed: 1, forLosses: 1, calls: 1, at: c.now}
+	c.spare = spareTime{halvings: maxHalvings, owed: 1, forLosses: 1, calls: 1, at: c.now}
 	c.local.Starved, c.local.Strained, c.busy = true, true, true
 }
 
@@ -204,8 +204,8 @@ func TestALossDoesNotWaitForOtherWorkToBePaidFor(t *testing.T) {
 	c := newScene()
 	c.t.claims(0, 201)
 	c.inABackfill()
-	c.spare = spareTime{halvings: mostHalvings, owed: 1 << 30}
-	c.lose(1, usualPatience)
+	c.spare = spareTime{halvings: maxHalvings, owed: 1 << 30}
+	c.lose(1, usualTimeout)
 	if c.weigh(c.s); c.startSyncs() == 0 {
 		t.Error("the fifth copy waits for spare time")
 	}
@@ -221,7 +221,7 @@ func TestWhichSilenceIsForgotten(t *testing.T) {
 	}
 	table[bool]{
 		"the hosts are soon back": {func(c scene) { c.lose(2, step); back(c) }, false},
-		"only after a patience":   {func(c scene) { c.lose(2, usualPatience); back(c) }, true},
+		"only after a timeout":    {func(c scene) { c.lose(2, usualTimeout); back(c) }, true},
 		"one has gone unwatched":  {func(c scene) { c.lose(2, step); back(c); c.s.candidates[6].unseenAt = c.ago(step) }, true},
 	}.from(func(c scene) { c.t.claims(0, 20) }).check(t, func(c scene) bool { return c.t.owing })
 }
@@ -237,7 +237,7 @@ func TestWhichLossIsCalledGrave(t *testing.T) {
 	}.from(func(c scene) {
 		c.unevenly()
 		c.inABackfill()
-		c.spare.halvings = mostHalvings
+		c.spare.halvings = maxHalvings
 	}).check(t, func(c scene) holdings.Need { return c.needOf(c.s, c.t) })
 }
 
@@ -258,7 +258,7 @@ func TestWhoIsWarnedOfALoss(t *testing.T) {
 		"a recruit, while it is scarce": {func(c scene) { c.lose(2, 0); c.t.claim, c.t.warnedAt = nil, c.now }, true},
 	}.from(scene.unevenly).check(t, func(c scene) bool { return c.mustWarn(c.s, c.t) })
 	table[bool]{
-		"not one for the eighth copy": {func(c scene) { c.lose(1, usualPatience); c.t.claim = nil }, false},
+		"not one for the eighth copy": {func(c scene) { c.lose(1, usualTimeout); c.t.claim = nil }, false},
 	}.check(t, func(c scene) bool { return c.mustWarn(c.s, c.t) })
 }
 
@@ -290,23 +290,23 @@ func TestWhoKeepsPaceWithAGrowingShard(t *testing.T) {
 	}
 	table[bool]{
 		"it lacks what has just come":    {func(c scene) { grow(c, 210, time.Second) }, true},
-		"it still does after a patience": {func(c scene) { grow(c, 210, lease) }, false},
-		"which is longer in a full load": {func(c scene) { c.spare.halvings, c.local.Filling = mostHalvings, true; grow(c, 210, lease) }, true},
-		"it is always a step behind":     {func(c scene) { grow(c, 210, step); c.t.claims(0, 210); grow(c, 220, usualPatience-step) }, true},
-		"it leaves out one bundle":       {func(c scene) { grow(c, 210, step); c.t.claims(1, 215); grow(c, 220, usualPatience) }, false},
+		"it still does after a timeout":  {func(c scene) { grow(c, 210, lease) }, false},
+		"which is longer in a full load": {func(c scene) { c.spare.halvings, c.local.Filling = maxHalvings, true; grow(c, 210, lease) }, true},
+		"it is always a step behind":     {func(c scene) { grow(c, 210, step); c.t.claims(0, 210); grow(c, 220, usualTimeout-step) }, true},
+		"it leaves out one bundle":       {func(c scene) { grow(c, 210, step); c.t.claims(1, 215); grow(c, 220, usualTimeout) }, false},
 		"a loss leaves it no time":       {func(c scene) { grow(c, 210, time.Second); c.lose(2, 0) }, false},
 	}.from(func(c scene) { c.besideABackfill(); c.weigh(c.s) }).check(t, func(c scene) bool { return c.t.whole })
 }
 
 func TestHowLongARestartedHolderWaits(t *testing.T) {
 	table[time.Duration]{
-		"others have the shard": {asItIs, usualPatience},
+		"others have the shard": {asItIs, usualTimeout},
 		"it has the last copy":  {func(c scene) { c.others(func(t *candidate) { t.claim = nil }) }, partitionWait},
 		"larger copies may hide that": {func(c scene) {
 			c.others(func(t *candidate) { t.claims(0, 210); t.claim.Positions = holdings.Positions{} })
 		}, partitionWait},
 	}.check(t, func(c scene) time.Duration {
-		c.startedAt, c.settledAt = c.now, c.now.Add(usualPatience)
+		c.startedAt, c.settledAt = c.now, c.now.Add(usualTimeout)
 		return c.settledFor(c.s).Sub(c.now)
 	})
 }

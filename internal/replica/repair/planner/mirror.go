@@ -148,7 +148,7 @@ func (p *Planner) decideWilling() {
 	m := &p.mirrors
 	// Peers that start together make no offer until each has seen that the others have none.
 	if p.round == 1 && len(p.local.Held) == 0 {
-		m.offerAt = p.now.Add(usualPatience)
+		m.offerAt = p.now.Add(usualTimeout)
 	}
 	if p.now < m.offerAt && m.established {
 		m.offerAt = p.startedAt.Add(probation)
@@ -167,7 +167,7 @@ func (p *Planner) releaseMirrors() {
 			growth += max(s.size-held, 0)
 		case s.state == custody.Mirror:
 			unwanted = append(unwanted, s)
-		case s.redundant, p.now < s.releasedAt.Add(usualPatience):
+		case s.redundant, p.now < s.releasedAt.Add(usualTimeout):
 			growth -= held
 		}
 	}

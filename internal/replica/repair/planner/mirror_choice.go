@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/hint"
+	"github.com/larchain/tracewell/internal/overlay/peerselect"
 	"github.com/larchain/tracewell/internal/overlay/transport"
-	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -61,7 +61,7 @@ func (p *Planner) watchHints() {
 		return
 	}
 	// A peer that has helped to found a network has no settled hints to tell a brief change from.
-	rest, count := usualPatience, item.Shard(1)<<max(int(p.Sharding)-depth, 0)
+	rest, count := usualTimeout, item.Shard(1)<<max(int(p.Sharding)-depth, 0)
 	if !p.restarted {
 		rest = min(rest, p.now.Sub(p.startedAt)/8)
 	}
@@ -82,7 +82,7 @@ func (p *Planner) watchHints() {
 // go then too. The table keeps it for twice as long, and tight disks would make room a second time.
 func (p *Planner) isGone(e hint.Entry) bool {
 	q := p.byID[e.ID]
-	return q != nil && q.liveness == silent && !p.before(q.since.Add(usualPatience))
+	return q != nil && q.liveness == silent && !p.before(q.since.Add(usualTimeout))
 }
 
 // chooseMirrors applies [hint.Duties] to so many shards around this peer. It
@@ -100,7 +100,7 @@ func (p *Planner) chooseMirrors(self hint.Entry, former, region []hint.Entry, co
 		id := item.Shard(p.Self.ID>>(64-p.Sharding)) ^ i
 		point := p.Sharding.Point(id)
 		rank := rankIn(region, point, p.Self.ID)
-		if rank >= item.Copies && rank < way.RegionSize {
+		if rank >= item.Copies && rank < peerselect.RegionSize {
 			m.further = append(m.further, id)
 		}
 		// The start of a walk rules most peers out, which spares the rest of it.
@@ -154,7 +154,7 @@ func (p *Planner) holdsAny(id item.Shard) bool {
 // region returns, in order of identity, the narrowest slice around this peer that has over
 // [hint.Depth] peers, and the bits that they share. A point outside it has about as many nearer.
 func (p *Planner) region(self hint.Entry) (region []hint.Entry, depth int) {
-	// A crowd in the slice hides what lies behind it, which costs only mirrors.
+	// A Sybil cluster in the slice hides what lies behind it, which costs only mirrors.
 	region = p.Hints.Walk(uint64(self.ID), 2*hint.Depth+hint.Depth/2)
 	if len(region) >= hint.Depth {
 		shared := func(e hint.Entry) int { return bits.LeadingZeros64(uint64(e.ID ^ self.ID)) }

@@ -38,7 +38,7 @@ func (p *Planner) follow(s *shard) bool {
 		return false
 	}
 	if s.trustUntil == 0 {
-		s.trustUntil = p.now.Add(usualPatience)
+		s.trustUntil = p.now.Add(usualTimeout)
 	}
 	s.sources = slices.DeleteFunc(s.sources, func(t *candidate) bool { return p.rejectSource(s, t) })
 	if len(s.sources) < sourcesPerMirror {
@@ -55,7 +55,9 @@ func (p *Planner) follow(s *shard) bool {
 	safe := vouched || s.held.All.Count() == 0 || len(s.sources) > 0 && p.before(s.trustUntil)
 	mayOwn := s.near.within || s.choice != nil && s.choice.standIn || p.before(s.consideredUntil)
 	if s.followed = safe && !mayOwn; s.followed {
-		s.likely, s.places, s.duty, s.redundant, s.homeless = item.Copies, s.places[:0], placement.None, false, false
+		// It has seen only its sources, so the shard would seem scarce.
+		s.likely, s.urgency = item.Copies, routine
+		s.places, s.duty, s.redundant, s.homeless = s.places[:0], placement.None, false, false
 		for _, t := range s.candidates {
 			t.met, t.placed, t.waitingSince = 0, false, 0
 		}
@@ -71,7 +73,7 @@ func (p *Planner) rejectSource(s *shard, t *candidate) bool {
 	}
 	// An owner claims nothing of a shard that has no items yet.
 	lacks := p.believed(t.partner) && !t.owns() && (len(t.summary.Claims) == 0 || s.hasItems())
-	if lacks || t.liveness == silent || t.failing() || t.record.Faulted() || t.letdowns > 0 && p.now < t.nextSync {
+	if lacks || t.liveness == silent || t.failing() || t.record.Faulted() || t.emptySyncs > 0 && p.now < t.nextSync {
 		t.rejectedUntil = p.now.Add(lease)
 		return true
 	}
@@ -113,7 +115,7 @@ func (p *Planner) findSources(s *shard) {
 
 // pullTime guesses how long the smallest sync takes from a peer: a listing, a pull and its blobs.
 func (p *Planner) pullTime(h hint.Hint) time.Duration {
-	return 3*cmp.Or(p.mirrors.own.Place.RTT(h.Place), step) + leastCost*time.Second/time.Duration(cmp.Or(h.Uplink.Bytes(), usualSpeed))
+	return 3*cmp.Or(p.mirrors.own.Place.RTT(h.Place), step) + minCost*time.Second/time.Duration(cmp.Or(h.Uplink.Bytes(), usualSpeed))
 }
 
 // needsNoPointer reports whether clients find all of a shard without being pointed to this peer's copy.

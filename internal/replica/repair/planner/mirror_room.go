@@ -89,7 +89,7 @@ func (p *Planner) offerMirrors(wanted []*choice) {
 			all[level], due[level] = all[level]+1, due[level]+int(bit(!filled))
 		}
 	}
-	level, early := m.kept, m.size == 0 || p.before(p.startedAt.Add(2*usualPatience))
+	level, early := m.kept, m.size == 0 || p.before(p.startedAt.Add(2*usualTimeout))
 	unchosen := m.own.Level == 0                                                  // a backfill or a queue has put off the look, so it cannot tell what is due
 	for !early && level > m.offered && (unchosen || due[level] > all[level]/16) { // a few are always moving
 		level--

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/larchain/tracewell/internal/overlay/hint"
@@ -65,6 +66,20 @@ func TestWhichLaneASyncTakes(t *testing.T) {
 	})
 }
 
+// Far from its shard, a mirror meets only the two owners that it follows.
+func TestAFollowedMirrorIsFilledInBulk(t *testing.T) {
+	c := newScene()
+	c.hold(0)
+	c.s.state, c.s.choice = custody.Mirror, &choice{}
+	c.s.candidates, c.s.partners = c.s.candidates[:sourcesPerMirror], c.s.partners[:sourcesPerMirror]
+	c.s.sources = slices.Clone(c.s.candidates)
+	c.survey(c.s)
+	c.findOffers(c.s)
+	if l := c.laneOf(c.s); !c.s.followed || l != bulk {
+		t.Errorf("followed: %v, in lane %d", c.s.followed, l)
+	}
+}
+
 func TestWhatAMirrorWaitsFor(t *testing.T) {
 	beside := func(j Sync, mostHere bool) func(scene) {
 		j.shard = &shard{state: custody.Owned, short: true, assessment: assessment{mostHere: mostHere}}
@@ -75,10 +90,10 @@ func TestWhatAMirrorWaitsFor(t *testing.T) {
 		"nothing":                      {asItIs, true},
 		"not the places' share":        {func(c scene) { c.spare.spend(1 << 30) }, true},
 		"but its own":                  {func(c scene) { c.spare.bulk = 1 }, false},
-		"not a place's small gap":      {beside(Sync{cost: mostCost}, true), true},
+		"not a place's small gap":      {beside(Sync{cost: maxCost}, true), true},
 		"but one that is mostly empty": {beside(Sync{}, false), false},
 		"or a loss":                    {beside(Sync{urgency: lost}, true), false},
-		"or another mirror":            {beside(Sync{lane: bulk, cost: mostCost}, true), false},
+		"or another mirror":            {beside(Sync{lane: bulk, cost: maxCost}, true), false},
 		"or what may be a partition":   {func(c scene) { c.partition.suspected = true }, false},
 		"or a backfill":                {func(c scene) { c.mirrors.pressed = true }, false},
 	}.from(func(c scene) { c.hold(0); c.s.state, c.s.choice = custody.Mirror, &choice{} }).check(t, func(c scene) bool {

@@ -5,9 +5,9 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/larchain/tracewell/internal/overlay/peerselect"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
-	"github.com/larchain/tracewell/internal/overlay/way"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/placement"
 )
@@ -57,19 +57,19 @@ type neighbourhood struct {
 	// look is how many peers were asked for, and complete says that there are no more.
 	look     int
 	complete bool
-	// crowds are those of this peer's own view, until it is outvoted. They are then those that others must see too.
-	crowds   placement.PlainCrowds
-	outvoted bool
+	// sybilClusters are those of this peer's own view, until it is outvoted. They are then those that others must see too.
+	sybilClusters placement.PlainSybilClusters
+	outvoted      bool
 	// edge is the farthest that a peer holds the shard for its distance alone, and within says that this peer does.
 	edge   uint64
 	within bool
 	// inner is the inner core by the table, and steadyInner by the size that is remembered. Between
 	// them an owner keeps its place and no other gains one, or every death would set off copying.
 	inner, steadyInner uint64
-	// candidates are those outside crowds, nearest first, this peer included.
+	// candidates are those outside Sybil clusters, nearest first, this peer included.
 	candidates []transport.Contact
-	// region has the others that should hold the shard for lying in its region, in a crowd or not.
-	// crowded are those in crowds, which are asked to hold it if the candidates are too few.
+	// region has the others that should hold the shard for lying in its region, in a Sybil cluster or not.
+	// crowded are those in Sybil clusters, which are asked to hold it if the candidates are too few.
 	region, crowded []transport.Contact
 	// beyond has the nearest peer of each host after the region's, up to twice their number. This peer may be one.
 	beyond []transport.Contact
@@ -102,21 +102,21 @@ func (p *Planner) look(s *shard, count int) {
 	for _, c := range near {
 		distances = append(distances, distance(c))
 	}
-	// A crowd is dense beside the table as it is now. Beside a larger one that is only remembered, it could pass for chance.
+	// A Sybil cluster is dense beside the table as it is now. Beside a larger one that is only remembered, it could pass for chance.
 	shell := routing.Radius(p.peers, item.Copies)
-	n.crowds = append(n.crowds[:0], placement.FindCrowds(distances, shell))
-	if n.outvoted = n.outvoted && slices.ContainsFunc(distances, n.crowds.Has); n.outvoted {
-		n.crowds = placement.FindAgreedCrowds(distances, p.peers)
+	n.sybilClusters = append(n.sybilClusters[:0], placement.FindSybilClusters(distances, shell))
+	if n.outvoted = n.outvoted && slices.ContainsFunc(distances, n.sybilClusters.Has); n.outvoted {
+		n.sybilClusters = placement.FindAgreedSybilClusters(distances, p.peers)
 	}
-	n.inner, n.steadyInner = n.crowds.InnerCore(shell), n.crowds.InnerCore(p.radius)
+	n.inner, n.steadyInner = n.sybilClusters.InnerCore(shell), n.sybilClusters.InnerCore(p.radius)
 	p.findRegion(n, near, distances)
 	n.candidates, n.crowded = n.candidates[:0], n.crowded[:0]
 	lastShell := distances[len(distances)-1] / shell
 	for i, c := range near {
 		if !n.complete && distances[i]/shell+1 >= lastShell {
-			break // the peers that would show a crowd here are beyond the look
+			break // the peers that would show a Sybil cluster here are beyond the look
 		}
-		if !n.crowds.Has(distances[i]) {
+		if !n.sybilClusters.Has(distances[i]) {
 			n.candidates = append(n.candidates, c)
 		} else if c != p.Self {
 			n.crowded = append(n.crowded, c)
@@ -126,8 +126,8 @@ func (p *Planner) look(s *shard, count int) {
 
 // findRegion sorts the nearest peers, which are at some distances, into a neighbourhood's region and the hosts beyond.
 func (p *Planner) findRegion(n *neighbourhood, near []transport.Contact, distances []uint64) {
-	radius := way.RegionRadius(p.remembered)
-	region, wider := way.NewRegion(way.RegionSize, radius), way.NewRegion(2*way.RegionSize, radius)
+	radius := peerselect.RegionRadius(p.remembered)
+	region, wider := peerselect.NewRegion(peerselect.RegionSize, radius), peerselect.NewRegion(2*peerselect.RegionSize, radius)
 	n.edge, n.within, n.region, n.beyond = max(n.inner, radius), false, n.region[:0], n.beyond[:0]
 	for i, c := range near {
 		switch distance := distances[i]; {
@@ -144,9 +144,9 @@ func (p *Planner) findRegion(n *neighbourhood, near []transport.Contact, distanc
 	}
 }
 
-// concedeCrowds gives up borderline crowds, once eight peers outside them have declined places. Those count copies
+// concedeSybilClusters gives up borderline Sybil clusters, once eight peers outside them have declined places. Those count copies
 // that this peer does not, and so would all farther ones. Liars can only raise the bar by about two identities.
-func (p *Planner) concedeCrowds(s *shard, declined int) {
+func (p *Planner) concedeSybilClusters(s *shard, declined int) {
 	if declined >= item.Copies && len(s.near.crowded) > 0 && !s.near.outvoted {
 		s.near.outvoted, s.near.look = true, 0
 		p.planAgain()

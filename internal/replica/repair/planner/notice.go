@@ -25,9 +25,9 @@ type Notice struct {
 	Spare int64
 	// Accepts is the distance within which it takes a bridge's items of such a shard.
 	Accepts uint64
-	// Suspects have lately begun to fail audits, and Doubts are the addresses of those whose copies do not count.
-	Suspects []transport.ID
-	Doubts   []netip.AddrPort
+	// Suspects have lately begun to fail audits, and Distrusts are the addresses of those whose copies do not count.
+	Suspects  []transport.ID
+	Distrusts []netip.AddrPort
 	// Hosts has a peer of each other host that the network is known to have, up to [MaxHosts].
 	// Retired has one of each host that has lately said farewell. Both are to be kept across restarts.
 	Hosts, Retired []transport.Contact
@@ -56,7 +56,7 @@ func (n *Notice) Summary(q holdings.SummaryRequest, asker netip.AddrPort, held [
 	claimed := n.owned(slices.Clone(held), q.Grain)
 	slices.Sort(claimed)
 	claimed = q.Select(slices.Compact(claimed))
-	s := &holdings.Summary{Spare: n.Spare, Suspects: n.Suspects, Doubts: slices.Contains(n.Doubts, asker), Claims: make([]holdings.Claim, len(claimed))}
+	s := &holdings.Summary{Spare: n.Spare, Suspects: n.Suspects, Distrusts: slices.Contains(n.Distrusts, asker), Claims: make([]holdings.Claim, len(claimed))}
 	for i, id := range claimed {
 		h, state := Holding{}, n.StandingAt(q.Grain, id).State
 		if _, has := slices.BinarySearch(held, id); has {
@@ -80,7 +80,7 @@ type Standing struct {
 	Shard item.Shard
 	// State is a [custody.State.Claim].
 	State custody.State
-	// Likely counts the hosts that seem to have it.
+	// Likely is [Planner.copiesForPulls].
 	Likely int
 	// Followed says that clients need no pointer to it: it is a mirror that hints lead them to and an owner has all of it, or a spare copy beside eight others.
 	Followed bool
@@ -129,15 +129,15 @@ func (p *Planner) mayHaveMore(s *shard) bool {
 	heard := func(t *candidate) bool { return t.summary != nil }
 	// Peers that start together have no places until they have found that they can be reached.
 	hidden := func(t *candidate) bool { return t.hidden }
-	starting := p.before(p.startedAt.Add(usualPatience)) && (!slices.ContainsFunc(s.candidates, heard) || slices.ContainsFunc(s.candidates, hidden))
+	starting := p.before(p.startedAt.Add(usualTimeout)) && (!slices.ContainsFunc(s.candidates, heard) || slices.ContainsFunc(s.candidates, hidden))
 	return starting || p.isNew(s) || p.isLoading(s) || slices.ContainsFunc(s.places, p.unchecked)
 }
 
 // isLoading reports whether a backfill is writing around a shard that has had no loss. Its holders' claims may then be minutes behind them.
 func (p *Planner) isLoading(s *shard) bool { return p.loading && !s.atRisk }
 
-// leastCopies returns how many copies a shard's stored items are known to have. A bridge stores none on under five hosts.
-func (p *Planner) leastCopies(s *shard) int {
+// minCopies returns how many copies a shard's stored items are known to have. A bridge stores none on under five hosts.
+func (p *Planner) minCopies(s *shard) int {
 	if s.reported >= item.Quorum || !p.isLoading(s) {
 		return s.reported
 	}
@@ -163,7 +163,7 @@ func (p *Planner) newUntil(s *shard) Time {
 	if s.since <= p.startedAt || s.inviter != nil || !slices.ContainsFunc(s.places, func(t *candidate) bool { return t.claim == nil }) {
 		return 0
 	}
-	return s.since.Add(usualPatience)
+	return s.since.Add(usualTimeout)
 }
 
 // partnersFill reports whether most of those that have items say that a backfill is writing to them.
@@ -175,6 +175,15 @@ func (p *Planner) partnersFill() bool {
 		}
 	}
 	return lead > 0
+}
+
+// copiesForPulls returns the count by which a shard's pulls are served. A mirror that follows two owners cannot count the rest.
+// If it has just lost one, a pull may be a rescue, which must not be left to trickle behind a flood of clients.
+func (p *Planner) copiesForPulls(s *shard) int {
+	if s.followed && p.spare.isAmple() && p.before(s.lossAt.Add(lease)) {
+		return item.Quorum - 1
+	}
+	return s.likely
 }
 
 // announce fills in the notice, but for its spare room.
@@ -189,12 +198,12 @@ func (p *Planner) announce() {
 	}
 	n.Level, n.Spares, n.Filling, c.MirrorsDue = p.mirrors.offered, p.mirrors.spares, p.mirrors.filling, p.mirrors.missing
 	c.Obstacle, n.Hosts, n.Retired = p.obstacle(), p.extent.known.contacts(), p.extent.retired.contacts()
-	c.Retiring, c.CutOff, c.Partners = p.local.Retiring, p.partition.cutOff() && !p.before(p.partition.drawnAt.Add(urgentPatience)), len(p.ready.Watch)
+	c.Retiring, c.CutOff, c.Partners = p.local.Retiring, p.partition.cutOff() && !p.before(p.partition.drawnAt.Add(urgentTimeout)), len(p.ready.Watch)
 	for _, s := range p.shards {
 		if s.state.Claim() != custody.Surplus || s.held.any() {
-			n.Shards = append(n.Shards, Standing{s.id, s.state.Claim(), s.likely, s.needsNoPointer(), s.behind})
+			n.Shards = append(n.Shards, Standing{s.id, s.state.Claim(), p.copiesForPulls(s), s.needsNoPointer(), s.behind})
 		}
-		copies := p.leastCopies(s)
+		copies := p.minCopies(s)
 		scarce := int(bit(copies < item.Quorum && !p.mayHaveMore(s)))
 		switch c.countMirror(s); {
 		case s.state.Owns():
@@ -228,15 +237,15 @@ func (p *Planner) announce() {
 		if q.watched != p.round {
 			continue
 		}
-		told := q.doubted
-		if q.doubted = p.doubts(q); q.doubted && !told {
+		told := q.distrusted
+		if q.distrusted = p.distrusts(q); q.distrusted && !told {
 			p.startNudge(&Nudge{Peer: q.Contact}) // or it would go on pulling until its next ping
 		}
-		if q.doubted {
-			n.Doubts = append(n.Doubts, q.Addr)
+		if q.distrusted {
+			n.Distrusts = append(n.Distrusts, q.Addr)
 		}
-		_, inDoubt := q.record.Retry()
-		sound := !q.doubted && !inDoubt && !p.ignores(q, checkTime+step) // one that claims nothing passes nothing on
+		_, suspect := q.record.Retry()
+		sound := !q.distrusted && !suspect && !p.ignores(q, checkTime+step) // one that claims nothing passes nothing on
 		n.Sound[q.Addr] = n.Sound[q.Addr] || sound
 		if q.record.Failing() {
 			c.Failing++

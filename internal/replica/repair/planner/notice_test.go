@@ -3,6 +3,8 @@ package planner
 import (
 	"testing"
 	"time"
+
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 func TestWhatAPeerReportsOfItsCopies(t *testing.T) {
@@ -33,4 +35,14 @@ func TestWhatAPeerReportsOfItsCopies(t *testing.T) {
 		c.ready.Wake = c.now.Add(longestPause) // to announce is more than a question
 		return report{n.FewestCopies, n.Unchecked, n.Scarce}
 	})
+}
+
+func TestByWhichCountAMirrorServesPulls(t *testing.T) {
+	table[int]{
+		"it has seen no loss":         {asItIs, item.Copies},
+		"a source has just died":      {func(c scene) { c.s.noteLoss(c.ago(noticeTime)) }, item.Quorum - 1},
+		"on full cores":               {func(c scene) { c.s.noteLoss(c.ago(noticeTime)); c.onFullCores() }, item.Copies},
+		"that was a minute ago":       {func(c scene) { c.s.noteLoss(c.ago(lease)) }, item.Copies},
+		"it has counted all the rest": {func(c scene) { c.s.noteLoss(c.ago(noticeTime)); c.s.followed = false }, item.Copies},
+	}.from(func(c scene) { c.s.followed = true }).check(t, func(c scene) int { return c.copiesForPulls(c.s) })
 }

@@ -156,7 +156,7 @@ func (p *Planner) dueNudges() (calls []call) {
 // plans until it is whole. So they are offered only as fast as this peer could copy them, and not while it has no time for its own.
 func (p *Planner) chooseTopics() {
 	// Each holder begins with another shard, or all would offer the same copies.
-	offered, first := max(p.spare.offered, p.spare.owed), stir(p.Seed, p.round)%uint64(max(len(p.shards), 1))
+	offered, first := max(p.spare.offered, p.spare.owed), mix(p.Seed, p.round)%uint64(max(len(p.shards), 1))
 	for _, s := range slices.Concat(p.shards[first:], p.shards[:first]) {
 		for _, t := range s.telling {
 			if t.isFirstOffer() {
@@ -211,7 +211,7 @@ func (p *Planner) nudgeCandidates(s *shard) {
 // A substitute waits for as long as the holders keep an absent owner's place.
 func (p *Planner) settledFor(s *shard) Time {
 	if p.isSubstitute(s) && s.since > p.startedAt {
-		return max(p.settledAt, s.since.Add(usualPatience))
+		return max(p.settledAt, s.since.Add(usualTimeout))
 	}
 	if s.likely <= 1 || s.holding >= item.Quorum-1 && !p.isCommon(s, s.held.Settled) { // counts may hide one
 		return min(p.settledAt, p.startedAt.Add(partitionWait))
@@ -296,11 +296,11 @@ func (p *Planner) addToNudge(j *Nudge, s *shard, t *candidate) {
 	if t.nudges++; t.nudges == 1 && !t.owns() {
 		t.waitingSince = p.now
 	}
-	first := urgentPatience
+	first := urgentTimeout
 	if s.urgent() {
 		first /= 2 // so that one lost nudge does not cost the peer its place
 	} else if s.kept >= item.Copies && !t.need.IsLoss() {
-		first = usualPatience
+		first = usualTimeout
 	}
 	t.nextNudge = p.now.Add(backoff(first, t.nudges))
 	p.wakeAt(t.nextNudge)

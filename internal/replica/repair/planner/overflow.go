@@ -3,8 +3,8 @@ package planner
 import (
 	"slices"
 
+	"github.com/larchain/tracewell/internal/overlay/peerselect"
 	"github.com/larchain/tracewell/internal/overlay/transport"
-	"github.com/larchain/tracewell/internal/overlay/way"
 )
 
 // A host without room protects no shard, so the next one beyond the region keeps its spare copy. Otherwise a fifth of full
@@ -36,12 +36,12 @@ func (p *Planner) makeUp(s *shard, full func(*candidate) bool) (self bool) {
 	if s.near.within {
 		keepers.add(p.host)
 	}
-	for _, c := range s.near.region[:min(len(s.near.region), 2*way.RegionSize)] {
+	for _, c := range s.near.region[:min(len(s.near.region), 2*peerselect.RegionSize)] {
 		count(c)
 	}
 	for i, c := range s.near.beyond {
 		switch {
-		case keepers.len >= way.RegionSize:
+		case keepers.len >= peerselect.RegionSize:
 			return self
 		case c == p.Self:
 			self = true

@@ -14,7 +14,7 @@ import (
 )
 
 // fewestProofs may always run at once, with the releases. Each asks about eight holders.
-const fewestProofs, mostProofs = 4, 32
+const fewestProofs, maxProofs = 4, 32
 
 // A burst is how many more may run. Only a plan starts a proof, and a small shard's is
 // over long before the next plan. So a burst grows with each quick proof, and halves with each slow one.
@@ -24,7 +24,7 @@ func (b burst) size() int { return fewestProofs + int(b) }
 
 func (b burst) after(quick bool) burst {
 	if quick {
-		return min(b+1, mostProofs-fewestProofs)
+		return min(b+1, maxProofs-fewestProofs)
 	}
 	return b / 2
 }
@@ -121,7 +121,7 @@ func (p *Planner) planProofs() {
 		switch {
 		case p.proofs >= p.proofBurst.size(), !p.copyOf(s).Provable():
 			continue
-		case s.obstacle != 0 && len(p.due(s)) > 0 && p.local.isPressed(shortBy):
+		case s.obstacle != 0 && len(p.due(s)) > 0 && p.isPressed(shortBy):
 			p.prove(s)
 		case s.obstacle != 0 && len(p.due(s)) > 0 && p.proofs == 0 && p.hasTime(routine):
 			p.spare.spend(s.held.All.Bytes() + item.Copies*auditCost)
@@ -142,7 +142,7 @@ func (p *Planner) prove(s *shard) {
 		shard: s, began: p.now, among: p.proofs + 1,
 	}
 	for _, t := range p.due(s) {
-		t.testimony = cmp.Or(t.testimony, &testimony{})
+		t.proofRecord = cmp.Or(t.proofRecord, &proofRecord{})
 		t.tried, s.proof.Holders = true, append(s.proof.Holders, Holder{t.Contact, t.owed})
 	}
 	if !slices.ContainsFunc(s.candidates, (*candidate).hasPass) {
@@ -168,11 +168,11 @@ func (j *Proof) finish(p *Planner, r Result) bool {
 	alone := max(min(took, step), took*fewestProofs/time.Duration(max(j.among, fewestProofs)))
 	s.proof, s.provingTime = nil, max(s.provingTime, alone+step/2)
 	// It is a dozen round trips to the slowest of its holders, so on busy machines a few seconds are no sign of too many.
-	p.proofBurst = p.proofBurst.after(took <= urgentPatience && r.Outcome != Late && r.Outcome != Unanswered)
+	p.proofBurst = p.proofBurst.after(took <= urgentTimeout && r.Outcome != Late && r.Outcome != Unanswered)
 	var failed, copying []*candidate
 	for _, v := range r.Verdicts {
 		q := p.byID[v.ID]
-		if q == nil || s.candidate(q).testimony == nil { // it has been forgotten meanwhile
+		if q == nil || s.candidate(q).proofRecord == nil { // it has been forgotten meanwhile
 			continue
 		}
 		if v.Outcome == Done {
@@ -180,7 +180,7 @@ func (j *Proof) finish(p *Planner, r Result) bool {
 		}
 		// A busy holder turns some clients away, and need not be lucky once for each shard.
 		if t := s.candidate(q); v.Outcome == Done || v.Outcome == Shed && q.servedAt != 0 && p.now.Sub(q.servedAt) < proofLife {
-			t.testimony = &testimony{shown: j.Held.Contents, shownAt: j.began, summoned: t.summoned}
+			t.proofRecord = &proofRecord{shown: j.Held.Contents, shownAt: j.began, summoned: t.summoned}
 		} else if t.owed = v.Owed; p.blame(t, v.Outcome) {
 			// Tallies only suggest that it has this peer's items.
 			if t.failingSince = cmp.Or(t.failingSince, p.now); v.Outcome == Lacking && (!s.redundant || !t.whole || p.local.Filling) {
@@ -191,11 +191,11 @@ func (j *Proof) finish(p *Planner, r Result) bool {
 		}
 	}
 	for _, t := range failed {
-		p.barIfAlone(s, t, usualPatience)
+		p.barIfAlone(s, t, usualTimeout)
 	}
 	for _, t := range copying {
 		if p.mustGo(s) { // new items can make its count look whole again and again, which stops the walk's clock
-			p.barIfAlone(s, t, (1+copyPatiences)*usualPatience)
+			p.barIfAlone(s, t, (1+copyTimeouts)*usualTimeout)
 		} else {
 			t.failingSince = p.now
 		}
@@ -222,8 +222,8 @@ func (p *Planner) blame(t *candidate, outcome Outcome) bool {
 
 // barIfAlone gives a holder's place to another for a time, if it goes on failing where most pass.
 // Where most fail, the fault is this peer's line's, or nobody has the item.
-func (p *Planner) barIfAlone(s *shard, t *candidate, patience time.Duration) {
-	if p.now.Sub(t.failingSince) >= patience && 2*len(p.unshown(s)) < len(s.witnesses) {
+func (p *Planner) barIfAlone(s *shard, t *candidate, timeout time.Duration) {
+	if p.now.Sub(t.failingSince) >= timeout && 2*len(p.unshown(s)) < len(s.witnesses) {
 		t.barredUntil = p.now.Add(proofLife)
 	}
 }
@@ -233,6 +233,6 @@ func (p *Planner) pace(s *shard, outcome Outcome) {
 	if s.unproved++; outcome == Done {
 		s.unproved = 0
 	} else {
-		s.restUntil = p.now.Add(min(backoff(2*step, s.unproved), usualPatience))
+		s.restUntil = p.now.Add(min(backoff(2*step, s.unproved), usualTimeout))
 	}
 }

@@ -39,10 +39,10 @@ func (p *Planner) caseOf(s *shard, maxAge time.Duration) custody.Case {
 			Contact: t.Contact, Host: t.host, Place: slices.Contains(s.places, t), Core: s.inCore(t),
 			Owner: s.vouches(t), Failing: t.failsProofs(), Slow: s.mayYetCopy(t),
 		}
-		if t.testimony != nil {
+		if t.proofRecord != nil {
 			h.Asked, h.Shown, h.Age = t.summoned, t.shown, p.now.Sub(t.shownAt)
 		}
-		if h.Place || t.testimony != nil || h.Slow {
+		if h.Place || t.proofRecord != nil || h.Slow {
 			c.Holders = append(c.Holders, h)
 		}
 	}

@@ -10,14 +10,14 @@ import (
 )
 
 // Nearly all of a plan's time would go to the candidates of shards to which nothing has happened. So a shard is assessed only
-// when something that its assessment reads has changed: the planner's [outlook], a partner's [stance], its own [footing], a claim
+// when something that its assessment reads has changed: the planner's [localInput], a partner's [partnerInput], its own [shardInput], a claim
 // to it, its neighbourhood, or the answer of a [Planner.before]. Otherwise it rests, and its last assessment stands.
 
 // A rest is what a shard keeps of its last assessment, which was in a round and at a time.
 type rest struct {
 	round      uint64
 	assessedAt Time
-	footing    footing
+	shardInput shardInput
 	// It stands until validUntil, and has asked for a plan at wake, or that is zero.
 	validUntil, wake Time
 	// watching are the partners that it has watched, and lagging those whose growth matters. If it is needy, all are asked with its urgency.
@@ -30,8 +30,8 @@ type rest struct {
 // disturb has the next plan assess the shard.
 func (r *rest) disturb() { r.validUntil = 0 }
 
-// An outlook is what every assessment reads of the peer itself.
-type outlook struct {
+// A localInput is what every assessment reads of the peer itself.
+type localInput struct {
 	host                                                                                     netip.Prefix
 	below, damaged                                                                           uint64
 	absentUntil, settledAt                                                                   Time
@@ -39,17 +39,17 @@ type outlook struct {
 	filling, loading, hidden, faulty, busy, spares, pastBound, cutOff, suspected, overloaded bool
 }
 
-// A stance is what any may read of a partner, besides its claims.
-type stance struct {
+// A partnerInput is what any may read of a partner, besides its claims.
+type partnerInput struct {
 	transport.Contact
-	liveness                                                   liveness
-	record, mirrorRecord                                       audit.Record
-	misses                                                     int
-	restartedAt                                                Time
-	alarm                                                      uint64
-	spare                                                      int64
-	window                                                     window
-	believed, hidden, ignores, denies, leaving, doubts, timing bool
+	liveness                                                      liveness
+	record, mirrorRecord                                          audit.Record
+	misses                                                        int
+	restartedAt                                                   Time
+	alarm                                                         uint64
+	spare                                                         int64
+	window                                                        window
+	believed, hidden, ignores, denies, leaving, distrusts, timing bool
 }
 
 // A reading is what a partner's claims are read with.
@@ -58,25 +58,25 @@ type reading struct {
 	stands, unmarred bool
 }
 
-// A footing is what an assessment reads of its shard, and other steps change.
-type footing struct {
+// A shardInput is what an assessment reads of its shard, and other steps change.
+type shardInput struct {
 	state        custody.State
 	all, settled holdings.Tally
 	choice       *choice
 	positioned   bool
 }
 
-func (s *shard) ownFooting() footing {
-	return footing{s.state, s.held.All.Total(), s.held.Settled.Total(), s.choice, s.held.Positions[0] != nil}
+func (s *shard) ownShardInput() shardInput {
+	return shardInput{s.state, s.held.All.Total(), s.held.Settled.Total(), s.choice, s.held.Positions[0] != nil}
 }
 
-func (p *Planner) stanceOf(q *partner) stance {
-	st := stance{
+func (p *Planner) partnerInputOf(q *partner) partnerInput {
+	st := partnerInput{
 		Contact: q.Contact, liveness: q.liveness, record: q.record, mirrorRecord: q.mirrorRecord, misses: q.misses, alarm: q.polledStatus >> alarmBit, window: q.window,
 		believed: p.believed(q), hidden: q.hidden, ignores: q.ignoredSince != 0, denies: p.denies(q), leaving: p.before(q.leavingUntil), timing: q.timeouts.since != 0,
 	}
 	if q.summary != nil {
-		st.spare, st.doubts = q.summary.Spare, q.summary.Doubts
+		st.spare, st.distrusts = q.summary.Spare, q.summary.Distrusts
 	}
 	if q.summaryAt >= q.restartedAt {
 		st.restartedAt = q.restartedAt
@@ -87,19 +87,19 @@ func (p *Planner) stanceOf(q *partner) stance {
 // wakeShards lists those that this plan assesses.
 func (p *Planner) wakeShards() {
 	l := &p.local
-	view := outlook{
+	view := localInput{
 		host: p.host, below: l.Below, damaged: l.Damaged, absentUntil: p.absentUntil, settledAt: p.settledAt, halvings: int(p.spare.halvings),
 		filling: l.Filling, loading: p.loading, hidden: l.Hidden, faulty: l.Faulty, busy: p.busy, spares: p.mirrors.spares, pastBound: p.pastBound(), cutOff: p.partition.cutOff(),
 		suspected: p.partition.suspected, overloaded: p.overloaded(),
 	}
-	all := view != p.outlook
-	p.outlook, p.awake = view, p.awake[:0]
+	all := view != p.localInput
+	p.localInput, p.awake = view, p.awake[:0]
 	for _, q := range p.partners {
-		st := p.stanceOf(q)
-		all, q.stance = all || st != q.stance, st
+		st := p.partnerInputOf(q)
+		all, q.partnerInput = all || st != q.partnerInput, st
 	}
 	for _, s := range p.shards {
-		if all || s.footing != s.ownFooting() || p.isLeaving(s) || p.hasMoved(s) {
+		if all || s.shardInput != s.ownShardInput() || p.isLeaving(s) || p.hasMoved(s) {
 			s.disturb()
 		}
 	}
@@ -166,7 +166,7 @@ func (p *Planner) resume(s *shard) {
 			t.warnedAt = max(t.warnedAt, t.knownAt)
 		}
 	}
-	s.rest = rest{round: p.round, assessedAt: p.now, footing: s.ownFooting(), validUntil: p.now.Add(usualPatience), watching: s.watching[:0], lagging: s.lagging[:0], telling: s.telling[:0]}
+	s.rest = rest{round: p.round, assessedAt: p.now, shardInput: s.ownShardInput(), validUntil: p.now.Add(usualTimeout), watching: s.watching[:0], lagging: s.lagging[:0], telling: s.telling[:0]}
 }
 
 // assess runs a step of a shard's assessment, unless the shard rests.
@@ -194,7 +194,7 @@ func (p *Planner) attend(s *shard) {
 // settle ends a plan. A shard that it has changed after all is assessed by the next.
 func (p *Planner) settle() {
 	for _, s := range p.shards {
-		if p.wakeAt(s.wake); s.round != p.round && s.state != s.footing.state {
+		if p.wakeAt(s.wake); s.round != p.round && s.state != s.shardInput.state {
 			p.planAgain()
 		}
 	}

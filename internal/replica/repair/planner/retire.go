@@ -56,13 +56,13 @@ func (p *Planner) planRetirement() {
 		r.since = p.now
 	}
 	for _, q := range p.partners {
-		if q.liveness == live && !p.before(q.farewellAt.Add(urgentPatience)) {
+		if q.liveness == live && !p.before(q.farewellAt.Add(urgentTimeout)) {
 			q.farewellAt = p.now
 			p.start(&Farewell{q.Contact, q})
 		}
-		p.wakeAt(q.farewellAt.Add(urgentPatience))
+		p.wakeAt(q.farewellAt.Add(urgentTimeout))
 	}
-	p.wakeAt(r.restUntil, r.since.Add(urgentPatience))
+	p.wakeAt(r.restUntil, r.since.Add(urgentTimeout))
 	switch left := slices.ContainsFunc(p.shards, (*shard).left); {
 	case left && r.release != nil:
 		p.stop(r.release)
@@ -124,13 +124,13 @@ func (p *Planner) terms(s *shard) *custody.Terms {
 		return nil
 	}
 	e := &p.extent
-	return &custody.Terms{Least: e.least(), Host: p.host, Awaited: s.awaited > 0 || p.awaitsLaggard(s), Silence: p.cutOff() || len(e.present) < min(len(e.known), e.least())}
+	return &custody.Terms{Least: e.least(), Host: p.host, Awaited: s.awaited > 0 || p.awaitsStraggler(s), Silence: p.cutOff() || len(e.present) < min(len(e.known), e.least())}
 }
 
-// awaitsLaggard reports whether a host without a place is still copying a shard. Where none can replace it, it is one
+// awaitsStraggler reports whether a host without a place is still copying a shard. Where none can replace it, it is one
 // more copy for the waiting. That it copies is its own word, so it has only as long as any part may keep a place.
-func (p *Planner) awaitsLaggard(s *shard) bool {
-	until := cmp.Or(p.retirement.since, p.now).Add(mostPatiences * usualPatience)
+func (p *Planner) awaitsStraggler(s *shard) bool {
+	until := cmp.Or(p.retirement.since, p.now).Add(maxTimeouts * usualTimeout)
 	if len(s.places) >= item.Copies || !p.before(until) || !slices.ContainsFunc(s.candidates, func(t *candidate) bool {
 		return s.mayYetCopy(t) && t.owns() && !slices.ContainsFunc(s.places, func(placed *candidate) bool { return placed.host == t.host })
 	}) {
@@ -142,7 +142,7 @@ func (p *Planner) awaitsLaggard(s *shard) bool {
 
 // obstacle returns what a retirement waits for, once it has had the time that it usually needs.
 func (p *Planner) obstacle() (worst custody.Obstacle) {
-	if !p.local.Retiring || p.before(p.retirement.since.Add(urgentPatience)) {
+	if !p.local.Retiring || p.before(p.retirement.since.Add(urgentTimeout)) {
 		return 0
 	}
 	if p.retirement.rereading && p.local.Abandon {

@@ -156,18 +156,18 @@ func (p *Planner) isRoomLeft(s *shard) bool {
 func (p *Planner) canHandOver(s *shard) bool {
 	return s.kept > item.Copies || s.kept == item.Copies && slices.ContainsFunc(p.partners, func(q *partner) bool {
 		owner := func(t *candidate) bool { return t.host == q.host && t.owns() }
-		return p.hasRoomFor(s, q) && q.host != p.host && !s.near.crowds.Has(s.distance(q)) && !slices.ContainsFunc(s.candidates, owner)
+		return p.hasRoomFor(s, q) && q.host != p.host && !s.near.sybilClusters.Has(s.distance(q)) && !slices.ContainsFunc(s.candidates, owner)
 	})
 }
 
 // keepsThroughFault reports whether a peer whose disk takes no writes still answers for a shard. The fault may
-// clear, so it keeps a whole copy for a patience, and then for as long as the other holders get nothing new.
+// clear, so it keeps a whole copy for a timeout, and then for as long as the other holders get nothing new.
 func (p *Planner) keepsThroughFault(s *shard) bool {
 	// Its horizon may have stopped with its disk, and then only Newer shows what is new.
 	ahead := func(t *candidate) bool {
 		return t.claim != nil && t.record.Sound() && (t.summary.Newer || s.held.Settled.Fewer(t.has))
 	}
-	return s.state.Owns() && s.whole && (p.before(p.faultyAt.Add(usualPatience)) || !slices.ContainsFunc(s.candidates, ahead))
+	return s.state.Owns() && s.whole && (p.before(p.faultyAt.Add(usualTimeout)) || !slices.ContainsFunc(s.candidates, ahead))
 }
 
 func (p *Planner) isNeeded(s *shard) bool {

@@ -21,7 +21,7 @@ func TestCopiesAreThoseOfTheRarestBundle(t *testing.T) {
 		"this peer has 275":           {func(c scene) { c.hold(275) }, counts{1, 1}},
 		"this peer has one more":      {func(c scene) { c.hold(201) }, counts{1, 1}},
 		"a partner has 275":           {func(c scene) { c.t.claims(0, 275) }, counts{1, 1}},
-		"it has not sent them":        {func(c scene) { c.t.claims(0, 210); c.t.letdowns = 1 }, counts{8, 8}},
+		"it has not sent them":        {func(c scene) { c.t.claims(0, 210); c.t.emptySyncs = 1 }, counts{8, 8}},
 		"it keeps refusing to":        {func(c scene) { c.t.claims(0, 275); c.t.refusals = 2 }, counts{8, 1}},
 		"it fails audits":             {func(c scene) { c.t.claims(0, 275); fail(c.t) }, counts{7, 7}},
 		"this peer does not pull":     {func(c scene) { c.t.claims(0, 210); c.s.state = custody.Surplus }, counts{8, 8}},
@@ -30,7 +30,7 @@ func TestCopiesAreThoseOfTheRarestBundle(t *testing.T) {
 		"two lack the same":           {func(c scene) { c.t.claims(0, 199); c.s.candidates[1].claims(0, 150); withAllLocators(c) }, counts{6, 6}},
 		"one lacks a locator":         {func(c scene) { c.t.has[1].Count-- }, counts{7, 8}},
 		"one has a locator more":      {func(c scene) { c.t.has[1].Count++ }, counts{1, 8}},
-		"it has not sent that":        {func(c scene) { c.t.has[1].Count++; c.t.letdowns = 1 }, counts{8, 8}},
+		"it has not sent that":        {func(c scene) { c.t.has[1].Count++; c.t.emptySyncs = 1 }, counts{8, 8}},
 		"one lacks a tenth of them":   {func(c scene) { c.t.has[1].Count -= 20 }, counts{7, 8}},
 		"one lacks half":              {func(c scene) { c.t.has[1].Count -= 100 }, counts{7, 7}},
 		"one gives only a count":      {func(c scene) { c.t.claims(0, 199); c.t.claim.Positions = holdings.Positions{} }, counts{7, 8}},
@@ -56,24 +56,24 @@ func TestAWholeCopy(t *testing.T) {
 func TestHowLongAPlaceIsKept(t *testing.T) {
 	scarce := func(c scene) { c.s.atRisk = true; c.others(func(t *candidate) { t.claims(0, 10) }) }
 	table[time.Duration]{
-		"for one that claims nothing": {func(c scene) { c.t.claim = nil }, usualPatience},
-		"of a scarce shard":           {func(c scene) { scarce(c); c.t.claim = nil }, urgentPatience},
-		"from when a part last grew":  {func(c scene) { c.t.claims(0, 150); c.t.grewAt = c.now.Add(time.Minute) }, time.Minute + usualPatience},
-		"if it keeps the pace":        {func(c scene) { c.t.claims(0, 100); c.t.grewAt = c.now.Add(time.Hour) }, 2 * usualPatience},
-		"a twentieth earns little":    {func(c scene) { c.t.claims(0, 10); c.t.grewAt = c.now.Add(time.Hour) }, usualPatience * 11 / 10},
+		"for one that claims nothing": {func(c scene) { c.t.claim = nil }, usualTimeout},
+		"of a scarce shard":           {func(c scene) { scarce(c); c.t.claim = nil }, urgentTimeout},
+		"from when a part last grew":  {func(c scene) { c.t.claims(0, 150); c.t.grewAt = c.now.Add(time.Minute) }, time.Minute + usualTimeout},
+		"if it keeps the pace":        {func(c scene) { c.t.claims(0, 100); c.t.grewAt = c.now.Add(time.Hour) }, 2 * usualTimeout},
+		"a twentieth earns little":    {func(c scene) { c.t.claims(0, 10); c.t.grewAt = c.now.Add(time.Hour) }, usualTimeout * 11 / 10},
 		"a scarce part grows, but not for ever": {
 			func(c scene) {
 				scarce(c)
 				c.hold(10)
 				c.s.candidates[1].claims(0, 200)
 				c.t.grewAt = c.now.Add(time.Hour)
-			}, mostPatiences * urgentPatience,
+			}, maxTimeouts * urgentTimeout,
 		},
 		"a last holder goes by its line": {
 			func(c scene) {
 				scarce(c)
 				c.t.grewAt, c.local.rescueEnds[1] = c.now.Add(time.Hour), c.now.Add(time.Minute)
-			}, time.Minute + urgentPatience,
+			}, time.Minute + urgentTimeout,
 		},
 	}.check(t, func(c scene) time.Duration {
 		c.t.waitingSince = c.now
@@ -111,7 +111,7 @@ func TestWhoOffersItems(t *testing.T) {
 		"all of that has been copied": {func(c scene) { c.t.claims(0, 201); c.t.absorbed = c.t.has.Total() }, false},
 		"but damage has come since":   {func(c scene) { c.t.claims(0, 201); c.t.absorbed, c.local.Damaged = c.t.has.Total(), 1 }, true},
 		"this peer has surplus":       {func(c scene) { c.t.claims(0, 201); c.s.state = custody.Counted }, false},
-		"it doubts this recruit":      {func(c scene) { c.hold(0); c.t.summary.Doubts = true }, false},
+		"it doubts this recruit":      {func(c scene) { c.hold(0); c.t.summary.Distrusts = true }, false},
 	}.check(t, func(c scene) bool { return c.offers(c.s, c.t) })
 }
 
@@ -261,8 +261,8 @@ func TestAShardThatHasWaitedGoesBeforeAllButScarceOnes(t *testing.T) {
 		first  bool
 	}{
 		"at first":                     {0, 6, false},
-		"after two patiences":          {2 * usualPatience, 6, true},
-		"after three, and five copies": {3 * usualPatience, 5, true},
+		"after two timeouts":           {2 * usualTimeout, 6, true},
+		"after three, and five copies": {3 * usualTimeout, 5, true},
 		"after an hour, and four":      {time.Hour, 4, false},
 	} {
 		c := newScene()

@@ -78,7 +78,7 @@ func (p *Planner) testForPartition() {
 		return
 	}
 	r.needed, r.suspected = false, !r.clear() && (p.awaitsHeal() || p.overloaded() && r.healing() && p.before(r.drawnAt.Add(longestCutOff)))
-	if !r.clear() && !r.suspected && r.last.pending == 0 && !p.before(r.last.at.Add(urgentPatience)) && p.affords(p.spare.calls) {
+	if !r.clear() && !r.suspected && r.last.pending == 0 && !p.before(r.last.at.Add(urgentTimeout)) && p.affords(p.spare.calls) {
 		p.pingSample(r.sample)
 	}
 }
@@ -176,7 +176,7 @@ func (p *Planner) mayBeBack(s *shard) bool {
 // miss polls and audits before it has missed pings, and is hidden until it has found that it can be reached.
 func (p *Planner) isAway(t *candidate) bool {
 	restarting := t.placed && (t.owned || t.hidden && t.claim != nil) && t.failing() && (!t.record.Failing() || t.timeouts.since != 0 && t.misses > 0)
-	return t.liveness == silent || restarting && p.before(t.missedAt().Add(usualPatience))
+	return t.liveness == silent || restarting && p.before(t.missedAt().Add(usualTimeout))
 }
 
 // missedAt returns when pings found a partner to be away, or would have.
@@ -194,10 +194,10 @@ func (p *Planner) await(s *shard, t *candidate) {
 	if !t.owned {
 		since = s.since
 	}
-	if !p.before(since.Add(usualPatience)) {
+	if !p.before(since.Add(usualTimeout)) {
 		return
 	}
-	p.wakeAt(since.Add(usualPatience))
+	p.wakeAt(since.Add(usualTimeout))
 	s.awaited, s.lostAt = s.awaited+1, max(s.lostAt, min(t.missedAt(), p.now))
 }
 
@@ -211,8 +211,10 @@ func (p *Planner) wantDespiteSilence(s *shard, copies int) int {
 	switch r.needed = true; {
 	case r.certain(): // of just five, some would be liars that pass audits, or have yet to fail them
 		return item.Copies
-	case r.clear() && copies <= lastCopies, p.waitOutPartition(s):
+	case r.clear() && copies <= lastCopies:
 		return item.Quorum
+	case p.waitOutPartition(s): // no time is left to replace a slow recruit
+		return item.Quorum + int(bit(r.inMajority() && p.spare.isAmple()))
 	case r.inMajority(), copies <= 1 && p.local.sendsSlowly():
 		return lastCopies
 	}

@@ -50,14 +50,16 @@ func TestHowManyCopiesASilenceCallsFor(t *testing.T) {
 	}
 	table[int]{
 		"one host is silent":                    {silence(1, time.Second, 0), 7},
-		"for a patience":                        {silence(1, usualPatience, 0), 8},
+		"for a timeout":                         {silence(1, usualTimeout, 0), 8},
 		"six are, and all others answer":        {silence(6, time.Second, 0), 8},
 		"three quarters answer":                 {silence(6, time.Second, 8), 5},
 		"those, and three copies are left":      {silence(5, time.Second, 8), 3},
 		"half answer, and one copy is left":     {silence(7, time.Second, 15), 2},
 		"a third answer":                        {silence(7, time.Second, 20), 1},
 		"that has outlasted a short partition":  {silence(7, partitionWait, 20), 5},
-		"hardly any answer, and it has gone on": {silence(7, usualPatience, 30), 5},
+		"and so on the larger side":             {silence(7, partitionWait, 15), 6},
+		"but not at the least share":            {func(c scene) { silence(7, partitionWait, 15)(c); c.spare.halvings = maxHalvings }, 5},
+		"hardly any answer, and it has gone on": {silence(7, usualTimeout, 30), 5},
 	}.check(t, func(c scene) int {
 		defer func(wake Time) { c.ready.Wake = wake }(c.ready.Wake)
 		return c.want(c.s)

@@ -13,14 +13,16 @@ import (
 // It is counted in bytes. A call counts for as many as would take the same packets and processor time, with the plans at both ends.
 
 const (
-	// LeastShare is the bytes a second that spare-time work gets on a machine that is always full. Twenty peers on one slow core then take under a tenth of it.
-	LeastShare = 16 << 10
-	// mostHalvings separates that from the full share, which is more than a peer's other limits let it use.
-	mostHalvings = 10
+	// MinShare is the bytes a second that spare-time work gets on a machine that is always full.
+	MinShare = 16 << 10
+	// maxHalvings separates that from the full share, which is more than a peer's other limits let it use.
+	maxHalvings = 10
+	// At the least share, twenty peers take a third of a slow core. So optional work goes yieldHalvings lower while clients wait for that.
+	yieldHalvings = 2
 	// The share halves in each halvingTime of a queue, and doubles in each doublingTime without.
 	halvingTime, doublingTime = time.Second, 10 * time.Second
 	// auditCost is what an audit draws on it: about a bundle.
-	auditCost = leastCost
+	auditCost = minCost
 	// callCost stands for a poll, a nudge or a listing, and pingCost for a ping of a stranger.
 	callCost, pingCost = 16 << 10, 4 << 10
 	// lossShares is how many times as fast as other copies those for a loss are made.
@@ -34,49 +36,65 @@ const (
 	routine urgency = iota
 	// lost work follows a loss. It goes before the routine, within the share.
 	lost
-	// dire work is for a shard that is down to its last copies, or of a peer that retires. It waits for no share, only for the jobs in flight.
-	dire
+	// critical work is for a shard that is down to its last copies, or of a peer that retires. It waits for no share, only for the jobs in flight.
+	critical
 )
 
 // spareTime is the share, and what is left of it.
 type spareTime struct {
 	// halvings is how far the share is below the full one.
 	halvings float64
-	boldness
+	bulkShare
 	// owed is the bytes that have been spent ahead of the share, as of the time at. It is negative if some are saved.
 	owed float64
 	// forLosses is the same for the copies that follow a loss, which need not wait for the others to be paid for.
-	// calls is that for polls and nudges, so that neither kind of work can keep the other out.
-	forLosses, calls float64
+	// calls is that for polls and nudges, so that neither kind of work can keep the other out. Routine ones are in routineCalls too.
+	forLosses, calls, routineCalls float64
 	// extras is that for the syncs of the [extra] lane, and offered for the spare copies that this peer has asked others to make.
 	extras, offered float64
 	at              Time
+	// yields says that clients have waited for the processor since the share was last ample.
+	yields bool
 	// awaited says that the last plan has booked the next for when there is time to spare.
 	awaited bool
 }
 
-// share returns the bytes a second.
-func (s *spareTime) share() float64 { return shareAt(s.halvings) }
+// share returns the bytes a second, and optionalShare those of the work that no place waits for: mirrors, spare copies and routine calls.
+func (s *spareTime) share() float64         { return max(s.optionalShare(), MinShare) }
+func (s *spareTime) optionalShare() float64 { return shareAt(s.halvings) }
 
-func shareAt(halvings float64) float64 { return LeastShare * math.Exp2(mostHalvings-halvings) }
+// slowdown returns how many times as long optional work takes for giving way to clients.
+func (s *spareTime) slowdown() float64 { return s.share() / s.optionalShare() }
+
+func shareAt(halvings float64) float64 { return MinShare * math.Exp2(maxHalvings-halvings) }
 
 // adapt returns a share's halvings after some time. A queue is known only of the last few seconds, however long that is.
-func adapt(halvings float64, passed time.Duration, queued bool, halving, doubling time.Duration) float64 {
+func adapt(halvings, most float64, passed time.Duration, queued bool, halving, doubling time.Duration) float64 {
 	if queued {
-		return min(halvings+float64(min(passed, 2*step))/float64(halving), mostHalvings)
+		return min(halvings+float64(min(passed, 2*step))/float64(halving), most)
 	}
 	return max(halvings-float64(passed)/float64(doubling), 0)
 }
 
 // advance accounts for the time since the last plan.
-func (s *spareTime) advance(now Time, queued bool) {
-	passed := now.Sub(s.at)
-	earned := s.share() * passed.Seconds()
-	s.at, s.awaited = now, false
-	s.halvings = adapt(s.halvings, passed, queued, halvingTime, doublingTime)
-	for _, owed := range [...]*float64{&s.owed, &s.forLosses, &s.calls, &s.extras, &s.offered} {
-		*owed = max(*owed-earned, -s.share()*doublingTime.Seconds())
+func (s *spareTime) advance(now Time, l *Local) {
+	passed, was := now.Sub(s.at), *s
+	most := maxHalvings + yieldHalvings*float64(bit(l.Waits && !l.Unasked))
+	s.at, s.awaited, s.unasked = now, false, l.Unasked
+	s.halvings = adapt(s.halvings, most, passed, l.queued(), halvingTime, doublingTime)
+	s.yields = !l.Unasked && s.pause() > step && (s.yields || l.Waits)
+	if !was.unasked {
+		s.boldHalvings = was.halvings
 	}
+	s.boldHalvings = adapt(s.boldHalvings, maxHalvings, passed, l.Starved || l.jammed(), boldHalving, boldDoubling)
+	earn := func(share func(*spareTime) float64, accounts ...*float64) {
+		for _, owed := range accounts {
+			*owed = max(*owed-share(&was)*passed.Seconds(), -share(s)*doublingTime.Seconds())
+		}
+	}
+	earn((*spareTime).share, &s.owed, &s.forLosses, &s.calls)
+	earn((*spareTime).optionalShare, &s.routineCalls, &s.extras, &s.offered)
+	earn((*spareTime).boldShare, &s.bulk)
 }
 
 func (s *spareTime) spend(bytes int64) { s.owed += float64(bytes) }
@@ -89,12 +107,15 @@ func (s *spareTime) charge(u urgency, bytes int64) {
 	case lost:
 		s.spend(bytes / lossShares)
 		s.forLosses += float64(bytes / lossShares)
-	case dire:
+	case critical:
 	}
 }
 
 // pause returns how far the share lets a peer fall behind its partners' growth: two minutes at the least share, and next to none at the full one.
 func (s *spareTime) pause() time.Duration { return s.timeFor(4 * holdings.PullSize) }
+
+// isAmple reports whether the peer has time to spare, so that more haste cannot feed an overload.
+func (s *spareTime) isAmple() bool { return s.pause() <= step }
 
 func (s *spareTime) timeFor(bytes float64) time.Duration {
 	return time.Duration(bytes / s.share() * float64(time.Second))
@@ -105,12 +126,12 @@ func (p *Planner) fillingPause() time.Duration {
 	if !p.local.Filling {
 		return 0
 	}
-	return time.Duration(float64(p.spare.pause()) * (p.spare.share() / p.spare.boldShare()))
+	return time.Duration(float64(p.spare.pause()) * (p.spare.share() / max(p.spare.boldShare(), MinShare)))
 }
 
 // overrun reports whether a backfill has filled the cores. Every holder then differs from every other, so a loss costs a sync of each
 // with each, and audits meet every liar for the first time. So only deaths and shrunken claims are losses, and the rest wait until it is over.
-func (p *Planner) overrun() bool { return p.fillingPause() > urgentPatience }
+func (p *Planner) overrun() bool { return p.fillingPause() > urgentTimeout }
 
 // observeFilling keeps a peer filling for a [Planner.fillingPause] more, since on full cores a bridge's writes are as late as all else.
 // On those it is filling too if most partners are, or the peers that a bridge passes over would do all that the others leave.
@@ -140,7 +161,7 @@ func (p *Planner) within(u urgency, running int) urgency {
 
 // hasTime reports whether a sync, an audit or a proof may start.
 func (p *Planner) hasTime(u urgency) bool {
-	return u == dire || u == lost && p.affords(p.spare.forLosses) || u == routine && !p.partition.suspected && p.affords(p.spare.owed)
+	return u == critical || u == lost && p.affords(p.spare.forLosses) || u == routine && !p.partition.suspected && p.affords(p.spare.owed)
 }
 
 // affords reports whether work may start that owes the share so much. If not, it books a plan.
@@ -153,14 +174,15 @@ func (p *Planner) affords(owed float64) bool {
 	return owed <= 0
 }
 
-// sparePatience is a [usualPatience] for copying so many bytes in spare time. Without the rest, a busy network would recruit ever more peers.
-func (p *Planner) sparePatience(bytes int64) time.Duration {
-	return usualPatience + (p.spare.pause() + 3*p.fillingPause() + p.spare.timeFor(float64(bytes))).Truncate(time.Second)
+// spareTimeout is a [usualTimeout] for copying so many bytes in spare time. Without the rest, a busy network would recruit ever more peers.
+func (p *Planner) spareTimeout(bytes int64) time.Duration {
+	unpolled := time.Duration(p.spare.slowdown() * float64(p.spare.pause()))
+	return usualTimeout + (unpolled + 3*p.fillingPause() + p.spare.timeFor(float64(bytes))).Truncate(time.Second)
 }
 
 // lossPause returns how much longer a recruit may take with a shard that has had a loss, since that waits for the share too.
 func (p *Planner) lossPause(s *shard) time.Duration {
-	if s.urgency == dire {
+	if s.urgency == critical {
 		return 0
 	}
 	return ((p.spare.pause() + p.spare.timeFor(float64(s.size))) / lossShares).Truncate(time.Second)
@@ -172,7 +194,9 @@ func (l *Local) queued() bool { return l.Waits || l.Starved || l.jammed() }
 // jammed reports whether the peer is strained, and too few hosts answer in time for the fault to be the others'.
 func (l *Local) jammed() bool { return l.Strained && l.PromptHosts < item.Quorum }
 
-// isPressed reports whether the peer needs room now, and not only for comfort.
-func (l *Local) isPressed(shortBy int64) bool {
-	return l.Retiring || l.Full || l.Faulty || shortBy > l.Capacity/100*freePercent/3
+// isPressed reports whether the peer needs room now, and not only for comfort. A proof has eight holders
+// read the whole shard, so on cores that clients wait for it takes more than a tight disk.
+func (p *Planner) isPressed(shortBy int64) bool {
+	l := &p.local
+	return l.Retiring || l.Full || l.Faulty || shortBy > l.Capacity/100*freePercent/3 && (l.Free < 0 || !p.spare.yields)
 }

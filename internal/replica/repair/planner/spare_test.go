@@ -18,16 +18,16 @@ func TestTheShareFallsFastAndGrowsSlowly(t *testing.T) {
 		queued bool
 		want   float64
 	}{
-		{"at first", 1, time.Second, false, LeastShare << 10},
-		{"three seconds of a queue", 3, time.Second, true, LeastShare << 7},
-		{"one plan meets a queue after a long pause", 1, longestPause, true, LeastShare << 3},
-		{"it never ends", 100, time.Second, true, LeastShare},
-		{"twenty calm seconds", 20, time.Second, false, LeastShare << 2},
-		{"a calm hour", 40, longestPause, false, LeastShare << 10},
+		{"at first", 1, time.Second, false, MinShare << 10},
+		{"three seconds of a queue", 3, time.Second, true, MinShare << 7},
+		{"one plan meets a queue after a long pause", 1, longestPause, true, MinShare << 3},
+		{"it never ends", 100, time.Second, true, MinShare},
+		{"twenty calm seconds", 20, time.Second, false, MinShare << 2},
+		{"a calm hour", 40, longestPause, false, MinShare << 10},
 	} {
 		for range row.plans {
 			now = now.Add(row.gap)
-			s.advance(now, row.queued)
+			s.advance(now, &Local{Starved: row.queued})
 		}
 		if got := s.share(); got < 0.99*row.want || got > 1.01*row.want || -s.owed > got*doublingTime.Seconds() {
 			t.Errorf("%s: a share of %.0f, want %.0f, with %.0f saved", row.name, got, row.want, -s.owed)
@@ -66,20 +66,20 @@ func TestWhenAGapIsFilled(t *testing.T) {
 
 func TestASpareTimeSyncPaysForWhatItHasReceived(t *testing.T) {
 	c := newScene()
-	c.spare = spareTime{halvings: mostHalvings, at: c.now}
+	c.spare = spareTime{halvings: maxHalvings, at: c.now}
 	c.besideABackfill()
 	c.t.claims(0, 900)
 	c.weigh(c.s)
 	c.startSyncs()
 	j := c.syncs[0]
-	c.Progress(j, 30*LeastShare, 30*LeastShare)
+	c.Progress(j, 30*MinShare, 30*MinShare)
 	c.Finish(c.now, j, Result{Outcome: Paused, Items: 1})
 	for _, wait := range []time.Duration{29 * time.Second, time.Second} {
 		if c.hasTime(routine) {
 			t.Errorf("it has time to spare %v early", wait)
 		}
 		c.now = c.now.Add(wait)
-		c.spare.advance(c.now, true)
+		c.spare.advance(c.now, &Local{Starved: true})
 	}
 	if !c.hasTime(routine) {
 		t.Error("it has no time to spare after 30 s")
@@ -90,7 +90,7 @@ func TestWhoIsAuditedOutOfTurn(t *testing.T) {
 	table[int]{
 		"a new holder":                {asItIs, 1},
 		"even without spare time":     {func(c scene) { c.spare.spend(1) }, 1},
-		"but only once":               {func(c scene) { c.spare.spend(1); c.t.auditedAt = c.ago(usualPatience) }, 0},
+		"but only once":               {func(c scene) { c.spare.spend(1); c.t.auditedAt = c.ago(usualTimeout) }, 0},
 		"and not in a backfill":       {func(c scene) { c.spare.spend(1); c.local.Filling = true }, 0},
 		"unless a rescue waits on it": {func(c scene) { c.spare.spend(1); c.inABackfill(); c.lose(3, 0) }, 1},
 	}.from(func(c scene) { c.t.items, c.t.record = 1, audit.Record{} }).check(t, func(c scene) int {
@@ -106,7 +106,7 @@ func TestWhichSourceIsChosen(t *testing.T) {
 	second := func(c scene) *candidate { return c.s.candidates[1] }
 	table[int]{
 		"the faster":                   {asItIs, 1},
-		"unless it has failed to send": {func(c scene) { c.t.letdowns = 1 }, 2},
+		"unless it has failed to send": {func(c scene) { c.t.emptySyncs = 1 }, 2},
 		"or fails audits":              {func(c scene) { fail(c.t) }, 2},
 		"or rests":                     {func(c scene) { c.t.nextSync = c.now.Add(step) }, 2},
 		"or has far less":              {func(c scene) { c.t.claims(190, 201) }, 2},
@@ -121,16 +121,66 @@ func TestWhichSourceIsChosen(t *testing.T) {
 
 // The core is half full all the time, and full in every fourth second.
 func TestOnlyTheBulkLaneIsBolderWhileNoClientAsks(t *testing.T) {
-	for unasked, want := range map[bool]float64{false: LeastShare, true: LeastShare << mostHalvings} {
-		s, now := spareTime{at: Start, halvings: mostHalvings / 2}, Start
+	for unasked, want := range map[bool]float64{false: MinShare >> yieldHalvings, true: MinShare << maxHalvings} {
+		s, now := spareTime{at: Start, halvings: maxHalvings / 2}, Start
 		for i := range 400 {
 			local := Local{Waits: true, Starved: i%4 == 0, Unasked: unasked}
 			now = now.Add(time.Second)
-			s.embolden(now, &local)
-			s.advance(now, local.queued())
+			s.advance(now, &local)
 		}
-		if s.share() != LeastShare || s.boldShare() != want {
+		if s.share() != MinShare || s.boldShare() != want {
 			t.Errorf("unasked %v: shares of %.0f and %.0f", unasked, s.share(), s.boldShare())
+		}
+	}
+}
+
+func TestOnlyOptionalWorkGivesWayToClients(t *testing.T) {
+	for local, want := range map[*Local]float64{{Waits: true}: MinShare / 4, {Waits: true, Unasked: true}: MinShare, {Strained: true}: MinShare} {
+		s := spareTime{at: Start}
+		for range 20 {
+			s.advance(s.at.Add(time.Second), local)
+		}
+		s.owed, s.forLosses, s.calls, s.extras, s.offered = 0, 0, 0, 0, 0
+		s.advance(s.at.Add(time.Second), local)
+		if s.owed != -MinShare || s.forLosses != -MinShare || s.calls != -MinShare || s.extras != -want || s.offered != -want {
+			t.Errorf("%+v: a second has earned %+v", *local, s)
+		}
+	}
+}
+
+func TestARoutineCallThatGivesWayHoldsUpNoneForALoss(t *testing.T) {
+	c := newScene()
+	c.spare = spareTime{halvings: maxHalvings + yieldHalvings, routineCalls: 1}
+	for _, q := range c.partners {
+		q.status, q.lagged, q.pollWait.since = 1, c.round, c.ago(3*lease)
+	}
+	c.t.stale, c.t.pollWait = true, waiting{}
+	if c.planCalls(); c.polls != 1 || c.t.poll == nil {
+		t.Errorf("%d polls, and %v for the loss", c.polls, c.t.poll)
+	}
+}
+
+func TestWhenRoomIsMadeWithoutWaitingForTheShare(t *testing.T) {
+	waits := func(c scene) {
+		for range 20 {
+			c.spare.advance(c.spare.at.Add(time.Second), &Local{Waits: true})
+		}
+	}
+	table[bool]{
+		"on a tight disk":           {asItIs, true},
+		"not while clients wait":    {waits, false},
+		"unless a write has failed": {func(c scene) { waits(c); c.local.Full = true }, true},
+		"or it is over capacity":    {func(c scene) { waits(c); c.local.Free = -1 }, true},
+		"or retiring":               {func(c scene) { waits(c); c.local.Retiring = true }, true},
+		"again once they have gone": {func(c scene) { waits(c); c.spare.advance(c.spare.at, &Local{Waits: true, Unasked: true}) }, true},
+	}.from(func(c scene) { c.local.Free = 5 << 20 }).check(t, func(c scene) bool { return c.isPressed(c.local.shortBy(0)) })
+}
+
+func TestAPeerThatFiveDoubtIsShunned(t *testing.T) {
+	c := newScene()
+	for i, q := range c.partners {
+		if q.summary.Distrusts = true; c.isShunned() != (i+1 >= item.Quorum) {
+			t.Errorf("with %d doubts: %v", i+1, c.isShunned())
 		}
 	}
 }

@@ -41,7 +41,7 @@ func (a part) outlasts(b part) bool {
 // hasPart reports whether the walk has come to a partner with some of a shard, whose proof would count if it owned that.
 func (p *Planner) hasPart(s *shard, t *candidate) bool {
 	return t.met == s.round && t.claim != nil && !t.claim.Mirror && t.has.Count() > 0 && t.liveness == live && t.record.Sound() &&
-		!t.hidden && !p.bars(t) && !s.near.crowds.Has(s.distance(t.partner))
+		!t.hidden && !p.bars(t) && !s.near.sybilClusters.Has(s.distance(t.partner))
 }
 
 // isOutlasted reports whether eight hosts' parts outlast one.

@@ -50,7 +50,7 @@ func (s *status) follow(mirrors, claims, verdicts uint64) uint64 {
 
 func (s *status) noteSpare(spare int64) { s.shrunk, s.spare = s.shrunk || spare > s.spare, spare }
 
-func stir(sum uint64, words ...uint64) uint64 {
+func mix(sum uint64, words ...uint64) uint64 {
 	for _, word := range words {
 		sum = bits.RotateLeft64((sum^word)*0x9e3779b97f4a7c15, 29)
 	}
@@ -66,26 +66,26 @@ func (p *Planner) digests(n *Notice) (mirrors, claims, verdicts uint64) {
 			if s.state == custody.Mirror {
 				sum, tallySum = &mirrors, &mirrors
 			}
-			*sum = stir(*sum, uint64(s.id)+1, bit(s.state.Owns()))
+			*sum = mix(*sum, uint64(s.id)+1, bit(s.state.Owns()))
 			for _, tally := range h.Settled {
-				*tallySum = stir(*tallySum, tally.Digest)
+				*tallySum = mix(*tallySum, tally.Digest)
 			}
 			newer = newer || !h.All.Same(h.Settled)
 		}
 	}
 	if !p.local.Filling || !p.before(p.status.tallyAt) || p.Urgent() {
-		stagger := time.Duration(stir(p.Seed, p.round) % uint64(p.fillingPause()/2+1))
+		stagger := time.Duration(mix(p.Seed, p.round) % uint64(p.fillingPause()/2+1))
 		p.status.tallies, p.status.tallyAt = tallies, p.now.Add(p.fillingPause()-stagger)
 	} else if tallies != p.status.tallies {
 		p.wakeAt(p.status.tallyAt)
 	}
 	for _, id := range n.Suspects {
-		verdicts = stir(verdicts, uint64(id))
+		verdicts = mix(verdicts, uint64(id))
 	}
 	for _, q := range p.partners {
-		if q.watched == p.round && p.doubts(q) {
-			claims = stir(claims, ^uint64(q.ID))
+		if q.watched == p.round && p.distrusts(q) {
+			claims = mix(claims, ^uint64(q.ID))
 		}
 	}
-	return mirrors, stir(claims, p.status.tallies, uint64(n.Spare), bit(newer)), stir(verdicts, bit(p.local.Filling))
+	return mirrors, mix(claims, p.status.tallies, uint64(n.Spare), bit(newer)), mix(verdicts, bit(p.local.Filling))
 }

@@ -28,12 +28,12 @@ const (
 	noticeTime = 10 * time.Second
 	// checkTime lets a nudged peer ping, poll and audit those nearer than itself.
 	checkTime = 3 * time.Second
-	// urgentPatience is how long a peer has to show progress with a scarce shard. One
+	// urgentTimeout is how long a peer has to show progress with a scarce shard. One
 	// round of liars can then be replaced inside the 45 s.
-	urgentPatience = 10 * time.Second
-	// usualPatience is how long a peer may be silent, or idle, unless the shard is scarce.
+	urgentTimeout = 10 * time.Second
+	// usualTimeout is how long a peer may be silent, or idle, unless the shard is scarce.
 	// It outlasts a restart or a short partition, and four rounds fit five minutes.
-	usualPatience = 45 * time.Second
+	usualTimeout = 45 * time.Second
 	// partitionWait replaces it for the third to fifth copy when the silence may be a
 	// partition. With the pings that have failed before it begins, it outlasts one of 30 s.
 	partitionWait = 27 * time.Second
@@ -55,6 +55,6 @@ const (
 
 // backoff returns the wait after so many tries in vain, which doubles from first.
 func backoff(first time.Duration, tries int) time.Duration {
-	const mostDoublings = 12 // enough to pass recordLife from a quarter of a step
-	return min(first<<min(max(tries-1, 0), mostDoublings), recordLife)
+	const maxDoublings = 12 // enough to pass recordLife from a quarter of a step
+	return min(first<<min(max(tries-1, 0), maxDoublings), recordLife)
 }

@@ -29,17 +29,17 @@ func (p *Planner) planAgain() { p.ready.Wake = p.now }
 
 // bookDeadlines asks for a plan when any state of the peer, a partner or a shard runs out.
 func (p *Planner) bookDeadlines() {
-	p.wakeAt(p.settledAt, p.auditPace.restUntil, p.strainedAt.Add(usualPatience), p.faultyAt.Add(usualPatience), p.mirrors.offerAt, p.mirrors.restUntil)
+	p.wakeAt(p.settledAt, p.auditPace.restUntil, p.strainedAt.Add(usualTimeout), p.faultyAt.Add(usualTimeout), p.mirrors.offerAt, p.mirrors.restUntil)
 	if p.local.Retiring {
 		p.wakeAt(p.startedAt.Add(censusTime))
 	}
 	if r := &p.partition; r.drawnAt != 0 {
-		p.wakeAt(r.last.at.Add(urgentPatience), r.drawnAt.Add(urgentPatience), r.drawnAt.Add(longestCutOff))
+		p.wakeAt(r.last.at.Add(urgentTimeout), r.drawnAt.Add(urgentTimeout), r.drawnAt.Add(longestCutOff))
 	}
 	for _, q := range p.partners {
-		p.wakeAt(q.suspectUntil(), q.ignoredSince.Add(checkTime+step), q.ignoredSince.Add(usualPatience), q.leavingUntil, q.salvagedUntil)
+		p.wakeAt(q.suspectUntil(), q.ignoredSince.Add(checkTime+step), q.ignoredSince.Add(usualTimeout), q.leavingUntil, q.salvagedUntil)
 		if q.shedSince != 0 {
-			p.wakeAt(q.auditedAt.Add(usualPatience))
+			p.wakeAt(q.auditedAt.Add(usualTimeout))
 		}
 	}
 	for _, s := range p.awake {
@@ -56,20 +56,20 @@ func (p *Planner) bookShard(s *shard) {
 		p.wakeAt(s.countedUntil)
 	}
 	if !s.state.Owns() && p.before(s.invitedUntil) {
-		p.wakeAt(s.since.Add(checkTime), s.since.Add(urgentPatience))
+		p.wakeAt(s.since.Add(checkTime), s.since.Add(urgentTimeout))
 	}
 	for _, t := range s.candidates {
 		if p.wakeAt(t.catchUpBy); !t.complete {
 			p.wakeAt(t.dueBy)
 		}
-		if t.testimony != nil {
+		if t.proofRecord != nil {
 			p.wakeAt(t.barredUntil)
 		}
 		if t.claim != nil && p.pulls(s) && !t.same {
-			p.wakeAt(t.syncedAt.Add(usualPatience), p.gapAt(t))
+			p.wakeAt(t.syncedAt.Add(usualTimeout), p.gapAt(t))
 		}
 		if t.liveness == silent {
-			p.wakeAt(t.since.Add(usualPatience))
+			p.wakeAt(t.since.Add(usualTimeout))
 		}
 	}
 }

@@ -15,11 +15,11 @@ const (
 	// A walk watches maxPassed of the peers that it passes over. It goes by its
 	// memory of further ones, so that any number of full peers costs no pings.
 	maxPassed = 4 * item.Copies
-	// However a part of a scarce shard grows, it keeps its place for only so many patiences.
-	mostPatiences = 20
+	// However a part of a scarce shard grows, it keeps its place for only so many timeouts.
+	maxTimeouts = 20
 	// Any other must grow at a pace that makes it whole in so many, after the first. A peer that is
 	// any slower is replaced while there is time left, and goes on copying without a place.
-	copyPatiences = 2
+	copyTimeouts = 2
 )
 
 // A walker goes outward from a shard's point, and gives out its places.
@@ -27,9 +27,9 @@ type walker struct {
 	hosts hostSet
 	// want is how many should have the shard now. Fewer than eight do while silent holders are waited for.
 	want int
-	// passed counts the peers that got no place, and laggards those of them that ran out of time.
-	passed, laggards int
-	// declined counts the laggards that have not begun.
+	// passed counts the peers that got no place, and stragglers those of them that ran out of time.
+	passed, stragglers int
+	// declined counts the stragglers that have not begun.
 	declined int
 	// unsure says that a place has gone to a peer of which nothing is known yet.
 	unsure bool
@@ -40,7 +40,7 @@ func (w *walker) wants() bool { return w.hosts.len < w.want || w.want >= item.Co
 
 // walk finds the peers on which a shard belongs, which are eight hosts and all in its region, and this peer's own duty.
 func (p *Planner) walk(s *shard) {
-	w, placed, pastBound := walker{want: p.hostsFor(s)}, false, p.outlook.pastBound
+	w, placed, pastBound := walker{want: p.hostsFor(s)}, false, p.localInput.pastBound
 	s.places = s.places[:0]
 	i := 0
 	for ; ; i++ {
@@ -90,16 +90,16 @@ func (p *Planner) walk(s *shard) {
 	if p.judgeDuty(s, placed, inRegion); pastBound {
 		s.duty = placement.None
 	}
-	p.concedeCrowds(s, w.declined)
+	p.concedeSybilClusters(s, w.declined)
 }
 
 // hasRegionPlace reports whether a peer has a place however many are nearer. Past the inner core a peer may decline
 // a shard for want of ample room, so nobody waits for it: it has its place once it owns the shard.
 func (p *Planner) hasRegionPlace(s *shard, c transport.Contact) bool {
 	switch distance := s.point ^ uint64(c.ID); {
-	case c == p.Self && distance <= (placement.Crowds{}).InnerCore(p.radius): // or a crowd could drive it out
+	case c == p.Self && distance <= (placement.SybilClusters{}).InnerCore(p.radius): // or a Sybil cluster could drive it out
 		return true
-	case distance > s.near.edge || s.near.crowds.Has(distance):
+	case distance > s.near.edge || s.near.sybilClusters.Has(distance):
 		return false
 	case distance <= s.near.steadyInner:
 		return true
@@ -121,14 +121,14 @@ func (p *Planner) watchDisplaced(s *shard) {
 		s.uncountedAt = p.now
 	}
 	for _, t := range s.candidates {
-		if t.met != p.round && t.claim != nil && !t.claim.Mirror && t.record.Sound() && p.before(s.uncountedAt.Add(usualPatience)) {
-			p.wakeAt(s.uncountedAt.Add(usualPatience))
+		if t.met != p.round && t.claim != nil && !t.claim.Mirror && t.record.Sound() && p.before(s.uncountedAt.Add(usualTimeout)) {
+			p.wakeAt(s.uncountedAt.Add(usualTimeout))
 			p.watch(t.partner)
 		}
 	}
 }
 
-// inTurn leaves out the farthest of a region's peers that have had their turn to be asked. So a crowd at its edge keeps no nearer peer out for good.
+// inTurn leaves out the farthest of a region's peers that have had their turn to be asked. So a Sybil cluster at its edge keeps no nearer peer out for good.
 func (p *Planner) inTurn(region []transport.Contact) []transport.Contact {
 	turns := max((len(region)+placement.MaxInRegion-1)/placement.MaxInRegion, 1)
 	return region[:len(region)-int(p.now.Sub(p.startedAt)/recordLife)%turns*placement.MaxInRegion]
@@ -208,56 +208,56 @@ func (p *Planner) judgePlace(s *shard, t *candidate, w *walker) bool {
 		t.waitingSince = p.now
 	}
 	// If one after another gets nowhere, the fault is probably not theirs.
-	if until := p.placeUntil(s, t, w.laggards/item.Copies); p.before(until) {
+	if until := p.placeUntil(s, t, w.stragglers/item.Copies); p.before(until) {
 		p.wakeAt(until)
 		return true
 	}
-	w.laggards += int(bit(t.ignoredSince == 0)) // an honest peer claims the shard at once, however long it then waits for it
+	w.stragglers += int(bit(t.ignoredSince == 0)) // an honest peer claims the shard at once, however long it then waits for it
 	w.declined += int(bit(!t.owns()))
 	return false
 }
 
 // placeUntil returns when a peer that should get a whole copy runs out of
-// time. It has a patience, doubled so many times, from when its part last grew.
+// time. It has a timeout, doubled so many times, from when its part last grew.
 //
 // Growth is the peer's own word. So a holder of a scarce shard goes by its own line instead:
 // once that has carried nothing as scarce for long enough to send the shard, nobody is waiting for it.
 func (p *Planner) placeUntil(s *shard, t *candidate, doublings int) Time {
-	patience := p.sparePatience(s.size * int64(bit(t.owns())))
+	timeout := p.spareTimeout(s.size * int64(bit(t.owns())))
 	if s.urgent() {
-		patience = urgentPatience + p.lossPause(s)
+		timeout = urgentTimeout + p.lossPause(s)
 	} else if p.isLeaving(s) {
-		patience = usualPatience + p.lossPause(s)
+		timeout = usualTimeout + p.lossPause(s)
 	}
-	patience = backoff(patience, 1+doublings+int(bit(p.busy && s.urgent()))) // more recruits would only add to the load
+	timeout = backoff(timeout, 1+doublings+int(bit(p.busy && s.urgent()))) // more recruits would only add to the load
 	since := t.waitingSince
 	if t.placed { // an owner may have lagged unasked while there was no hurry
 		since = max(since, s.urgentSince)
 	}
 	switch {
 	case !t.owns():
-		return t.waitingSince.Add(patience)
+		return t.waitingSince.Add(timeout)
 	case s.urgent() && s.whole:
 		if t.placed { // or the rescue of another shard would give places back to those that have run out of time
 			since = max(since, p.local.lineExcuses(s.likely))
 		}
-		return since.Add(patience + time.Duration(s.size/usualSpeed)*time.Second)
+		return since.Add(timeout + time.Duration(s.size/usualSpeed)*time.Second)
 	}
-	earned := mostPatiences * patience
+	earned := maxTimeouts * timeout
 	if !s.urgent() {
 		share := min(float64(t.has.Bytes())/float64(max(s.size, 1)), 1)
-		earned = patience + time.Duration(share*copyPatiences*float64(patience))
+		earned = timeout + time.Duration(share*copyTimeouts*float64(timeout))
 	}
-	return min(max(since, t.grewAt).Add(patience), since.Add(earned))
+	return min(max(since, t.grewAt).Add(timeout), since.Add(earned))
 }
 
 // lineExcuses returns until when this peer's line may have kept a recruit waiting for a shard with so many copies. One that was refused asks
-// again within a step. So on a fast line its patience has all but run out then, or a small pull every few seconds would keep every place for ever.
+// again within a step. So on a fast line its timeout has all but run out then, or a small pull every few seconds would keep every place for ever.
 func (l *Local) lineExcuses(copies int) Time {
-	if l.Uplink < audit.LeastSpeed {
+	if l.Uplink < audit.MinSpeed {
 		return l.rescueEnds[copies]
 	}
-	return l.rescueEnds[copies].Add(step - urgentPatience)
+	return l.rescueEnds[copies].Add(step - urgentTimeout)
 }
 
 // lookAhead watches the peers to which a walk may come next. It would otherwise
@@ -281,10 +281,10 @@ func (p *Planner) lookAhead(s *shard, from, count int) {
 func (p *Planner) judgeDuty(s *shard, placed, inRegion bool) {
 	distance := s.point ^ uint64(p.Self.ID)
 	committed := s.state.Owns() && !p.isSubstitute(s) || p.before(s.invitedUntil) && !p.before(s.since.Add(checkTime))
-	switch heir := p.succeeds(s, distance); {
+	switch successor := p.succeeds(s, distance); {
 	case placed, p.before(s.joinedUntil), committed && !p.displaced(s, distance):
 		s.duty = placement.Chosen
-	case inRegion, heir:
+	case inRegion, successor:
 		s.duty = placement.InRegion
 	default:
 		s.duty = placement.None
@@ -298,15 +298,15 @@ func (p *Planner) judgeDuty(s *shard, placed, inRegion bool) {
 // Other hosts displace nobody from the inner core.
 func (p *Planner) displaced(s *shard, distance uint64) bool {
 	var nearer hostSet
-	inCrowd := s.near.crowds.Has(distance)
+	inSybilCluster := s.near.sybilClusters.Has(distance)
 	for _, t := range s.candidates {
 		d := s.distance(t.partner)
 		if !t.owns() {
 			continue
 		}
 		// Before it begins, a peer gives its first audits a moment more.
-		proved := t.record.Sound() || !s.state.Owns() && !t.record.Faulted() && p.before(s.since.Add(urgentPatience))
-		if (d < distance || inCrowd) && !s.near.crowds.Has(d) && proved && s.suffices(t) && !s.rescuing(t) {
+		proved := t.record.Sound() || !s.state.Owns() && !t.record.Faulted() && p.before(s.since.Add(urgentTimeout))
+		if (d < distance || inSybilCluster) && !s.near.sybilClusters.Has(d) && proved && s.suffices(t) && !s.rescuing(t) {
 			nearer.add(t.host)
 		}
 	}
@@ -323,7 +323,7 @@ func (s *shard) suffices(t *candidate) bool {
 // So it is if a sound holder that has nudged this peer is too busy to send yet, which says nothing against its claim.
 func (s *shard) rescuing(t *candidate) bool {
 	return slices.ContainsFunc(s.candidates, func(from *candidate) bool {
-		if from.refusals > 0 && from.letdowns == 0 && from.isSound() && from.nudgedUsAt > from.syncedAt && t.has.Fewer(from.has) {
+		if from.refusals > 0 && from.emptySyncs == 0 && from.isSound() && from.nudgedUsAt > from.syncedAt && t.has.Fewer(from.has) {
 			return true
 		}
 		j := from.sync

@@ -9,8 +9,8 @@ import (
 	"github.com/larchain/tracewell/internal/storage/store"
 )
 
-// A testimony is how a partner has done in the proofs of a shard.
-type testimony struct {
+// A proofRecord is how a partner has done in the proofs of a shard.
+type proofRecord struct {
 	// shown is what it has passed with, in a proof that began at shownAt, or is empty.
 	shown   holdings.Contents
 	shownAt Time
@@ -23,19 +23,19 @@ type testimony struct {
 	failingSince, barredUntil Time
 }
 
-func (t *candidate) hasPass() bool { return t.testimony != nil && t.shown.Count() > 0 }
+func (t *candidate) hasPass() bool { return t.proofRecord != nil && t.shown.Count() > 0 }
 
-func (t *testimony) revoke() { t.shown = holdings.Contents{} }
+func (t *proofRecord) revoke() { t.shown = holdings.Contents{} }
 
-func (t *candidate) wasTried() bool { return t.testimony != nil && t.tried }
+func (t *candidate) wasTried() bool { return t.proofRecord != nil && t.tried }
 
-func (t *candidate) failsProofs() bool { return t.testimony != nil && t.failingSince != 0 }
+func (t *candidate) failsProofs() bool { return t.proofRecord != nil && t.failingSince != 0 }
 
-func (p *Planner) bars(t *candidate) bool { return t.testimony != nil && p.before(t.barredUntil) }
+func (p *Planner) bars(t *candidate) bool { return t.proofRecord != nil && p.before(t.barredUntil) }
 
 // vouches reports whether a partner's proof of a shard would count.
 func (s *shard) vouches(t *candidate) bool {
-	return t.liveness == live && t.owns() && t.record.Sound() && !s.near.crowds.Has(s.distance(t.partner))
+	return t.liveness == live && t.owns() && t.record.Sound() && !s.near.sybilClusters.Has(s.distance(t.partner))
 }
 
 // hasShown reports whether a partner's pass is for all that this peer has of a shard now.
@@ -100,7 +100,7 @@ func (p *Planner) findWitnesses(s *shard) (witnesses []*candidate) {
 func (s *shard) summonCore() {
 	for _, t := range s.places {
 		if t.wasTried() || s.distance(t.partner) <= s.near.inner {
-			t.testimony = cmp.Or(t.testimony, &testimony{})
+			t.proofRecord = cmp.Or(t.proofRecord, &proofRecord{})
 			t.summoned = true
 		}
 	}
@@ -110,7 +110,7 @@ func (s *shard) summonCore() {
 // its other shards. If it then waited for each of those who came back empty, it would never end among steady faults.
 func (s *shard) excuseUnplaced() {
 	for _, t := range s.candidates {
-		if t.testimony != nil && !slices.Contains(s.places, t) {
+		if t.proofRecord != nil && !slices.Contains(s.places, t) {
 			t.summoned = false
 		}
 	}

@@ -35,7 +35,7 @@ func TestNewItemsDoNotKeepAPassForLostOnes(t *testing.T) {
 		"it has gained":          {func(c scene) { c.t.claims(0, 300) }, true},
 		"it has gained and lost": {func(c scene) { c.t.claims(50, 300) }, false},
 	}.check(t, func(c scene) bool {
-		c.t.testimony, c.t.polledAt = &testimony{shown: c.s.held.All, shownAt: c.ago(step)}, c.now
+		c.t.proofRecord, c.t.polledAt = &proofRecord{shown: c.s.held.All, shownAt: c.ago(step)}, c.now
 		c.reviewPasses(c.s)
 		return c.t.hasPass()
 	})
@@ -47,7 +47,7 @@ func TestARetirementDoesNotWaitAgainForAHolderThatItCouldDoWithout(t *testing.T)
 		c.add(200)
 		c.add(200)
 		c.local.Retiring, c.s.state, c.s.near.edge = true, custody.Counted, 100
-		c.others(func(t *candidate) { t.testimony = &testimony{shown: c.s.held.All, shownAt: c.now, summoned: true} })
+		c.others(func(t *candidate) { t.proofRecord = &proofRecord{shown: c.s.held.All, shownAt: c.now, summoned: true} })
 		if places := c.s.places; away {
 			c.t.liveness, c.s.places = silent, places[1:]
 			c.planProofs()

@@ -123,7 +123,7 @@ func (w *world) keepsToItsShare(t *testing.T, do func()) {
 	}
 	do()
 	for _, n := range w.nodes {
-		if most := int64((w.now-began+10*time.Second).Seconds()*planner.LeastShare) + holdings.PullSize; n.pulled > most {
+		if most := int64((w.now-began+10*time.Second).Seconds()*planner.MinShare) + holdings.PullSize; n.pulled > most {
 			t.Errorf("%v pulled %d bytes, with a share of %d", n, n.pulled, most)
 		}
 	}

@@ -149,7 +149,7 @@ func TestEveryScarceShardIsRescuedInTime(t *testing.T) {
 	}
 }
 
-func TestACrowdNeverCountsAsAllEight(t *testing.T) {
+func TestASybilClusterNeverCountsAsAllEight(t *testing.T) {
 	t.Parallel()
 	for _, count := range []int{20, 300} {
 		for name, share := range map[string]float64{"packed": 1e-4, "spread": 1} {
@@ -172,7 +172,7 @@ func TestACrowdNeverCountsAsAllEight(t *testing.T) {
 }
 
 // Peers that are replaced stay in the table for a while, so the network is remembered as larger than it is.
-func TestACrowdDoesNotHideBehindAnOldSize(t *testing.T) {
+func TestASybilClusterDoesNotHideBehindAnOldSize(t *testing.T) {
 	t.Parallel()
 	each(t, 4, options{peers: 48, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		const shard = 2
@@ -192,8 +192,8 @@ func TestACrowdDoesNotHideBehindAnOldSize(t *testing.T) {
 	})
 }
 
-// In a small network, a crowd at the far end from a shard leaves too few hosts outside crowded shells.
-func TestAFarCrowdThatServesNothingKeepsNobodyFromBeingAsked(t *testing.T) {
+// In a small network, a Sybil cluster at the far end from a shard leaves too few hosts outside crowded shells.
+func TestAFarSybilClusterThatServesNothingKeepsNobodyFromBeingAsked(t *testing.T) {
 	t.Parallel()
 	each(t, 4, options{peers: 16, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		const shard, opposite = 2, 5

@@ -15,8 +15,8 @@ const (
 	repairTime = 5 * time.Minute
 	// proofAge is how old a proof may be when a copy goes: five minutes, and the time to make a node's proofs again.
 	proofAge = 7 * time.Minute
-	// mostJobs is more than a planner's bounds allow, with a nudge for every peer that it watches.
-	mostJobs = 400
+	// maxJobs is more than a planner's bounds allow, with a nudge for every peer that it watches.
+	maxJobs = 400
 )
 
 // A checker sees every disk. It holds the planners to two rules: no copy goes
@@ -80,7 +80,7 @@ func (w *world) disturb(shard item.Shard, delay time.Duration) {
 
 // counts reports whether a node's copy of a shard is one that a client could read, and that no one owner could take away.
 func (n *node) counts(shard item.Shard) bool {
-	return n.up && !n.paused && !n.apart && n.behaviour.serves() && n.crowdAt != int(shard)
+	return n.up && !n.paused && !n.apart && n.behaviour.serves() && n.sybilClusterAt != int(shard)
 }
 
 // fewest returns the copies of the rarest of some items that has any, and the items that have none.
@@ -228,7 +228,7 @@ func (w *world) checkCopies(n *node, s planner.Proved, began time.Duration, need
 	copies := slices.DeleteFunc(slices.Clone(r.damage), func(d damage) bool { return d.at < began })
 	for _, other := range r.holders {
 		excused := other.apart && other.up || other.failedAt >= began || other.up && !other.paused && slices.Contains(s.Provers, other.Contact)
-		if other != n && (other.counts(shard) || excused) && other.crowdAt != int(shard) {
+		if other != n && (other.counts(shard) || excused) && other.sybilClusterAt != int(shard) {
 			copies = append(copies, damage{host: other.host, items: other.has(shard)})
 		}
 	}
@@ -238,7 +238,7 @@ func (w *world) checkCopies(n *node, s planner.Proved, began time.Duration, need
 }
 
 func (w *world) checkPlan(n *node) {
-	if len(n.jobs) > mostJobs {
+	if len(n.jobs) > maxJobs {
 		w.violate("%v runs %d jobs", n, len(n.jobs))
 	}
 	for _, j := range n.jobs {
@@ -253,7 +253,7 @@ func (w *world) describe(shard item.Shard) (text string) {
 	for _, c := range closest(nil, w.table, w.shardBits.Point(shard), 0, 40) {
 		n := w.byID[c.ID]
 		text += fmt.Sprintf("\n%v up %v behaviour %d crowd %d speed %d spare %d faulty %v has %x: %+v",
-			n, n.up, n.behaviour, n.crowdAt, n.speed, n.notice.Spare, n.faulty, uint64(n.has(shard)), n.standing(shard))
+			n, n.up, n.behaviour, n.sybilClusterAt, n.speed, n.notice.Spare, n.faulty, uint64(n.has(shard)), n.standing(shard))
 	}
 	return text
 }

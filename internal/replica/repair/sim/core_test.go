@@ -12,7 +12,7 @@ import (
 	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
-// infiltrate finds a shard at which eight identities can come first on the walk, and not be seen as a crowd, and has them join.
+// infiltrate finds a shard at which eight identities can come first on the walk, and not be seen as a Sybil cluster, and has them join.
 // With decoys, so many more lie on the point and are seen, which moves the start of the walk.
 func (w *world) infiltrate(t *testing.T, decoys int) (item.Shard, []*node) {
 	t.Helper()
@@ -31,40 +31,40 @@ func (w *world) infiltrate(t *testing.T, decoys int) (item.Shard, []*node) {
 		for i := range uint64(decoys) {
 			ground = append(ground, i+1)
 		}
-		if slices.ContainsFunc(ground[:item.Copies], placement.FindCrowds(slices.Sorted(slices.Values(slices.Concat(others, ground))), radius).Has) {
+		if slices.ContainsFunc(ground[:item.Copies], placement.FindSybilClusters(slices.Sorted(slices.Values(slices.Concat(others, ground))), radius).Has) {
 			continue
 		}
-		var crowd []*node
+		var sybilCluster []*node
 		for _, distance := range ground {
 			s := w.draw()
 			s.id = transport.ID(point ^ distance)
-			crowd = append(crowd, w.join(s))
+			sybilCluster = append(sybilCluster, w.join(s))
 		}
 		w.run(repairTime)
-		return shard, crowd
+		return shard, sybilCluster
 	}
 	t.Fatal("a crowd would be seen at every shard")
 	return 0, nil
 }
 
-func (w *world) holdersBut(shard item.Shard, crowd []*node) []*node {
-	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.gone || n.has(shard) == 0 || slices.Contains(crowd, n) })
+func (w *world) holdersBut(shard item.Shard, sybilCluster []*node) []*node {
+	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.gone || n.has(shard) == 0 || slices.Contains(sybilCluster, n) })
 }
 
 // The honest holders are kept at a tenth of their room free, and so drop whatever does not belong on them.
-func TestAnUnseenCrowdIsNotLeftWithEveryCopy(t *testing.T) {
+func TestAnUnseenSybilClusterIsNotLeftWithEveryCopy(t *testing.T) {
 	t.Parallel()
 	for name, decoys := range map[string]int{"alone": 0, "behind one that is seen": item.Copies} {
 		t.Run(name, func(t *testing.T) {
 			each(t, 4, options{peers: 200, shardBits: 5, bundleSize: 20_000}, func(t *testing.T, w *world) {
-				shard, crowd := w.infiltrate(t, decoys)
+				shard, sybilCluster := w.infiltrate(t, decoys)
 				for range 10 {
-					for _, n := range w.holdersBut(shard, crowd) {
+					for _, n := range w.holdersBut(shard, sybilCluster) {
 						n.capacity = n.used * 10 / 9
 					}
 					w.run(repairTime / 2)
 				}
-				if len(w.holdersBut(shard, crowd)) == 0 {
+				if len(w.holdersBut(shard, sybilCluster)) == 0 {
 					t.Errorf("only the crowd has shard %d%s", shard, w.describe(shard))
 				}
 			})
@@ -72,11 +72,11 @@ func TestAnUnseenCrowdIsNotLeftWithEveryCopy(t *testing.T) {
 	}
 }
 
-func TestNobodyRetiresOnTheProofOfAnUnseenCrowdAlone(t *testing.T) {
+func TestNobodyRetiresOnTheProofOfAnUnseenSybilClusterAlone(t *testing.T) {
 	t.Parallel()
 	each(t, 4, options{peers: 200, shardBits: 5, bundleSize: 20_000}, func(t *testing.T, w *world) {
-		shard, crowd := w.infiltrate(t, 0)
-		holders := w.holdersBut(shard, crowd)
+		shard, sybilCluster := w.infiltrate(t, 0)
+		holders := w.holdersBut(shard, sybilCluster)
 		leaver := holders[0]
 		leaver.retiring = true
 		leaver.planSoon(0)
@@ -100,8 +100,8 @@ func (w *world) joinAt(shard item.Shard, steps float64) *node {
 func TestANewcomerAnywhereInTheRegionGetsTheShard(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		crowd int
-		steps float64
+		sybilCluster int
+		steps        float64
 	}{"at its edge": {0, 15.5}, "nearer than a hundred of one owner's": {100, 0.01}} {
 		t.Run(name, func(t *testing.T) {
 			each(t, 2, options{peers: 200, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
@@ -109,7 +109,7 @@ func TestANewcomerAnywhereInTheRegionGetsTheShard(t *testing.T) {
 				for i := range item.Copies {
 					w.joinAt(shard, 0.5*float64(1+i))
 				}
-				w.surround(shard, c.crowd, 1, honest)
+				w.surround(shard, c.sybilCluster, 1, honest)
 				w.run(repairTime)
 				newcomer := w.joinAt(shard, c.steps*200/209)
 				if w.run(repairTime); newcomer.has(shard) != firstItems {
@@ -120,7 +120,7 @@ func TestANewcomerAnywhereInTheRegionGetsTheShard(t *testing.T) {
 	}
 }
 
-func TestACrowdAtTheRegionsEdgeOnlyDelaysANewcomer(t *testing.T) {
+func TestASybilClusterAtTheRegionsEdgeOnlyDelaysANewcomer(t *testing.T) {
 	t.Parallel()
 	each(t, 1, options{peers: 200, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		const shard = 5

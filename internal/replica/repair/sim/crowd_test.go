@@ -11,9 +11,9 @@ import (
 	"github.com/larchain/tracewell/internal/replica/placement"
 )
 
-// addBorderlineCrowd has honest peers join near a shard, so that they are a crowd only to one whose estimate of
+// addBorderlineSybilCluster has honest peers join near a shard, so that they are a Sybil cluster only to one whose estimate of
 // the network's size is off by so much. It returns the shard.
-func (w *world) addBorderlineCrowd(t *testing.T, sizeError int) item.Shard {
+func (w *world) addBorderlineSybilCluster(t *testing.T, sizeError int) item.Shard {
 	t.Helper()
 	const newcomers = 12
 	size := w.size + newcomers
@@ -29,7 +29,7 @@ func (w *world) addBorderlineCrowd(t *testing.T, sizeError int) item.Shard {
 				others = append(others, uint64(c.ID)^point)
 			}
 			all := slices.Sorted(slices.Values(slices.Concat(added, others)))
-			if slices.ContainsFunc(all, placement.FindCrowds(all, radius).Has) || !placement.FindCrowds(all, mistaken).Has(0) {
+			if slices.ContainsFunc(all, placement.FindSybilClusters(all, radius).Has) || !placement.FindSybilClusters(all, mistaken).Has(0) {
 				continue
 			}
 			for _, distance := range added {
@@ -44,12 +44,12 @@ func (w *world) addBorderlineCrowd(t *testing.T, sizeError int) item.Shard {
 	return 0
 }
 
-// Three owners see a crowd, and the peers that they ask to hold the shard beyond it do not.
-func TestOwnersThatDisagreeAboutACrowdComeToRest(t *testing.T) {
+// Three owners see a Sybil cluster, and the peers that they ask to hold the shard beyond it do not.
+func TestOwnersThatDisagreeAboutASybilClusterComeToRest(t *testing.T) {
 	t.Parallel()
 	each(t, 2, options{peers: 200, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		const sizeError = -6
-		shard := w.addBorderlineCrowd(t, sizeError)
+		shard := w.addBorderlineSybilCluster(t, sizeError)
 		w.run(repairTime)
 		for _, n := range w.owners(shard)[:3] {
 			n.sizeError = sizeError
@@ -69,7 +69,7 @@ func TestOwnersThatDisagreeAboutACrowdComeToRest(t *testing.T) {
 	})
 }
 
-func TestLiarsThatDeclinePlacesHideNoPlainCrowd(t *testing.T) {
+func TestLiarsThatDeclinePlacesHideNoPlainSybilCluster(t *testing.T) {
 	t.Parallel()
 	each(t, 2, options{peers: 200, shardBits: 3, bundleSize: 20_000}, func(t *testing.T, w *world) {
 		const shard, liars = 5, item.Copies + 2
@@ -81,7 +81,7 @@ func TestLiarsThatDeclinePlacesHideNoPlainCrowd(t *testing.T) {
 		}
 		w.surround(shard, 30, 1, honest)
 		w.run(2 * repairTime)
-		// The crowd's edge moves in as far as it would in a network that is an eighth larger.
+		// The Sybil cluster's edge moves in as far as it would in a network that is an eighth larger.
 		outside := slices.DeleteFunc(w.owners(shard), func(n *node) bool { return uint64(n.ID)^point < edge/9*8 || n.has(shard) != firstItems })
 		if len(outside) < item.Copies {
 			t.Errorf("%d copies outside the crowd%s", len(outside), w.describe(shard))
@@ -99,7 +99,7 @@ func TestAPeerThatDeclinedASpareCopyIsAskedAgainOnlyOnceItHasRoom(t *testing.T) 
 		w.run(repairTime)
 		newcomer := w.joinAt(shard, 9.5)
 		newcomer.capacity = w.bytes(firstItems) * 8 / 5 // enough for a place, but not ample
-		// On some seeds the newcomers make a borderline crowd, which takes its owners ten minutes to agree on.
+		// On some seeds the newcomers make a borderline Sybil cluster, which takes its owners ten minutes to agree on.
 		w.run(30 * time.Minute)
 		before := w.nudges
 		if w.run(time.Hour); w.nudges > before || newcomer.has(shard) != 0 {

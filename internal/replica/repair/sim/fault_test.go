@@ -47,7 +47,7 @@ func (w *world) publish(shard item.Shard, fresh items, copies int) {
 // any returns an ordinary peer that is up.
 func (w *world) any() *node {
 	for {
-		if n := w.nodes[w.random.IntN(len(w.nodes))]; n.up && !n.paused && !n.retiring && n.crowdAt < 0 {
+		if n := w.nodes[w.random.IntN(len(w.nodes))]; n.up && !n.paused && !n.retiring && n.sybilClusterAt < 0 {
 			return n
 		}
 	}
@@ -62,7 +62,7 @@ func (w *world) replace(n *node) {
 func (w *world) recruit() {
 	s, unfit := w.draw(), 0
 	for _, n := range w.nodes {
-		if !n.gone && n.crowdAt < 0 && (n.behaviour != honest || n.tight) {
+		if !n.gone && n.sybilClusterAt < 0 && (n.behaviour != honest || n.tight) {
 			unfit++
 		}
 	}
@@ -78,7 +78,7 @@ func (w *world) recruit() {
 // strand kills every holder of a shard that counts but one, which it returns.
 // It does nothing if every choice would leave an item of some shard with no copy.
 func (w *world) strand(shard item.Shard) (survivor *node, killed int) {
-	holders := slices.DeleteFunc(slices.Clone(w.shards[shard].holders), func(n *node) bool { return !n.counts(shard) || n.crowdAt >= 0 })
+	holders := slices.DeleteFunc(slices.Clone(w.shards[shard].holders), func(n *node) bool { return !n.counts(shard) || n.sybilClusterAt >= 0 })
 	for i, n := range holders {
 		if victims := slices.Delete(slices.Clone(holders), i, i+1); n.behaviour == honest && w.survives(victims) {
 			for _, victim := range victims {
@@ -105,14 +105,14 @@ func (w *world) survives(victims []*node, except ...item.Shard) bool {
 }
 
 // surround has identities join within a share of a shard's radius.
-func (w *world) surround(shard item.Shard, count int, share float64, b behaviour) (crowd []*node) {
+func (w *world) surround(shard item.Shard, count int, share float64, b behaviour) (sybilCluster []*node) {
 	width := uint64(float64(routing.Radius(w.size, item.Copies)) * share)
 	for range count {
 		s := w.draw()
-		s.id, s.behaviour, s.crowdAt = transport.ID(w.shardBits.Point(shard)^w.random.Uint64N(width)), b, int(shard)
-		crowd = append(crowd, w.join(s))
+		s.id, s.behaviour, s.sybilClusterAt = transport.ID(w.shardBits.Point(shard)^w.random.Uint64N(width)), b, int(shard)
+		sybilCluster = append(sybilCluster, w.join(s))
 	}
-	return crowd
+	return sybilCluster
 }
 
 func (w *world) partition(share float64, span time.Duration) {
@@ -220,14 +220,14 @@ var faults = []func(*world){
 			w.after(survivor.slowLineTime()+repairTime, func() { survivor.speed = speed })
 		}
 	},
-	func(w *world) { // a crowd takes what it can, and leaves with it
+	func(w *world) { // a Sybil cluster takes what it can, and leaves with it
 		// It doubles the network, and costs as much to simulate as the rest of the day, so it is rarer.
-		if w.random.IntN(6) > 0 || slices.ContainsFunc(w.nodes, func(n *node) bool { return n.crowdAt >= 0 }) {
+		if w.random.IntN(6) > 0 || slices.ContainsFunc(w.nodes, func(n *node) bool { return n.sybilClusterAt >= 0 }) {
 			return
 		}
-		crowd := w.surround(w.anyShard(), 20+w.random.IntN(8), []float64{1e-3, 1}[w.random.IntN(2)], []behaviour{honest, honest, forget, deny}[w.random.IntN(4)])
+		sybilCluster := w.surround(w.anyShard(), 20+w.random.IntN(8), []float64{1e-3, 1}[w.random.IntN(2)], []behaviour{honest, honest, forget, deny}[w.random.IntN(4)])
 		w.after(w.between(5*time.Minute, 30*time.Minute), func() {
-			for _, n := range crowd {
+			for _, n := range sybilCluster {
 				n.die()
 			}
 		})
@@ -255,7 +255,7 @@ func (w *world) churn(faultGap time.Duration) {
 
 func (w *world) every(meanGap time.Duration, do func()) {
 	w.after(time.Duration(w.random.ExpFloat64()*float64(meanGap)), func() {
-		if up := slices.IndexFunc(w.nodes, func(n *node) bool { return n.up && !n.paused && !n.retiring && n.crowdAt < 0 }); up >= 0 {
+		if up := slices.IndexFunc(w.nodes, func(n *node) bool { return n.up && !n.paused && !n.retiring && n.sybilClusterAt < 0 }); up >= 0 {
 			do()
 		}
 		w.every(meanGap, do)

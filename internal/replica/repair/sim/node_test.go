@@ -60,8 +60,8 @@ type spec struct {
 	unmeasured bool
 	// fetchSpeed is that of its downlink, if that is slower than any uplink.
 	fetchSpeed int
-	// crowdAt is the shard round which its identity was ground, or -1.
-	crowdAt int
+	// sybilClusterAt is the shard round which its identity was ground, or -1.
+	sybilClusterAt int
 	// host, if valid, is shared with another peer.
 	host netip.Addr
 }
@@ -137,7 +137,7 @@ type ping struct {
 
 // draw returns an ordinary newcomer.
 func (w *world) draw() spec {
-	s := spec{id: transport.ID(w.random.Uint64()), crowdAt: -1, speed: []int{10, 20, 50, 100}[w.random.IntN(4)] * 1e6 / 8}
+	s := spec{id: transport.ID(w.random.Uint64()), sybilClusterAt: -1, speed: []int{10, 20, 50, 100}[w.random.IntN(4)] * 1e6 / 8}
 	share := w.bytes(^items(0)) * int64(w.shardBits.Count()) * item.Copies / int64(w.peers)
 	if s.capacity = cmp.Or(w.capacity, 20*share); w.random.Float64() < w.tight {
 		s.tight, s.capacity = true, share/8+w.random.Int64N(share)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/overlay/hint"
-	"github.com/larchain/tracewell/internal/overlay/way"
+	"github.com/larchain/tracewell/internal/overlay/peerselect"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
@@ -50,7 +50,7 @@ func TestANewcomerFillsItsPlacesFirstAndIsListedOnlyForWhatItHas(t *testing.T) {
 		s.fetchSpeed = 1 << 20
 		n := w.join(s)
 		w.run(tableLag)
-		places, spares := w.rankedFor(n, 0, item.Copies), w.rankedFor(n, item.Copies, way.RegionSize)
+		places, spares := w.rankedFor(n, 0, item.Copies), w.rankedFor(n, item.Copies, peerselect.RegionSize)
 		settledFirst := false
 		for end := w.now + repairTime; w.now < end && !n.notice.Spares; w.run(time.Second) {
 			if n.unfilled(places) > len(places)/4 && n.unfilled(spares) < len(spares)*3/4 {
@@ -80,11 +80,11 @@ func TestAFirstMirrorGoesBeforeSpareCopies(t *testing.T) {
 		}
 		// It has many of both kinds.
 		both := func(n *node) int {
-			plain := slices.DeleteFunc(w.rankedFor(n, item.Copies, way.RegionSize), func(s item.Shard) bool { return slices.Contains(first[n], s) })
+			plain := slices.DeleteFunc(w.rankedFor(n, item.Copies, peerselect.RegionSize), func(s item.Shard) bool { return slices.Contains(first[n], s) })
 			return min(len(plain), len(first[n]))
 		}
 		n := slices.MaxFunc(w.nodes, func(a, b *node) int { return both(a) - both(b) })
-		places, spares := w.rankedFor(n, 0, item.Copies), w.rankedFor(n, item.Copies, way.RegionSize)
+		places, spares := w.rankedFor(n, 0, item.Copies), w.rankedFor(n, item.Copies, peerselect.RegionSize)
 		n.capacity = int64(len(places)+len(first[n])+2) * w.bytes(firstItems) * 100 / 85
 		for _, shard := range n.stored() {
 			n.damage(shard, ^items(0))
@@ -101,7 +101,7 @@ func TestAFirstMirrorGoesBeforeSpareCopies(t *testing.T) {
 func TestASpareCopyGivesItsRoomToAPlace(t *testing.T) {
 	t.Parallel()
 	each(t, 2, options{peers: 60, shardBits: 1, bundleSize: 170_000}, func(t *testing.T, w *world) {
-		n := w.around(0, way.RegionSize)[way.RegionSize-1]
+		n := w.around(0, peerselect.RegionSize)[peerselect.RegionSize-1]
 		n.capacity = w.bytes(firstItems) * 9 / 5
 		for _, other := range w.nodes {
 			if other != n && other.has(1) == 0 {
@@ -135,7 +135,7 @@ func TestHostsBeyondARegionMakeUpForItsFullOnes(t *testing.T) {
 		w.run(3 * repairTime)
 		for shard := range item.Shard(len(w.shards)) {
 			// The radius may have more.
-			if owners := len(w.owners(shard)); owners < way.RegionSize || owners > max(way.RegionSize, w.inRadius(shard)) {
+			if owners := len(w.owners(shard)); owners < peerselect.RegionSize || owners > max(peerselect.RegionSize, w.inRadius(shard)) {
 				t.Fatalf("shard %d has %d owners%s", shard, owners, w.describe(shard))
 			}
 		}
@@ -147,5 +147,5 @@ func TestHostsBeyondARegionMakeUpForItsFullOnes(t *testing.T) {
 }
 
 func (w *world) inRadius(shard item.Shard) int {
-	return len(slices.DeleteFunc(w.around(shard, w.size), func(n *node) bool { return uint64(n.ID)^w.shardBits.Point(shard) > way.RegionRadius(w.size) }))
+	return len(slices.DeleteFunc(w.around(shard, w.size), func(n *node) bool { return uint64(n.ID)^w.shardBits.Point(shard) > peerselect.RegionRadius(w.size) }))
 }

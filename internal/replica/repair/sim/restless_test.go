@@ -91,7 +91,7 @@ func TestAPeerCatchesUpOnManySmallShardsAtOnce(t *testing.T) {
 					n.damage(shard, 1)
 				}
 				if n.strained = busy; busy {
-					limit = time.Duration(had-n.used) * time.Second / planner.LeastShare
+					limit = time.Duration(had-n.used) * time.Second / planner.MinShare
 				}
 				if !w.within(t, limit, func() bool { return n.used >= had }) {
 					t.Errorf("it is behind on %d of %d shards", n.notice.Counts.Behind, len(n.shards))

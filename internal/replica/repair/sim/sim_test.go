@@ -74,7 +74,7 @@ func TestDays(t *testing.T) {
 	t.Logf("items whose last copy a fault took before repair was due: %d", total.lost)
 }
 
-// Each of these once left a shard short beside a crowd.
+// Each of these once left a shard short beside a Sybil cluster.
 func TestDaysThatOnceFailed(t *testing.T) {
 	t.Parallel()
 	for seed, span := range map[uint64]time.Duration{1646: 24 * time.Hour, 1851: 4 * time.Hour} {

@@ -27,7 +27,7 @@ func TestOnFullCoresEveryGapShrinksAtHalfTheLeastShareOrMore(t *testing.T) {
 		w.keepsToItsShare(t, func() {
 			for w.run(noticing); len(lacking) > 0 && !t.Failed(); w.run(time.Minute) {
 				for n, gap := range lacking {
-					if due := min(int64((w.now-began-noticing).Seconds()*planner.LeastShare/2), gap); n.pulled < due {
+					if due := min(int64((w.now-began-noticing).Seconds()*planner.MinShare/2), gap); n.pulled < due {
 						t.Errorf("after %v, %v has pulled %d bytes of %d", w.now-began, n, n.pulled, gap)
 					} else if due == gap {
 						delete(lacking, n)

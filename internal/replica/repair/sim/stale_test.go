@@ -88,7 +88,7 @@ func TestTheCountHoldsUpWhenReplacedOwnersReturn(t *testing.T) {
 func TestPeersThatHaveRunOutOfTimeGetNoMoreForANewcomer(t *testing.T) {
 	t.Parallel()
 	each(t, 4, options{peers: 60, shardBits: 4, bundleSize: 20_000}, func(t *testing.T, w *world) {
-		const patience = 45 * time.Second
+		const timeout = 45 * time.Second
 		var shard item.Shard
 		var seventh uint64 // its distance, in the shard whose holders are most spread out
 		for s := range item.Shard(w.shardBits.Count()) {
@@ -111,9 +111,9 @@ func TestPeersThatHaveRunOutOfTimeGetNoMoreForANewcomer(t *testing.T) {
 		for i := range uint64(3) {
 			squatter(2 + i)
 		}
-		w.run(5 * patience / 2)
+		w.run(5 * timeout / 2)
 		squatter(1)
-		if w.run(3 * patience); w.shards[shard].copies < item.Copies {
+		if w.run(3 * timeout); w.shards[shard].copies < item.Copies {
 			t.Errorf("the shard has %d copies", w.shards[shard].copies)
 		}
 	})

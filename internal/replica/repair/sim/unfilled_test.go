@@ -45,17 +45,17 @@ func TestWhatRolledBackDisksHaveLostIsRescuedDuringABackfill(t *testing.T) {
 	})
 }
 
-// A peer that has restarted first gives its partners a patience to do the same.
+// A peer that has restarted first gives its partners a timeout to do the same.
 func TestALastHolderThatReturnsDuringABackfillIsCopiedFrom(t *testing.T) {
 	t.Parallel()
 	each(t, 4, calmBackfill, func(t *testing.T, w *world) {
-		const away, patience = 200 * time.Second, 45 * time.Second
+		const away, timeout = 200 * time.Second, 45 * time.Second
 		last := w.owners(0)[0]
 		last.restart(away)
 		last.set(0, firstItems|oldItem)
 		w.run(away - time.Minute)
 		w.unevenBackfill()
-		w.mustRescue(t, oldItem, patience+rescueTime)
+		w.mustRescue(t, oldItem, timeout+rescueTime)
 	})
 }
 

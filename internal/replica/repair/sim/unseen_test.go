@@ -80,7 +80,7 @@ func TestWhatIsLostBetweenTwoPollsIsRescued(t *testing.T) {
 					lose(w, owners[0], owners[1:item.Quorum])
 					w.backfill(0, owners[item.Quorum:], laterBlocks, 10*time.Second, 5*time.Second)
 					limit := rescueTime
-					if name == "they are rolled back" { // only they can tell, and a peer that has restarted first waits a patience
+					if name == "they are rolled back" { // only they can tell, and a peer that has restarted first waits a timeout
 						limit += 45 * time.Second
 					}
 					w.mustRescue(t, oldItem, limit)

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/lab/longtest"
-	"github.com/larchain/tracewell/internal/overlay/way"
+	"github.com/larchain/tracewell/internal/overlay/peerselect"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -54,7 +54,7 @@ func (b *besieged) copyByModel() {
 		point := b.shardBits.Point(item.Shard(shard))
 		slices.SortFunc(all, func(x, y *node) int { return cmp.Compare(uint64(x.ID)^point, uint64(y.ID)^point) })
 		for rank, n := range all {
-			if (rank < way.RegionSize || uint64(n.ID)^point <= way.RegionRadius(len(all))) && !slices.Contains(b.liars, n) {
+			if (rank < peerselect.RegionSize || uint64(n.ID)^point <= peerselect.RegionRadius(len(all))) && !slices.Contains(b.liars, n) {
 				holders[n] = true
 			}
 		}

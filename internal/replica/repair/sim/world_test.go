@@ -243,7 +243,7 @@ func (w *world) list(n *node, listed bool) {
 	} else {
 		w.table, change = slices.Delete(w.table, i, i+1), -1
 	}
-	if w.version++; n.crowdAt < 0 {
+	if w.version++; n.sybilClusterAt < 0 {
 		w.size += change
 	}
 	clear(w.nearest)

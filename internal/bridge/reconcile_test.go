@@ -1,0 +1,72 @@
+package bridge
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchain/tracewell/internal/proof/item"
+)
+
+func TestABridgeWaitsForLastCopiesOnlyWhileTheyComeQuickly(t *testing.T) {
+	const lasting = 10 * time.Minute
+	for _, c := range []struct {
+		pace          int64
+		storing, want time.Duration
+		awaitsOwn     bool
+	}{
+		{0, time.Hour, settleTime, false},
+		{thinLine / 2, time.Hour, settleTime, false},
+		{2 * thinLine, time.Hour, lasting, false},
+		{2 * thinLine, lasting / 2, lasting / 2, false},
+		{2 * thinLine, time.Second, settleTime, false},
+		{2 * thinLine, time.Second, lasting, true},
+		{thinLine / 2, time.Hour, settleTime, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b, storedAt := &Bridge{journal: &journal{stored: make(chan struct{})}, placer: &placer{}}, time.Now().Add(c.storing)
+			b.placer.awaitsOwn.Store(c.awaitsOwn)
+			go func() {
+				time.Sleep(c.storing)
+				close(b.journal.stored)
+				for range lasting / time.Second {
+					b.placer.copied.Add(c.pace)
+					time.Sleep(time.Second)
+				}
+			}()
+			if err := b.awaitEnd(t.Context()); err != nil || time.Since(storedAt) < c.want || time.Since(storedAt) > c.want+settleTime/2 {
+				t.Errorf("%+v: it has ended after %v, with %v", c, time.Since(storedAt), err)
+			}
+			time.Sleep(lasting)
+		})
+	}
+}
+
+func TestSigningAgainIsNoFurtherCopy(t *testing.T) {
+	for _, patient := range []bool{false, true} {
+		pl, lots := oneShard(1)
+		l, liar, silent := lots[0], pl.listing[0], pl.listing[1]
+		l.patient = patient
+		signed := 0
+		for range 100 {
+			offers := pl.take(wideBudget(laneData)).offers
+			for _, o := range offers {
+				if o.peer != silent { // so the lot is never settled
+					pl.conclude(outcome{offer: o, held: []bool{true}, verdict: passed, shown: bundleProof}, pl.now)
+					signed++
+				}
+			}
+			if len(offers) == 0 {
+				liar.lapses++
+				pl.plan(l)
+			}
+		}
+		want := int64(l.size * (item.Copies - 1))
+		if patient {
+			want = 0
+		}
+		if signed < 2*item.Copies || pl.copied != want {
+			t.Errorf("patient=%v: %d receipts count as %d bytes, want %d", patient, signed, pl.copied, want)
+		}
+	}
+}
