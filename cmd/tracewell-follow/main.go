@@ -11,10 +11,10 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"sync"
 	"syscall"
 
 	"github.com/alecthomas/kong"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	gethlog "github.com/ethereum/go-ethereum/log"
 	"golang.org/x/sync/errgroup"
 
@@ -74,12 +74,20 @@ func run() int {
 		fmt.Fprintf(os.Stderr, "tracewell-follow: %v\nRun \"tracewell-follow --help\" for usage.\n", err)
 		return exitUsage
 	}
-	// Pebble would panic, often without naming the cause. The folder survives an end at any moment.
-	vfs.Default = vfs.OnDiskFull(vfs.Default, func() {
-		fmt.Fprintf(os.Stderr, "tracewell-follow: the disk that holds %s is full. Make room, and start again\n", c.Data)
+	var ending sync.Mutex // is never unlocked, so that there is one message
+	follower.OnFailedWrite(func(err error) {
+		if ending.Lock(); errors.Is(err, syscall.ENOSPC) {
+			fmt.Fprintf(os.Stderr, "tracewell-follow: the disk that holds %s is full. Make room, and start again\n", c.Data)
+		} else {
+			fmt.Fprintf(os.Stderr, "tracewell-follow: cannot write in %s: %v. See to the disk and its limits, and start again\n", c.Data, err)
+		}
 		os.Exit(exitFailed)
 	})
-	if err := c.follow(ctx); err != nil {
+	err := c.follow(ctx)
+	for errors.Is(err, follower.ErrReopen) {
+		err = c.follow(ctx)
+	}
+	if err != nil {
 		fmt.Fprintf(os.Stderr, "tracewell-follow: %v\n", err)
 		return exitFailed
 	}
@@ -158,7 +166,7 @@ func (c *command) config() (config follower.Config, published *history.Root, err
 	if published, err = c.Root.Last(c.Data, config.Attesters); err != nil || published == nil {
 		return config, nil, err
 	}
-	config.Pin = new(published.Anchor())
+	config.Pin, config.Rules = new(published.Anchor()), config.Rules.In(published)
 	same := *published
 	same.ChainID, same.Ethereum = config.Rules.ChainID(), config.Rules.ForRoot()
 	switch {

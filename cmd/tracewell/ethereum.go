@@ -5,7 +5,6 @@ import (
 
 	_ "github.com/larchain/tracewell/ethereum" // every command reads an Ethereum chain's root file
 	"github.com/larchain/tracewell/internal/ethereum"
-	"github.com/larchain/tracewell/internal/ethereum/bundle"
 	"github.com/larchain/tracewell/internal/ethereum/execution"
 	"github.com/larchain/tracewell/internal/ethereum/remote"
 	"github.com/larchain/tracewell/internal/node/attester"
@@ -45,7 +44,5 @@ func (f ethereumFlags) forAttester(follower *feed.Remote) (*attester.Ethereum, e
 	if rules == nil || err != nil {
 		return nil, err
 	}
-	return &attester.Ethereum{
-		Chain: execution.New(rules), Genesis: bundle.GenesisSeal(rules).Leaf(rules.Genesis().Hash()), Parts: follower.Parts, FinalHash: node.FinalHash,
-	}, nil
+	return &attester.Ethereum{Chain: execution.ForAttester(rules), Parts: follower.Parts, FinalHash: node.FinalHash}, nil
 }

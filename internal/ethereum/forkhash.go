@@ -1,6 +1,7 @@
 package ethereum
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -11,10 +12,12 @@ import (
 
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 // A ForkHash commits to all that decides how a block runs: block 0's hash, and the config without the forks that are still to come.
-// So a config that gains a fork keeps the hash of each block before it, and any other change does not.
+// So a config that gains a fork keeps the hash of each block before it, and any other change does not. See also [Rules.In].
 type ForkHash [16]byte
 
 // A setting is one field of a config, or one entry of its schedule of blobs.
@@ -68,4 +71,39 @@ func (r *Rules) ForkHash(h *types.Header) ForkHash {
 		}
 	}
 	return ForkHash(sum.Sum(nil))
+}
+
+// In returns a genesis file's rules as the network of a root file, which may be nil, signs them. They replay every block alike.
+//
+// Some fields count in the hash from block 0 on, though a chain gains them with a later fork, or on geth's advice.
+// Where such a field changes no replay, the network keeps the value that it began with.
+func (r *Rules) In(root *history.Root) *Rules {
+	if root == nil || root.Ethereum == nil {
+		return r
+	}
+	var first params.ChainConfig // which may have a fork that this program does not know
+	if json.Unmarshal(root.Ethereum.Config, &first) != nil {
+		return r
+	}
+	c := *r.Config
+	// These decide only which blocks are valid, and attesters ask their own nodes about that.
+	c.DepositContractAddress, c.TerminalTotalDifficulty, c.Ethash = first.DepositContractAddress, first.TerminalTotalDifficulty, first.Ethash
+	if c.DAOForkBlock == nil {
+		c.DAOForkSupport = first.DAOForkSupport
+	}
+	c.PetersburgBlock = spelling(c.PetersburgBlock, first.PetersburgBlock, c.ConstantinopleBlock)
+	if c.EIP170Time == nil {
+		c.EIP170Block = spelling(c.EIP170Block, first.EIP170Block, c.EIP158Block)
+	}
+	signed := *r
+	signed.Config, signed.settings = &c, settingsOf(&c)
+	return &signed
+}
+
+// spelling returns a fork's first block as it was first written, if that means the same as now. Where it is left out, it is another fork's.
+func spelling(now, first, other *big.Int) *big.Int {
+	if a, b := cmp.Or(now, other), cmp.Or(first, other); a != nil && b != nil && a.Cmp(b) == 0 {
+		return first
+	}
+	return now
 }

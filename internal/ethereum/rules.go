@@ -4,6 +4,7 @@ package ethereum
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -39,7 +40,9 @@ func ParseConfig(text []byte) (*params.ChainConfig, error) {
 
 // NewRules refuses a chain whose blocks this program could not replay.
 func NewRules(config *params.ChainConfig, genesis *types.Header) (*Rules, error) {
-	if err := checkConfig(config); err != nil {
+	spelt := *config // see [Rules.In]
+	spelt.PetersburgBlock = cmp.Or(config.PetersburgBlock, config.ConstantinopleBlock)
+	if err := checkConfig(&spelt); err != nil {
 		return nil, err
 	} else if genesis.Number.Sign() != 0 {
 		return nil, fmt.Errorf("the chain must begin at block 0, not %v", genesis.Number)
@@ -54,7 +57,8 @@ func checkConfig(config *params.ChainConfig) error {
 	case config.Clique != nil:
 		return errors.New("the chain uses Clique, and this program knows only Ethereum's own consensus")
 	case config.BogotaTime != nil || config.PBTTime != nil:
-		return errors.New("the chain has a fork after Amsterdam, which is the last that this program knows. \"geth --dev\" turns one on, unless it starts from a genesis file without it")
+		return errors.New("the chain has a fork after Amsterdam, which is the last that this program knows. " +
+			"Without that fork in the file, the network goes on until it begins. \"geth --dev\" turns one on, unless it starts from a genesis file without it")
 	}
 	if err := config.CheckConfigForkOrder(); err != nil {
 		return fmt.Errorf("the chain's config: %w", err)

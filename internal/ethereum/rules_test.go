@@ -2,6 +2,7 @@ package ethereum
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/big"
 	"strings"
@@ -82,6 +83,49 @@ func TestAnEditOfTheConfigChangesTheForkHashFromWhereItHasEffect(t *testing.T) {
 		for n := range int64(20) {
 			if same := forkHashAt(t, edited, n, uint64(10*n)) == forkHashAt(t, cancunAt100, n, uint64(10*n)); same != (n < edit.from) {
 				t.Errorf("with %s, block %d has the same hash: %v", edit.new, n, same)
+			}
+		}
+	}
+}
+
+func TestANetworkKeepsItsForkHashesWhileItsGenesisFileGainsSettings(t *testing.T) {
+	const (
+		homestead = `{"chainId":5,"homesteadBlock":0}`
+		byzantium = `{"chainId":5,"homesteadBlock":0,"eip150Block":0,"eip155Block":0,"eip158Block":0,"byzantiumBlock":0}`
+		deposits  = `"depositContractAddress":"0x4242424242424242424242424242424242424242"`
+	)
+	for _, c := range []struct {
+		first, gains string
+		from         int64 // the hash is the same before this block, whose time is ten times its number
+	}{
+		{cancunAt100, deposits + `,"pragueTime":150,"blobSchedule":{"prague":{"target":6,"max":9,"baseFeeUpdateFraction":5007716}}`, 15},
+		{cancunAt100, `"eip170Block":0,"terminalTotalDifficulty":9,"ethash":{},"daoForkSupport":true`, 20},
+		{byzantium, `"constantinopleBlock":4,"petersburgBlock":4,"istanbulBlock":6,"terminalTotalDifficulty":9`, 4},
+		{homestead, `"eip150Block":3,"eip155Block":3,"eip158Block":3,"eip170Block":3`, 3},
+		// These do change the blocks before.
+		{byzantium[:len(byzantium)-len(`,"byzantiumBlock":0}`)] + "}", `"eip170Block":5`, 0},
+		{`{"chainId":5,"homesteadBlock":0,"daoForkBlock":0}`, `"daoForkSupport":true`, 0},
+		{cancunAt100, `"chainId":6`, 0},
+	} {
+		first, err1 := parse(c.first, 0)
+		now, err2 := parse(strings.TrimSuffix(c.first, "}")+","+c.gains+"}", 0)
+		if err := errors.Join(err1, err2); err != nil {
+			t.Fatal(err)
+		}
+		root := &history.Root{ChainID: 5, Ethereum: first.ForRoot()}
+		signed := now.In(root)
+		root.ChainID, root.Ethereum = signed.ChainID(), signed.ForRoot()
+		published, err := RulesOf(root)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for n := range int64(20) {
+			h := &types.Header{Number: big.NewInt(n), Time: uint64(10 * n)}
+			if hash := signed.ForkHash(h); (hash == first.ForkHash(h)) != (n < c.from) || hash != published.ForkHash(h) || hash != now.In(root).ForkHash(h) {
+				t.Errorf("with %s, block %d has the wrong hash", c.gains, n)
+			}
+			if published.Config.Rules(h.Number, true, h.Time) != now.Config.Rules(h.Number, true, h.Time) {
+				t.Errorf("with %s, block %d has other rules in the root file", c.gains, n)
 			}
 		}
 	}

@@ -10,4 +10,5 @@
 
 **Test.** The last in `test/ethereum/manual.test.mjs` fills the disk twice before it begins to kill the follower.
 
-**What remains.** Any other failed write of the log is still a panic.
+**Other failed writes.** In `a598475b`, any other failure of a write was still a panic, since `OnDiskFull` sees only that one error. The follower now wraps the file system itself, and ends with the cause at any failed write, sync or rename.
+The same test limits the size of a file. A failure that would have passed, as in a compaction, now ends the follower too.

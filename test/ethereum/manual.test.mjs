@@ -121,10 +121,10 @@ test("the gateway's page says who has verified, and gives a trace, its evidence,
   assert.deepEqual(problems, []);
 });
 
-test("a follower whose disk fills, and that is killed again and again while it imports geth's export, ends with the chain that was signed", async (t) => {
+test("a follower whose disk fills or fails, and that is killed again and again while it imports geth's export, ends with the chain that was signed", async (t) => {
   await bash("export", "geth --nat none --nodiscover --maxpeers 0 --datadir node export chain.rlp.gz");
   const [feed, page] = ["127.0.0.1:9547", "127.0.0.1:9548"];
-  const follow = () => start("importer", ["tracewell-follow", "--genesis", "genesis.json", "--import", "chain.rlp.gz", "--data", "importer",
+  const follow = (...prefix) => start("importer", [...prefix, "tracewell-follow", "--genesis", "genesis.json", "--import", "chain.rlp.gz", "--data", "importer",
     "--attesters", "attesters.txt", "--feed", feed, "--http", page]);
   await bash("mount", "mkdir importer && mount -t tmpfs none importer");
   t.after(() => bash("unmount", "umount --lazy importer"));
@@ -136,6 +136,10 @@ test("a follower whose disk fills, and that is killed again and again while it i
     assert.match(follower.output(), /importer is full.*\n$/);
   }
   await bash("mount", "mount -o remount,size=1g importer");
+  // A write can fail on a disk that has room, too.
+  const limited = follow("prlimit", "--fsize=3000000");
+  assert.equal(await limited.ended, 1, limited.output());
+  assert.match(limited.output(), /cannot write in .*importer.*file too large.*\n$/);
   for (let ms = 20; ms < 1500; ms *= 1.2) {
     const follower = follow();
     await sleep(ms);

@@ -25,6 +25,14 @@ func OfRoot(root *history.Root) (chain.Chain, error) {
 	return New(rules), nil
 }
 
+// ForAttester returns what gives the chain of a genesis file's rules in the network of a root file, which may be nil, and block 0's leaf.
+func ForAttester(own *ethereum.Rules) func(*history.Root) (chain.Chain, chain.Hash) {
+	return func(root *history.Root) (chain.Chain, chain.Hash) {
+		rules := own.In(root)
+		return New(rules), bundle.GenesisSeal(rules).Leaf(rules.Genesis().Hash())
+	}
+}
+
 type network struct{ rules *ethereum.Rules }
 
 func (network) Kind() chain.Kind { return chain.Ethereum }

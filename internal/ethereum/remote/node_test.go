@@ -1,6 +1,7 @@
 package remote_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -35,7 +36,7 @@ func serve(answers map[string]string) *httptest.Server {
 			Params []any
 		}
 		Must(0, json.NewDecoder(r.Body).Decode(&call))
-		fmt.Fprintf(w, `{"jsonrpc":"2.0","id":%d,%s}`, call.ID, answers[append(call.Params, call.Method)[0].(string)])
+		fmt.Fprintf(w, `{"jsonrpc":"2.0","id":%d,%s}`, call.ID, cmp.Or(answers[append(call.Params, call.Method)[0].(string)], refusal(-32601)))
 	}))
 }
 
@@ -53,10 +54,10 @@ func TestWhatANodeCallsFinal(t *testing.T) {
 		{depth: new(uint64(51))},
 		{asked: "eth_config", answer: refusal(-32004), final: 32},
 		{asked: "eth_config", answer: `"result":{"current":null}`, final: 32},
-		{asked: "eth_config", answer: refusal(-32005), want: "its config"},
+		{asked: "eth_config", answer: refusal(-32603), want: "its config"},
 		{asked: "eth_config", answer: `"result":{"current":{"forkId":"0x01020304"}}`, want: "other forks", conflict: true},
 		{asked: "finalized", answer: `"result":null`, want: "give --depth"},
-		{asked: "0x0", answer: `"result":{"number":"0x0"}`, want: "the node's block 0", conflict: true},
+		{asked: "0x0", answer: `"result":{"number":"0x0","hash":"0x` + strings.Repeat("1", 64) + `"}`, want: "the node's block 0", conflict: true},
 	} {
 		answers := map[string]string{"0x0": block(0), "finalized": block(32), "latest": block(50), "eth_config": refusal(-32601), c.asked: c.answer}
 		server := serve(answers)

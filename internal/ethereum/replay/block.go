@@ -111,7 +111,8 @@ func (b *Block) Close() error {
 	b.before.withCode = false
 	return b.run(func() error {
 		defer b.evm.Release()
-		_, _, err := core.PostExecution(context.Background(), b.env.Rules.Config, h.Number, h.Time, b.state.Logs(), b.block.Withdrawals(), b.evm, uint32(len(b.receipts)+1))
+		// The logs would give only the deposits, which change no state, and whose contract the rules may not name.
+		_, _, err := core.PostExecution(context.Background(), b.env.Rules.Config, h.Number, h.Time, nil, b.block.Withdrawals(), b.evm, uint32(len(b.receipts)+1))
 		if err != nil {
 			return err
 		}

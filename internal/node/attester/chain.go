@@ -15,6 +15,8 @@ import (
 
 // A judge is what an attester knows of its chain by itself.
 type judge interface {
+	// consider is given a way to read the root file, before other calls and never during one.
+	consider(root func() (*history.Root, error))
 	chainID(context.Context) (uint64, error)
 	// genesis returns block 0's leaf.
 	genesis() (chain.Hash, error)
@@ -26,27 +28,41 @@ type judge interface {
 
 // Ethereum is what an attester needs for an Ethereum chain. It trusts the follower for nothing.
 type Ethereum struct {
-	Chain chain.Chain
-	// Genesis is block 0's leaf.
-	Genesis chain.Hash
+	// Chain returns the attester's own rules as the network of a root file signs them, and block 0's leaf. The file is nil while there is none.
+	Chain func(*history.Root) (_ chain.Chain, genesis chain.Hash)
 	// Parts reads from the follower.
 	Parts feed.Parts
 	// FinalHash asks the attester's own node. It fails for a block that is not final there.
 	FinalHash func(ctx context.Context, block uint64) (chain.Hash, error)
 }
 
-func (e *Ethereum) chainID(context.Context) (uint64, error) { return e.Chain.ID(), nil }
+type ethereumJudge struct {
+	*Ethereum
+	chain chain.Chain
+	first chain.Hash
+}
 
-func (e *Ethereum) genesis() (chain.Hash, error) { return e.Genesis, nil }
+// consider keeps to the last file that could be read.
+func (e *ethereumJudge) consider(read func() (*history.Root, error)) {
+	if root, err := read(); err == nil {
+		e.chain, e.first = e.Chain(root)
+	} else if e.chain == nil {
+		e.chain, e.first = e.Chain(nil)
+	}
+}
 
-func (*Ethereum) genesisAdvice() string { return "give both the same --genesis" }
+func (e *ethereumJudge) chainID(context.Context) (uint64, error) { return e.chain.ID(), nil }
 
-func (e *Ethereum) attest(ctx context.Context, leaf history.Proven) (chain.Block, error) {
+func (e *ethereumJudge) genesis() (chain.Hash, error) { return e.first, nil }
+
+func (*ethereumJudge) genesisAdvice() string { return "give both the same --genesis" }
+
+func (e *ethereumJudge) attest(ctx context.Context, leaf history.Proven) (chain.Block, error) {
 	own, err := e.FinalHash(ctx, leaf.Number())
 	if err != nil {
 		return chain.Block{}, err
 	}
-	block, err := e.Chain.Attest(ctx, leaf, e.Parts(ctx, leaf.Number()))
+	block, err := e.chain.Attest(ctx, leaf, e.Parts(ctx, leaf.Number()))
 	if err == nil && block.Header.Hash != own {
 		err = fmt.Errorf("%w: the follower's block %d is %v, and this attester's node has %v", history.ErrConflict, leaf.Number(), block.Header.Hash, own)
 	}
@@ -55,6 +71,8 @@ func (e *Ethereum) attest(ctx context.Context, leaf history.Proven) (chain.Block
 
 // larchainJudge trusts the source for which valid blocks there are.
 type larchainJudge struct{ *Config }
+
+func (larchainJudge) consider(func() (*history.Root, error)) {}
 
 func (l larchainJudge) chainID(ctx context.Context) (uint64, error) { return l.Source.AskChainID(ctx) }
 

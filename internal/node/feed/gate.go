@@ -41,17 +41,19 @@ type gate struct {
 // A lane bounds the requests that take time. Each channel has a value for each request in that state.
 type lane struct {
 	held, queued, building chan struct{}
+	// out is nil for an attester, which reads only as fast as it replays.
+	out *outbox
 }
 
-func newLane(held, queued int) *lane {
+func newLane(held, queued int, out *outbox) *lane {
 	// A new block waits for all the builds that have begun, so no more begin than can run.
-	return &lane{make(chan struct{}, held), make(chan struct{}, queued), make(chan struct{}, runtime.GOMAXPROCS(0))}
+	return &lane{make(chan struct{}, held), make(chan struct{}, queued), make(chan struct{}, runtime.GOMAXPROCS(0)), out}
 }
 
 func newGate(attesters []ed25519.PublicKey) gate {
-	d := gate{map[string]*lane{}, newLane(othersVotes, maxWaiting-othersVotes-len(attesters)*(attesterVotes+AttesterReads))}
+	d := gate{map[string]*lane{}, newLane(othersVotes, maxWaiting-othersVotes-len(attesters)*(attesterVotes+AttesterReads), &outbox{room: outboxBytes})}
 	for _, key := range attesters {
-		d.attesters[string(key)] = newLane(attesterVotes, AttesterReads)
+		d.attesters[string(key)] = newLane(attesterVotes, AttesterReads, nil)
 	}
 	return d
 }
@@ -78,7 +80,7 @@ func (l *lane) hold(ctx context.Context) (_ context.Context, release func()) {
 	}
 }
 
-// build calls do when its turn comes.
+// build calls do when its turn comes. That must not wait for a caller, or one that pauses would stop the lane.
 func (l *lane) build(ctx context.Context, do func() ([]byte, error)) ([]byte, error) {
 	select {
 	case l.queued <- struct{}{}:

@@ -38,7 +38,7 @@ func (s *Server) routeIndex(mux *http.ServeMux) {
 	mux.HandleFunc("POST "+feedPath+"index/votes", serveVotes(s.gate, a.CastIndex))
 	mux.HandleFunc("GET "+feedPath+"index/size", func(w http.ResponseWriter, r *http.Request) {
 		size, err := a.IndexSize(r.Context())
-		writeAnswer(w, strconv.AppendUint(nil, size, 10), err)
+		s.answer(w, r, strconv.AppendUint(nil, size, 10), err)
 	})
 	mux.HandleFunc("GET "+feedPath+"index/items/{key}", func(w http.ResponseWriter, r *http.Request) {
 		key, err := hex.DecodeString(r.PathValue("key"))
@@ -50,7 +50,7 @@ func (s *Server) routeIndex(mux *http.ServeMux) {
 			it, err := a.IndexItem(r.Context(), item.Key{Kind: item.Kind(key[0]), Name: [32]byte(key[1:])})
 			return encodeItems([]item.Item{it}, nil), err
 		})
-		writeAnswer(w, body, err)
+		s.answer(w, r, body, err)
 	})
 }
 

@@ -27,26 +27,37 @@ const maxPart = 1 << 30
 func (s *Server) serveParts(w http.ResponseWriter, r *http.Request) {
 	block, err := strconv.ParseUint(r.PathValue("block"), 10, 64)
 	if err != nil {
-		writeAnswer(w, nil, errBadPath)
+		writeError(w, errBadPath)
 		return
 	}
-	begun := false
-	_, err = s.gate.laneOf(r).build(r.Context(), func() ([]byte, error) {
-		for part, err := range s.cfg.Parts(r.Context(), block) {
-			if err == nil {
-				w.Header().Set("Content-Type", "application/octet-stream")
-				begun = true
-				_, err = w.Write(codec.AppendBytes(nil, appendPart(nil, part, nil)))
+	lane := s.gate.laneOf(r)
+	next, stop := iter.Pull2(s.cfg.Parts(r.Context(), block))
+	defer stop()
+	w.Header().Set("Content-Type", "application/octet-stream")
+	for begun, ended := false, false; !ended; begun = true {
+		frames, err := lane.build(r.Context(), func() (frames []byte, _ error) {
+			for len(frames) < chunk {
+				part, err, more := next()
+				if ended = !more; ended {
+					return append(frames, 0), nil
+				} else if err != nil {
+					return nil, err
+				}
+				frames = codec.AppendBytes(frames, appendPart(nil, part, nil))
 			}
-			if err != nil {
-				return nil, err
+			return frames, nil
+		})
+		if err == nil {
+			if err = lane.out.send(w, frames); err != nil && !errors.Is(err, errBusy) {
+				return // the caller has gone
 			}
 		}
-		_, err := w.Write([]byte{0})
-		return nil, err
-	})
-	if err != nil && !begun {
-		writeAnswer(w, nil, err)
+		if err != nil {
+			if !begun { // otherwise the missing end shows it
+				writeError(w, err)
+			}
+			return
+		}
 	}
 }
 

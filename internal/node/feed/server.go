@@ -98,7 +98,7 @@ func (s *Server) Handler() *http.ServeMux {
 				return
 			}
 			body, err := answer(r, first, n)
-			writeAnswer(w, body, err)
+			s.answer(w, r, body, err)
 		})
 	}
 	mux.HandleFunc("GET "+feedPath+checkpointPath, func(w http.ResponseWriter, r *http.Request) {
@@ -106,7 +106,7 @@ func (s *Server) Handler() *http.ServeMux {
 			w.Header().Set(indexHeader, "kept")
 		}
 		body, err := a.Checkpoint(r.Context())
-		writeAnswer(w, body, err)
+		s.answer(w, r, body, err)
 	})
 	if voting := s.cfg.Voting; voting != nil {
 		mux.HandleFunc("POST "+feedPath+"votes", serveVotes(s.gate, voting.Cast))
@@ -156,7 +156,23 @@ func (s *Server) items(ctx context.Context, block uint64) ([]item.Item, error) {
 
 var errBadPath = errors.New("the path is not one of the feed's")
 
-func writeAnswer(w http.ResponseWriter, body []byte, err error) {
+func (s *Server) answer(w http.ResponseWriter, r *http.Request, body []byte, err error) {
+	if err != nil {
+		writeError(w, err)
+		return
+	}
+	var out *outbox
+	if len(body) > chunk { // to check a pass takes longer than to send less
+		out = s.gate.laneOf(r).out
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	if err := out.send(w, body); errors.Is(err, errBusy) { // after any other error, the caller has gone, and will ask again
+		writeError(w, err)
+	}
+}
+
+func writeError(w http.ResponseWriter, err error) {
 	switch {
 	case errors.Is(err, history.ErrBehind):
 		http.Error(w, err.Error(), statusBehind)
@@ -164,12 +180,8 @@ func writeAnswer(w http.ResponseWriter, body []byte, err error) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 	case errors.Is(err, errBusy):
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-	case err != nil:
-		http.Error(w, err.Error(), http.StatusInternalServerError)
 	default:
-		w.Header().Set("Content-Type", "application/octet-stream")
-		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
-		_, _ = w.Write(body) // a bridge that has gone will ask again
+		http.Error(w, err.Error(), http.StatusInternalServerError)
 	}
 }
 

@@ -18,6 +18,16 @@ import (
 // maxExportedBlock is far more than any chain's gas pays for. A file of another kind may claim any length.
 const maxExportedBlock = 1 << 30
 
+// An exportedBlock is geth's format, which has more than a block's own encoding.
+type exportedBlock struct {
+	Header       *types.Header
+	Transactions types.Transactions
+	Uncles       []*types.Header
+	Withdrawals  types.Withdrawals `rlp:"optional"`
+	// AccessList comes from Amsterdam on. Executing the block makes it again.
+	AccessList rlp.RawValue `rlp:"optional"`
+}
+
 // exported yields the blocks from some number on, of a file from "geth export". As there, a name that ends in .gz means gzip.
 func exported(ctx context.Context, path string, first uint64) iter.Seq2[*types.Block, error] {
 	return func(yield func(*types.Block, error) bool) {
@@ -43,7 +53,7 @@ func exported(ctx context.Context, path string, first uint64) iter.Seq2[*types.B
 func readExported(ctx context.Context, from io.Reader, yield func(*types.Block) bool) error {
 	stream := rlp.NewStream(from, 0)
 	for read := 0; ctx.Err() == nil; read++ {
-		block := new(types.Block)
+		var b exportedBlock
 		_, size, err := stream.Kind()
 		switch {
 		case errors.Is(err, io.EOF):
@@ -51,11 +61,11 @@ func readExported(ctx context.Context, from io.Reader, yield func(*types.Block) 
 		case err == nil && size > maxExportedBlock:
 			err = rlp.ErrValueTooLarge
 		case err == nil:
-			err = stream.Decode(block)
+			err = stream.Decode(&b)
 		}
 		if err != nil {
 			return fmt.Errorf(`after %d blocks, it is cut short, or not from "geth export": %w`, read, err)
-		} else if !yield(block) {
+		} else if !yield(types.NewBlockWithHeader(b.Header).WithBody(types.Body{Transactions: b.Transactions, Uncles: b.Uncles, Withdrawals: b.Withdrawals})) {
 			return nil
 		}
 	}

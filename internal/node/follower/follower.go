@@ -16,10 +16,12 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
+	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/ethereum"
 	"github.com/larchain/tracewell/internal/ethereum/bundle"
 	"github.com/larchain/tracewell/internal/node/feed"
@@ -35,12 +37,15 @@ type Node interface {
 	// Final returns the number of the newest final block.
 	Final(context.Context) (uint64, error)
 	Block(ctx context.Context, number uint64) (*types.Block, error)
+	// Hash returns that of a block, final or not.
+	Hash(ctx context.Context, number uint64) (chain.Hash, error)
 }
 
 // Config says which chain to follow.
 type Config struct {
 	// Dir is a folder that no other process may use.
-	Dir     string
+	Dir string
+	// Genesis decides which blocks are valid. Rules are the same file's, as the network signs them: see [ethereum.Rules.In].
 	Genesis *core.Genesis
 	Rules   *ethereum.Rules
 	// Imports are files from "geth export", whose blocks are taken as final. They are read in order, before Node, which may be nil.
@@ -109,7 +114,7 @@ func (f *Follower) load() error {
 	}
 	if f.last = (record{Seal: head.Seal, Hash: head.Block.Hash()}); f.cfg.Rules.ForkHash(head.Block.Header()) != head.Seal.Fork {
 		return fmt.Errorf("%s has blocks up to %d, and the genesis file has another block 0, or other rules for them. "+
-			"A new fork must begin after time %d. For other rules, use an empty folder", f.cfg.Dir, len(leaves), head.Block.Time())
+			"A new fork must begin after time %d, and --root-out must be the network's published file. For other rules, use an empty folder", f.cfg.Dir, len(leaves), head.Block.Time())
 	}
 	return f.shelf.sync() // what a killed process left may be readable, and still not survive a power loss
 }
@@ -120,11 +125,9 @@ func (f *Follower) openState() (err error) {
 	if f.state, err = openState(path, f.cfg.Genesis); err != nil {
 		return fmt.Errorf("opening %s: %w; if it is damaged, remove it, and it is made again", path, err)
 	}
-	shared, r := min(f.state.height(), f.stored.Load()-1), record{Hash: f.cfg.Rules.Genesis().Hash()}
-	if shared > 0 {
-		r, err = f.shelf.record(shared)
-	}
-	if err == nil && f.state.canFollow(r.Hash, shared) {
+	shared := min(f.state.height(), f.stored.Load()-1)
+	hash, err := f.hashOf(shared)
+	if err == nil && f.state.canFollow(hash, shared) {
 		return nil
 	} else if err = errors.Join(err, f.state.close()); err != nil {
 		return err
@@ -136,10 +139,19 @@ func (f *Follower) openState() (err error) {
 	return err
 }
 
+// hashOf returns the hash of a stored block.
+func (f *Follower) hashOf(block uint64) (common.Hash, error) {
+	if block == 0 {
+		return f.cfg.Rules.Genesis().Hash(), nil
+	}
+	r, err := f.shelf.record(block)
+	return r.Hash, err
+}
+
 // Close releases the folder. Run must have returned, and no request be in progress.
 func (f *Follower) Close() error { return errors.Join(f.state.close(), f.shelf.db.Close()) }
 
-var errOffPin = errors.New("the root file pins another chain than this one. Check --genesis, --node and --data. To begin a new network, remove that file")
+var errOffPin = errors.New("the root file pins another chain than this one. Check --genesis, --node and --data, and that the file is as it was published. To begin a new network, remove that file")
 
 // offer has the attesters sign for the blocks that are held back, if the time has come.
 func (f *Follower) offer(caughtUp bool) error {

@@ -84,6 +84,15 @@ func (n *node) FinalHash(ctx context.Context, number uint64) (chain.Hash, error)
 	return chain.Hash(block.Hash()), nil
 }
 
+func (n *node) Hash(_ context.Context, number uint64) (chain.Hash, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.down || number > n.final {
+		return chain.Hash{}, errors.New("it has none")
+	}
+	return chain.Hash(n.chain.Chain.GetBlockByNumber(number).Hash()), nil
+}
+
 func configOf(t *testing.T, n *Node) follower.Config {
 	return follower.Config{
 		Dir: t.TempDir(), Genesis: n.Genesis, Rules: n.Rules, Node: whole(n), Logger: quiet, Attesters: []ed25519.PublicKey{key.Public().(ed25519.PublicKey)},
@@ -184,9 +193,7 @@ func (r running) attest(t *testing.T, rules *ethereum.Rules, own *node) *atteste
 	Must(attester.Init(folder, key))
 	a := Must(attester.Open(attester.Config{
 		FS: folder, Source: r.feed, Logger: quiet, Root: func() (*history.Root, error) { return nil, fs.ErrNotExist },
-		Ethereum: &attester.Ethereum{
-			Chain: execution.New(rules), Genesis: bundle.GenesisSeal(rules).Leaf(rules.Genesis().Hash()), Parts: r.feed.Parts, FinalHash: own.FinalHash,
-		},
+		Ethereum: &attester.Ethereum{Chain: execution.ForAttester(rules), Parts: r.feed.Parts, FinalHash: own.FinalHash},
 	}))
 	var run sync.WaitGroup
 	run.Go(func() { a.Run(t.Context()) })
@@ -303,6 +310,31 @@ func TestItOutlastsANodeThatIsDownOrReorganises(t *testing.T) {
 	f.hasChain(t, second)
 }
 
+func TestItSaysAtOnceThatFinalBlocksAreUndone(t *testing.T) {
+	t.Parallel()
+	first, second := grown(t, Genesis(true), 6, 4, 0), grown(t, Genesis(true), 6, 4, 1)
+	c, source := configOf(t, first), whole(first)
+	c.Node = source
+	f := start(t, c)
+	for _, step := range []struct {
+		chain  *Node
+		final  uint64
+		state  follower.State
+		advice string
+	}{
+		{first, 3, follower.NoNode, "has undone final blocks"},
+		{second, 4, follower.Refusing, "block 4 was final as"},
+		{second, 6, follower.Refusing, "block 6 was final as"},
+	} {
+		await(func() bool { s := f.Status(); return s.State == follower.Following && s.Stored == 7 })
+		source.set(step.chain, step.final, false)
+		if s := f.await(t, step.state, 7); !strings.Contains(s.Advice, step.advice) {
+			t.Error(s.Advice)
+		}
+		source.set(first, 6, false)
+	}
+}
+
 func TestBlocksBeforeAMissedForkAreKeptAndTheNewFileCarriesOn(t *testing.T) {
 	t.Parallel()
 	forked := Genesis(true)
@@ -373,7 +405,12 @@ func TestExportedFilesAreImported(t *testing.T) {
 	export := func(name string, first, last uint64, cut int) string {
 		var text []byte
 		for number := first; number <= last; number++ {
-			text = append(text, Must(rlp.EncodeToBytes(n.Chain.GetBlockByNumber(number)))...)
+			b := n.Chain.GetBlockByNumber(number)
+			var exported any = b
+			if number >= Amsterdam {
+				exported = []any{b.Header(), b.Transactions(), b.Uncles(), b.Withdrawals(), b.AccessList()}
+			}
+			text = append(text, Must(rlp.EncodeToBytes(exported))...)
 		}
 		file := Must(os.Create(filepath.Join(t.TempDir(), name)))
 		defer file.Close()

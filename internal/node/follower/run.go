@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,8 +30,10 @@ const (
 // errStore marks a failure of the follower's own disk.
 var errStore = errors.New("the follower cannot write to its folder")
 
+var errOtherParent = fmt.Errorf("%.0wthe blocks are of two chains", history.ErrConflict)
+
 // Run follows the chain until ctx ends. Nothing that the node does stops it: each failure shows in [Follower.Status],
-// and in the log. It returns an error for a file that cannot be imported, a failing disk, or a chain that is not the pin's.
+// and in the log. It returns an error for a file that cannot be imported, a failing disk, or a chain that is not the pin's, and [ErrReopen].
 func (f *Follower) Run(ctx context.Context) error {
 	if err := f.run(ctx); ctx.Err() == nil {
 		return err
@@ -60,11 +63,11 @@ func (f *Follower) run(ctx context.Context) error {
 		if f.cfg.Node != nil {
 			err = f.catchUp(ctx, add)
 		}
-		if err == nil {
-			err = f.offer(true)
+		if err == nil || errors.Is(err, errNodeBehind) { // as it may be after an import
+			err = cmp.Or(f.offer(true), err)
 		}
 		switch {
-		case ctx.Err() != nil, errors.Is(err, errStore), errors.Is(err, errOffPin):
+		case ctx.Err() != nil, errors.Is(err, errStore), errors.Is(err, errOffPin), errors.Is(err, ErrReopen):
 			return err
 		case errors.Is(err, history.ErrConflict):
 			f.report(Refusing, err)
@@ -82,14 +85,20 @@ func (f *Follower) catchUp(ctx context.Context, add func(types.Blocks) error) er
 	if err != nil {
 		return err
 	}
-	f.final.Store(final)
-	return inBatches(blocksFrom(ctx, f.stored.Load(), final, f.cfg.Node.Block), func(batch types.Blocks) error {
+	if f.final.Store(final); final < f.stored.Load() {
+		return f.compare(ctx, final)
+	}
+	err = inBatches(blocksFrom(ctx, f.stored.Load(), final, f.cfg.Node.Block), func(batch types.Blocks) error {
 		err := add(batch)
 		if err == nil && f.stored.Load()+batchBlocks <= final {
 			f.report(CatchingUp, nil)
 		}
 		return err
 	})
+	if errors.Is(err, errOtherParent) {
+		return cmp.Or(f.compare(ctx, final), err)
+	}
+	return err
 }
 
 // blocksFrom yields the blocks from first to last, and reads ahead.
@@ -151,8 +160,7 @@ func (f *Follower) add(ctx context.Context, batch types.Blocks) error {
 		if n := f.stored.Load() + uint64(i); batch[i].NumberU64() != n {
 			batch, refused = batch[:i], fmt.Errorf("block %d came where block %d was due", batch[i].NumberU64(), n)
 		} else if batch[i].ParentHash() != parent {
-			batch, refused = batch[:i], fmt.Errorf("%.0wblock %d does not follow %v, which was final as block %d. "+
-				"The chain was reorganised below its finality, or has a fork that this program does not know", history.ErrConflict, n, parent, n-1)
+			batch, refused = batch[:i], fmt.Errorf("%w: block %d does not follow %v, which was final as block %d", errOtherParent, n, parent, n-1)
 		}
 		if refused != nil {
 			break

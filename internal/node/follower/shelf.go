@@ -102,6 +102,11 @@ func (s shelf) put(b bundle.Sealed, hash common.Hash) (err error) {
 	return errors.Join(err, batch.Write())
 }
 
+// dropLast removes the newest block, durably. The next put replaces its parts.
+func (s shelf) dropLast(block uint64) error {
+	return errors.Join(s.db.Delete(keyOf(recordKey, block)), s.sync())
+}
+
 func (s shelf) sync() error { return s.db.SyncKeyValue() }
 
 func (s shelf) read(key []byte, block uint64, into any) error {
