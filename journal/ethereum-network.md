@@ -88,3 +88,5 @@ Less garbage only reaches the line, and would be a setting for one chain, so it 
   - Attesters could skip a part that is too long. Then a lying follower could call any transaction too large, and have that signed for good.
   - The limit could rise, or follow the header's gas. It is an attester's only bound on what a follower sends, gas does not bound the code in a genesis file, and both programs hold a part several times over, so the chain would stop on memory instead.
   - The follower could send only the first reads of such a transaction, enough to pass 14 MiB, and attesters replay until those run out. That proves `too_large` in bounded memory. But it changes the feed and the follower's folder, and attesters would no longer replay all that they sign. It is the design to build, if such a chain appears.
+
+  The second was [built later](bugs/a-huge-transaction-stopped-attesters.md).

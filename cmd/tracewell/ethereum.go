@@ -44,5 +44,6 @@ func (f ethereumFlags) forAttester(follower *feed.Remote) (*attester.Ethereum, e
 	if rules == nil || err != nil {
 		return nil, err
 	}
+	follower.AllowLongParts(node.MostRead)
 	return &attester.Ethereum{Chain: execution.ForAttester(rules), Parts: follower.Parts, FinalHash: node.FinalHash}, nil
 }

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/big"
 
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
@@ -71,6 +72,22 @@ func (r *Rules) ChainID() uint64 { return r.Config.ChainID.Uint64() }
 
 // Genesis returns block 0's header.
 func (r *Rules) Genesis() *types.Header { return r.genesis.Header() }
+
+// MostRead returns a bound on the bytes that some gas can pay to read in a block, from contracts of the largest size that can be deployed.
+func (r *Rules) MostRead(block, time, gas uint64) uint64 {
+	const proof = 4 << 10 // eight full branches
+	rules := r.Config.Rules(new(big.Int).SetUint64(block), true, time)
+	price, size := params.BalanceGasFrontier, uint64(params.MaxCodeSize+proof)
+	if rules.IsBerlin {
+		price = params.TxAccessListAddressGas
+	} else if rules.IsEIP150 {
+		price = params.BalanceGasEIP150
+	}
+	if rules.IsAmsterdam {
+		size = params.MaxCodeSizeAmsterdam + proof
+	}
+	return min(gas/price, (1<<62)/size) * size
+}
 
 // RulesOf returns the rules in a root file, which must be of an Ethereum chain.
 func RulesOf(root *history.Root) (*Rules, error) {

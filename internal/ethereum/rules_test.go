@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"math/big"
 	"strings"
 	"testing"
@@ -157,5 +158,15 @@ func TestARootFileCarriesTheRules(t *testing.T) {
 		if _, err := RulesOf(read); err == nil {
 			t.Error("the root file may have another chain ID than its config")
 		}
+	}
+}
+
+func TestGasBoundsWhatATransactionReads(t *testing.T) {
+	rules, _ := parse(cancunAt100, 0)
+	if most := rules.MostRead(10, 100, 115_000_000); most < 44_000*24<<10 || most > 3<<29 {
+		t.Errorf("115 Mgas read %d bytes", most)
+	}
+	if most := rules.MostRead(10, 100, math.MaxUint64); most < 1<<61 || most > math.MaxInt64 {
+		t.Errorf("the most gas reads %d bytes", most)
 	}
 }

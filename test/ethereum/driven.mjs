@@ -20,9 +20,10 @@ export function drivenGeth(name, port) {
     url,
     ask: (...call) => rpc(url, ...call),
     block: (tag) => geth.ask("eth_getBlockByNumber", typeof tag === "number" ? hex(tag) : tag, false),
+    stop: async () => running?.stop(),
     /** Stops it, runs some of its commands, and starts it. */
     async restart(...commands) {
-      await running?.stop();
+      await geth.stop();
       for (const words of commands) await bash(name, `${command} ${words}`);
       running = start(name, `${command} --gcmode archive --syncmode full --ipcdisable --port 0 --authrpc.port ${port + 1} --authrpc.jwtsecret jwt.hex \
         --miner.gaslimit 60000000 --http --http.port ${port} --http.api eth,debug,testing`.split(/\s+/));

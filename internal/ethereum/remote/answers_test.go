@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/big"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/forkid"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/runtime"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rlp"
 
@@ -196,6 +198,42 @@ func TestBlobForksAfterAmsterdam(t *testing.T) {
 		})
 		if _, err := node.FinalToSign(t.Context()); (err == nil) != c.same || err != nil && !errors.Is(err, history.ErrConflict) {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestBeforeLondonAStaleGenesisFileShowsInHowCodeRuns(t *testing.T) {
+	// Each has one fork more than the last.
+	var stages []*params.ChainConfig
+	c := params.ChainConfig{ChainID: big.NewInt(1337)}
+	for _, fork := range [][]**big.Int{
+		{}, {&c.HomesteadBlock}, {&c.EIP150Block}, {&c.EIP155Block, &c.EIP158Block}, {&c.ByzantiumBlock}, {&c.ConstantinopleBlock, &c.PetersburgBlock},
+		{&c.IstanbulBlock}, {&c.BerlinBlock}, {&c.LondonBlock},
+	} {
+		for _, start := range fork {
+			*start = big.NewInt(7)
+		}
+		stages = append(stages, new(c))
+	}
+	metered := *stages[5]
+	metered.PetersburgBlock = big.NewInt(99)
+	for _, theirs := range append(stages, &metered, nil) {
+		for _, ours := range append(stages[:len(stages)-1:len(stages)-1], &metered) {
+			node := nodeThat(t, Must(ethereum.NewRules(ours, rules.Genesis())), func(method string, params []any) (int, string) {
+				if method != "eth_call" || theirs == nil {
+					return 0, ""
+				}
+				code, block := hexutil.MustDecode(params[0].(map[string]any)["data"].(string)), hexutil.MustDecodeBig(params[1].(string))
+				if output, _, _, err := runtime.Create(code, &runtime.Config{ChainConfig: theirs, BlockNumber: block}); err == nil {
+					return 200, result(hexutil.Bytes(output))
+				}
+				return 200, refusal(-32000)
+			})
+			_, signing := node.FinalToSign(t.Context())
+			_, following := node.Final(t.Context())
+			if (signing == nil) != (ours == theirs) || errors.Is(following, history.ErrConflict) != (ours != theirs && theirs != nil) {
+				t.Errorf("with %v beside a node of %v, an attester has %v, and a follower %v", ours, theirs, signing, following)
+			}
 		}
 	}
 }

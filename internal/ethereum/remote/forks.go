@@ -34,18 +34,31 @@ type fork struct {
 
 // checkRules compares the node's present fork with the genesis file's. Some forks change no header and few results, so
 // blocks could be signed under the old rules for good. The node has reached the given block.
-// One that lacks the method passes, unless blocks are to be signed after Prague: the forks from London to there each change the header.
+// The forks from London to Prague each change the header, so there a node that cannot tell passes. Elsewhere it does unless blocks are to be signed.
 func (n *Node) checkRules(ctx context.Context, reached summary, toSign bool) error {
 	var answer struct{ Current *fork }
+	number, time := new(big.Int).SetUint64(uint64(reached.Number)), uint64(reached.Timestamp)
 	switch err := n.read(ctx, &answer, "eth_config"); {
 	case err != nil && !errors.Is(err, errNone) && !refusalOf(err).ofMethod():
 		return failed("its config", err)
-	case answer.Current != nil && !n.sameFork(answer.Current, uint64(reached.Timestamp)):
-		return otherForks(max(answer.Current.ActivationTime, uint64(reached.Timestamp)))
-	case answer.Current == nil && toSign && n.rules.Config.IsPrague(lastBlock, uint64(reached.Timestamp)):
-		return errors.New("the Ethereum node does not answer eth_config, without which an attester could miss a fork. Upgrade the node, or allow that method")
+	case answer.Current != nil:
+		if !n.sameFork(answer.Current, time) {
+			return otherForks(max(answer.Current.ActivationTime, time))
+		}
+	case n.rules.Config.IsPrague(number, time) && toSign:
+		return couldHideAFork("eth_config")
+	case !n.rules.Config.IsLondon(number):
+		ran, err := n.probe(ctx, reached)
+		if !ran && err == nil && toSign {
+			return couldHideAFork("eth_call")
+		}
+		return err
 	}
 	return nil
+}
+
+func couldHideAFork(method string) error {
+	return fmt.Errorf("the Ethereum node does not answer %s, without which an attester could miss a fork. Upgrade the node, or allow that method", method)
 }
 
 func otherForks(at uint64) error {

@@ -48,8 +48,8 @@ func (n *Node) URL() string { return n.url }
 
 // A summary is the little that is needed of a block, in any fork.
 type summary struct {
-	Number, Timestamp hexutil.Uint64
-	Hash              common.Hash
+	Number, Timestamp, GasLimit hexutil.Uint64
+	Hash                        common.Hash
 }
 
 // summary takes a number in hex, or a tag. A node that has dropped a block may still have its header, but not every client has that method.
@@ -129,4 +129,13 @@ func (n *Node) Hash(ctx context.Context, block uint64) (chain.Hash, error) {
 		return chain.Hash{}, failed(fmt.Sprint("block ", block), err)
 	}
 	return chain.Hash(s.Hash), nil
+}
+
+// MostRead returns a bound on the bytes of code and trie nodes that the gas of the node's block can pay to read.
+func (n *Node) MostRead(ctx context.Context, block uint64) (uint64, error) {
+	s, err := n.summary(ctx, hexutil.EncodeUint64(block))
+	if err != nil {
+		return 0, failed(fmt.Sprint("block ", block), err)
+	}
+	return n.rules.MostRead(block, uint64(s.Timestamp), uint64(s.GasLimit)), nil
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/larchain/tracewell/internal/base/codec"
@@ -20,8 +21,25 @@ import (
 // Parts yields every part of a final block, even those that do not fit into its bundle. An attester must replay them all.
 type Parts func(ctx context.Context, block uint64) iter.Seq2[item.Part, error]
 
-// maxPart is the code that a transaction of 100 Mgas can load. No more than one part is held at a time.
-const maxPart = 1 << 30
+// usualPart is the most that is read on a follower's word alone. It has room for all the code of a genesis file, which no gas bounds.
+const usualPart = 1 << 30
+
+// AllowLongParts has [Remote.Parts] read a part that is longer than 1 GiB, by as much as more gives for its block. Call it before any request.
+func (r *Remote) AllowLongParts(more func(ctx context.Context, block uint64) (uint64, error)) {
+	r.more = more
+}
+
+// checkLength bounds what a lying follower can make its reader hold.
+func (r *Remote) checkLength(ctx context.Context, block, size uint64) (err error) {
+	var more uint64
+	if size > usualPart && r.more != nil {
+		more, err = r.more(ctx, block)
+	}
+	if err == nil && size > usualPart+more {
+		err = errors.New("a part is too long")
+	}
+	return err
+}
 
 // serveParts sends each part after its length, and then a length of 0.
 func (s *Server) serveParts(w http.ResponseWriter, r *http.Request) {
@@ -43,7 +61,7 @@ func (s *Server) serveParts(w http.ResponseWriter, r *http.Request) {
 				} else if err != nil {
 					return nil, err
 				}
-				frames = codec.AppendBytes(frames, appendPart(nil, part, nil))
+				frames = appendFrame(frames, part)
 			}
 			return frames, nil
 		})
@@ -61,6 +79,16 @@ func (s *Server) serveParts(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// appendFrame copies a part once, since it may have gigabytes.
+func appendFrame(b []byte, p item.Part) []byte {
+	length := func(n int) int { return len(binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64), uint64(n))) }
+	size := length(len(p.Data)) + len(p.Data) + length(len(p.Blobs))
+	for _, blob := range p.Blobs {
+		size += length(len(blob.Bytes())) + len(blob.Bytes())
+	}
+	return appendPart(binary.AppendUvarint(slices.Grow(b, length(size)+size+1), uint64(size)), p, nil)
+}
+
 // Parts implements [Parts].
 func (r *Remote) Parts(ctx context.Context, block uint64) iter.Seq2[item.Part, error] {
 	return func(yield func(item.Part, error) bool) {
@@ -68,7 +96,7 @@ func (r *Remote) Parts(ctx context.Context, block uint64) iter.Seq2[item.Part, e
 		err := r.exchange(ctx, http.MethodGet, path, nil, "", func(response *http.Response, body io.Reader, shown string) error {
 			switch response.StatusCode {
 			case http.StatusOK:
-				return readParts(bufio.NewReader(body), func(p item.Part) bool { return yield(p, nil) })
+				return readParts(bufio.NewReader(body), func(size uint64) error { return r.checkLength(ctx, block, size) }, func(p item.Part) bool { return yield(p, nil) })
 			case statusBehind:
 				return fmt.Errorf("%w: the follower has no %s yet", history.ErrBehind, path)
 			}
@@ -82,7 +110,7 @@ func (r *Remote) Parts(ctx context.Context, block uint64) iter.Seq2[item.Part, e
 }
 
 // readParts returns nil at the end, or once yield has returned false. Its memory follows the bytes that come, and not the lengths that they claim.
-func readParts(from *bufio.Reader, yield func(item.Part) bool) error {
+func readParts(from *bufio.Reader, checkLength func(uint64) error, yield func(item.Part) bool) error {
 	for {
 		size, err := binary.ReadUvarint(from)
 		var frame bytes.Buffer
@@ -90,10 +118,10 @@ func readParts(from *bufio.Reader, yield func(item.Part) bool) error {
 		case err != nil:
 		case size == 0:
 			return nil
-		case size > maxPart:
-			err = errors.New("a part is too long")
 		default:
-			_, err = io.CopyN(&frame, from, int64(size))
+			if err = checkLength(size); err == nil {
+				_, err = io.CopyN(&frame, from, int64(size))
+			}
 		}
 		if err != nil {
 			return fmt.Errorf("reading a block's parts: %w", err)

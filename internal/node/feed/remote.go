@@ -37,7 +37,8 @@ type Remote struct {
 	at     location
 	client *http.Client
 	pass   string
-	code   *Code // may be nil
+	code   *Code                                         // may be nil
+	more   func(context.Context, uint64) (uint64, error) // may be nil
 	// keepsIndex is what the last answer about the checkpoint said.
 	keepsIndex atomic.Bool
 }

@@ -45,6 +45,15 @@ type record struct {
 type storedPart struct {
 	Data  []byte
 	Blobs [][]byte
+	// More says that further blobs follow, under the part's key and their first's index. Pebble cannot hold a value of gigabytes.
+	More bool `rlp:"optional"`
+}
+
+func keyOfBlobs(block uint64, index uint32, first int) []byte {
+	if first == 0 {
+		return keyOfPart(block, index)
+	}
+	return binary.BigEndian.AppendUint64(keyOfPart(block, index), uint64(first))
 }
 
 func keyOf(kind byte, block uint64) []byte { return binary.BigEndian.AppendUint64([]byte{kind}, block) }
@@ -86,11 +95,16 @@ func (s shelf) put(b bundle.Sealed, hash common.Hash) (err error) {
 		}
 	}
 	for i, part := range b.Whole {
-		stored := storedPart{Data: part.Data}
-		for _, blob := range part.Blobs {
-			stored.Blobs = append(stored.Blobs, blob.Bytes())
+		stored, first, size := storedPart{Data: part.Data}, 0, 0
+		for j, blob := range part.Blobs {
+			if size > item.MaxSize {
+				stored.More = true
+				add(keyOfBlobs(block, uint32(i), first), stored)
+				stored, first, size = storedPart{}, j, 0
+			}
+			stored.Blobs, size = append(stored.Blobs, blob.Bytes()), size+len(blob.Bytes())
 		}
-		add(keyOfPart(block, uint32(i)), stored)
+		add(keyOfBlobs(block, uint32(i), first), stored)
 	}
 	if b.Seal.Kept == 0 {
 		add(keyOfPart(block, bareHead), storedPart{Data: b.Bundle.Parts[0].Data})
@@ -139,12 +153,16 @@ func (s shelf) leaves() (leaves [][32]byte, err error) {
 	return leaves, records.Error()
 }
 
-func (s shelf) part(block uint64, index uint32) (item.Part, error) {
-	var stored storedPart
-	err := s.read(keyOfPart(block, index), block, &stored)
-	part := item.Part{Data: stored.Data}
-	for _, blob := range stored.Blobs {
-		part.Blobs = append(part.Blobs, item.NewBlob(blob))
+func (s shelf) part(block uint64, index uint32) (part item.Part, err error) {
+	for more := true; more && err == nil; {
+		var stored storedPart
+		if err = s.read(keyOfBlobs(block, index, len(part.Blobs)), block, &stored); part.Blobs == nil {
+			part.Data = stored.Data
+		}
+		for _, blob := range stored.Blobs {
+			part.Blobs = append(part.Blobs, item.NewBlob(blob))
+		}
+		more = stored.More && len(stored.Blobs) > 0
 	}
 	return part, err
 }
