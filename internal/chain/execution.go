@@ -27,7 +27,7 @@ type Execution struct {
 	Precompiles []Address
 	// Fee is what the sender paid for gas and blobs. It is nil where gas is free.
 	Fee *uint256.Int
-	// Accounts and Slots are in the order of first touch, reverted calls included.
+	// Accounts and Slots are in the order of first touch, reverted calls included. Unread accounts come last.
 	Accounts []AccountAccess
 	Slots    []SlotAccess
 }
@@ -75,6 +75,12 @@ type Account struct {
 type AccountAccess struct {
 	Address       Address
 	Before, After Account
+	// Only Ethereum sets the rest. Unread says that the account was called and never read: it is unchanged, and Before and After are not its values.
+	Unread bool
+	// Cleared says that it was deleted with all its storage, of which [Execution.Slots] has only what was read.
+	Cleared bool
+	// HadNoStorage is set if that is known of the time before the transaction.
+	HadNoStorage bool
 }
 
 // A SlotAccess is a storage slot before and after a transaction that touched it.

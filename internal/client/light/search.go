@@ -47,7 +47,7 @@ func (c *Client) search(ctx context.Context, s query.Search) iter.Seq2[query.Fou
 	if c.hasIndex() {
 		return c.states.index.SearchUnder(ctx, s, c.fetcher.Anchor(), c.root.Anchor().Size())
 	}
-	return query.Scan(ctx, meteredReplays{c}, s, func(uint64) bool { return true })
+	return query.Scan(ctx, query.ShowingCleared(ctx, meteredReplays{c}, s), s, func(uint64) bool { return true })
 }
 
 // meteredReplays is a client whose replays wait for their request's budget, as those of [query.Cached] do.

@@ -54,7 +54,8 @@ func (b *Block) capture(index int, message *core.Message) (*Execution, error) {
 	}
 	failing := &unpaid{state: after}
 	failing.begin(b.env)
-	result, err := x.run(after, r, meter, &tracing.Hooks{OnOpcodeV2: failing.onOpcode})
+	called := &callees{reads: x.reads}
+	result, err := x.run(after, r, meter, &tracing.Hooks{OnOpcodeV2: failing.onOpcode, OnEnterV2: called.onEnter})
 	if x.Cost, err = meter.finish(err); err != nil {
 		return nil, err
 	}
@@ -62,6 +63,7 @@ func (b *Block) capture(index int, message *core.Message) (*Execution, error) {
 	for _, address := range x.reads.accountOrder {
 		x.Accounts = append(x.Accounts, x.access(r, after, address))
 	}
+	x.Accounts = called.appendUnread(x.Accounts)
 	for _, key := range x.reads.slotOrder {
 		x.Slots = append(x.Slots, chain.SlotAccess{
 			Address: chain.Address(key.address), Slot: chain.Hash(key.slot),
@@ -73,12 +75,15 @@ func (b *Block) capture(index int, message *core.Message) (*Execution, error) {
 
 // access also adds an account's code to the reads, if the bundle has that whether or not it ran.
 func (x *Execution) access(r *reader, after *state.StateDB, address common.Address) chain.AccountAccess {
-	access, codeHash := chain.AccountAccess{Address: chain.Address(address)}, types.EmptyCodeHash
+	access, codeHash := chain.AccountAccess{Address: chain.Address(address), HadNoStorage: true}, types.EmptyCodeHash
 	if before := r.accounts[address]; before != nil {
 		if codeHash = common.Hash(before.CodeHash); codeHash != types.EmptyCodeHash && !x.Rules.OnlyRunCode {
 			r.Code(address, codeHash)
 		}
 		access.Before = chain.Account{Nonce: before.Nonce, Balance: *before.Balance, Code: r.code[codeHash]}
+		// From Byzantium on, the root is that of the block's start. But an account with no nonce and no code has not run since.
+		access.HadNoStorage = before.Root == types.EmptyRootHash && before.Nonce == 0 && codeHash == types.EmptyCodeHash
+		access.Cleared = !access.HadNoStorage && !after.Exist(address)
 	}
 	access.After = chain.Account{Nonce: after.GetNonce(address), Balance: *after.GetBalance(address), Code: access.Before.Code}
 	if after.GetCodeHash(address) != codeHash {
