@@ -24,6 +24,9 @@ func (c *Client) Newest(ctx context.Context) (uint64, error) {
 	return c.newestAfter(ctx, query.Poll(ctx, c.poll))
 }
 
+// Known returns the newest block that the client has seen to be final. It asks nobody.
+func (c *Client) Known() uint64 { return c.fetcher.Anchor().Size() - 1 }
+
 // Checkpoint returns the newest signed checkpoint, for [history.Anchor.Restore].
 func (c *Client) Checkpoint(ctx context.Context) ([]byte, error) {
 	if !c.fetcher.Anchor().Advances() {
@@ -47,7 +50,7 @@ func (c *Client) newestAfter(ctx context.Context, err error) (uint64, error) {
 		}
 		return 0, refusal(err, "the newest checkpoint")
 	}
-	return c.fetcher.Anchor().Size() - 1, nil
+	return c.Known(), nil
 }
 
 // askNewest asks more peers after each [transport.RetryTime], until one answers or

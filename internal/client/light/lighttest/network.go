@@ -164,6 +164,9 @@ func (n *Network) NewClient(sim *netsim.Network) (*light.Client, *netsim.Conn) {
 // Lose removes an item from every peer.
 func (n *Network) Lose(key item.Key) { n.lost.Store(key, true) }
 
+// Restore undoes [Network.Lose].
+func (n *Network) Restore(key item.Key) { n.lost.Delete(key) }
+
 // Close stops the peers and the archive.
 func (n *Network) Close() error {
 	for _, p := range n.Peers {
