@@ -9,11 +9,14 @@ import { startThread } from "./thread.js";
  * @typedef {object} Listeners
  * @property {(index: number, message: string) => void} dropped
  * @property {(event: SubscriptionEvent) => void} event
- * @property {(error: ProviderRpcError) => void} unsubscribed is called if subscriptions end with the verifier
+ * @property {(error: ProviderRpcError) => void} unsubscribed is called if all subscriptions end
  */
 
 /** The ID under which the start is awaited. */
 const starting = 0;
+
+/** @type {(reason: string, why: string) => ProviderRpcError} */
+const refusal = (reason, why) => new ProviderRpcError({ code: codes.refused, message: `refused: ${reason}: ${why}`, data: { reason } });
 
 /** @param {Uint8Array[]} parts of JSON, which it takes */
 function parse(parts) {
@@ -45,7 +48,8 @@ export class Verifier {
     this.#listeners = listeners;
     this.#thread = startThread((report) => {
       if (report.type === "ready") this.#pending.get(starting)?.resolve(undefined);
-      else if (report.type === "failed") this.end(new ProviderRpcError({ code: codes.refused, message: `refused: unavailable: ${report.message}`, data: { reason: "unavailable" } }));
+      else if (report.type === "failed") this.end(refusal("unavailable", report.message));
+      else if (report.type === "unsubscribed") this.#unsubscribe(refusal(report.reason, report.message));
       else if (report.type === "unusable") this.end(new ProviderRpcError({ code: codes.invalidParams, message: report.message }));
       else if (report.type === "dropped") listeners.dropped(report.index, report.message);
       else if (report.type === "event") this.#pass(JSON.parse(report.json));
@@ -101,7 +105,14 @@ export class Verifier {
     this.ended ??= error;
     this.#thread.stop?.();
     for (const { reject } of this.#pending.values()) reject(this.ended);
-    if (this.#subscriptions.size > 0) this.#listeners.unsubscribed(this.ended);
+    this.#unsubscribe(this.ended);
+  }
+
+  /** @param {ProviderRpcError} error */
+  #unsubscribe(error) {
+    if (this.#subscriptions.size === 0) return;
     this.#subscriptions.clear();
+    this.#keepAlive();
+    this.#listeners.unsubscribed(error);
   }
 }

@@ -200,7 +200,7 @@ func (l *connLimiter) watch(h http.Handler) http.Handler {
 		if l.crowded.Load() && l.served.Add(1)%2 == 1 {
 			w.Header().Set("Connection", "close")
 		}
-		visit := &jsonrpc.Visit{Arrival: g.arrival()}
+		visit := &jsonrpc.Visit{Arrival: g.arrival(), Ended: func() bool { return hasEnded(g.conn.Conn) }}
 		watched := r.WithContext(jsonrpc.WithVisit(r.Context(), visit))
 		watched.Body = watchedBody{r.Body, arrived}
 		if asksForSocket(r) {

@@ -95,6 +95,7 @@ func TestAFilterGivesEachEventOnce(t *testing.T) {
 		for i, h := range gateways {
 			for _, f := range filters {
 				ids[i] = append(ids[i], ask(t, h, `eth_newFilter {"fromBlock":"0x2",`+f+`}`))
+				wantEvents(t, "the past", elements(t, h, "eth_getFilterLogs "+ids[i][len(ids[i])-1].String()), p.logsIn(t, f, 2, 20))
 			}
 			ids[i] = append(ids[i], ask(t, h, "eth_newBlockFilter"))
 			if early := changes(t, h, ids[i][0]); len(early) > 0 {
@@ -131,7 +132,7 @@ func TestAFilterKeepsToItsRangeAndOutlivesItsGateway(t *testing.T) {
 			{"eth_getFilterChanges " + cut, unknown}, {`eth_getFilterChanges "0x1"`, unknown}, {`eth_uninstallFilter "0x1"`, "false"},
 			{"eth_getFilterLogs " + ask(t, p.light, "eth_newBlockFilter").String(), unknown},
 			{"eth_uninstallFilter " + id.String(), "true"}, {"eth_uninstallFilter " + id.String(), "false"}, {"eth_getFilterChanges " + id.String(), unknown},
-			{`eth_newFilter {"fromBlock":"0x5","toBlock":"0x4"}`, "-32602"}, {p.fill(`eth_newFilter {"blockHash":BLOCK}`), "-32602"},
+			{`eth_newFilter {"fromBlock":"0x5","toBlock":"0x4"}`, "-32602"}, {p.fill(`eth_newFilter {"blockHash":BLOCK,"toBlock":"0x5"}`), "-32602"},
 			{`eth_newFilter {"topics":[null,null,null,null,null]}`, "-32602"}, {`eth_newFilter {"address":[null]}`, "-32602"},
 			{"eth_newPendingTransactionFilter", "unsupported"}, {`eth_subscribe "newHeads"`, "-32601 notifications not supported"},
 		} {
@@ -185,7 +186,7 @@ func TestAFilterStopsAtAMissingBlockAndGoesOnFromThere(t *testing.T) {
 		}{{logs, p.logsIn(t, transfers, first, 49)}, {blocks, hashes[:50-first]}} {
 			began := time.Now()
 			wantEvents(t, "up to the gap", elements(t, h, "eth_getFilterChanges "+c.id.String()), c.want)
-			if got := ask(t, h, "eth_getFilterChanges "+c.id.String()).String(); got != "unavailable" || time.Since(began) > 2*gateway.DefaultTimeout {
+			if got := ask(t, h, "eth_getFilterChanges "+c.id.String()); got.String() != "unavailable" || got.Error.Data.(map[string]any)["block"] != 50.0 || time.Since(began) > 2*gateway.DefaultTimeout {
 				t.Errorf("at the gap: %.80s after %v", got, time.Since(began))
 			}
 		}

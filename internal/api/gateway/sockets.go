@@ -57,15 +57,22 @@ func (s *sockets) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	defer s.leave(host, socket)
 	ctx, cancel := context.WithCancel(r.Context())
-	session := s.events.newSession(ctx, host, turns, func(ctx context.Context, params []byte) error {
-		return socket.Notify(ctx, []byte(`{"jsonrpc":"2.0","method":"eth_subscription","params":`), params, []byte("}"))
-	})
-	session.giveUp = socket.GiveUp
+	session := s.events.newSession(ctx, host, turns, socketSubscriber{socket})
 	defer session.pushing.Wait()
 	defer cancel()
 	socket.Serve(w, s.server, func(ctx context.Context) context.Context {
 		return query.WithSharedPoll(context.WithValue(ctx, sessionKey{}, session), 0)
 	})
+}
+
+type socketSubscriber struct{ socket *jsonrpc.Socket }
+
+func (s socketSubscriber) Notify(ctx context.Context, params ...[]byte) error {
+	return s.socket.Notify(ctx, slices.Concat([][]byte{[]byte(`{"jsonrpc":"2.0","method":"eth_subscription","params":`)}, params, [][]byte{[]byte("}")})...)
+}
+
+func (s socketSubscriber) GiveUp(reason query.Reason, why string) {
+	s.socket.GiveUp(string(reason) + ": " + why)
 }
 
 // admit finds a place for a socket. If none is free, it takes that of the newest socket of the host with the most, if that is fairer.

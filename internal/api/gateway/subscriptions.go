@@ -3,10 +3,7 @@ package gateway
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"log"
 	"slices"
 	"strings"
 	"sync"
@@ -17,38 +14,30 @@ import (
 
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/beat"
-	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/base/jsonrpc"
 	"github.com/larchain/tracewell/internal/base/panics"
 	"github.com/larchain/tracewell/internal/chain"
 )
 
-const (
-	// pollEvery is how often the newest block is asked for while anybody is subscribed. Peers and gateways announce none.
-	pollEvery = 2 * time.Second
-	// sessionSize bounds the filters of one socket's subscriptions. It is about 180 usual ones.
-	sessionSize = 64 << 10
-	// pushSize bounds the events that a session holds while it sends them.
-	pushSize = 2 << 20
-	// maxCatchingUp sessions search at once. One call can ask for the whole chain, and nobody waits for its answer to ask again.
-	maxCatchingUp = 4
-	// hostCatchingUp of them may be one host's, so that its sockets can neither take every turn nor fill the line for one.
-	hostCatchingUp = maxCatchingUp - 1
-)
+// sessionSize bounds the filters of one socket's subscriptions. It is about 180 usual ones.
+const sessionSize = 64 << 10
 
-// A Notify sends one event: the JSON of the params of "eth_subscription". It may wait, as ctx's task. After an error it is not called again.
-type Notify func(ctx context.Context, params []byte) error
+// A Subscriber is the caller that has a session's subscriptions.
+type Subscriber interface {
+	// Notify sends one event: the JSON of the params of "eth_subscription", in pieces. It may wait, as ctx's task. After an error it is not called again.
+	Notify(ctx context.Context, params ...[]byte) error
+	// GiveUp says why all its subscriptions have ended. They have no other way to fail.
+	GiveUp(reason query.Reason, why string)
+}
 
-// A session is one caller's subscriptions. It reads for one at a time, so more of them do not take more of the gateway.
+// A session is one caller's subscriptions. It makes one read at a time, so more of them do not take more of the gateway.
 type session struct {
 	*events
-	ctx    context.Context // ends the session
-	host   string
-	notify Notify
+	ctx        context.Context // ends the session
+	host       string
+	subscriber Subscriber
 	// hostTurns is taken before catchingUp. The host's sessions share it.
 	hostTurns *semaphore.Weighted
-	// giveUp, unless it is nil, ends the session and tells its caller why. A subscription has no other way to fail.
-	giveUp func(why string)
 	// wake is signalled when a subscription begins or ends.
 	wake    chan struct{}
 	pushing panics.Group
@@ -61,15 +50,21 @@ type session struct {
 
 type subscription struct {
 	watch
-	id    string
-	at    cursor
-	ended atomic.Bool
+	past
+	id string
+	// opening is how the params of each of its events begin.
+	opening []byte
+	at      cursor
+	ended   atomic.Bool
+	// failures counts the polls at which its cursor could not move. The last was due again at failedAt.
+	failures int
+	failedAt time.Time
 }
 
 type sessionKey struct{}
 
-func (e *events) newSession(ctx context.Context, host string, hostTurns *semaphore.Weighted, notify Notify) *session {
-	return &session{events: e, ctx: ctx, host: host, hostTurns: hostTurns, notify: notify, wake: make(chan struct{}, 1)}
+func (e *events) newSession(ctx context.Context, host string, hostTurns *semaphore.Weighted, subscriber Subscriber) *session {
+	return &session{events: e, ctx: ctx, host: host, hostTurns: hostTurns, subscriber: subscriber, wake: make(chan struct{}, 1)}
 }
 
 func (e *events) sessionOf(ctx context.Context) (*session, error) {
@@ -93,7 +88,7 @@ func (e *events) subscribe(ctx context.Context, p jsonrpc.Params) (any, error) {
 	id := make(chain.Bytes, 16)
 	_, _ = rand.Read(id) // it never fails
 	id[0] |= 0x10        // for clients that keep it as a number
-	sub := &subscription{watch: w, id: id.String(), at: w.start()}
+	sub := &subscription{watch: w, id: id.String(), opening: fmt.Appendf(nil, `{"subscription":"%v","result":`, id), at: cursorAt(position{block: w.first})}
 	if !s.hold(w.size()) {
 		return nil, query.Refuse(query.TooLarge, "one connection's subscriptions may have %d KiB of filters; end some, or open another", sessionSize>>10)
 	}
@@ -126,12 +121,7 @@ func (e *events) watchNamed(ctx context.Context, p jsonrpc.Params) (watch, error
 		if err := p.Read(1, &name, &asked); err != nil {
 			return watch{}, err
 		}
-		w, err := e.watchLogs(ctx, asked)
-		// A caller that has lost its socket can go on where it was. But go-ethereum's client sends 0 when its user has named no block.
-		if w.from != open && w.from > 0 {
-			w.first = w.from
-		}
-		return w, err
+		return e.watchLogs(ctx, asked)
 	case "newPendingTransactions":
 		return watch{}, errPending
 	}
@@ -177,6 +167,7 @@ func (s *session) hold(bytes int) bool {
 func (s *session) begin(sub *subscription) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	sub.past = past{undecided: sub.first < sub.firstNew, heldUntil: time.Now().Add(pastHeld)}
 	if s.active = append(s.active, sub); !s.running {
 		s.running = true
 		s.pushing.Go(s.push)
@@ -193,137 +184,32 @@ func (s *session) end(sub *subscription) {
 	beat.Signal(s.wake)
 }
 
-// round returns the subscriptions. If there are none, its caller must end.
-func (s *session) round() []*subscription {
+// giveUp ends every subscription, and says why.
+func (s *session) giveUp(reason query.Reason, why string) {
+	s.mu.Lock()
+	subs := s.active
+	s.mu.Unlock()
+	for _, sub := range subs {
+		s.end(sub)
+	}
+	s.subscriber.GiveUp(reason, why)
+}
+
+// round returns the subscriptions that have begun, and when to look again for others. If none is active, its caller must end.
+func (s *session) round() (begun []*subscription, again time.Time, active bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	now := time.Now()
+	again = now.Add(pollEvery)
+	for _, sub := range s.active {
+		switch {
+		case sub.fetching:
+		case !sub.undecided || !now.Before(sub.heldUntil):
+			sub.undecided, begun = false, append(begun, sub)
+		case sub.heldUntil.Before(again):
+			again = sub.heldUntil
+		}
+	}
 	s.running = len(s.active) > 0
-	return s.active
-}
-
-// push gives each subscription a page in turn, until none is left or the session has ended. A page that is refused is tried again after the next poll,
-// unless it is one block that is too large.
-func (s *session) push() {
-	for subs := s.round(); len(subs) > 0 && s.ctx.Err() == nil; subs = s.round() {
-		newest, due := s.tip.get(s.ctx, s.events)
-		moved := false
-		for _, sub := range subs {
-			before := sub.at.next
-			if before > min(newest, sub.last) || sub.ended.Load() {
-				continue
-			}
-			if err := s.pushPage(sub, newest); err != nil {
-				return
-			}
-			moved = moved || sub.at.next > before
-		}
-		if !moved {
-			select {
-			case <-time.After(time.Until(due)):
-			case <-s.wake:
-			case <-s.ctx.Done():
-			}
-		}
-	}
-}
-
-// pushPage fails only if the session is over.
-func (s *session) pushPage(sub *subscription, newest uint64) error {
-	endTurn := func() {}
-	if min(newest, sub.last)-sub.at.next >= nearBlocks {
-		if err := s.hostTurns.Acquire(s.ctx, 1); err != nil {
-			return err
-		} else if err := s.catchingUp.Acquire(s.ctx, 1); err != nil {
-			s.hostTurns.Release(1)
-			return err
-		}
-		endTurn = func() {
-			s.catchingUp.Release(1)
-			s.hostTurns.Release(1)
-		}
-	}
-	ctx, deadline := s.ctx, time.Now().Add(s.server.Timeout)
-	if s.server.Budget != nil {
-		ctx, _ = s.server.Budget.Start(ctx, s.host, deadline)
-	}
-	task := budget.From(ctx)
-	defer task.End()
-	timed, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	p, texts := page{cursor: sub.at}, [][]byte(nil)
-	err := panics.Catch(func() (err error) {
-		if p, err = s.read(timed, sub.watch, sub.at, newest, pushSize); err == nil {
-			texts, err = sub.encode(task, p)
-		}
-		return err
-	})
-	endTurn()
-	if bug, ok := errors.AsType[*panics.Error](err); ok {
-		log.Print(bug)
-	}
-	if s.giveUp != nil && sub.at.span == 1 && (errors.Is(err, query.TooLarge) || errors.Is(err, budget.ErrTooLarge)) {
-		task.End()
-		s.giveUp(fmt.Sprintf("%s: the events of block %d cannot be had; subscribe from the next", string(query.TooLarge), sub.at.next))
-		return err
-	}
-	if sub.at.span = p.span; err == nil && task.Commit() == nil {
-		for _, text := range texts {
-			if sub.ended.Load() {
-				break
-			} else if err := s.notify(ctx, text); err != nil {
-				return err
-			}
-		}
-		sub.at = p.cursor
-	}
-	return s.ctx.Err()
-}
-
-// encode returns the params of each event's message. It comes before any is sent, so that a refusal cannot cut a page.
-func (sub *subscription) encode(task *budget.Task, p page) (texts [][]byte, err error) {
-	const hexCopies = 2
-	if err := task.Take(hexCopies * p.size); err != nil {
-		return nil, err
-	}
-	err = task.Run(p.size, func() error {
-		for _, event := range p.events {
-			text, err := json.Marshal(struct {
-				Subscription string `json:"subscription"`
-				Result       any    `json:"result"`
-			}{sub.id, event})
-			if err = errors.Join(err, task.Tick(len(text), 0)); err != nil {
-				return err
-			}
-			texts = append(texts, text)
-		}
-		return nil
-	})
-	return texts, err
-}
-
-// A tip is the newest final block, which all sessions ask for together.
-type tip struct {
-	// turn is held during a poll.
-	turn   *semaphore.Weighted
-	newest uint64
-	due    time.Time
-}
-
-// get returns the newest block that is known, and when it will next be asked for.
-func (t *tip) get(ctx context.Context, e *events) (uint64, time.Time) {
-	if t.turn.Acquire(ctx, 1) != nil {
-		return 0, time.Time{}
-	}
-	defer t.turn.Release(1)
-	if !time.Now().Before(t.due) {
-		timed, cancel := context.WithTimeout(ctx, e.server.Timeout)
-		defer cancel()
-		if newest, err := e.newestFinal(timed); err == nil {
-			t.newest = newest
-		}
-		if ctx.Err() == nil { // else this session has ended, and the next must ask in its place
-			t.due = time.Now().Add(pollEvery)
-		}
-	}
-	return t.newest, t.due
+	return begun, again, s.running
 }

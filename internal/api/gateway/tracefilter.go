@@ -10,6 +10,7 @@ import (
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/base/jsonrpc"
+	"github.com/larchain/tracewell/internal/larchain/lookup"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 )
 
@@ -37,18 +38,21 @@ func (f *traceFilter) check() error {
 // accounts returns some addresses, of which every frame that fits has one.
 func (f *traceFilter) accounts() []address {
 	from, to := f.FromAddress.list, f.ToAddress.list
-	if f.Mode == "union" || from == nil {
+	if f.Mode == "union" {
 		return slices.Concat(from, to)
+	} else if from == nil || len(from) > lookup.MaxAlternatives && to != nil && len(to) < len(from) {
+		return to
 	}
 	return from // callers are seldom as busy as what they call
 }
 
 func (f *traceFilter) picks(frame *tracer.Frame) bool {
 	from, to := f.FromAddress.set, f.ToAddress.set
+	named := to[frame.To] && (frame.Error == "" || !frame.Type.Creates()) // a failed creation's frame has no address
 	if f.Mode == "union" && len(from)+len(to) > 0 {
-		return from[frame.From] || to[frame.To]
+		return from[frame.From] || named
 	}
-	return (from == nil || from[frame.From]) && (to == nil || to[frame.To])
+	return (from == nil || from[frame.From]) && (to == nil || named)
 }
 
 func (a api) filterTraces(ctx context.Context, p jsonrpc.Params) (any, error) {

@@ -36,6 +36,16 @@ func hasUnread(c net.Conn) (has bool) {
 	return has
 }
 
+// hasEnded reports whether the system is known to have received the end of a connection, even behind bytes that are unread.
+func hasEnded(c net.Conn) (has bool) {
+	onSocket(c, func(fd int) {
+		fds := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}
+		n, err := unix.Poll(fds, 0)
+		has = err == nil && n > 0
+	})
+	return has
+}
+
 // backlogOf returns how many connections wait to be accepted and how many the system keeps, or zeros if that is not known.
 func backlogOf(l net.Listener) (waiting, limit int) {
 	onSocket(l, func(fd int) {

@@ -4,11 +4,13 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/base/jsonrpc"
 	"github.com/larchain/tracewell/internal/chain"
+	"github.com/larchain/tracewell/internal/proof/history"
 )
 
 // Limits on a watch for logs. They are go-ethereum's.
@@ -28,34 +30,34 @@ const open = math.MaxUint64
 
 // A watch is what a filter or a subscription reports.
 type watch struct {
-	kind eventKind
-	// first and last are the blocks whose events it reports.
-	first, last uint64
+	kind    eventKind
+	network history.Mark
+	// first and last are the blocks whose events it reports. Those before firstNew were final when it was made, and are left out if its caller fetches them.
+	first, firstNew, last uint64
 	// from is where eth_getFilterLogs begins, or open for the newest block.
 	from     uint64
 	emitters []address
 	topics   [][]hash
 }
 
-// watchOf returns the watch for the logs of the blocks after newest, within a filter's range.
-func watchOf(f logFilter, newest uint64) (watch, error) {
-	w := watch{kind: logEvents, first: newest + 1, last: open, from: open, emitters: f.Address.list}
+// watchOf returns the watch for a filter's logs, without its first block.
+func watchOf(f logFilter) (watch, error) {
+	w := watch{kind: logEvents, last: open, from: open, emitters: f.Address.list}
 	longest := len(w.emitters)
 	for _, t := range f.Topics {
 		w.topics, longest = append(w.topics, t.list), max(longest, len(t.list))
 	}
 	if f.From != nil && f.From.number != nil {
 		w.from = *f.From.number
-		w.first = max(w.first, w.from)
 	}
 	if f.To != nil && f.To.number != nil {
 		w.last = *f.To.number
 	}
 	switch {
 	case f.BlockHash != nil || f.From != nil && f.From.hash != nil || f.To != nil && f.To.hash != nil:
-		return w, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid argument: a block's hash can have no new logs; use eth_getLogs")
-	case len(w.topics) > maxTopics || longest > maxAlternatives:
-		return w, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid argument: a filter may have %d topics, and %d alternatives in each list", maxTopics, maxAlternatives)
+		return w, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid argument: fromBlock and toBlock are numbers; give a hash as blockHash")
+	case longest > maxAlternatives:
+		return w, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid argument: a filter may have %d alternatives in each list", maxAlternatives)
 	case w.from != open && w.from > w.last:
 		return w, jsonrpc.Errorf(jsonrpc.CodeInvalidParams, "invalid block range params")
 	}
@@ -64,6 +66,10 @@ func watchOf(f logFilter, newest uint64) (watch, error) {
 
 func (w watch) filter(from, to uint64) query.Filter {
 	return query.Filter{From: quantity(from), To: quantity(to), Emitters: w.emitters, Topics: w.topics}
+}
+
+func (w watch) sameLogs(other watch) bool {
+	return w.from == other.from && w.last == other.last && slices.Equal(w.emitters, other.emitters) && slices.EqualFunc(w.topics, other.topics, slices.Equal)
 }
 
 // whole returns the filter for all logs of the watch's range.
@@ -99,7 +105,7 @@ func (w watch) newID() chain.Bytes {
 	id[0] = byte(w.kind)
 	_, _ = rand.Read(id[1:]) // it never fails
 	// open is written as 0.
-	for _, n := range []uint64{w.first, w.last + 1, w.from + 1, uint64(len(w.emitters))} {
+	for _, n := range []uint64{w.firstNew, w.last + 1, w.from + 1, uint64(len(w.emitters))} {
 		id = binary.AppendUvarint(id, n)
 	}
 	for _, a := range w.emitters {
@@ -112,7 +118,7 @@ func (w watch) newID() chain.Bytes {
 			id = append(id, topic[:]...)
 		}
 	}
-	return codec.Seal(id)
+	return codec.Seal(binary.AppendUvarint(binary.AppendUvarint(id, w.first), uint64(w.network)))
 }
 
 // watchIn reads a filter's ID.
@@ -120,7 +126,7 @@ func watchIn(id []byte) (w watch, ok bool) {
 	r := codec.Unseal(id)
 	w.kind = eventKind(r.Byte())
 	r.Take(nonceSize)
-	w.first, w.last, w.from = r.Uvarint(), r.Uvarint()-1, r.Uvarint()-1
+	w.firstNew, w.last, w.from = r.Uvarint(), r.Uvarint()-1, r.Uvarint()-1
 	w.emitters = make([]address, r.Int(maxAlternatives))
 	for i := range w.emitters {
 		r.Fill(w.emitters[i][:])
@@ -131,6 +137,9 @@ func watchIn(id []byte) (w watch, ok bool) {
 		for j := range w.topics[i] {
 			r.Fill(w.topics[i][j][:])
 		}
+	}
+	if w.first = w.firstNew; r.Len() > 0 { // an ID of an earlier release ends here
+		w.first, w.network = r.Uvarint(), history.Mark(r.Uvarint())
 	}
 	return w, r.Finish() == nil && w.first > 0 && (w.kind == logEvents || w.kind == hashEvents)
 }

@@ -19,7 +19,7 @@ type attempt struct {
 type attemptKey struct{}
 
 // OnAnswer is how a method has an effect on a server that may run it twice, or drop its result. F is called once, with
-// whether the result of this run has been sent whole. That is before the call is run again, and before the answer ends.
+// whether the result of this run has been sent whole, to a connection that had not ended. That is before the call is run again, and before the answer ends.
 // An earlier f of the same run is told that its result is not sent.
 func OnAnswer(ctx context.Context, f func(sent bool)) {
 	a := ctx.Value(attemptKey{}).(*attempt)
@@ -69,6 +69,19 @@ func (as *attempts) begin(ctx context.Context, c call) (context.Context, *attemp
 	as.mu.Unlock()
 	earlier.settle(false)
 	return context.WithValue(ctx, attemptKey{}, a), a
+}
+
+// haveEffects reports whether any waits to be settled. No call may begin afterwards.
+func (as *attempts) haveEffects() bool {
+	for _, a := range as.last {
+		a.mu.Lock()
+		has := a.then != nil
+		a.mu.Unlock()
+		if has {
+			return true
+		}
+	}
+	return false
 }
 
 // settle is told whether the request's response has been sent. No call may begin afterwards.

@@ -19,6 +19,8 @@ import (
 const (
 	// firstRead is read before a body's announced length is believed.
 	firstRead = 32 << 10
+	// bodyGrowth is how many times what has come is paid for next, if no length was announced.
+	bodyGrowth = 3
 	// shortBody may be read without being paid for: it is no longer than a connection's buffer.
 	shortBody = 4 << 10
 	// bodyCopies bounds all that is made of a body: itself, a batch's entries, their
@@ -31,7 +33,7 @@ var errTooLong = fmt.Errorf("a request may have at most %d bytes", maxBodySize)
 // readBody returns a request's body, which must arrive by ctx's deadline, and which ctx's task pays for.
 //
 // A long body takes all that it may need in one step, so that no two wait for each other half done.
-// One that has no length then gives back what it has not needed.
+// One that has no length takes several times what has come at each step, and then gives back what it has not needed.
 func readBody(ctx context.Context, w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	if r.ContentLength > maxBodySize {
 		return nil, errTooLong
@@ -52,6 +54,8 @@ func readBody(ctx context.Context, w http.ResponseWriter, r *http.Request) ([]by
 			more, copies := most+1-taken, bodyCopies // one byte more shows that a body is too long
 			if taken == 0 && more > firstRead {
 				more, copies = firstRead, 1
+			} else if r.ContentLength < 0 {
+				more = min(more, bodyGrowth*taken)
 			}
 			if err := task.Take(copies * more); err != nil {
 				return nil, err
@@ -114,7 +118,7 @@ func (s *Server) turnAway(w http.ResponseWriter, r *http.Request) bool {
 		r.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body[:n]), r.Body))
 		return false
 	}
-	busy, _ := json.Marshal(s.describe(budget.ErrBusy)) // it has only strings and a number
+	busy := s.busy()
 	w.Header().Set("Content-Type", "application/json")
 	_, _ = w.Write(refusal(id, busy))
 	visit, host := visitOf(r), HostOf(r)
@@ -133,6 +137,12 @@ func (s *Server) turnAway(w http.ResponseWriter, r *http.Request) bool {
 	return true
 }
 
+// busy returns the error of a call that is turned away.
+func (s *Server) busy() json.RawMessage {
+	text, _ := json.Marshal(s.describe(budget.ErrBusy)) // it has only strings and a number
+	return text
+}
+
 // idOf returns the ID of a body that is one call, or nil. If that begins as most clients' do, the rest is not read.
 func idOf(body []byte) json.RawMessage {
 	if rest, usual := bytes.CutPrefix(body, []byte(`{"jsonrpc":"2.0","id":`)); usual {
@@ -145,6 +155,16 @@ func idOf(body []byte) json.RawMessage {
 		return nil
 	}
 	return c.ID
+}
+
+// idAtEnds is [idOf] for a body of which only the start and the end were kept. Libraries put a call's
+// ID before its params or after them, so the members on one side or the other make an object that has it.
+func idAtEnds(start, end []byte) json.RawMessage {
+	before, _, _ := bytes.Cut(start, []byte(`"params"`))
+	if id := idOf(slices.Concat(before, []byte(`"params":0}`))); id != nil {
+		return id
+	}
+	return idOf(slices.Concat([]byte(`{"params":0`), end[bytes.LastIndexByte(end, ']')+1:]))
 }
 
 func refusal(id, why json.RawMessage) []byte {

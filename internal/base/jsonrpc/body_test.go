@@ -2,6 +2,7 @@ package jsonrpc
 
 import (
 	"encoding/json"
+	"strings"
 	"testing"
 )
 
@@ -22,11 +23,29 @@ func TestARefusalFindsTheIDOfItsCall(t *testing.T) {
 	}
 }
 
+func TestALongCallsIDIsFoundAtEitherEnd(t *testing.T) {
+	params := `"params":[{"id":9,"input":"` + strings.Repeat("ab", shortBody) + `"},{"id":8}]`
+	for body, want := range map[string]string{
+		`{"jsonrpc":"2.0","id":17,"method":"m",` + params + `}`:        `17`,
+		`{"jsonrpc": "2.0", "id": "a", "method": "m", ` + params + `}`: `"a"`,
+		`{"method":"m",` + params + `,"id":2,"jsonrpc":"2.0"}`:         `2`,
+		`{"jsonrpc":"2.0","method":"m",` + params + `}`:                ``,
+		`[{"jsonrpc":"2.0","id":1,"method":"m",` + params + `}]`:       ``,
+		`[{"jsonrpc":"2.0","method":"m",` + params + `,"id":1}]`:       ``,
+	} {
+		if got := idAtEnds([]byte(body[:shortBody]), lastBytes([]byte(body))); string(got) != want {
+			t.Errorf("the ID of %.60s is %q, want %q", body, got, want)
+		}
+	}
+}
+
 func FuzzARefusalIsJSON(f *testing.F) {
 	f.Add([]byte(`{"jsonrpc":"2.0","id":17,"method":"m"}`))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if id := idOf(body); id != nil && !json.Valid(refusal(id, null)) {
-			t.Errorf("%q is refused with %q", body, refusal(id, null))
+		for _, id := range []json.RawMessage{idOf(body), idAtEnds(body, body)} {
+			if id != nil && !json.Valid(refusal(id, null)) {
+				t.Errorf("%q is refused with %q", body, refusal(id, null))
+			}
 		}
 	})
 }

@@ -120,7 +120,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer out.out.watch(r, hungUp)()
 	run, sent := &runner{Server: s, attempts: &attempts{host: host}}, false
 	defer func() {
-		run.attempts.settle(sent)
+		// A write to a connection that has ended succeeds all the same. Its caller may only have closed its sending side, but nothing shows that in time.
+		ended := run.attempts.haveEffects() && (r.Context().Err() != nil || visit.Ended != nil && visit.Ended())
+		run.attempts.settle(sent && !ended)
 		s.count(calls, run.attempts, time.Since(visit.Arrival), sent)
 	}()
 	if batch && s.Window > 1 {
@@ -152,6 +154,8 @@ func (s *Server) count(calls []call, made *attempts, took time.Duration, sent bo
 type Visit struct {
 	// Arrival is when it reached the machine. Its timeout includes the wait for a connection, and for a processor.
 	Arrival time.Time
+	// Ended, if it is not nil, reports whether the caller has closed the connection. The request's context ends a moment later.
+	Ended func() bool
 	// TurnedAway is set by the server, if it has refused the request because too many wait.
 	TurnedAway bool
 	// Again, if the server sets it, refuses another short body from the same sender while that lasts. It returns the response's body, or nil.

@@ -3,6 +3,7 @@ package jsonrpc
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"log"
@@ -146,7 +147,7 @@ func (s *Socket) next(timeout time.Duration) (*message, error) {
 		m.start, err = io.ReadAll(io.LimitReader(rest, shortBody+1))
 		return err
 	})
-	if m.rest = rest; len(m.start) <= shortBody {
+	if m.rest, m.last = rest, bytes.Clone(lastBytes(m.start)); len(m.start) <= shortBody {
 		m.endReading()
 	}
 	return m, err
@@ -156,11 +157,15 @@ func (s *Socket) next(timeout time.Duration) (*message, error) {
 type message struct {
 	socket *Socket
 
-	start   []byte
-	rest    io.Reader     // nil once it has been read
-	read    chan struct{} // closed then
-	reading sync.Mutex    // for readBy
-	readBy  *time.Timer
+	start []byte
+	rest  io.Reader     // nil once it has been read
+	read  chan struct{} // closed then
+	// last is the last bytes that have been read.
+	last []byte
+
+	mu      sync.Mutex // for the two that follow
+	readBy  time.Time
+	overdue *time.Timer // closes the socket; nil unless a read is in progress
 
 	header http.Header
 	status int
@@ -169,18 +174,21 @@ type message struct {
 
 // answer fails if the socket can be used no more.
 func (m *message) answer(ctx context.Context, server *Server) error {
-	visit := &Visit{Arrival: time.Now()}
-	request := func() *http.Request {
-		r := &http.Request{RemoteAddr: m.socket.request.RemoteAddr, ContentLength: -1, Body: io.NopCloser(io.MultiReader(bytes.NewReader(m.start), m))}
-		if len(m.start) <= shortBody {
-			r.ContentLength = int64(len(m.start))
-		}
-		return r.WithContext(WithVisit(ctx, visit))
+	visit := &Visit{Arrival: time.Now(), Ended: visitOf(m.socket.request).Ended}
+	r := &http.Request{RemoteAddr: m.socket.request.RemoteAddr, ContentLength: -1, Body: io.NopCloser(io.MultiReader(bytes.NewReader(m.start), m))}
+	if len(m.start) <= shortBody {
+		r.ContentLength = int64(len(m.start))
 	}
-	server.ServeHTTP(m, request())
+	server.ServeHTTP(m, r.WithContext(WithVisit(ctx, visit)))
 	if status := m.status; status != 0 {
-		if m.status = 0; status != http.StatusServiceUnavailable || !server.turnAway(m, request()) {
+		var id []byte
+		if m.status = 0; status == http.StatusServiceUnavailable {
+			id = m.skip(server.Timeout)
+		}
+		if id == nil {
 			return m.refuse(status)
+		} else if _, err := m.Write(refusal(id, server.busy())); err != nil {
+			return err
 		}
 	}
 	err := m.end()
@@ -190,7 +198,19 @@ func (m *message) answer(ctx context.Context, server *Server) error {
 	return err
 }
 
-// refuse closes the socket, since a message that was not read has no ID to answer to.
+// skip reads the rest of a message for which there is no memory, and returns its ID, or nil.
+func (m *message) skip(timeout time.Duration) json.RawMessage {
+	if len(m.start) <= shortBody {
+		return idOf(m.start)
+	}
+	_ = m.SetReadDeadline(time.Now().Add(timeout))
+	if _, err := io.CopyN(io.Discard, m, maxBodySize); !errors.Is(err, io.EOF) {
+		return nil
+	}
+	return idAtEnds(m.start, m.last)
+}
+
+// refuse closes the socket, since a message has no ID to answer to.
 func (m *message) refuse(status int) error {
 	code, why := websocket.StatusTryAgainLater, budget.ErrBusy
 	if status == http.StatusRequestEntityTooLarge {
@@ -200,17 +220,24 @@ func (m *message) refuse(status int) error {
 }
 
 func (m *message) endReading() {
-	_ = m.SetReadDeadline(time.Time{})
 	m.rest = nil
 	close(m.read)
 }
 
-// Read gives what follows the message's start. Once the message is refused it gives nothing, since the socket will be closed.
+// Read gives what follows the message's start. While the server refuses the message it gives nothing.
 func (m *message) Read(p []byte) (int, error) {
 	if m.rest == nil || m.status != 0 {
 		return 0, io.EOF
 	}
+	m.mu.Lock()
+	m.overdue = time.AfterFunc(time.Until(m.readBy), m.socket.Close)
+	m.mu.Unlock()
 	n, err := m.rest.Read(p)
+	m.mu.Lock()
+	m.overdue.Stop()
+	m.overdue = nil
+	m.mu.Unlock()
+	m.last = lastBytes(append(m.last, lastBytes(p[:n])...))
 	if errors.Is(err, io.EOF) {
 		if err != io.EOF { // wrapped, it is the end of the connection
 			return n, io.ErrUnexpectedEOF
@@ -220,19 +247,15 @@ func (m *message) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// SetReadDeadline is for [http.ResponseController].
+// lastBytes returns enough of a message's end for an ID and a method's name.
+func lastBytes(p []byte) []byte { return p[max(len(p)-256, 0):] }
+
+// SetReadDeadline is for [http.ResponseController]. It counts only while the caller is waited for, and not while memory is.
 func (m *message) SetReadDeadline(deadline time.Time) error {
-	m.reading.Lock()
-	defer m.reading.Unlock()
-	if m.readBy != nil {
-		m.readBy.Stop()
-	}
-	select {
-	case <-m.read:
-	default:
-		if !deadline.IsZero() {
-			m.readBy = time.AfterFunc(time.Until(deadline), m.socket.Close)
-		}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.readBy = deadline; m.overdue != nil {
+		m.overdue.Reset(time.Until(deadline))
 	}
 	return nil
 }

@@ -99,6 +99,14 @@ func Open(root *history.Root, stateDir string, bootstrap ...string) (*Client, er
 	return client, nil
 }
 
+// StatePath returns where the client's user may keep a file that belongs to its network, or "" if nothing is kept. The folder may not exist yet.
+func (c *Client) StatePath(name string) string {
+	if c.folder == nil {
+		return ""
+	}
+	return c.folder.network().path(name)
+}
+
 // Join learns and saves the addresses of some peers, before any request needs
 // them. A client that runs for long can then lose its bootstrap peers at any time.
 func (c *Client) Join(ctx context.Context) {

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -73,6 +74,8 @@ type Archive struct {
 	attested attested
 	feed     *feed.Server
 	funded   []larchain.Address
+	// cursors is the path of the filters' file, or empty.
+	cursors string
 	// These are zero if the archive keeps no index.
 	indexing *indexing
 	genesis  ledger.Head
@@ -131,6 +134,7 @@ func Open(ctx context.Context, c Config) (_ *Archive, err error) {
 	}
 	id := c.newChainID()
 	if c.Dir != "" {
+		a.cursors = filepath.Join(c.Dir, "cursors")
 		if a.journal, err = openJournal(c.Dir, l.Config()); err != nil {
 			return nil, err
 		}

@@ -26,8 +26,9 @@ func (a *Archive) Handler(hosts ...string) http.Handler {
 	if err != nil {
 		panic(err) // it is part of the program
 	}
+	network := a.attested.Root(0).Mark().OfAttesters() // an archive does not know the network's shards
 	mux := a.FeedHandler()
-	mux.Handle("/", gateway.New(gateway.Config{Program: "node", Version: release.Version(), Backend: a, Hosts: hosts, Names: view.Names{ABI: names}, Methods: jsonrpc.Methods{
+	mux.Handle("/", gateway.New(gateway.Config{Program: "node", Version: release.Version(), Backend: a, Hosts: hosts, Names: view.Names{ABI: names}, Network: network, Cursors: a.cursors, Methods: jsonrpc.Methods{
 		"eth_accounts":         func(context.Context, jsonrpc.Params) (any, error) { return a.funded, nil },
 		"eth_sendTransaction":  a.sendTransaction,
 		"larchain_sendBlock":   a.sendBlock,

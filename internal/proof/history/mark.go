@@ -24,6 +24,9 @@ func (r *Root) Mark() Mark {
 	return mark
 }
 
+// OfAttesters returns the half that the attesters' keys make.
+func (m Mark) OfAttesters() Mark { return Mark(uint32(m)) }
+
 // Differs reports whether two marks are surely of different networks.
 func (m Mark) Differs(other Mark) bool {
 	differ := func(a, b uint32) bool { return a != b && a != 0 && b != 0 }
