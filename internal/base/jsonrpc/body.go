@@ -19,8 +19,8 @@ import (
 const (
 	// firstRead is read before a body's announced length is believed.
 	firstRead = 32 << 10
-	// bodyGrowth is how many times what has come is paid for next, if no length was announced.
-	bodyGrowth = 3
+	// firstOfMessage is that for a socket's message, which announces none. It holds the hex of the largest input that geth's pool takes.
+	firstOfMessage = 260 << 10
 	// shortBody may be read without being paid for: it is no longer than a connection's buffer.
 	shortBody = 4 << 10
 	// bodyCopies bounds all that is made of a body: itself, a batch's entries, their
@@ -33,7 +33,7 @@ var errTooLong = fmt.Errorf("a request may have at most %d bytes", maxBodySize)
 // readBody returns a request's body, which must arrive by ctx's deadline, and which ctx's task pays for.
 //
 // A long body takes all that it may need in one step, so that no two wait for each other half done.
-// One that has no length takes several times what has come at each step, and then gives back what it has not needed.
+// One that has no length then gives back what it has not needed.
 func readBody(ctx context.Context, w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	if r.ContentLength > maxBodySize {
 		return nil, errTooLong
@@ -48,14 +48,16 @@ func readBody(ctx context.Context, w http.ResponseWriter, r *http.Request) ([]by
 	if most < 0 {
 		most = maxBodySize
 	}
+	first := firstRead
+	if _, onSocket := w.(*message); onSocket && r.ContentLength < 0 {
+		first = firstOfMessage
+	}
 	var body []byte
 	for taken := 0; len(body) <= most; {
 		if len(body) == taken {
 			more, copies := most+1-taken, bodyCopies // one byte more shows that a body is too long
-			if taken == 0 && more > firstRead {
-				more, copies = firstRead, 1
-			} else if r.ContentLength < 0 {
-				more = min(more, bodyGrowth*taken)
+			if taken == 0 && more > first {
+				more, copies = first, 1
 			}
 			if err := task.Take(copies * more); err != nil {
 				return nil, err
@@ -69,11 +71,13 @@ func readBody(ctx context.Context, w http.ResponseWriter, r *http.Request) ([]by
 		})
 		if errors.Is(err, io.EOF) && len(body) <= most {
 			_ = conn.SetReadDeadline(time.Time{}) // passing it would end a response that is being streamed
-			if r.ContentLength < 0 && taken > firstRead {
-				body = bytes.Clone(body)
-				task.Give(firstRead + bodyCopies*(taken-firstRead) - bodyCopies*min(len(body), taken-firstRead))
+			if r.ContentLength >= 0 || taken <= firstRead {
+				return body, nil
 			}
-			return body, nil
+			body = bytes.Clone(body)
+			owed := bodyCopies*len(body) - first - bodyCopies*(taken-first)
+			task.Give(max(-owed, 0))
+			return body, task.Take(max(owed, 0))
 		} else if err != nil && !errors.Is(err, io.EOF) {
 			return nil, err
 		}
