@@ -15,7 +15,7 @@ import { startThread } from "./thread.js";
 /** The ID under which the start is awaited. */
 const starting = 0;
 
-/** @type {(reason: string, why: string) => ProviderRpcError} */
+/** @type {(reason: import("./index.d.ts").Reason, why: string) => ProviderRpcError} */
 const refusal = (reason, why) => new ProviderRpcError({ code: codes.refused, message: `refused: ${reason}: ${why}`, data: { reason } });
 
 /** @param {Uint8Array[]} parts of JSON, which it takes */
