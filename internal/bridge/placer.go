@@ -44,6 +44,7 @@ func newPlacer(b *Bridge) *placer {
 // meet has the placer use the peers that are in the table now.
 func (p *placer) meet() {
 	d, old := newDirectory(p.table.Counted(), p.table.Size()), p.directory.Load()
+	d.hosts = p.table.HostRule()
 	if d.radius != old.radius || !slices.Equal(d.contacts, old.contacts) { // a new one has every lot's region worked out again
 		p.directory.Store(d)
 		beat.Signal(p.surveyed)

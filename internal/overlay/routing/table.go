@@ -67,8 +67,8 @@ func bucketOf(point uint64) int { return int(point >> (64 - bucketBits)) }
 // Host returns the host on which a peer counts as living.
 func (t *Table) Host(c transport.Contact) netip.Prefix { return t.hosts.Of(c.Addr.Addr()) }
 
-// Anchored reports whether the peers take IDs that fit their hosts.
-func (t *Table) Anchored() bool { return t.hosts.Anchored() }
+// HostRule returns the rule by which peers count.
+func (t *Table) HostRule() history.HostRule { return t.hosts }
 
 // Self returns the ID of the table's owner.
 func (t *Table) Self() transport.ID { return t.self }

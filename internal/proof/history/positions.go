@@ -52,11 +52,12 @@ func (h HostRule) positions(addr netip.Addr) (first, step uint64) {
 	return binary.BigEndian.Uint64(sum[:]), binary.BigEndian.Uint64(sum[8:])
 }
 
-// Position returns the position that a peer takes at an address. It is picked by the
-// port, so peers of one host on consecutive ports differ without asking each other.
+// Position returns the position that a peer takes at an address. It is picked by the port and the address's
+// place in its host, so peers on consecutive ports, or at consecutive addresses, differ without asking each other.
 func (h HostRule) Position(addr netip.AddrPort) uint64 {
 	first, step := h.positions(addr.Addr())
-	return first + step*uint64(int(addr.Port())%h.PeersPerHost())
+	ip, host := addr.Addr().As16(), h.Of(addr.Addr()).Addr().As16()
+	return first + step*uint64((int(addr.Port())+int(ip[15]^host[15]))%h.PeersPerHost())
 }
 
 // Fits reports whether an ID is at any position of an address's host. Every ID is, unless [HostRule.Anchored].

@@ -11,7 +11,7 @@ import (
 
 func TestAnIDFitsOnlyItsHostsPositions(t *testing.T) {
 	rule, at := history.BySubnet.WithAnchoring(2, 16), netip.MustParseAddr
-	first := rule.Position(netip.MustParseAddrPort("192.0.2.7:7846"))
+	first := rule.Position(netip.MustParseAddrPort("192.0.2.0:7846"))
 	if want := uint64(0xd07e8bd7fa72a8cf); first != want {
 		t.Fatalf("the position is %#x, and the protocol's example has %#x", first, want)
 	}
@@ -21,8 +21,8 @@ func TestAnIDFitsOnlyItsHostsPositions(t *testing.T) {
 		fits       bool
 	}{
 		{"the first position", "192.0.2.7", first, true},
-		{"the second", "192.0.2.7", rule.Position(netip.MustParseAddrPort("192.0.2.7:7847")), true},
-		{"a third", "192.0.2.7", rule.WithPeersPerHost(3).Position(netip.MustParseAddrPort("192.0.2.7:2")), false},
+		{"the second", "192.0.2.7", rule.Position(netip.MustParseAddrPort("192.0.2.0:7847")), true},
+		{"a third", "192.0.2.7", rule.WithPeersPerHost(3).Position(netip.MustParseAddrPort("192.0.2.0:2")), false},
 		{"another 17th bit", "192.0.2.7", first ^ 1<<47, true},
 		{"another 16th bit", "192.0.2.7", first ^ 1<<48, false},
 		{"the same subnet", "192.0.2.200", first, true},
@@ -52,6 +52,25 @@ func TestVersion2AnchorsIdentities(t *testing.T) {
 		}
 		if r.Network() != plain.Network() || r.Mark() != plain.Mark() {
 			t.Errorf("%s names another network", fields)
+		}
+	}
+}
+
+func TestPeersOfAHostTakeDifferentPositionsByPortOrByAddress(t *testing.T) {
+	rule := history.BySubnet.WithAnchoring(4, 16)
+	for _, addresses := range [][]string{
+		{"192.0.2.7:7847", "192.0.2.7:7848", "192.0.2.7:7849", "192.0.2.7:7850"},
+		{"192.0.2.7:7847", "192.0.2.8:7847", "192.0.2.9:7847", "192.0.2.10:7847"},
+	} {
+		taken := map[uint64]bool{}
+		for _, text := range addresses {
+			addr := netip.MustParseAddrPort(text)
+			if taken[rule.Position(addr)] = true; !rule.Fits(rule.Position(addr), addr.Addr()) {
+				t.Errorf("%v is given a position that does not fit it", addr)
+			}
+		}
+		if len(taken) != len(addresses) {
+			t.Errorf("%v take only %d positions", addresses, len(taken))
 		}
 	}
 }

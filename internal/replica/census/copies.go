@@ -5,7 +5,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/replica/placement"
@@ -17,8 +16,8 @@ import (
 // Of a faint Sybil cluster it takes the holders' own view, which shows in where they have put the shard: on
 // eight hosts beyond the Sybil cluster if they see it, and on all of the inner core that has room if they do not.
 func (t *Taker) rarestCopies(members []member, copies []copyOf, items holdings.Positions, point uint64) (count int, crowded bool) {
-	distances, radius := t.distancesFrom(point), t.table.Radius(item.Copies)
-	sybilClusters := placement.FindPlainSybilClusters(distances, t.table.Size())
+	sample, radius := t.sampleAround(point), t.table.Radius(item.Copies)
+	sybilClusters := placement.FindPlainSybilClusters(sample, t.table.Size())
 	hosts, owners := map[netip.Prefix]bool{}, map[netip.Prefix]bool{}
 	var sizes []int64
 	owner := func(c copyOf) netip.Prefix {
@@ -31,7 +30,7 @@ func (t *Taker) rarestCopies(members []member, copies []copyOf, items holdings.P
 		hosts[t.table.Host(c.remote.Peer)], owners[owner(c)] = true, true
 		sizes, crowded = append(sizes, c.Contents.Bytes()), crowded || !owner(c).IsValid()
 	}
-	if !crowded || len(owners) > item.Copies || !placement.Faint(distances, radius) {
+	if !crowded || len(owners) > item.Copies || !placement.Faint(sample.Distances, radius) {
 		return len(owners), crowded
 	}
 	core, size := placement.SybilClusters{}.InnerCore(radius), placement.Median(sizes)
@@ -67,14 +66,15 @@ func (m member) wouldTake(size int64) bool {
 	return m.sound && !m.refusedRead && len(m.claims) > 0 && m.spare > size
 }
 
-// distancesFrom returns those of the peers round a point, as far out as all of a small network would lie.
-func (t *Taker) distancesFrom(point uint64) []uint64 {
+// sampleAround returns the peers round a point, as far out as all of a small network would lie.
+func (t *Taker) sampleAround(point uint64) placement.Sample {
 	const shells = placement.SmallNetwork / item.Copies
 	near := t.table.Within(point, min(t.table.Radius(item.Copies), math.MaxUint64/shells)*shells)
-	near = slices.DeleteFunc(near, func(c transport.Contact) bool { return !t.table.Counts(c) })
-	distances := make([]uint64, len(near))
-	for i, c := range near {
-		distances[i] = uint64(c.ID) ^ point
+	sample := placement.Sample{Hosts: t.table.HostRule(), Distances: make([]uint64, 0, len(near))}
+	for _, c := range near {
+		if t.table.Counts(c) {
+			sample.Add(uint64(c.ID)^point, c.Addr.Addr())
+		}
 	}
-	return distances
+	return sample
 }

@@ -27,7 +27,7 @@ func regionRadius(radius uint64) uint64 {
 
 // placesBy takes each peer to have a host of its own.
 func placesBy(all []uint64, radius uint64) (places []uint64) {
-	sybilClusters, outside := placement.FindSybilClusters(all, radius), 0
+	sybilClusters, outside := placement.FindSybilClusters(placement.Sample{Distances: all}, radius), 0
 	inner, region := sybilClusters.InnerCore(radius), peerselect.NewRegion(peerselect.RegionSize, regionRadius(radius))
 	for i, d := range all {
 		placed := region.Admit(d, netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), 32))
@@ -119,7 +119,7 @@ func TestInnerCoresCostUnderATwelfthMoreCopies(t *testing.T) {
 		random, radius, copies := rand.New(rand.NewPCG(8, 8)), routing.Radius(peers, item.Copies), 0
 		for range points {
 			all, _ := surrounded(random, peers, 0, 1)
-			sybilClusters := placement.FindSybilClusters(all, radius)
+			sybilClusters := placement.FindSybilClusters(placement.Sample{Distances: all}, radius)
 			outside := slices.DeleteFunc(all, sybilClusters.Has)
 			inner, _ := slices.BinarySearch(outside, sybilClusters.InnerCore(radius))
 			copies += min(max(inner, item.Copies), len(outside))

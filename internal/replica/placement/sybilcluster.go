@@ -27,10 +27,14 @@ const SmallNetwork = 160
 
 func isSmall(radius uint64) bool { return radius >= routing.Radius(SmallNetwork, item.Copies) }
 
-// FindSybilClusters looks at the distances of all identities near a point, in rising
-// order. It is sure of a shell only if they go on to the end of the next one.
-func FindSybilClusters(distances []uint64, radius uint64) SybilClusters {
-	c := SybilClusters{radius: radius, shells: denseShells(distances, radius), inner: lopsided(distances, radius)}
+// FindSybilClusters is sure of a shell only if the sample goes on to the end of the next one.
+func FindSybilClusters(sample Sample, radius uint64) SybilClusters {
+	distances := sample.Distances
+	c := SybilClusters{radius: radius, shells: denseShells(distances, radius)}
+	// Where IDs must fit their hosts, only an owner of most hosts outnumbers a network, so a lopsided one is so by chance.
+	if !sample.Hosts.Enforced() {
+		c.inner = lopsided(distances, radius)
+	}
 	// The survivors of a small network may all lie close together. A false alarm would then leave a
 	// shard with too few places for good, and not merely cost it copies. So it takes the higher bar.
 	if len(c.shells) > 0 && c.inner == 0 && isSmall(radius) && c.outside(distances) < item.Copies && Faint(distances, radius) {
@@ -148,15 +152,17 @@ type PlainSybilClusters []SybilClusters
 
 // FindPlainSybilClusters is [FindSybilClusters] for an outsider that has found so many peers alive. Holders
 // may look no further than [SmallNetwork] others, and their tables still have some that have left.
-func FindPlainSybilClusters(distances []uint64, peers int) PlainSybilClusters {
-	return append(FindAgreedSybilClusters(distances, peers), FindSybilClusters(distances[:min(len(distances), SmallNetwork+1)], routing.Radius(peers, item.Copies)))
+func FindPlainSybilClusters(sample Sample, peers int) PlainSybilClusters {
+	views := FindAgreedSybilClusters(sample, peers)
+	sample.Distances = sample.Distances[:min(len(sample.Distances), SmallNetwork+1)]
+	return append(views, FindSybilClusters(sample, routing.Radius(peers, item.Copies)))
 }
 
 // FindAgreedSybilClusters returns the Sybil clusters that are seen with any estimate of the size from peers to an eighth more.
-func FindAgreedSybilClusters(distances []uint64, peers int) (views PlainSybilClusters) {
+func FindAgreedSybilClusters(sample Sample, peers int) (views PlainSybilClusters) {
 	// The edges of shells move with the size, so it is tried in steps.
 	for step := range 5 {
-		views = append(views, FindSybilClusters(distances, routing.Radius(peers+step*peers/32, item.Copies)))
+		views = append(views, FindSybilClusters(sample, routing.Radius(peers+step*peers/32, item.Copies)))
 	}
 	return views
 }

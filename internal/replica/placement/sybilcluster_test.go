@@ -32,7 +32,7 @@ func TestASybilClusterNeverHasAllEightPlaces(t *testing.T) {
 			for _, width := range []uint64{radius >> 20, radius / 4, radius} {
 				for range 200 {
 					all, ground := surrounded(random, peers, sybilCluster, width)
-					sybilClusters := placement.FindSybilClusters(all, radius)
+					sybilClusters := placement.FindSybilClusters(placement.Sample{Distances: all}, radius)
 					if slices.ContainsFunc(ground, func(d uint64) bool { return !sybilClusters.Has(d) }) {
 						t.Fatalf("%d identities in %.2f of the radius of %d peers are not all in a crowd", sybilCluster, float64(width)/float64(radius), peers)
 					}
@@ -49,7 +49,7 @@ func TestASybilClusterSeldomHidesByShrinkingTheRadius(t *testing.T) {
 		random, hidden := rand.New(rand.NewPCG(3, 3)), 0
 		for range points {
 			all, ground := surrounded(random, peers, sybilCluster, routing.Radius(peers, item.Copies))
-			if len(slices.DeleteFunc(ground, placement.FindSybilClusters(all, routing.Radius(len(all), item.Copies)).Has)) >= item.Copies {
+			if len(slices.DeleteFunc(ground, placement.FindSybilClusters(placement.Sample{Distances: all}, routing.Radius(len(all), item.Copies)).Has)) >= item.Copies {
 				hidden++
 			}
 		}
@@ -66,7 +66,7 @@ func TestChanceSeldomMakesASybilCluster(t *testing.T) {
 		radius, alarms := routing.Radius(peers, item.Copies), 0
 		for range points {
 			all, _ := surrounded(random, peers, 0, 1)
-			if slices.ContainsFunc(all[:item.Copies], placement.FindSybilClusters(all, radius).Has) {
+			if slices.ContainsFunc(all[:item.Copies], placement.FindSybilClusters(placement.Sample{Distances: all}, radius).Has) {
 				alarms++
 			}
 		}
@@ -86,7 +86,7 @@ func TestASybilClusterThatOutnumbersASmallNetworkGetsNoMajority(t *testing.T) {
 				hidden := 0
 				for range points {
 					all, ground := surrounded(random, peers, sybilCluster, math.MaxUint64/parts)
-					outside := slices.DeleteFunc(all, placement.FindSybilClusters(all, routing.Radius(len(all), item.Copies)).Has)
+					outside := slices.DeleteFunc(all, placement.FindSybilClusters(placement.Sample{Distances: all}, routing.Radius(len(all), item.Copies)).Has)
 					if len(slices.DeleteFunc(outside[:min(len(outside), item.Copies)], func(d uint64) bool { return !slices.Contains(ground, d) })) > item.Copies/2 {
 						hidden++
 					}
@@ -107,7 +107,7 @@ func TestATightSybilClusterElsewhereSeldomTakesTheNearestPeersPlaces(t *testing.
 		for range points {
 			all, _ := surrounded(random, peers, 0, 1)
 			all = append(all, slices.Repeat([]uint64{2*radius + random.Uint64N(3*radius)}, sybilCluster)...)
-			if slices.Sort(all); placement.FindSybilClusters(all, radius).Has(all[0]) {
+			if slices.Sort(all); placement.FindSybilClusters(placement.Sample{Distances: all}, radius).Has(all[0]) {
 				alarms++
 			}
 		}
@@ -131,12 +131,12 @@ func TestAnOutsiderSeldomSeesASybilClusterWhereHoldersGivePlaces(t *testing.T) {
 			slices.Sort(live)
 			listed, _ := surrounded(random, peers/12, 0, 1)
 			listed = slices.Sorted(slices.Values(append(listed, live...)))
-			seen := placement.FindSybilClusters(listed[:min(len(listed), placement.SmallNetwork+1)], routing.Radius(peers+peers/12, item.Copies))
+			seen := placement.FindSybilClusters(placement.Sample{Distances: listed[:min(len(listed), placement.SmallNetwork+1)]}, routing.Radius(peers+peers/12, item.Copies))
 			places := slices.DeleteFunc(slices.Clone(live), seen.Has)[:item.Copies]
-			if slices.ContainsFunc(places, placement.FindSybilClusters(live, radius).Has) {
+			if slices.ContainsFunc(places, placement.FindSybilClusters(placement.Sample{Distances: live}, radius).Has) {
 				disputed++
 			}
-			if slices.ContainsFunc(places, placement.FindPlainSybilClusters(live, peers).Has) {
+			if slices.ContainsFunc(places, placement.FindPlainSybilClusters(placement.Sample{Distances: live}, peers).Has) {
 				plain++
 			}
 		}
@@ -156,7 +156,7 @@ func TestAnOutsiderSeesASybilClusterThatCouldHoldEveryCopy(t *testing.T) {
 				hidden := 0
 				for range points {
 					all, ground := surrounded(random, peers, sybilCluster, width)
-					if len(slices.DeleteFunc(ground, placement.FindPlainSybilClusters(all, peers).Has)) >= item.Copies {
+					if len(slices.DeleteFunc(ground, placement.FindPlainSybilClusters(placement.Sample{Distances: all}, peers).Has)) >= item.Copies {
 						hidden++
 					}
 				}

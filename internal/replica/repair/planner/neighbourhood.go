@@ -98,15 +98,16 @@ func (p *Planner) look(s *shard, count int) {
 	} else if n.complete {
 		near = append(near, p.Self)
 	}
-	distances := make([]uint64, 0, firstLook+1)
+	distances, sample := make([]uint64, 0, firstLook+1), placement.Sample{Hosts: p.HostRule, Distances: make([]uint64, 0, firstLook+1)}
 	for _, c := range near {
 		distances = append(distances, distance(c))
+		sample.Add(distance(c), c.Addr.Addr())
 	}
 	// A Sybil cluster is dense beside the table as it is now. Beside a larger one that is only remembered, it could pass for chance.
 	shell := routing.Radius(p.peers, item.Copies)
-	n.sybilClusters = append(n.sybilClusters[:0], placement.FindSybilClusters(distances, shell))
+	n.sybilClusters = append(n.sybilClusters[:0], placement.FindSybilClusters(sample, shell))
 	if n.outvoted = n.outvoted && slices.ContainsFunc(distances, n.sybilClusters.Has); n.outvoted {
-		n.sybilClusters = placement.FindAgreedSybilClusters(distances, p.peers)
+		n.sybilClusters = placement.FindAgreedSybilClusters(sample, p.peers)
 	}
 	n.inner, n.steadyInner = n.sybilClusters.InnerCore(shell), n.sybilClusters.InnerCore(p.radius)
 	p.findRegion(n, near, distances)

@@ -31,7 +31,7 @@ func (w *world) infiltrate(t *testing.T, decoys int) (item.Shard, []*node) {
 		for i := range uint64(decoys) {
 			ground = append(ground, i+1)
 		}
-		if slices.ContainsFunc(ground[:item.Copies], placement.FindSybilClusters(slices.Sorted(slices.Values(slices.Concat(others, ground))), radius).Has) {
+		if slices.ContainsFunc(ground[:item.Copies], placement.FindSybilClusters(placement.Sample{Distances: slices.Sorted(slices.Values(slices.Concat(others, ground)))}, radius).Has) {
 			continue
 		}
 		var sybilCluster []*node

@@ -29,7 +29,7 @@ func (w *world) addBorderlineSybilCluster(t *testing.T, sizeError int) item.Shar
 				others = append(others, uint64(c.ID)^point)
 			}
 			all := slices.Sorted(slices.Values(slices.Concat(added, others)))
-			if slices.ContainsFunc(all, placement.FindSybilClusters(all, radius).Has) || !placement.FindSybilClusters(all, mistaken).Has(0) {
+			if slices.ContainsFunc(all, placement.FindSybilClusters(placement.Sample{Distances: all}, radius).Has) || !placement.FindSybilClusters(placement.Sample{Distances: all}, mistaken).Has(0) {
 				continue
 			}
 			for _, distance := range added {
