@@ -131,6 +131,10 @@ func (c *command) follow(ctx context.Context) (err error) {
 	}
 	tasks.Go(func() error { return gateway.Serve(ctx, listener, f.Handler()) })
 	tasks.Go(func() error { return f.Run(ctx) })
+	tasks.Go(func() error {
+		c.Root.Keep(ctx, c.Data, config.Logger)
+		return nil
+	})
 	tasks.Go(func() (err error) {
 		config.Logger.Info("waiting for a quorum of attesters to check the chain", "url", fmt.Sprint("http://", listener.Addr()))
 		if f.AwaitQuorum(ctx) != nil {

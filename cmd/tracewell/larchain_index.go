@@ -59,7 +59,7 @@ func (c *larchainIndexCmd) Run(ctx context.Context) error {
 	if err := disk.Publish(c.Out, index.Marshal()); err != nil {
 		return err
 	}
-	return c.Root.Write(*index.Root(c.Root.ShardBits, c.Root.HostRule(nil), nil), published)
+	return c.Root.Publish("", *index.Root(c.Root.ShardBits, c.Root.HostRule(nil), nil), published)
 }
 
 // tablesSuffix turns the path of an index's file into that of its tables' folder.

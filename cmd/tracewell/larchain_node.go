@@ -91,6 +91,10 @@ func (c *larchainNodeCmd) Run(ctx context.Context) (err error) {
 		fmt.Fprintln(stderr, "tracewell: warning: without --attesters the keys end with this process, and the next one needs a new root file")
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error {
+		c.Root.Keep(ctx, c.Data, slog.Default())
+		return nil
+	})
 	tasks.Go(func() error { return gateway.Serve(ctx, listener, a.Handler(c.AllowHost...)) })
 	if feed != nil {
 		tasks.Go(func() error { return gateway.Serve(ctx, feed, a.FeedHandler()) })

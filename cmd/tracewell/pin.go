@@ -9,6 +9,7 @@ import (
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/chains"
 	"github.com/larchain/tracewell/internal/node/feed"
+	"github.com/larchain/tracewell/internal/node/rootfile"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -39,7 +40,7 @@ func (c *pinCmd) Run(ctx context.Context) error {
 	} else if err != nil {
 		return fmt.Errorf("%s is unchanged: %w", c.Root, err)
 	}
-	if err := disk.Publish(c.Root, next.Marshal()); err != nil {
+	if err := rootfile.Replace(c.Root, old, next); err != nil {
 		return err
 	}
 	_, err = fmt.Printf("%s now pins block %d, and the peers have the link from block %d.\n", c.Root, next.Anchor().Size()-1, old.Anchor().Size()-1)

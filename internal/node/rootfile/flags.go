@@ -2,7 +2,6 @@
 package rootfile
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/textfile"
 	"github.com/larchain/tracewell/internal/proof/history"
-	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 // Flags describe a root file to write.
@@ -86,21 +84,6 @@ func (f Flags) CheckRules(old *history.Root) error {
 	return nil
 }
 
-// Write saves a root file, durably. Of the old one, which may be nil, it keeps
-// the pin, and the addresses unless there is --bootstrap.
-func (f Flags) Write(root history.Root, old *history.Root) error {
-	if old != nil {
-		root = *old
-	}
-	if root.Bootstrap = f.Bootstrap; old != nil && len(f.Bootstrap) == 0 {
-		root.Bootstrap = old.Bootstrap
-	}
-	if there, found, _ := f.Published(); f.RootOut == "" || found && bytes.Equal(there.Marshal(), root.Marshal()) {
-		return nil
-	}
-	return disk.Publish(f.RootOut, root.Marshal())
-}
-
 // copyIn describes the copy of the root file in a node's folder. There is none if that is "".
 func (f Flags) copyIn(folder string) Flags {
 	kept := f
@@ -122,14 +105,6 @@ func (f Flags) Last(folder string, attesters []ed25519.PublicKey) (*history.Root
 	}
 	root.ShardBits, root.Hosts = f.ShardBits, f.HostRule(root)
 	return root, nil
-}
-
-// Publish is [Flags.Write], after it has written the folder's copy.
-func (f Flags) Publish(folder string, root history.Root, old *history.Root) error {
-	if err := f.copyIn(folder).Write(root, old); err != nil {
-		return err
-	}
-	return f.Write(root, old)
 }
 
 // LoadAttesters reads a file of attesters' public keys, one a line.
