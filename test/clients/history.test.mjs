@@ -5,8 +5,8 @@ import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { createHash } from "node:crypto";
 import { once } from "node:events";
-import { existsSync, readdirSync, readFileSync } from "node:fs";
-import { basename, join } from "node:path";
+import { closeSync, existsSync, openSync, readdirSync, readFileSync, statSync, writeSync } from "node:fs";
+import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
@@ -132,12 +132,33 @@ test("no hash that exists is not_found from either side of a partition", async (
   }
 });
 
-test("the index finds a transaction when all holders of its locator are dead", async () => {
-  const locators = net.peers.map(({ dir }) => Buffer.concat(readdirSync(dir, { recursive: true }).filter((name) => basename(name).startsWith("locators")).map((name) => readFileSync(join(dir, name)))));
-  const holders = (tx) => net.peers.filter((_, i) => locators[i].includes(Buffer.from(tx.hash.slice(2), "hex")));
-  const some = Array.from({ length: 300 }, () => pick(txs)).map((tx) => ({ ...tx, holders: holders(tx) })).filter((tx) => tx.holders.length >= 8);
-  const [{ holders: dead }] = some.sort((a, b) => a.holders.length - b.holders.length);
+test("the index finds each transaction when all holders of its locator are dead", async () => {
+  const files = net.peers.flatMap((peer) => readdirSync(peer.dir).filter((name) => name.endsWith(".data")).map((name) =>
+    ({ peer, path: join(peer.dir, name), shard: name.split(".")[0], size: statSync(join(peer.dir, name), { throwIfNoEntry: false })?.size ?? 0 })));
+  const copiesOf = (shard) => files.filter((file) => file.shard === shard);
+  const { shard } = pick(files.filter((file) => file.shard.startsWith("locators")));
+  const copies = copiesOf(shard).sort((a, b) => b.size - a.size), fullest = readFileSync(copies[0].path), bytesOf = (tx) => Buffer.from(tx.hash.slice(2), "hex");
+  const orphans = txs.filter((tx) => fullest.includes(bytesOf(tx))).slice(0, 12);
+
+  // The holders have blocks and pages too. So they die only while each of those keeps two whole, honest copies, and the others lose just the locators.
+  const needed = [...new Set(files.map((file) => file.shard))].filter((name) => /^(bundles|pages|tiles)/.test(name)).map(copiesOf).map((all) =>
+    all.filter(({ peer, size }) => peer.behaviour === "honest" && size >= 0.99 * Math.max(...all.map((file) => file.size))).map(({ peer }) => peer));
+  const dead = [];
+  for (const { peer } of copies) {
+    if (needed.every((holders) => !holders.includes(peer) || holders.filter((other) => !dead.includes(other)).length > 2)) dead.push(peer);
+  }
   for (const peer of dead) process.kill(peer.pid, "SIGKILL");
-  const orphans = some.filter((tx) => tx.holders.every((peer) => dead.includes(peer)));
-  assert((await askAmidFaults(orphans)) > 0, `none of ${orphans.length} was found with ${dead.length} peers dead`);
+  const spared = copies.filter(({ peer }) => !dead.includes(peer));
+  for (const { path } of spared) {
+    const content = readFileSync(path), file = openSync(path, "r+");
+    for (const at of orphans.map((tx) => content.indexOf(bytesOf(tx))).filter((at) => at >= 0)) writeSync(file, Buffer.alloc(32), 0, 32, at);
+    closeSync(file);
+  }
+  assert(dead.length > 0 && orphans.length === 12, `${dead.length} holders are dead, and ${orphans.length} locators lost`);
+
+  await Promise.all(orphans.map(async (tx) => {
+    const { stdout } = await promisify(execFile)(process.env.TRACEWELL, ["trace", "--root", net.root, "--state", join(scratch, tx.hash), tx.hash]);
+    assert.match(stdout, new RegExp(`\\b${tx.block}:${tx.index}\\b`));
+  }));
+  assert((await askAmidFaults(orphans)) > 0, `the gateway found none with ${dead.length} peers dead`);
 });
