@@ -146,6 +146,9 @@ func (r *runner) run(tx *larchain.Transaction) (*vm.Execution, error) {
 			header, sure = *r.header, true
 		}
 		env := r.q.Call.BlockOverrides.env(r.backend.Chain().ID(), header)
+		if facts, ok := r.state.(interface{ UnsignedID() bool }); ok { // a node's own state has no root file
+			env.UnsignedID = facts.UnsignedID()
+		}
 		x, err := r.try(env, tx, nil)
 		switch {
 		case task.Err() != nil:
@@ -161,6 +164,8 @@ func (r *runner) run(tx *larchain.Transaction) (*vm.Execution, error) {
 			}
 		case errors.Is(err, context.DeadlineExceeded):
 			return nil, r.late()
+		case errors.Is(err, vm.ErrUnsignedID):
+			return nil, Refuse(Unsupported, "%v: %v", r.q, err)
 		case sure: // or else the header has come during the run
 			return x, err
 		}

@@ -19,7 +19,7 @@ func Build(chainID uint64, parent larchain.Header, b *larchain.Block, before smt
 	if count > 0 && before.Root() != parent.StateRoot {
 		return item.Item{}, fmt.Errorf("building bundle %d: the state is not the parent's", number)
 	}
-	h := head{chainID, b.Header, parent, make([]larchain.Hash, count), make([]larchain.Hash, count)}
+	h := head{chainID, false, b.Header, parent, make([]larchain.Hash, count), make([]larchain.Hash, count)}
 	parts := make([]item.Part, 1+count)
 	state := &recorder{tape: before.NewRecorder(), code: code}
 	defer state.tape.Release()

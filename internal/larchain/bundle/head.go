@@ -11,6 +11,7 @@ import (
 // A head is a bundle's first part: all that the later parts are checked against.
 type head struct {
 	chainID       uint64 // is not in the bytes: the root file gives it
+	unsignedID    bool   // is [history.Proven.UnsignedID], for a reader
 	header        larchain.Header
 	parent        larchain.Header // zero for block 0
 	txHashes      []larchain.Hash

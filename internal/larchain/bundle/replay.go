@@ -1,6 +1,7 @@
 package bundle
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -27,7 +28,7 @@ type replay struct {
 
 func newReplay(h *head) *replay {
 	r := &replay{head: h, tape: smt.NewReader(h.parent.StateRoot)}
-	r.block = vm.NewBlock(vm.Env{ChainID: h.chainID, Number: h.header.Number, Time: h.header.Time}, r)
+	r.block = vm.NewBlock(vm.Env{ChainID: h.chainID, UnsignedID: h.unsignedID, Number: h.header.Number, Time: h.header.Time}, r)
 	return r
 }
 
@@ -56,7 +57,9 @@ func (r *replay) run(index int, part item.Part, keep bool) (*vm.Execution, error
 	r.tape.Load(data.Rest())
 	r.blobs, r.used = part.Blobs, 0
 	x, receipt, err := r.apply(tx, keep)
-	if err != nil {
+	if errors.Is(err, vm.ErrUnsignedID) { // false values may have led there, and that is still a lie
+		return nil, cmp.Or(r.tape.Prove(), error(unsupported{err}))
+	} else if err != nil {
 		return nil, err
 	}
 	if err := r.tape.Finish(); err != nil {
@@ -70,6 +73,11 @@ func (r *replay) run(index int, part item.Part, keep bool) (*vm.Execution, error
 	}
 	return x, nil
 }
+
+// unsupported is an [item.ErrUnsupported] in words of its own.
+type unsupported struct{ error }
+
+func (unsupported) Is(target error) bool { return target == item.ErrUnsupported }
 
 func (r *replay) apply(tx *larchain.Transaction, keep bool) (x *vm.Execution, receipt larchain.Hash, err error) {
 	if !keep {

@@ -36,6 +36,13 @@ func (f *Facts) ChainID() uint64 {
 	return f.proven.ChainID()
 }
 
+// UnsignedID is [history.Proven.UnsignedID], once the block's header has been proved.
+func (f *Facts) UnsignedID() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.proven.UnsignedID()
+}
+
 // Header returns the block's header, if that has been proved.
 func (f *Facts) Header() (larchain.Header, bool) {
 	f.mu.Lock()

@@ -63,6 +63,8 @@ type policy struct {
 	chainID   uint64
 	attesters []ed25519.PublicKey
 	quorum    int
+	// unsignedID is [Proven.UnsignedID].
+	unsignedID bool
 }
 
 // MinQuorum returns the smallest number that is over two thirds of n.
@@ -236,10 +238,10 @@ func decode(proof []byte, form byte, known uint64) (*opened, error) {
 }
 
 // proven returns the header that the proof opens.
-func (o *opened) proven(chainID uint64) Proven {
+func (o *opened) proven(under *policy) Proven {
 	path := make([]tlog.Hash, peakOver(o.block, o.size).height)
 	for height := range path {
 		path[height] = o.nodes[sibling(o.block, height)]
 	}
-	return Proven{o.block, o.header, path, o.checkpoint, chainID}
+	return Proven{o.block, o.header, path, o.checkpoint, under.chainID, under.unsignedID}
 }

@@ -20,7 +20,7 @@ type Unlinked struct {
 
 // through returns the header of a proof that agrees with the pin, unless it is below the pin and stops short of it.
 func (o *opened) through(pin Anchor, signed bool) (Proven, error) {
-	header := o.proven(pin.policy.chainID)
+	header := o.proven(pin.policy)
 	if o.block < pin.Size() && peakOver(o.block, pin.Size()).end() > o.size {
 		return Proven{}, &Unlinked{pin.cp, header, signed}
 	}
@@ -105,7 +105,7 @@ func (l *Log) ProveLink(g Gap) ([]byte, error) {
 func (u *Unlinked) VerifyLink(link []byte) (Proven, error) {
 	g, r := u.Gap(), codec.NewReader(link)
 	start := tlog.Hash(r.Hash())
-	top, linked := start, Proven{u.Block(), u.header.hash, slices.Clone(u.header.path), u.pin, u.header.chainID}
+	top, linked := start, Proven{u.Block(), u.header.hash, slices.Clone(u.header.path), u.pin, u.header.chainID, u.header.unsignedID}
 	for _, n := range g.nodes()[1:] {
 		h := r.Hash()
 		if linked.path = append(linked.path, h); n.index&1 == 1 {
@@ -149,7 +149,7 @@ func (u *Unlinked) Join(neighbour Proven) (Proven, error) {
 	if h, ok := neighbour.lookup(start); !ok || h != climb(u.Block(), u.header.hash, u.header.path) {
 		return Proven{}, u.forked(start)
 	}
-	joined := Proven{number: u.Block(), hash: u.header.hash, path: slices.Clone(u.header.path), under: u.pin, chainID: u.header.chainID}
+	joined := Proven{number: u.Block(), hash: u.header.hash, path: slices.Clone(u.header.path), under: u.pin, chainID: u.header.chainID, unsignedID: u.header.unsignedID}
 	for _, n := range u.Gap().nodes()[1:] {
 		h, _ := neighbour.lookup(n)
 		joined.path = append(joined.path, h)

@@ -9,15 +9,19 @@ import (
 // Proven is a header's number and hash, proved against a trusted checkpoint.
 // Other packages can only make the zero value, whose hash no header has.
 type Proven struct {
-	number  uint64
-	hash    [32]byte
-	path    []tlog.Hash // lowest first; up to a peak of under, if that is set
-	under   *checkpoint
-	chainID uint64
+	number     uint64
+	hash       [32]byte
+	path       []tlog.Hash // lowest first; up to a peak of under, if that is set
+	under      *checkpoint
+	chainID    uint64
+	unsignedID bool
 }
 
 // ChainID returns the chain that the checkpoint is trusted for. A header need not name its chain, and its block may read the ID.
 func (p Proven) ChainID() uint64 { return p.chainID }
+
+// UnsignedID reports whether the root file had no attesters. Nothing then ties its chain ID to the pin, unless the chain's leaves do.
+func (p Proven) UnsignedID() bool { return p.unsignedID }
 
 // Number returns the block's number.
 func (p Proven) Number() uint64 { return p.number }

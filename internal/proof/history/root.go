@@ -42,6 +42,8 @@ type Root struct {
 	quorum    int
 	pin       *checkpoint
 	notaries  []string // only for Identity
+	// unsignedID says that the file had no attesters. [Root.PinOnly] leaves it as it is.
+	unsignedID bool
 }
 
 // Ethereum is what a root file says of an Ethereum chain. Each leaf commits to as much of it as is in force at that block,
@@ -54,7 +56,9 @@ type Ethereum struct {
 }
 
 // Anchor returns the pinned checkpoint.
-func (r *Root) Anchor() Anchor { return Anchor{&policy{r.ChainID, r.attesters, r.quorum}, r.pin} }
+func (r *Root) Anchor() Anchor {
+	return Anchor{&policy{r.ChainID, r.attesters, r.quorum, r.unsignedID}, r.pin}
+}
 
 // PinOnly returns the root without its attesters, which accepts only paths through the pin.
 func (r *Root) PinOnly() *Root {
@@ -300,7 +304,7 @@ func (r *Root) readPin(f rootFile) error {
 	if root, ok := parseHex32(f.Pin.Root); !ok || [32]byte(root) != r.Anchor().Hash() || f.Pin.Size != o.size {
 		return errors.New("the pin is damaged: its size and root differ from its checkpoint")
 	}
-	if len(r.attesters) == 0 {
+	if r.unsignedID = len(r.attesters) == 0; r.unsignedID {
 		r.pin.signers, r.pin.signatures = 0, nil // unchecked, so never to be passed on
 	} else if err := r.Anchor().policy.check(r.pin); err != nil {
 		return fmt.Errorf("the pin, the attesters or the chain ID is damaged: %w", err)

@@ -26,7 +26,7 @@ type Tally struct {
 func NewTally(chainID uint64, attesters []ed25519.PublicKey) *Tally {
 	return &Tally{
 		builder: NewBuilder(chainID, nil), changed: make(chan struct{}),
-		policy: policy{chainID, attesters, MinQuorum(len(attesters))},
+		policy: policy{chainID: chainID, attesters: attesters, quorum: MinQuorum(len(attesters))},
 	}
 }
 
