@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchain/tracewell/internal/api/gateway"
+	"github.com/larchain/tracewell/internal/base/cmdline"
 	"github.com/larchain/tracewell/internal/base/metrics"
 	"github.com/larchain/tracewell/internal/base/occupant"
 	"github.com/larchain/tracewell/internal/base/release"
@@ -70,7 +71,7 @@ func run() int {
 	var c command
 	parser := kong.Must(&c, kong.Name("tracewell-follow"), kong.Vars{"version": release.Version()},
 		kong.Description("Execute an Ethereum chain, and feed its bundles to attesters and bridges."))
-	if _, err := parser.Parse(os.Args[1:]); err != nil {
+	if _, err := cmdline.Parse(parser, os.Args[1:]); err != nil {
 		fmt.Fprintf(os.Stderr, "tracewell-follow: %v\nRun \"tracewell-follow --help\" for usage.\n", err)
 		return exitUsage
 	}

@@ -35,6 +35,11 @@ func (c *larchainIndexCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if info, err := os.Stat(c.Out); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+		if _, err := archive.LoadIndex(c.Out); err != nil {
+			return fmt.Errorf("--out replaces only an index, so remove that file or choose another name: %w", err)
+		}
+	}
 	// A path that cannot be written should show now, and an old index should outlast a run that fails.
 	out, err := os.OpenFile(c.Out, os.O_WRONLY|os.O_CREATE, 0o644)
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/larchain/tracewell/internal/base/cmdline"
 	"github.com/larchain/tracewell/internal/base/release"
 )
 
@@ -73,9 +74,9 @@ func run() int {
 	if len(args) > 0 && args[0] == "help" {
 		args = slices.Concat(args[1:], []string{"--help"})
 	}
-	command, err := parser.Parse(args)
+	command, err := cmdline.Parse(parser, args)
 	if err != nil {
-		fmt.Fprintf(os.Stderr, "tracewell: %v\nRun \"%s --help\" for usage.\n", err, misused(err))
+		fmt.Fprintf(os.Stderr, "tracewell: %v\nRun \"%s --help\" for usage.\n", err, misused(command, err))
 		return exitUsage
 	}
 	if slices.Contains(services, command.Selected().Path()) {
@@ -113,9 +114,12 @@ func run() int {
 }
 
 // misused returns the command that an error in the arguments is about.
-func misused(err error) string {
-	if parse, ok := errors.AsType[*kong.ParseError](err); ok && parse.Context != nil && parse.Context.Selected() != nil {
-		return parse.Context.Selected().FullPath()
+func misused(command *kong.Context, err error) string {
+	if parse, ok := errors.AsType[*kong.ParseError](err); ok {
+		command = parse.Context
+	}
+	if command != nil && command.Selected() != nil {
+		return command.Selected().FullPath()
 	}
 	return "tracewell"
 }

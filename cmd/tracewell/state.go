@@ -15,7 +15,6 @@ import (
 	"github.com/larchain/tracewell/internal/api/gateway"
 	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/larchain"
-	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
 func init() {
@@ -157,7 +156,7 @@ func (f *askFlags) answer(ctx context.Context, q query.Question) (*query.Answer,
 	if err != nil {
 		return nil, err
 	}
-	return answer, disk.Publish(f.Evidence, file)
+	return answer, saveEvidence(f.Evidence, file)
 }
 
 // printAnswer fails for a call that has failed, as eth_call does.

@@ -46,14 +46,14 @@ func readNumber(ctx *kong.DecodeContext, target reflect.Value) error {
 }
 
 // readPath expands the ~ that a shell leaves in --data=~/peer. It refuses to
-// take an unset variable, as in --data "$DIR", for the current folder.
+// take an unset variable, as in --data "$DIR", for the current folder or for no file.
 func readPath(ctx *kong.DecodeContext, target reflect.Value) error {
 	var path string
 	if err := ctx.Scan.PopValueInto("path", &path); err != nil {
 		return err
 	}
 	switch {
-	case path == "" && ctx.Value.Required:
+	case path == "":
 		return errors.New("the path is empty")
 	case path == "-":
 		return errors.New(`"-" does not stand for standard input or output; for a file of that name, write ./-`)

@@ -1,7 +1,7 @@
 # A root file with no attesters and a wrong chain ID gave a wrong trace
 
 **Found by** a model that reviewed the change to an ID for each network, [by reading](../review-of-chains.md). It is now reproduced on a devnet: with `"attesters": []` and another `chain_id`,
-a transaction that returns `CHAINID` was traced as "Verified", with the wrong ID. One that logs it was refused as `invalid_proof`, and its honest senders were banned.
+a transaction that reads `CHAINID` was traced with the wrong ID on its stack, and exit code 0. One that logs it was refused as `invalid_proof`, and its honest senders were banned.
 
 **Cause.** Attesters sign the ID. Larchain's headers do not name it, so without attesters nothing ties it to the pin. The fifth release had one constant ID, and refused any other.
 

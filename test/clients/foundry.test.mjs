@@ -49,12 +49,13 @@ test("cast run needs --evm-version osaka for CLZ, and only its default for much 
 });
 
 test("tracewell call encodes a signature's arguments as cast does", () => {
-  const to = `0x${"12".repeat(20)}`, evidence = join(scratch, "call.evidence");
+  const to = `0x${"12".repeat(20)}`;
   for (const args of [
     ["f(address,uint256,bool,int16,bytes3)(uint256)", to, "1.5ether", "true", "-300", "0x010203"],
     ["f(string,bytes,uint8[],string[2])", "héllo, world", `0x${"ab".repeat(33)}`, "[]", '["a,b", c]'],
     ["f((uint256,(string,address))[],uint64[2][])", `[(1e18,(x,${to})),(0x10,("",${to}))]`, "[[1,2],[3,4]]"],
   ]) {
+    const evidence = join(scratch, `${args[0]}.evidence`);
     const { status, stderr } = tracewell("call", "--evidence", evidence, "--", to, ...args);
     assert.equal(status, 0, stderr);
     assert(tracewell("verify", "--full", evidence).stdout.includes(`${to} ${cast("calldata", "--", ...args).stdout.match(/^0x\w+\n/)[0]}`), args[0]);

@@ -50,13 +50,40 @@ func (l *hashList) readJSON(text string) error {
 		if err := values.Decode(&entry); err != nil {
 			return fmt.Errorf("line %d: %w", line, err)
 		}
-		hash, ok := hashOfEntry(entry)
-		if !ok {
-			return fmt.Errorf(`line %d: an entry must be a hash, or an object with one member named "hash", "txHash" or "transactionHash"`, line)
-		} else if err := l.add(hash, line, false); err != nil {
-			return err
+		entries, where := []any{entry}, "an entry"
+		if !inList {
+			entries, where = unwrapEntries(entry)
+		}
+		for _, entry := range entries {
+			hash, ok := hashOfEntry(entry)
+			if !ok {
+				return fmt.Errorf(`line %d: %s must be a hash, or an object with one member named "hash", "txHash" or "transactionHash"`, line, where)
+			} else if err := l.add(hash, line, false); err != nil {
+				return err
+			}
 		}
 	}
+}
+
+// unwrapEntries opens a saved response: the "result" of JSON-RPC or of an explorer, and the "transactions" of a block, a history or
+// Foundry's broadcast file. It returns the entries, and the words for one of them.
+func unwrapEntries(value any) (entries []any, where string) {
+	where = "an entry"
+	if object, ok := value.(map[string]any); ok {
+		result, has := object["result"]
+		if _, isEntry := hashOfEntry(object); has && !isEntry {
+			value, where = result, `what is in "result"`
+		}
+	}
+	if object, ok := value.(map[string]any); ok {
+		if list, ok := object["transactions"].([]any); ok {
+			value, where = list, `each of "transactions"`
+		}
+	}
+	if list, ok := value.([]any); ok {
+		return list, where
+	}
+	return []any{value}, where
 }
 
 func hashOfEntry(entry any) (string, bool) {

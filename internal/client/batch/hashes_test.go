@@ -40,6 +40,11 @@ var lists = []string{
 	"<A>\n#1002 <B>\n",
 	"[\n {\n  \"blockHash\": \"<C>\",\n  \"hash\": \"<A>\"\n },\n {\"logs\": [{\"hash\": \"<C>\"}], \"transactionHash\": \"<B>\"}\n]",
 	"{\"txHash\":\"<A>\",\"topics\":[\"<C>\"]}\n{\"txHash\":\"<B>\"}\n",
+	`{"jsonrpc":"2.0","id":1,"result":[{"blockHash":"<C>","transactionHash":"<A>"},{"transactionHash":"<B>"}]}`,
+	`{"id":1,"result":{"transactions":[{"hash":"<A>"},{"hash":"<B>"}],"more":false}}`,
+	`{"id":1,"result":{"hash":"<C>","transactions":["<A>","<B>"]}}`,
+	`{"transactions":[{"hash":"<A>"},{"hash":"<B>"}],"receipts":[]}`,
+	`{"id":1,"result":{"transactionHash":"<A>","logs":[]}}{"txHash":"<B>","result":{"type":"CALL"}}`,
 }
 
 func hashesOf(text string) ([]query.Target, error) {
@@ -99,6 +104,9 @@ func TestBadListsNameTheLine(t *testing.T) {
 		`[{"hash":"<A>","txHash":"<B>"}]`:                   "line 1: an entry must be",
 		"[\r\"<A>\",\rnull]":                                "line 3: an entry must be",
 		`[["<A>","<C>"]]`:                                   "line 1: an entry must be",
+		`{"status":"0","result":"Invalid API Key"}`:         "Invalid API Key",
+		`{"result":[{"blockHash":"<C>"}]}`:                  `line 1: what is in "result" must be`,
+		`{"result":null}`:                                   `line 1: what is in "result" must be`,
 		"<A>, <B><C>":                                       "line 1: ",
 	} {
 		if _, err := hashesOf(spell(text)); err == nil || !strings.Contains(err.Error(), want) {
