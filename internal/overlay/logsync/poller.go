@@ -1,11 +1,13 @@
 package logsync
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 
 	"github.com/larchain/tracewell/internal/overlay/routing"
@@ -53,6 +55,9 @@ func (c *Poller) Newest(ctx context.Context, root *history.Root) (history.Anchor
 	}
 	p.calls.Wait()
 
+	// One peer may have answered at several addresses. IPv4 sorts first, so that peers of one machine agree on their host.
+	slices.SortFunc(p.answered, func(a, b transport.Contact) int { return cmp.Or(cmp.Compare(a.ID, b.ID), a.Addr.Compare(b.Addr)) })
+	p.answered = slices.CompactFunc(p.answered, func(a, b transport.Contact) bool { return a.ID == b.ID })
 	hosts := map[netip.Prefix]bool{}
 	for _, peer := range p.answered {
 		hosts[c.answered.Host(peer)] = true
@@ -81,7 +86,7 @@ func someOf[T any](list []T, n int) (drawn []T) {
 
 // A poll is one round of calls.
 type poll struct {
-	caller routing.Caller
+	caller routing.Native
 	pin    history.Anchor
 	// named is how many others each first peer may name, so that liars choose only their own share.
 	named int
@@ -113,7 +118,7 @@ func (p *poll) ask(ctx context.Context, peer transport.Contact) {
 		return
 	}
 	// The call names no ID: a peer with a new key may have its old history, and a false ID must not hide it.
-	caller, shown := &witness{Caller: p.caller}, p.pin
+	caller, shown := &witness{Caller: p.caller.Caller}, p.pin
 	r, err := request{kind: TypeNewest}.call(ctx, caller, transport.Contact{Addr: peer.Addr}, 2*usualCheckpoint, maxCheckpoint)
 	if err == nil {
 		shown, err = p.pin.Other(r.Rest())
@@ -121,10 +126,15 @@ func (p *poll) ask(ctx context.Context, peer transport.Contact) {
 	if err != nil && !errors.Is(err, history.ErrBehind) {
 		return
 	}
+	// A signed checkpoint stands by itself, even if its sender then falls silent.
+	counts := p.caller.Confirm(ctx, caller.from) == nil
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.answered = append(p.answered, caller.from); shown.Size() > p.newest.Size() {
+	if shown.Size() > p.newest.Size() {
 		p.newest = shown
+	}
+	if counts {
+		p.answered = append(p.answered, caller.from)
 	}
 }
 

@@ -25,12 +25,17 @@ func (n Native) Do(ctx context.Context, to transport.Contact, ask transport.Ask)
 	if err != nil {
 		return reply, err
 	}
-	_, pong, err := AskPing(ctx, n.Caller, reply.From, wire.Ping{})
-	if err == nil && (pong.Network.Differs(n.Network) || pong.Network == 0) {
-		err = ErrForeign
-	}
-	if err != nil {
+	if err := n.Confirm(ctx, reply.From); err != nil {
 		return transport.Reply{}, err
 	}
 	return reply, nil
+}
+
+// Confirm returns nil if a peer says that it is of the network.
+func (n Native) Confirm(ctx context.Context, peer transport.Contact) error {
+	_, pong, err := AskPing(ctx, n.Caller, peer, wire.Ping{})
+	if err == nil && (pong.Network.Differs(n.Network) || pong.Network == 0) {
+		return ErrForeign
+	}
+	return err
 }
