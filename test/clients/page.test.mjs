@@ -412,7 +412,7 @@ test("an address needs no 0x, Latest is a block, and a mistake leaves the form",
   const [address] = await rpc(devnet.archive_rpc, "eth_accounts"), bare = address.slice(2);
   const page = await openPage(t, `${gateway.url}/#${bare}@4`), box = page.locator("#target");
   await page.getByRole("heading", { name: "Account at block 4" }).waitFor();
-  for (const [typed, shown] of [["Latest", /^Block [\d,]+$/], [`${bare}:0 at block 5`, "Storage at block 5"], [` "${bare.toUpperCase()}" `, "Account at block"]]) {
+  for (const [typed, shown] of [["Latest", /^Block [\d,]+$/], [`${bare}:0 at block 5`, "Storage at block 5"], [`${bare}:0x${"1".repeat(64)} at block 7`, "Storage at block 7"], [` "${bare.toUpperCase()}" `, "Account at block"]]) {
     await box.fill(typed);
     await box.press("Enter");
     await page.getByRole("heading", { name: shown }).waitFor();

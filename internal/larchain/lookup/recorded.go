@@ -63,6 +63,9 @@ func ReadProofs(ctx context.Context, r *codec.Reader, root *history.Root, link f
 	return d, nil
 }
 
+// Headers returns every header that the records rest on. All are of one checkpoint. The caller must not change them.
+func (d *Recorded) Headers() []history.Proven { return d.headers }
+
 func (d *Recorded) add(r *codec.Reader, trust index.Trust) error {
 	kind := r.Byte()
 	if kind == codeRecord {

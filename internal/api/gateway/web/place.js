@@ -37,7 +37,8 @@ function hashIn(text) {
 
 /** Returns the fragment for what someone has typed or pasted. What is not understood whole is kept, and gets a message. */
 export function fragmentFor(typed) {
-  const text = typed.includes("/tx/") || hashIn(typed) ? typed : prefixed(typed);
+  // After an address, 64 digits are a slot.
+  const text = typed.includes("/tx/") || (hashIn(typed) && !accountIn(prefixed(typed))) ? typed : prefixed(typed);
   if (/^\W*(?:block\s+)?(?:latest|finalized|safe)(?:\s+block)?\W*$/i.test(text)) return "#latest";
   if (hasAddress(text) && !text.includes("/tx/")) return `#${accountIn(decoded(text)) ?? encodeURIComponent(text.trim())}`;
   // Only a link to a gateway's page has a fragment that means a target: "issue #12" does not.
