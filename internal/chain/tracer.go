@@ -16,7 +16,7 @@ type Tracer interface {
 	Untimed() Tracer
 	// Trace sends the trace of one of the chain's executions to dst, as one JSON value without a newline.
 	// ctx's budget pays for the run. After an error, the JSON may be unfinished. But nothing is sent
-	// before [ErrTraceTooLarge], or before [item.ErrUnsupported] for a tracer that needs state which the transaction did not read.
+	// before [ErrTraceTooLarge], or before [item.ErrUnsupported] for a tracer that cannot follow the transaction. ctx's budget can go on after those.
 	Trace(ctx context.Context, dst io.Writer, x *Execution) error
 }
 

@@ -1,4 +1,4 @@
-// Package execution makes an Ethereum chain a [chain.Chain], with go-ethereum's own tracers and the JSON of its nodes.
+// Package execution makes an Ethereum chain a [chain.Chain], with go-ethereum's tracers and the JSON of its nodes.
 package execution
 
 import (

@@ -34,7 +34,7 @@ func weigh(x *replay.Execution, options string) (held, size int, err error) {
 	t := Must(newTracer(x.Rules.Config, []byte(options))).(*tracer)
 	own := Must(t.start(&tracers.Context{BlockHash: x.Hash, BlockNumber: x.Header.Number, TxHash: x.Tx.Hash()}))
 	meter := &replay.Meter{Tick: func(_, bytes int) error { held = max(held, bytes); return nil }}
-	if err := x.Watch(meter, t.weighing(x, meter, own.Hooks)); err != nil {
+	if err := x.Watch(meter, t.newScale(x, meter).around(x, own.Hooks)); err != nil {
 		return 0, 0, err
 	}
 	return held, len(Must(own.GetResult())), nil
