@@ -155,6 +155,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [vm-gas-and-weight](vm-gas-and-weight.md) | Ethereum's gas prices, and a separate limit on a block's weight |
 | [ethereum-bundles](ethereum-bundles.md) | Ethereum as a second chain: the seam, the leaf, blocks past the limits, and never a zero for what is missing |
 | [ethereum-network](ethereum-network.md) | The follower and its attesters: signing the config in force, what a crash costs, and peers that miss a fork |
+| [settings-that-come-later](settings-that-come-later.md) | Why a root file keeps its first `depositContractAddress`, and the fork hash stays as it is | |
 | [ethereum-clients](ethereum-clients.md) | Reading an Ethereum chain: one code for both chains, senders in the leaf, and where a trace's bytes go |
 | [the-programs-pages](the-programs-pages.md) | A peer gives back the pages that only its start has touched, which is 5 MB | |
 | [attesters](attesters.md) | Each replays every block, and saves its history before it signs |
