@@ -27,12 +27,34 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: 'Read the bridge''s /health. With no_room, add peers or raise their --capacity.'}
+      # A loss is the network's, and who reports it changes as peers come and go. So these rules keep no instance.
+      - alert: TracewellDataLost
+        expr: sum without (instance) (tracewell_lost_blocks) > 0
+        for: 10m
+        labels: {severity: critical, data: blocks}
+        annotations: &lost {summary: 'No peer has a copy. Run "tracewell status --check", and a bridge over what it lists.'}
+      - alert: TracewellDataLost
+        expr: sum without (instance) (tracewell_lost_index_items) > 0
+        for: 10m
+        labels: {severity: critical, data: index}
+        annotations: *lost
+      - alert: TracewellDataLost
+        expr: sum without (instance) (tracewell_lost_epochs) > 0
+        for: 10m
+        labels: {severity: critical, data: epochs}
+        annotations: *lost
+      - alert: TracewellDataLost
+        expr: sum without (instance) (tracewell_rebuilding_locators) > 0
+        for: 10m
+        labels: {severity: critical, data: locators}
+        annotations: {summary: 'Some hashes are not found until the peers have rebuilt their locators. A bridge is faster.'}
       - alert: TracewellBlockLost
         expr: increase(tracewell_bridge_lost_blocks_total[1h]) > 0
         labels: {severity: critical}
-        annotations: {summary: 'The bridge has stored it again. Find out why its holders left.'}
+        annotations: {summary: 'The bridge found no copy, and stores it again. Find out why its holders left.'}
       - alert: TracewellFewCopies
-        expr: tracewell_scarce_shards > 0
+        # The second half is for peers that have not been upgraded yet.
+        expr: tracewell_scarce_shards > 0 or (tracewell_fewest_copies < 5 and tracewell_shards > 0 unless tracewell_scarce_shards)
         for: 10m
         labels: {severity: critical}
         annotations: {summary: 'The network is not restoring copies. Add peers.'}
@@ -66,7 +88,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: 'Others have not taken what the folder has beyond its capacity.'}
       - alert: TracewellGatewayBehind
-        expr: changes(tracewell_gateway_newest_block[30m]) == 0
+        expr: changes(tracewell_gateway_newest_block[30m]) == 0 unless tracewell_gateway_newest_block >= scalar(max(tracewell_bridge_final_block > 0))
         for: 30m
         labels: {severity: critical}
         annotations: {summary: 'It has heard of no new block. Read the gateway''s /health.'}

@@ -44,13 +44,44 @@ tests:
         alertname: TracewellBridgeNotStoring
         exp_alerts: [{exp_labels: {severity: critical, instance: bad, state: no_room}, exp_annotations: {summary: 'Read the bridge''s /health. With no_room, add peers or raise their --capacity.'}}]
   - interval: 1m
+    input_series: # Peer b takes over from a.
+      - {series: 'tracewell_lost_blocks{job="bad",instance="a"}', values: 0x100 1x15 0x85}
+      - {series: 'tracewell_lost_blocks{job="bad",instance="b"}', values: 0x116 1x84}
+      - {series: 'tracewell_lost_blocks{job="well",instance="c"}', values: 0x115 1x5 0x80}
+      - {series: 'tracewell_lost_index_items{job="bad",instance="a"}', values: 0x100 1x15 0x85}
+      - {series: 'tracewell_lost_index_items{job="bad",instance="b"}', values: 0x116 1x84}
+      - {series: 'tracewell_lost_index_items{job="well",instance="c"}', values: 0x115 1x5 0x80}
+      - {series: 'tracewell_lost_epochs{job="bad",instance="a"}', values: 0x100 1x15 0x85}
+      - {series: 'tracewell_lost_epochs{job="bad",instance="b"}', values: 0x116 1x84}
+      - {series: 'tracewell_lost_epochs{job="well",instance="c"}', values: 0x115 1x5 0x80}
+      - {series: 'tracewell_rebuilding_locators{job="bad",instance="a"}', values: 0x100 1x15 0x85}
+      - {series: 'tracewell_rebuilding_locators{job="bad",instance="b"}', values: 0x116 1x84}
+      - {series: 'tracewell_rebuilding_locators{job="well",instance="c"}', values: 0x115 1x5 0x80}
+    alert_rule_test:
+      - eval_time: 2h
+        alertname: TracewellDataLost
+        exp_alerts:
+          - {exp_labels: {severity: critical, job: bad, data: blocks}, exp_annotations: &lost {summary: 'No peer has a copy. Run "tracewell status --check", and a bridge over what it lists.'}}
+          - {exp_labels: {severity: critical, job: bad, data: index}, exp_annotations: *lost}
+          - {exp_labels: {severity: critical, job: bad, data: epochs}, exp_annotations: *lost}
+          - {exp_labels: {severity: critical, job: bad, data: locators}, exp_annotations: {summary: 'Some hashes are not found until the peers have rebuilt their locators. A bridge is faster.'}}
+  - interval: 1m
+    input_series: # The chain has ended.
+      - {series: 'tracewell_bridge_final_block{instance="bridge"}', values: 70x200}
+      - {series: 'tracewell_gateway_newest_block{instance="bad"}', values: 60x200}
+      - {series: 'tracewell_gateway_newest_block{instance="well"}', values: 70x200}
+    alert_rule_test:
+      - eval_time: 2h
+        alertname: TracewellGatewayBehind
+        exp_alerts: [{exp_labels: {severity: critical, instance: bad}, exp_annotations: {summary: 'It has heard of no new block. Read the gateway''s /health.'}}]
+  - interval: 1m
     input_series:
       - {series: 'tracewell_bridge_lost_blocks_total{instance="bad"}', values: 0x100 1x100}
       - {series: 'tracewell_bridge_lost_blocks_total{instance="well"}', values: 3x200}
     alert_rule_test:
       - eval_time: 2h
         alertname: TracewellBlockLost
-        exp_alerts: [{exp_labels: {severity: critical, instance: bad}, exp_annotations: {summary: 'The bridge has stored it again. Find out why its holders left.'}}]
+        exp_alerts: [{exp_labels: {severity: critical, instance: bad}, exp_annotations: {summary: 'The bridge found no copy, and stores it again. Find out why its holders left.'}}]
   - interval: 1m
     input_series:
       - {series: 'tracewell_fewest_copies{instance="bad"}', values: 4x200}
@@ -62,13 +93,19 @@ tests:
       - {series: 'tracewell_fewest_copies{instance="counting"}', values: 8x90 1x40 8x70}
       - {series: 'tracewell_shards{instance="counting"}', values: 9x200}
       - {series: 'tracewell_scarce_shards{instance="counting"}', values: 0x200}
+      - {series: 'tracewell_fewest_copies{instance="old"}', values: 8x100 4x100}
+      - {series: 'tracewell_shards{instance="old"}', values: 9x200}
+      - {series: 'tracewell_fewest_copies{instance="old and well"}', values: 8x200}
+      - {series: 'tracewell_shards{instance="old and well"}', values: 9x200}
       - {series: 'tracewell_fewest_copies{instance="stuck"}', values: 1x200}
       - {series: 'tracewell_shards{instance="stuck"}', values: 9x200}
       - {series: 'tracewell_scarce_shards{instance="stuck"}', values: 0x200}
     alert_rule_test:
       - eval_time: 2h
         alertname: TracewellFewCopies
-        exp_alerts: [{exp_labels: {severity: critical, instance: bad}, exp_annotations: {summary: 'The network is not restoring copies. Add peers.'}}]
+        exp_alerts:
+          - {exp_labels: {severity: critical, instance: bad}, exp_annotations: &few {summary: 'The network is not restoring copies. Add peers.'}}
+          - {exp_labels: {severity: critical, instance: old}, exp_annotations: *few}
       - eval_time: 2h
         alertname: TracewellCopiesUnconfirmed
         exp_alerts:

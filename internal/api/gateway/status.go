@@ -83,13 +83,18 @@ type monitor struct {
 	refusals map[query.Reason]uint64
 }
 
-// overloaded tells the refusals that more machines would cure from those that the network causes.
-const overloaded query.Reason = "overloaded"
+// Callers get these two as [query.Unavailable], which in the status is the network's doing.
+const (
+	// overloaded is a refusal that more machines would cure.
+	overloaded query.Reason = "overloaded"
+	// unknownHash is that of a hash that no peer has, on a chain with no index to prove it absent. Every pending transaction's is.
+	unknownHash query.Reason = "unknown_hash"
+)
 
 func newMonitor(c Config) *monitor {
 	// An alert on a counter's rise needs the counter to exist before.
 	return &monitor{Config: c, methods: map[string]usage{}, refusals: map[query.Reason]uint64{
-		overloaded: 0, query.NotFound: 0, query.TooRecent: 0, query.Unavailable: 0, query.InvalidProof: 0,
+		overloaded: 0, unknownHash: 0, query.NotFound: 0, query.TooRecent: 0, query.Unavailable: 0, query.InvalidProof: 0,
 		query.TooLarge: 0, query.Unsupported: 0, query.ConflictingCheckpoints: 0,
 	}}
 }
@@ -98,7 +103,9 @@ func newMonitor(c Config) *monitor {
 func (m *monitor) describe(err error) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if refusal, ok := errors.AsType[*query.Refusal](err); ok {
+	if m.NoIndex && errors.Is(err, query.ErrUnknownHash) {
+		m.refusals[unknownHash]++
+	} else if refusal, ok := errors.AsType[*query.Refusal](err); ok {
 		m.refusals[refusal.Reason]++
 	} else if errors.Is(err, budget.ErrBusy) || errors.Is(err, budget.ErrSlow) {
 		m.refusals[overloaded]++

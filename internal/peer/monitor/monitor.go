@@ -115,10 +115,16 @@ func (m *Monitor) judge(s peer.Stats) (State, string) {
 		return Serving, "the chain has a fork that the root file lacks, so the peer takes no blocks after it. Restart it with the network's new root file, and upgrade the program if it refuses that."
 	case s.Unprovable > 0:
 		return Serving, "the peer cannot prove some of its blocks, since a history file is missing or damaged. If no other peer has those hashes, the network's operator should run a bridge."
-	case s.Repair.LostBlocks > 0:
+	case s.Repair.Lost.Blocks > 0:
 		return Serving, "the network has no copy of some blocks. Its operator should run a bridge over them."
+	case s.Repair.Lost.IndexItems > 0:
+		return Serving, "the network has no copy of some pages or tiles of the index. Its operator should run a bridge."
+	case s.Repair.Lost.Epochs > 0:
+		return Serving, "the network has no copy of some epochs' header hashes. Its operator should run a bridge."
 	case s.Repair.Scarce > 0:
 		return Serving, fmt.Sprintf("some of this peer's shards are on fewer than %d hosts. Keep it running while others copy them.", item.Quorum)
+	case s.Repair.OwesLocators:
+		return Serving, "the network has lost locators. Keep this peer running while it rebuilds them from the blocks."
 	case s.Unanchored:
 		return Serving, givenNothing + fmt.Sprintf(" until it has a key that fits its address, %v. It takes one by itself, and waits longer after each change in a day.", s.Outside.Addr())
 	case s.Rival.IsValid():

@@ -105,7 +105,10 @@ func TestAllIsNotWellWhileCopiesAreFew(t *testing.T) {
 		"all is well":        func(r *repair.Stats) { r.Copies[1], r.Unchecked = 3, 3 },
 		"fewer than 5 hosts": func(r *repair.Stats) { r.Copies[1], r.Unchecked, r.Scarce = 3, 2, 1 },
 		"Keep it running":    func(r *repair.Stats) { r.Copies[8], r.Unchecked, r.Scarce = 3, 2, 1 },
-		"no copy of some":    func(r *repair.Stats) { r.Copies[8], r.LostBlocks = 3, 1 },
+		"no copy of some":    func(r *repair.Stats) { r.Copies[8], r.Lost.Blocks = 3, 1 },
+		"of the index":       func(r *repair.Stats) { r.Lost.IndexItems = 1 },
+		"header hashes":      func(r *repair.Stats) { r.Lost.Epochs = 1 },
+		"lost locators":      func(r *repair.Stats) { r.OwesLocators = true },
 	} {
 		stats := peer.Stats{Reach: wire.Reachable, Neighbours: 3, LogSize: 10}
 		change(&stats.Repair)

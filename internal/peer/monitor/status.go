@@ -62,6 +62,9 @@ type Status struct {
 	Unchecked     int    `json:"unchecked_shards" gauge:"Shards whose copies are still being counted, as after a restart."`
 	Scarce        int    `json:"scarce_shards" gauge:"Shards held here that have been counted, and are on fewer than 5 hosts."`
 	LostBlocks    int    `json:"lost_blocks" gauge:"Blocks of these shards of which no holder has a copy."`
+	LostIndex     int    `json:"lost_index_items" gauge:"Pages and tiles of these shards of which no holder has a copy."`
+	LostEpochs    int    `json:"lost_epochs" gauge:"Epochs of these shards whose header hashes no holder has."`
+	LostLocators  int    `json:"rebuilding_locators" gauge:"1 from when the peer finds a locator lost until it has rebuilt all that may be."`
 	Failing       int    `json:"failing_partners" gauge:"Other holders whose last audit failed."`
 	AuditsPassed  uint64 `json:"audits_passed" counter:"Audits that other holders passed."`
 	AuditsFailed  uint64 `json:"audits_failed" counter:"Audits that other holders failed."`
@@ -100,7 +103,9 @@ func describe(s peer.Stats) Status {
 		Mirrors: s.Repair.Mirrors, MirrorBytes: s.Repair.MirrorBytes,
 		Failing: s.Repair.Failing, AuditsPassed: s.Repair.AuditsPassed, AuditsFailed: s.Repair.AuditsFailed,
 		ItemsPulled: s.Repair.ItemsPulled, Pulled: s.Repair.BytesPulled, ShardsDropped: s.Repair.ShardsDropped,
-		Unchecked: unchecked(s), Scarce: s.Repair.Scarce, LostBlocks: s.Repair.LostBlocks, Copies: s.Repair.Copies[:], SampleSeconds: int(sampleEvery.Seconds()),
+		Unchecked: unchecked(s), Scarce: s.Repair.Scarce, Copies: s.Repair.Copies[:], SampleSeconds: int(sampleEvery.Seconds()),
+		LostBlocks: s.Repair.Lost.Blocks, LostIndex: s.Repair.Lost.IndexItems, LostEpochs: s.Repair.Lost.Epochs,
+		LostLocators: map[bool]int{true: 1}[s.Repair.OwesLocators],
 	}
 }
 

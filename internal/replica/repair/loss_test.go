@@ -23,7 +23,7 @@ import (
 
 func TestALostShardIsReportedAndItsLocatorsRebuilt(t *testing.T) {
 	simulate(t, peertest.Options{Seed: 51, Peers: 32, ShardBits: 4, Blocks: 64, Locators: 12}, func(t *testing.T, n *peertest.Network) {
-		lostBlocks := func(s peer.Stats) uint64 { return uint64(s.Repair.LostBlocks) }
+		lostBlocks := func(s peer.Stats) uint64 { return uint64(s.Repair.Lost.Blocks) }
 		time.Sleep(2 * time.Minute)
 		if got := n.Total(lostBlocks); got != 0 {
 			t.Fatalf("a whole network reports %d lost blocks", got)
