@@ -23,7 +23,7 @@ func (hashless) Locate(context.Context, larchain.Hash) (query.Position, error) {
 func TestAPendingHashIsTheNetworksFailureOnlyWhereAnIndexShouldDenyIt(t *testing.T) {
 	withPair(t, func(t *testing.T, p pair) {
 		for noIndex, reason := range map[bool]string{true: "unknown_hash", false: "unavailable"} {
-			h, w := gateway.New(gateway.Config{Backend: hashless{p.archive}, NoIndex: noIndex}), httptest.NewRecorder()
+			h, w := gateway.New(gateway.Config{Backend: hashless{p.Archive}, NoIndex: noIndex}), httptest.NewRecorder()
 			if got := ask(t, h, `eth_getTransactionReceipt "0x`+strings.Repeat("ab", 32)+`"`).String(); got != "unavailable" {
 				t.Errorf("the caller gets %s", got)
 			}
