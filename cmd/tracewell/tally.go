@@ -52,6 +52,7 @@ func (c *tallyCmd) Run(ctx context.Context) error {
 		return err
 	}
 	var short blockset.Set
+	t.Placed = t.Placed.Union(t.Unsummed)
 	unproved := t.Placed.Minus(t.Unchecked).Minus(stored)
 	for _, r := range t.Short {
 		short.Add(r.Blocks)

@@ -126,10 +126,11 @@ type Bridge struct {
 	vitals     *vitals
 	reads      atomic.Int32             // from the source, under way
 	cramped    [priorities]atomic.Int32 // readers that wait for memory
-	signed     atomic.Uint64            // the blocks whose tables the source has last had signed
+	signed     atomic.Uint64            // the most blocks whose tables a source has had signed
+	signedMore chan struct{}            // is signalled when that grows
 	sawIndex   atomic.Bool              // the source has said that it keeps one
 	indexGone  atomic.Bool              // see [errIndexGone]
-	// ledger is nil unless the bridge has a last block.
+	// ledger is nil if the bridge follows the chain with no slice, since nobody then takes stock of its blocks.
 	ledger *ledger
 }
 
@@ -154,7 +155,7 @@ func Open(cfg Config) (*Bridge, error) {
 	for _, i := range rand.Perm(len(cfg.Sources)) {
 		b.sources = append(b.sources, &source{Node: cfg.Sources[i], alone: len(cfg.Sources) == 1})
 	}
-	b.lostIndex = make(chan expected.Set)
+	b.lostIndex, b.signedMore = make(chan expected.Set), make(chan struct{}, 1)
 	now := time.Now()
 	b.vitals = &vitals{
 		folder: folder, finalAt: now, storedAt: now, waitingSince: now, indexedAt: now,
@@ -183,8 +184,9 @@ func Open(cfg Config) (*Bridge, error) {
 	b.syncer = logsync.New(logsync.Config{Log: b.log, Table: b.table, Source: anySource{b.log, b}, Logger: cfg.Logger})
 	b.sender = admit.NewSender(cfg.Root.ChainID, b.log)
 	b.sender.Cached = b.packer.blob
-	if b.placer = newPlacer(b); cfg.To != 0 {
-		b.ledger = newLedger(b.sharding)
+	if b.placer = newPlacer(b); cfg.To != 0 || !cfg.Slice.whole() {
+		b.ledger = resumeLedger(b.sharding, cfg.Slice, b.Progress().ledgers, blockset.Through(cfg.From, cmp.Or(cfg.To, math.MaxInt64)))
+		b.journal.ledger = b.ledger
 	}
 	return b, nil
 }
@@ -253,6 +255,7 @@ func (b *Bridge) Run(ctx context.Context) error {
 			return ctx.Err()
 		}
 		earlier, tip := b.Progress(), b.log.Size()
+		b.vitals.update(func(v *vitals) { v.arrivals.next = tip })
 		if b.cfg.To != 0 {
 			// What is final already is all backfill, so that it goes in few, large batches.
 			b.backlog.add(lacking(earlier.Settled, b.cfg.From, min(tip-1, b.cfg.To)))
@@ -275,10 +278,7 @@ func (b *Bridge) Run(ctx context.Context) error {
 		start(b.settleLate)
 		if b.cfg.To != 0 {
 			start(func(ctx context.Context) error {
-				err := b.recheck(ctx, earlier)
-				if err == nil {
-					err = b.takeStock(ctx)
-				}
+				err := b.takeStock(ctx)
 				if finished = err == nil; finished {
 					stop()
 				}
@@ -295,7 +295,11 @@ func (b *Bridge) Run(ctx context.Context) error {
 	case b.indexGone.Load():
 		return errIndexGone
 	}
-	return b.journal.flush(entry{ended: true})
+	var proved entry
+	if !b.cfg.Slice.whole() && b.provesIndex() { // so that a tally looks for all of it, though a slow peer lacks some
+		proved.indexed = b.cfg.indexRange(b.cfg.To)
+	}
+	return b.journal.flush(proved, entry{ended: true})
 }
 
 // listen opens the bridge's endpoints, and returns a function that closes them.

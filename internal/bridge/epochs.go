@@ -48,7 +48,7 @@ func (w *watch) epochsDue(c *census.Census, settled blockset.Set) blockset.Set {
 		return nil
 	}
 	due := settled
-	if w.cfg.To == 0 && !c.Loading {
+	if !c.Loading {
 		due = nil
 		for _, run := range settled.Union(blockset.Of(c.Stored).Minus(c.Lost)) {
 			due.Add(blockset.Through(run.From, item.EpochEnd((run.To-1)/history.EpochSize)))

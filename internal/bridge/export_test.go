@@ -45,3 +45,17 @@ func (b *Bridge) SoftTimeout(ctx context.Context) (timeout time.Duration, err er
 
 // CutOff is [Bridge.cutOff].
 func (b *Bridge) CutOff(ctx context.Context) bool { return b.cutOff(ctx) }
+
+// WithoutLedgers returns the progress that an earlier release would have saved.
+func (p Progress) WithoutLedgers() Progress {
+	p.ledgers = nil
+	return p
+}
+
+// Joined returns the progress as it would be on a long chain.
+func (p Progress) Joined() Progress {
+	p.Final += 3 * joinedRun
+	p.joinRuns()
+	p.Final -= 3 * joinedRun
+	return p
+}

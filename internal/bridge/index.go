@@ -32,7 +32,7 @@ type IndexSource interface {
 const indexTipShare, indexShare = 4 << 20, 16 << 20
 
 // errIndexGone ends a bridge with a last block, whose source had an index and has none now.
-var errIndexGone = errors.New("the blocks are settled, but pages or tiles are missing, and the source no longer keeps an index: " +
+var errIndexGone = errors.New("the blocks are settled, but pages or tiles are missing, and the source no longer keeps an index, or gives a wrong one: " +
 	"start the node with its index and run this again, or use --no-index")
 
 // indexRange returns the blocks up to last whose pages the bridge places. Bridges that divide a chain among them place each page and tile once.
@@ -59,8 +59,18 @@ func (b *Bridge) publishIndex(ctx context.Context) error {
 			}
 		}
 	})
-	if b.cfg.hasIndex() {
-		tasks.Go(func() error { return b.followIndex(placing, tip, backlog) })
+	if b.cfg.hasIndex() && (b.cfg.To == 0 || !b.Progress().Indexed.Covers(blockset.Of(b.cfg.indexRange(b.cfg.To)))) {
+		asking, taken := context.WithCancel(placing)
+		tasks.Go(func() error {
+			defer taken()
+			return b.followIndex(placing, tip, backlog)
+		})
+		tasks.Go(func() error {
+			if err := b.followSigned(asking); asking.Err() == nil {
+				return err
+			}
+			return nil
+		})
 	}
 	return b.outliveIndex(ctx, tasks.Wait())
 }
@@ -77,9 +87,15 @@ func (b *Bridge) outliveIndex(ctx context.Context, err error) error {
 	return nil
 }
 
-// persistIndex repeats a call to a source that has some of the blocks, until it works or ctx ends. Nothing that is wrong with
+// givesUpIndex reports whether the bridge has a last block, and every source has last said that it keeps no index, or has given a wrong item of it.
+// A source that does not answer may have one.
+func (b *Bridge) givesUpIndex() bool {
+	return b.cfg.To != 0 && !slices.ContainsFunc(b.sources, func(s *source) bool { return !s.noIndex.Load() && !s.dropped.Load() })
+}
+
+// persistIndex repeats a call for an item to a source that has some of the blocks, until it works or ctx ends. Nothing that is wrong with
 // the index is a reason to stop storing blocks. A bridge that follows the chain also waits for sources that have none.
-func (b *Bridge) persistIndex(ctx context.Context, blocks blockset.Range, call func(*source) error) error {
+func (b *Bridge) persistIndex(ctx context.Context, key item.Key, blocks blockset.Range, call func(*source) error) error {
 	r := retry{Bridge: b}
 	defer r.clear()
 	for {
@@ -88,8 +104,8 @@ func (b *Bridge) persistIndex(ctx context.Context, blocks blockset.Range, call f
 		err := b.withSource(ctx, blocks, call)
 		if b.reads.Add(-1); err == nil || ctx.Err() != nil {
 			return ctx.Err()
-		} else if errors.Is(err, index.ErrNone) && b.cfg.To != 0 {
-			return err
+		} else if key.Kind != item.Epoch && b.givesUpIndex() {
+			return index.ErrNone
 		}
 		_ = r.failed("read the index", began, errors.New(err.Error())) // as text, it is not fatal
 		if err := beat.Sleep(ctx, r.pause); err != nil {
@@ -101,12 +117,14 @@ func (b *Bridge) persistIndex(ctx context.Context, blocks blockset.Range, call f
 // followIndex publishes the newest blocks' pages, and leaves the others in a backlog.
 func (b *Bridge) followIndex(ctx context.Context, tip *lane, older *backlog) error {
 	for taken := b.Progress().Indexed; b.cfg.To == 0 || !taken.Covers(blockset.Of(b.cfg.indexRange(b.cfg.To))); {
-		size, err := b.indexSize(ctx)
-		if err != nil {
-			return err
+		select {
+		case <-b.signedMore:
+		case <-time.After(pollEvery):
+		case <-ctx.Done():
+			return ctx.Err()
 		}
+		size := b.signed.Load()
 		if size > 0 {
-			b.signed.Store(size)
 			signed := b.cfg.indexRange(min(size-1, b.last()))
 			due := blockset.Of(signed).Minus(taken)
 			var newest blockset.Set
@@ -125,27 +143,61 @@ func (b *Bridge) followIndex(ctx context.Context, tip *lane, older *backlog) err
 				}
 			}
 		}
-		if b.cfg.To != 0 && size <= b.cfg.To && b.Progress().Settled.Has(b.cfg.From) {
+		if b.cfg.To != 0 && size <= b.cfg.To && b.sawIndex.Load() && b.Progress().Settled.Has(b.cfg.From) {
 			b.logLimiter.warn("waiting for the attesters to sign the index", "signed_blocks", size)
-		}
-		if err := beat.Sleep(ctx, pollEvery); err != nil {
-			return err
 		}
 	}
 	return nil
 }
 
-// indexSize returns the number of first blocks whose tables are signed. For a bridge that follows the chain, no index is an empty one.
-func (b *Bridge) indexSize(ctx context.Context) (size uint64, err error) {
-	err = b.persistIndex(ctx, blockset.All, func(s *source) (err error) {
-		if size, err = s.Index.IndexSize(ctx); errors.Is(err, index.ErrNone) && b.cfg.To == 0 {
-			return nil
-		} else if err == nil {
-			b.sawIndex.Store(true)
+// followSigned keeps [Bridge.signed] at the greatest that any source has said, until ctx ends or the index is given up. The sources take
+// turns, so one is asked every [pollEvery] however many there are, and none waits for another. None is asked while all final blocks are signed.
+func (b *Bridge) followSigned(ctx context.Context) error {
+	polls, ctx := errgroup.WithContext(ctx)
+	for _, s := range b.sources {
+		hasNone := make(chan struct{}, 1)
+		polls.Go(func() error {
+			r := retry{Bridge: b}
+			defer r.clear()
+			for {
+				if b.signed.Load() > b.last() || s.dropped.Load() {
+					r.clear()
+				} else if b.askSigned(ctx, s, &r); s.noIndex.Load() {
+					beat.Signal(hasNone)
+				}
+				if b.givesUpIndex() {
+					return index.ErrNone
+				} else if err := beat.Sleep(ctx, time.Duration(len(b.sources))*pollEvery); err != nil {
+					return err
+				}
+			}
+		})
+		select {
+		case <-hasNone: // so that a thousand with none take no longer than their answers
+		case <-time.After(pollEvery):
+		case <-ctx.Done():
 		}
-		return err
-	})
-	return size, err
+	}
+	return polls.Wait()
+}
+
+// askSigned asks one source for the number of first blocks whose tables are signed.
+func (b *Bridge) askSigned(ctx context.Context, s *source, r *retry) {
+	began := time.Now()
+	size, err := s.Index.IndexSize(ctx)
+	if s.noIndex.Store(errors.Is(err, index.ErrNone)); err == nil {
+		b.sawIndex.Store(true)
+		for known := b.signed.Load(); known < size; known = b.signed.Load() {
+			if b.signed.CompareAndSwap(known, size) {
+				beat.Signal(b.signedMore)
+			}
+		}
+	}
+	if err == nil || s.noIndex.Load() || ctx.Err() != nil || !s.alone && (b.cfg.To == 0 || b.sawIndex.Load()) {
+		r.clear()
+	} else { // nothing else can be done until it answers
+		_ = r.failed("learn whether it keeps an index", began, errors.New(s.failed(err).Error())) // as text, it is not fatal
+	}
 }
 
 // publishPages returns once the placer has been given the slice's pages and tiles that a backlog's blocks prove.
@@ -207,9 +259,15 @@ func (l *lane) loadIndex(ctx context.Context, jobs iter.Seq[indexJob], from *sou
 			next.items, err = l.readIndex(ctx, s, j.block, j.key)
 			return err
 		}
+		proving := blockset.One(j.block)
+		if j.key.Kind == item.Epoch { // a source with any of its blocks has its hashes
+			proving.From -= history.EpochSize - 1
+		}
 		if from == nil || from.alone {
-			next.err = l.persistIndex(ctx, blockset.One(j.block), read)
-		} else if err := read(from); err != nil {
+			next.err = l.persistIndex(ctx, j.key, proving, read)
+		} else if err := read(from); err != nil && l.givesUpIndex() {
+			next.err = index.ErrNone
+		} else if err != nil {
 			next.err = errors.New(err.Error()) // as in persistIndex
 		}
 		return next
@@ -226,10 +284,14 @@ func (b *Bridge) readIndex(ctx context.Context, from *source, block uint64, key 
 	if key.Kind == item.Epoch {
 		it = item.NewEpoch(block/history.EpochSize, epoch.Hashes())
 	} else if it, err = from.Index.IndexItem(ctx, key); err != nil {
+		from.noIndex.Store(errors.Is(err, index.ErrNone))
 		return nil, err
 	} else if verified, err := item.Verify(b.cfg.Verifier, key, epoch.Header(block), it.Parts); err != nil {
+		from.noIndex.Store(true)
+		b.logLimiter.warn("a source has given a wrong item of the index", "source", from.Name, "item", key, "err", err)
 		return nil, fmt.Errorf("the source gave a wrong %v: %w", key, err)
 	} else {
+		from.noIndex.Store(false)
 		it = verified.Item()
 	}
 	return []held{{record: it.Pack(epoch.Header(block).Stub(), b.packer.pack)}}, nil

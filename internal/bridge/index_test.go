@@ -3,6 +3,7 @@ package bridge_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -243,4 +244,45 @@ func TestHealthSaysThatTheIndexStandsStill(t *testing.T) {
 			t.Error(line)
 		}
 	})
+}
+
+// Whichever source a bridge asks first, the one with the index counts.
+func TestOfSeveralSourcesTheGreatestIndexCounts(t *testing.T) {
+	for name, other := range map[string]bridge.IndexSource{"none": noIndex{}, "unsigned": unsignedIndex{noIndex{}}} {
+		for _, to := range []uint64{0, 3} {
+			t.Run(fmt.Sprint(name, "/to ", to), func(t *testing.T) {
+				simulate(t, layout{peers: item.Quorum, blocks: 3, blockScale: 0.03, index: true}, func(t *testing.T, n *network) {
+					var sources []bridge.Node
+					for range 8 {
+						sources = append(sources, bridge.Node{Source: n.archive, Index: other})
+					}
+					sources[0] = n.ranges(1)[0]
+					late := sources[0].Source.(*ranged)
+					sources[0].Index = downIndex{n.archive, late}
+					late.down.Store(true)
+					r := n.bridge(setup{To: to, Sources: sources})
+					time.Sleep(5 * time.Second)
+					late.down.Store(false)
+					if time.Sleep(30 * time.Second); r.Progress().Indexed.Len() != 4 {
+						t.Errorf("the progress is %+v", r.Progress())
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestABackfillFailsOnceItsBlocksAreSettledIfEverySourcesIndexIsWrong(t *testing.T) {
+	for count := 1; count <= 2; count++ {
+		t.Run(fmt.Sprint(count), func(t *testing.T) {
+			simulate(t, layout{peers: item.Quorum, blocks: 3, index: true}, func(t *testing.T, n *network) {
+				wrong := n.watchIndex()
+				wrong.spoiled.Store(true)
+				r := n.bridge(setup{To: 3, Sources: slices.Repeat([]bridge.Node{{Source: n.archive, Index: wrong}}, count)})
+				if err := r.wait(time.Minute); err == nil || !strings.Contains(err.Error(), "gives a wrong one") || !r.Progress().Settled.Covers(n.all()) {
+					t.Errorf("%v, at %+v", err, r.Progress())
+				}
+			})
+		})
+	}
 }

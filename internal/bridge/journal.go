@@ -31,6 +31,8 @@ type entry struct {
 	noIndex bool
 	// ended says that the peers have shown that they hold the range.
 	ended bool
+	// counted says that the ledger has gained blocks that were placed before.
+	counted bool
 }
 
 // A journal makes receipts and progress durable, in that order, and only then
@@ -38,6 +40,7 @@ type entry struct {
 type journal struct {
 	cfg      *Config
 	vitals   *vitals
+	ledger   *ledger // may be nil
 	receipts receiptLog
 	entries  chan entry
 	durable  atomic.Pointer[Progress]
@@ -133,10 +136,10 @@ func (j *journal) flush(entries ...entry) error {
 
 func (j *journal) write(entries []entry) error {
 	var (
-		p        = j.durable.Load().clone()
-		receipts []admit.Receipt
-		placed   []Run
-		ended    bool
+		p              = j.durable.Load().clone()
+		receipts       []admit.Receipt
+		placed         []Run
+		ended, counted bool
 	)
 	for _, e := range entries {
 		if e.receipt != nil {
@@ -151,7 +154,7 @@ func (j *journal) write(entries []entry) error {
 		p.Indexed.Add(e.indexed)
 		j.pagesStored.Add(e.indexStored)
 		j.noIndex = j.noIndex || e.noIndex
-		p.Final, ended = max(p.Final, e.final), ended || e.ended
+		p.Final, ended, counted = max(p.Final, e.final), ended || e.ended, counted || e.counted
 	}
 	p.open(j.cfg, ended)
 	if err := j.receipts.write(receipts); err != nil {
@@ -161,10 +164,11 @@ func (j *journal) write(entries []entry) error {
 	for _, r := range receipts {
 		j.cfg.OnReceipt(r)
 	}
-	if p.equal(*j.durable.Load()) {
+	if p.equal(*j.durable.Load()) && !counted {
 		return nil
 	}
 	p.joinRuns()
+	p.ledgers = j.ledger.save(p.ledgers)
 	text, err := p.Encode()
 	if err == nil {
 		err = disk.Replace(j.cfg.FS, progressFile, text)
@@ -183,6 +187,7 @@ func (j *journal) write(entries []entry) error {
 		if p.Final > before.Final {
 			v.finalAt = now
 		}
+		v.arrivals.update(j.cfg, &p, now)
 		if len(placed) > 0 {
 			v.storedAt = now
 		}

@@ -51,13 +51,15 @@ func (l *lane) load(ctx context.Context, from *source, run blockset.Range, withi
 	if err != nil {
 		return loaded{blocks: run, err: fatal{err}}
 	}
-	l.ledger.note(run, locators)
+	l.ledger.note(run, calledFor, locators)
 	next := loaded{blocks: run}
 	for _, blocks := range (blockset.Set{run}).Minus(l.journal.durable.Load().Placed) {
 		next.unplaced = append(next.unplaced, countRun(blocks, calledFor, locators))
 	}
 	items := slices.Concat(bundles, locators)
-	if index := run.From / history.EpochSize; run.Has(item.EpochEnd(index)) && l.owns(item.EpochKey(index)) {
+	// A range that ends inside a closed epoch needs that epoch's item too, under any newer pin.
+	index, closed := run.From/history.EpochSize, len(epoch.Hashes()) == history.EpochSize
+	if (run.Has(item.EpochEnd(index)) || run.Has(l.cfg.To) && closed && l.cfg.Root.Anchor().Advances()) && l.owns(item.EpochKey(index)) {
 		items = append(items, item.NewEpoch(index, epoch.Hashes()))
 	}
 	stubs := map[uint64]history.Stub{}

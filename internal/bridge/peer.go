@@ -75,6 +75,8 @@ type peer struct {
 	proof    proof
 	// refusedRead says that its last spot check got "busy". distrusted says that most other peers served theirs, so its receipts count last.
 	refusedRead, distrusted bool
+	// unproved says that it has not proved a shard that it had signed for, and that was short twice. Its receipts count last too.
+	unproved bool
 	// signs says that it has answered an offer with a receipt.
 	signs bool
 	// pace is the most bytes a second at which it has taken an offer, since it was last slow over one.
@@ -125,8 +127,8 @@ func (p *peer) prompt() bool { return p.standing == working && p.late == 0 && !p
 // takesOffers reports whether the peer is expected to take its share, however slowly.
 func (p *peer) takesOffers() bool { return p.standing == working || p.standing == slow }
 
-// discredited reports whether the peer has failed its last spot check, or turns clients away.
-func (p *peer) discredited() bool { return p.lapses > 0 && p.proof == noProof || p.distrusted }
+// failedCheck reports whether the peer has failed its last spot check.
+func (p *peer) failedCheck() bool { return p.lapses > 0 && p.proof == noProof }
 
 func (p *peer) lags(now time.Time) bool { return now.Before(p.lagsUntil) }
 

@@ -89,7 +89,7 @@ func (p *placer) run(ctx context.Context) error {
 		tick       <-chan time.Time
 		pl         = newPlanner(p.cfg.Root.Hosts, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	)
-	pl.takesStock = p.ledger != nil
+	pl.takesStock = p.cfg.To != 0
 	defer deliveries.Wait()
 	defer close(p.ended)
 	meet := func() {

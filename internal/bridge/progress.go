@@ -17,8 +17,8 @@ import (
 
 const (
 	progressFile = "progress.json"
-	// A whole bridge's progress has version 1, and a slice's 2.
-	progressVersion = 2
+	// A whole bridge's progress has version 1, a slice's 2, and either has 3 once it has ledgers.
+	sliceVersion, progressVersion = 2, 3
 	// Runs are joined up to the multiples of joinedRun, so that the file stays short and all slices' runs end alike.
 	joinedRun = 2048
 )
@@ -44,6 +44,9 @@ type Progress struct {
 	Settled blockset.Set
 	// Indexed holds the blocks for which it has finished with the pages of every table that they end. Block 0 needs the tiles too.
 	Indexed blockset.Set
+
+	// ledgers has the counts of locators for each shard. Their blocks may overlap, and need not be placed.
+	ledgers []savedLedger
 }
 
 // A Run is what one slice, or several together, have stored of some blocks.
@@ -117,10 +120,11 @@ type savedProgress struct {
 	Final   uint64      `json:"final"`
 	Stored  [][2]uint64 `json:"stored,omitzero"`
 	// Runs have their first and last blocks, and then their counts.
-	Runs    [][5]uint64 `json:"runs,omitempty"`
-	Open    [][2]uint64 `json:"open,omitempty"`
-	Settled [][2]uint64 `json:"settled"`
-	Indexed [][2]uint64 `json:"indexed,omitempty"`
+	Runs    [][5]uint64   `json:"runs,omitempty"`
+	Open    [][2]uint64   `json:"open,omitempty"`
+	Settled [][2]uint64   `json:"settled"`
+	Indexed [][2]uint64   `json:"indexed,omitempty"`
+	Ledgers []savedLedger `json:"ledgers,omitempty"`
 }
 
 func toRuns(s blockset.Set) [][2]uint64 {
@@ -199,7 +203,10 @@ func seal(fields []byte) []byte {
 func (p Progress) Encode() ([]byte, error) {
 	saved := savedProgress{Version: 1, Network: p.Network, Final: p.Final, Stored: toRuns(p.Stored), Settled: toRuns(p.Settled), Indexed: toRuns(p.Indexed)}
 	if !p.Slice.whole() {
-		saved.Version, saved.Slice, saved.Stored, saved.Open = progressVersion, p.Slice.String(), nil, toRuns(p.Open)
+		saved.Version, saved.Slice, saved.Stored, saved.Open = sliceVersion, p.Slice.String(), nil, toRuns(p.Open)
+	}
+	if len(p.ledgers) > 0 {
+		saved.Version, saved.Ledgers = progressVersion, p.ledgers
 	}
 	for _, r := range p.Runs {
 		saved.Runs = append(saved.Runs, [5]uint64{r.Blocks.From, r.Blocks.To - 1, r.Bundles, r.Locators, r.CalledFor})
@@ -222,8 +229,14 @@ func ParseProgress(text []byte) (Progress, error) {
 	strict.DisallowUnknownFields() // such as a checksum whose name is damaged
 	err := strict.Decode(&saved)
 	p := Progress{Network: saved.Network, Slice: Slice{0, 1}, Final: saved.Final, Stored: fromRuns(saved.Stored), Settled: fromRuns(saved.Settled), Indexed: fromRuns(saved.Indexed)}
-	sound := err == nil && saved.Version == 1 && saved.Slice == "" && saved.Runs == nil && saved.Open == nil
-	if p.Placed = slices.Clone(p.Stored); err == nil && saved.Version == progressVersion {
+	version := 1
+	if p.ledgers = saved.Ledgers; len(p.ledgers) > 0 {
+		version = progressVersion
+	} else if saved.Slice != "" {
+		version = sliceVersion
+	}
+	sound := err == nil && saved.Runs == nil && saved.Open == nil
+	if p.Placed = slices.Clone(p.Stored); err == nil && saved.Slice != "" {
 		p.Slice, err = ParseSlice(saved.Slice)
 		p.Open = fromRuns(saved.Open)
 		sound = err == nil && sealed && !p.Slice.whole() && saved.Stored == nil && p.Open.Valid()
@@ -232,10 +245,13 @@ func ParseProgress(text []byte) (Progress, error) {
 			sound = sound && p.Placed.Span().To <= run.Blocks.From && run.Blocks.From < run.Blocks.To && p.place(run)
 		}
 	}
+	for _, l := range p.ledgers {
+		sound = sound && sealed && fromRuns(l.Blocks).Valid()
+	}
 	switch {
 	case saved.Version > progressVersion:
 		return Progress{}, fmt.Errorf("%s has version %d, and this program reads up to version %d", progressFile, saved.Version, progressVersion)
-	case !sound, !p.Placed.Valid(), !p.Settled.Valid(), !p.Indexed.Valid(), !p.Placed.Covers(p.Settled):
+	case !sound, saved.Version != version, !p.Placed.Valid(), !p.Settled.Valid(), !p.Indexed.Valid(), !p.Placed.Covers(p.Settled):
 		return Progress{}, errDamaged
 	}
 	if !sealed {

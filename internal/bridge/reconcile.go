@@ -1,11 +1,13 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -15,52 +17,75 @@ import (
 // nearAsked is how many of a shard's nearest peers are asked, beside those that have signed for it. Repair moves it to those.
 const nearAsked = 2 * item.Copies
 
-// takeStock waits until the range is settled, and then offers again whatever has under five hosts, until nothing has.
-//
-// Fresh receipts outweigh a count. So after the first time, a shard is offered again only if another of its peers has gone missing.
-// False counts then cost one round, and each liar that falls silent one more.
+// takeStock waits until the range is settled, and then offers again whatever has under five hosts, until the peers show that nothing has.
+// No receipt outweighs that. If a shard is short again, its signers have failed to prove it, and further hosts get it.
 func (b *Bridge) takeStock(ctx context.Context) error {
 	if err := b.awaitEnd(ctx); err != nil {
 		return err
 	}
-	fetcher := fetch.New(fetch.Config{Root: b.cfg.Root, Endpoint: b.stranger, Verifier: b.cfg.Verifier, Table: b.table, Log: b.log})
-	defer fetcher.Close()
-	for round, rosters := 0, map[item.Shard]roster{}; ; round++ {
-		t := newReconciliation(b.cfg.Root, b.endpoint, fetcher, b.cfg.indexRange(b.cfg.To))
-		unseen := b.openShards(t)
-		var (
-			peers []auditee
-			asked map[item.Shard][]transport.ID
-		)
-		if err := b.placer.do(ctx, func(pl *planner) { peers, asked = pl.auditees(t) }); err != nil {
-			return err
+	d := demand{blocks: blockset.Through(b.cfg.From, b.cfg.To), ledger: b.ledger}
+	if err := b.recount(ctx, b.ledger.lacks(d.blocks)); err != nil {
+		return err
+	}
+	var before shortfall
+	a := newAuditor(b.cfg.Root, b.endpoint, fetch.New(fetch.Config{Root: b.cfg.Root, Endpoint: b.stranger, Verifier: b.cfg.Verifier, Table: b.table, Log: b.log}))
+	defer a.fetcher.Close()
+	a.persist = b.askAgain
+	a.auditees = func(ctx context.Context, t *reconciliation) (peers []auditee) {
+		_ = b.placer.do(ctx, func(pl *planner) { peers = pl.auditees(t, !before.empty()) }) // with none, all is short
+		return peers
+	}
+	for pause := time.Duration(0); ; {
+		if d.index, d.final = (blockset.Range{}), b.log.Size()-1; b.provesIndex() {
+			d.index = b.cfg.indexRange(b.cfg.To)
 		}
-		t.persist = b.askAgain
-		t.ask(ctx, peers)
-		sums := unseen > 0 && round < 2
-		maps.DeleteFunc(t.open, func(shard item.Shard, _ *stock) bool {
-			first := rosters[shard] == nil
-			if first {
-				rosters[shard] = roster{}
-			}
-			return !rosters[shard].update(asked[shard], t.heard) && !first && !sums
-		})
-		short := t.list(ctx)
-		// One liar can list locators that do not exist. Those that do are on five hosts by the second round.
-		if sums && (short.listed < unseen || round > 0 && short.stored < unseen) { // the sum does not tell in which shards
-			short.unlisted = true
-			for shard := range t.open {
-				short.shards[shard] = true
-			}
-		}
+		short := a.shortfall(ctx, d)
 		b.placer.report(shortage{})
-		if ctx.Err() != nil || len(short.bundles)+len(short.shards)+len(short.index) == 0 {
+		if ctx.Err() != nil || short.empty() {
 			return ctx.Err()
+		}
+		again := map[uint64][]transport.ID{}
+		for shard, whole := range short.shards {
+			if _, was := before.shards[shard]; was {
+				// A liar can list locators that do not exist, in place of those that nobody has.
+				again[b.sharding.Point(shard)], short.unlisted = whole, short.unlisted || short.locators[shard]
+			}
+		}
+		if before = short; len(again) > 0 {
+			b.vitals.update(func(v *vitals) { v.unproved = len(again) })
+			if err := cmp.Or(b.placer.do(ctx, func(pl *planner) { pl.markUnproved(again) }), beat.Sleep(ctx, pause)); err != nil {
+				return err
+			}
+			pause = min(2*pause+time.Second, maxBackoff)
 		}
 		if err := b.offerAgain(ctx, short); err != nil {
 			return err
 		}
 	}
+}
+
+// provesIndex reports whether the bridge must find its pages and tiles before it ends.
+func (b *Bridge) provesIndex() bool {
+	return b.cfg.hasIndex() && b.journal.indexStored.Load() && !b.indexGone.Load()
+}
+
+// recount reads placed blocks again for the ledger, and offers nothing.
+func (b *Bridge) recount(ctx context.Context, blocks blockset.Set) error {
+	if len(blocks) == 0 {
+		return nil
+	}
+	b.cfg.Logger.Info("reading blocks again to count their locators", "blocks", blocks.Len())
+	l := newLane(b, backfill, 0)
+	for next := range l.read(ctx, b.newBacklog(blocks), func(ctx context.Context, from *source, run blockset.Range, within int, _ chan<- loaded) loaded {
+		return l.load(ctx, from, run, within, func(item.Key) bool { return false })
+	}) {
+		if next.err != nil {
+			return next.err
+		} else if !next.lull {
+			b.journal.record(ctx, entry{counted: true})
+		}
+	}
+	return ctx.Err()
 }
 
 // awaitEnd returns once the range is settled, or has been stored for a [settleTime] and its last copies come at under a [thinLine]'s pace.
@@ -89,50 +114,14 @@ func (b *Bridge) awaitEnd(ctx context.Context) error {
 	}
 }
 
-// openShards gives a reconciliation the slice's shards. If an earlier run has placed some locators, only their sum over the slice is known, and it returns that.
-func (b *Bridge) openShards(t *reconciliation) (sum uint64) {
-	indexed, inexact := b.cfg.hasIndex() && b.journal.indexStored.Load(), false
-	for shard := range item.Shard(b.sharding.Count()) {
-		if b.cfg.Slice.hasShard(b.sharding, shard) {
-			locators, exact := b.ledger.count(shard, blockset.Through(b.cfg.From, b.cfg.To))
-			t.add(shard, locators, exact, indexed)
-			inexact = !exact
-		}
-	}
-	for _, r := range b.Progress().Runs {
-		if inexact && t.blocks.Covers(r.Blocks) {
-			sum += r.Locators
-		}
-	}
-	return sum
-}
-
-// A roster says of each peer that has been asked about a shard whether it has ever been missing.
-type roster map[transport.ID]bool
-
-// update takes one round's answers, and reports whether a peer is missing for the first time. One that is no longer asked is missing too.
-func (r roster) update(asked []transport.ID, heard map[transport.ID]bool) (news bool) {
-	for _, id := range asked {
-		if _, known := r[id]; !known {
-			r[id] = false
-		}
-	}
-	for id, missed := range r {
-		if !missed && !heard[id] {
-			r[id], news = true, true
-		}
-	}
-	return news
-}
-
-// auditees returns the peers to ask about the open shards, and for each shard those that are near it or have signed for it.
-func (pl *planner) auditees(t *reconciliation) (peers []auditee, asked map[item.Shard][]transport.ID) {
-	asked, byPoint, chosen := map[item.Shard][]transport.ID{}, map[uint64]item.Shard{}, map[*peer]bool{}
+// auditees returns the peers that are near an open shard, or have signed for one. Those that turn clients away are a last resort.
+func (pl *planner) auditees(t *reconciliation, lastResort bool) (peers []auditee) {
+	open, chosen := map[uint64]bool{}, map[*peer]bool{}
 	for shard := range t.open {
 		near := 0
-		byPoint[t.sharding.Point(shard)] = shard
+		open[t.sharding.Point(shard)] = true
 		for i := range pl.directory.nearest(t.sharding.Point(shard)) {
-			asked[shard], chosen[pl.listing[i]] = append(asked[shard], pl.listing[i].ID), true
+			chosen[pl.listing[i]] = true
 			if near++; near == nearAsked {
 				break
 			}
@@ -140,15 +129,24 @@ func (pl *planner) auditees(t *reconciliation) (peers []auditee, asked map[item.
 	}
 	for _, p := range pl.listing {
 		for point := range p.signedFor {
-			if shard, open := byPoint[point]; open && !slices.Contains(asked[shard], p.ID) {
-				asked[shard], chosen[p] = append(asked[shard], p.ID), true
-			}
+			chosen[p] = chosen[p] || open[point]
 		}
-		if chosen[p] && !p.discredited() {
-			peers = append(peers, auditee{p.Contact, maps.Clone(p.signedFor)})
+		if chosen[p] && !p.failedCheck() && (lastResort || !p.distrusted) {
+			peers = append(peers, auditee{Contact: p.Contact, signedFor: maps.Clone(p.signedFor)})
 		}
 	}
-	return peers, asked
+	return peers
+}
+
+// markUnproved has the receipts of some shards' signers count last, but for those that have proved a whole copy. It takes those by the shards' points.
+func (pl *planner) markUnproved(whole map[uint64][]transport.ID) {
+	for _, p := range pl.listing {
+		for point := range p.signedFor {
+			if proved, short := whole[point]; short && !slices.Contains(proved, p.ID) {
+				p.unproved = true
+			}
+		}
+	}
 }
 
 // askAgain is [Bridge.outlast], and says why the bridge waits while that repeats its call.
@@ -164,7 +162,7 @@ func (b *Bridge) askAgain(ctx context.Context, call func() (heard bool)) {
 
 // offerAgain returns once a shortfall has been read from the source, and is settled.
 func (b *Bridge) offerAgain(ctx context.Context, short shortfall) error {
-	b.cfg.Logger.Warn("offering again what is on under 5 hosts", "bundles", short.bundles.Len(), "locator_shards", len(short.shards), "index_items", short.index.Len())
+	b.cfg.Logger.Warn("offering again what is on under 5 hosts", "bundles", short.bundles.Len(), "locator_shards", len(short.locators), "index_items", short.index.Len())
 	l := newLane(b, backfill, backfillShare/2) // the backfill has only last copies left
 	blocks := short.bundles.Union(short.located)
 	if short.unlisted {
@@ -174,9 +172,16 @@ func (b *Bridge) offerAgain(ctx context.Context, short shortfall) error {
 		if key.Kind == item.Bundle {
 			return short.bundles.Has(key.Block())
 		}
-		return short.shards[b.sharding.Of(key)]
+		return key.Kind == item.Locator && short.locators[b.sharding.Of(key)]
 	}); err != nil {
 		return err
 	}
-	return l.endWithIndex(ctx, short.index)
+	if err := l.drain(ctx); err != nil || len(short.index) == 0 {
+		return err
+	}
+	l = newLane(b, backfill, againShare)
+	if err := l.restorePages(ctx, short.index); err != nil {
+		return b.outliveIndex(ctx, err)
+	}
+	return l.drain(ctx)
 }

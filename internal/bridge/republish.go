@@ -59,12 +59,12 @@ func (b *Bridge) republish(ctx context.Context, rescans rescanQueue) error {
 		if err := beat.Sleep(ctx, censusEvery+time.Duration(w.expected)*censusPerPeer); err != nil {
 			return err
 		}
-		first, _ := w.look(ctx, b.Progress())
+		first := w.look(ctx, b.Progress())
 		if first.empty() && len(first.index) == 0 || beat.Sleep(ctx, recountAfter) != nil {
 			continue
 		}
 		placed := b.Progress()
-		second, _ := w.look(ctx, placed, first.incomplete...)
+		second := w.look(ctx, placed, first.incomplete...)
 		b.restoreIndex(first.index.Common(second.index))
 		lost := loss{blocks: common(first.blocks, second.blocks), shards: common(first.shards, second.shards), incomplete: common(first.incomplete, second.incomplete)}
 		locators, err := w.restore(ctx, l, lost)
@@ -73,44 +73,6 @@ func (b *Bridge) republish(ctx context.Context, rescans rescanQueue) error {
 		}
 		rescans.add(locators)
 	}
-}
-
-// recheck returns once all that earlier runs settled of the range has been found by a census, or is settled again.
-func (b *Bridge) recheck(ctx context.Context, earlier Progress) error {
-	earlier.Settled = earlier.Settled.Within(blockset.Through(b.cfg.From, b.cfg.To))
-	earlier.Indexed = earlier.Indexed.Within(b.cfg.indexRange(b.cfg.To))
-	if len(earlier.Settled)+len(earlier.Indexed) == 0 || !b.cfg.Slice.whole() { // a slice's progress has counts for its reconciliation
-		return nil
-	}
-	w, l := newWatch(b), newLane(b, backfill, againShare)
-	for w.expected = b.table.Len(); ; {
-		if lost, whole := w.look(ctx, earlier); whole {
-			locators, err := w.restore(ctx, l, lost)
-			if err != nil {
-				return err
-			}
-			if err := locators.run(ctx, l, earlier.Settled); err != nil {
-				return err
-			}
-			return l.endWithIndex(ctx, lost.index)
-		}
-		if err := beat.Sleep(ctx, recountAfter); err != nil {
-			return err
-		}
-		b.logLimiter.warn("waiting for enough peers to show that they still have the settled blocks")
-	}
-}
-
-// endWithIndex returns once all that the lane has published is settled, and then some pages, tiles and epochs. The lane can take no more.
-func (l *lane) endWithIndex(ctx context.Context, lost expected.Set) error {
-	if err := l.drain(ctx); err != nil || len(lost) == 0 {
-		return err
-	}
-	l = newLane(l.Bridge, backfill, againShare)
-	if err := l.restorePages(ctx, lost); err != nil {
-		return l.outliveIndex(ctx, err)
-	}
-	return l.drain(ctx)
 }
 
 // restore publishes the lost blocks, and returns the rescan that the lost locators call for.
@@ -144,8 +106,8 @@ func common[T cmp.Ordered](a, b []T) []T {
 }
 
 // look takes a census, through peers that the bridge knows as well as the root file's.
-// It returns what is missing of all that was placed, and whether it could tell of all that.
-func (w *watch) look(ctx context.Context, placed Progress, again ...uint64) (l loss, whole bool) {
+// It returns what is missing of all that was placed.
+func (w *watch) look(ctx context.Context, placed Progress, again ...uint64) (l loss) {
 	root := *w.cfg.Root
 	root.Bootstrap = slices.Clip(root.Bootstrap)
 	for _, c := range w.addresses() {
@@ -159,13 +121,13 @@ func (w *watch) look(ctx context.Context, placed Progress, again ...uint64) (l l
 		// From the small side of a partition nearly everything looks lost.
 		// If the others are really gone, that is believed a few rounds later.
 		w.expected -= w.expected / 4
-		return loss{}, false
+		return loss{}
 	}
 	w.expected, l.index = c.Peers, c.MissingIndex(w.indexDue(c, placed.Indexed))
 	maps.Copy(l.index, c.MissingEpochs(w.epochsDue(c, settled)))
 	maps.DeleteFunc(l.index, func(list expected.List, _ blockset.Set) bool { return !w.cfg.Slice.hasShard(w.sharding, list.Shard) })
 	// A census sees no block past the peers' checkpoint, and those that are back with old disks hear of no newer one by themselves.
-	if whole = settled.Union(placed.Indexed).Span().To <= c.Newest+1; !whole {
+	if settled.Union(placed.Indexed).Span().To > c.Newest+1 {
 		w.announce(ctx)
 	}
 	for block := range settled.Values() {
@@ -177,9 +139,9 @@ func (w *watch) look(ctx context.Context, placed Progress, again ...uint64) (l l
 		l.incomplete = slices.DeleteFunc(c.Incomplete, func(block uint64) bool { return !settled.Has(block) })
 	}
 	// While many blocks are on their way, some shards are far behind others.
-	arriving := lacking(settled, w.cfg.From, min(c.Newest, cmp.Or(w.cfg.To, c.Newest)))
+	arriving := lacking(settled, w.cfg.From, c.Newest)
 	if c.Loading || arriving.Len() > 2*tipDepth {
-		return l, whole
+		return l
 	}
 	maps.DeleteFunc(w.rescanned, func(_ item.Shard, at time.Time) bool { return time.Since(at) > rescanAfter })
 	l.shards = slices.DeleteFunc(c.LostLocators, func(shard item.Shard) bool {
@@ -190,7 +152,7 @@ func (w *watch) look(ctx context.Context, placed Progress, again ...uint64) (l l
 		}
 		return !w.rescanned[shard].IsZero() || !w.cfg.Slice.hasShard(w.sharding, shard)
 	})
-	return l, whole
+	return l
 }
 
 // indexDue returns the blocks whose pages and tiles the bridge looks for in a census. State at one block is read through those of all
@@ -199,7 +161,7 @@ func (w *watch) indexDue(c *census.Census, indexed blockset.Set) blockset.Set {
 	if !w.cfg.hasIndex() {
 		return nil
 	}
-	if below := min(w.cfg.From, w.signed.Load()); w.cfg.To == 0 && !c.Loading && c.First() > 0 && c.First() < below {
+	if below := min(w.cfg.From, w.signed.Load()); !c.Loading && c.First() > 0 && c.First() < below {
 		indexed = indexed.Union(blockset.Of(expected.Indexed(c.First(), min(below, c.Stored.To)-1)).Minus(c.Lost))
 	}
 	return indexed.Within(blockset.Through(0, c.Newest))

@@ -33,5 +33,5 @@ func (pl *planner) markDistrusted() {
 
 // discounts reports whether a peer's copy does not count, though it may be offered one.
 func (l *lot) discounts(p *peer) bool {
-	return l.crowded(p) || p.distrusted && l.fallback < sybilClustersCount
+	return l.crowded(p) || (p.distrusted || p.unproved) && l.fallback < sybilClustersCount
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/lab/longtest"
@@ -249,17 +251,20 @@ func TestTakingStockReadsNoBlockAndWaitsForNoSlowPeer(t *testing.T) {
 	})
 }
 
-func TestPeersThatGiveNoCountsCostOneMoreReadOfEachBlock(t *testing.T) {
+func TestABridgeWaitsWhileItsPeersGiveNoCounts(t *testing.T) {
 	const blocks = 6
+	var mended atomic.Bool
 	refuse := intercept(holdings.TypeSummary, func(_ context.Context, _ int, req transport.Request) (transport.Response, bool) {
-		return transport.Response{}, fromBridge(req)
+		return transport.Response{}, fromBridge(req) && !mended.Load()
 	})
 	simulate(t, layout{peers: item.Copies, blocks: blocks, blockScale: 0.03, amend: refuse}, func(t *testing.T, n *network) {
 		source := &countingSource{Source: n.archive}
-		n.await([]*run{n.bridge(setup{To: blocks, Source: source})}, time.Minute)
-		if reads := source.reads.Load(); reads != 2*blocks {
-			t.Errorf("it has read %d blocks", reads)
+		r := n.bridge(setup{To: blocks, Source: source})
+		if err := r.wait(2 * time.Minute); !errors.Is(err, errRunning) || r.Status().State != bridge.NoPeers || source.reads.Load() > 10*blocks {
+			t.Fatalf("after %d reads: %v, and %+v", source.reads.Load(), err, r.Status())
 		}
+		mended.Store(true)
+		n.await([]*run{r}, 3*time.Minute)
 	})
 }
 
@@ -364,9 +369,9 @@ func TestAFifthSignerThatIgnoresPingsIsTriedLessAndLess(t *testing.T) {
 	})
 }
 
-// Each liar either refuses or claims nothing, so that the set of those that answer differs in each round.
+// Each liar either refuses or claims nothing, so that the set of those that answer differs in each round. They leave just five honest hosts.
 func TestLiarsThatAnswerByTurnsCostOneMoreReadEach(t *testing.T) {
-	const blocks, honest, liars = 6, 2, 6
+	const blocks, honest, liars = 6, item.Quorum, 6
 	source := new(countingSource)
 	byTurns := intercept(holdings.TypeSummary, func(_ context.Context, peer int, req transport.Request) (transport.Response, bool) {
 		if !fromBridge(req) || peer < honest {
@@ -376,11 +381,56 @@ func TestLiarsThatAnswerByTurnsCostOneMoreReadEach(t *testing.T) {
 		}
 		return transport.Response{Body: new(holdings.Summary).Append(nil)}, true
 	})
-	simulate(t, layout{peers: honest + liars, blocks: blocks, blockScale: 0.03, amend: byTurns}, func(t *testing.T, n *network) {
+	simulate(t, layout{peers: honest + liars, blocks: blocks, blockScale: 0.03, amend: func(i int, cfg *peer.Config) { noRepair(i, cfg); byTurns(i, cfg) }}, func(t *testing.T, n *network) {
 		source.Source = n.archive
 		n.await([]*run{n.bridge(setup{To: blocks, Source: source})}, time.Hour)
 		if rounds := source.reads.Load() / blocks; rounds > 2+liars {
 			t.Errorf("it has read each block %d times", rounds)
+		}
+		for i := range liars {
+			n.stopPeer(honest + i)
+		}
+		n.wantHosts("honest copies", n.liveCopies(), n.all(), item.Quorum)
+	})
+}
+
+// The holders are wiped each time that the bridge is about to ask them, so they sign for the same items again and again.
+func TestHoldersThatLoseAShardTwiceAreOfferedItAgain(t *testing.T) {
+	const blocks, wipes = 6, 3
+	var wiped atomic.Int64
+	var asked chan struct{}
+	source := new(countingSource)
+	hold := intercept(holdings.TypeSummary, func(ctx context.Context, _ int, req transport.Request) (transport.Response, bool) {
+		if fromBridge(req) && wiped.Load() < min(source.reads.Load()/blocks, wipes) {
+			beat.Signal(asked)
+			<-ctx.Done()
+			return transport.Response{}, true
+		}
+		return transport.Response{}, false
+	})
+	simulate(t, layout{peers: item.Quorum, blocks: blocks, blockScale: 0.03, amend: hold}, func(t *testing.T, n *network) {
+		source.Source, asked = n.archive, make(chan struct{}, 1)
+		r := n.bridge(setup{To: blocks, Source: source})
+		for {
+			select {
+			case <-asked:
+				for i := range n.peers {
+					n.stopPeer(i)
+					n.disks[i] = disktest.NewMem()
+					n.startPeer(i)
+				}
+				select {
+				case <-asked:
+				default:
+				}
+				wiped.Add(1)
+			case <-time.After(5 * time.Minute):
+				t.Fatalf("after %d wipes and %d reads: %+v", wiped.Load(), source.reads.Load(), r.Status())
+			case err := <-r.done:
+				must(0, err)
+				n.wantHosts("live copies", n.liveCopies(), n.all(), item.Quorum)
+				return
+			}
 		}
 	})
 }

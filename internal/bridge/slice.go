@@ -37,15 +37,26 @@ func (s Slice) Has(sharding item.Sharding, key item.Key) bool {
 }
 
 func (s Slice) hasShard(sharding item.Sharding, shard item.Shard) bool {
-	return int(uint64(shard)*uint64(s.Count)>>sharding) == s.Index
+	return sliceOfShard(sharding, s.Count, shard) == s.Index
+}
+
+// sliceOfShard returns the index of the one that has a shard, of so many slices.
+func sliceOfShard(sharding item.Sharding, count int, shard item.Shard) int {
+	return int(uint64(shard) * uint64(count) >> sharding)
+}
+
+// shards returns the slice's first shard, and the one after its last.
+func (s Slice) shards(sharding item.Sharding) (first, end item.Shard) {
+	start := func(index int) item.Shard {
+		return item.Shard((uint64(index)<<sharding + uint64(s.Count) - 1) / uint64(s.Count))
+	}
+	return start(s.Index), start(s.Index + 1)
 }
 
 // names returns those of the slice's locators.
 func (s Slice) names(sharding item.Sharding) item.Prefixes {
-	start := func(index int) uint64 {
-		return (uint64(index)<<sharding + uint64(s.Count) - 1) / uint64(s.Count) << (32 - sharding)
-	}
-	return item.Prefixes{First: uint32(start(s.Index)), Last: uint32(start(s.Index+1) - 1)}
+	first, end := s.shards(sharding)
+	return item.Prefixes{First: uint32(first) << (32 - sharding), Last: uint32(uint64(end)<<(32-sharding) - 1)}
 }
 
 // runLength returns how many blocks have a bundle or two in the slice, or an epoch if that is less.

@@ -62,11 +62,13 @@ func (n *network) wantStored(runs []*run) {
 }
 
 // prove returns the blocks that a tally of some slices calls stored.
-func (n *network) prove(runs []*run) blockset.Set {
+func (n *network) prove(runs []*run) blockset.Set { return n.proveTally(addUp(runs)) }
+
+func (n *network) proveTally(t bridge.Tally) blockset.Set {
 	n.bridges++
 	e := transport.New(must(n.sim.Listen(bridgeAddr(n.bridges), netsim.Peer)), transport.Config{})
 	defer e.Close()
-	return must(addUp(runs).Prove(n.tb.Context(), n.root, e, chainindex.Verifier{Trust: index.TrustOf(n.root)}))
+	return must(t.Prove(n.tb.Context(), n.root, e, chainindex.Verifier{Trust: index.TrustOf(n.root)}))
 }
 
 // awaitStored fails unless some slices store some blocks in time.

@@ -39,6 +39,8 @@ type source struct {
 	blocks atomic.Pointer[blockset.Range]
 	// dropped says that it has given something wrong.
 	dropped atomic.Bool
+	// noIndex says that its last answer on the index was that it keeps none, or was a wrong item.
+	noIndex atomic.Bool
 }
 
 // has returns the blocks that a source may have.

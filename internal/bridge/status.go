@@ -39,9 +39,9 @@ const (
 	NoRoom State = "no_room"
 	// NoPeers has found too few hosts that answer.
 	NoPeers State = "no_peers"
-	// Slow has peers, but has stored none of the blocks or the items that wait for a minute, or has waited as long to read a block.
+	// Slow has peers, but has stored none of the blocks or the items that wait for a minute, or has waited as long to read a block or to store a new one.
 	Slow State = "slow"
-	// Stale has seen no new block, or has stored or indexed none of those that wait, for half an hour.
+	// Stale has seen no new block, has stored or indexed none of those that wait, or has left a new one waiting, for half an hour.
 	Stale State = "stale"
 )
 
@@ -54,17 +54,18 @@ type Status struct {
 	// Advice says what is wrong, if anything is.
 	Advice string `json:"advice,omitempty"`
 
-	Final     uint64 `json:"final_block" gauge:"The newest block that the attesters have signed."`
-	FinalAge  int64  `json:"final_age_seconds" gauge:"How long ago that block came, or the bridge started."`
-	Stored    uint64 `json:"stored_blocks" gauge:"Blocks of its range with receipts from five hosts."`
-	Placed    uint64 `json:"placed_blocks" gauge:"Blocks of its range whose items in its slice have those."`
-	Bundles   uint64 `json:"stored_bundles" gauge:"Bundles of its slice that have those."`
-	Waiting   uint64 `json:"waiting_blocks" gauge:"Final blocks of its range that are not placed."`
-	Indexed   uint64 `json:"indexed_blocks" gauge:"Blocks whose pages of the index it has placed, with block 0."`
-	StoredAge int64  `json:"stored_age_seconds" gauge:"How long ago a block was stored, or the bridge started."`
-	Peers     int    `json:"peers" gauge:"Peers that it knows of."`
-	Receipts  uint64 `json:"receipts" counter:"Receipts that it has saved."`
-	Lost      uint64 `json:"lost_blocks" counter:"Blocks that it has published again, since no copy was left."`
+	Final      uint64 `json:"final_block" gauge:"The newest block that the attesters have signed."`
+	FinalAge   int64  `json:"final_age_seconds" gauge:"How long ago that block came, or the bridge started."`
+	Stored     uint64 `json:"stored_blocks" gauge:"Blocks of its range with receipts from five hosts."`
+	Placed     uint64 `json:"placed_blocks" gauge:"Blocks of its range whose items in its slice have those."`
+	Bundles    uint64 `json:"stored_bundles" gauge:"Bundles of its slice that have those."`
+	Waiting    uint64 `json:"waiting_blocks" gauge:"Final blocks of its range that are not placed."`
+	WaitingAge int64  `json:"waiting_age_seconds" gauge:"How long the oldest of those has waited, of the ones that became final while it ran."`
+	Indexed    uint64 `json:"indexed_blocks" gauge:"Blocks whose pages of the index it has placed, with block 0."`
+	StoredAge  int64  `json:"stored_age_seconds" gauge:"How long ago a block was stored, or the bridge started."`
+	Peers      int    `json:"peers" gauge:"Peers that it knows of."`
+	Receipts   uint64 `json:"receipts" counter:"Receipts that it has saved."`
+	Lost       uint64 `json:"lost_blocks" counter:"Blocks that it has published again, since no copy was left."`
 }
 
 // Health implements [metrics.Status].
@@ -90,11 +91,14 @@ type vitals struct {
 	// indexedAt is when a block was last indexed, or came while none was waiting for that.
 	indexedAt      time.Time
 	receipts, lost uint64
+	arrivals       arrivals
 	// failing holds the last error of each call to the source that is being repeated.
 	failing map[*sourceFailure]struct{}
 	// reading holds the start of each read of a block that is under way.
 	reading map[*time.Time]struct{}
 	stuck   shortage
+	// unproved counts the shards that were offered again before the end, and were still short.
+	unproved int
 }
 
 type sourceFailure struct {
@@ -133,7 +137,8 @@ func (b *Bridge) Status() Status {
 		Version: b.cfg.Version, State: Storing, Final: p.Final, Peers: b.table.Len(), Receipts: v.receipts, Lost: v.lost,
 		FinalAge: int64(time.Since(v.finalAt).Seconds()), StoredAge: int64(time.Since(v.storedAt).Seconds()),
 	}
-	s.Indexed = p.Indexed.Len()
+	behind := v.arrivals.longestWait()
+	s.Indexed, s.WaitingAge = p.Indexed.Len(), int64(behind.Seconds())
 	if s.Placed, s.Waiting = p.count(&b.cfg); b.cfg.Slice.whole() {
 		s.Stored = s.Placed
 	}
@@ -159,8 +164,12 @@ func (b *Bridge) Status() Status {
 	switch {
 	case v.stuck.state != "":
 		s.State, s.Advice = v.stuck.state, v.stuck.advice
+	case v.unproved > 0:
+		s.State, s.Advice = NoPeers, fmt.Sprintf("%d shards were offered again, and still too few hosts prove that they have them", v.unproved)
 	case waited >= staleAfter:
 		s.State, s.Advice = Stale, fmt.Sprintf("%d blocks wait, and none was stored in %v", s.Waiting, staleAfter)
+	case behind >= staleAfter:
+		s.State, s.Advice = Stale, fmt.Sprintf("%d blocks wait, and one has been final for %v", s.Waiting, behind.Round(time.Second))
 	case (b.cfg.To == 0 || p.Final < b.cfg.To) && time.Since(v.finalAt) >= staleAfter:
 		s.State, s.Advice = Stale, fmt.Sprintf("the archive node has had no new final block in %v; check it and the attesters", staleAfter)
 	case b.awaitsIndex(p) && time.Since(v.indexedAt) >= staleAfter:
@@ -169,6 +178,8 @@ func (b *Bridge) Status() Status {
 		s.State, s.Advice = Slow, fmt.Sprintf("a block has not come from the archive node in %v; the node or the line to it is slow", v.longestRead().Round(time.Second))
 	case waited >= slowAfter: // whatever the cause, and though some of their items may be stored
 		s.State, s.Advice = Slow, fmt.Sprintf("%d blocks wait, and none was stored in %v; the peers are slow, or refuse some items", s.Waiting, waited.Round(time.Second))
+	case behind >= slowAfter:
+		s.State, s.Advice = Slow, fmt.Sprintf("%d blocks wait, and one has been final for %v; this bridge's uplink or the peers are too slow for the chain", s.Waiting, behind.Round(time.Second))
 	case s.Waiting == 0 && p.Final > 0:
 		s.State = UpToDate
 	}

@@ -3,10 +3,9 @@ package bridge
 import (
 	"context"
 	"errors"
-	"maps"
 	"net/netip"
-	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,9 +14,9 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/proof/expected"
-	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/audit"
+	"github.com/larchain/tracewell/internal/replica/census"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/storage/store"
 )
@@ -29,6 +28,8 @@ import (
 const (
 	// tries lets one lost call go by, since the blocks of a shard that seems short are read again.
 	tries = 2
+	// vitalsTimeout allows for a path whose first packet takes seconds.
+	vitalsTimeout = 10 * time.Second
 	// shardsListed bounds the shards whose listings are in memory together.
 	shardsListed = 32
 	// maxAudits are under way at once, and auditsPerPeer of them with one peer.
@@ -40,10 +41,8 @@ type counts [len(holdings.Kinds)]int
 
 // A stock is what one shard should have of some blocks, and the copies that peers have proved.
 type stock struct {
-	shard item.Shard
-	want  counts
-	// exact is false if the number of locators is not known. It then wants at least so many.
-	exact  bool
+	shard  item.Shard
+	want   counts
 	copies []stockCopy
 }
 
@@ -51,103 +50,51 @@ type stockCopy struct {
 	peer transport.Contact
 	host netip.Prefix
 	has  counts
+	// unprovable has the blocks whose items it counts, and says that it cannot prove.
+	unprovable blockset.Set
 }
 
-// spread returns the most items of the k-th kind that any host has, and the most that five have.
-func (s *stock) spread(k int) (top, fifth int) {
-	slices.SortFunc(s.copies, func(a, b stockCopy) int { return b.has[k] - a.has[k] })
-	hosts := make(hostSet, 0, item.Quorum)
-	for _, c := range s.copies {
-		if top, hosts = max(top, c.has[k]), hosts.with(c.host); len(hosts) == item.Quorum {
-			return top, c.has[k]
-		}
-	}
-	return top, 0
-}
-
-// wanted returns how many items of the k-th kind a whole copy has.
-func (s *stock) wanted(k int) int {
-	if top, _ := s.spread(k); !s.exact && holdings.Kinds[k] == item.Locator {
-		return max(top, s.want[k])
-	}
-	return s.want[k]
+func (s *stock) isWhole(c stockCopy, k int) bool {
+	return c.has[k] >= s.want[k] && len(c.unprovable) == 0
 }
 
 // whole reports whether five hosts each have all of the k-th kind.
 func (s *stock) whole(k int) bool {
-	_, fifth := s.spread(k)
-	return fifth >= s.wanted(k)
-}
-
-// lacks reports whether the shard is short, or would be if a further copy were true.
-func (s *stock) lacks(further counts) bool {
-	for k, kind := range holdings.Kinds {
-		if !s.whole(k) || !s.exact && kind == item.Locator && further[k] > s.wanted(k) {
-			return true
+	hosts := make(hostSet, 0, item.Copies)
+	for _, c := range s.copies {
+		if s.isWhole(c, k) {
+			hosts = hosts.with(c.host)
 		}
 	}
-	return false
+	return s.want[k] == 0 || len(hosts) >= item.Quorum
 }
 
-// A reconciliation is one comparison of the peers' holdings with what some blocks should have.
+func eachKind(test func(k int) bool) bool {
+	for k := range holdings.Kinds {
+		if !test(k) {
+			return false
+		}
+	}
+	return true
+}
+
+// A reconciliation is one comparison of the peers' holdings with what one range of blocks should have.
 type reconciliation struct {
-	root     *history.Root
-	sharding item.Sharding
-	endpoint *transport.Endpoint
-	fetcher  *fetch.Fetcher
+	*auditor
 	// blocks are those that prove the items.
 	blocks blockset.Range
-	// persist makes a call, and repeats it if its failure may not be the peer's.
-	persist func(ctx context.Context, call func() (heard bool))
-	audits  chan struct{} // has a value for each that is under way
 
 	mu sync.Mutex
 	// open has the shards that are not known to have five whole copies.
 	open map[item.Shard]*stock
-	// heard has the peers that have answered, and proved all that they were asked to.
-	heard map[transport.ID]bool
 }
 
 // An auditee is a peer that is asked, with the points of the shards for which it has just signed.
 type auditee struct {
 	transport.Contact
 	signedFor map[uint64]bool
-}
-
-// A shortfall is what is on under five hosts.
-type shortfall struct {
-	// bundles has the blocks whose bundles are, and located those with a locator that is.
-	bundles, located blockset.Set
-	// shards has those locators' shards.
-	shards map[item.Shard]bool
-	// unlisted says that nobody lists some locators. Only reading every block finds those.
-	unlisted bool
-	index    expected.Set
-	// listed counts the locators of the open shards that any host has, and stored those that five have.
-	listed, stored uint64
-}
-
-func newReconciliation(root *history.Root, e *transport.Endpoint, f *fetch.Fetcher, blocks blockset.Range) *reconciliation {
-	return &reconciliation{
-		root: root, sharding: item.Sharding(root.ShardBits), endpoint: e, fetcher: f, blocks: blocks,
-		persist: func(_ context.Context, call func() bool) { call() },
-		audits:  make(chan struct{}, maxAudits), open: map[item.Shard]*stock{}, heard: map[transport.ID]bool{},
-	}
-}
-
-// add opens a shard that should have so many locators, unless it should have nothing.
-func (t *reconciliation) add(shard item.Shard, locators int, exact, indexed bool) {
-	s := &stock{shard: shard, exact: exact}
-	for k, kind := range holdings.Kinds {
-		if kind == item.Locator {
-			s.want[k] = locators
-		} else if kind == item.Bundle || kind == item.Epoch || indexed {
-			s.want[k] = int(t.expected(shard, kind).Of(t.blocks).Len())
-		}
-	}
-	if s.want != (counts{}) || !exact {
-		t.open[shard] = s
-	}
+	// unprovable is what it has said of the reconciliation's blocks.
+	unprovable blockset.Set
 }
 
 func (t *reconciliation) expected(shard item.Shard, kind item.Kind) expected.List {
@@ -181,17 +128,30 @@ func (t *reconciliation) ask(ctx context.Context, peers []auditee) {
 	for _, p := range peers {
 		calls.Go(func() error {
 			var claims map[item.Shard]counts
-			heard := t.try(ctx, func() (err error) {
-				claims, err = t.countsOf(ctx, p.Contact)
+			if t.try(ctx, func() (err error) {
+				if p.unprovable, err = t.unprovableAt(ctx, p.Contact); err == nil {
+					claims, err = t.countsOf(ctx, p.Contact)
+				}
 				return err
-			}) && t.weigh(ctx, p, claims, done)
-			t.mu.Lock()
-			defer t.mu.Unlock()
-			t.heard[p.ID] = heard
+			}) {
+				t.weigh(ctx, p, claims, done)
+			}
 			return nil
 		})
 	}
 	_ = calls.Wait() // none fails
+}
+
+// unprovableAt returns those of the blocks that a peer knows it cannot prove, since its history has lost their hashes.
+func (t *reconciliation) unprovableAt(ctx context.Context, peer transport.Contact) (blockset.Set, error) {
+	ctx, cancel := context.WithTimeout(ctx, vitalsTimeout)
+	defer cancel()
+	reply, err := t.endpoint.Do(ctx, peer, transport.Ask{Body: []byte{byte(census.TypeVitals), 0}, Limit: 1})
+	if err != nil {
+		return nil, err
+	}
+	v, err := census.DecodeVitals(reply.Body)
+	return v.Unprovable.Within(t.blocks), err
 }
 
 // countsOf returns how many items of the blocks a peer claims in each shard.
@@ -219,9 +179,9 @@ func (t *reconciliation) countsOf(ctx context.Context, peer transport.Contact) (
 	return claims, nil
 }
 
-// weigh enters a peer's copies that are needed, until one fails its audit, and reports whether none has. Each shard has an audit of its own,
+// weigh enters a peer's copies that are needed, until one fails its audit. Each shard has an audit of its own,
 // since a liar may keep some and claim the rest. Those for which it has just signed, under spot checks, share one.
-func (t *reconciliation) weigh(ctx context.Context, p auditee, claims map[item.Shard]counts, done func()) bool {
+func (t *reconciliation) weigh(ctx context.Context, p auditee, claims map[item.Shard]counts, done func()) {
 	audits, ctx := errgroup.WithContext(ctx)
 	audits.SetLimit(auditsPerPeer)
 	prove := func(group map[item.Shard]counts) {
@@ -230,7 +190,7 @@ func (t *reconciliation) weigh(ctx context.Context, p auditee, claims map[item.S
 				return nil
 			} else if !t.try(ctx, func() error { return t.audit(ctx, p.Contact, group) }) {
 				return errUnproved
-			} else if t.enter(p.Contact, group) {
+			} else if t.enter(p, group) {
 				done()
 			}
 			return nil
@@ -247,13 +207,23 @@ func (t *reconciliation) weigh(ctx context.Context, p auditee, claims map[item.S
 	for shard, has := range claims { // in random order, so that few peers prove one shard together
 		prove(map[item.Shard]counts{shard: has})
 	}
-	return audits.Wait() == nil
+	_ = audits.Wait() // the copies that it has not proved are left out
 }
 
+// keepNeeded leaves in some claims only the kinds that are wanted of open shards.
 func (t *reconciliation) keepNeeded(claims map[item.Shard]counts) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	maps.DeleteFunc(claims, func(shard item.Shard, has counts) bool { return t.open[shard] == nil || !t.open[shard].lacks(has) })
+	for shard, has := range claims {
+		for k := range has {
+			if s := t.open[shard]; s == nil || s.want[k] == 0 {
+				has[k] = 0
+			}
+		}
+		if claims[shard] = has; has == (counts{}) {
+			delete(claims, shard)
+		}
+	}
 }
 
 // audit reads an item of each kind that is drawn from some claims.
@@ -288,12 +258,12 @@ func refutes(err error) bool {
 }
 
 // enter takes a peer's proved copies, and reports whether no shard is open.
-func (t *reconciliation) enter(peer transport.Contact, proved map[item.Shard]counts) bool {
+func (t *reconciliation) enter(p auditee, proved map[item.Shard]counts) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for shard, has := range proved {
 		if s := t.open[shard]; s != nil {
-			if s.copies = append(s.copies, stockCopy{peer, t.root.Hosts.Of(peer.Addr.Addr()), has}); s.exact && !s.lacks(counts{}) {
+			if s.copies = append(s.copies, stockCopy{p.Contact, t.root.Hosts.Of(p.Addr.Addr()), has, p.unprovable}); eachKind(s.whole) {
 				delete(t.open, shard)
 			}
 		}
@@ -302,22 +272,19 @@ func (t *reconciliation) enter(peer transport.Contact, proved map[item.Shard]cou
 }
 
 // list finds the items of the open shards that are on under five hosts. Stand-ins may have spread a shard so that none is, though few copies are whole.
-func (t *reconciliation) list(ctx context.Context) shortfall {
-	short := shortfall{shards: map[item.Shard]bool{}, index: expected.Set{}}
+func (t *reconciliation) list(ctx context.Context, short *shortfall) {
 	var calls errgroup.Group
 	calls.SetLimit(shardsListed)
 	for _, s := range t.open {
 		calls.Go(func() error {
 			for k, kind := range holdings.Kinds {
-				var hosts map[store.Entry]hostSet
-				if !s.whole(k) {
-					hosts = t.hostsOf(ctx, s, k)
+				if s.whole(k) {
+					continue
 				}
+				hosts := t.hostsOf(ctx, s, k)
 				t.mu.Lock()
-				if hosts != nil {
-					short.add(t.expected(s.shard, kind), t.blocks, s.want[k], hosts)
-				} else if n := uint64(s.wanted(k)); kind == item.Locator {
-					short.listed, short.stored = short.listed+n, short.stored+n
+				if short.add(t.expected(s.shard, kind), t.blocks, s.want[k], hosts) {
+					short.shards[s.shard] = s.wholeAt()
 				}
 				t.mu.Unlock()
 			}
@@ -325,7 +292,16 @@ func (t *reconciliation) list(ctx context.Context) shortfall {
 		})
 	}
 	_ = calls.Wait() // none fails
-	return short
+}
+
+// wholeAt returns the peers that have all of the shard.
+func (s *stock) wholeAt() (peers []transport.ID) {
+	for _, c := range s.copies {
+		if eachKind(func(k int) bool { return s.isWhole(c, k) }) {
+			peers = append(peers, c.peer.ID)
+		}
+	}
+	return peers
 }
 
 // hostsOf returns the hosts that list each of a shard's items of the k-th kind, and no more than they have proved. The entries have no size.
@@ -349,34 +325,35 @@ func (t *reconciliation) hostsOf(ctx context.Context, s *stock, k int) map[store
 	hosts := map[store.Entry]hostSet{}
 	for i, c := range s.copies {
 		for _, e := range listed[i][:min(len(listed[i]), c.has[k])] {
-			e.Size = 0
-			hosts[e] = hosts[e].with(c.host)
+			if e.Size = 0; !c.unprovable.Has(e.Block) {
+				hosts[e] = hosts[e].with(c.host)
+			}
 		}
 	}
 	return hosts
 }
 
-// add enters the items of one list and some blocks that have under five hosts. There should be at least so many.
-func (f *shortfall) add(list expected.List, blocks blockset.Range, wanted int, hosts map[store.Entry]hostSet) {
+// add enters the items of one list and some blocks that have under five hosts, and reports whether there are any. There should be so many in all.
+func (f *shortfall) add(list expected.List, blocks blockset.Range, wanted int, hosts map[store.Entry]hostSet) (short bool) {
 	if list.Kind == item.Locator {
-		if len(hosts) < wanted {
-			f.unlisted, f.shards[list.Shard] = true, true
-		}
-		f.listed += uint64(len(hosts))
+		var located blockset.Set
+		stored := 0
 		for e, at := range hosts {
 			if len(at) >= item.Quorum {
-				f.stored++
+				stored++
 			} else if e.Block > 0 {
-				f.located.Add(blockset.One(e.Block))
-				f.shards[list.Shard] = true
+				located.Add(blockset.One(e.Block))
 			}
 		}
-		return
+		if stored < wanted {
+			f.locators[list.Shard], f.located, f.unlisted = true, f.located.Union(located), f.unlisted || len(hosts) < wanted
+		}
+		return stored < wanted
 	}
-	position, scarce := list.Of(blocks).From, blockset.Set{}
+	position, scarce := list.Of(blocks).From, f.index[list]
 	for block, key := range list.Items(blockset.Of(list.Of(blocks))) {
 		if len(hosts[store.Entry{Key: key, Block: block}]) < item.Quorum {
-			if list.Kind == item.Bundle {
+			if short = true; list.Kind == item.Bundle {
 				f.bundles.Add(blockset.One(block))
 			} else {
 				scarce.Add(blockset.One(position))
@@ -385,4 +362,5 @@ func (f *shortfall) add(list expected.List, blocks blockset.Range, wanted int, h
 		}
 		position++
 	}
+	return short
 }

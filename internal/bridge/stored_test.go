@@ -15,6 +15,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/proof/expected"
+	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/storage/disk"
@@ -25,6 +26,7 @@ import (
 func TestFiveLiarsCountsHideNoLoss(t *testing.T) {
 	const peers, blocks = 17, 12
 	var (
+		lying atomic.Bool
 		liars = map[int]bool{}
 		boast = holdings.Summary{LogSize: blocks + 2}
 	)
@@ -33,7 +35,7 @@ func TestFiveLiarsCountsHideNoLoss(t *testing.T) {
 		boast.Claims = append(boast.Claims, holdings.Claim{Shard: shard, Contents: holdings.Contents{{Count: int(bundles)}, {Count: 100}}})
 	}
 	lie := intercept(holdings.TypeSummary, func(_ context.Context, peer int, req transport.Request) (transport.Response, bool) {
-		return transport.Response{Body: boast.Append(nil)}, fromBridge(req) && liars[peer]
+		return transport.Response{Body: boast.Append(nil)}, fromBridge(req) && lying.Load() && liars[peer]
 	})
 	simulate(t, layout{peers: peers, blocks: blocks, blockScale: 0.03, amend: func(i int, cfg *peer.Config) { noRepair(i, cfg); lie(i, cfg) }}, func(_ *testing.T, n *network) {
 		finish := n.loadAllBut(setup{})
@@ -43,8 +45,13 @@ func TestFiveLiarsCountsHideNoLoss(t *testing.T) {
 				liars[i] = true
 			}
 		}
+		// Too few honest hosts are left to prove five copies, so the bridge can end only once the liars stop.
+		lying.Store(true)
+		restored := make(chan hostsByKey, 1)
+		time.AfterFunc(3*time.Minute, func() { restored <- n.liveCopies(); lying.Store(false) })
 		finish()
-		n.wantHosts("live copies", n.liveCopies(), n.all(), 1)
+		n.wantHosts("live copies", n.liveCopies(), n.all(), item.Quorum)
+		n.wantHosts("live copies, amid the lies", <-restored, n.all(), 1)
 	})
 }
 
@@ -182,5 +189,93 @@ func TestInventedLocatorsHideNoLossFromASliceThatIsRunAgain(t *testing.T) {
 		}
 		load()
 		n.wantHosts("live copies", n.liveCopies(), n.all(), item.Quorum)
+	})
+}
+
+// loadSlices runs two slices to their ends, of which the second may differ.
+func (n *network) loadSlices(s setup, second func(*setup)) []*run {
+	s.Slice = bridge.Slice{Count: 2}
+	runs := []*run{n.bridge(s)}
+	s.Slice.Index = 1
+	second(&s)
+	runs = append(runs, n.bridge(s))
+	n.await(runs, 5*time.Minute)
+	return runs
+}
+
+func TestATallyAsksForThePagesThatOneSliceHasSkipped(t *testing.T) {
+	simulate(t, layout{peers: item.Quorum, blocks: 8, blockScale: 0.03, index: true}, func(t *testing.T, n *network) {
+		runs := n.loadSlices(setup{To: 8, Index: n.archive}, func(s *setup) { s.Index = nil })
+		if stored := n.prove(runs); len(stored) > 0 {
+			t.Errorf("with half of the index, blocks %v are stored", stored)
+		}
+		n.wantStored(append(runs, n.loadSlices(setup{To: 8, Index: n.archive}, func(*setup) {})...))
+	})
+}
+
+func TestATallyAddsUpRangesThatOverlap(t *testing.T) {
+	simulate(t, layout{peers: item.Quorum, blocks: 24, blockScale: 0.03}, func(t *testing.T, n *network) {
+		runs := n.loadSlices(setup{To: 24}, func(s *setup) { s.To = 14 })
+		runs = append(runs, n.bridge(setup{From: 9, To: 24, Slice: bridge.Slice{Index: 1, Count: 2}}))
+		n.await(runs[2:], time.Minute)
+		var all []bridge.Progress
+		for _, r := range runs {
+			all = append(all, r.Progress().Joined())
+		}
+		if tally := must(bridge.AddUp(all)); len(tally.Unfinished) > 0 || !slices.Equal(n.proveTally(tally), n.all()) {
+			t.Errorf("the tally is %+v", tally)
+		}
+	})
+}
+
+// An earlier release saved no ledger. A bridge then reads its source again, and a tally the heads.
+func TestProgressWithNoLedgerHidesNoLostLocator(t *testing.T) {
+	simulate(t, layout{peers: item.Quorum, blocks: 8, blockScale: 0.03}, func(t *testing.T, n *network) {
+		var all []bridge.Progress
+		for _, r := range n.loadSlices(setup{To: 8}, func(*setup) {}) {
+			all = append(all, r.Progress().WithoutLedgers())
+		}
+		if stored := n.proveTally(must(bridge.AddUp(all))); !slices.Equal(stored, n.all()) {
+			t.Fatalf("before the loss, blocks %v are stored", stored)
+		}
+		_, loss := n.fileOf("locators", n.keys(3)[1])
+		n.harmAll(loss)
+		time.Sleep(10 * time.Second)
+		if stored := n.proveTally(must(bridge.AddUp(all))); len(stored) > 0 {
+			t.Errorf("blocks %v are stored", stored)
+		}
+		for _, p := range all {
+			folder := disktest.NewMem()
+			must(0, disk.Replace(folder, "progress.json", must(p.Encode())))
+			n.await([]*run{n.bridge(setup{To: 8, Slice: p.Slice, FS: folder})}, time.Minute)
+		}
+		n.wantHosts("copies", n.copies(), n.all(), item.Quorum)
+	})
+}
+
+func TestARerunReadsNoBlockAgain(t *testing.T) {
+	simulate(t, layout{peers: item.Quorum, blocks: 8, blockScale: 0.03}, func(t *testing.T, n *network) {
+		folder, source := disktest.NewMem(), &countingSource{Source: n.archive}
+		for _, blocks := range [][2]uint64{{1, 4}, {5, 8}, {1, 4}, {1, 8}, {1, 8}} {
+			n.await([]*run{n.bridge(setup{From: blocks[0], To: blocks[1], FS: folder, Source: source})}, time.Minute)
+		}
+		if source.reads.Load() != 8 {
+			t.Errorf("it has read %d blocks", source.reads.Load())
+		}
+	})
+}
+
+func TestARangeThatEndsInsideAClosedEpochKeepsThatEpochsItem(t *testing.T) {
+	simulate(t, layout{peers: item.Quorum, blocks: 4, blockScale: 0.01}, func(t *testing.T, n *network) {
+		s := setup{To: 4, FS: disktest.NewMem()}
+		n.await([]*run{n.bridge(s)}, time.Minute)
+		must(0, n.archive.Mine(history.EpochSize))
+		for _, s.FS = range []disk.FS{s.FS, nil} {
+			n.harmAll(removal("epochs-"))
+			n.await([]*run{n.bridge(s)}, time.Minute)
+			if hosts := len(n.copies()[item.EpochKey(0)]); hosts < item.Quorum {
+				t.Errorf("it is on %d hosts", hosts)
+			}
+		}
 	})
 }

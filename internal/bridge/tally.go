@@ -18,19 +18,23 @@ type Tally struct {
 	// Placed holds the blocks that every slice has placed, with as many locators in all as their bundles call for.
 	// Their holders may have died since: only [Tally.Prove] says which are stored.
 	Placed blockset.Set
+	// Unsummed holds the other blocks that every slice has placed, in runs that overlap, so that their counts cannot be added. Prove counts them itself.
+	Unsummed blockset.Set
 	// Short has the sums of the runs that every slice has placed, with fewer. A source has left some out.
 	Short []Run
 	// Unfinished holds the other blocks that any slice has placed, or is to place.
 	Unfinished blockset.Set
-	// Unchecked holds the placed blocks of which some slice has yet to take stock.
+	// Unchecked holds the placed and unsummed blocks of which some slice has yet to take stock.
 	Unchecked blockset.Set
 	// Bundles counts those that are placed, whether their blocks are or not.
 	Bundles uint64
 
 	network string
-	// sums has the counts of the placed blocks, unless a whole bridge has placed them, and indexed the blocks whose tables every slice has settled.
-	sums    []Run
+	// indexed has the blocks for which any slice has finished with the index. They call for it in every slice.
 	indexed blockset.Set
+	// ledgers and finals have each slice's, and the newest block that it has seen.
+	ledgers map[int][]savedLedger
+	finals  map[int]uint64
 }
 
 // AddUp says which blocks are placed, from the slices' progress. A slice that has been run several times may give all of them.
@@ -41,27 +45,31 @@ func AddUp(all []Progress) (Tally, error) {
 	if len(all) == 0 {
 		return Tally{}, errors.New("there is no progress to add up")
 	}
-	t, runs := Tally{Slices: max(all[0].Slice.Count, 1), network: all[0].Network, indexed: blockset.Of(blockset.All)}, map[int][]Run{}
-	open, checked, indexed := map[int]blockset.Set{}, map[int]blockset.Set{}, map[int]blockset.Set{}
+	t, runs := Tally{Slices: max(all[0].Slice.Count, 1), network: all[0].Network, ledgers: map[int][]savedLedger{}, finals: map[int]uint64{}}, map[int][]Run{}
+	open, checked, placed := map[int]blockset.Set{}, map[int]blockset.Set{}, map[int]blockset.Set{}
 	for _, p := range all {
 		if p.Network != all[0].Network {
 			return Tally{}, fmt.Errorf("the progress is of two networks, %q and %q", all[0].Network, p.Network)
 		} else if max(p.Slice.Count, 1) != t.Slices {
 			return Tally{}, fmt.Errorf("slices %v and %v do not divide the key space alike", all[0].Slice, p.Slice)
 		}
-		runs[p.Slice.Index], indexed[p.Slice.Index] = append(runs[p.Slice.Index], p.Runs...), indexed[p.Slice.Index].Union(p.Indexed)
+		i := p.Slice.Index
+		runs[i], placed[i], t.indexed, t.finals[i] = append(runs[i], p.Runs...), placed[i].Union(p.Placed), t.indexed.Union(p.Indexed), max(t.finals[i], p.Final)
+		if len(p.ledgers) > 0 {
+			t.ledgers[i] = append(t.ledgers[i], p.ledgers...)
+		}
 		t.Placed, t.Unfinished = t.Placed.Union(p.Stored), t.Unfinished.Union(p.Placed).Union(p.Open)
-		open[p.Slice.Index], checked[p.Slice.Index] = open[p.Slice.Index].Union(p.Open), checked[p.Slice.Index].Union(p.Placed.Minus(p.Open))
+		open[i], checked[i] = open[i].Union(p.Open), checked[i].Union(p.Placed.Minus(p.Open))
 	}
-	t.Bundles = t.Placed.Len()
+	t.Bundles, t.Unsummed = t.Placed.Len(), t.Unfinished
 	edges := map[uint64]int{} // has the slices with a run that begins or ends there
 	for i := range t.Slices {
+		t.Unsummed = t.Unsummed.Minus(t.Unsummed.Minus(placed[i]))
 		if _, ok := runs[i]; !ok {
 			t.Missing = append(t.Missing, i)
 			continue
 		}
 		runs[i], t.Unchecked = bestOf(runs[i]), t.Unchecked.Union(open[i].Minus(checked[i]))
-		t.indexed = t.indexed.Minus(t.indexed.Minus(indexed[i]))
 		for k, r := range runs[i] {
 			if k == 0 || runs[i][k-1].Blocks.To != r.Blocks.From {
 				edges[r.Blocks.From]++
@@ -71,17 +79,20 @@ func AddUp(all []Progress) (Tally, error) {
 		}
 	}
 	maps.DeleteFunc(edges, func(_ uint64, n int) bool { return n < t.Slices })
+	var short blockset.Set
 	shared := slices.Sorted(maps.Keys(edges))
 	for k := 1; k < len(shared); k++ {
-		switch sum, placed := sumUp(runs, blockset.Range{From: shared[k-1], To: shared[k]}); {
-		case placed && sum.Bundles == sum.Blocks.Len() && sum.Locators == sum.CalledFor:
+		switch sum, covered := sumUp(runs, blockset.Range{From: shared[k-1], To: shared[k]}); {
+		case covered && sum.Bundles == sum.Blocks.Len() && sum.Locators == sum.CalledFor:
 			t.Placed.Add(sum.Blocks)
-			t.sums = append(t.sums, sum)
-		case placed:
-			t.Short, t.Unfinished = append(t.Short, sum), t.Unfinished.Minus(blockset.Set{sum.Blocks})
+		case covered:
+			t.Short, short = append(t.Short, sum), short.Union(blockset.Set{sum.Blocks})
 		}
 	}
-	t.Unfinished, t.Unchecked = t.Unfinished.Minus(t.Placed), t.Unchecked.Minus(t.Unchecked.Minus(t.Placed))
+	t.Unsummed = t.Unsummed.Minus(t.Placed).Minus(short)
+	done := t.Placed.Union(t.Unsummed)
+	t.Bundles = max(t.Bundles, done.Len()) // since runs that overlap were left out
+	t.Unfinished, t.Unchecked = t.Unfinished.Minus(done).Minus(short), t.Unchecked.Minus(t.Unchecked.Minus(done))
 	return t, nil
 }
 
