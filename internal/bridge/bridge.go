@@ -278,7 +278,7 @@ func (b *Bridge) Run(ctx context.Context) error {
 		start(b.settleLate)
 		if b.cfg.To != 0 {
 			start(func(ctx context.Context) error {
-				err := b.takeStock(ctx)
+				err := b.takeStock(ctx, earlier.Settled)
 				if finished = err == nil; finished {
 					stop()
 				}

@@ -19,7 +19,7 @@ const nearAsked = 2 * item.Copies
 
 // takeStock waits until the range is settled, and then offers again whatever has under five hosts, until the peers show that nothing has.
 // No receipt outweighs that. If a shard is short again, its signers have failed to prove it, and further hosts get it.
-func (b *Bridge) takeStock(ctx context.Context) error {
+func (b *Bridge) takeStock(ctx context.Context, earlier blockset.Set) error {
 	if err := b.awaitEnd(ctx); err != nil {
 		return err
 	}
@@ -30,7 +30,8 @@ func (b *Bridge) takeStock(ctx context.Context) error {
 	var before shortfall
 	a := newAuditor(b.cfg.Root, b.endpoint, fetch.New(fetch.Config{Root: b.cfg.Root, Endpoint: b.stranger, Verifier: b.cfg.Verifier, Table: b.table, Log: b.log}))
 	defer a.fetcher.Close()
-	a.persist = b.askAgain
+	// Five hosts have signed in this run for all that no earlier one had settled, so a first run need wait for no slow peer.
+	a.persist, a.patient = b.askAgain, earlier.Overlaps(blockset.Of(d.blocks))
 	a.auditees = func(ctx context.Context, t *reconciliation) (peers []auditee) {
 		_ = b.placer.do(ctx, func(pl *planner) { peers = pl.auditees(t, !before.empty()) }) // with none, all is short
 		return peers

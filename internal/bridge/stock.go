@@ -44,6 +44,8 @@ type stock struct {
 	shard  item.Shard
 	want   counts
 	copies []stockCopy
+	// dissenters are the nearest claims to only a part. They need not be proved.
+	dissenters []stockCopy
 }
 
 type stockCopy struct {
@@ -87,6 +89,10 @@ type reconciliation struct {
 	mu sync.Mutex
 	// open has the shards that are not known to have five whole copies.
 	open map[item.Shard]*stock
+	// proved has the others, until a partial copy has had its chance to show them up.
+	proved map[item.Shard]*stock
+	// struck has the peers that have failed to fill a gap, and mute those that have failed to list one.
+	struck, mute map[transport.ID]bool
 }
 
 // An auditee is a peer that is asked, with the points of the shards for which it has just signed.
@@ -119,13 +125,23 @@ func (t *reconciliation) try(ctx context.Context, call func() error) bool {
 	return err == nil
 }
 
-// ask takes the peers' copies. It returns as soon as no shard is open, so it waits for a slow peer only if that one's copy may be needed.
+// ask takes the peers' copies. Once no shard is open it waits for no audit, and for the other claims only if the auditor is patient.
 func (t *reconciliation) ask(ctx context.Context, peers []auditee) {
 	ctx, done := context.WithCancel(ctx)
 	defer done()
+	auditing, audited := context.WithCancel(ctx)
+	defer audited()
+	closed := func() {
+		if audited(); !t.patient {
+			done()
+		}
+	}
 	var calls errgroup.Group
 	calls.SetLimit(maxOffers)
 	for _, p := range peers {
+		if t.struck[p.ID] {
+			continue
+		}
 		calls.Go(func() error {
 			var claims map[item.Shard]counts
 			if t.try(ctx, func() (err error) {
@@ -134,7 +150,8 @@ func (t *reconciliation) ask(ctx context.Context, peers []auditee) {
 				}
 				return err
 			}) {
-				t.weigh(ctx, p, claims, done)
+				t.noteDissent(p, claims)
+				t.weigh(auditing, p, claims, closed)
 			}
 			return nil
 		})
@@ -265,6 +282,7 @@ func (t *reconciliation) enter(p auditee, proved map[item.Shard]counts) bool {
 		if s := t.open[shard]; s != nil {
 			if s.copies = append(s.copies, stockCopy{p.Contact, t.root.Hosts.Of(p.Addr.Addr()), has, p.unprovable}); eachKind(s.whole) {
 				delete(t.open, shard)
+				t.proved[shard] = s
 			}
 		}
 	}

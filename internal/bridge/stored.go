@@ -50,6 +50,8 @@ type auditor struct {
 	auditees func(context.Context, *reconciliation) []auditee
 	// persist makes a call, and repeats it if its failure may not be the peer's.
 	persist func(ctx context.Context, call func() (heard bool))
+	// patient has it hear every peer's claims, since five liars may be the first to answer.
+	patient bool
 	audits  chan struct{} // has a value for each that is under way
 }
 
@@ -57,7 +59,7 @@ type auditor struct {
 func newAuditor(root *history.Root, e *transport.Endpoint, f *fetch.Fetcher) *auditor {
 	return &auditor{
 		root: root, sharding: item.Sharding(root.ShardBits), endpoint: e, fetcher: f,
-		persist: func(_ context.Context, call func() bool) { call() }, audits: make(chan struct{}, maxAudits),
+		persist: func(_ context.Context, call func() bool) { call() }, audits: make(chan struct{}, maxAudits), patient: true,
 	}
 }
 
@@ -75,7 +77,10 @@ func (a *auditor) shortfall(ctx context.Context, d demand) shortfall {
 		kinds[blockset.One(last)] = []item.Kind{item.Epoch}
 	}
 	for blocks, due := range kinds {
-		t := &reconciliation{auditor: a, blocks: blocks, open: map[item.Shard]*stock{}}
+		t := &reconciliation{
+			auditor: a, blocks: blocks, open: map[item.Shard]*stock{}, proved: map[item.Shard]*stock{},
+			struck: map[transport.ID]bool{}, mute: map[transport.ID]bool{},
+		}
 		for at, locators := range d.ledger.counts() {
 			s := stock{shard: d.ledger.first + item.Shard(at)}
 			for k, kind := range holdings.Kinds {
@@ -89,10 +94,10 @@ func (a *auditor) shortfall(ctx context.Context, d demand) shortfall {
 				t.open[s.shard] = new(s)
 			}
 		}
-		if len(t.open) > 0 {
+		for again := len(t.open) > 0; again; again = t.crossExamine(ctx) {
 			t.ask(ctx, a.auditees(ctx, t))
-			t.list(ctx, &short)
 		}
+		t.list(ctx, &short)
 	}
 	return short
 }

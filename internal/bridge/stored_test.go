@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/bridge"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -277,5 +278,55 @@ func TestARangeThatEndsInsideAClosedEpochKeepsThatEpochsItem(t *testing.T) {
 				t.Errorf("it is on %d hosts", hosts)
 			}
 		}
+	})
+}
+
+// Five liars claim and list every item, answer first, and deliver all but one block's. The honest peers have just what the liars deliver.
+func TestFiveLiarsThatKeepMostOfAShardHideNoLoss(t *testing.T) {
+	const peers, blocks, missed = item.Copies, 200, 77
+	var lost atomic.Pointer[[]item.Key]
+	deny := intercept(wire.TypeRead, func(_ context.Context, peer int, req transport.Request) (transport.Response, bool) {
+		q, err := wire.DecodeRead(req.Body)
+		return transport.Response{}, err == nil && peer < item.Quorum && lost.Load() != nil && slices.Contains(*lost.Load(), q.Key)
+	})
+	late := intercept(holdings.TypeSummary, func(ctx context.Context, peer int, req transport.Request) (transport.Response, bool) {
+		if peer >= item.Quorum && fromBridge(req) {
+			_ = beat.Sleep(ctx, 2*time.Second)
+		}
+		return transport.Response{}, false
+	})
+	amend := func(i int, cfg *peer.Config) { noRepair(i, cfg); deny(i, cfg); late(i, cfg) }
+	simulate(t, layout{peers: peers, blocks: blocks, blockScale: 0.01, shardBits: 1, amend: amend}, func(t *testing.T, n *network) {
+		folders := []disk.FS{disktest.NewMem(), disktest.NewMem()}
+		load := func(from, to uint64) (runs []*run) {
+			for i, folder := range folders {
+				runs = append(runs, n.bridge(setup{From: from, To: to, Slice: bridge.Slice{Index: i, Count: len(folders)}, FS: folder}))
+			}
+			return runs
+		}
+		n.await(load(1, missed-1), time.Minute)
+		n.await(load(missed+1, blocks), time.Minute)
+		for i := item.Quorum; i < peers; i++ {
+			n.stopPeer(i)
+		}
+		runs := load(1, blocks)
+		n.await(runs, 5*time.Minute)
+		for i := item.Quorum; i < peers; i++ {
+			n.startPeer(i)
+		}
+		time.Sleep(20 * time.Second)
+		n.wantStored(runs)
+		lost.Store(new(n.keys(missed)))
+		for range 5 {
+			if stored := n.prove(runs); len(stored) > 0 {
+				t.Fatalf("the tally calls blocks %v stored", stored)
+			}
+		}
+		if hosts := len(n.copies()[item.BundleKey(missed)]); hosts != item.Quorum {
+			t.Fatalf("the block is on %d hosts before the rerun", hosts)
+		}
+		load(1, blocks)
+		time.Sleep(time.Minute)
+		n.wantHosts("copies", n.copies(), n.all(), peers)
 	})
 }
