@@ -261,3 +261,17 @@ func (n *network) storeAndThenSettle(slowFor time.Duration, speedUp func()) {
 	}
 	n.wantHosts("receipts", r.receipts, n.all(), item.Copies)
 }
+
+// On a wide line the bridge sends 700 kbit/s for this chain, so this one can carry 78% of its blocks.
+func TestALineThatIsALittleTooSlowCarriesWhatItCan(t *testing.T) {
+	const blocks = 120
+	model := thinUplink{netsim.Uniform{Path: netsim.Path{Delay: 5 * time.Millisecond}}, 1, 55 * netsim.Mbit / 100}
+	simulate(t, layout{peers: item.Copies, blocks: 1, blockScale: 0.3, model: model, tick: 2 * time.Millisecond}, func(t *testing.T, n *network) {
+		r := n.bridge(setup{})
+		r.until(t, 1, time.Minute)
+		n.mineEvery(r, time.Second, func() bool { return n.archive.Final() > blocks })
+		if stored := r.Progress().Stored.Len(); stored < blocks/3 {
+			t.Errorf("%d of %d blocks are stored", stored, blocks)
+		}
+	})
+}

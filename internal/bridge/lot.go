@@ -28,6 +28,8 @@ type lot struct {
 	size     int
 	point    uint64
 	priority priority
+	// wave is the number of the one in which it came to the planner.
+	wave uint64
 	// direct says that the bridge sends every copy itself.
 	direct bool
 	// patient says that no unstored block waits for its memory.

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -62,8 +63,23 @@ func (p *peer) neededForQuorum() bool {
 	return slices.ContainsFunc(p.queues[backfill], func(l *lot) bool { return !l.promised })
 }
 
-// queued yields a queue's lots, the neediest first.
+// queued yields a queue's lots, the neediest first. Of new blocks that are not stored, the oldest go first instead:
+// the chain never ends, so on a line that is too slow each peer would for ever find a newer lot of its own core, and none would reach five.
 func (p *peer) queued(pr priority) iter.Seq[*lot] {
+	if pr == urgent {
+		turn := func(l *lot) uint64 {
+			if l.stored {
+				return math.MaxUint64
+			}
+			return l.wave
+		}
+		return slices.Values(slices.SortedStableFunc(slices.Values(p.queues[pr]), func(a, b *lot) int {
+			if order := cmp.Compare(turn(a), turn(b)); order != 0 {
+				return order
+			}
+			return cmp.Compare(b.needOf(p), a.needOf(p))
+		}))
+	}
 	return func(yield func(*lot) bool) {
 		ranks := make([]need, len(p.queues[pr]))
 		for i, l := range p.queues[pr] {
