@@ -10,9 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/base/metrics"
 	"github.com/larchain/tracewell/internal/bridge"
+	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
@@ -118,6 +121,34 @@ func TestHealthIsNeverWellWhileNoBlockIsStoredForAMinute(t *testing.T) {
 			if line, well := s.Health(); s.Stored > 0 || well && s.StoredAge > 60 {
 				t.Fatalf("after %d s it has stored %d blocks, and says %q", s.StoredAge, s.Stored, line)
 			}
+		}
+	})
+}
+
+// The line carries less than the chain makes, so some blocks are stored while ever more wait.
+func TestHealthIsNeverWellWhileANewBlockHasWaitedForAMinute(t *testing.T) {
+	model := thinUplink{netsim.Uniform{Path: netsim.Path{Delay: 10 * time.Millisecond}}, 1, netsim.Mbit / 4}
+	simulate(t, layout{peers: item.Quorum, blocks: 1, blockScale: 0.3, model: model}, func(t *testing.T, n *network) {
+		r, behind := n.bridge(setup{}), 0
+		r.until(t, 1, time.Minute)
+		for range 130 {
+			must(0, n.archive.Mine(1))
+			time.Sleep(time.Second)
+			old := blockset.Of(blockset.Through(1, max(n.archive.Final(), 62)-62))
+			if s := r.Status(); !r.Progress().Stored.Covers(old) {
+				if line, well := s.Health(); well || s.WaitingAge < 60 {
+					t.Fatalf("of blocks %v it has stored %v, and says %q after %d s", old, r.Progress().Stored, line, s.WaitingAge)
+				} else if s.StoredAge < 60 {
+					behind++
+				}
+			}
+		}
+		if behind == 0 {
+			t.Error("it was never behind while it stored blocks")
+		}
+		n.sim.SetModel(model.Uniform)
+		if time.Sleep(time.Minute); r.Status().State != bridge.UpToDate || r.Status().WaitingAge > 0 {
+			t.Errorf("once it has caught up: %+v", r.Status())
 		}
 	})
 }

@@ -13,7 +13,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: 'Read the attester''s /health.'}
       - alert: TracewellFollowerStuck
-        expr: tracewell_follower_state{state=~"no_node|refusing"} == 1
+        expr: max without (state) (tracewell_follower_state{state=~"no_node|refusing"}) == 1
         for: 5m
         labels: {severity: critical}
         annotations: {summary: 'Read the follower''s /health.'}
@@ -23,7 +23,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: 'See to the node and the attesters.'}
       - alert: TracewellBridgeNotStoring
-        expr: tracewell_bridge_state{state!~"up_to_date|storing"} == 1
+        expr: max without (state) (tracewell_bridge_state{state!~"up_to_date|storing"}) == 1
         for: 5m
         labels: {severity: critical}
         annotations: {summary: 'Read the bridge''s /health. With no_room, add peers or raise their --capacity.'}

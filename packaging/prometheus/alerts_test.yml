@@ -19,12 +19,13 @@ tests:
         exp_alerts: [{exp_labels: {severity: critical, instance: bad, state: signing}, exp_annotations: {summary: 'Read the attester''s /health.'}}]
   - interval: 1m
     input_series:
-      - {series: 'tracewell_follower_state{state="no_node",instance="bad"}', values: 1x200}
+      - {series: 'tracewell_follower_state{state="no_node",instance="bad"}', values: 1x117 0x82}
+      - {series: 'tracewell_follower_state{state="refusing",instance="bad"}', values: 0x117 1x82}
       - {series: 'tracewell_follower_state{state="no_node",instance="well"}', values: 0x200}
     alert_rule_test:
       - eval_time: 2h
         alertname: TracewellFollowerStuck
-        exp_alerts: [{exp_labels: {severity: critical, instance: bad, state: no_node}, exp_annotations: {summary: 'Read the follower''s /health.'}}]
+        exp_alerts: [{exp_labels: {severity: critical, instance: bad}, exp_annotations: {summary: 'Read the follower''s /health.'}}]
   - interval: 1m
     input_series:
       - {series: 'tracewell_bridge_final_age_seconds{instance="bad"}', values: 0+60x200}
@@ -35,14 +36,15 @@ tests:
         exp_alerts: [{exp_labels: {severity: critical, instance: bad}, exp_annotations: {summary: 'See to the node and the attesters.'}}]
   - interval: 1m
     input_series:
-      - {series: 'tracewell_bridge_state{state="no_room",instance="bad"}', values: 1x200}
+      - {series: 'tracewell_bridge_state{state="no_room",instance="bad"}', values: 1x117 0x82}
+      - {series: 'tracewell_bridge_state{state="slow",instance="bad"}', values: 0x117 1x82}
       - {series: 'tracewell_bridge_state{state="no_room",instance="well"}', values: 0x200}
       - {series: 'tracewell_bridge_state{state="storing",instance="bad"}', values: 0x200}
       - {series: 'tracewell_bridge_state{state="storing",instance="well"}', values: 1x200}
     alert_rule_test:
       - eval_time: 2h
         alertname: TracewellBridgeNotStoring
-        exp_alerts: [{exp_labels: {severity: critical, instance: bad, state: no_room}, exp_annotations: {summary: 'Read the bridge''s /health. With no_room, add peers or raise their --capacity.'}}]
+        exp_alerts: [{exp_labels: {severity: critical, instance: bad}, exp_annotations: {summary: 'Read the bridge''s /health. With no_room, add peers or raise their --capacity.'}}]
   - interval: 1m
     input_series: # Peer b takes over from a.
       - {series: 'tracewell_lost_blocks{job="bad",instance="a"}', values: 0x100 1x15 0x85}
