@@ -59,3 +59,8 @@ func (p Progress) Joined() Progress {
 	p.Final -= 3 * joinedRun
 	return p
 }
+
+// HeaderHashes returns what the bridge gives a peer that asks for an old epoch.
+func (b *Bridge) HeaderHashes(ctx context.Context, first uint64, count int) ([][32]byte, error) {
+	return anySource{b.log, b}.HeaderHashes(ctx, first, count)
+}

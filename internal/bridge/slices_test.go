@@ -585,3 +585,25 @@ func TestFollowingSlicesPlaceOnLiveHostsAmidDeaths(t *testing.T) {
 		}
 	})
 }
+
+// zeroed is a source whose hashes of the first epoch are wrong.
+type zeroed struct{ *ranged }
+
+func (s zeroed) HeaderHashes(ctx context.Context, first uint64, count int) ([][32]byte, error) {
+	if first < history.EpochSize {
+		return make([][32]byte, count), nil
+	}
+	return s.ranged.HeaderHashes(ctx, first, count)
+}
+
+func TestOneSourcesWrongHashesHideNoOthers(t *testing.T) {
+	simulate(t, layout{peers: item.Quorum, blocks: 4 * history.EpochSize, blockScale: 0.01}, func(t *testing.T, n *network) {
+		sources := slices.Repeat([]bridge.Node{{Source: zeroed{n.ranges(1)[0].Source.(*ranged)}}}, 16)
+		sources[0].Source = n.archive
+		r := n.bridge(setup{From: uint64(n.blocks), Sources: sources})
+		r.until(t, uint64(n.blocks), time.Minute)
+		if got, err := r.HeaderHashes(t.Context(), 3, 5); !slices.Equal(got, must(n.archive.HeaderHashes(t.Context(), 3, 5))) {
+			t.Errorf("it gives %x: %v", got, err)
+		}
+	})
+}

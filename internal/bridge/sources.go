@@ -116,18 +116,21 @@ func (b *Bridge) withSource(ctx context.Context, blocks blockset.Range, call fun
 	return cmp.Or(errors.Join(failures...), fmt.Errorf("no source has blocks %v", blocks))
 }
 
-// anySource is the bridge's log as a feed, with the header hashes of every epoch.
+// anySource is the bridge's log as a feed, with the header hashes of every epoch, from the first source that gives the right ones.
 type anySource struct {
 	history.Feed
 	bridge *Bridge
 }
 
 func (a anySource) HeaderHashes(ctx context.Context, first uint64, count int) (hashes [][32]byte, err error) {
-	err = a.bridge.withSource(ctx, blockset.Range{From: first, To: first + uint64(count)}, func(s *source) (err error) {
-		hashes, err = s.Source.HeaderHashes(ctx, first, count)
+	err = a.bridge.withSource(ctx, blockset.Range{From: first, To: first + uint64(count)}, func(s *source) error {
+		e, err := a.bridge.epochs.of(ctx, s.Source, first)
+		if err == nil {
+			hashes = e.Hashes()[min(first%history.EpochSize, uint64(len(e.Hashes()))):]
+		}
 		return err
 	})
-	return hashes, err
+	return hashes[:min(count, len(hashes))], err
 }
 
 // followSources keeps the log up to date. The sources take turns, so one is asked every [pollEvery] however many there are, and
