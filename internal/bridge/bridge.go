@@ -262,7 +262,7 @@ func (b *Bridge) Run(ctx context.Context) error {
 		} else {
 			tip = 0
 			// The many bridges of a backfill would each audit every peer.
-			rescans := make(rescanQueue, 1)
+			rescans := newRescans()
 			start(func(ctx context.Context) error { return b.republish(ctx, rescans) })
 			start(func(ctx context.Context) error { return rescans.run(ctx, newLane(b, backfill, againShare/2)) })
 		}

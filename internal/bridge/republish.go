@@ -22,7 +22,7 @@ const (
 	censusPerPeer = 100 * time.Millisecond
 	// recountAfter lets the writes that were under way during one census end before the next.
 	recountAfter = 10 * time.Second
-	// rescanAfter is how soon a shard's locators may be sought again. Finding
+	// rescanAfter is how soon locators may be sought again, unless a block is lost. Finding
 	// them means reading every block, and a census can be wrong about them.
 	rescanAfter = time.Hour
 )
@@ -53,7 +53,7 @@ func newWatch(b *Bridge) *watch { return &watch{Bridge: b, rescanned: map[item.S
 // republish looks now and then for blocks, locator shards, pages and tiles with no copy left,
 // and publishes them again. A census is not one moment, and writes and repairs go on
 // during it. So only what two in a row have missed counts as lost.
-func (b *Bridge) republish(ctx context.Context, rescans rescanQueue) error {
+func (b *Bridge) republish(ctx context.Context, rescans *rescans) error {
 	for w, l := newWatch(b), newLane(b, backfill, againShare/2); ; {
 		w.expected = max(w.expected, b.table.Len())
 		if err := beat.Sleep(ctx, censusEvery+time.Duration(w.expected)*censusPerPeer); err != nil {
@@ -67,21 +67,19 @@ func (b *Bridge) republish(ctx context.Context, rescans rescanQueue) error {
 		second := w.look(ctx, placed, first.incomplete...)
 		b.restoreIndex(first.index.Common(second.index))
 		lost := loss{blocks: common(first.blocks, second.blocks), shards: common(first.shards, second.shards), incomplete: common(first.incomplete, second.incomplete)}
-		locators, err := w.restore(ctx, l, lost)
-		if err != nil {
+		if err := w.restore(ctx, l, lost, rescans); err != nil {
 			return err
 		}
-		rescans.add(locators)
 	}
 }
 
-// restore publishes the lost blocks, and returns the rescan that the lost locators call for.
-func (w *watch) restore(ctx context.Context, l *lane, lost loss) (rescan, error) {
+// restore publishes the lost blocks, and adds the rescan that the lost locators call for.
+func (w *watch) restore(ctx context.Context, l *lane, lost loss, rescans *rescans) error {
 	if lost.empty() {
-		return rescan{}, nil
+		return nil
 	}
 	// Holders that have lost blocks have lost locators too, and a census may not see which.
-	anyShard := len(lost.blocks)+len(lost.incomplete) > 0 && time.Since(w.rescannedAll) > rescanAfter
+	anyShard := len(lost.blocks)+len(lost.incomplete) > 0
 	if anyShard {
 		w.rescannedAll = time.Now()
 	}
@@ -94,7 +92,8 @@ func (w *watch) restore(ctx context.Context, l *lane, lost loss) (rescan, error)
 	for _, block := range lost.blocks {
 		blocks.Add(blockset.One(block))
 	}
-	return rescan{lost.shards, anyShard}, l.publish(ctx, l.newBacklog(blocks), everything)
+	defer rescans.add(rescan{lost.shards, anyShard, w.Progress().Settled})
+	return l.publish(ctx, l.newBacklog(blocks), everything)
 }
 
 // common returns what two rising lists share.

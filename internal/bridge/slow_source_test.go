@@ -64,3 +64,25 @@ func TestHealthSaysThatTheSourceIsSlow(t *testing.T) {
 		}
 	})
 }
+
+// The chain is read for locators after each loss of a block, however soon that follows the last.
+func TestHoldersThatLoseBlocksTwiceGetAllTheirLocatorsTwice(t *testing.T) {
+	simulate(t, layout{peers: item.Quorum, blocks: 5, blockScale: 0.03, shardBits: 4}, func(t *testing.T, n *network) {
+		var readsOfFirst atomic.Int32
+		n.bridge(setup{Source: delayed{n.archive, func(block uint64) time.Duration {
+			if block == 1 {
+				readsOfFirst.Add(1)
+			}
+			return 0
+		}}})
+		time.Sleep(20 * time.Second)
+		for _, block := range []uint64{3, 4} {
+			before := readsOfFirst.Load()
+			_, loss := n.fileOf("bundles", item.BundleKey(block))
+			n.harmAll(loss)
+			if time.Sleep(3 * time.Minute); readsOfFirst.Load() == before {
+				t.Fatalf("after the loss of block %d, no other was read", block)
+			}
+		}
+	})
+}
