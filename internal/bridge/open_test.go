@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // See journal/bugs/slow-peers-lower-a-bridges-pace.md.
@@ -38,3 +39,6 @@ func settleWith(t *testing.T, rate netsim.Rate, slowFor time.Duration) {
 		n.storeAndThenSettle(slowFor, func() { n.sim.SetModel(netsim.Uniform{Path: netsim.Path{Delay: 2 * time.Millisecond}}) })
 	})
 }
+
+// See journal/bugs/five-liars-forge-the-counts.md.
+func TestFiveLiarsThatAloneHoldAShardHideNoLoss(t *testing.T) { keepMostOfAShard(t, item.Quorum) }

@@ -18,6 +18,7 @@ import (
 	"github.com/larchain/tracewell/internal/proof/expected"
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/census"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/storage/disk"
 	"github.com/larchain/tracewell/internal/storage/disk/disktest"
@@ -282,8 +283,10 @@ func TestARangeThatEndsInsideAClosedEpochKeepsThatEpochsItem(t *testing.T) {
 }
 
 // Five liars claim and list every item, answer first, and deliver all but one block's. The honest peers have just what the liars deliver.
-func TestFiveLiarsThatKeepMostOfAShardHideNoLoss(t *testing.T) {
-	const peers, blocks, missed = item.Copies, 200, 77
+func TestFiveLiarsThatKeepMostOfAShardHideNoLoss(t *testing.T) { keepMostOfAShard(t, item.Copies) }
+
+func keepMostOfAShard(t *testing.T, peers int) {
+	const blocks, missed = 200, 77
 	var lost atomic.Pointer[[]item.Key]
 	deny := intercept(wire.TypeRead, func(_ context.Context, peer int, req transport.Request) (transport.Response, bool) {
 		q, err := wire.DecodeRead(req.Body)
@@ -328,5 +331,32 @@ func TestFiveLiarsThatKeepMostOfAShardHideNoLoss(t *testing.T) {
 		load(1, blocks)
 		time.Sleep(time.Minute)
 		n.wantHosts("copies", n.copies(), n.all(), peers)
+	})
+}
+
+// The locators of one shard are lost, and no bundle.
+func TestARestartedBridgeRestoresTheLocatorsOfItsFirstRun(t *testing.T) {
+	simulate(t, layout{peers: item.Quorum, blocks: 8, blockScale: 0.03}, func(_ *testing.T, n *network) {
+		s := setup{FS: disktest.NewMem(), To: 8}
+		n.await([]*run{n.bridge(s)}, time.Minute)
+		finish := n.loadAllBut(s)
+		_, loss := n.fileOf("locators", n.keys(3)[1])
+		n.harmAll(loss)
+		finish()
+		n.wantHosts("copies", n.copies(), n.all(), item.Quorum)
+	})
+}
+
+func TestATallyCountsNoCopyThatItsPeerCannotProve(t *testing.T) {
+	var admits atomic.Bool
+	admit := intercept(census.TypeVitals, func(_ context.Context, peer int, _ transport.Request) (transport.Response, bool) {
+		return transport.Response{Body: census.Vitals{Unprovable: blockset.Of(blockset.One(3))}.Encode()}, peer == 0 && admits.Load()
+	})
+	simulate(t, layout{peers: item.Quorum, blocks: 8, blockScale: 0.03, amend: admit}, func(t *testing.T, n *network) {
+		runs := n.loadSlices(setup{To: 8}, func(*setup) {})
+		n.wantStored(runs)
+		if admits.Store(true); len(n.prove(runs)) > 0 {
+			t.Error("four hosts can prove block 3, and the tally calls it stored")
+		}
 	})
 }
