@@ -2,6 +2,7 @@ package bridge_test
 
 import (
 	"context"
+	"maps"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -65,23 +66,27 @@ func TestHealthSaysThatTheSourceIsSlow(t *testing.T) {
 	})
 }
 
-// The chain is read for locators after each loss of a block, however soon that follows the last.
+// Holders that have lost a block may have lost any locator, however soon that follows the last loss.
 func TestHoldersThatLoseBlocksTwiceGetAllTheirLocatorsTwice(t *testing.T) {
-	simulate(t, layout{peers: item.Quorum, blocks: 5, blockScale: 0.03, shardBits: 4}, func(t *testing.T, n *network) {
-		var readsOfFirst atomic.Int32
-		n.bridge(setup{Source: delayed{n.archive, func(block uint64) time.Duration {
-			if block == 1 {
-				readsOfFirst.Add(1)
-			}
-			return 0
-		}}})
+	simulate(t, layout{peers: item.Quorum, blocks: 5, blockScale: 0.03, shardBits: 4}, func(_ *testing.T, n *network) {
+		r := n.bridge(setup{})
 		time.Sleep(20 * time.Second)
 		for _, block := range []uint64{3, 4} {
-			before := readsOfFirst.Load()
+			r.mu.Lock()
+			clear(r.receipts)
+			r.mu.Unlock()
 			_, loss := n.fileOf("bundles", item.BundleKey(block))
 			n.harmAll(loss)
-			if time.Sleep(3 * time.Minute); readsOfFirst.Load() == before {
-				t.Fatalf("after the loss of block %d, no other was read", block)
+			time.Sleep(3 * time.Minute)
+			r.mu.Lock()
+			signed := maps.Clone(r.receipts)
+			r.mu.Unlock()
+			for other := range n.all().Values() {
+				for _, key := range n.keys(other)[1:] {
+					if signed[key] == nil {
+						n.tb.Fatalf("after the loss of block %d, %v was not offered", block, key)
+					}
+				}
 			}
 		}
 	})

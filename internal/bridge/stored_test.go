@@ -360,3 +360,25 @@ func TestATallyCountsNoCopyThatItsPeerCannotProve(t *testing.T) {
 		}
 	})
 }
+
+// Each range is a small part of the chain, and of the runs that a slice's progress has joined.
+func TestARerunOfAShortRangeRestoresItsLocators(t *testing.T) {
+	for count := 1; count <= 2; count++ {
+		t.Run(fmt.Sprint(count), func(t *testing.T) {
+			simulate(t, layout{peers: item.Quorum, blocks: 4200, blockScale: 0.01, shardBits: 9}, func(_ *testing.T, n *network) {
+				folders := []disk.FS{disktest.NewMem(), disktest.NewMem()}
+				load := func(from, to uint64) {
+					for i := range count {
+						n.await([]*run{n.bridge(setup{From: from, To: to, Slice: bridge.Slice{Index: i, Count: count}, FS: folders[i]})}, time.Minute)
+					}
+				}
+				load(1, 2)
+				load(3, 400)
+				_, loss := n.fileOf("locators", n.keys(2)[1])
+				n.harmAll(loss)
+				load(1, 2)
+				n.wantHosts("copies", n.copies(), blockset.Of(blockset.Through(1, 2)), item.Quorum)
+			})
+		})
+	}
+}

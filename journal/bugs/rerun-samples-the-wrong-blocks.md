@@ -10,4 +10,4 @@
 
 **Cost.** The counts in `progress.json`, which has version 3 with them.
 
-**Tests.** `TestWhateverPassesBlocksIsBorneOutByTheDisks`, `TestProgressWithNoLedgerHidesNoLostLocator`, and `TestARerunReadsNoBlockAgain` for the cost.
+**Tests.** `TestARerunOfAShortRangeRestoresItsLocators`, and `TestARerunReadsNoBlockAgain` for the cost.

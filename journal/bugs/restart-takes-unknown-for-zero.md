@@ -8,4 +8,4 @@
 
 **Cost.** That reading, once, for a folder of an earlier release.
 
-**Tests.** `TestARestartedBridgeRestoresTheLocatorsOfItsFirstRun`, and `TestProgressWithNoLedgerHidesNoLostLocator`.
+**Tests.** `TestARestartedBridgeRestoresTheLocatorsOfItsFirstRun`, and `TestProgressWithNoLedgerHidesNoLostLocator` for the older folders.

@@ -8,4 +8,4 @@
 
 **Cost.** A rerun on a part of an earlier range reads that part again, once.
 
-**Test.** `TestWhateverPassesBlocksIsBorneOutByTheDisks`.
+**Test.** `TestARerunOfAShortRangeRestoresItsLocators`.
