@@ -240,7 +240,7 @@ func TestTheRoomOfPeersPastTheirHostsBoundHidesNoFullNetwork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var table *routing.Table
 		n := peertest.New(t, peertest.Options{Seed: 1, Peers: 15, PeersPerHost: 3, HostBound: 2, ShardBits: 2, Blocks: 4, Configure: claimingRoom(func(node *peertest.Node) int64 {
-			if table.Counts(node.Contact) {
+			if table == nil || table.Counts(node.Contact) { // the bridge asks too
 				return 0
 			}
 			return 1 << 30
