@@ -77,7 +77,7 @@ type Options struct {
 	// is refused, a check fails with its error, which blames no sender.
 	Task *budget.Task
 	// Halt, if not nil, is called about once a millisecond of a replay, from any goroutine, as a context's Err may be.
-	// Its error ends the check, and blames no sender.
+	// Its error ends the check after an [Overtime], and blames no sender. A lie in what the check has read by then still does.
 	Halt func() error
 	// Passed, if not nil, hears of the head, and of each part after it, once that is verified.
 	Passed func(history.Proven, Progress)

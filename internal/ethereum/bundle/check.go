@@ -1,6 +1,7 @@
 package bundle
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,6 +50,7 @@ func Replayed(check item.Check) (Block, bool) {
 
 type bundleCheck struct {
 	Verifier
+	overtime chain.Overtime
 	leaf     history.Proven
 	parts    int
 	verified Block
@@ -87,7 +89,11 @@ func (c *bundleCheck) Parts() int { return c.parts }
 
 func (c *bundleCheck) Feed(part item.Part) error {
 	index, txs := len(c.verified.parts)-1, len(c.verified.head.Block.Transactions())
+	if err := c.overtime.Begin(c.Options); err != nil {
+		return err
+	}
 	var x *replay.Execution
+	var fault error
 	err := c.Task.Run(0, func() (err error) {
 		// The tape's maps and the state's objects come to about three times the nodes. The block's transactions are decoded too.
 		bytes := 3*len(part.Data) + item.Size([]item.Part{{Blobs: part.Blobs}})/4
@@ -97,16 +103,18 @@ func (c *bundleCheck) Feed(part item.Part) error {
 		if err := c.Task.Take(bytes); err != nil {
 			return err
 		}
-		if x, err = c.feed(index, part); x != nil {
+		if x, fault = c.feed(index, part); x != nil {
 			err = c.Task.Take(x.Size())
 		}
 		return err
 	})
-	if err != nil {
-		if c.run = nil; c.Halted() != nil {
-			return c.Halted()
-		}
-		return fmt.Errorf("block %d, part %d: %w", c.leaf.Number(), index+1, item.Blame(err))
+	// Each read is proved as it is made, and one that has failed ends the run before a tick can.
+	if stopped := c.overtime.Stopped(); fault != nil && stopped == nil {
+		c.run = nil
+		return fmt.Errorf("block %d, part %d: %w", c.leaf.Number(), index+1, item.Blame(fault))
+	} else if err = cmp.Or(stopped, err); err != nil {
+		c.run = nil
+		return err
 	}
 	if !c.forHolder && index < txs {
 		c.verified.executions = append(c.verified.executions, x)
@@ -150,7 +158,7 @@ func (c *bundleCheck) newRun() *run {
 		if c.forHolder {
 			r.turn.Await(bytes)
 		}
-		return c.Tick(work, bytes)
+		return c.overtime.Tick(c.Options, work, bytes)
 	})
 	return r
 }

@@ -181,3 +181,23 @@ func TestATransactionThatCannotBeTracedCostsItsBlockOnlyItsEntry(t *testing.T) {
 		}
 	}
 }
+
+// geth ends a run only at a jump, and this one has none.
+func TestNoPrecompileRunsOnceItsCallerHasLeft(t *testing.T) {
+	const size = 64 << 10
+	code := program.New().Push(1).Push(size - 32).Op(vm.MSTORE)
+	for range 200 {
+		code.StaticCall(nil, common.BytesToAddress([]byte{4}), 0, size, 0, 0).Op(vm.POP) // it copies its input
+	}
+	x := whole(calling(t, 3_000_000, 1, code), 1).Executions[0]
+	rerun := func(ending error) uint64 {
+		return allocated(func() {
+			if err := x.Rerun(chain.Hooks{Tick: func(int, int) error { return ending }}); !errors.Is(err, ending) {
+				t.Errorf("it gives %v", err)
+			}
+		})
+	}
+	if whole, stopped := rerun(nil), rerun(context.Canceled); whole < 200*size || stopped > whole/4 {
+		t.Errorf("it copies %d bytes, and %d if it is stopped at its first tick", whole, stopped)
+	}
+}

@@ -42,8 +42,8 @@ func (e *Env) chain() core.ChainContext { return onlyConfig{config: e.Rules.Conf
 func (e *Env) newEVM(db vm.StateDB, blockHash vm.GetHashFunc, m *Meter, hooks *tracing.Hooks, wording errorWording) *vm.EVM {
 	context := core.NewEVMBlockContext(e.Header, e.chain(), &e.Header.Coinbase)
 	context.GetHash = blockHash
-	evm := vm.NewEVM(context, db, e.Rules.Config, vm.Config{Tracer: hooks})
-	replaceKZG(evm, wording)
+	evm := vm.NewEVM(context, &withTransient{StateDB: db}, e.Rules.Config, vm.Config{Tracer: hooks})
+	replacePrecompiles(evm, m, wording)
 	m.cancel = evm.Cancel
 	return evm
 }

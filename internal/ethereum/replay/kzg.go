@@ -32,13 +32,6 @@ const (
 
 var pointEvaluationAddress = common.Address{19: 0x0a}
 
-func replaceKZG(evm *vm.EVM, wording errorWording) {
-	if all := vm.ActivePrecompiledContracts(evm.GetRules()); all[pointEvaluationAddress] != nil {
-		all[pointEvaluationAddress] = pointEvaluation{all[pointEvaluationAddress], wording}
-		evm.SetPrecompiles(all)
-	}
-}
-
 // secretInG2 is the second point of the ceremony's monomial setup in G2, compressed.
 const secretInG2 = "b5bfd7dd8cdeb128843bc287230af38926187075cbfbefa81009a2ce615ac53d2914e5870cb452d2afaaab24f3499f72" +
 	"185cbfee53492714734429b7b38608e23926c911cceceac9a36851477ba4c60b087041de621000edc98edada20c1def2"

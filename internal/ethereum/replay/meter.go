@@ -15,6 +15,8 @@ import (
 const (
 	stateWork = 100
 	tickWork  = 1 << 17
+	// maxCallWork keeps a sum of them within an int.
+	maxCallWork = 1 << 30
 	// entryBytes is what geth keeps of an account or a slot that a run has touched, and frameBytes of a call.
 	entryBytes, frameBytes = 320, 1024
 )
@@ -38,6 +40,8 @@ type frame struct {
 	gas tracing.Gas
 	// bytes are those of its memory and its stack, and -1 before its first step.
 	bytes int
+	// counted is the work of a precompile that was counted before it ran.
+	counted int
 }
 
 // Stop ends the run with an error, unless that is nil. No hook hears of it again.
@@ -80,7 +84,7 @@ func (m *Meter) finish(err error) (chain.Cost, error) {
 func (m *Meter) around(inner *tracing.Hooks) *tracing.Hooks {
 	outer := *inner
 	outer.OnEnterV2 = func(depth int, op byte, from, to common.Address, input []byte, gas tracing.Gas, value *big.Int) {
-		m.frames = append(m.frames, frame{gas, -1})
+		m.frames = append(m.frames, frame{gas: gas, bytes: -1})
 		m.cost.Calls, m.cost.CallBytes = m.cost.Calls+1, m.cost.CallBytes+len(input)
 		if m.Add(stateWork, 0) {
 			inner.EmitEnter(depth, op, from, to, input, gas, value)
@@ -89,7 +93,7 @@ func (m *Meter) around(inner *tracing.Hooks) *tracing.Hooks {
 	outer.OnExitV2 = func(depth int, output []byte, left tracing.Gas, usage tracing.FrameGasUsage, err error, reverted bool) {
 		f, work := m.frames[len(m.frames)-1], 0
 		if f.bytes < 0 { // a precompile has no steps
-			work = int(min(usage.Execution, 1<<30))
+			work = max(int(min(usage.Execution, maxCallWork))-f.counted, 0)
 		}
 		m.frames, m.cost.CallBytes, m.cost.Memory = m.frames[:len(m.frames)-1], m.cost.CallBytes+len(output), max(m.cost.Memory, m.held)
 		if m.Add(work, -max(f.bytes, 0)) {
@@ -125,7 +129,7 @@ func (m *Meter) step(op vm.OpCode, gas int, scope tracing.OpContext) bool {
 	case vm.SLOAD, vm.SSTORE, vm.BALANCE, vm.EXTCODESIZE, vm.EXTCODEHASH, vm.CALL, vm.CALLCODE, vm.DELEGATECALL, vm.STATICCALL, vm.SELFDESTRUCT:
 		work, grown = stateWork, grown+min(gas/8, entryBytes) // a warm one costs little, and adds nothing
 	case vm.TSTORE:
-		grown += entryBytes
+		grown += transientBytes
 	case vm.LOG0, vm.LOG1, vm.LOG2, vm.LOG3, vm.LOG4:
 		grown += entryBytes + gas/8
 	}

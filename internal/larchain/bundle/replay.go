@@ -59,8 +59,8 @@ func (r *replay) run(index int, part item.Part, keep bool) (*vm.Execution, error
 	x, receipt, err := r.apply(tx, keep)
 	if errors.Is(err, vm.ErrUnsignedID) { // false values may have led there, and that is still a lie
 		return nil, cmp.Or(r.tape.Prove(), error(unsupported{err}))
-	} else if err != nil {
-		return nil, err
+	} else if err != nil { // or have made the run so long that it was halted
+		return nil, cmp.Or(r.tape.Prove(), err)
 	}
 	if err := r.tape.Finish(); err != nil {
 		return nil, err
