@@ -1,5 +1,7 @@
 # Filters and subscriptions
 
+When a cursor moves, where it is kept and what a page reads have since [changed](events-without-loss.md).
+
 **Problem.** With no filters, ethers fell back on `eth_getLogs` for each block event. After a jump of 150 blocks it gave 2,563 events 73,314 times, and an unhandled error ended Node.
 A gateway is open to strangers and stays under 512 MB, so geth's design, a queue for each filter and subscriber, would not do.
 

@@ -65,6 +65,8 @@ const listeners = {
   "the manual's loop, by web3.js": "for await (const l of follow(byWeb3(new Web3(lossy)), { address }, first)) log(l);",
   "ethers by HTTP": "await new ethers.JsonRpcProvider(url).on({ address }, log);",
   "viem by HTTP": "viem.createPublicClient({ transport: viem.http(url) }).watchEvent({ address, onLogs: (logs) => logs.forEach(log) });",
+  "viem by WebSocket, which polls for a fromBlock": `viem.createPublicClient({ transport: viem.webSocket(ws) })
+    .watchEvent({ address, fromBlock: BigInt(first), onLogs: (logs) => logs.forEach(log) });`,
   "ethers by WebSocket": "const p = new ethers.WebSocketProvider(ws); p.websocket.on('close', told); await p.on({ address }, log);",
   "viem by WebSocket": "viem.createPublicClient({ transport: viem.webSocket(ws) }).watchEvent({ address, onLogs: (logs) => logs.forEach(log), onError: told });",
   "web3.js by WebSocket": `const web3 = new Web3(ws), s = await web3.eth.subscribe("logs", { address, fromBlock: viem.toHex(first - 1) });
@@ -140,7 +142,7 @@ test("no event is lost in silence through pauses, kills, silent peers and large 
   const given = { url, lossy: await lossyProxy(t, url), address: at.logger, first };
   const seen = Object.entries(listeners).map(([name, body]) => ({ name, lines: listen(t, body, given) }));
   const answered = async (method) => (({ calls = 0, errors = 0 } = {}) => calls - errors)((await (await fetch(`${url}/status`)).json()).methods[method]);
-  await until(() => "the listeners have not begun", async () => (await answered("eth_subscribe")) >= 3 && (await answered("eth_newFilter")) >= 5);
+  await until(() => "the listeners have not begun", async () => (await answered("eth_subscribe")) >= 3 && (await answered("eth_newFilter")) >= 6);
 
   /** Waits until each stream has come so far, or has said that it has ended. The chain goes on, since ethers polls a filter only after a new block. */
   const catchUp = async () => {
@@ -181,7 +183,7 @@ test("no event is lost in silence through pauses, kills, silent peers and large 
     let next = 0, repeats = 0, told = false;
     for (const line of lines) {
       if (line === "told") told = true;
-      else if (places.get(line) < next && name.endsWith("HTTP")) repeats++;
+      else if (places.get(line) < next && /HTTP|polls/.test(name)) repeats++;
       else assert(told ? places.get(line) >= next : places.get(line) === next, `${name} gave ${line} in place of ${want[next]}`), ([next, told] = [places.get(line) + 1, false]);
     }
     assert(next > 35_000 && (name.endsWith("WebSocket") || !lines.includes("told")), name);

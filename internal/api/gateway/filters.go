@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 
+	"github.com/larchain/tracewell/internal/api/query"
 	"github.com/larchain/tracewell/internal/base/jsonrpc"
 	"github.com/larchain/tracewell/internal/chain"
 )
@@ -78,7 +79,9 @@ func (e *events) filterChanges(ctx context.Context, p jsonrpc.Params) (any, erro
 			e.cursors.put(key, after)
 		})
 	}()
-	read, err = e.read(ctx, host, []watch{w}, at, newest, changesSize)
+	if read, err = e.read(ctx, host, []watch{w}, at, newest, changesSize); jsonrpc.Overdue(ctx) {
+		return nil, query.Refuse(query.Unavailable, "this server has stalled, and the changes are kept for the next call")
+	}
 	return list(mapped(read.events, func(e event) any { return e.value })), err
 }
 

@@ -18,8 +18,10 @@ const (
 	maxLongReplays = 4
 	// longestReplay is many times what the heaviest legal block takes in WebAssembly. It ends the wait for a block that has ceased to come.
 	longestReplay = 10 * time.Minute
-	// keptFor is how long a replay runs after a stream last asked for it, and how long its result is kept. A filter's caller never says that it has gone.
+	// keptFor is how long a replay runs after a stream last asked for it, and how long a large result is kept. A filter's caller never says that it has gone.
 	keptFor = time.Minute
+	// A result of up to keptSize is kept until its place is needed, outside the budget, for a filter that is seldom polled.
+	keptSize = 4 << 20
 )
 
 var errReplaying = query.Refuse(query.Unavailable, "it takes long to replay; that goes on, so ask again")
@@ -123,10 +125,17 @@ func (l *longReplays) run(ctx context.Context, r *longReplay, read func(context.
 	}
 	work.End()
 	r.task.Exempt()
+	r.cancel()
 	r.ended = true
 	close(r.done)
-	if r.expiry.Reset(keptFor); r.err != nil && lasting(r.err) == "" {
+	switch {
+	case r.err != nil && lasting(r.err) == "":
 		l.drop(r)
+	case r.size > keptSize:
+		r.expiry.Reset(keptFor)
+	default:
+		r.expiry.Stop()
+		r.task.End()
 	}
 }
 

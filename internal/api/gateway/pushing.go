@@ -156,7 +156,7 @@ func (s *session) failed(group []*subscription, at cursor, now poll, err error) 
 	}
 	failures := 0
 	for _, sub := range group {
-		if sub.at = at; now.err == nil && !now.due.Equal(sub.failedAt) && !errors.Is(err, errReplaying) {
+		if sub.at = at; now.err == nil && !now.due.Equal(sub.failedAt) {
 			sub.failures, sub.failedAt = sub.failures+1, now.due
 		}
 		failures = max(failures, sub.failures)

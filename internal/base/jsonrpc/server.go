@@ -160,6 +160,15 @@ type Visit struct {
 	TurnedAway bool
 	// Again, if the server sets it, refuses another short body from the same sender while that lasts. It returns the response's body, or nil.
 	Again func(body []byte) (refusal []byte)
+	// awaitedUntil is zero unless the request came over a socket.
+	awaitedUntil time.Time
+}
+
+// Overdue reports whether a call over a socket may have waited for longer than the server's timeout, as after a pause of
+// the process. Its caller may then have given up, which it shows by HTTP with the connection's end, and here not at all.
+func Overdue(ctx context.Context) bool {
+	v, ok := ctx.Value(visitKey{}).(*Visit)
+	return ok && !v.awaitedUntil.IsZero() && time.Now().After(v.awaitedUntil)
 }
 
 type visitKey struct{}

@@ -9,6 +9,7 @@ import (
 	"log"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -23,6 +24,8 @@ const (
 	socketWindow = 16
 	// pingEvery keeps a proxy from taking a quiet socket for a dead one.
 	pingEvery = 30 * time.Second
+	// pulseEvery is how often a socket notes that its process runs. Nothing else shows how long a message has waited in the system.
+	pulseEvery = time.Second
 	// refusalHold is how long a refusal in an overload keeps its place, so that a caller who asks again at once cannot fill the processor.
 	refusalHold = time.Second
 )
@@ -36,6 +39,8 @@ type Socket struct {
 	ctx context.Context
 	// Close ends it at once. Any goroutine may call it.
 	Close context.CancelFunc
+	// heard is the pulse before the last. A message that is read now came after it, or waited behind others.
+	heard atomic.Pointer[time.Time]
 }
 
 // NewSocket returns the socket that a request asks for. It does not look at the request's origin.
@@ -64,6 +69,12 @@ func (s *Socket) Serve(w http.ResponseWriter, server *Server, prepare func(conte
 			cancel()
 		}
 		_ = s.conn.CloseNow()
+	})
+	s.heard.Store(new(time.Now()))
+	running.Go(func() {
+		for last := time.Now(); beat.Sleep(s.ctx, pulseEvery) == nil; last = time.Now() {
+			s.heard.Store(new(last))
+		}
 	})
 	for window, own := make(chan struct{}, socketWindow), make(chan struct{}, 1); beat.Send(s.ctx, window, struct{}{}); {
 		m, err := s.next(server.Timeout)
@@ -142,7 +153,7 @@ func (s *Socket) next(timeout time.Duration) (*message, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &message{socket: s, read: make(chan struct{}), header: http.Header{}}
+	m := &message{socket: s, earliest: *s.heard.Load(), read: make(chan struct{}), header: http.Header{}}
 	err = s.within(timeout, func() (err error) {
 		m.start, err = io.ReadAll(io.LimitReader(rest, shortBody+1))
 		return err
@@ -156,6 +167,8 @@ func (s *Socket) next(timeout time.Duration) (*message, error) {
 // A message is the body of one request, and the [http.ResponseWriter] of its answer.
 type message struct {
 	socket *Socket
+	// earliest is when it may have arrived.
+	earliest time.Time
 
 	start []byte
 	rest  io.Reader     // nil once it has been read
@@ -174,7 +187,7 @@ type message struct {
 
 // answer fails if the socket can be used no more.
 func (m *message) answer(ctx context.Context, server *Server) error {
-	visit := &Visit{Arrival: time.Now(), Ended: visitOf(m.socket.request).Ended}
+	visit := &Visit{Arrival: time.Now(), Ended: visitOf(m.socket.request).Ended, awaitedUntil: m.earliest.Add(server.Timeout + 2*pulseEvery)}
 	r := &http.Request{RemoteAddr: m.socket.request.RemoteAddr, ContentLength: -1, Body: io.NopCloser(io.MultiReader(bytes.NewReader(m.start), m))}
 	if len(m.start) <= shortBody {
 		r.ContentLength = int64(len(m.start))
