@@ -111,14 +111,15 @@ test("no event is lost in silence through pauses, kills, silent peers and large 
   // The blocks are made 128 ahead of their turn, and the receipts say what each has.
   const want = [], made = [], logs = (count) => ({ to: at.logger, input: viem.toHex(count, { size: 32 }) });
   const make = async (...txs) => {
-    const hashes = await send(...txs), receipts = await Promise.all(hashes.map((hash) => node("eth_getTransactionReceipt", hash)));
+    const hashes = (await send(...txs)).filter((_, i) => txs[i].to === at.logger), receipts = [];
+    for (const hash of hashes) receipts.push(await node("eth_getTransactionReceipt", hash));
     made.push(receipts.flatMap((receipt) => receipt.logs.map((l) => `${Number(l.blockNumber)}:${Number(l.logIndex)}`)));
   };
   const first = Number(await node("eth_blockNumber")) + 1, roundBlocks = 24;
   const makeNext = () => {
     const place = made.length % roundBlocks;
     if (place === 4 && (minutes || made.length === place)) return make(logs(35_000), ...(minutes && made.length === place ? [logs(65_000), logs(65_000)] : []));
-    if (place === 6 && minutes) return make(...Array(9).fill({ to: at.burner, gas: hex(30_000_000) }), logs(1));
+    if (place === 6 && minutes) return make(logs(1), ...Array(9).fill({ to: at.burner, gas: hex(30_000_000) }));
     return make(logs(2));
   };
   while (made.length < 128) await makeNext();
