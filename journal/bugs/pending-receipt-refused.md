@@ -6,6 +6,8 @@
 
 **Fix.** Only a search from block 0 draws that conclusion; any other reads the blocks' heads. If one of the newest 128 blocks is itself missing, the search is tried again each second until the deadline. To try again after every failure would make each unknown hash wait the whole timeout wherever the index is incomplete.
 
+That left 2 of 200 waits failing in one run of two. At 64 blocks one table covers the whole chain, so while it was on its way no row came: 19 of 6,387 polls, all at that block. A search now waits for such a table too.
+
 **Cost.** While a new block stays missing, an unknown hash is refused at the timeout, and not at once.
 
-**Test.** `TestAHashIsAbsentWhileTheNewestBlockIsOnItsWay`, and viem's waits in `test/clients/following.test.mjs`.
+**Test.** `TestAHashIsAbsentWhileTheNewestBlockIsOnItsWay`, `TestAHashIsAbsentWhileTheOnlyTableIsOnItsWay`, and viem's waits in `test/clients/following.test.mjs`.

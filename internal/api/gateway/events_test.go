@@ -319,3 +319,54 @@ func TestManyTopicsAreRefusedBeforeTheyAreDecoded(t *testing.T) {
 		}
 	}
 }
+
+func TestASocketsCallsAreRefusedInTimeHoweverManyAreOpen(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		backend := &troubled{Backend: p.Archive}
+		backend.silent.Store(true)
+		site := listen(t, gateway.New(gateway.Config{Backend: backend}))
+		defer site.stop()
+		s, began := site.open(t, 1), time.Now()
+		const calls = 100
+		go func() {
+			for range calls {
+				s.send(`{"jsonrpc":"2.0","id":1,"method":"eth_blockNumber"}`)
+			}
+			s.send(`{"jsonrpc":"2.0","id":2,"method":"eth_syncing"}`)
+		}()
+		var replies string
+		for range calls + 1 {
+			replies += string(s.next())
+		}
+		if took := time.Since(began); took > 8*time.Second || strings.Count(replies, "no peer answered") != calls || !strings.Contains(replies, `"result":false`) {
+			t.Errorf("after %v: %.200s", took, replies)
+		}
+	})
+}
+
+// A forked backend cannot read the blocks after 22.
+type forked struct{ troubled }
+
+func (b *forked) Replay(ctx context.Context, block uint64, txs int) (*query.Block, error) {
+	if block > 22 {
+		return nil, query.Refuse(query.Unsupported, "other rules")
+	}
+	return b.troubled.Replay(ctx, block, txs)
+}
+
+func TestASubscriptionEndsAtAForkAndSaysSo(t *testing.T) {
+	withPair(t, func(t *testing.T, p pair) {
+		site := listen(t, gateway.New(gateway.Config{Backend: &forked{troubled{Backend: p.Archive}}}))
+		defer site.stop()
+		s := site.open(t, 1)
+		s.ask(`eth_subscribe "newHeads"`)
+		must(t, p.Archive.Mine(5))
+		s.next()
+		s.next()
+		ctx, cancel := context.WithTimeout(t.Context(), gateway.DefaultTimeout)
+		defer cancel()
+		if _, _, err := s.Read(ctx); err == nil || !strings.Contains(err.Error(), "unsupported: the events of block 23 ") {
+			t.Errorf("at the fork: %v", err)
+		}
+	})
+}

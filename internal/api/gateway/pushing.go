@@ -161,9 +161,12 @@ func (s *session) failed(group []*subscription, at cursor, now poll, err error) 
 		}
 		failures = max(failures, sub.failures)
 	}
-	if reason := lasting(err); reason != "" {
+	switch reason := lasting(err); {
+	case reason == query.TooLarge:
 		s.giveUp(reason, fmt.Sprintf("the events of block %d cannot be had; subscribe from the next", at.block))
-	} else if failures >= maxFailures {
+	case reason != "":
+		s.giveUp(reason, fmt.Sprintf("the events of block %d cannot be had with this root file", at.block))
+	case failures >= maxFailures:
 		s.giveUp(query.Unavailable, fmt.Sprintf("the events of block %d cannot be had now; subscribe from it later", at.block))
 	}
 }

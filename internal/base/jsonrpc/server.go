@@ -91,9 +91,10 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	// What has held a request up will hold up its refusal. One that is late already has a moment in which to be read.
+	// That is not so behind a socket's other messages, since those moments would add up.
 	unseen := time.Since(visit.Arrival)
-	wayOut := min(max(unseen, refusalTurns*s.Budget.Lag()), s.Timeout/3)
-	deadline := time.Now().Add(max(s.Timeout-unseen-wayOut, s.Timeout/32))
+	wayOut := min(max(unseen-visit.queued, refusalTurns*s.Budget.Lag()), s.Timeout/3)
+	deadline := time.Now().Add(max(s.Timeout-unseen-wayOut, s.Timeout/32-visit.queued, 0))
 	wanted, hungUp := context.WithCancel(context.WithoutCancel(r.Context()))
 	defer hungUp()
 	open, task := s.Budget.Start(wanted, host, deadline)
@@ -160,8 +161,9 @@ type Visit struct {
 	TurnedAway bool
 	// Again, if the server sets it, refuses another short body from the same sender while that lasts. It returns the response's body, or nil.
 	Again func(body []byte) (refusal []byte)
-	// awaitedUntil is zero unless the request came over a socket.
+	// These are zero unless the request came over a socket, in whose queue it has waited for so long.
 	awaitedUntil time.Time
+	queued       time.Duration
 }
 
 // Overdue reports whether a call over a socket may have waited for longer than the server's timeout, as after a pause of

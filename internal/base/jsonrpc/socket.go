@@ -8,11 +8,13 @@ import (
 	"io"
 	"log"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/budget"
@@ -22,6 +24,8 @@ import (
 const (
 	// socketWindow is how many of a socket's messages may be answered at once. The next waits.
 	socketWindow = 16
+	// queueSize bounds the messages that are read while they wait, so that their timeouts run and pings are answered. Each counts messageSize besides its text.
+	queueSize, messageSize = 64 << 10, 256
 	// pingEvery keeps a proxy from taking a quiet socket for a dead one.
 	pingEvery = 30 * time.Second
 	// pulseEvery is how often a socket notes that its process runs. Nothing else shows how long a message has waited in the system.
@@ -76,11 +80,14 @@ func (s *Socket) Serve(w http.ResponseWriter, server *Server, prepare func(conte
 			s.heard.Store(new(last))
 		}
 	})
+	queue, room := make(chan *message, queueSize/messageSize), semaphore.NewWeighted(queueSize)
+	running.Go(func() { s.readInto(queue, room, server.Timeout) })
 	for window, own := make(chan struct{}, socketWindow), make(chan struct{}, 1); beat.Send(s.ctx, window, struct{}{}); {
-		m, err := s.next(server.Timeout)
-		if err != nil {
+		m, open := <-queue
+		if !open {
 			return
 		}
+		room.Release(m.size())
 		place := s.takePlace(own)
 		if place == nil {
 			return
@@ -94,12 +101,27 @@ func (s *Socket) Serve(w http.ResponseWriter, server *Server, prepare func(conte
 				s.Close()
 			}
 		})
+	}
+}
+
+// readInto ends the socket, and closes the queue, when no more can be read.
+func (s *Socket) readInto(queue chan<- *message, room *semaphore.Weighted, timeout time.Duration) {
+	defer close(queue)
+	defer s.Close()
+	for {
+		m, err := s.next(timeout)
+		if err != nil || room.Acquire(s.ctx, m.size()) != nil {
+			return
+		}
+		queue <- m
 		select {
 		case <-m.read:
 		case <-s.ctx.Done():
 		}
 	}
 }
+
+func (m *message) size() int64 { return int64(messageSize + len(m.start)) }
 
 // takePlace returns the channel in which it has put a token, or nil if the socket has ended.
 func (s *Socket) takePlace(own chan struct{}) chan struct{} {
@@ -153,12 +175,13 @@ func (s *Socket) next(timeout time.Duration) (*message, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &message{socket: s, earliest: *s.heard.Load(), read: make(chan struct{}), header: http.Header{}}
+	m := &message{socket: s, earliest: *s.heard.Load(), seen: time.Now(), read: make(chan struct{})}
 	err = s.within(timeout, func() (err error) {
 		m.start, err = io.ReadAll(io.LimitReader(rest, shortBody+1))
+		m.start = bytes.Clone(m.start) // without its spare room
 		return err
 	})
-	if m.rest, m.last = rest, bytes.Clone(lastBytes(m.start)); len(m.start) <= shortBody {
+	if m.rest, m.last = rest, slices.Clip(lastBytes(m.start)); len(m.start) <= shortBody {
 		m.endReading()
 	}
 	return m, err
@@ -167,8 +190,8 @@ func (s *Socket) next(timeout time.Duration) (*message, error) {
 // A message is the body of one request, and the [http.ResponseWriter] of its answer.
 type message struct {
 	socket *Socket
-	// earliest is when it may have arrived.
-	earliest time.Time
+	// It arrived between earliest and seen.
+	earliest, seen time.Time
 
 	start []byte
 	rest  io.Reader     // nil once it has been read
@@ -187,7 +210,8 @@ type message struct {
 
 // answer fails if the socket can be used no more.
 func (m *message) answer(ctx context.Context, server *Server) error {
-	visit := &Visit{Arrival: time.Now(), Ended: visitOf(m.socket.request).Ended, awaitedUntil: m.earliest.Add(server.Timeout + 2*pulseEvery)}
+	m.header = http.Header{}
+	visit := &Visit{Arrival: m.seen, queued: time.Since(m.seen), Ended: visitOf(m.socket.request).Ended, awaitedUntil: m.earliest.Add(server.Timeout + 2*pulseEvery)}
 	r := &http.Request{RemoteAddr: m.socket.request.RemoteAddr, ContentLength: -1, Body: io.NopCloser(io.MultiReader(bytes.NewReader(m.start), m))}
 	if len(m.start) <= shortBody {
 		r.ContentLength = int64(len(m.start))
