@@ -26,4 +26,4 @@ An attester takes those values from the root file, and all else from its own gen
 ## What remains
 
 These still need a new network: the DAO fork scheduled after the start, a new Constantinople or EIP-158 whose companion begins at another block, and moving a `petersburgBlock` or `eip170Block` that the first file had.
-All are on chains from before Istanbul, which geth 1.17 cannot extend. The third option is the one to build if such a chain appears.
+All are on chains from before Istanbul, which geth 1.17 cannot extend. The third option is the one to build if such a chain appears. `TestAnyForkBeforeIstanbulMayComeLater` is expected to fail.

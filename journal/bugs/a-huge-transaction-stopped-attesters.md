@@ -10,6 +10,7 @@
 The first 1 GiB covers a genesis file's code, which was the objection to this cure. The follower's folder keeps a long part's code in records of 15 MiB, since Pebble cannot hold a value of several gigabytes. Older folders read as they are.
 
 **Cost.** Memory, which an operator can add. On geth, with a transaction of 119 Mgas that read 1.08 GB, the next block was served after 48 s on three busy cores. The follower peaked at 10.8 GB and each of four attesters at 4.5 GB, in one run.
+A network that the release had stopped so went on 36 s after the upgrade, and its follower peaked at 14.4 GB.
 The bound on what a lying follower can make an attester hold rises with the gas limit: from 1 GiB to 1.7 at 60 Mgas.
 
 **Tests.** `TestAnAttesterReadsAPartOfOverAGibibyte` and `TestGasBoundsWhatATransactionReads`. `TestNoBlockStopsTheChain` has a part of two records.

@@ -19,6 +19,8 @@ But on every path, Larchain's too, each of 1,024 paused readers could keep an an
 
 The second is a threshold because TCP cannot tell a slow reader from one that has stopped. Attesters are exempt: they read only as fast as they replay.
 
+Beside 400 paused readers of an 11 MB block, half on each path, a real follower peaked at 1.2 GB, and the next such block was served after 6 s, in one run. That is the room, the parts behind it, and garbage.
+
 **Cost.** One turn in the queue for each 256 KiB. A stranger who keeps the queue or the room full can still delay bridges, which show no pass.
 
 **Tests.** `TestPausedReadersCostOnlyThemselves` and `TestAnswersThatWaitForTheirReadersAreBounded`.

@@ -16,6 +16,7 @@ export function drivenGeth(name, port) {
   const url = `http://127.0.0.1:${port}`, command = `${offline} --datadir ${name} --state.scheme hash --cache 64`;
   let running;
   writeFileSync(join(dir, "jwt.hex"), secret.toString("hex"));
+  writeFileSync(join(dir, "geth.toml"), "[Node.HTTPTimeouts]\nWriteTimeout = 600_000_000_000\n"); // to be set back can take longer than its 30 s
   const geth = {
     url,
     ask: (...call) => rpc(url, ...call),
@@ -25,7 +26,7 @@ export function drivenGeth(name, port) {
     async restart(...commands) {
       await geth.stop();
       for (const words of commands) await bash(name, `${command} ${words}`);
-      running = start(name, `${command} --gcmode archive --syncmode full --ipcdisable --port 0 --authrpc.port ${port + 1} --authrpc.jwtsecret jwt.hex \
+      running = start(name, `${command} --config geth.toml --gcmode archive --syncmode full --ipcdisable --port 0 --authrpc.port ${port + 1} --authrpc.jwtsecret jwt.hex \
         --miner.gaslimit 60000000 --http --http.port ${port} --http.api eth,debug,testing`.split(/\s+/));
       await until(`${name} answers`, () => (assert(running.running(), running.output()), geth.ask("eth_chainId").catch(() => {})));
     },
