@@ -8,7 +8,7 @@ So a byte is gone through once for each call that it is in: 20 MB at depth 250 i
 | count depth times size as the run goes, and refuse past 256 MiB | Built. The refusal came in under 0.1 s. But it refused traces that used to be answered, such as `erc7562Tracer` of a recursion of 1 Mgas in the project's own tests, and what it let through could still hold a core for 2 s. Kept as `experiments/tracer-depth-cap.patch` |
 | call `GetResult` in a goroutine, and leave it at the deadline | Not built. The caller gets a refusal, and the core stays busy |
 | one of geth's tracers for each band of depth, and splice their JSON | Not built. Undone logs, preimages and the opcode before a return all cross the bands, and a band is still gone through once for each of its levels |
-| **make the two trees here, from types with no `MarshalJSON`** | Chosen. One pass, no new limit, and nothing is refused that was answered |
+| **make the two trees here, from types with no `MarshalJSON`** | Chosen. The 20 MB come in 1.0 s. One pass, no new limit, and nothing is refused that was answered |
 
 **What it costs.** Two tracers are no longer geth's code, so a new geth can change them unseen by the compiler. Tests hold them against geth's: every fork, the cases in geth's module,
 and 4,800 traces of programs with missing and overflowing operands (`TestTreesEqualGethsOnOddPrograms`). Where geth's `erc7562Tracer` panics there is nothing to equal, and the trace is refused.

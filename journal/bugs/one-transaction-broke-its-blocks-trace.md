@@ -6,4 +6,9 @@
 
 **Fix.** The tracer asks how much room its task has, stops under it, and gives its memory back after each transaction. A tracer that cannot follow a transaction is `unsupported`. Both are an `error` in that transaction's entry.
 
-**Test.** `TestATransactionThatCannotBeTracedCostsItsBlockOnlyItsEntry`.
+**The same with a crowd.** With that fixed, eight callers asked at once for a block's trace of 16 to 60 MB, and up to six had their connections broken. A later transaction needed more memory than the first, and the answer was displaced after it had begun.
+Such an answer is now made again, as after a pause, for up to 30 s. In five such crowds none was broken, the last ended after 1.5 to 11 s, and the gateway stayed under 390 MB.
+
+**Left.** An answer that held under 1 MiB when it began is not made again.
+
+**Tests.** `TestATransactionThatCannotBeTracedCostsItsBlockOnlyItsEntry`, `TestAnAnswerThatIsRefusedMoreMemoryOnItsWayIsMadeAgain`.

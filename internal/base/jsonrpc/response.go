@@ -111,7 +111,8 @@ func (r *response) add(o outcome) {
 	r.earlier, r.resumable, r.resumption = len(r.held), o.again != nil, nil
 	again := o.again
 	err := r.write(o) // after which nothing keeps its result
-	for r.resumption != nil && r.resumption.paused {
+	// An answer that grows as it is sent, as a block's trace does, can also lose its memory to an older one.
+	for displaced := errors.Is(err, budget.ErrBusy); r.resumption != nil && (r.resumption.paused || displaced); displaced = false {
 		r.held = nil
 		if err = r.resumption.await(); err != nil {
 			break

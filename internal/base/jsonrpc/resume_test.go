@@ -143,3 +143,30 @@ func TestASlowEntryFailsNoLargeResultBehindIt(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAnswerThatIsRefusedMoreMemoryOnItsWayIsMadeAgain(t *testing.T) {
+	for refusals, whole := range map[int32]bool{1: true, 3: true, 1000: false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newLargeServer(2 << 20)
+			want, _ := s.read(request("large", "[]"), "", func() {})
+			large := s.Methods["large"]
+			s.runs.Store(0)
+			s.Methods["large"] = func(ctx context.Context, p Params) (any, error) {
+				result, err := large(ctx, p)
+				return Stream(func(ctx context.Context, w io.Writer) error {
+					if s.runs.Load() > refusals {
+						return result.(Stream)(ctx, w)
+					}
+					var text bytes.Buffer
+					_ = result.(Stream)(ctx, &text)
+					_, err := w.Write(text.Bytes()[:3<<19])
+					return cmp.Or(err, budget.ErrBusy)
+				}), err
+			}
+			if got, aborted := s.read(request("large", "[]"), "", func() {}); aborted == whole || whole && got != want {
+				t.Errorf("refused %d times, it ran %d times, and gave %d bytes of %d", refusals, s.runs.Load(), len(got), len(want))
+			}
+			time.Sleep(time.Minute)
+		})
+	}
+}
