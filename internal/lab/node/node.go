@@ -134,6 +134,9 @@ func (s Spec) Contact() transport.Contact {
 	return transport.Contact{ID: routing.IDOf(s.Key), Addr: s.Addr}
 }
 
+// Stats returns the peer's own counters.
+func (n *Node) Stats() peer.Stats { return n.peer.Stats() }
+
 // Close stops the peer.
 func (n *Node) Close() error { return n.peer.Close() }
 

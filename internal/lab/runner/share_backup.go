@@ -25,6 +25,8 @@ const (
 	// In the first headStart of a load, bridges differ by their surveys and not by their machines.
 	headStart   = 30 * time.Second
 	backupEvery = 5 * time.Second
+	// logEvery is how often the log says how far a slice is, in thousandths of its bundles.
+	logEvery = 30 * time.Second
 	// A machine is given up after backupTries calls in a row have failed. The caller may be starved, so each has long.
 	backupTries, backupTimeout = 3, time.Minute
 )
@@ -109,6 +111,7 @@ func (s *share) awaitSlice(ctx context.Context, loadBegan time.Time) (ended bool
 		pause            = time.Until(loadBegan.Add(headStart))
 		others           = len(s.Feeds) - 1
 		passed, failures int
+		logged           time.Time
 	)
 	for ; ; pause = backupEvery {
 		select {
@@ -119,6 +122,11 @@ func (s *share) awaitSlice(ctx context.Context, loadBegan time.Time) (ended bool
 		case <-time.After(pause):
 		}
 		read := s.slice.readShare()
+		if own != nil && time.Since(logged) >= logEvery {
+			status := s.publisher.bridge.Status()
+			s.log.Info("slice", "read", read, "stored", s.slice.progress(), "receipts", status.Receipts, "knows", status.Peers, "state", status.State, "advice", status.Advice)
+			logged = time.Now()
+		}
 		if others == 0 || !outruns(1000, read) && own != nil {
 			continue
 		} else if own == nil { // its backup's failure must not leave it with none

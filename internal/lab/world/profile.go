@@ -1,6 +1,7 @@
 package world
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime/pprof"
 	"sync"
+	"time"
 )
 
 // Profile ends the profiles of this process and of its peers. Unless name is empty it begins others in dir.
@@ -32,6 +34,8 @@ func (r *Real) Profile(dir, name string) error {
 type profile struct {
 	mu  sync.Mutex
 	cpu *os.File
+	// counters gets a line each time that a peer is measured.
+	counters string
 	// heap names the heap's file, which was last written with rss bytes resident.
 	heap string
 	rss  int64
@@ -59,8 +63,24 @@ func (p *profile) restart(prefix string) (err error) {
 	if err := pprof.StartCPUProfile(file); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	p.cpu, p.heap, p.rss = file, prefix+".heap", 0
+	p.cpu, p.counters, p.heap, p.rss = file, prefix+".jsonl", prefix+".heap", 0
 	return nil
+}
+
+// noteCounters adds a line of JSON beside the profiles, if any are being written.
+func (p *profile) noteCounters(counters func() any, log *slog.Logger) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.cpu == nil {
+		return
+	}
+	file, err := os.OpenFile(p.counters, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err == nil {
+		err = errors.Join(json.NewEncoder(file).Encode(map[string]any{"at": time.Now().Unix(), "counters": counters()}), file.Close())
+	}
+	if err != nil {
+		log.Error("writing the counters", "error", err)
+	}
 }
 
 // noteMemory writes the heap's profile again whenever the memory has grown by an
