@@ -17,3 +17,7 @@ No smaller run can say: from 100 to 300 machines the load took a fifth longer at
 - The dying machines' programs are killed first, and the machines destroyed once their records are in. So their last requests count too.
 - The faults are listed for the merge at the times when they really came and went.
 - Four machines write profiles.
+
+## A thousand machines could not be had
+
+The pool refused more than 500. So the run is **half of the full test:** 10,000 peers and a million blocks on 500 machines, with the same weight on each. The questions and rules stay, with 50 machines that die and 135 that are cut off.
