@@ -41,7 +41,7 @@ Three machines wrote profiles, and are left out of the count of peers. Three mor
 
 ## Half
 
-[It](../experiments/scale/results/half) ran at `ff382210`, which was rehearsed, and took 451 core-hours. No machine was replaced.
+[It](../experiments/scale/results/half-moved) ran at `ff382210`, which was rehearsed, and took 451 core-hours. No machine was replaced.
 
 | seconds after the bridges start, until this share is stored | 50% | 90% | 99% | 99.9% | all |
 | --- | --- | --- | --- | --- | --- |

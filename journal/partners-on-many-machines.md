@@ -14,7 +14,7 @@ Each row is one run of another version, newest first. Figures in bold miss their
 
 | half: 500 machines | from the peers' start to the last stored block (target: 1,200 s) | warm p50 / p99 outside the partition | promises |
 | --- | --- | --- | --- |
-| [`half`](../experiments/scale/results/half), unreleased | **about 1,755 s;** the bridges had not ended 2,490 s after their start | | no requests were sent |
+| [`half-moved`](../experiments/scale/results/half-moved), unreleased | **about 1,755 s;** the bridges had not ended 2,490 s after their start | | no requests were sent |
 | [`half-crawling`](../experiments/scale/results/half-crawling), unreleased | **stopped 960 s after the bridges' start, with 75% stored** | | no requests were sent |
 | [`half-refusing`](../experiments/scale/results/half-refusing) | **1,217 s** | 166 / **798** | **2 of the 1,800 final traces were refused** |
 
