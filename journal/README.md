@@ -122,7 +122,9 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [late-answers](late-answers.md) | Repeats back off, neighbours share pings, and a search narrows when answers are late | |
 | [spare-time](spare-time.md) | Why a tenth had no mirrors. The share leaves half of a core idle, and mirrors have a bolder one of their own | |
 | [giving-way](giving-way.md) | Far mirrors fill in bulk, and optional repair slows further while clients wait for the core | |
-| [where-the-time-goes](where-the-time-goes.md) | Each phase of a run on 300 machines, beside the hardware's limit | |
+| [where-the-time-goes](where-the-time-goes.md) | Each phase of a run on 500 machines, beside the hardware's limit, and the largest costs | |
+| [time-on-three-hundred](time-on-three-hundred.md) | The same table for 300 machines | |
+| [full-size](full-size.md) | Half of the full test loads in 919 s and loses nothing, but slow machines refuse their new clients | |
 | [spare-time-repair](spare-time-repair.md) | A loss is urgent, and every other gap gets a share of the peer's time that follows its queues | |
 | [nudges-in-a-load](nudges-in-a-load.md) | Nudges had bypassed that share, and stalled a load on full cores. They now wait for the bridge, and say what they are for | |
 | [resting-shards](resting-shards.md) | A plan assesses only the shards whose inputs have changed | |

@@ -22,4 +22,15 @@ That overloads a slow core. Late replies then widen every search, which adds to 
 
 **To try:** a cap on a client's open calls across its searches, and no widening while its own replies wait to be read. A third of the sampled refusals said themselves that the machine was overloaded.
 
-**Test.** None shows this by itself. The nearest is the soak, under `late-calls` in the known issues.
+**Reproduced in a simulation,** in a second: 40 clients share one processor, and ask twice a second for two minutes. One run each, of 240 requests.
+
+| the processor is slower by | new clients: refused; packets a request | clients that have traced once |
+| --- | --- | --- |
+| 3 times | 0; 10 | 0; 5 |
+| 4 times | **237; 75** | 0; 7 |
+| 5 times | 237; 89 | 0; 8 |
+| 6 times | 238; 102 | 93; 46 |
+
+So the collapse does feed itself: the same machine serves the same clients once they have their tables.
+
+**Test.** `TestNewClientsOnASlowMachineSettle` is expected to fail.

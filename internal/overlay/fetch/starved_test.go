@@ -18,13 +18,15 @@ import (
 type processor struct {
 	mu   sync.Mutex
 	free time.Time
+	// slower is how many more times as long as usual all work takes.
+	slower time.Duration
 }
 
 // take returns how long it is until some more work is done.
 func (p *processor) take(work time.Duration) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.free = time.Now().Add(max(time.Until(p.free), 0) + work)
+	p.free = time.Now().Add(max(time.Until(p.free), 0) + work + p.slower*work)
 	return time.Until(p.free)
 }
 
