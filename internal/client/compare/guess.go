@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/larchain/tracewell/internal/api/query"
+	"github.com/larchain/tracewell/internal/chain"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/tracer"
 	"github.com/larchain/tracewell/internal/larchain/vm"
@@ -103,6 +104,7 @@ func optionsOf(ctx context.Context, r *query.Result, name string, traces list) (
 			failure, _ := o["error"].(string)
 			return tracer.IsParityError(failure)
 		}))
+		set("includePrecompiles", callsPrecompile(r, traces))
 	case "prestateTracer":
 		set("diffMode", some("pre"))
 		set("includeEmpty", !some("pre") && anyObject(traces, isEmptyAccount))
@@ -113,7 +115,9 @@ func optionsOf(ctx context.Context, r *query.Result, name string, traces list) (
 		set("enableReturnData", some("returnData"))
 		set("disableStack", !some("stack"))
 		set("disableStorage", !some("storage"))
-		if slices.ContainsFunc(traces, func(trace any) bool { return field(trace, "truncated") == true }) {
+		if limited, err := isLimited(ctx, r, options, traces); err != nil {
+			return nil, err
+		} else if limited {
 			options["limit"] = minLimit(traces)
 		}
 	case "erc7562Tracer":
@@ -161,6 +165,61 @@ func isEmptyAccount(o object) bool {
 	return ok && balance == "" && !has(o, "nonce") && !has(o, "code") && !has(o, "codeHash")
 }
 
+// callsPrecompile reports whether flatCallTracer's traces have an inner call of a precompile, which geth drops by default.
+func callsPrecompile(r *query.Result, traces list) bool {
+	xs := r.Executions()
+	return len(xs) > 0 && anyObject(traces, func(frame object) bool {
+		var to chain.Address
+		callee, _ := field(frame["action"], "to").(string)
+		path, _ := frame["traceAddress"].(list)
+		kind := field(frame["action"], "callType")
+		return len(path) > 0 && (kind == "call" || kind == "staticcall") &&
+			to.UnmarshalText([]byte(callee)) == nil && slices.Contains(xs[0].Precompiles, to)
+	})
+}
+
+// isLimited reports whether the struct logger had a limit. Larchain's says so. Geth's just stops, so a limit is one that leaves steps out.
+func isLimited(ctx context.Context, r *query.Result, options object, traces list) (bool, error) {
+	if r.Block.Chain.Kind() == chain.Larchain {
+		return slices.ContainsFunc(traces, func(trace any) bool { return field(trace, "truncated") == true }), nil
+	}
+	further := maps.Clone(options)
+	further["limit"] = minLimit(traces) + nextStepBytes(traces)
+	all, err := traceUnder(ctx, r, "structLogger", further)
+	return countSteps(Claim{trace: all}.traces()) > countSteps(traces), err
+}
+
+// nextStepBytes returns by how much [minLimit] must rise to let every trace have one more step.
+func nextStepBytes(traces list) (size int) {
+	for _, trace := range traces {
+		if steps, _ := field(trace, "structLogs").(list); len(steps) > 0 {
+			size = max(size, len(encode(steps[len(steps)-1])))
+		}
+	}
+	return size
+}
+
+func countSteps(traces list) (count int) {
+	for _, trace := range traces {
+		steps, _ := field(trace, "structLogs").(list)
+		count += len(steps)
+	}
+	return count
+}
+
+// traceUnder returns the result's own trace, decoded.
+func traceUnder(ctx context.Context, r *query.Result, name string, options object) (any, error) {
+	t, err := tracerFor(r, name, encode(options))
+	if err != nil {
+		return nil, err
+	}
+	var text boundedBuffer
+	if err := r.WriteTrace(ctx, &text, t); err != nil {
+		return nil, err
+	}
+	return text.decode()
+}
+
 // minLimit returns the least limit of the struct logger that lets every trace reach its last step.
 func minLimit(traces list) int {
 	limit := 1
@@ -182,15 +241,7 @@ func ignoredOpcodes(ctx context.Context, r *query.Result, traces list) ([]larcha
 	if !slices.ContainsFunc(counted, func(op larchain.Quantity) bool { return tracer.IgnoredByDefault(vm.Op(op)) }) {
 		return nil, nil
 	}
-	t, err := tracerFor(r, "erc7562Tracer", encode(object{"ignoredOpcodes": list{}}))
-	if err != nil {
-		return nil, err
-	}
-	var text boundedBuffer
-	if err := r.WriteTrace(ctx, &text, t); err != nil {
-		return nil, err
-	}
-	all, err := text.decode()
+	all, err := traceUnder(ctx, r, "erc7562Tracer", object{"ignoredOpcodes": list{}})
 	return slices.DeleteFunc(opcodesIn(all), func(op larchain.Quantity) bool { return slices.Contains(counted, op) }), err
 }
 

@@ -1,0 +1,11 @@
+# `verify --compare` called geth's own trace different
+
+**Found by** a tester (a model), with traces made under `includePrecompiles` and under the struct logger's `limit`.
+
+**Cause.** Options were inferred by Larchain's rules. It has no precompiles, and its struct logger writes `truncated`, which geth's does not.
+
+**Fix.** An inner call of one of the block's precompiles implies `includePrecompiles`. On Ethereum, a limit is inferred if the verified trace has a step more than the other. The report then lists "steps past the limit" as not compared, so a trace that was cut short does not pass for a whole one.
+
+**Cost.** On Ethereum, comparing a struct logger's trace runs it twice.
+
+**Test.** `TestComparingInfersTheOptionsThatOnlyGethHas`.
