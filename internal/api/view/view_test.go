@@ -425,3 +425,15 @@ func BenchmarkText(bench *testing.B) {
 		})
 	}
 }
+
+func TestEventsThatAFailureUndidAreCounted(t *testing.T) {
+	emit := asm(0, 0, vm.LOG0)
+	r := run(t, asm(emit, call(c, 0), call(b, 0), passUp), asm(emit, revertText("no")), asm(emit, emit))
+	tx, err := Explain(t.Context(), r.Executions()[0], names)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := [...]int{tx.Root.UndoneLogs, tx.Root.Entries[0].Call.UndoneLogs, tx.Root.Entries[1].Call.UndoneLogs}; got != [...]int{1, 2, 1} {
+		t.Errorf("the calls count %v", got)
+	}
+}

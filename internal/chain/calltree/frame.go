@@ -31,8 +31,9 @@ type Frame struct {
 	// PassedUp is set, by [Of], if it was seen to revert with the very data that its last call failed with.
 	PassedUp bool
 	Calls    []*Frame
-	// Logs has only those that no failure undid.
-	Logs []Log
+	// Logs has only those that no failure undid, and UndoneLogs counts the others.
+	Logs       []Log
+	UndoneLogs int
 
 	// Depth is 0 for the outermost. CallCount is set even in a frame that is streamed, which has no Calls.
 	Depth, CallCount int
@@ -192,7 +193,7 @@ func (p *page) exit(r *chain.Result) error {
 		// Every log since f began belongs to f or to a frame below it.
 		for _, owner := range p.owners[logs:] {
 			if owner != nil {
-				owner.Logs = nil
+				owner.Logs, owner.UndoneLogs = nil, owner.UndoneLogs+1
 			}
 		}
 		p.owners = p.owners[:logs]

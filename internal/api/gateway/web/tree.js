@@ -2,7 +2,7 @@
 // transaction with tens of thousands of calls shows at once.
 
 import { details } from "./details.js";
-import { button, el, grouped, nameOf } from "./dom.js";
+import { button, el, grouped, nameOf, plural } from "./dom.js";
 import { event, failure, invocation, logArgs, returned } from "./format.js";
 
 /** The tree starts open to the depth at which it has at most this many rows. */
@@ -18,6 +18,7 @@ const summary = (c) => [
   invocation(c), returned(c),
   c.missingPrecompile && [" ", el("span.tag.warn", `no ${c.missingPrecompile} precompile`)],
   c.rolledBack && [" ", el("span.tag.warn", "rolled back")],
+  c.undoneLogs > 0 && [" ", el("span.tag.warn", `${plural(c.undoneLogs, "event")} undone`)],
   c.passedUp && [" ", el("span.tag.bad", "passed the failure up")],
   c.error && !c.passedUp && el("div.failure", c.origin ? el("span.tag.origin", "origin") : el("span.tag.bad", "origin unclear"), " ", failure(c)),
 ];
