@@ -112,6 +112,7 @@ test("the evidence of a list, saved from the page, is listed in tracewell.html w
     for (let shown; (shown = await rows.count()) < places.length; await rows.nth(shown).waitFor()) await page.getByRole("button", { name: "Show older" }).click();
     await page.getByText(ending).waitFor();
     assert.deepEqual(await rows.allTextContents(), places);
+    assert.equal(await page.locator("tbody a").count(), 0, "a row is a link that the file cannot answer");
 
     await page.evaluate((target) => (location.hash = target), `${address}@2..20`);
     await page.getByText(/^Refused/).waitFor();

@@ -15,6 +15,8 @@ export async function questionOf(target) {
   const digits = target.match(/^0x([\da-f]{30,50})\b/i)?.[1];
   if (!address && digits) throw new Error(`"0x${digits}" has ${digits.length} digits, and an address has 40.`);
   if (!address) return null;
+  if (slot && BigInt(slot) >> 256n) throw new Error("The slot's number has more than 32 bytes.");
+  if (first && BigInt(first) > BigInt(block)) throw new Error(`The first block, ${BigInt(first)}, is after the last, ${BigInt(block)}.`);
   const about = slot ? { slot: `0x${BigInt(slot).toString(16).padStart(64, "0")}` } : { withCode: true };
   return { block: block ? `0x${BigInt(block).toString(16)}` : await call("eth_blockNumber"), address: address.toLowerCase(), ...about, ...(first && { first: Number(first) }) };
 }
