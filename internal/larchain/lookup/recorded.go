@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 
+	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/base/codec"
 	"github.com/larchain/tracewell/internal/larchain"
 	"github.com/larchain/tracewell/internal/larchain/bundle"
@@ -120,7 +121,7 @@ func (d *Recorded) Search(ctx context.Context, s Search) iter.Seq2[Found, error]
 			yield(Found{}, err)
 			return
 		}
-		for found, err := range list(ctx, d, s, d.checkpoint.Size()) {
+		for found, err := range list(ctx, d, s, d.checkpoint.Size(), 0) {
 			if errors.Is(err, ErrUnavailable) && ctx.Err() == nil {
 				err = malformed(errors.New("it lacks rows of the index"))
 			}
@@ -165,13 +166,13 @@ func (d *Recorded) excerpt(_ context.Context, q chainindex.ExcerptQuestion) (lar
 	return q.Read(item.Part{Data: r.Rest()}, record.header)
 }
 
-func (d *Recorded) replay(_ context.Context, block uint64, txs int) (Replayed, error) {
+func (d *Recorded) replay(ctx context.Context, block uint64, txs int) (Replayed, error) {
 	record, ok := d.bundles[block]
 	if !ok {
 		return Replayed{}, malformed(fmt.Errorf("it lacks block %d", block))
 	}
 	r := codec.NewReader(record.data)
-	check, err := bundle.Verifier{}.Open(item.BundleKey(block), record.header, d.readPart(r))
+	check, err := bundle.Verifier{Task: budget.From(ctx), Halt: ctx.Err}.Open(item.BundleKey(block), record.header, d.readPart(r))
 	for i := 0; err == nil && i < min(txs, check.Parts()-1); i++ {
 		err = check.Feed(d.readPart(r))
 	}
