@@ -24,4 +24,5 @@ On a simulated shared line, 100 blocks of 0.1 to 7 s each take under 1.1 times t
 **Cost.** Nothing while fetches take under a quarter of the timeout. Blocks that each take longer for another reason, such as a replay of over 2.5 s, now go one at a time.
 A block is sure to come only if it needs under three quarters of the timeout alone.
 
-**Left.** The index's rows are still asked for all at once, under one timeout. At about 40 KB for each, a filter of 128 addresses needs 4 Mbit/s. That is computed, and was not run.
+**The index's rows** had the same fault, by reading: those of up to 256 accounts shared one timeout. Each column now has its own, under the same rule. That was run only on a simulated line, in `TestTheRowsOfManyAccountsComeOnASlowLine`.
+A gateway needs a whole round within its one deadline, so it still asks for all at once.

@@ -32,22 +32,22 @@ func newThrottle(most int, timeout time.Duration) *throttle {
 }
 
 // do calls fetch in a slot, and again each time that it has had to give way. Lower places go first.
-func (t *throttle) do(ctx context.Context, place uint64, fetch func(context.Context) (Found, error)) (Found, error) {
+func (t *throttle) do(ctx context.Context, place uint64, fetch func(context.Context) error) error {
 	for {
 		mine := &turn{place: place, admitted: make(chan struct{})}
-		if found, err := t.try(ctx, mine, fetch); err == nil || !mine.gaveWay || ctx.Err() != nil {
-			return found, err
+		if err := t.try(ctx, mine, fetch); err == nil || !mine.gaveWay || ctx.Err() != nil {
+			return err
 		}
 	}
 }
 
-func (t *throttle) try(ctx context.Context, mine *turn, fetch func(context.Context) (Found, error)) (Found, error) {
+func (t *throttle) try(ctx context.Context, mine *turn, fetch func(context.Context) error) error {
 	t.change(func() { t.waiting = inOrder(t.waiting, mine) })
 	defer t.change(func() { t.running, t.waiting = without(t.running, mine), without(t.waiting, mine) })
 	select {
 	case <-mine.admitted:
 	case <-ctx.Done():
-		return Found{}, unavailable(ctx.Err())
+		return unavailable(ctx.Err())
 	}
 	if t.slow <= 0 {
 		return fetch(ctx)
@@ -63,11 +63,11 @@ func (t *throttle) try(ctx context.Context, mine *turn, fetch func(context.Conte
 		})
 	}).Stop()
 	began := time.Now()
-	found, err := fetch(ctx)
+	err := fetch(ctx)
 	if err == nil && time.Since(began) < t.slow/2 { // twice as many would not be slow
 		t.change(func() { t.slots = min(t.slots+1, t.most) })
 	}
-	return found, err
+	return err
 }
 
 // oneByOne leaves a single slot, for good.

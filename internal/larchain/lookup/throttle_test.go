@@ -10,6 +10,8 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/chain"
+	"github.com/larchain/tracewell/internal/lab/indexsim"
+	"github.com/larchain/tracewell/internal/larchain/chainindex"
 	"github.com/larchain/tracewell/internal/larchain/lookup"
 )
 
@@ -80,6 +82,34 @@ func TestADeadLineIsRefusedInOneTimeout(t *testing.T) {
 		_, took, err := scan(t.Context(), lookup.Search{Timeout: 10 * time.Second}, sharedLine(func(uint64) time.Duration { return time.Hour }))
 		if !errors.Is(err, context.DeadlineExceeded) || took != 10*time.Second {
 			t.Errorf("after %v: %v", took, err)
+		}
+	})
+}
+
+// A narrow network's answers share a line.
+type narrow struct {
+	*indexsim.Network
+	line lookup.Replayer
+}
+
+func (n narrow) Ask(ctx context.Context, q chainindex.Question, attempt lookup.Attempt) (lookup.Reply, error) {
+	if _, err := n.line(ctx, 0, 0); err != nil {
+		return lookup.Reply{}, err
+	}
+	return n.Network.Ask(ctx, q, attempt)
+}
+
+func TestTheRowsOfManyAccountsComeOnASlowLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld()
+		w.mine()
+		s := lookup.Search{Filter: lookup.Filter{To: 1}, Timeout: 10 * time.Second}
+		for i := range uint64(100) {
+			s.Accounts = append(s.Accounts, addressOf(100+i))
+		}
+		n := narrow{&indexsim.Network{Chain: w.Chain}, sharedLine(func(uint64) time.Duration { return 200 * time.Millisecond })}
+		if _, err := collect(lookup.Client{Network: n, Trust: w.Trust}.Search(t.Context(), s, w.Size())); err != nil {
+			t.Error(err)
 		}
 	})
 }
