@@ -17,8 +17,10 @@ type expectation struct {
 	*planner.Local
 	// sharding is the network's at that grain.
 	sharding item.Sharding
-	// blocks is the range that the network is known to have stored. It should have the pages and tiles of indexed, and the epochs that end in linked.
-	blocks, indexed, linked blockset.Range
+	// blocks is the range that the network is known to have stored, and indexed that whose pages and tiles it should have.
+	blocks, indexed blockset.Range
+	// needsEpochs says that a pin may yet be newer than the blocks.
+	needsEpochs bool
 }
 
 // expectation goes by the shards that this peer owns. If they have every block up to
@@ -40,12 +42,16 @@ func (r *Repairer) expectation() expectation {
 	if !complete || len(seen) == 0 || notice.Counts.Shards == 0 {
 		n.blocks = seen.Span()
 	}
-	if r.cfg.Log.Anchor().Advances() { // or no pin will be newer
-		n.linked = n.blocks
-	}
+	n.needsEpochs = r.cfg.Log.Anchor().Advances()
 	if fromStart && len(seen) > 0 { // Claims only count pages, which says which they are only if the index begins with the chain.
 		n.indexed.To = n.indexEnd()
 	}
+	return n
+}
+
+// spanning returns the expectation of a network that is also known to have stored some blocks.
+func (n expectation) spanning(blocks blockset.Range) expectation {
+	n.blocks = blockset.Of(n.blocks).Union(blockset.Of(blocks)).Span()
 	return n
 }
 
@@ -88,7 +94,10 @@ func (n expectation) shortfall(k int, blocks blockset.Range, shard item.Shard, c
 
 // lost returns what is missing from a shard that has only some copies, of which there must be one.
 func (n expectation) lost(shard item.Shard, copies ...planner.Copy) Lost {
-	l := Lost{Blocks: n.shortfall(0, n.blocks, shard, copies...), Epochs: n.shortfall(holdings.EpochKind, n.linked, shard, copies...)}
+	l := Lost{Blocks: n.shortfall(0, n.blocks, shard, copies...)}
+	if n.needsEpochs {
+		l.Epochs = n.shortfall(holdings.EpochKind, n.blocks, shard, copies...)
+	}
 	for k := holdings.BlockKinds; k < holdings.EpochKind; k++ {
 		l.IndexItems += n.shortfall(k, n.indexed, shard, copies...)
 	}

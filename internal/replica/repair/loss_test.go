@@ -19,6 +19,7 @@ import (
 	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/storage/disk"
+	"github.com/larchain/tracewell/internal/storage/disk/disktest"
 )
 
 func TestALostShardIsReportedAndItsLocatorsRebuilt(t *testing.T) {
@@ -43,6 +44,22 @@ func TestALostShardIsReportedAndItsLocatorsRebuilt(t *testing.T) {
 		// A peer cannot tell the very first or last block from one that was never published.
 		if got := n.Total(lostBlocks); lost < 4 || got > lost || got+2 < lost {
 			t.Errorf("peers report %d lost blocks, of %d", got, lost)
+		}
+	})
+}
+
+// None of the peers round the lost shards has anything left to show which blocks the network was given.
+func TestALossIsReportedThoughHalfTheKeySpaceHasLostItsDisks(t *testing.T) {
+	simulate(t, peertest.Options{Seed: 51, Peers: 64, ShardBits: 4, Blocks: 32, Configure: peertest.WithoutSpares}, func(t *testing.T, n *peertest.Network) {
+		wiped := slices.DeleteFunc(n.Live(), func(node *peertest.Node) bool { return node.Contact.ID>>63 == 0 })
+		n.Kill(wiped...)
+		for _, node := range wiped {
+			node.Disk = disktest.NewMem()
+		}
+		n.Start(wiped...)
+		time.Sleep(5 * time.Minute)
+		if got := n.Total(func(s peer.Stats) uint64 { return uint64(s.Repair.Lost.Blocks) }); got < 14 || got > 16 {
+			t.Errorf("peers report %d lost blocks, of 16", got)
 		}
 	})
 }
