@@ -71,7 +71,7 @@ func (p *Peer) stayAnchored(ctx context.Context, cfg Config) {
 	var pace keyPace
 	for ; ctx.Err() == nil && !p.retiring.Load(); _ = beat.Sleep(ctx, beat.Align(time.Second)) {
 		s := p.now()
-		addr, host := s.reachableAddr(), netip.Prefix{}
+		addr, host := s.member.Finding().Addr, netip.Prefix{}
 		if addr.IsValid() && !fits(cfg.Root, s.key, addr) {
 			host = cfg.Root.Hosts.Of(addr.Addr())
 		}

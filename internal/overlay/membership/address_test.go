@@ -147,6 +147,33 @@ func startWithBoth(t *testing.T, n *netsim.Network, i int, v4, v6 *router) *node
 	})
 }
 
+// A peer takes a key for the address of its finding.
+func TestAPeerWithBothFamiliesHasNoFindingBeforeItHasTriedIPv4(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n := netsim.New(netsim.LAN(), 1)
+		for i := range 9 {
+			startWithBoth(t, n, i, newRouter(open), newRouter(open))
+		}
+		time.Sleep(time.Minute)
+		for i := 9; i < 30; i++ {
+			v4, closed := newRouter(open), i%5 == 0
+			if closed {
+				v4.set(byPort)
+			}
+			p, began := startWithBoth(t, n, i, v4, newRouter(open)), time.Now()
+			for ; !p.member.Finding().Addr.IsValid(); time.Sleep(time.Millisecond) {
+				if time.Since(began) > 5*time.Minute {
+					t.Fatalf("peer %d has no finding", i)
+				}
+			}
+			if addr := p.member.Finding().Addr; addr.Addr().Is6() != closed {
+				t.Errorf("the first finding of peer %d is %v", i, addr)
+			}
+		}
+	})
+}
+
 func TestAPeerWhoseIPv4ClosesTakesIPv6IfItIsReachableThere(t *testing.T) {
 	t.Parallel()
 	for f, want := range map[filter]wire.Reach{open: wire.Reachable, byPort: wire.Unreachable} {

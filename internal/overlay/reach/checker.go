@@ -114,6 +114,8 @@ type Checker struct {
 	visitor   netip.AddrPort
 	visitedAt time.Time
 	resting   bool
+	// compared says that the peer has been reachable, and has since had its chance to move to IPv4.
+	compared bool
 	// stalled counts the observations since the last new voter that elected no address.
 	stalled int
 	turn    int // among the ports to try
@@ -167,11 +169,11 @@ func NewChecker(cfg Config, owner Owner) *Checker {
 	return k
 }
 
-// Finding returns the zero Finding unless strangers reach the peer.
+// Finding returns the zero Finding unless strangers reach the peer, at an address that it is not about to leave for IPv4.
 func (k *Checker) Finding() Finding {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.verdict.reach != wire.Reachable {
+	if k.verdict.reach != wire.Reachable || !k.addr.Addr().Is4() && !k.compared {
 		return Finding{}
 	}
 	return Finding{k.addr, slices.Clone(k.verdict.votes), k.visitor, k.visitedAt}
@@ -307,8 +309,11 @@ func (k *Checker) Run(ctx context.Context, c routing.Caller) {
 	var family familyTrials
 	for width, pause := 2, time.Duration(0); ; {
 		next, answered := k.round(ctx, c, k.relays(width, k.recentCallers()))
-		if _, reach := k.State(); next == settle && family.due(reach) && k.tryOtherFamily(ctx, c) {
-			family.made(reach)
+		if _, reach := k.State(); next == settle {
+			if family.due(reach) && k.tryOtherFamily(ctx, c) {
+				family.made(reach)
+			}
+			k.change(func() { k.compared = reach == wire.Reachable })
 		}
 		width, pause = min(2*width, widestRound), min(2*pause+RoundGap/2, longestPause)
 		wait := pause
