@@ -24,6 +24,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/node/archive"
 	"github.com/larchain/tracewell/internal/peer/monitor"
+	"github.com/larchain/tracewell/internal/peer/retirement"
 )
 
 func TestPeersAloneGiveEveryTraceOfTheArchive(t *testing.T) {
@@ -153,6 +154,17 @@ func TestARestartWithFewerPeersIsReadyOnlyWithItsBlocks(t *testing.T) {
 		if status, err := monitor.Fetch(t.Context(), p.HTTP); err != nil || status.Bundles != blocks {
 			t.Errorf("peer %v holds %d of %d blocks: %v", p.ID, status.Bundles, blocks, err)
 		}
+	}
+}
+
+func TestADevnetStartsAgainWithoutAPeerThatHasRetired(t *testing.T) {
+	dir, flags := t.TempDir(), []string{"--blocks", "3", "--peers", "6", "--block-interval", "0"}
+	run(t, 0, slices.Concat([]string{"devnet", "--once", "--dir", dir}, flags)...)
+	retired := filepath.Join(dir, "peers", "peer-003")
+	must(t, os.WriteFile(filepath.Join(retired, retirement.File), []byte("done\n"), 0o600))
+	_, m := startDevnet(t, dir, flags...)
+	if len(m.Peers) != 5 || slices.ContainsFunc(m.Peers, func(p devnet.Peer) bool { return p.Dir == retired }) {
+		t.Errorf("the peers are %+v", m.Peers)
 	}
 }
 

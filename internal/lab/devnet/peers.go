@@ -10,6 +10,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/progress"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/peer/monitor"
+	"github.com/larchain/tracewell/internal/peer/retirement"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -38,21 +39,24 @@ func (n *Net) startPeers(ctx context.Context, l layout) error {
 			return err
 		}
 	}
-	// A peer has joined when it knows nearly all of the others, and so which
-	// shards are its own.
-	enough := len(l.Peers) - 1 - len(l.Peers)/50
-	known := make([]int, len(l.Peers))
+	known := map[int]int{} // by PID
 	var still stall
 	return await(ctx, func() (bool, error) {
+		if err := n.dropRetired(first); err != nil {
+			return false, err
+		}
+		// A peer has joined when it knows nearly all of the others, and so which
+		// shards are its own.
+		enough := len(n.Peers) - 1 - len(n.Peers)/50
 		var joined, started, sum int
 		for i := range n.Peers {
 			p := &n.Peers[i]
-			if known[i] < enough {
+			if known[p.PID] < enough {
 				if status, err := monitor.Fetch(ctx, p.HTTP); err == nil {
-					p.ID, known[i] = status.ID, status.Peers
+					p.ID, known[p.PID] = status.ID, status.Peers
 				}
 			}
-			if sum += known[i]; known[i] >= enough {
+			if sum += known[p.PID]; known[p.PID] >= enough {
 				joined++
 			}
 			if p.ID != 0 {
@@ -63,7 +67,20 @@ func (n *Net) startPeers(ctx context.Context, l layout) error {
 		idle := still.observe(int64(sum + started))
 		// The last hundredth may be slow, and the bridge can do without them.
 		return started == len(n.Peers) && (joined >= started-started/100 || idle > joinLimit), nil
-	}, n.children[first:]...)
+	})
+}
+
+// dropRetired forgets the peers that have ended because they have retired, and fails if any other has. They are the children from first on.
+func (n *Net) dropRetired(first int) error {
+	for i, p := range slices.Backward(n.Peers) {
+		if err := n.children[first+i].ended(); err != nil {
+			if !retirement.Done(p.Dir) {
+				return err
+			}
+			n.Peers, n.children = slices.Delete(n.Peers, i, i+1), slices.Delete(n.children, first+i, first+i+1)
+		}
+	}
+	return nil
 }
 
 func (n *Net) startPeer(name string, p Peer, liarsWait bool) error {
