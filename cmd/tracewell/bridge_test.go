@@ -26,7 +26,7 @@ import (
 func TestBridgeScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
 		Dir: filepath.Join("testdata", "bridge"), RequireExplicitExec: true, Setup: startEmptyPeers,
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"mine": mineBlocks},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"mine": mineBlocks, "replace": replace},
 	})
 }
 

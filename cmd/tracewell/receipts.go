@@ -32,6 +32,10 @@ func (c *receiptsCmd) Run() error {
 		return err
 	}
 	defer folder.Close()
+	// A receipt names only the chain's ID, which networks may share. Progress that cannot be read must cost no receipt.
+	if p, err := bridge.ReadProgress(c.Data); err == nil && p.Network != root.Network() {
+		return fmt.Errorf("%s is for %q, and the root file for %q; name that network's root file", c.Data, p.Network, root.Network())
+	}
 	out := bufio.NewWriterSize(os.Stdout, 64<<10) // what a pipe holds
 	found := false
 	damaged, err := bridge.ReadReceipts(folder, root.ChainID, func(r admit.Receipt) {
