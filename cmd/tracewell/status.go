@@ -115,28 +115,30 @@ func (c *statusCmd) printCensus(ctx context.Context, root *history.Root, taker *
 
 // check holds a network to the newest checkpoint that earlier checks have seen. A state folder that fails costs only that.
 func (c *statusCmd) check(ctx context.Context, root *history.Root, taker *census.Taker) (*census.Census, error) {
-	final, err := c.finalSize(ctx, root)
-	if err != nil {
-		return nil, err
+	limits := census.Limits{From: c.From, MaxAge: c.MaxAge, Grace: c.Grace, NoIndex: c.NoIndex, BesidePeer: c.BesidePeer}
+	if c.Newest > 0 {
+		limits.Final = c.Newest + 1
+	} else if c.Source != "" {
+		node := feed.NewRemote(c.Source)
+		defer node.Close()
+		final, err := c.finalSize(ctx, root, node)
+		if err != nil {
+			return nil, err
+		}
+		limits.Final, limits.Source = final, node
 	}
 	checked := light.CheckedIn(c.State, root)
-	seen, unkept := checked.Size(ctx)
-	found, err := taker.Check(ctx, census.Limits{From: c.From, MaxAge: c.MaxAge, Grace: c.Grace, NoIndex: c.NoIndex, BesidePeer: c.BesidePeer, Seen: seen, Final: final})
+	var unkept error
+	limits.Seen, unkept = checked.Size(ctx)
+	found, err := taker.Check(ctx, limits)
 	if unkept = cmp.Or(unkept, checked.Save(ctx, taker.Anchor())); unkept != nil && ctx.Err() == nil {
 		fmt.Fprintf(os.Stderr, "tracewell: warning: the checkpoint is not kept for the next check: %v; name a folder with --state\n", unkept)
 	}
 	return found, err
 }
 
-// finalSize returns the size of the chain's history, or zero if no flag tells it.
-func (c *statusCmd) finalSize(ctx context.Context, root *history.Root) (uint64, error) {
-	if c.Newest > 0 {
-		return c.Newest + 1, nil
-	} else if c.Source == "" {
-		return 0, nil
-	}
-	node := feed.NewRemote(c.Source)
-	defer node.Close()
+// finalSize returns the size of the chain's history at the archive node.
+func (c *statusCmd) finalSize(ctx context.Context, root *history.Root, node history.Feed) (uint64, error) {
 	checkpoint, err := node.Checkpoint(ctx)
 	if err != nil {
 		return 0, fmt.Errorf("asking --source for its checkpoint: %w", err)

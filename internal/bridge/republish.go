@@ -46,6 +46,8 @@ type watch struct {
 	rescanned map[item.Shard]time.Time
 	// rescannedAll is when it last offered every locator.
 	rescannedAll time.Time
+	// lastLosses are the network's, by the last census.
+	lastLosses census.Losses
 }
 
 func newWatch(b *Bridge) *watch { return &watch{Bridge: b, rescanned: map[item.Shard]time.Time{}} }
@@ -122,6 +124,7 @@ func (w *watch) look(ctx context.Context, placed Progress, again ...uint64) (l l
 		w.expected -= w.expected / 4
 		return loss{}
 	}
+	w.report(c)
 	w.expected, l.index = c.Peers, c.MissingIndex(w.indexDue(c, placed.Indexed))
 	maps.Copy(l.index, c.MissingEpochs(w.epochsDue(c, settled)))
 	maps.DeleteFunc(l.index, func(list expected.List, _ blockset.Set) bool { return !w.cfg.Slice.hasShard(w.sharding, list.Shard) })
@@ -152,6 +155,19 @@ func (w *watch) look(ctx context.Context, placed Progress, again ...uint64) (l l
 		return !w.rescanned[shard].IsZero() || !w.cfg.Slice.hasShard(w.sharding, shard)
 	})
 	return l
+}
+
+// report tells the status what two censuses in a row have missed in the whole network, whether or not this bridge can restore it.
+func (w *watch) report(c *census.Census) {
+	if c.Loading { // what is missing may be on its way
+		return
+	}
+	losses := c.Losses()
+	if !w.cfg.hasIndex() {
+		losses.Index = nil
+	}
+	w.vitals.update(func(v *vitals) { v.network = losses.Common(w.lastLosses) })
+	w.lastLosses = losses
 }
 
 // indexDue returns the blocks whose pages and tiles the bridge looks for in a census. State at one block is read through those of all

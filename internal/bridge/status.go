@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/metrics"
+	"github.com/larchain/tracewell/internal/replica/census"
 	"github.com/larchain/tracewell/internal/storage/disk"
 )
 
@@ -66,6 +67,14 @@ type Status struct {
 	Peers      int    `json:"peers" gauge:"Peers that it knows of."`
 	Receipts   uint64 `json:"receipts" counter:"Receipts that it has saved."`
 	Lost       uint64 `json:"lost_blocks" counter:"Blocks that it has published again, since no copy was left."`
+	Following  int    `json:"expects_blocks" gauge:"1 unless the last block of its range is final."`
+
+	// These are of the whole network, by the last two censuses. Only a bridge that follows the chain takes them.
+	MissingBlocks   uint64 `json:"missing_blocks" gauge:"Blocks of the network of which its censuses find no copy."`
+	MissingIndex    uint64 `json:"missing_index_items" gauge:"Such pages and tiles."`
+	MissingEpochs   uint64 `json:"missing_epochs" gauge:"Such epochs of header hashes."`
+	MissingLocators int    `json:"missing_locator_shards" gauge:"Shards that its censuses find to have lost locators."`
+	Scarce          int    `json:"scarce_shards" gauge:"Shards that its censuses find on fewer than 5 hosts."`
 }
 
 // Health implements [metrics.Status].
@@ -97,6 +106,7 @@ type vitals struct {
 	// reading holds the start of each read of a block that is under way.
 	reading map[*time.Time]struct{}
 	stuck   shortage
+	network census.Losses
 	// unproved counts the shards that were offered again before the end, and were still short.
 	unproved int
 }
@@ -143,6 +153,11 @@ func (b *Bridge) Status() Status {
 		s.Stored = s.Placed
 	}
 	s.Bundles = p.Bundles()
+	s.MissingBlocks, s.MissingIndex, s.MissingEpochs = v.network.Blocks.Len(), v.network.Index.Len(), v.network.Epochs.Len()
+	s.MissingLocators, s.Scarce = len(v.network.Locators), len(v.network.Scarce)
+	if b.cfg.To == 0 || p.Final < b.cfg.To {
+		s.Following = 1
+	}
 	if err := v.folder.Stalled(); err != nil { // the figures are those that were saved, and no longer move
 		s.State, s.Advice = DiskFailing, fmt.Sprintf("%v, so no receipt or progress is saved; check the disk", err)
 		return s
@@ -170,7 +185,7 @@ func (b *Bridge) Status() Status {
 		s.State, s.Advice = Stale, fmt.Sprintf("%d blocks wait, and none was stored in %v", s.Waiting, staleAfter)
 	case behind >= staleAfter:
 		s.State, s.Advice = Stale, fmt.Sprintf("%d blocks wait, and one has been final for %v", s.Waiting, behind.Round(time.Second))
-	case (b.cfg.To == 0 || p.Final < b.cfg.To) && time.Since(v.finalAt) >= staleAfter:
+	case s.Following == 1 && time.Since(v.finalAt) >= staleAfter:
 		s.State, s.Advice = Stale, fmt.Sprintf("the archive node has had no new final block in %v; check it and the attesters", staleAfter)
 	case b.awaitsIndex(p) && time.Since(v.indexedAt) >= staleAfter:
 		s.State, s.Advice = Stale, fmt.Sprintf("%d blocks wait for the index, and none was indexed in %v; check that the node and the attesters keep one", p.unindexed(&b.cfg), staleAfter)

@@ -18,7 +18,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: 'Read the follower''s /health.'}
       - alert: TracewellNoNewBlocks
-        expr: tracewell_bridge_final_age_seconds > 600
+        expr: tracewell_bridge_final_age_seconds > 600 unless tracewell_bridge_expects_blocks == 0
         for: 5m
         labels: {severity: critical}
         annotations: {summary: 'See to the node and the attesters.'}
@@ -29,22 +29,22 @@ groups:
         annotations: {summary: 'Read the bridge''s /health. With no_room, add peers or raise their --capacity.'}
       # A loss is the network's, and who reports it changes as peers come and go. So these rules keep no instance.
       - alert: TracewellDataLost
-        expr: sum without (instance) (tracewell_lost_blocks) > 0
+        expr: sum without (instance) (tracewell_lost_blocks) > 0 or max without (instance) (tracewell_bridge_missing_blocks) > 0
         for: 10m
         labels: {severity: critical, data: blocks}
         annotations: &lost {summary: 'No peer has a copy. Run "tracewell status --check", and a bridge over what it lists.'}
       - alert: TracewellDataLost
-        expr: sum without (instance) (tracewell_lost_index_items) > 0
+        expr: sum without (instance) (tracewell_lost_index_items) > 0 or max without (instance) (tracewell_bridge_missing_index_items) > 0
         for: 10m
         labels: {severity: critical, data: index}
         annotations: *lost
       - alert: TracewellDataLost
-        expr: sum without (instance) (tracewell_lost_epochs) > 0
+        expr: sum without (instance) (tracewell_lost_epochs) > 0 or max without (instance) (tracewell_bridge_missing_epochs) > 0
         for: 10m
         labels: {severity: critical, data: epochs}
         annotations: *lost
       - alert: TracewellDataLost
-        expr: sum without (instance) (tracewell_rebuilding_locators) > 0
+        expr: sum without (instance) (tracewell_rebuilding_locators) > 0 or max without (instance) (tracewell_bridge_missing_locator_shards) > 0
         for: 10m
         labels: {severity: critical, data: locators}
         annotations: {summary: 'Some hashes are not found until the peers have rebuilt their locators. A bridge is faster.'}
@@ -53,8 +53,8 @@ groups:
         labels: {severity: critical}
         annotations: {summary: 'The bridge found no copy, and stores it again. Find out why its holders left.'}
       - alert: TracewellFewCopies
-        # The second half is for peers that have not been upgraded yet.
-        expr: tracewell_scarce_shards > 0 or (tracewell_fewest_copies < 5 and tracewell_shards > 0 unless tracewell_scarce_shards)
+        # The last part is for peers that have not been upgraded yet.
+        expr: tracewell_scarce_shards > 0 or tracewell_bridge_scarce_shards > 0 or (tracewell_fewest_copies < 5 and tracewell_shards > 0 unless tracewell_scarce_shards)
         for: 10m
         labels: {severity: critical}
         annotations: {summary: 'The network is not restoring copies. Add peers.'}

@@ -29,6 +29,9 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'tracewell_bridge_final_age_seconds{instance="bad"}', values: 0+60x200}
+      - {series: 'tracewell_bridge_expects_blocks{instance="bad"}', values: 1x200}
+      - {series: 'tracewell_bridge_final_age_seconds{instance="backfill"}', values: 0+60x200}
+      - {series: 'tracewell_bridge_expects_blocks{instance="backfill"}', values: 0x200}
       - {series: 'tracewell_bridge_final_age_seconds{instance="well"}', values: 12x200}
     alert_rule_test:
       - eval_time: 2h
@@ -47,6 +50,10 @@ tests:
         exp_alerts: [{exp_labels: {severity: critical, instance: bad}, exp_annotations: {summary: 'Read the bridge''s /health. With no_room, add peers or raise their --capacity.'}}]
   - interval: 1m
     input_series: # Peer b takes over from a.
+      - {series: 'tracewell_bridge_missing_blocks{job="bridges",instance="d"}', values: 0x100 1x100}
+      - {series: 'tracewell_bridge_missing_index_items{job="bridges",instance="d"}', values: 0x100 1x100}
+      - {series: 'tracewell_bridge_missing_epochs{job="bridges",instance="d"}', values: 0x100 1x100}
+      - {series: 'tracewell_bridge_missing_locator_shards{job="bridges",instance="d"}', values: 0x100 1x100}
       - {series: 'tracewell_lost_blocks{job="bad",instance="a"}', values: 0x100 1x15 0x85}
       - {series: 'tracewell_lost_blocks{job="bad",instance="b"}', values: 0x116 1x84}
       - {series: 'tracewell_lost_blocks{job="well",instance="c"}', values: 0x115 1x5 0x80}
@@ -66,7 +73,11 @@ tests:
           - {exp_labels: {severity: critical, job: bad, data: blocks}, exp_annotations: &lost {summary: 'No peer has a copy. Run "tracewell status --check", and a bridge over what it lists.'}}
           - {exp_labels: {severity: critical, job: bad, data: index}, exp_annotations: *lost}
           - {exp_labels: {severity: critical, job: bad, data: epochs}, exp_annotations: *lost}
-          - {exp_labels: {severity: critical, job: bad, data: locators}, exp_annotations: {summary: 'Some hashes are not found until the peers have rebuilt their locators. A bridge is faster.'}}
+          - {exp_labels: {severity: critical, job: bad, data: locators}, exp_annotations: &locators {summary: 'Some hashes are not found until the peers have rebuilt their locators. A bridge is faster.'}}
+          - {exp_labels: {severity: critical, job: bridges, data: blocks}, exp_annotations: *lost}
+          - {exp_labels: {severity: critical, job: bridges, data: index}, exp_annotations: *lost}
+          - {exp_labels: {severity: critical, job: bridges, data: epochs}, exp_annotations: *lost}
+          - {exp_labels: {severity: critical, job: bridges, data: locators}, exp_annotations: *locators}
   - interval: 1m
     input_series: # The chain has ended.
       - {series: 'tracewell_bridge_final_block{instance="bridge"}', values: 70x200}
@@ -95,6 +106,7 @@ tests:
       - {series: 'tracewell_fewest_copies{instance="counting"}', values: 8x90 1x40 8x70}
       - {series: 'tracewell_shards{instance="counting"}', values: 9x200}
       - {series: 'tracewell_scarce_shards{instance="counting"}', values: 0x200}
+      - {series: 'tracewell_bridge_scarce_shards{instance="bridge"}', values: 0x100 2x100}
       - {series: 'tracewell_fewest_copies{instance="old"}', values: 8x100 4x100}
       - {series: 'tracewell_shards{instance="old"}', values: 9x200}
       - {series: 'tracewell_fewest_copies{instance="old and well"}', values: 8x200}
@@ -108,6 +120,7 @@ tests:
         exp_alerts:
           - {exp_labels: {severity: critical, instance: bad}, exp_annotations: &few {summary: 'The network is not restoring copies. Add peers.'}}
           - {exp_labels: {severity: critical, instance: old}, exp_annotations: *few}
+          - {exp_labels: {severity: critical, instance: bridge}, exp_annotations: *few}
       - eval_time: 2h
         alertname: TracewellCopiesUnconfirmed
         exp_alerts:

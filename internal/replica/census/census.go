@@ -109,6 +109,8 @@ type Census struct {
 	// IndexItems counts the pages and tiles that have a copy, and LostIndexItems those that have none, below the newest that has.
 	IndexItems     int    `json:"index_items,omitzero"`
 	LostIndexItems uint64 `json:"lost_index_items,omitzero"`
+	// LostEpochs counts the closed epochs that have a stored block, and whose header hashes have no copy.
+	LostEpochs uint64 `json:"lost_epochs,omitzero"`
 	// Problems is nil, unless [Taker.Check] took the census.
 	Problems []Problem `json:"problems,omitzero"`
 
@@ -118,6 +120,9 @@ type Census struct {
 	late int
 	// fresh says that Newest is known not to be an old copy's: enough hosts have heard from a bridge since they started, or a check was told the chain's length.
 	fresh bool
+	// told is the size of the history by a check's archive node or operator, or zero. forked says that the node's history is not the peers'.
+	told   uint64
+	forked bool
 	// overloaded says that nearly all peers turned clients away, and so that their copies count on their word that this will pass.
 	overloaded bool
 	// besidePeer says that copies on other machines were read from an address that a peer has.
@@ -126,8 +131,9 @@ type Census struct {
 	fullHosts int
 	found     inventory
 	// lostIndex has the LostIndexItems, and unindexed the stored blocks after the last that has a page. Both are empty in a network with no index.
-	lostIndex expected.Set
-	unindexed blockset.Range
+	lostIndex  expected.Set
+	unindexed  blockset.Range
+	lostEpochs expected.Set
 	// orphans are the blocks of which a locator was found, and no bundle.
 	orphans blockset.Set
 	// lacksIndex says that the network has blocks, and attesters who could sign an index, but too few hosts keep any.

@@ -1,7 +1,9 @@
 package census
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +11,8 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/blockset"
+	"github.com/larchain/tracewell/internal/proof/expected"
+	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -35,29 +39,68 @@ type Limits struct {
 	Seen uint64
 	// Final is the size of the chain's history by the archive node or the operator, or zero if that is unknown.
 	Final uint64
+	// Source, if not nil, is the archive node that gave Final.
+	Source history.Feed
 }
 
 // Check takes a census, and fills in its Problems. If it finds any, it takes
 // another after the grace, and returns that one with those that have lasted.
 func (t *Taker) Check(ctx context.Context, l Limits) (*Census, error) {
-	first, err := t.take(ctx, scope{from: l.From}, nil)
+	first, err := t.look(ctx, l, nil)
 	if err != nil {
 		return nil, err
 	}
-	first.fresh = first.fresh || l.Final > 0
-	if first.Problems = problems(first, first, l); len(first.Problems) == 0 && first.fresh && !first.overloaded || l.Grace == 0 {
+	if len(first.Problems) == 0 && first.fresh && !first.overloaded || l.Grace == 0 {
 		return first.verdict(l)
 	}
 	if err := beat.Sleep(ctx, l.Grace); err != nil {
 		return nil, err
 	}
-	second, err := t.take(ctx, scope{from: l.From}, first.Incomplete)
+	second, err := t.look(ctx, l, first)
 	if err != nil {
 		return nil, err
 	}
-	second.fresh = second.fresh || l.Final > 0
-	second.Problems = problems(first, second, l)
 	return second.verdict(l)
+}
+
+// look takes a census with its problems. It leaves out what may have been on its way since an earlier one, if there is one.
+func (t *Taker) look(ctx context.Context, l Limits, before *Census) (*Census, error) {
+	now, err := t.take(ctx, scope{from: l.From}, cmp.Or(before, &Census{}).Incomplete)
+	if err != nil {
+		return nil, err
+	}
+	before = cmp.Or(before, now)
+	final := l.Final
+	if l.Source != nil { // The chain has grown during the census.
+		if final, now.forked, err = t.compare(ctx, l.Source); err != nil {
+			return nil, err
+		}
+	}
+	if final > 0 { // Whoever knows less than the peers cannot tell that they know all.
+		now.fresh, now.told = final > before.Newest, final
+	}
+	now.Problems = problems(before, now, l)
+	return now, nil
+}
+
+// compare returns the size of an archive node's history, and whether the peers' is shown to be another.
+func (t *Taker) compare(ctx context.Context, source history.Feed) (size uint64, forked bool, err error) {
+	checkpoint, err := source.Checkpoint(ctx)
+	if err != nil {
+		return 0, false, fmt.Errorf("asking --source for its checkpoint: %w", err)
+	}
+	peers := t.Anchor()
+	node, err := t.root.Anchor().Other(checkpoint)
+	if err != nil {
+		return 0, false, fmt.Errorf("the checkpoint of --source: %w", err)
+	}
+	if _, err = peers.Newer(node); err == nil && node.Size() > peers.Size() { // They may share no peak.
+		_, err = peers.Frontier().LastHeader(ctx, source)
+	}
+	if forked = errors.Is(err, history.ErrConflict) || errors.Is(err, history.ErrInvalid); err != nil && !forked {
+		return 0, false, fmt.Errorf("comparing --source with the peers: %w", err)
+	}
+	return node.Size(), forked, nil
 }
 
 // verdict returns a checked census, unless its problems rest on the word of a minority, or on what cannot be seen from here.
@@ -71,6 +114,8 @@ func (c *Census) verdict(l Limits) (*Census, error) {
 	}
 	switch {
 	case len(c.Problems) > 0:
+	case !c.fresh && c.told > 0:
+		return nil, fmt.Errorf("%w: no problem shows, but --source or --newest ends at block %d, and the peers know of block %d, so it cannot tell if later ones are lost", ErrUnclear, c.told-1, c.Newest)
 	case !c.fresh:
 		return nil, fmt.Errorf("%w: no problem shows, but %s; name the archive node with --source, or run a bridge that follows the chain", ErrUnclear, c.freshnessNote())
 	case c.overloaded:
@@ -103,20 +148,31 @@ func problems(before, now *Census, l Limits) []Problem {
 	if now.Newest+1 < l.Final {
 		add("stale", "blocks up to %d are final, and the peers know of none after %d; run a bridge that follows the chain", l.Final-1, now.Newest)
 	}
+	if now.forked {
+		add("lost", "the peers hold another history than --source; find out which the attesters signed first")
+	}
 	if len(lost) > 0 {
 		add("lost", "blocks of which no copy was found: %s%s", some(lost.Len(), lost), caveat)
 	}
-	if shards := common(before.LostLocators, now.LostLocators); len(shards) > 0 {
+	// A shard that was sound at the first census has lost locators only if they are of a block that was final then.
+	shards := now.LostLocators
+	if len(now.Incomplete) == 0 || now.Incomplete[0] > before.Newest {
+		shards = common(before.short(), shards)
+	}
+	if len(shards) > 0 {
 		add("lost", "shards that lost locators: %s%s", some(uint64(len(shards)), shards), caveat)
 	}
-	if lost := now.lostIndex.Common(before.MissingIndex(blockset.Of(blockset.Through(0, before.Newest)))); len(lost) > 0 && !l.NoIndex {
+	if lost := provedBy(now.lostIndex, before.Newest); len(lost) > 0 && !l.NoIndex {
 		add("lost", "pages and tiles of the index of which no copy was found: %d, of blocks %v%s", lost.Len(), bridged(lost.Span()), caveat)
+	}
+	if lost := provedBy(now.lostEpochs, before.Newest); len(lost) > 0 {
+		add("lost", "epochs whose header hashes were not found: %d, which end in blocks %v%s", lost.Len(), bridged(lost.Span()), caveat)
 	}
 	if unproven := lasted(now.Unproven); len(unproven) > 0 {
 		add("scarce", "blocks that peers claim, and none showed in time: %s; keep slow peers running, and run a bridge if this lasts", some(unproven.Len(), unproven))
 	}
-	if shards := common(before.short(), now.Scarce); len(shards) > 0 {
-		add("scarce", "shards on fewer than %d hosts: %s", item.Quorum, some(uint64(len(shards)), shards))
+	if len(now.Scarce) > 0 { // whose items a bridge has finished placing
+		add("scarce", "shards on fewer than %d hosts: %s", item.Quorum, some(uint64(len(now.Scarce)), now.Scarce))
 	}
 	if len(late) > 0 {
 		if caveat == "" && late[0].From < now.First() {
@@ -141,6 +197,17 @@ func problems(before, now *Census, l Limits) []Problem {
 	return found
 }
 
+// provedBy returns those of some items whose blocks are no newer than one.
+func provedBy(items expected.Set, newest uint64) expected.Set {
+	old := expected.Set{}
+	for list, positions := range items {
+		if positions = positions.Within(list.Of(blockset.Through(0, newest))); len(positions) > 0 {
+			old[list] = positions
+		}
+	}
+	return old
+}
+
 // bridged returns the range with which a bridge places the pages and tiles of some blocks.
 func bridged(blocks blockset.Range) blockset.Range {
 	return blockset.Range{From: max(blocks.From, 1), To: max(blocks.To, 2)}
@@ -154,9 +221,9 @@ func (c *Census) unstored(from uint64) blockset.Set {
 	return blockset.Of(blockset.Range{From: 1, To: c.First()}, c.behind()).Within(blockset.Through(from, c.Newest))
 }
 
-// short returns, in order, the shards that are scarce, or have a block of which no copy was shown.
+// short returns, in order, the shards that are scarce, have lost locators, or have a block of which no copy was shown.
 func (c *Census) short() []item.Shard {
-	shards := slices.AppendSeq(slices.Clone(c.Scarce), shardsOf(c.found.sharding, c.Lost.Union(c.Unproven)))
+	shards := slices.AppendSeq(slices.Concat(c.Scarce, c.LostLocators), shardsOf(c.found.sharding, c.Lost.Union(c.Unproven)))
 	return slices.Compact(slices.Sorted(slices.Values(shards)))
 }
 

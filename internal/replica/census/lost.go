@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/proof/expected"
+	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/holdings"
 )
@@ -83,6 +84,35 @@ func (c *Census) countIndex(from uint64, kept bool) {
 	c.unindexed = blockset.Range{From: min(max(below, due.From), due.To), To: due.To}
 	c.lostIndex = c.MissingIndex(blockset.Of(blockset.Range{From: due.From, To: c.unindexed.From}))
 	c.LostIndexItems = c.lostIndex.Len()
+}
+
+// countEpochs counts the lost epochs that some stored block from a number on needs under a newer pin.
+func (c *Census) countEpochs(from uint64) {
+	if c.Stored.Len() > 0 {
+		end := item.EpochEnd((c.Stored.To - 1) / history.EpochSize)
+		c.lostEpochs = c.MissingEpochs(blockset.Of(blockset.Through(max(c.First(), from), min(end, c.Newest))))
+		c.LostEpochs = c.lostEpochs.Len()
+	}
+}
+
+// Losses are what a census has found on no host, or on too few.
+type Losses struct {
+	Blocks           blockset.Set
+	Index, Epochs    expected.Set
+	Locators, Scarce []item.Shard
+}
+
+// Losses returns those of the whole network.
+func (c *Census) Losses() Losses {
+	return Losses{c.Lost, c.lostIndex, c.lostEpochs, slices.Clone(c.LostLocators), c.Scarce}
+}
+
+// Common returns the losses that two censuses share. One census is not one moment, so it can miss what is on its way.
+func (l Losses) Common(m Losses) Losses {
+	return Losses{
+		l.Blocks.Minus(l.Blocks.Minus(m.Blocks)), l.Index.Common(m.Index), l.Epochs.Common(m.Epochs),
+		common(l.Locators, m.Locators), common(l.Scarce, m.Scarce),
+	}
 }
 
 func (m member) keepsIndex() bool {

@@ -52,7 +52,7 @@ func (c *Census) Print(w io.Writer) error {
 	} else {
 		c.printStored(t)
 	}
-	if !c.fresh {
+	if !c.fresh && c.told == 0 {
 		fmt.Fprintf(t, "Note\t%s\n", c.freshnessNote())
 	}
 	if c.overloaded {
@@ -88,6 +88,9 @@ func (c *Census) printStored(t io.Writer) {
 	}
 	if c.LostIndexItems > 0 {
 		fmt.Fprintf(t, "Lost pages and tiles\t%d\n", c.LostIndexItems)
+	}
+	if c.LostEpochs > 0 {
+		fmt.Fprintf(t, "Lost epochs\t%d\n", c.LostEpochs)
 	}
 	if len(c.Unproven) > 0 {
 		fmt.Fprintf(t, "Claimed, not shown in time\t%s\n", some(c.Unproven.Len(), c.Unproven))
