@@ -37,7 +37,7 @@ The scripts are in `test/system/cases`.
 - `blackbox faults -seed 461907468`, on 3 shared cores, had one refusal after 8.6 s.
 - With no attesters, a stored hash past the pin is `too_recent` only when the time runs out.
 - A partners' backfill with slow peers once took 194 s to end, against 40. A bridge once said `no_peers` for minutes while half of its 8 peers, at 100 kbit/s, were kept busy by readers.
-- A data file that arrives within one fsync of a write is overwritten. A wrong index that passes both samples is believed until a read meets a wrong entry. A kill between a drop and its sweep may forget the sweep.
+- A wrong index that passes both samples is believed until a read meets a wrong entry. A kill between a drop and its sweep may forget the sweep.
 - Data files that are copied over those of a running peer make it refuse nearly everything until a restart, with no advice in `/health`.
 - A last holder that is back from a long partition may still wait in a backfill.
 - With a restarted peer's quiet cut to 27 s, two simulated days left a shard at 7 copies for too long. That change was undone, and the cause may be a fault of its own.
