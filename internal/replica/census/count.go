@@ -154,7 +154,7 @@ func (t *Taker) placedLocators(copies []copyOf, point uint64) int {
 
 // standInLocators returns how many more a shard may have than its owners. A backfill passes over owners that are slow or full, and what it gives to farther hosts is surplus there.
 func (t *Taker) standInLocators(copies []copyOf, point uint64) int {
-	if !isOwned(copies) { // then surplus is counted already
+	if !isOwned(copies) || !slices.ContainsFunc(copies, func(c copyOf) bool { return c.Surplus }) { // with no owner, surplus is counted already
 		return 0
 	}
 	return t.locatorsOfAQuorum(slices.DeleteFunc(slices.Clone(copies), func(c copyOf) bool {
