@@ -32,6 +32,7 @@ func newEvents(a api, server *jsonrpc.Server, c Config) *events {
 		api: a, server: server, network: c.Network, known: c.Known, cursors: cursors{file: cursorFile(c.Cursors)},
 		tip: tip{turn: semaphore.NewWeighted(1)}, replays: longReplays{budget: c.Budget}, catchingUp: semaphore.NewWeighted(maxCatchingUp),
 	}
+	server.Spared = [][]byte{[]byte("eth_newFilter"), []byte("eth_newBlockFilter"), []byte("eth_subscribe")}
 	if c.Subscriber != nil {
 		e.local = e.newSession(context.Background(), "", semaphore.NewWeighted(1), c.Subscriber)
 	}

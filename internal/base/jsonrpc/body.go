@@ -117,7 +117,7 @@ func (s *Server) turnAway(w http.ResponseWriter, r *http.Request) bool {
 	}
 	body := make([]byte, r.ContentLength)
 	n, err := io.ReadFull(r.Body, body)
-	id := idOf(body)
+	id := s.idToRefuse(body)
 	if err != nil || id == nil {
 		r.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body[:n]), r.Body))
 		return false
@@ -130,7 +130,7 @@ func (s *Server) turnAway(w http.ResponseWriter, r *http.Request) bool {
 		if !s.Budget.Overloaded(host) {
 			return nil
 		}
-		id := idOf(body)
+		id := s.idToRefuse(body)
 		if id == nil {
 			return nil
 		} else if s.Meter != nil {
@@ -139,6 +139,14 @@ func (s *Server) turnAway(w http.ResponseWriter, r *http.Request) bool {
 		return refusal(id, busy)
 	}
 	return true
+}
+
+// idToRefuse is [idOf] for a body that may be turned away. One that only mentions a spared method is then refused in the usual way, as a batch is.
+func (s *Server) idToRefuse(body []byte) json.RawMessage {
+	if slices.ContainsFunc(s.Spared, func(method []byte) bool { return bytes.Contains(body, method) }) {
+		return nil
+	}
+	return idOf(body)
 }
 
 // busy returns the error of a call that is turned away.

@@ -41,6 +41,8 @@ type Server struct {
 	Timeout time.Duration
 	// Window is how many entries of a batch run at once. Above 1, a call may be made twice or left unfinished, and a [Stream] written twice, so none may have effects but by [OnAnswer].
 	Window int
+	// Spared has the names of cheap methods that are not turned away in an overload, since their callers never ask twice.
+	Spared [][]byte
 	// Describe, if it is set, gives errors their JSON-RPC form.
 	Describe func(error) error
 	// Meter, if it is set, is told of the requests that come by HTTP or a socket.
