@@ -21,6 +21,7 @@ import (
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/budget"
 	"github.com/larchain/tracewell/internal/client/light/lighttest"
+	"github.com/larchain/tracewell/internal/lab/longtest"
 	"github.com/larchain/tracewell/internal/larchain/vm"
 	"github.com/larchain/tracewell/internal/larchain/vm/vmtest"
 	"github.com/larchain/tracewell/internal/node/archive"
@@ -204,6 +205,7 @@ func TestABlockThatIsSlowToReplayIsPassed(t *testing.T) {
 }
 
 func TestABlockWithManyLogsComesInPages(t *testing.T) {
+	longtest.Skip(t)
 	withPair(t, func(t *testing.T, p pair) {
 		const count = 60_000
 		backend := &troubled{Backend: p.Archive}
