@@ -10,7 +10,8 @@ So a byte is gone through once for each call that it is in: 20 MB at depth 250 i
 | one of geth's tracers for each band of depth, and splice their JSON | Not built. Undone logs, preimages and the opcode before a return all cross the bands, and a band is still gone through once for each of its levels |
 | **make the two trees here, from types with no `MarshalJSON`** | Chosen. The 20 MB come in 1.0 s. One pass, no new limit, and nothing is refused that was answered |
 
-**What it costs.** Two tracers are no longer geth's code, so a new geth can change them unseen by the compiler. Tests hold them against geth's: every fork, the cases in geth's module,
+**What it costs.** No time: in three turns, a small block's `callTracer` took 0.89 to 0.97 ms, and 0.94 to 1.00 before; its `erc7562Tracer` 1.06 to 1.18, and 1.25 to 1.39 before.
+But two tracers are no longer geth's code, so a new geth can change them unseen by the compiler. Tests hold them against geth's: every fork, the cases in geth's module,
 and 4,800 traces of programs with missing and overflowing operands (`TestTreesEqualGethsOnOddPrograms`). Where geth's `erc7562Tracer` panics there is nothing to equal, and the trace is refused.
 
 **What is left without ticks** is one pass over a result, whose size is bounded, and `flatCallTracer`'s copy of each call for each level. Both are counted as the run goes.

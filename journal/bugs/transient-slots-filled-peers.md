@@ -17,7 +17,7 @@
 | rewrites of one stored slot | 109 to 111 MB |
 | the same, to zero and back, which also changes the refund | 123 to 128 MB |
 
-**Cost.** Each of the EVM's calls to the state goes through one more interface.
+**Cost.** Each of the EVM's calls to the state goes through one more interface. That did not show: in three turns, a small block's replay took 2.2 to 2.4 ms, and 2.4 to 2.6 before.
 
 **Left.** Memory still grows with a transaction's gas, by up to 1.5 bytes for each in geth's journal of stored slots. So a chain from before Osaka whose gas limit is over 60 million can take a peer past 128 MB.
 The same tester saw 135 MB for 14.6 MB of input, and 219 MB for 185 Mgas that read 70,000 contracts. Neither was run again.
