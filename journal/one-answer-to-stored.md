@@ -37,7 +37,16 @@ Blocks that a peer says it cannot prove do not count, as in `status`. That is on
 
 ## What it costs
 
-MEASURED
+One real slice of 1,000, over 2 million blocks, among modelled peers (`TestTheModel` with `-model 1000`), in simulated seconds. The versions took turns, with seeds 1 to 3:
+
+| | before | after |
+| --- | --- | --- |
+| all bundles stored | 492, 380, 604 | 474, 349, 394 |
+| the bridge's end | 829, 629, 1,052 | 899, 599, 644 |
+| calls | 8,159, 7,144, 9,681 | 8,353, 7,225, 6,604 |
+| reads of sources | 12,792, 12,782, 12,783 | 12,785, 12,787, 12,801 |
+
+Runs differ by more than the versions do. No tenth has run with it, and no tally at that size.
 
 - A bridge no longer ends while fewer than five hosts will prove a shard, whatever they have signed. It says `no_peers`. Three tests had expected it to end then, and were replaced.
 - A folder of an earlier release has no ledger. Its first rerun reads the range again, and a tally of such folders reads every head.
@@ -47,4 +56,4 @@ MEASURED
 ## The seeded test
 
 `TestWhateverPassesBlocksIsBorneOutByTheDisks` runs bridges and slices on random ranges, folders and sources, kills them, and has holders die or lose their disks. After each exit with 0 and each tally it reads the live peers' disks.
-Its first form killed at most seven holders of eight or nine, and so failed only 1 seed of 12 on the earlier release. SEEDED
+Its first form killed at most seven holders of eight or nine, and so failed only 1 seed of 12 on the earlier release. It now fails 6 seeds of 36 there, and passes 60 of 60 here. `SEEDS` sets their number. A seed fixes the operator's choices, and not the order of goroutines.

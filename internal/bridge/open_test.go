@@ -42,3 +42,18 @@ func settleWith(t *testing.T, rate netsim.Rate, slowFor time.Duration) {
 
 // See journal/bugs/five-liars-forge-the-counts.md.
 func TestFiveLiarsThatAloneHoldAShardHideNoLoss(t *testing.T) { keepMostOfAShard(t, item.Quorum) }
+
+// The line falls to 40% of what the chain needs. See journal/bugs/a-slow-line-stores-nothing.md.
+func TestALineThatTurnsSlowSoonCarriesWhatItCan(t *testing.T) {
+	const before, blocks = 21, 75
+	model := thinUplink{netsim.Uniform{Path: netsim.Path{Delay: 5 * time.Millisecond}}, 1, 4 * netsim.Mbit / 10}
+	simulate(t, layout{peers: item.Copies, blocks: before, blockScale: 0.5, model: model.Uniform, tick: 2 * time.Millisecond}, func(t *testing.T, n *network) {
+		r := n.bridge(setup{})
+		time.Sleep(20 * time.Second)
+		n.sim.SetModel(model)
+		n.mineEvery(r, time.Second, func() bool { return n.archive.Final() >= before+blocks })
+		if stored := r.Progress().Stored.Len() - before; stored < blocks*3/10 {
+			t.Errorf("%d of %d blocks are stored", stored, blocks)
+		}
+	})
+}

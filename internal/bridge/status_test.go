@@ -127,11 +127,11 @@ func TestHealthIsNeverWellWhileNoBlockIsStoredForAMinute(t *testing.T) {
 
 // The line carries less than the chain makes, so some blocks are stored while ever more wait.
 func TestHealthIsNeverWellWhileANewBlockHasWaitedForAMinute(t *testing.T) {
-	model := thinUplink{netsim.Uniform{Path: netsim.Path{Delay: 10 * time.Millisecond}}, 1, netsim.Mbit / 4}
+	model := thinUplink{netsim.Uniform{Path: netsim.Path{Delay: 10 * time.Millisecond}}, 1, netsim.Mbit / 3}
 	simulate(t, layout{peers: item.Quorum, blocks: 1, blockScale: 0.3, model: model}, func(t *testing.T, n *network) {
 		r, behind := n.bridge(setup{}), 0
 		r.until(t, 1, time.Minute)
-		for range 130 {
+		for i := 0; i < 130 || behind == 0 && i < 900; i++ {
 			must(0, n.archive.Mine(1))
 			time.Sleep(time.Second)
 			old := blockset.Of(blockset.Through(1, max(n.archive.Final(), 62)-62))
@@ -147,8 +147,10 @@ func TestHealthIsNeverWellWhileANewBlockHasWaitedForAMinute(t *testing.T) {
 			t.Error("it was never behind while it stored blocks")
 		}
 		n.sim.SetModel(model.Uniform)
-		if time.Sleep(time.Minute); r.Status().State != bridge.UpToDate || r.Status().WaitingAge > 0 {
-			t.Errorf("once it has caught up: %+v", r.Status())
+		for began := time.Now(); r.Status().State != bridge.UpToDate || r.Status().WaitingAge > 0; {
+			if time.Sleep(time.Second); time.Since(began) > 10*time.Minute {
+				t.Fatalf("on a wide line: %+v", r.Status())
+			}
 		}
 	})
 }

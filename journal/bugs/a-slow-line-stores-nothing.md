@@ -17,6 +17,11 @@ Blocks stored of 150, in simulation, with 8 peers and a chain that needs 700 kbi
 | both | 118, 119 | 63, 56 |
 | the line's share | 118 | 75 |
 
-**Cost.** Last copies of new blocks wait behind first ones, as before. No tenth has run with this change.
+On real processes, with the tester's heavier chain and busy cores, 19 and then 50 of 198 were stored at 650 kbit/s, and 23 of 319 at 400 kbit/s, where the tester had 10. Each is one run.
+
+**Cost.** Once the line is wide again, a backlog took 40 to 60 s to clear, against 30 to 50 s. No tenth has run with this change.
+
+**Left.** A line that *turns* slow loses up to half of its packets for about a minute, while the transport's rate comes down. Peers then break offers off, and the bridge says `no_peers` of them.
+At about a third of the chain's need, 2 runs of 8 stored nothing in 130 s. `TestALineThatTurnsSlowSoonCarriesWhatItCan` shows the first, under the tag `open`.
 
 **Test.** `TestALineThatIsALittleTooSlowCarriesWhatItCan`.
