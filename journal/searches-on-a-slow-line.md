@@ -19,6 +19,9 @@ The earliest fetch is never disturbed, and keeps its deadline. The one rule repl
 | `history` of 20 Ethereum blocks of 1.4 MB at 15 Mbit/s, which is 15 s of the line | refused | 30.8 and 31.2 s |
 | `eth_getLogs` of those | `unavailable` | `too_large`, with a range of 2 or 3 blocks |
 
+The last row then failed in a second run. A gateway took a search for stuck if no block had come in the last fifth of its time, and a block took about that long.
+Now a pause of up to twice the longest earlier one still counts as moving. `TestASearchThatMovesSlowlyNamesAShorterRange` shows both sides.
+
 On a simulated shared line, 100 blocks of 0.1 to 7 s each take under 1.1 times the line's time.
 
 **Cost.** Nothing while fetches take under a quarter of the timeout. Blocks that each take longer for another reason, such as a replay of over 2.5 s, now go one at a time.
