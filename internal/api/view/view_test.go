@@ -217,7 +217,7 @@ Status       succeeded
 
 CALL A value 5
 ├─ emit Transfer(from: user, to: B, amount: 9)
-├─ CALL B value 1
+├─ CALL B value 1  [1 event undone]
 │  └─ ✗ execution reverted  [origin: call 0.0]
 ├─ DELEGATECALL C
 └─ emit Transfer(from: B, to: C, amount: 9)
@@ -435,5 +435,9 @@ func TestEventsThatAFailureUndidAreCounted(t *testing.T) {
 	}
 	if got := [...]int{tx.Root.UndoneLogs, tx.Root.Entries[0].Call.UndoneLogs, tx.Root.Entries[1].Call.UndoneLogs}; got != [...]int{1, 2, 1} {
 		t.Errorf("the calls count %v", got)
+	}
+	var out strings.Builder
+	if err := (Text{Names: names}).Write(&out, r, "root.json"); err != nil || !strings.Contains(out.String(), "[rolled back]  [2 events undone]") {
+		t.Errorf("%v:\n%s", err, &out)
 	}
 }
