@@ -48,6 +48,8 @@ One real slice of 1,000, over 2 million blocks, among modelled peers (`TestTheMo
 
 Runs differ by more than the versions do. No tenth has run with it, and no tally at that size.
 
+On real processes, a whole bridge loaded 1,000 small blocks onto 8 peers, with 16 shard bits, in 6.0, 5.7 and 5.4 s before, and 5.7, 5.1 and 5.7 s after. A rerun took 6.6, 6.3 and 6.6 s, and then 6.9, 5.7 and 6.3 s. Its progress file grew from 167 bytes to 16 KB.
+
 - A bridge no longer ends while fewer than five hosts will prove a shard, whatever they have signed. It says `no_peers`. Three tests had expected it to end then, and were replaced.
 - A folder of an earlier release has no ledger. Its first rerun reads the range again, and a tally of such folders reads every head.
 - A rerun and a tally hear every peer's claims, so a silent peer adds up to 20 s for each 256 that are silent.
