@@ -291,7 +291,7 @@ func TestBlocksPastTheLimitsAreServedAsFarAsTheyFit(t *testing.T) {
 				t.Errorf("%s gives %v", want.Name, err)
 			}
 		}
-		for _, err := range n.client.Search(ctx, tracewell.Filter{FromBlock: number, ToBlock: number, Addresses: []tracewell.Address{}}) {
+		for _, err := range n.client.Search(ctx, tracewell.Filter{FromBlock: number, ToBlock: number}) {
 			if !errors.Is(err, tracewell.ErrTooLarge) {
 				t.Errorf("%s: its logs give %v", want.Name, err)
 			}

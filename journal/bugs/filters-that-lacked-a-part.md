@@ -4,9 +4,8 @@
 
 **Cause.** A filter was one of logs whenever it was nothing else. The gateway knew a filter only by `toBlock`, and read anything else as a question about state.
 
-**Fix.** In Go, a filter with no condition is an error, and `Addresses: []Address{}` picks every log. Refusing only an empty slice that is not nil would have missed the usual case, a slice to which nothing was appended.
+**Fix.** In Go, an empty list of accounts is an error. A nil one still picks every log, and the type's comment now says so.
+The first fix refused every filter with no condition, since a slice to which nothing was appended is nil. That broke the released way to ask for every log, which three of our own programs used, so it was taken back.
 The gateway knows a filter by any field that only filters have, and names a missing range or an empty `accounts`.
-
-**Cost.** A Go program that searched for every log with a bare range gets an error that says what to add.
 
 **Tests.** `TestAnEmptyListOfAccountsDoesNotPickEveryLog`, and two calls in the gateway's table of errors.

@@ -100,7 +100,7 @@ func (s server) answer(ctx context.Context, out *bytes.Buffer, method string, pa
 			Address            []tracewell.Address
 			Topics             [][]tracewell.Hash
 		}](params[0])
-		return writeMatches(out, s.client.Search(ctx, tracewell.Filter{FromBlock: number(f.FromBlock).Uint64(), ToBlock: number(f.ToBlock).Uint64(), Addresses: append([]tracewell.Address{}, f.Address...), Topics: f.Topics}))
+		return writeMatches(out, s.client.Search(ctx, tracewell.Filter{FromBlock: number(f.FromBlock).Uint64(), ToBlock: number(f.ToBlock).Uint64(), Addresses: f.Address, Topics: f.Topics}))
 	}
 	return errors.New("no such method")
 }
