@@ -111,8 +111,15 @@ func (c *command) follow(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, f.Close()) }()
+	// An old genesis file fits an empty folder, or an old copy. Only a quorum shows that no signed block needs a fork that the file lacks or moves.
+	early := published != nil && config.Rules.Extends(published)
+	if early {
+		published.Ethereum = config.Rules.ForRoot()
+	} else if published != nil {
+		config.Logger.Warn("the genesis file lacks or changes a setting of the root file, which keeps its rules until a quorum has signed")
+	}
 	if published != nil { // the attesters may need its new addresses before they sign
-		if err := c.publish(published, config.Rules); err != nil {
+		if err := c.Root.Publish(c.Data, *published, nil); err != nil {
 			return err
 		}
 	}
@@ -142,9 +149,12 @@ func (c *command) follow(ctx context.Context) (err error) {
 			return nil //nolint:nilerr // the follower was told to stop, or another task has the error
 		}
 		if published == nil {
-			root := f.Root(c.Root.ShardBits)
-			root.Hosts = c.Root.HostRule(nil)
-			err = c.publish(root, config.Rules)
+			published = f.Root(c.Root.ShardBits)
+			published.Hosts = c.Root.HostRule(nil)
+		}
+		if !early {
+			published.Ethereum = config.Rules.ForRoot()
+			err = c.Root.Publish(c.Data, *published, nil)
 		}
 		if err == nil {
 			fmt.Printf("http://%v\n", listener.Addr())
@@ -183,10 +193,4 @@ func (c *command) config() (config follower.Config, published *history.Root, err
 		err = c.Root.CheckRules(published)
 	}
 	return config, published, err
-}
-
-// publish writes a root file with the genesis file's rules, which may have gained a fork.
-func (c *command) publish(root *history.Root, rules *ethereum.Rules) error {
-	root.Ethereum = rules.ForRoot()
-	return c.Root.Publish(c.Data, *root, root)
 }

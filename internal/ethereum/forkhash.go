@@ -1,6 +1,7 @@
 package ethereum
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/json"
@@ -98,6 +99,14 @@ func (r *Rules) In(root *history.Root) *Rules {
 	signed := *r
 	signed.Config, signed.settings = &c, settingsOf(&c)
 	return &signed
+}
+
+// Extends reports whether the rules have every setting of an Ethereum chain's root file, unchanged.
+func (r *Rules) Extends(root *history.Root) bool {
+	old, err := RulesOf(root)
+	return err == nil && !slices.ContainsFunc(old.settings, func(was setting) bool {
+		return !slices.ContainsFunc(r.settings, func(is setting) bool { return bytes.Equal(is.line, was.line) })
+	})
 }
 
 // spelling returns a fork's first block as it was first written, if that means the same as now. Where it is left out, it is another fork's.

@@ -115,6 +115,9 @@ func TestANetworkKeepsItsForkHashesWhileItsGenesisFileGainsSettings(t *testing.T
 		}
 		root := &history.Root{ChainID: 5, Ethereum: first.ForRoot()}
 		signed := now.In(root)
+		if c.from > 0 && !signed.Extends(root) {
+			t.Errorf("with %s, the rules pass for having lost a setting", c.gains)
+		}
 		root.ChainID, root.Ethereum = signed.ChainID(), signed.ForRoot()
 		published, err := RulesOf(root)
 		if err != nil {
