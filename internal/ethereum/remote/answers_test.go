@@ -1,6 +1,7 @@
 package remote_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -94,6 +96,22 @@ func TestAProxyMayRefuseTheConfigWithAnyStatus(t *testing.T) {
 		if _, err := node.FinalToSign(t.Context()); err == nil {
 			t.Errorf("after Prague, an attester passes over status %d", status)
 		}
+	}
+}
+
+func TestALastingRateLimitIsNoMissingMethod(t *testing.T) {
+	for status, member := range map[int]string{429: refusal(-32601), 403: refusal(-32005), 200: refusal(-32005)} {
+		node := nodeThat(t, rules, func(method string, _ []any) (int, string) {
+			if method == "eth_config" {
+				return status, member
+			}
+			return 0, ""
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		if _, err := node.Final(ctx); err == nil {
+			t.Errorf("with status %d, the node's forks went unchecked", status)
+		}
+		cancel()
 	}
 }
 

@@ -57,6 +57,7 @@ func TestWhatANodeCallsFinal(t *testing.T) {
 		{asked: "eth_config", answer: refusal(-32603), want: "its config"},
 		{asked: "eth_config", answer: `"result":{"current":{"forkId":"0x01020304"}}`, want: "other forks", conflict: true},
 		{asked: "finalized", answer: `"result":null`, want: "give --depth"},
+		{asked: "0x0", answer: `"result":{"number":"0x0"}`, want: "has no hash"},
 		{asked: "0x0", answer: `"result":{"number":"0x0","hash":"0x` + strings.Repeat("1", 64) + `"}`, want: "the node's block 0", conflict: true},
 	} {
 		answers := map[string]string{"0x0": block(0), "finalized": block(32), "latest": block(50), "eth_config": refusal(-32601), c.asked: c.answer}
