@@ -62,6 +62,8 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [repair-planner](repair-planner.md) | Repair is a pure planner, and one ranking by copies orders all its work | |
 | [epochs-as-items](epochs-as-items.md) | An epoch's header hashes are an item, which is repaired like any other | |
 | [live-signers](live-signers.md) | A block is stored only if its signers answer after its last receipt, and a bridge takes stock before it ends | |
+| [one-answer-to-stored](one-answer-to-stored.md) | A bridge's end, a rerun and `tally` compare the peers with exact counts for each shard, and no receipt outweighs that | |
+| [admitted-losses-of-peers](admitted-losses-of-peers.md) | Which of a peer's recorded ways to lose data can be fixed | |
 | [region](region.md) | A shard is kept on its whole region of 16, since no audit shows who will withhold it. What that costs, and why crowds are still detected | |
 | [custody](custody.md) | One function decides every drop and retirement, and one changes a shard's custody. Only the operator gives data up | |
 | [repair-by-change](repair-by-change.md) | In a load only a loss starts repair. Polls, the patrol and groups follow what changes and what is stored | |
@@ -157,7 +159,8 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [vm-gas-and-weight](vm-gas-and-weight.md) | Ethereum's gas prices, and a separate limit on a block's weight |
 | [ethereum-bundles](ethereum-bundles.md) | Ethereum as a second chain: the seam, the leaf, blocks past the limits, and never a zero for what is missing |
 | [ethereum-network](ethereum-network.md) | The follower and its attesters: signing the config in force, what a crash costs, and peers that miss a fork |
-| [settings-that-come-later](settings-that-come-later.md) | Why a root file keeps its first `depositContractAddress`, and the fork hash stays as it is | |
+| [bounding-geths-tracers](bounding-geths-tracers.md) | Why two of Ethereum's tracers are not geth's code |
+| [settings-that-come-later](settings-that-come-later.md) | Why a root file keeps its first `depositContractAddress`, and the fork hash stays as it is |
 | [ethereum-clients](ethereum-clients.md) | Reading an Ethereum chain: one code for both chains, senders in the leaf, and where a trace's bytes go |
 | [the-programs-pages](the-programs-pages.md) | A peer gives back the pages that only its start has touched, which is 5 MB | |
 | [attesters](attesters.md) | Each replays every block, and saves its history before it signs |
@@ -167,6 +170,8 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [index-format](index-format.md) | Signed tables of terms, cut into pages, give state, histories and absence at any block |
 | [histories](histories.md) | A history, logs and an absence are one search, checked by excerpts. Rows prove their own chain |
 | [events](events.md) | A filter or a subscription is a cursor over the final blocks, and its ID holds the filter |
+| [events-without-loss](events-without-loss.md) | A cursor is a log's position, kept on disk. A slow replay outlasts its poll, and a stream that stops names its block |
+| [searches-on-a-slow-line](searches-on-a-slow-line.md) | A search's later fetches give way to its earliest |
 | [otterscan](otterscan.md) | A creator or a nonce is found by reading the account at 8 blocks at once |
 | [storage-names](storage-names.md) | A slot is named from the hashes that its transaction computed |
 | [state-and-calls](state-and-calls.md) | A question goes to one holder at a time, and a call runs again on guesses whenever more is known |
