@@ -149,6 +149,9 @@ func (c Claim) CompareByShape(ctx context.Context, r *query.Result) (label strin
 		label += " " + string(encode(options))
 	}
 	report, err := c.Compare(ctx, r, name, encode(options))
+	if i := slices.Index(report.NotCompared, tracer.PastLimit); i >= 0 { // the reader has named no limit, and the claim may show none
+		report.NotCompared[i] = fmt.Sprintf("the rest of the execution: the other trace is cut short, and has only %d steps", countSteps(traces))
+	}
 	return label, report, err
 }
 

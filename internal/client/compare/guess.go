@@ -178,9 +178,10 @@ func callsPrecompile(r *query.Result, traces list) bool {
 	})
 }
 
-// isLimited reports whether the struct logger had a limit. Larchain's says so. Geth's just stops, so a limit is one that leaves steps out.
+// isLimited reports whether the struct logger had a limit. Larchain's says so. Geth's just stops, so a limit is one that leaves steps out,
+// unless the claim says that it is whole.
 func isLimited(ctx context.Context, r *query.Result, options object, traces list) (bool, error) {
-	if r.Block.Chain.Kind() == chain.Larchain {
+	if r.Block.Chain.Kind() == chain.Larchain || slices.ContainsFunc(traces, func(trace any) bool { return has(trace, "truncated") }) {
 		return slices.ContainsFunc(traces, func(trace any) bool { return field(trace, "truncated") == true }), nil
 	}
 	further := maps.Clone(options)

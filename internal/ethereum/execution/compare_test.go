@@ -2,7 +2,6 @@ package execution_test
 
 import (
 	"encoding/json"
-	"slices"
 	"strings"
 	"testing"
 
@@ -35,7 +34,7 @@ func TestComparingInfersTheOptionsThatOnlyGethHas(t *testing.T) {
 				label, report, err := Must(compare.Parse([]byte(text))).CompareByShape(t.Context(), r)
 				if err != nil || report.Difference != nil {
 					t.Errorf("transaction %d, as %s: %+v, %v", index, label, report.Difference, err)
-				} else if cut := name == "structLogger" && text != plain; slices.Contains(report.NotCompared, "steps past the limit") != cut {
+				} else if cut := name == "structLogger" && text != plain; strings.Contains(strings.Join(report.NotCompared, ""), "the other trace is cut short") != cut {
 					t.Errorf("transaction %d, as %s, does not vouch for %v", index, label, report.NotCompared)
 				}
 			}
@@ -43,5 +42,29 @@ func TestComparingInfersTheOptionsThatOnlyGethHas(t *testing.T) {
 		if changed == 0 {
 			t.Errorf("%s changes no trace", config)
 		}
+	}
+}
+
+func TestATraceThatIsCutShortCannotSayThatItIsWhole(t *testing.T) {
+	b := whole(tour(), Osaka)
+	block := &query.Block{Chain: execution.New(tour().Rules), Header: b.Header, TxHashes: b.TxHashes, Executions: b.Executions}
+	cut := 0
+	for index := range block.Executions {
+		r := &query.Result{Block: block, Index: index}
+		var text strings.Builder
+		if err := r.WriteTrace(t.Context(), &text, Must(chain.TracerNamed(block.Chain, "structLogger", json.RawMessage(`{"limit":700}`)))); err != nil {
+			t.Fatal(err)
+		}
+		if label, _, _ := Must(compare.Parse([]byte(text.String()))).CompareByShape(t.Context(), r); !strings.Contains(label, "limit") {
+			continue
+		}
+		cut++
+		label, report, err := Must(compare.Parse([]byte(`{"truncated":false,`+text.String()[1:]))).CompareByShape(t.Context(), r)
+		if err != nil || report.Difference == nil {
+			t.Errorf("transaction %d passes as %s: %v", index, label, err)
+		}
+	}
+	if cut == 0 {
+		t.Error("the limit cuts no trace")
 	}
 }

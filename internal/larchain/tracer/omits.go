@@ -8,6 +8,9 @@ import (
 	"github.com/larchain/tracewell/internal/larchain/vm"
 )
 
+// PastLimit is what [Tracer.Omits] says of a struct logger with a limit.
+const PastLimit = "steps past the limit"
+
 // Omits says in words what the traces of xs lack that other options would add.
 func (t *Tracer) Omits(xs []*chain.Execution) []string {
 	var omitted []string
@@ -43,7 +46,7 @@ func (t *Tracer) Omits(xs []*chain.Execution) []string {
 		note(f.DisableCode && code, "code")
 		note(f.DisableStorage && storage, "storage")
 	case *structLogger:
-		note(f.Limit != 0, "steps past the limit")
+		note(f.Limit != 0, PastLimit)
 		note(f.DisableStack, "each step's stack")
 		note(!f.EnableMemory, "each step's memory")
 		note(f.DisableStorage, "each step's storage")
