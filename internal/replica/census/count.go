@@ -95,7 +95,7 @@ func (t inquiry) count(ctx context.Context, members []member, size uint64, again
 	}
 	usual := placement.Median(slices.Clone(locators))
 	for shard := range item.Shard(t.sharding.Count()) {
-		thin := holed[shard] || placement.TooFew(locators[shard]+t.standInLocators(shards[shard], t.sharding.Point(shard)), usual)
+		thin := holed[shard] || placement.TooFew(locators[shard], usual)
 		if thin {
 			c.LostLocators = append(c.LostLocators, shard)
 		}
@@ -149,26 +149,12 @@ func usualLocators(copies []copyOf) int {
 // placedLocators returns how many a quorum of the nearest hosts own, of the shard at a point. A backfill writes only to those.
 // The rest of the region are as many, and fill their copies in spare time, so the median alone would take their lag for a loss.
 func (t *Taker) placedLocators(copies []copyOf, point uint64) int {
-	return t.locatorsOfAQuorum(slices.DeleteFunc(slices.Clone(copies), func(c copyOf) bool { return c.Surplus }), point)
-}
-
-// standInLocators returns how many more a shard may have than its owners. A backfill passes over owners that are slow or full, and what it gives to farther hosts is surplus there.
-func (t *Taker) standInLocators(copies []copyOf, point uint64) int {
-	if !isOwned(copies) || !slices.ContainsFunc(copies, func(c copyOf) bool { return c.Surplus }) { // with no owner, surplus is counted already
-		return 0
-	}
-	return t.locatorsOfAQuorum(slices.DeleteFunc(slices.Clone(copies), func(c copyOf) bool {
-		return !c.Surplus || slices.ContainsFunc(copies, func(o copyOf) bool { return !o.Surplus && o.Contents[1].Same(c.Contents[1]) })
-	}), point)
-}
-
-// locatorsOfAQuorum returns how many locators five of the eight nearest hosts have, among some copies, which it sorts.
-func (t *Taker) locatorsOfAQuorum(copies []copyOf, point uint64) int {
-	slices.SortFunc(copies, func(a, b copyOf) int {
+	owners := slices.DeleteFunc(slices.Clone(copies), func(c copyOf) bool { return c.Surplus })
+	slices.SortFunc(owners, func(a, b copyOf) int {
 		return cmp.Compare(uint64(a.remote.Peer.ID)^point, uint64(b.remote.Peer.ID)^point)
 	})
 	hosts, counts := make([]netip.Prefix, 0, item.Copies), make([]int, 0, item.Copies)
-	for _, c := range copies {
+	for _, c := range owners {
 		if host := t.table.Host(c.remote.Peer); len(hosts) < item.Copies && !slices.Contains(hosts, host) {
 			hosts, counts = append(hosts, host), append(counts, c.Contents[1].Count)
 		}
