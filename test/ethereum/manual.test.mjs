@@ -137,7 +137,8 @@ test("a follower whose disk fills or fails, and that is killed again and again w
   }
   await bash("mount", "mount -o remount,size=1g importer");
   // A write can fail on a disk that has room, too.
-  const limited = follow("prlimit", "--fsize=3000000");
+  const limited = follow("prlimit", "--fsize=1500000"); // its logs grow to about 2 MB
+  await until("the follower ends", () => !limited.running());
   assert.equal(await limited.ended, 1, limited.output());
   assert.match(limited.output(), /cannot write in .*importer.*file too large.*\n$/);
   for (let ms = 20; ms < 1500; ms *= 1.2) {
