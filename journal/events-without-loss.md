@@ -57,7 +57,7 @@ geth ignores a past `fromBlock`, and web3.js fetches those logs itself. viem, an
 
 ## Telling a subscriber
 
-A subscription has no error message that libraries accept, so only its end can say anything, and ethers and web3.js never subscribe again. So it waits for as long as no peer answers at all, and ends only at a block that has failed at 60 answered polls. Nothing tells a lost block from one whose holders are away.
+A subscription has no error message that libraries accept, so only its end can say anything, and ethers and web3.js never subscribe again. So it waits for as long as no peer answers at all, and ends only at a block that has failed for 30 minutes while they answered. [Sixty polls were too few](bugs/a-late-block-ended-subscriptions.md). Nothing tells a lost block from one whose holders are away.
 
 ## Wrong guesses
 

@@ -6,6 +6,6 @@
 
 **Fix.** The replay goes on apart from the request, for all streams. The lag, and not the span, decides on the index. A refusal names its block, and a subscription that has failed at 60 polls ends and names it, in JavaScript too. See [the design](../events-without-loss.md).
 
-**Cost.** The first try, of up to 6 s, is wasted. A subscription no longer outwaits a block that is missing for over two to eight minutes.
+**Cost.** The first try, of up to 6 s, is wasted. A subscription no longer outwaits a block that is missing for over two to eight minutes, which [is now 30](a-late-block-ended-subscriptions.md).
 
 **Test.** `TestABlockThatIsSlowToReplayIsPassed` and `TestALostBlockStopsOnlyTheStreamsThatNeedItAndTheySaySo`.

@@ -272,10 +272,10 @@ func TestALostBlockStopsOnlyTheStreamsThatNeedItAndTheySaySo(t *testing.T) {
 		if got := ask(t, p.light, "eth_getFilterChanges "+other.String()).String(); got != "[]" {
 			t.Errorf("a filter with no log in the block: %s", got)
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), 31*time.Minute)
 		defer cancel()
-		began := time.Now()
-		if _, _, err := s.Read(ctx); err == nil || !strings.Contains(err.Error(), "unavailable: the events of block 21 ") || time.Since(began) < 90*time.Second {
+		began := time.Now() // a block that is only late may take 30 minutes
+		if _, _, err := s.Read(ctx); err == nil || !strings.Contains(err.Error(), "unavailable: the events of block 21 ") || time.Since(began) < 29*time.Minute {
 			t.Errorf("after %v: %v", time.Since(began), err)
 		}
 	})

@@ -24,9 +24,9 @@ const (
 	maxCatchingUp = 4
 	// hostCatchingUp of them may be one host's, so that its sockets can neither take every turn nor fill the line for one.
 	hostCatchingUp = maxCatchingUp - 1
-	// A subscription gives up on a block after it has failed at maxFailures polls that the peers have answered, which takes two to eight minutes.
-	// Nothing tells a block that is lost from one whose holders are away, and only its end can tell a subscriber of either.
-	maxFailures = 60
+	// A subscription gives up on a block that has failed for longestWait while the peers answered. Nothing tells a block that is lost from one that
+	// is late, and only its end can tell a subscriber. But libraries do not go on from there, so it waits for as long as a final block may take to be stored.
+	longestWait = 30 * time.Minute
 )
 
 // push gives each group of subscriptions a page in turn, until none is left or the session has ended.
@@ -144,7 +144,7 @@ func (s *session) pushPage(group []*subscription, now poll) error {
 		}
 	}
 	for _, sub := range group {
-		sub.at, sub.failures = p.cursor, 0
+		sub.at, sub.waited, sub.failedAt = p.cursor, 0, time.Time{}
 	}
 	return s.ctx.Err()
 }
@@ -154,19 +154,19 @@ func (s *session) failed(group []*subscription, at cursor, now poll, err error) 
 	if bug, ok := errors.AsType[*panics.Error](err); ok {
 		log.Print(bug)
 	}
-	failures := 0
+	var waited time.Duration
 	for _, sub := range group {
-		if sub.at = at; now.err == nil && !now.due.Equal(sub.failedAt) {
-			sub.failures, sub.failedAt = sub.failures+1, now.due
+		if now.err == nil && !sub.failedAt.IsZero() {
+			sub.waited += time.Since(sub.failedAt)
 		}
-		failures = max(failures, sub.failures)
+		sub.at, sub.failedAt, waited = at, time.Now(), max(waited, sub.waited)
 	}
 	switch reason := lasting(err); {
 	case reason == query.TooLarge:
 		s.giveUp(reason, fmt.Sprintf("the events of block %d cannot be had; subscribe from the next", at.block))
 	case reason != "":
 		s.giveUp(reason, fmt.Sprintf("the events of block %d cannot be had with this root file", at.block))
-	case failures >= maxFailures:
+	case waited >= longestWait:
 		s.giveUp(query.Unavailable, fmt.Sprintf("the events of block %d cannot be had now; subscribe from it later", at.block))
 	}
 }

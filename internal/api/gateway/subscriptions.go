@@ -56,8 +56,8 @@ type subscription struct {
 	opening []byte
 	at      cursor
 	ended   atomic.Bool
-	// failures counts the polls at which its cursor could not move. The last was due again at failedAt.
-	failures int
+	// waited is how long its cursor has been stuck while the peers answered, up to its last failure, at failedAt.
+	waited   time.Duration
 	failedAt time.Time
 }
 
