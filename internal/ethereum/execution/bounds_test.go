@@ -201,3 +201,24 @@ func TestNoPrecompileRunsOnceItsCallerHasLeft(t *testing.T) {
 		t.Errorf("it copies %d bytes, and %d if it is stopped at its first tick", whole, stopped)
 	}
 }
+
+func TestNorDoesEcrecoverRunOnceItsCallerHasLeft(t *testing.T) {
+	code := program.New()
+	for i, word := range []int{1, 27, 1, 1} { // a hash and a signature
+		code.Push(word).Push(32 * i).Op(vm.MSTORE)
+	}
+	for range 1500 {
+		code.StaticCall(nil, common.BytesToAddress([]byte{1}), 0, 128, 0, 0).Op(vm.POP)
+	}
+	x := whole(calling(t, 10_000_000, 1, code), 1).Executions[0]
+	rerun := func(ending error) uint64 {
+		return allocated(func() {
+			if err := x.Rerun(chain.Hooks{Tick: func(int, int) error { return ending }}); !errors.Is(err, ending) {
+				t.Errorf("it gives %v", err)
+			}
+		})
+	}
+	if whole, stopped := rerun(nil), rerun(context.Canceled); stopped > whole/4 {
+		t.Errorf("it allocates %d bytes, and %d if it is stopped at its first tick", whole, stopped)
+	}
+}

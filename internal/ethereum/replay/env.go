@@ -43,7 +43,10 @@ func (e *Env) newEVM(db vm.StateDB, blockHash vm.GetHashFunc, m *Meter, hooks *t
 	context := core.NewEVMBlockContext(e.Header, e.chain(), &e.Header.Coinbase)
 	context.GetHash = blockHash
 	evm := vm.NewEVM(context, &withTransient{StateDB: db}, e.Rules.Config, vm.Config{Tracer: hooks})
-	replacePrecompiles(evm, m, wording)
-	m.cancel = evm.Cancel
+	stopPrecompiles := replacePrecompiles(evm, m, wording)
+	m.cancel = func() {
+		evm.Cancel()
+		stopPrecompiles()
+	}
 	return evm
 }

@@ -9,7 +9,8 @@ import (
 const firstPure, lastPure = 0x02, 0x11
 
 // replacePrecompiles has a meter count each call of one before it runs, since nothing can interrupt it.
-func replacePrecompiles(evm *vm.EVM, m *Meter, wording errorWording) {
+// It returns what keeps the others from running too, once the meter has stopped and their results no longer matter.
+func replacePrecompiles(evm *vm.EVM, m *Meter, wording errorWording) (stop func()) {
 	all := vm.ActivePrecompiledContracts(evm.GetRules())
 	if geths := all[pointEvaluationAddress]; geths != nil {
 		all[pointEvaluationAddress] = pointEvaluation{geths, wording}
@@ -20,6 +21,12 @@ func replacePrecompiles(evm *vm.EVM, m *Meter, wording errorWording) {
 		}
 	}
 	evm.SetPrecompiles(all)
+	return func() {
+		for address, p := range all {
+			all[address] = metered{p, m}
+		}
+		evm.SetPrecompiles(all)
+	}
 }
 
 // A metered precompile does not run once its meter has stopped. geth itself stops only at a jump.
