@@ -78,7 +78,7 @@ func (c *tallyCmd) Run(ctx context.Context) error {
 	case len(t.Unfinished) > 0, len(t.Placed) == 0:
 		return errors.New("some slices have not finished")
 	case len(t.Unchecked) > 0:
-		return errors.New("some slices have not yet checked that live hosts still have their items: wait for them to end, or run them again")
+		return errors.New("some slices have not yet checked that live hosts still have their items, or await the index: wait for them, or run them again")
 	}
 	return nil
 }

@@ -169,7 +169,7 @@ func Open(cfg Config) (*Bridge, error) {
 	case b.log.Fault() != nil:
 		err = fmt.Errorf("%w: use that chain's root file, or another folder", b.log.Fault())
 	case err == nil:
-		if b.journal, err = openJournal(&b.cfg, b.vitals); err == nil {
+		if b.journal, err = openJournal(&b.cfg, b.vitals, b.mayGetIndex); err == nil {
 			err = b.spool.clear()
 		}
 	}

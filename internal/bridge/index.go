@@ -87,11 +87,17 @@ func (b *Bridge) outliveIndex(ctx context.Context, err error) error {
 	return nil
 }
 
-// givesUpIndex reports whether the bridge has a last block, and every source has last said that it keeps no index, or has given a wrong item of it.
+// sourcesLackIndex reports whether every source has last said that it keeps no index, or has given a wrong item of it.
 // A source that does not answer may have one.
-func (b *Bridge) givesUpIndex() bool {
-	return b.cfg.To != 0 && !slices.ContainsFunc(b.sources, func(s *source) bool { return !s.noIndex.Load() && !s.dropped.Load() })
+func (b *Bridge) sourcesLackIndex() bool {
+	return !slices.ContainsFunc(b.sources, func(s *source) bool { return !s.noIndex.Load() && !s.dropped.Load() })
 }
+
+// givesUpIndex reports whether the bridge has a last block, and its sources lack the index.
+func (b *Bridge) givesUpIndex() bool { return b.cfg.To != 0 && b.sourcesLackIndex() }
+
+// mayGetIndex reports whether a source has had an index in this run, or may have one.
+func (b *Bridge) mayGetIndex() bool { return b.sawIndex.Load() || !b.sourcesLackIndex() }
 
 // persistIndex repeats a call for an item to a source that has some of the blocks, until it works or ctx ends. Nothing that is wrong with
 // the index is a reason to stop storing blocks. A bridge that follows the chain also waits for sources that have none.
@@ -185,7 +191,10 @@ func (b *Bridge) followSigned(ctx context.Context) error {
 func (b *Bridge) askSigned(ctx context.Context, s *source, r *retry) {
 	began := time.Now()
 	size, err := s.Index.IndexSize(ctx)
-	if s.noIndex.Store(errors.Is(err, index.ErrNone)); err == nil {
+	if none := errors.Is(err, index.ErrNone); s.noIndex.Swap(none) != none {
+		b.journal.record(ctx, entry{})
+	}
+	if err == nil {
 		b.sawIndex.Store(true)
 		for known := b.signed.Load(); known < size; known = b.signed.Load() {
 			if b.signed.CompareAndSwap(known, size) {

@@ -21,7 +21,7 @@ const (
 	maxEntries = 4096
 )
 
-// An entry is one thing to record. Exactly one field is set.
+// An entry is one thing to record. At most one field is set: with none, only the open blocks are worked out again.
 type entry struct {
 	receipt                       *admit.Receipt
 	placed                        []Run
@@ -50,9 +50,11 @@ type journal struct {
 	indexStored atomic.Bool
 	pagesStored blockset.Set
 	noIndex     bool
+	// mayGetIndex is [Bridge.mayGetIndex].
+	mayGetIndex func() bool
 }
 
-func openJournal(cfg *Config, v *vitals) (*journal, error) {
+func openJournal(cfg *Config, v *vitals, mayGetIndex func() bool) (*journal, error) {
 	text, err := disk.ReadFile(cfg.FS, progressFile)
 	var p Progress
 	if err == nil {
@@ -71,7 +73,7 @@ func openJournal(cfg *Config, v *vitals) (*journal, error) {
 	case p.Slice != cfg.Slice:
 		return nil, fmt.Errorf("the folder is for slice %v; give slice %v a folder of its own", p.Slice, cfg.Slice)
 	}
-	j := &journal{cfg: cfg, vitals: v, receipts: receiptLog{fsys: cfg.FS}, entries: make(chan entry, maxEntries)}
+	j := &journal{cfg: cfg, vitals: v, mayGetIndex: mayGetIndex, receipts: receiptLog{fsys: cfg.FS}, entries: make(chan entry, maxEntries)}
 	j.stored, j.settled = make(chan struct{}), make(chan struct{})
 	j.durable.Store(&p)
 	return j, nil
@@ -156,7 +158,7 @@ func (j *journal) write(entries []entry) error {
 		j.noIndex = j.noIndex || e.noIndex
 		p.Final, ended, counted = max(p.Final, e.final), ended || e.ended, counted || e.counted
 	}
-	p.open(j.cfg, ended)
+	p.open(j.cfg, ended, j.mayGetIndex())
 	if err := j.receipts.write(receipts); err != nil {
 		return err
 	}

@@ -37,7 +37,7 @@ type Progress struct {
 	// Runs has the counts of the placed blocks, in order. A whole slice needs none.
 	Runs []Run
 	// Open holds the blocks for which a slice still answers: those of its range until it has taken stock, or
-	// if it follows the chain, the final ones that it has not placed. A whole slice keeps none.
+	// if it follows the chain, the final ones that it has not placed, or whose pages it awaits. A whole slice keeps none.
 	Open blockset.Set
 	// Settled holds the blocks that the bridge has finished with: every item
 	// is on eight hosts, or on all that would take it.
@@ -86,12 +86,18 @@ func (p *Progress) place(r Run) bool {
 }
 
 // open works out which blocks are open while a bridge runs. An earlier one's stay so if it placed them: the rest of its range may have been a mistake.
-func (p *Progress) open(cfg *Config, ended bool) {
+func (p *Progress) open(cfg *Config, ended, mayGetIndex bool) {
 	own := blockset.Of(blockset.Through(cfg.From, cmp.Or(cfg.To, p.Final)))
 	switch p.Open = p.Open.Minus(p.Open.Minus(p.Placed)).Minus(own); {
 	case p.Slice.whole(), ended:
 	case cfg.To == 0:
 		p.Open = p.Open.Union(own.Minus(p.Placed))
+		if cfg.hasIndex() && (mayGetIndex || len(p.Indexed) > 0) {
+			p.Open = p.Open.Union(own.Minus(p.Indexed))
+			if cfg.From == 1 && !p.Indexed.Has(0) { // the tiles go with block 1
+				p.Open = p.Open.Union(own.Within(blockset.One(1)))
+			}
+		}
 	default:
 		p.Open = p.Open.Union(own)
 	}

@@ -2,6 +2,7 @@ package bridge_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/proof/expected"
 	"github.com/larchain/tracewell/internal/proof/history"
+	"github.com/larchain/tracewell/internal/proof/index"
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/census"
 	"github.com/larchain/tracewell/internal/replica/holdings"
@@ -381,4 +383,49 @@ func TestARerunOfAShortRangeRestoresItsLocators(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A withheldIndex gives an error in place of its size, while it has one.
+type withheldIndex struct {
+	bridge.IndexSource
+	err atomic.Pointer[error]
+}
+
+func (w *withheldIndex) IndexSize(ctx context.Context) (uint64, error) {
+	if err := w.err.Load(); err != nil {
+		return 0, *err
+	}
+	return w.IndexSource.IndexSize(ctx)
+}
+
+func TestATallyOfFollowingSlicesPassesNoBlockWhosePagesAreAwaited(t *testing.T) {
+	simulate(t, layout{peers: item.Quorum, blocks: 8, blockScale: 0.03, index: true}, func(t *testing.T, n *network) {
+		var runs []*run
+		sources := []*withheldIndex{{IndexSource: n.archive}, {IndexSource: n.archive}}
+		for i, source := range sources {
+			source.err.Store(new(errors.New("no answer")))
+			runs = append(runs, n.bridge(setup{Slice: bridge.Slice{Index: i, Count: 2}, Index: source}))
+		}
+		want := func(when string, stored uint64) {
+			t.Helper()
+			time.Sleep(time.Minute)
+			proved, waiting := blockset.Of(blockset.Through(1, stored)), blockset.Of(blockset.Through(stored+1, n.archive.Final()))
+			if got := n.prove(runs); !slices.Equal(got, proved) || !slices.Equal(addUp(runs).Unchecked, waiting) {
+				t.Fatalf("%s, blocks %v are stored, and %v unchecked", when, got, addUp(runs).Unchecked)
+			}
+		}
+		withhold := func(first, second *error) { sources[0].err.Store(first); sources[1].err.Store(second) }
+		want("before the sources answer", 0)
+		withhold(&index.ErrNone, &index.ErrNone)
+		want("on a chain with no index", 8)
+		withhold(nil, nil)
+		want("with the index", 8)
+		withhold(&index.ErrNone, &index.ErrNone)
+		must(0, n.archive.Mine(4))
+		want("once the index has stopped", 8)
+		withhold(nil, &index.ErrNone)
+		want("with one slice's pages", 8)
+		withhold(nil, nil)
+		want("with all pages", 12)
+	})
 }

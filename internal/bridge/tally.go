@@ -24,7 +24,7 @@ type Tally struct {
 	Short []Run
 	// Unfinished holds the other blocks that any slice has placed, or is to place.
 	Unfinished blockset.Set
-	// Unchecked holds the placed and unsummed blocks of which some slice has yet to take stock.
+	// Unchecked holds the placed and unsummed blocks of which some slice has yet to take stock, or awaits the index.
 	Unchecked blockset.Set
 	// Bundles counts those that are placed, whether their blocks are or not.
 	Bundles uint64
