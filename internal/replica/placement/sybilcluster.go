@@ -159,9 +159,11 @@ func FindPlainSybilClusters(sample Sample, peers int) PlainSybilClusters {
 }
 
 // FindAgreedSybilClusters returns the Sybil clusters that are seen with any estimate of the size from peers to an eighth more.
-func FindAgreedSybilClusters(sample Sample, peers int) (views PlainSybilClusters) {
+func FindAgreedSybilClusters(sample Sample, peers int) PlainSybilClusters {
 	// The edges of shells move with the size, so it is tried in steps.
-	for step := range 5 {
+	const steps = 5
+	views := make(PlainSybilClusters, 0, steps+1) // an outsider adds one
+	for step := range steps {
 		views = append(views, FindSybilClusters(sample, routing.Radius(peers+step*peers/32, item.Copies)))
 	}
 	return views
