@@ -148,16 +148,19 @@ func (a Audit) read(ctx context.Context, g *covertCheck, f *fetch.Fetcher, remot
 	if err != nil {
 		return 0, err
 	}
+	earns := checkedBytes
 	if own {
-		entry = WithCode(p.Own, entry)
+		entry, earns = WithCode(p.Own, entry), bytesUpToSize
+	} else if a.AllowSlow {
+		earns = anyBytes
 	}
-	return g.read(ctx, f, remote.Peer, entry, own || a.AllowSlow, a.Parts)
+	return g.read(ctx, f, remote.Peer, entry, earns, a.Parts)
 }
 
 // Read returns nil if a peer delivers the whole of an item that this one has, in time, as [Audit.Run] asks. Its size should be [WithCode].
 func (a Asker) Read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, ours store.Entry) error {
 	g := covertCheck{Asker: a}
-	_, err := g.read(ctx, f, peer, ours, true, 0)
+	_, err := g.read(ctx, f, peer, ours, bytesUpToSize, 0)
 	return g.verdict(err)
 }
 
@@ -174,12 +177,25 @@ func WithCode(own holdings.Stock, e store.Entry) store.Entry {
 	return e
 }
 
-func (g *covertCheck) read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, entry store.Entry, allowSlow bool, parts int) (came int64, _ error) {
+// An earning says which of the bytes that have come earn a read more time.
+type earning uint8
+
+const (
+	checkedBytes earning = iota
+	// bytesUpToSize is for an item that this peer has, and whose size it so knows.
+	bytesUpToSize
+	// anyBytes goes past a listed size, which leaves out code.
+	anyBytes
+)
+
+func (g *covertCheck) read(ctx context.Context, f *fetch.Fetcher, peer transport.Contact, entry store.Entry, earns earning, parts int) (came int64, _ error) {
 	// A listed size is the peer's own word, and so are bytes that have yet to pass their check.
 	allowance := func(received, checked int64) time.Duration {
-		came = received
+		if came = received; earns == anyBytes {
+			checked = received
+		}
 		size := max(int64(entry.Size), min(received, checked+Credit)) // since a listed size leaves out code
-		if allowSlow {
+		if earns == bytesUpToSize {
 			checked = received
 		}
 		return Allowance(min(size, checked+Credit))

@@ -1,10 +1,13 @@
 package audit_test
 
 import (
+	"crypto/rand"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/larchain/tracewell/internal/lab/dishonest"
+	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -48,6 +51,36 @@ func TestAPeerThatServesOnlyAuditorsFailsItsAudit(t *testing.T) {
 		}
 		if auditLoneHolder(t, 100_000, sly) == nil {
 			t.Error("a peer that stalls or drips every client's read passed its audit")
+		}
+	})
+}
+
+// A listed size leaves out code, and a part is checked only once all of its code has come.
+func TestASlowHolderOfMuchCodePassesAnAuditThatAllowsForThat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const block = 2
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: item.Copies, ShardBits: 1, Blocks: block - 1, BundleSize: 400})
+		code := make([]item.Blob, 100)
+		for i := range code {
+			noise := make([]byte, 24_000)
+			_, _ = rand.Read(noise)
+			code[i] = item.NewBlob(noise)
+		}
+		n.Chain.Code = map[uint64][]item.Blob{block: code}
+		n.Chain.Grow(1)
+		if err := n.Publish(t.Context(), block, block); err != nil {
+			t.Fatal(err)
+		}
+		n.Sim.SetModel(netsim.Uniform{Access: netsim.Access{Up: netsim.Mbit, Queue: 100 * time.Millisecond}, Path: netsim.Path{Delay: 20 * time.Millisecond}})
+
+		e := transport.New(n.Socket(), transport.Config{})
+		defer e.Close()
+		f := fetch.New(fetch.Config{Root: n.Root, Endpoint: e, Verifier: n.Chain})
+		defer f.Close()
+		a := audit.Draw([]holdings.Claim{{Shard: n.Sharding.Of(item.BundleKey(block)), Contents: holdings.Contents{{Count: 1}}}}, block+1)
+		a.Parts, a.AllowSlow = audit.HeadAndOnePart, true
+		if err := a.Run(t.Context(), f, holdings.Remote{Endpoint: e, Sharding: n.Sharding, Peer: n.Nodes[0].Contact}); err != nil {
+			t.Errorf("a holder that sends four times the least speed failed: %v", err)
 		}
 	})
 }
