@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"testing/cryptotest"
@@ -23,9 +22,6 @@ import (
 
 // usual is what every `go test` simulates. The other crowds take minutes each.
 const usual = "small/*,aimed/*,crowd/deny-locator"
-
-// roomless is the workload that leaves no room for a second copy.
-const roomless = "outgrown"
 
 var (
 	pattern    = flag.String("workload", usual, "folders to simulate: patterns with commas between, absolute or relative to test/workloads/")
@@ -60,11 +56,7 @@ func TestSimulate(t *testing.T) {
 					results = t.TempDir()
 				}
 				synctest.Test(t, func(t *testing.T) {
-					r := simulate(t, w, results)
-					if filepath.Base(dir) == roomless {
-						r.Missed = slices.DeleteFunc(r.Missed, func(m string) bool { return m == "an item has only 1 copies" })
-					}
-					requireSound(t, r)
+					requireSound(t, simulate(t, w, results))
 				})
 			})
 		}

@@ -93,5 +93,7 @@ func (c *Census) Copies(truth *catalog.Catalog, block uint64) record.Copies {
 	if next == 0 || int(next) > len(c.Hosts) {
 		return record.Copies{Block: block}
 	}
-	return record.Copies{Block: block, Bundle: c.Hosts[first], Locator: slices.Min(c.Hosts[first+1 : next]), Mirrors: c.Mirrors[first]}
+	return record.Copies{
+		Block: block, Bundle: c.Hosts[first], Locator: slices.Min(c.Hosts[first+1 : next]), Mirrors: c.Mirrors[first], Served: slices.Min(c.Served[first:next]),
+	}
 }

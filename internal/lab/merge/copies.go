@@ -20,13 +20,17 @@ import (
 // makes the figure a lower bound.
 type copies struct {
 	sharding item.Sharding
-	// hosts has the durable copies, and mirrors the others, by shard.
-	hosts, mirrors []map[int]holding
+	// hosts has the durable copies of honest peers, and mirrors their others. served has the durable copies of all that hand them out.
+	hosts, mirrors, served table
 
 	prints   map[uint64]catalog.Print // of the stored blocks
 	expected []int                    // locators, by shard
-	whole    []int                    // hosts with all of a shard's locators; nil until it is needed
+	// These count the hosts with all of a shard's locators, and are nil until they are needed.
+	whole, wholeServed []int
 }
+
+// A table has what each host has of each shard.
+type table []map[int]holding
 
 // A holding is what one host has of one shard.
 type holding struct {
@@ -37,7 +41,7 @@ type holding struct {
 func newCopies(w *workload.Workload) *copies {
 	sharding := item.Sharding(w.Sharding())
 	return &copies{
-		sharding: sharding, hosts: make([]map[int]holding, sharding.Count()), mirrors: make([]map[int]holding, sharding.Count()),
+		sharding: sharding, hosts: make(table, sharding.Count()), mirrors: make(table, sharding.Count()), served: make(table, sharding.Count()),
 		prints: map[uint64]catalog.Print{}, expected: make([]int, sharding.Count()),
 	}
 }
@@ -69,23 +73,32 @@ func (c *copies) add(peer *record.Holdings) (spoiled []item.Shard, _ error) {
 		if c.differ(shard, bundles, peer.Prints[i]) {
 			spoiled, bundles = append(spoiled, shard), nil
 		}
-		hosts := c.hosts
-		if slices.Contains(peer.Mirrors, shard) {
-			hosts = c.mirrors
+		h, mirror := holding{peer.Locators[i], bundles}, slices.Contains(peer.Mirrors, shard)
+		if !mirror {
+			c.served.add(shard, peer.Host, h)
 		}
-		if hosts[shard] == nil {
-			hosts[shard] = map[int]holding{}
+		switch {
+		case peer.Liar:
+		case mirror:
+			c.mirrors.add(shard, peer.Host, h)
+		default:
+			c.hosts.add(shard, peer.Host, h)
 		}
-		h := hosts[shard][peer.Host]
-		if len(h.bundles) > len(bundles) {
-			h.bundles, bundles = bundles, h.bundles
-		}
-		for i, bits := range h.bundles {
-			bundles[i] |= bits
-		}
-		hosts[shard][peer.Host] = holding{max(h.locators, peer.Locators[i]), bundles}
 	}
 	return spoiled, nil
+}
+
+// add takes in what one of a host's peers has.
+func (t table) add(shard item.Shard, host int, more holding) {
+	if t[shard] == nil {
+		t[shard] = map[int]holding{}
+	}
+	h := t[shard][host]
+	h.bundles = append(h.bundles, make([]byte, max(len(more.bundles)-len(h.bundles), 0))...)
+	for i, bits := range more.bundles {
+		h.bundles[i] |= bits
+	}
+	t[shard][host] = holding{max(h.locators, more.locators), h.bundles}
 }
 
 // expect notes the shards of a stored block's locators.
@@ -98,20 +111,27 @@ func (c *copies) expect(locators []item.Shard) {
 // of returns a block's copies, once every holding and block has been noted.
 func (c *copies) of(block uint64, locators []item.Shard) record.Copies {
 	if c.whole == nil {
-		c.whole = make([]int, len(c.hosts))
-		for shard, hosts := range c.hosts {
-			for _, h := range hosts {
-				c.whole[shard] += int(flag(h.locators >= c.expected[shard]))
-			}
-		}
-	}
-	found := record.Copies{Block: block, Locator: math.MaxInt}
-	for _, shard := range locators {
-		found.Locator = min(found.Locator, c.whole[shard])
+		c.whole, c.wholeServed = c.hosts.whole(c.expected), c.served.whole(c.expected)
 	}
 	shard, n := c.sharding.Of(item.BundleKey(block)), block>>c.sharding
-	found.Bundle, found.Mirrors = having(c.hosts[shard], n), having(c.mirrors[shard], n)
+	found := record.Copies{
+		Block: block, Bundle: having(c.hosts[shard], n), Locator: math.MaxInt, Mirrors: having(c.mirrors[shard], n), Served: having(c.served[shard], n),
+	}
+	for _, shard := range locators {
+		found.Locator, found.Served = min(found.Locator, c.whole[shard]), min(found.Served, c.wholeServed[shard])
+	}
 	return found
+}
+
+// whole counts, for each shard, the hosts that have all its locators.
+func (t table) whole(expected []int) []int {
+	whole := make([]int, len(t))
+	for shard, hosts := range t {
+		for _, h := range hosts {
+			whole[shard] += int(flag(h.locators >= expected[shard]))
+		}
+	}
+	return whole
 }
 
 // having counts the hosts that have a shard's nth bundle.

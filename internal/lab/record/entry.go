@@ -286,12 +286,15 @@ type Copies struct {
 	Locator int `json:"locator"`
 	// Mirrors counts those with a sound mirror of the bundle.
 	Mirrors int `json:"mirrors,omitempty"`
+	// Served counts the hosts of the block's rarest item as Locator does, with those of the liars that hand out what they hold.
+	Served int `json:"served"`
 }
 
 // IndexCopies is what the sweep found of the pages and tiles, counted as for [Copies].
 type IndexCopies struct {
 	Items  int `json:"items"`
 	Fewest int `json:"min_copies"`
+	Served int `json:"min_served"`
 }
 
 // Foreign is an item on an honest peer's disk that the chain does not have.

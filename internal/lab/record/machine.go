@@ -146,7 +146,7 @@ func (s *Suspect) Key() item.Key {
 	return item.LocatorKey(hash)
 }
 
-// Holdings is the items on one honest peer's disk at the sweep. Every header and
+// Holdings is the items on one serving peer's disk at the sweep. Every header and
 // locator was verified, and a sample of the bundles replayed. Its lists have an element for each shard.
 type Holdings struct {
 	Peer     int          `json:"peer"`
@@ -159,6 +159,8 @@ type Holdings struct {
 	Prints []catalog.Print `json:"prints"`
 	// Mirrors lists the shards that the peer kept only for speed.
 	Mirrors []item.Shard `json:"mirrors,omitempty"`
+	// Liar says that the peer lies about something else than what it holds.
+	Liar bool `json:"liar,omitempty"`
 }
 
 // Missing is a machine that gave a merge no record of its sweep, although it was not destroyed.

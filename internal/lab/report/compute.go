@@ -58,7 +58,7 @@ func Compute(in io.Reader) (*Report, error) {
 		Costs:     h.costs(h.timed(stored).where(outcome.warm), len(workloads)),
 		Freshness: h.freshness(), Resources: h.resources(len(workloads)), Pace: h.pace(workloads),
 	}
-	r.judge(len(h.copies) > 0)
+	r.judge(len(h.copies) > 0, h.run.Scenario.Roomless)
 	return r, nil
 }
 
@@ -181,6 +181,7 @@ func (h *history) safety() Safety {
 		s.Uncounted += count(!swept || s.MissingMachines > 0 && min(c.Bundle, c.Locator) == 0)
 		s.LostBlocks += Figure(count(c.Bundle == 0))
 		s.LostLocators += Figure(count(c.Locator == 0))
+		s.ServedUnderFive += count(min(c.Bundle, c.Locator) > 0 && max(c.Served, min(c.Bundle, c.Locator)) < minReceipts)
 		s.MeanCopies += Figure(c.Bundle) / Figure(len(h.stored))
 		s.MeanMirrors += Figure(c.Mirrors) / Figure(len(h.stored))
 		fewest = append(fewest, float64(min(c.Bundle, c.Locator)))

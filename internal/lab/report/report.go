@@ -71,6 +71,8 @@ type Safety struct {
 	LostLocators Figure `json:"blocks_with_lost_locators"`
 	MinCopies    Figure `json:"min_copies"`
 	MeanCopies   Figure `json:"mean_copies"`
+	// ServedUnderFive counts the stored blocks that are not lost, and have an item that under 5 hosts are known to serve.
+	ServedUnderFive int `json:"served_under_five"`
 	// MeanMirrors takes each peer's word on which of its shards are mirrors.
 	MeanMirrors Figure `json:"mirror_copies_mean"`
 	// StoredUnderFive counted as stored while an item of theirs had receipts from under 5 hosts.
@@ -159,7 +161,7 @@ const (
 )
 
 // judge fills in the verdict.
-func (r *Report) judge(finished bool) {
+func (r *Report) judge(finished, roomless bool) {
 	r.Broken, r.Missed = []string{}, []string{}
 	note := func(list *[]string, failed bool, format string, args ...any) {
 		if failed {
@@ -193,9 +195,13 @@ func (r *Report) judge(finished bool) {
 	note(&r.Broken, r.UnexcusedShare > promisedRefused, "%.2f%% of requests for stored transactions were refused outside partitions", 100*r.UnexcusedShare)
 	note(&r.Broken, r.FreshMaxS > promisedFreshness, "a block was not traceable within 30 minutes")
 	note(&r.Missed, r.FreshMaxS > targetFreshness, "a block took %.0f s to become traceable", r.FreshMaxS)
-	note(&r.Missed, r.MinCopies < minReceipts, "an item has only %.0f copies", r.MinCopies)
-	if r.Pages != nil {
-		note(&r.Missed, r.Pages.Fewest < minReceipts, "a page or a tile has only %d copies", r.Pages.Fewest)
+	if !roomless {
+		note(&r.Broken, r.ServedUnderFive > 0, "%d stored blocks have an item that under 5 hosts are known to serve", r.ServedUnderFive)
+		note(&r.Missed, r.MinCopies < minReceipts, "an item has only %.0f honest copies", r.MinCopies)
+	}
+	if r.Pages != nil && !roomless {
+		note(&r.Broken, max(r.Pages.Served, r.Pages.Fewest) < minReceipts, "only %d hosts serve a page or a tile", r.Pages.Served)
+		note(&r.Missed, r.Pages.Fewest < minReceipts, "a page or a tile has only %d honest copies", r.Pages.Fewest)
 	}
 	r.KeptUp = !(r.SendLagP99MS > tolerableLagMS || r.PacketLateP99MS > tolerableLagMS)
 }

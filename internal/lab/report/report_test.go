@@ -98,6 +98,8 @@ func TestEachBrokenPromiseIsNamed(t *testing.T) {
 		"no record":           {{Missing: &record.Missing{}}},
 		"have no sound":       {{Copies: &record.Copies{Block: 1, Locator: 8}}},
 		"have a locator":      {{Copies: &record.Copies{Block: 1, Bundle: 8}}},
+		"known to serve":      {{Copies: &record.Copies{Block: 1, Bundle: 4, Locator: 8, Served: 4}}},
+		"serve a page":        {{IndexCopies: &record.IndexCopies{Items: 1, Fewest: 4, Served: 4}}},
 		"from 5 hosts":        {{Stored: &record.Stored{Block: 1, Hosts: 4}}},
 		"not the chain's":     {{Foreign: &record.Foreign{}}},
 		"undetected":          {{Invalid: &record.Invalid{}}},
@@ -110,6 +112,13 @@ func TestEachBrokenPromiseIsNamed(t *testing.T) {
 		if r := compute(t, entries...); len(r.Broken) != 1 || !strings.Contains(r.Broken[0], want) {
 			t.Errorf("broken: %q, want just %q", r.Broken, want)
 		}
+	}
+}
+
+func TestUnderFiveHonestCopiesAreOnlyAMissedTargetWhileFiveHostsServe(t *testing.T) {
+	r := compute(t, record.Entry{Copies: &record.Copies{Block: 1, Bundle: 4, Locator: 8, Served: 5}})
+	if len(r.Broken) > 0 || len(r.Missed) != 1 {
+		t.Errorf("broken: %q; missed: %q", r.Broken, r.Missed)
 	}
 }
 

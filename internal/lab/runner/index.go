@@ -85,10 +85,10 @@ func (r *run) indexItems(ctx context.Context, block uint64) (items []item.Item, 
 
 // indexCopies returns what a census found of the pages and tiles.
 func (r *run) indexCopies(census *fleet.Census) *record.IndexCopies {
-	c := &record.IndexCopies{Fewest: item.Copies}
+	c := &record.IndexCopies{Fewest: item.Copies, Served: item.Copies}
 	for _, id := range r.truth.Index() {
 		if int(id) < len(census.Hosts) {
-			c.Items, c.Fewest = c.Items+1, min(c.Fewest, census.Hosts[id])
+			c.Items, c.Fewest, c.Served = c.Items+1, min(c.Fewest, census.Hosts[id]), min(c.Served, census.Served[id])
 		}
 	}
 	return c

@@ -38,7 +38,7 @@ func (s *share) sweep(ctx context.Context) error {
 		return err
 	}
 	s.stopWatching()
-	honest, mirrors := s.fleet.Honest(), s.fleet.Mirrors()
+	serving, honest, mirrors := s.fleet.Serving(), s.fleet.Honest(), s.fleet.Mirrors()
 	s.fleet.Close()
 
 	log := history.NewLog(s.roots[0])
@@ -46,8 +46,8 @@ func (s *share) sweep(ctx context.Context) error {
 		return err
 	}
 	blobs := recent.New[string, item.Blob](4096)
-	for _, peer := range honest {
-		if err := errors.Join(ctx.Err(), s.audit(peer, mirrors[peer], log, blobs)); err != nil {
+	for _, peer := range serving {
+		if err := errors.Join(ctx.Err(), s.audit(peer, !slices.Contains(honest, peer), mirrors[peer], log, blobs)); err != nil {
 			return err
 		}
 	}
@@ -74,7 +74,7 @@ func (s *share) probe(ctx context.Context) error {
 }
 
 // audit reads every item on a peer's disk, and records what it has of each shard.
-func (s *share) audit(peer int, mirrors []item.Shard, log *history.Log, blobs *recent.Map[string, item.Blob]) error {
+func (s *share) audit(peer int, liar bool, mirrors []item.Shard, log *history.Log, blobs *recent.Map[string, item.Blob]) error {
 	sharding := item.Sharding(s.plan.Sharding())
 	type holding struct {
 		locators int
@@ -99,7 +99,7 @@ func (s *share) audit(peer int, mirrors []item.Shard, log *history.Log, blobs *r
 		shards[sharding.Of(r.Key)] = h
 		return nil
 	})
-	held := record.Holdings{Peer: peer, Host: s.plan.Cast[peer].Host, Shards: slices.Sorted(maps.Keys(shards)), Mirrors: mirrors}
+	held := record.Holdings{Peer: peer, Host: s.plan.Cast[peer].Host, Shards: slices.Sorted(maps.Keys(shards)), Mirrors: mirrors, Liar: liar}
 	for _, shard := range held.Shards {
 		held.Locators = append(held.Locators, shards[shard].locators)
 		held.Bundles = append(held.Bundles, hex.EncodeToString(shards[shard].bundles))

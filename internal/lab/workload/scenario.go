@@ -63,6 +63,7 @@ type Scenario struct {
 	LoadSettle      Seconds     `json:"load_settle_s,omitempty"` // 0: no limit
 	ClientAge       Seconds     `json:"client_age_s,omitempty"`
 	Overloaded      bool        `json:"overloaded,omitempty"`
+	Roomless        bool        `json:"roomless,omitempty"`
 	Warmup          Seconds     `json:"warmup_s,omitempty"`
 	Deadline        Seconds     `json:"deadline_s"`
 	Settle          Seconds     `json:"settle_s"`
