@@ -29,7 +29,7 @@ const (
 	Loss Need = iota
 	// SpareCopy means that they have their places without the peer, which should take them only if it has ample room.
 	SpareCopy
-	// Place means that the peer has a place or a part, and may fill that in its spare time.
+	// Place means that the peer has a place or a part, and should fill that although no loss calls for it.
 	Place
 	// GraveLoss is a loss that has left one or two copies, so that it must wait for no share of the peer's time.
 	GraveLoss

@@ -16,7 +16,10 @@ type lane uint8
 
 const (
 	usual lane = iota
-	// bulk is for whole shards that clients wait for. It has a share and a [budget] of its own.
+	// places is for the items that a place is known to lack. It draws on no share: on a busy machine it runs one sync
+	// at a time, which slows as the machine does.
+	places
+	// bulk is for the mirrors that clients wait for. It has a share and a [budget] of its own.
 	bulk
 	// extra is for what neither they nor the promise wait for.
 	extra
@@ -72,14 +75,21 @@ func (s *shard) fillOrder() int {
 const lastInOrder = 3
 
 func (p *Planner) laneOf(s *shard) lane {
-	order := s.fillOrder()
-	switch awaited := s.choice != nil && (s.state == custody.Mirror || s.isSpare()) || order == 0 && !s.mostHere && p.spare.unasked; {
-	case awaited && s.short && s.urgency == routine && !p.mirrors.pressed:
+	switch order := s.fillOrder(); {
+	case order == 0 && (!s.isSpare() || s.urgency != routine) && p.hasTrueGap(s):
+		return places
+	case s.choice != nil && (s.state == custody.Mirror || s.isSpare()) && s.short && s.urgency == routine && !p.mirrors.pressed:
 		return bulk
 	case order == lastInOrder && !s.rescue:
 		return extra
 	}
 	return usual
+}
+
+// hasTrueGap reports whether a shard lacks items that no bridge is about to bring, and no partition explains.
+// One summary that shows a backfill's growth can come long before most partners have told of the backfill.
+func (p *Planner) hasTrueGap(s *shard) bool {
+	return !p.loading && !p.partition.suspected && slices.ContainsFunc(s.candidates, func(t *candidate) bool { return s.fallsShortOf(t) && !t.summary.Filling })
 }
 
 // price returns what a byte costs in a lane. It slows none below the least share.
@@ -93,9 +103,17 @@ func (s *spareTime) price(l lane) float64 {
 	return 1
 }
 
-// chargeSync draws on the share for some of a sync's bytes.
+func (s *spareTime) shareOf(l lane) float64 {
+	if l == bulk {
+		return s.boldShare()
+	}
+	return s.share()
+}
+
+// chargeSync draws on the share for some of a sync's bytes. They count for less if it has fallen since it allowed them.
 func (s *spareTime) chargeSync(j *Sync, bytes int64) {
-	switch j.lane {
+	switch bytes = int64(float64(bytes) * min(s.shareOf(j.lane)/j.share, 1)); j.lane {
+	case places:
 	case bulk:
 		s.bulk += j.price * float64(bytes)
 	case extra:
@@ -114,19 +132,16 @@ func (s *spareTime) turn(l lane) int64 {
 	return int64(max(s.share()*step.Seconds(), -s.owed))
 }
 
-// hasTimeIn reports whether a sync may start in a lane.
-func (p *Planner) hasTimeIn(l lane, u urgency) bool {
-	if l == bulk {
-		return !p.partition.suspected && p.affords(p.spare.bulk*p.spare.share()/p.spare.boldShare())
-	}
-	return p.hasTime(u) && (l == usual || p.affords(p.spare.extras))
-}
-
-// hasTurn reports whether a shard's sync may run beside those that do.
-func (p *Planner) hasTurn(s *shard, l lane) bool {
+// hasTurn reports whether a shard's sync may start in a lane, given the share and the syncs that run.
+func (p *Planner) hasTurn(s *shard, l lane, u urgency) bool {
 	switch {
+	case l == places:
+		return u == critical || p.spare.isAmple() || !slices.ContainsFunc(p.syncs, func(j *Sync) bool { return j.lane == places && !j.salvage && j.rivals(s.rank()) })
 	case l == bulk:
-		return !slices.ContainsFunc(p.syncs, func(j *Sync) bool { return j.urgency != routine || j.fillsPlace() && !j.shard.mostHere })
+		return !p.partition.suspected && p.affords(p.spare.bulk*p.spare.share()/p.spare.boldShare()) &&
+			!slices.ContainsFunc(p.syncs, func(j *Sync) bool { return j.urgency != routine || j.fillsPlace() && !j.shard.mostHere })
+	case !p.hasTime(u), l == extra && !p.affords(p.spare.extras):
+		return false
 	case s.state == custody.Mirror:
 		return p.idle()
 	}

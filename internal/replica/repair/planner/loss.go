@@ -11,7 +11,7 @@ import (
 )
 
 // A bridge calls an item stored only at five copies, so only a loss can leave a stored item scarce. Any other difference
-// between holders may be a write on its way, and is spare-time work. After a loss, each owner takes in what
+// between holders may be a write on its way, and is routine work. After a loss, each owner takes in what
 // every holder has, unless five hosts have the same. The shard stays urgent until five have what this peer had.
 
 // lossLife is how long a loss is news: the time in which a shard should have eight copies again.
@@ -224,18 +224,21 @@ func (p *Planner) weighGravity(s *shard) {
 			t.warnedAt, t.nextNudge = 0, 0 // they may be waiting for their shares
 		}
 	}
-	alarms := func(t *candidate) bool { // until this peer has what that one had
-		return t.syncedAt < t.graveAt && (t.owing && t.emptySyncs == 0 || p.before(t.graveAt.Add(lease)) && (s.scarce() || t.summaryAt < t.graveAt))
-	}
 	waited := !p.partition.suspected || p.before(s.warnedUntil) && !s.whole // whoever has warned a recruit has
 	switch {
-	case s.grave, slices.ContainsFunc(s.candidates, alarms), p.local.Retiring: // for which an operator waits
+	case s.grave, slices.ContainsFunc(s.candidates, p.obeys), p.local.Retiring: // for which an operator waits
 		s.urgency = critical
 	case waited && (fewest < item.Quorum || s.scarce() && !p.overloaded()), p.isLeaving(s), slices.ContainsFunc(s.candidates, (*candidate).waitsToGo):
 		s.urgency = lost
 	default:
 		s.urgency = routine
 	}
+}
+
+// obeys reports whether a holder has called a loss grave, and this peer has yet to take in what that one had.
+// What others claim makes no difference: the holder has audited them, and a recruit may not have.
+func (p *Planner) obeys(t *candidate) bool {
+	return t.syncedAt < t.graveAt && (p.before(t.graveAt.Add(lease)) || t.owing && t.emptySyncs == 0)
 }
 
 // waitsToGo reports whether a partner has a copy that it must give up, and has asked this peer to take it in.
@@ -258,32 +261,17 @@ func (p *Planner) fewestCopies(s *shard) int {
 		}
 	}
 	s.dead = max(s.dead*int(bit(s.atRisk)), dead.len)
+	if !p.loading {
+		return s.likely + late.len
+	}
 	gone := max(missing.len, s.dead)
 	if p.before(p.absentUntil.Add(lossLife)) { // it may have missed any number
 		gone = item.Quorum
-	}
-	if !p.loading {
-		// It is scarce whatever an overload explains. Two liars must not make its last copy pass for three, and wait for a low share.
-		if gone > 0 && s.likely+late.len < item.Quorum && !p.partition.suspected && !p.spare.isAmple() {
-			return s.likely - s.stalling()
-		}
-		return s.likely + late.len
 	}
 	if gone > 1 && s.held.All.Count() > 0 && p.isCommon(s, s.held.Settled) { // a holder of anything scarcer will say so
 		gone = 1
 	}
 	return min(1+s.holding+late.len, max(item.Quorum-gone, lastCopies))
-}
-
-// stalling counts the hosts that seem to have a shard, and did not deliver when last asked. Their audits may be excused, or wait for the share.
-func (s *shard) stalling() int {
-	var hosts hostSet
-	for _, t := range s.candidates {
-		if t.complete && t.isPresent() && !t.claim.Mirror && !t.record.Faulted() && (t.slow || t.emptySyncs > 0 || t.excuses > 0) {
-			hosts.add(t.host)
-		}
-	}
-	return min(hosts.len, s.likely)
 }
 
 // isOnlyLate reports whether an overload may be all that keeps a holder from counting. That lets it answer now and then.
@@ -304,7 +292,7 @@ func (p *Planner) isOnlyLate(t *candidate) bool {
 
 // isRescue reports whether a sync from a partner is called for by a loss, so that it has the shard's urgency.
 func (p *Planner) isRescue(s *shard, t *candidate) bool {
-	return s.state != custody.Mirror && (s.atRisk && s.rank() < item.Quorum || s.queued || t.owing)
+	return s.state != custody.Mirror && (s.atRisk && s.rank() < item.Quorum || s.queued || t.owing || p.obeys(t))
 }
 
 // standsStill reports whether this peer and every other holder give their positions, which none does while a bridge fills it.

@@ -172,16 +172,6 @@ func TestWhichShardIsDownToItsLastCopies(t *testing.T) {
 			c.onFullCores()
 			c.others(func(t *candidate) { t.liveness, t.presentAt, t.unseenAt = unknown, c.ago(2*lease), c.ago(lease) })
 		}, true},
-		"of the three that are left, one misses polls": {func(c scene) { c.lose(5, 0); c.sample(32, 0); c.t.misses = 1; c.onFullCores() }, true},
-		"or has stalled a sync":                        {func(c scene) { c.lose(5, 0); c.sample(32, 0); c.t.slow = true; c.onFullCores() }, true},
-		"or is excused an audit":                       {func(c scene) { c.lose(5, 0); c.sample(32, 0); c.t.excuses = 1; c.onFullCores() }, true},
-		"of five, three have stalled": {func(c scene) {
-			c.lose(3, 0)
-			c.onFullCores()
-			for _, t := range c.s.candidates[:3] {
-				t.slow = true
-			}
-		}, false},
 	}.check(t, func(c scene) bool { return c.Urgent() })
 }
 

@@ -53,10 +53,12 @@ func TestWhatIsCopiedFirst(t *testing.T) {
 func TestWhichLaneASyncTakes(t *testing.T) {
 	wanted := func(c scene) { c.s.duty, c.s.choice = placement.InRegion, &choice{} }
 	table[lane]{
-		"a place's small gap":         {func(c scene) { c.hold(199); c.spare.unasked = true }, usual},
-		"a whole place":               {asItIs, usual},
-		"that, while no client asks":  {func(c scene) { c.spare.unasked = true }, bulk},
-		"but not in a backfill":       {func(c scene) { c.spare.unasked, c.mirrors.pressed = true, true }, usual},
+		"a place's small gap":         {func(c scene) { c.hold(199) }, places},
+		"a whole place":               {asItIs, places},
+		"but not in a backfill":       {func(c scene) { c.loading = true }, usual},
+		"or what may be a partition":  {func(c scene) { c.partition.suspected = true }, usual},
+		"or a backfill's first sign":  {func(c scene) { c.hold(200); c.t.claims(0, 201); c.t.summary.Filling = true }, usual},
+		"a check of a smaller copy":   {func(c scene) { c.hold(200); c.t.claims(0, 100) }, extra},
 		"a spare copy":                {func(c scene) { c.s.duty, c.spare.unasked = placement.InRegion, true }, extra},
 		"one that serves as a mirror": {wanted, bulk},
 		"which a backfill only slows": {func(c scene) { wanted(c); c.mirrors.pressed = true }, usual},

@@ -8,7 +8,7 @@ import (
 	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
-// All of repair but the rescue of a last copy gets a share of the peer's time. No peer can know what the others on its machine or line are about
+// All of repair but last copies and the [places] lane gets a share of the peer's time. No peer can know what the others on its machine or line are about
 // to do, so the share is found as a congestion window is: it grows slowly while nothing queues, and halves when something does.
 // It is counted in bytes. A call counts for as many as would take the same packets and processor time, with the plans at both ends.
 
@@ -76,7 +76,7 @@ func adapt(halvings, most float64, passed time.Duration, queued bool, halving, d
 	return max(halvings-float64(passed)/float64(doubling), 0)
 }
 
-// advance accounts for the time since the last plan.
+// advance accounts for the time since the last plan. Debts fall with the share, so work that a high one allowed takes no longer to pay for at a low one.
 func (s *spareTime) advance(now Time, l *Local) {
 	passed, was := now.Sub(s.at), *s
 	most := maxHalvings + yieldHalvings*float64(bit(l.Waits && !l.Unasked))
@@ -89,7 +89,8 @@ func (s *spareTime) advance(now Time, l *Local) {
 	s.boldHalvings = adapt(s.boldHalvings, maxHalvings, passed, l.Starved || l.jammed(), boldHalving, boldDoubling)
 	earn := func(share func(*spareTime) float64, accounts ...*float64) {
 		for _, owed := range accounts {
-			*owed = max(*owed-share(&was)*passed.Seconds(), -share(s)*doublingTime.Seconds())
+			left := *owed - share(&was)*passed.Seconds()
+			*owed = max(min(left, left*share(s)/share(&was)), -share(s)*doublingTime.Seconds())
 		}
 	}
 	earn((*spareTime).share, &s.owed, &s.forLosses, &s.calls)

@@ -7,6 +7,7 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 	"github.com/larchain/tracewell/internal/replica/audit"
 	"github.com/larchain/tracewell/internal/replica/holdings"
+	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
 func TestTheShareFallsFastAndGrowsSlowly(t *testing.T) {
@@ -56,8 +57,10 @@ func (c scene) startSyncs() int {
 func TestWhenAGapIsFilled(t *testing.T) {
 	table[int]{
 		"at once, with time to spare":    {asItIs, 1},
-		"not while the share is spent":   {func(c scene) { c.spare.spend(1) }, 0},
-		"unless hosts have died":         {func(c scene) { c.spare.spend(1); c.lose(2, 0) }, 1},
+		"and without":                    {scene.onFullCores, 1},
+		"but not in a partition":         {func(c scene) { c.partition.suspected = true }, 0},
+		"or without, in a backfill":      {func(c scene) { c.loading = true; c.spare.spend(1) }, 0},
+		"unless hosts have died":         {func(c scene) { c.loading = true; c.spare.spend(1); c.lose(2, 0) }, 1},
 		"not while a bridge may fill it": {func(c scene) { c.local.Filling = true }, 0},
 		"which it has a minute for":      {func(c scene) { c.local.Filling, c.t.differsSince = true, c.ago(lease+step) }, 1},
 		"or until the partner nudges":    {func(c scene) { c.local.Filling = true; c.nudgedBy(c.t, true) }, 1},
@@ -66,7 +69,7 @@ func TestWhenAGapIsFilled(t *testing.T) {
 
 func TestASpareTimeSyncPaysForWhatItHasReceived(t *testing.T) {
 	c := newScene()
-	c.spare = spareTime{halvings: maxHalvings, at: c.now}
+	c.spare, c.loading = spareTime{halvings: maxHalvings, at: c.now}, true
 	c.besideABackfill()
 	c.t.claims(0, 900)
 	c.weigh(c.s)
@@ -84,6 +87,49 @@ func TestASpareTimeSyncPaysForWhatItHasReceived(t *testing.T) {
 	if !c.hasTime(routine) {
 		t.Error("it has no time to spare after 30 s")
 	}
+}
+
+func TestWhatAHighShareAllowedIsNoDebtOfMinutesAtALowOne(t *testing.T) {
+	const bytes = 50 << 20
+	for name, fallsFirst := range map[string]bool{"it falls during the sync": true, "it falls afterwards": false} {
+		c := newScene()
+		c.spare, c.loading = spareTime{halvings: 2, at: c.now}, true
+		c.besideABackfill()
+		c.t.claims(0, 900)
+		c.weigh(c.s)
+		c.startSyncs()
+		starve := func(seconds int) {
+			for range seconds {
+				c.now = c.now.Add(time.Second)
+				c.spare.advance(c.now, &Local{Starved: true})
+			}
+		}
+		starve(maxHalvings * int(bit(fallsFirst)))
+		c.Progress(c.syncs[0], bytes, bytes)
+		c.Finish(c.now, c.syncs[0], Result{Outcome: Paused, Items: 1})
+		if starve(15); !c.hasTime(routine) {
+			t.Errorf("%s: it still owes %v", name, c.spare.timeFor(c.spare.owed))
+		}
+	}
+}
+
+func TestHowManyPlacesAreFilledAtOnce(t *testing.T) {
+	beside := func(j Sync) func(scene) {
+		j.lane, j.shard, j.from = places, &shard{state: custody.Owned}, &candidate{partner: &partner{}}
+		return func(c scene) { j.began, c.syncs = c.now, []*Sync{&j} }
+	}
+	plentiful, scarce := beside(Sync{Copies: item.Quorum}), beside(Sync{Copies: item.Quorum - 1})
+	table[int]{
+		"one on full cores":         {plentiful, 1},
+		"more with time to spare":   {func(c scene) { plentiful(c); c.spare.halvings = 0 }, 2},
+		"a salvage holds none up":   {beside(Sync{salvage: true, stopped: true}), 2},
+		"a scarce shard passes one": {func(c scene) { plentiful(c); c.lose(3, 0) }, 2},
+		"but not another like it":   {func(c scene) { scarce(c); c.lose(3, 0) }, 1},
+		"unless its loss is grave":  {func(c scene) { scarce(c); c.nudgedFor(c.t, holdings.GraveLoss) }, 2},
+	}.from(func(c scene) { c.hold(0); c.onFullCores() }).check(t, func(c scene) int {
+		c.startSyncs()
+		return len(c.syncs)
+	})
 }
 
 func TestWhoIsAuditedOutOfTurn(t *testing.T) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -102,6 +103,21 @@ func TestOnFullCoresALastCopyIsRescuedInTime(t *testing.T) {
 		w.run(20 * time.Second)
 		w.strand(0)
 		w.mustRescue(t, firstItems, rescueTime+w.lineTime())
+	})
+}
+
+// A peer has about 10 MB to copy, for which its share would need ten minutes.
+func TestOnFullCoresPlacesAreFilledInTime(t *testing.T) {
+	t.Parallel()
+	each(t, 2, options{peers: 32, shardBits: 5, bundleSize: 500_000, noSpares: true}, func(t *testing.T, w *world) {
+		for _, n := range w.nodes {
+			n.starved = true
+		}
+		w.run(time.Minute)
+		for _, n := range slices.Clone(w.nodes[:w.peers/5]) {
+			n.die()
+		}
+		w.await(t, item.Copies, repairTime)
 	})
 }
 

@@ -8,21 +8,16 @@ import (
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
-// Recruits that have not tried the liars take them for two of the five, until those fail audits.
-func TestTwoLiarsDoNotMakeALastCopyWaitForTheShare(t *testing.T) {
+// Three holders are left, of which two go on claiming the shard and deliver nothing. The least share would need a minute for it.
+func TestOnBusyCoresTwoLiarsAreNotTwoOfTheFive(t *testing.T) {
 	t.Parallel()
-	rescueBesideTwoLiars(t, 4, item.Quorum-2)
-}
-
-// rescueBesideTwoLiars leaves three holders, of which two go on claiming the shard and deliver nothing. The least share would need a minute for it.
-func rescueBesideTwoLiars(t *testing.T, seeds uint64, copies int) {
 	for name, c := range map[string]struct{ mute, starved bool }{
 		"they stall":                        {},
 		"they stall, and others are prompt": {starved: true},
 		"they answer only pings":            {mute: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			each(t, seeds, options{peers: 36, shardBits: 4, bundleSize: 500_000, noSpares: true}, func(t *testing.T, w *world) {
+			each(t, 8, options{peers: 36, shardBits: 4, bundleSize: 500_000, noSpares: true}, func(t *testing.T, w *world) {
 				if w.fillCores(); c.starved {
 					for _, n := range w.nodes {
 						n.strained, n.starved = false, true
@@ -37,7 +32,7 @@ func rescueBesideTwoLiars(t *testing.T, seeds uint64, copies int) {
 					n.die()
 				}
 				w.excuseAll(auditTime)
-				if w.run(rescueTime); w.having(0, firstItems) < copies {
+				if w.run(rescueTime); w.having(0, firstItems) < item.Quorum {
 					t.Errorf("%d hosts have the shard%s", w.having(0, firstItems), w.describe(0))
 				}
 			})

@@ -30,5 +30,3 @@ func TestTricklersAddNoTimeToARescue(t *testing.T) { rescueAmongTricklers(t, 0) 
 func TestASlowLastHolderThatDoesNotKnowItsSpeedNeedsOnlyItsLinesTime(t *testing.T) {
 	rescueFromASlowHolder(t, false)
 }
-
-func TestOnBusyCoresTwoLiarsAreNotTwoOfTheFive(t *testing.T) { rescueBesideTwoLiars(t, 8, item.Quorum) }
