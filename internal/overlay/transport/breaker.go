@@ -112,11 +112,13 @@ func (b *breaker) answered(c shortCall, now time.Time) {
 }
 
 // holds reports whether a call must wait.
-func (b *breaker) holds(class Class, now time.Time) bool { return class < Client && now.Before(b.free) }
+func (b *breaker) holds(class Class, now time.Time) bool {
+	return class != Client && now.Before(b.free)
+}
 
 // most returns how many of n pieces a call may ask for at once.
 func (b *breaker) most(class Class, n int) int {
-	if class >= Client || b.allowed == 0 {
+	if class == Client || b.allowed == 0 {
 		return n
 	}
 	return min(n, max(int(b.allowed*lineQueue.Seconds())/MaxDatagram, minWindow))
@@ -124,7 +126,7 @@ func (b *breaker) most(class Class, n int) int {
 
 // charge counts pieces that are asked for.
 func (b *breaker) charge(class Class, pieces int, now time.Time) {
-	if class >= Client {
+	if class == Client {
 		return
 	}
 	if b.advance(now); b.allowed > 0 {

@@ -20,7 +20,7 @@ type swarm struct {
 	pulled, pings, pingsLate atomic.Int64
 }
 
-func startSwarm(t *testing.T, n *netsim.Network, size int) *swarm {
+func startSwarm(t *testing.T, n *netsim.Network, size int, class transport.Class) *swarm {
 	const batch = 300_000
 	s, zeros := &swarm{}, make([]byte, batch)
 	for i := range size {
@@ -45,7 +45,7 @@ func startSwarm(t *testing.T, n *netsim.Network, size int) *swarm {
 	for i, e := range s.endpoints {
 		for role := range 2 {
 			repeat(i, role, func(to transport.Contact) {
-				reply, _ := e.Do(t.Context(), to, transport.Ask{Body: []byte{1}})
+				reply, _ := e.Do(t.Context(), to, transport.Ask{Body: []byte{1}, Class: class})
 				s.pulled.Add(int64(len(reply.Body)))
 			})
 		}
@@ -77,12 +77,17 @@ func (s *swarm) watch(span time.Duration) (mbit, lost, late float64) {
 
 // Each peer's share of the line is far under the floor of its own pace. Without the breaker, the
 // queue stays full after the line has widened: a sixth of the packets are lost, and every ping is late.
-func TestManyPeersShareOneBottleneck(t *testing.T) {
+func TestManyPeersShareOneBottleneck(t *testing.T) { shareOneBottleneck(t, transport.Background) }
+
+// Behind one congested line live holders seem dead, so that is when most pulls are rescues.
+func TestRescuesShareOneBottleneckToo(t *testing.T) { shareOneBottleneck(t, transport.LastCopy) }
+
+func shareOneBottleneck(t *testing.T, class transport.Class) {
 	synctest.Test(t, func(t *testing.T) {
 		const peers, narrow, wide = 100, 8, 30
 		n := netsim.NewCoarse(link(50, netsim.Path{Delay: 30 * time.Millisecond}), 1, 5*time.Millisecond)
 		n.Narrow(narrow*netsim.Mbit, time.Second)
-		s := startSwarm(t, n, peers)
+		s := startSwarm(t, n, peers, class)
 		time.Sleep(time.Minute)
 		n.Narrow(wide*netsim.Mbit, time.Second)
 		time.Sleep(20 * time.Second)
@@ -98,7 +103,7 @@ func TestAPeerThatHoldsItsUpkeepBackStillReadsForClients(t *testing.T) {
 		const size = 1 << 20
 		n := netsim.NewCoarse(link(50, netsim.Path{Delay: 30 * time.Millisecond}), 1, 5*time.Millisecond)
 		n.Narrow(2*netsim.Mbit, time.Second)
-		s := startSwarm(t, n, 20)
+		s := startSwarm(t, n, 20, transport.Background)
 		start(t, n, serverAddr, transport.Config{Handler: transport.HandlerFunc(serveContent)}, nil)
 		time.Sleep(30 * time.Second)
 		n.Narrow(0, 0)

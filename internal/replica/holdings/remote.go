@@ -31,11 +31,14 @@ type Remote struct {
 	Peer     transport.Contact
 	// Grain is that of every shard in its questions and answers.
 	Grain item.Grain
+	// Class ranks its calls.
+	Class transport.Class
 }
 
 func (r Remote) call(ctx context.Context, ask transport.Ask) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	ask.Class = r.Class
 	stream := r.Endpoint.Open(ctx, r.Peer, ask)
 	go func() { cancel(awaitOverdue(ctx, stream)) }()
 	reply, err := stream.Finish()

@@ -93,7 +93,7 @@ func outcome(err error) planner.Outcome {
 }
 
 func (r worker) remote(peer transport.Contact) holdings.Remote {
-	return holdings.Remote{Endpoint: r.cfg.Endpoint, Sharding: r.cfg.Sharding, Peer: peer, Grain: r.grain}
+	return holdings.Remote{Endpoint: r.cfg.Endpoint, Sharding: r.cfg.Sharding, Peer: peer, Grain: r.grain, Class: r.run.class}
 }
 
 func (r worker) poll(ctx context.Context, j *planner.Poll) (result planner.Result, err error) {

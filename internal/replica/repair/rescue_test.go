@@ -15,6 +15,7 @@ import (
 	"github.com/larchain/tracewell/internal/peer"
 	"github.com/larchain/tracewell/internal/peer/peertest"
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
 // rescueTime is the longest that a last copy may wait for four more, if its holder's line is no limit.
@@ -103,6 +104,35 @@ func TestCopiesGoPastFullPeersToWhoeverHasRoom(t *testing.T) {
 		n.Kill(n.Nodes[1:item.Copies]...)
 		n.AwaitCopies(5, rescueTime)
 		n.AwaitCopies(item.Copies, 2*time.Minute)
+	})
+}
+
+func TestOnlyARescuesRequestsRankAheadOfClients(t *testing.T) {
+	var ahead sync.Map // by type
+	o := peertest.Options{Seed: 6, Peers: 24, ShardBits: 1, Blocks: 16, Locators: 1, BundleSize: 20_000, Configure: func(_ *peertest.Node, cfg *peer.Config) {
+		cfg.NoMirrors, cfg.Wrap = true, func(h transport.Handler) transport.Handler {
+			return transport.HandlerFunc(func(ctx context.Context, req transport.Request) transport.Response {
+				if req.Class == transport.LastCopy {
+					ahead.Store(wire.Type(req.Body[0]), true)
+				}
+				return h.Serve(ctx, req)
+			})
+		}
+	}}
+	simulate(t, o, func(t *testing.T, n *peertest.Network) {
+		key := item.BundleKey(7)
+		n.Kill(n.Sweep()[key][0])
+		time.Sleep(2 * time.Minute)
+		for request := range ahead.Range {
+			t.Errorf("after one death, a request of type %#x went ahead", request)
+		}
+		n.KillHolders(key, n.Sweep()[key][0])
+		awaitHolders(t, n, []item.Key{key}, item.Quorum, rescueTime)
+		for _, request := range []wire.Type{holdings.TypeNudge, holdings.TypePull} {
+			if _, ok := ahead.Load(request); !ok {
+				t.Errorf("no request of type %#x went ahead", request)
+			}
+		}
 	})
 }
 

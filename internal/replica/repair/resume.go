@@ -23,6 +23,6 @@ func (t *transfer) resume(ctx context.Context, pull holdings.Pull, b fetch.Batch
 	for _, s := range b.PartialReads {
 		pull.Bookmarks = append(pull.Bookmarks, s.Bookmark())
 	}
-	b.Ask.Body = pull.Append(nil)
+	b.Ask.Body, b.Ask.Class = pull.Append(nil), t.run.class
 	return t.cfg.Fetcher.Items(ctx, source, b)
 }

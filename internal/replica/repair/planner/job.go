@@ -13,6 +13,15 @@ type Job interface {
 	finish(*Planner, Result) bool
 }
 
+// ClassOf returns the rank of a job's calls. A rescue of last copies asks as it is answered, ahead of clients.
+func ClassOf(job Job) transport.Class {
+	sync, _ := job.(*Sync)
+	if nudge, _ := job.(*Nudge); sync != nil && sync.urgency == critical || nudge != nil && nudge.Need == holdings.GraveLoss {
+		return transport.LastCopy
+	}
+	return transport.Background
+}
+
 // An Outcome is how a job ended.
 type Outcome uint8
 

@@ -154,6 +154,21 @@ func TestWhichLossInABackfillPassesTheShare(t *testing.T) {
 	}).check(t, func(c scene) bool { return c.startSyncs() != 0 })
 }
 
+// Seven hosts claim the shard, and may be liars that only the holder has tried.
+func TestHowARecruitAsksForAShard(t *testing.T) {
+	nudged := func(need holdings.Need) func(scene) {
+		return func(c scene) { c.nudgedFor(c.t, need); c.t.summaryAt = c.now }
+	}
+	table[transport.Class]{
+		"for a loss":          {nudged(holdings.Loss), transport.Background},
+		"for a grave one":     {nudged(holdings.GraveLoss), transport.LastCopy},
+		"of over a lease ago": {func(c scene) { nudged(holdings.GraveLoss)(c); c.now = c.now.Add(lease) }, transport.Background},
+	}.from(func(c scene) { c.hold(0); c.onFullCores() }).check(t, func(c scene) transport.Class {
+		c.startSyncs()
+		return ClassOf(c.syncs[0])
+	})
+}
+
 func TestWhichShardIsDownToItsLastCopies(t *testing.T) {
 	late := func(c scene) { c.weigh(c.s); c.others(func(t *candidate) { t.misses = missesToFail; t.claim = nil }) }
 	table[bool]{
