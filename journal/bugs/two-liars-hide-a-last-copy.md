@@ -33,3 +33,5 @@ By reading, holders that come back from a partition have all let a sync down, so
 **What held.** Up to eight peers that call every loss grave, every 5 s, put no rescue past 45 s. Four of them raised a peer's calls from 0.2 to about 3 a second.
 
 **Tests.** `TestTwoLiarsDoNotMakeALastCopyWaitForTheShare`, `TestWhichShardIsDownToItsLastCopies`, `TestAHealedPartitionIsNotSuspectedForGood`.
+
+**Later.** Once [places were filled outside the share](../places-outside-the-share.md), no case of 264 was under five copies at 45 s. The count of stalling hosts was deleted, and the first test became `TestOnBusyCoresTwoLiarsAreNotTwoOfTheFive`, which asks for five.
