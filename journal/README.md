@@ -63,6 +63,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [epochs-as-items](epochs-as-items.md) | An epoch's header hashes are an item, which is repaired like any other | |
 | [live-signers](live-signers.md) | A block is stored only if its signers answer after its last receipt, and a bridge takes stock before it ends | |
 | [one-answer-to-stored](one-answer-to-stored.md) | A bridge's end, a rerun and `tally` compare the peers with exact counts for each shard, and no receipt outweighs that | |
+| [places-outside-the-share](places-outside-the-share.md) | A busy peer fills its places one shard at a time, outside its share. That doubles repair, and the slowest traces' wait with it | |
 | [admitted-losses-of-peers](admitted-losses-of-peers.md) | Which of a peer's recorded ways to lose data can be fixed | |
 | [region](region.md) | A shard is kept on its whole region of 16, since no audit shows who will withhold it. What that costs, and why crowds are still detected | |
 | [custody](custody.md) | One function decides every drop and retirement, and one changes a shard's custody. Only the operator gives data up | |
@@ -127,6 +128,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [where-the-time-goes](where-the-time-goes.md) | Each phase of a run on 500 machines, beside the hardware's limit, and the largest costs | |
 | [time-on-three-hundred](time-on-three-hundred.md) | The same table for 300 machines | |
 | [full-size](full-size.md) | Half of the full test loads in 919 s and loses nothing, but slow machines refuse their new clients | |
+| [hard-tenth](hard-tenth.md) | Three waves of deaths on 100 machines, with places filled outside the share | |
 | [spare-time-repair](spare-time-repair.md) | A loss is urgent, and every other gap gets a share of the peer's time that follows its queues | |
 | [nudges-in-a-load](nudges-in-a-load.md) | Nudges had bypassed that share, and stalled a load on full cores. They now wait for the bridge, and say what they are for | |
 | [resting-shards](resting-shards.md) | A plan assesses only the shards whose inputs have changed | |
@@ -211,6 +213,11 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [outside-check-of-slices](outside-check-of-slices.md) | Records of slices, searches, events and an Ethereum chain amid faults, and what they found | |
 | [earlier-scripts-on-copies](earlier-scripts-on-copies.md) | Old bugs' scripts against the bound on repair, on idle and full cores, and the two stranded last copies that they found | |
 | [last-outside-check](last-outside-check.md) | Each promise and how a record is held to it, what the soak had excused, and the last records | |
+| [review-of-the-operators-fixes](review-of-the-operators-fixes.md) | What a tester tried against the follower, the feed, anchoring and the root file | |
+| [review-of-the-clients-fixes](review-of-the-clients-fixes.md) | A late block ended subscriptions, and a cut trace could say that it was whole. The rest held | |
+| [review-of-stored](review-of-stored.md) | A tally of following slices passed blocks without their pages. The rest held | |
+| [review-of-the-bounds](review-of-the-bounds.md) | Our own tracers of Ethereum equal geth's, and one precompile ran on after a stop | |
+| [review-of-places](review-of-places.md) | A false alarm tied a recruit to a slow holder | |
 | [review-of-answers](review-of-answers.md) | An outside check of overloads, estimates and lists of hashes, and why refusals are held back | |
 | [review-of-deleting](review-of-deleting.md) | An outside check of the rule for deleting and of the bound on a host, and what left the store | |
 | [review-of-shuffle-and-certificates](review-of-shuffle-and-certificates.md) | An outside check of those, of what `retire --abandon` lists, and of the tests that changed with them | |

@@ -23,7 +23,7 @@ The higher least share bounds nothing at 200 MB, where it allows more than the l
 
 1. **The lane `places`** draws on no share. On a busy peer it runs one sync, or a second for a scarce shard. It is shut while the peer, most of its partners or the source are filling, and while a partition is suspected. The bulk lane is left to mirrors.
 2. **[Debts fall with the share.](bugs/a-busy-peer-copied-nothing.md)**
-3. **The recruit obeys.** After a grave nudge it pulls from the sender, however many hosts claim the shard. The holder no longer subtracts hosts that stall from its count.
+3. **The recruit obeyed,** and that was [taken out again](#obeying-lost). After a grave nudge it pulled from the sender, however many hosts claimed the shard. The holder no longer subtracts hosts that stall from its count, and that stays.
 4. **A rescue's nudges, listings and pulls have the class of its replies.**
 
 ## What each step gained
@@ -61,11 +61,23 @@ Each row is one run, with four busy loops on each core. The rig's peers used to 
 | all four, before the first two fixes below | no | 1% | | 351 |
 | before | yes | 1%; 1%; 1% | 14; 352; 359 | 187; 227; 239 |
 | all four | yes | **25%**; 1%; 1% | not counted; 406; 364 | 460; 263; 200 |
-| [without step 3](../experiments/scale/no-obeying.patch) | yes | 1% | 372 | 264 |
+| without step 3 | yes | 1% | 372 | 264 |
 
 Every run recovered. The one with 25% met the heaviest other work, and had the worst waits before any fault. [Earlier builds](giving-way.md#on-the-collapses-rig) had 1 to 18%. It is not explained, and three runs a side do not clear the change.
 
 **A wrong guess.** The first pair of counts, 406 against 14, seemed to convict step 3, and it was taken out. The next runs showed that 14 was the exception, and it was put back.
+
+## On 100 machines, and why it was kept
+
+[One hard tenth](hard-tenth.md) ran all four steps. Repair went from 14 to 27.5 items a second, and watched blocks that ended short from 83 to 38. Calm waits were unchanged, and nothing stalled or collapsed.
+But the p99 over the whole run rose from 742 to 1,590 ms, and refusals from 0.15 to 0.23%. That run also had a partition, which the earlier one had not, so the cost of this change alone is not known. It meets no target but that for memory.
+
+It was kept, since blocks that stay on three or four copies can be lost, and a slower trace cannot. Copying that gives way to clients is the next thing to build.
+
+## Obeying lost
+
+[A reviewer](review-of-places.md) showed that a slow holder's false alarm tied a recruit to it: 140 to over 320 s to fill, against 10 to 30. The rule had shown no gain of its own, so it is gone, and [its patch](../experiments/scale/obeying.patch) is kept.
+A recruit treats an alarm as it did before. **No tenth has run without the rule.** The reviewer's test, `TestAnAlarmDoesNotTieARecruitToTheSlowestHolder`, now passes.
 
 ## What failed
 

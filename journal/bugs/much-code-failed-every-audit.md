@@ -9,4 +9,4 @@ The bridge asked about 18 holders at once, who shared its line, and nearly all w
 
 **Cost.** A liar that sends junk can keep one of a bridge's or a census's audits going for as long as the largest item would take, without having to list a large size first.
 
-**Test.** `TestASlowHolderOfMuchCodePassesAnAuditThatAllowsForThat`.
+**Test.** `TestASlowHolderOfMuchCodePassesAnAuditThatAllowsForThat`. Its first form slowed every line just before the audit, and failed 1 run of 10 with the fix. That was not traced; [a line that turns slow](a-slow-line-stores-nothing.md) is an open bug. It now starts the holder with a limit, and passed 40 of 40.

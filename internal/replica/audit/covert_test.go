@@ -4,10 +4,8 @@ import (
 	"crypto/rand"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/larchain/tracewell/internal/lab/dishonest"
-	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/fetch"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -59,7 +57,11 @@ func TestAPeerThatServesOnlyAuditorsFailsItsAudit(t *testing.T) {
 func TestASlowHolderOfMuchCodePassesAnAuditThatAllowsForThat(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const block = 2
-		n := peertest.New(t, peertest.Options{Seed: 1, Peers: item.Copies, ShardBits: 1, Blocks: block - 1, BundleSize: 400})
+		n := peertest.New(t, peertest.Options{Seed: 1, Peers: item.Copies, ShardBits: 1, Blocks: block - 1, BundleSize: 400, Configure: func(node *peertest.Node, cfg *peer.Config) {
+			if node.Dishonest {
+				cfg.UploadLimit = 4 * audit.MinSpeed
+			}
+		}})
 		code := make([]item.Blob, 100)
 		for i := range code {
 			noise := make([]byte, 24_000)
@@ -71,7 +73,9 @@ func TestASlowHolderOfMuchCodePassesAnAuditThatAllowsForThat(t *testing.T) {
 		if err := n.Publish(t.Context(), block, block); err != nil {
 			t.Fatal(err)
 		}
-		n.Sim.SetModel(netsim.Uniform{Access: netsim.Access{Up: netsim.Mbit, Queue: 100 * time.Millisecond}, Path: netsim.Path{Delay: 20 * time.Millisecond}})
+		n.Kill(n.Nodes...)
+		n.Nodes[0].Dishonest = true
+		n.Start(n.Nodes[0])
 
 		e := transport.New(n.Socket(), transport.Config{})
 		defer e.Close()

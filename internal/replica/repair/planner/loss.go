@@ -224,21 +224,18 @@ func (p *Planner) weighGravity(s *shard) {
 			t.warnedAt, t.nextNudge = 0, 0 // they may be waiting for their shares
 		}
 	}
+	alarms := func(t *candidate) bool { // until this peer has what that one had
+		return t.syncedAt < t.graveAt && (t.owing && t.emptySyncs == 0 || p.before(t.graveAt.Add(lease)) && (s.scarce() || t.summaryAt < t.graveAt))
+	}
 	waited := !p.partition.suspected || p.before(s.warnedUntil) && !s.whole // whoever has warned a recruit has
 	switch {
-	case s.grave, slices.ContainsFunc(s.candidates, p.obeys), p.local.Retiring: // for which an operator waits
+	case s.grave, slices.ContainsFunc(s.candidates, alarms), p.local.Retiring: // for which an operator waits
 		s.urgency = critical
 	case waited && (fewest < item.Quorum || s.scarce() && !p.overloaded()), p.isLeaving(s), slices.ContainsFunc(s.candidates, (*candidate).waitsToGo):
 		s.urgency = lost
 	default:
 		s.urgency = routine
 	}
-}
-
-// obeys reports whether a holder has called a loss grave, and this peer has yet to take in what that one had.
-// What others claim makes no difference: the holder has audited them, and a recruit may not have.
-func (p *Planner) obeys(t *candidate) bool {
-	return t.syncedAt < t.graveAt && (p.before(t.graveAt.Add(lease)) || t.owing && t.emptySyncs == 0)
 }
 
 // waitsToGo reports whether a partner has a copy that it must give up, and has asked this peer to take it in.
@@ -292,7 +289,7 @@ func (p *Planner) isOnlyLate(t *candidate) bool {
 
 // isRescue reports whether a sync from a partner is called for by a loss, so that it has the shard's urgency.
 func (p *Planner) isRescue(s *shard, t *candidate) bool {
-	return s.state != custody.Mirror && (s.atRisk && s.rank() < item.Quorum || s.queued || t.owing || p.obeys(t))
+	return s.state != custody.Mirror && (s.atRisk && s.rank() < item.Quorum || s.queued || t.owing)
 }
 
 // standsStill reports whether this peer and every other holder give their positions, which none does while a bridge fills it.

@@ -154,15 +154,14 @@ func TestWhichLossInABackfillPassesTheShare(t *testing.T) {
 	}).check(t, func(c scene) bool { return c.startSyncs() != 0 })
 }
 
-// Seven hosts claim the shard, and may be liars that only the holder has tried.
 func TestHowARecruitAsksForAShard(t *testing.T) {
 	nudged := func(need holdings.Need) func(scene) {
 		return func(c scene) { c.nudgedFor(c.t, need); c.t.summaryAt = c.now }
 	}
 	table[transport.Class]{
-		"for a loss":          {nudged(holdings.Loss), transport.Background},
-		"for a grave one":     {nudged(holdings.GraveLoss), transport.LastCopy},
-		"of over a lease ago": {func(c scene) { nudged(holdings.GraveLoss)(c); c.now = c.now.Add(lease) }, transport.Background},
+		"for a loss":                     {func(c scene) { c.lose(6, 0); nudged(holdings.Loss)(c) }, transport.Background},
+		"for a grave one":                {func(c scene) { c.lose(6, 0); nudged(holdings.GraveLoss)(c) }, transport.LastCopy},
+		"once the others are back again": {nudged(holdings.GraveLoss), transport.Background},
 	}.from(func(c scene) { c.hold(0); c.onFullCores() }).check(t, func(c scene) transport.Class {
 		c.startSyncs()
 		return ClassOf(c.syncs[0])

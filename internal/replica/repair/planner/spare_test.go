@@ -125,7 +125,7 @@ func TestHowManyPlacesAreFilledAtOnce(t *testing.T) {
 		"a salvage holds none up":   {beside(Sync{salvage: true, stopped: true}), 2},
 		"a scarce shard passes one": {func(c scene) { plentiful(c); c.lose(3, 0) }, 2},
 		"but not another like it":   {func(c scene) { scarce(c); c.lose(3, 0) }, 1},
-		"unless its loss is grave":  {func(c scene) { scarce(c); c.nudgedFor(c.t, holdings.GraveLoss) }, 2},
+		"unless its loss is grave":  {func(c scene) { scarce(c); c.lose(3, 0); c.nudgedFor(c.t, holdings.GraveLoss) }, 2},
 	}.from(func(c scene) { c.hold(0); c.onFullCores() }).check(t, func(c scene) int {
 		c.startSyncs()
 		return len(c.syncs)
