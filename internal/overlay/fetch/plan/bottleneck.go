@@ -89,7 +89,7 @@ func (p *Planner) gaugeLine(shown int) {
 
 // excused reports whether a call is a read that a full line keeps from being judged.
 func (p *Planner) excused(c *call) bool {
-	return p.bottleneck.full && !c.wanted.empty() && (c.peer.standing == holds || c.peer == p.resumer)
+	return p.bottleneck.full && !c.wanted.empty() && (c.fromHolder() || c.peer == p.resumer)
 }
 
 // tryAnother gives the parts of the slowest read to another holder as well, if a trial is due.
@@ -103,7 +103,7 @@ func (p *Planner) tryAnother() {
 
 // endRaces leaves each part to one read: the one that would bring it first if it had the line to itself.
 func (p *Planner) endRaces() {
-	reads := slices.DeleteFunc(slices.Clone(p.calls), func(c *call) bool { return !p.excused(c) || c.peer.standing != holds })
+	reads := slices.DeleteFunc(slices.Clone(p.calls), func(c *call) bool { return !p.excused(c) || !c.fromHolder() })
 	slices.SortStableFunc(reads, func(a, b *call) int { return a.wanted.From - b.wanted.From })
 	var kept []*call
 	for _, c := range reads {

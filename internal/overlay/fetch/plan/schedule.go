@@ -30,7 +30,7 @@ func (p *Planner) trim() {
 		if c.wanted.empty() && c.begun {
 			p.runOn(c)
 		}
-		return c.wanted.empty() && c.peer.standing == holds
+		return c.wanted.empty() && c.fromHolder()
 	})
 	for _, q := range p.peers {
 		// Its trouble may have passed, and only a new probe can tell.
@@ -91,6 +91,9 @@ func (p *Planner) schedule() bool {
 }
 
 func (c *call) troubled() bool { return c.Mode != Probe && !c.peer.trouble.since.IsZero() }
+
+// fromHolder reports whether a call's peer is known to have the item. One that is sending may since have said "busy" to another call.
+func (c *call) fromHolder() bool { return c.begun || c.peer.standing == holds }
 
 func (c *call) missing() bool { return c.missed && !c.begun }
 
