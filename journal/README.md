@@ -218,6 +218,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [review-of-stored](review-of-stored.md) | A tally of following slices passed blocks without their pages. The rest held | |
 | [review-of-the-bounds](review-of-the-bounds.md) | Our own tracers of Ethereum equal geth's, and one precompile ran on after a stop | |
 | [review-of-places](review-of-places.md) | A false alarm tied a recruit to a slow holder | |
+| [tests-that-failed-once](tests-that-failed-once.md) | Each test that failed in a full run, with its rate and its cause | |
 | [review-of-answers](review-of-answers.md) | An outside check of overloads, estimates and lists of hashes, and why refusals are held back | |
 | [review-of-deleting](review-of-deleting.md) | An outside check of the rule for deleting and of the bound on a host, and what left the store | |
 | [review-of-shuffle-and-certificates](review-of-shuffle-and-certificates.md) | An outside check of those, of what `retire --abandon` lists, and of the tests that changed with them | |

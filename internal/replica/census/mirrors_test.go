@@ -19,7 +19,15 @@ func TestMirrorsAreNoCopies(t *testing.T) {
 		c, _ := take(t, newTaker(t, n))
 		holders, want := n.Sweep(), make([]int, len(n.Nodes))
 		for block := range uint64(16) { // one in each shard
-			want[len(holders[item.BundleKey(block+1)])]++
+			// A peer that gave a mirror up halfway has a part of the shard, which is no copy either.
+			bundle := item.BundleKey(block + 1)
+			whole := slices.Clone(holders[bundle])
+			for _, key := range n.Keys() {
+				if n.Sharding.Of(key) == n.Sharding.Of(bundle) {
+					whole = slices.DeleteFunc(whole, func(node *peertest.Node) bool { return !slices.Contains(holders[key], node) })
+				}
+			}
+			want[len(whole)]++
 		}
 		mirrors := n.Total(func(s peer.Stats) uint64 { return uint64(s.Repair.Mirrors) })
 		if mirrors < 16 || !slices.Equal(c.Copies, want[:len(c.Copies)]) || slices.Max(want[len(c.Copies):]) > 0 {

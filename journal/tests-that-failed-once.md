@@ -1,0 +1,21 @@
+# Tests that failed once
+
+One failure refuses a whole piece of work, so each is traced. These failed in CI, or in a full run before it.
+
+| test | rate | cause | since the fix |
+| --- | --- | --- | --- |
+| `TestAPartitionMultipliesNoPackets` | once | [the product](bugs/a-ping-from-before-the-heal.md) | 200 of 200 |
+| the index and a locator's dead holders | once | [the test](bugs/a-test-destroyed-its-own-block.md) | 20 of 20, on real processes |
+| `TestScarceShardsAreRescuedOverLinesThatClientsFill` | 3 of 88 | [the product](bugs/rescue-trickles-in-a-flood.md) | 120 of 120 while recruits obeyed, and 80 of 80 without that rule. The slowest of the 120 took 42 s of its 45 |
+| `TestALastCopyOfMuchCodeIsSentOnceBeforeAnyTwice` | its set-up was slow in 5 of 52 | [the product](bugs/much-code-failed-every-audit.md) | that set-up, 52 of 52 |
+| `TestASlowLineCarriesALargeItemAboutOnce` | 7 of 900 | [the product](bugs/reads-outlived-a-refusal.md) | 2,100 of 2,100 |
+| `TestAPeerBehindARouterTakesNothingEvenAfterARestart` | always, for an hour | [the product](bugs/loss-probe-breaks-the-silence.md) | **1 of about 800 still fails, untraced** |
+| `TestMirrorsAreNoCopies` | 13 of 349 | [the test](bugs/a-test-took-a-part-for-a-copy.md) | 252 of 252 |
+| `TestACountTakesLittleMemoryBesideTheClaims` | once | the product took 382 to 403 bytes of its 400, since a list grew by steps for each shard | 275 to 301 bytes |
+| the last test of `test/ethereum/manual.test.mjs` | hung in 4 of 4 | no file reached its limit of 3 MB, and the wait had no end. The limit is 1.5 MB, and files reach about 2 | 2 of 2 |
+| `TestAStopwatchCountsNoPause` | once | the shell that had started the run in the background ended while the test's child was stopped, which then got SIGHUP. Ending the shell at that moment repeats it | nothing changed |
+
+`TestAPeerThatCallsEveryoneNoticesItsOpenedPort` and `TestLiarsCannotTalkAPeerOutOfBeingReachable`, which had failed earlier, passed 200 of 200 each.
+`TestABackfillIsNotSentToInventedPeers` failed once in about 170 runs, and its cause is not known; 31 more passed.
+
+A test that fails 1 run in 100 passes nearly every single check. Two of these were older than the work beside which they showed, and came to light only because somebody ran their package again.
