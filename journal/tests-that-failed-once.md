@@ -10,6 +10,7 @@ One failure refuses a whole piece of work, so each is traced. These failed in CI
 | `TestALastCopyOfMuchCodeIsSentOnceBeforeAnyTwice` | its set-up was slow in 5 of 52 | [the product](bugs/much-code-failed-every-audit.md) | that set-up, 52 of 52 |
 | `TestASlowLineCarriesALargeItemAboutOnce` | 7 of 900 | [the product](bugs/reads-outlived-a-refusal.md) | 2,100 of 2,100 |
 | `TestAPeerBehindARouterTakesNothingEvenAfterARestart` | always, for an hour | [the product](bugs/loss-probe-breaks-the-silence.md) | **1 of about 800 still fails, untraced** |
+| `TestAPeerWithBothFamiliesHasNoFindingBeforeItHasTriedIPv4` | 26 of 416 | [the product](bugs/one-relay-for-ipv6.md) | 483 of 483 |
 | `TestMirrorsAreNoCopies` | 13 of 349 | [the test](bugs/a-test-took-a-part-for-a-copy.md) | 252 of 252 |
 | `TestACountTakesLittleMemoryBesideTheClaims` | once | the product took 382 to 403 bytes of its 400, since a list grew by steps for each shard | 275 to 301 bytes |
 | the last test of `test/ethereum/manual.test.mjs` | hung in 4 of 4 | no file reached its limit of 3 MB, and the wait had no end. The limit is 1.5 MB, and files reach about 2 | 2 of 2 |
@@ -18,4 +19,4 @@ One failure refuses a whole piece of work, so each is traced. These failed in CI
 `TestAPeerThatCallsEveryoneNoticesItsOpenedPort` and `TestLiarsCannotTalkAPeerOutOfBeingReachable`, which had failed earlier, passed 200 of 200 each.
 `TestABackfillIsNotSentToInventedPeers` failed once in about 170 runs, and its cause is not known; 31 more passed.
 
-A test that fails 1 run in 100 passes nearly every single check. Two of these were older than the work beside which they showed, and came to light only because somebody ran their package again.
+A test that fails 1 run in 100 passes nearly every single check. Three of these were older than the work beside which they showed, and came to light only because somebody ran their package again.

@@ -51,8 +51,8 @@ func (k *Checker) tryOtherFamily(ctx context.Context, c routing.Caller) bool {
 }
 
 // tryIPv6 moves an unreachable peer to IPv6 if a stranger gets through there. The network may list few peers
-// in that family, so it asks one relay, and takes dialers of either: one that has both dials from an address
-// that this peer has never called.
+// in that family, so one relay will do, and it takes dialers of either: one that has both dials from an address
+// that this peer has never called. A relay may name no such dialer, so the next is then asked.
 func (k *Checker) tryIPv6(ctx context.Context, c routing.Caller) bool {
 	if !slices.ContainsFunc(k.cfg.Local, func(ip netip.Addr) bool { return ip.Is6() && ip.IsGlobalUnicast() }) {
 		return false
@@ -72,7 +72,9 @@ func (k *Checker) tryIPv6(ctx context.Context, c routing.Caller) bool {
 		}
 		trials.Wait()
 		pass()
-		break
+		if _, reach := k.State(); reach == wire.Reachable {
+			break
+		}
 	}
 	return len(relays) > 0
 }
