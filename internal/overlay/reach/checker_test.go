@@ -40,3 +40,26 @@ func TestAStrangerThatDeclinesIsSoonAskedAgainAndASilentOneIsNot(t *testing.T) {
 		})
 	}
 }
+
+// A lossy caller's relay reaches the dialer, and its own first datagram to the dialer is lost.
+type lossy struct{}
+
+func (lossy) Do(ctx context.Context, _ transport.Contact, ask transport.Ask) (transport.Reply, error) {
+	if _, err := wire.DecodeProbe(ask.Body); err == nil {
+		return transport.Reply{Body: []byte{1}}, nil
+	}
+	if ask.Repeat == nil || ask.Repeat() {
+		return transport.Reply{}, transport.ErrReset
+	}
+	<-ctx.Done()
+	return transport.Reply{}, ctx.Err()
+}
+
+func TestOneLostDatagramIsNotTakenForALostRoute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := NewChecker(Config{Known: []transport.Contact{host(1)}}, Owner{})
+		if k.hasNoRoute(t.Context(), lossy{}, result{relay: host(1), dialer: host(2), stranger: true}) {
+			t.Error("the miss is excused")
+		}
+	})
+}

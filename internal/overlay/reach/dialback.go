@@ -190,19 +190,23 @@ func (k *Checker) probe(ctx context.Context, req transport.Request, peer transpo
 	}
 	var reply []byte
 	k.asStranger(*c, func(c routing.Caller) {
-		if responds(ctx, c, peer) {
+		if responds(ctx, c, peer, false) {
 			reply = []byte{1}
-		} else if control, ok := k.owner.AnyLive(peer); ok && responds(ctx, c, control) { // or the fault is this host's own firewall
+		} else if control, ok := k.owner.AnyLive(peer); ok && responds(ctx, c, control, false) { // or the fault is this host's own firewall
 			reply = []byte{0}
 		}
 	})
 	return transport.Response{Body: reply, Class: transport.Urgent}
 }
 
-// responds sends a dial that nobody has asked for, and reports whether the peer resets it.
-func responds(ctx context.Context, c routing.Caller, to transport.Contact) bool {
+// responds sends a dial that nobody has asked for, and reports whether the peer resets it. One that is sent for another peer must not be repeated.
+func responds(ctx context.Context, c routing.Caller, to transport.Contact, repeat bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, routing.ShortWait)
 	defer cancel()
-	_, err := c.Do(ctx, to, once(wire.Dial(0).Encode()))
+	ask := once(wire.Dial(0).Encode())
+	if repeat {
+		ask.Repeat = nil
+	}
+	_, err := c.Do(ctx, to, ask)
 	return errors.Is(err, transport.ErrReset) || errors.Is(err, transport.ErrBusy)
 }

@@ -134,7 +134,7 @@ func (k *Checker) hasNoRoute(ctx context.Context, c routing.Caller, missed resul
 	k.mu.Lock()
 	inDoubt := k.verdict.reach == wire.Unchecked && len(k.cfg.Known) > 0
 	k.mu.Unlock()
-	return missed.stranger && inDoubt && askDialer(ctx, c, missed.relay, missed.dialer) > 0 && !responds(ctx, c, missed.dialer)
+	return missed.stranger && inDoubt && askDialer(ctx, c, missed.relay, missed.dialer) > 0 && !responds(ctx, c, missed.dialer, true)
 }
 
 // observe asks a relay where this peer's packets come from. It returns the relay with its identity.
