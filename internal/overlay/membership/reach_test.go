@@ -12,6 +12,7 @@ import (
 	"github.com/larchain/tracewell/internal/lab/netsim"
 	"github.com/larchain/tracewell/internal/lab/workload"
 	"github.com/larchain/tracewell/internal/overlay/membership"
+	"github.com/larchain/tracewell/internal/overlay/reach"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 )
@@ -206,6 +207,49 @@ func TestAPeerThatLosesItsPortIsFoundOutAndComesBack(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Relays name two invented dialers, and say that their dials were sent. That is a doubt which nothing proves or ends.
+func TestAPeerThatMissesStrangersPutsOffItsSweepButNotForEver(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const size = 30
+		n := netsim.New(netsim.LAN(), 2)
+		others, p := openNetwork(t, n, size, false), joinBehind(t, n, size, newRouter(open), workload.Honest)
+		time.Sleep(30 * time.Second)
+		var pinged [size]atomic.Bool
+		for i, other := range others {
+			other.reword.Store(new(func(request, reply []byte) []byte {
+				if q, err := wire.DecodeObserve(request); err == nil && q.From == p.ID {
+					return wire.Observation{Addr: p.Addr, Dialers: []transport.Contact{{ID: 1, Addr: addr(90)}, {ID: 1 << 63, Addr: addr(91)}}}.Encode()
+				}
+				if q, err := wire.DecodeDialBack(request); err == nil && q.Addr == p.Addr {
+					return []byte{1}
+				}
+				if q, err := wire.DecodePing(request); err == nil && q.From.ID == p.ID {
+					pinged[i].Store(true)
+				}
+				return reply
+			}))
+		}
+		pingedIn := func(d time.Duration) (count int) {
+			time.Sleep(d)
+			for i := range pinged {
+				if pinged[i].Swap(false) {
+					count++
+				}
+			}
+			return count
+		}
+		pingedIn(2 * time.Minute)
+		// The sweep is due in this time.
+		if got := pingedIn(reach.LongestRest - 2*time.Minute); got > size*2/3 || !p.member.NeedsStrangers() {
+			t.Errorf("it pinged %d of %d hosts; it needs strangers: %v", got, size, p.member.NeedsStrangers())
+		}
+		if got := pingedIn(3 * time.Minute); got < size*5/6 || p.member.NeedsStrangers() || p.member.Reach() != wire.Reachable {
+			t.Errorf("later it pinged %d; it needs strangers: %v; its reach is %d", got, p.member.NeedsStrangers(), p.member.Reach())
+		}
+	})
 }
 
 func TestLiarsCannotTalkAPeerOutOfBeingReachable(t *testing.T) {

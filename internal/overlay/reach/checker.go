@@ -197,6 +197,14 @@ func (k *Checker) Visited() bool {
 	return k.visitor.IsValid() && k.addr.IsValid() && isOutside(k.visitor, k.addr) && time.Since(k.visitedAt) < visitHolds
 }
 
+// NeedsStrangers reports whether the peer should put off the calls that can wait. It has begun to miss strangers' dials, and a small
+// network has enough strangers for a proof only if the peer lets its router forget them. Two liars can cause this, so it lasts [LongestRest] at most.
+func (k *Checker) NeedsStrangers() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return time.Since(k.verdict.doubted) < LongestRest
+}
+
 // nudge has a peer without a verdict try again soon, since it has heard of another.
 func (k *Checker) nudge() {
 	if _, reach := k.State(); reach == wire.Unchecked {

@@ -51,6 +51,8 @@ type verdict struct {
 	votes votes
 	// strangers and called are the missed dials from each kind of dialer.
 	strangers, called misses
+	// doubted is when the misses first suggested a router.
+	doubted time.Time
 	// passed counts the rounds in which a called host got through, and failed those with a miss.
 	passed, failed int
 	// visited says that a stranger has called unasked before the first verdict. That proves
@@ -195,6 +197,9 @@ func (v *verdict) round(results []result, hosts func() int) step {
 		default:
 			v.called.add(r)
 		}
+	}
+	if v.seemsFiltered() && v.doubted.IsZero() {
+		v.doubted = time.Now()
 	}
 	if arrived < len(results) {
 		v.failed++

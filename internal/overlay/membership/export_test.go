@@ -1,0 +1,3 @@
+package membership
+
+func (m *Member) NeedsStrangers() bool { return m.checker.NeedsStrangers() }
