@@ -102,7 +102,16 @@ func (d *directory) complete() bool {
 // sparse reports whether the client could be cut off by the loss of a few peers.
 func (d *directory) sparse() bool { return d.f.table.Len() < item.Copies }
 
-func (d *directory) starved() bool { return plan.Line{Backlog: d.f.cfg.Endpoint.Backlog()}.Starved() }
+// allowance returns how many of so many slices the client's own processor has time for.
+func (d *directory) allowance(slices int) int {
+	switch own := d.f.ownLine(); {
+	case own.Starved():
+		return 0
+	case own.Behind():
+		return 1
+	}
+	return slices
+}
 
 func (d *directory) close() {
 	d.mu.Lock()
@@ -128,15 +137,15 @@ func (d *directory) beforeFetch(ctx context.Context) {
 	defer d.mu.Unlock()
 	d.deadline, _ = ctx.Deadline()
 	stale := func(copied time.Time) bool { return time.Since(copied) > staleAfter }
-	if d.failed || d.starved() || !stale(slices.MinFunc(d.copied[:], time.Time.Compare)) {
+	if d.failed || !stale(slices.MinFunc(d.copied[:], time.Time.Compare)) {
 		return
 	}
 	// The oldest go first, or a client that is seldom run would renew the same few for good.
 	order := rand.Perm(sliceCount)
 	slices.SortStableFunc(order, func(a, b int) int { return d.copied[a].Compare(d.copied[b]) })
-	guides, started := d.f.experience.guides(), 0
+	guides, started, most := d.f.experience.guides(), 0, d.allowance(alongside)
 	for _, i := range order {
-		if started < alongside && len(guides) > 1 && stale(d.copied[i]) && d.claim(i) {
+		if started < most && len(guides) > 1 && stale(d.copied[i]) && d.claim(i) {
 			d.after(0, func() { d.copy(sliceAt(i, routing.SurveyBits), byPosition(guides, routing.ClientSources)) })
 			if started++; !d.copied[i].IsZero() {
 				break
@@ -159,7 +168,8 @@ func (d *directory) afterFetch(key item.Key, point uint64, met acquaintances, su
 		d.heardOf = d.heardOf[:min(len(d.heardOf), maxHeardOf)]
 	}
 	// A locator is followed at once by its bundle, which needs the line more.
-	if d.failed = !succeeded; key.Kind != item.Bundle && succeeded || d.starved() {
+	most := d.allowance(sliceCount)
+	if d.failed = !succeeded; key.Kind != item.Bundle && succeeded || most == 0 {
 		return
 	} else if !succeeded && met.busy >= met.heard {
 		return // a table costs as much as several traces, so peers that turn those away are not asked for one
@@ -176,7 +186,7 @@ func (d *directory) afterFetch(key item.Key, point uint64, met acquaintances, su
 	sources := func() []transport.Contact { return append(byPosition(known, routing.ClientSources), entries...) }
 	var lacking []int
 	for _, i := range rand.Perm(sliceCount) {
-		if d.copied[i].IsZero() && d.claim(i) {
+		if len(lacking) < most && d.copied[i].IsZero() && d.claim(i) {
 			lacking = append(lacking, i)
 		}
 	}
@@ -301,6 +311,7 @@ func (d *directory) soundPeers(n int) []transport.Contact {
 type guideTimer struct{ f *Fetcher }
 
 func (g guideTimer) Do(ctx context.Context, to transport.Contact, ask transport.Ask) (transport.Reply, error) {
+	ask.Repeat = g.f.overdue()
 	reply, err := g.f.Do(ctx, to, ask)
 	if err == nil {
 		g.f.timeCall(reply.From, hint.Place{}, true)

@@ -110,3 +110,69 @@ func TestClientsOnASlowMachineGetOverAStall(t *testing.T) {
 		}
 	})
 }
+
+// The machine has time for these requests once its clients have their tables, so it must get there.
+func TestNewClientsOnASlowMachineSettle(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const clients, requests, gap = 40, 240, 500 * time.Millisecond
+		w, _ := newRootedWorld(t, rand.New(rand.NewPCG(1, 0)))
+		cpu := processor{slower: 3}
+		var sent, refused atomic.Int64
+		var all []*client
+		for range clients {
+			all = append(all, w.clientBehind(func(conn *netsim.Conn) transport.Conn { return share(conn, &cpu, &sent) }))
+		}
+		var fetches sync.WaitGroup
+		for i := range requests {
+			fetches.Go(func() {
+				if w.get(all[i%clients], uint64(i%2), 0) != nil && i >= 2*clients {
+					refused.Add(1)
+				}
+			})
+			time.Sleep(gap)
+		}
+		fetches.Wait()
+		time.Sleep(cpu.take(0))
+		if refused.Load() > 0 {
+			t.Errorf("%d requests were refused after each client's second, at %d packets a request", refused.Load(), sent.Load()/requests)
+		}
+	})
+}
+
+// Five times the usual requests fill the machine, and their replies are then late.
+func TestClientsOnASlowMachineGetOverASurge(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const clients, surge, after, gap = 40, 300, 20, 500 * time.Millisecond
+		w, _ := newRootedWorld(t, rand.New(rand.NewPCG(1, 0)))
+		cpu := processor{slower: 1}
+		var sent, refused atomic.Int64
+		var all []*client
+		for range clients {
+			c := w.clientBehind(func(conn *netsim.Conn) transport.Conn { return share(conn, &cpu, &sent) })
+			for block := range uint64(2) {
+				w.mustGet(c, block, 0)
+				time.Sleep(3 * time.Second)
+			}
+			all = append(all, c)
+		}
+		sent.Store(0)
+		var fetches sync.WaitGroup
+		for i := range surge + after {
+			fetches.Go(func() {
+				if w.get(all[i%clients], uint64(i%2), 0) != nil && i >= surge {
+					refused.Add(1)
+				}
+			})
+			if time.Sleep(gap / 5); i >= surge {
+				time.Sleep(gap * 4 / 5)
+			}
+		}
+		fetches.Wait()
+		time.Sleep(cpu.take(0))
+		if t.Logf("%d packets a request", sent.Load()/(surge+after)); refused.Load() > 0 {
+			t.Errorf("%d requests were refused after the surge", refused.Load())
+		}
+	})
+}

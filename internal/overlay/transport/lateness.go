@@ -20,14 +20,18 @@ func (l *lateness) add(late time.Duration) {
 // take to begin. That is the queue on a busy line or machine, here or there.
 func (e *Endpoint) Lateness() time.Duration { return time.Duration(e.late.mean.Load()) }
 
-// A backlog is the longest recent wait of a reply in the endpoint's own socket. It falls
-// by a second in each backlogFade seconds. Only the goroutine that receives packets changes it.
-type backlog struct{ fadesAt atomic.Pointer[time.Time] }
+// A backlog is the longest recent wait of a reply in the endpoint's own socket. It falls by a second in each backlogFade
+// seconds, but not below a long wait of the latest reply: on a machine that has fallen far behind, no newer one comes
+// until the caller has added to the load. Only the goroutine that receives packets changes it.
+type backlog struct {
+	fadesAt atomic.Pointer[time.Time]
+	latest  atomic.Int64
+}
 
 const backlogFade = 2
 
 func (b *backlog) add(waited time.Duration, now time.Time) {
-	if waited < maxBackoff && b.at(now) > maxBackoff { // the queue has drained
+	if b.latest.Store(int64(waited)); waited < maxBackoff && b.at(now) > maxBackoff { // the queue has drained
 		b.fadesAt.Store(new(now.Add(backlogFade * maxBackoff)))
 	} else if waited = min(waited, 2*MaxSilence); waited > timerSlack/4 && waited > b.at(now) {
 		b.fadesAt.Store(new(now.Add(backlogFade * waited)))
@@ -43,4 +47,10 @@ func (b *backlog) at(now time.Time) time.Duration {
 
 // Backlog returns how long replies have lately waited in the socket for this process to read them, up to a second.
 // No peer is to blame for that part of a call's time.
-func (e *Endpoint) Backlog() time.Duration { return min(e.backlog.at(time.Now()), maxBackoff) }
+func (e *Endpoint) Backlog() time.Duration {
+	wait := e.backlog.at(time.Now())
+	if latest := time.Duration(e.backlog.latest.Load()); latest >= AssumedRTT/2 {
+		wait = max(wait, latest)
+	}
+	return min(wait, maxBackoff)
+}

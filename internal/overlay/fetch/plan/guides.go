@@ -65,14 +65,18 @@ func (p *Planner) askGuides() {
 		p.loadGuides()
 	}
 	newcomer := s.hasEntries && len(p.goal.Shortlist.Peers) == 0
-	if (newcomer || p.silence.testLine && s.lost) && !p.silence.heardAny && p.count(isBusy) == 0 && !p.line.Starved() {
+	if (newcomer || p.silence.testLine && s.lost) && !p.silence.heardAny && p.count(isBusy) == 0 && !p.line.Behind() {
 		// All that a new client does waits for the nearest of the root file's peers, and most of an old file's may be gone.
-		batch := entriesAtOnce - count(s.guides, func(q *peer) bool { return q.entry && !p.reached(q.firstAsked.Add(transport.AssumedRTT)) })
+		// But if so many are all silent, the fault is more often the client's own, and a full processor would fall further behind.
+		batch := entriesAtOnce - count(s.guides, func(q *peer) bool { return q.entry && !p.reached(q.firstAsked.Add(transport.RetryTime)) })
 		for _, q := range s.guides {
 			if q.entry && q.mayAskReferral() && batch > 0 {
 				p.askGuide(q)
 				batch, wanted = batch-1, wanted-1
 			}
+		}
+		if batch <= 0 && newcomer { // they are test enough of the line
+			wanted = 0
 		}
 	}
 	for ; wanted > 0; wanted-- {

@@ -66,7 +66,7 @@ func (p *Planner) goRound() bool {
 			p.takeTurn(q)
 		}
 	}
-	if !p.reached(start) || p.bottleneck.full || p.line.Gathering || p.line.Starved() || slices.ContainsFunc(p.calls, p.flows) ||
+	if !p.reached(start) || p.bottleneck.full || p.line.Gathering || p.line.Starved() || p.line.Behind() && !p.silence.heardAny || slices.ContainsFunc(p.calls, p.flows) ||
 		p.line.Load != Normal && !p.reached(p.rotation.overloaded.Add(2*swampedFor)) {
 		return p.lastID != before
 	}
