@@ -38,12 +38,13 @@ type fleetJob struct {
 	pl   *planner
 	out  outcome
 	left float64 // bytes
+	// ends is when its round trips do. Only then does it take its host's time.
 	ends time.Time
 }
 
 func (p *fleetPeer) take(pl *planner, o *offer, now time.Time) {
 	const capacity, perOffer = 336e6, 100e3
-	j := &fleetJob{pl: pl, out: outcome{offer: o, answer: signed, held: slices.Repeat([]bool{true}, len(o.lots))}, left: float64(o.size) + perOffer, ends: now.Add(time.Second / 2)}
+	j := &fleetJob{pl: pl, out: outcome{offer: o, answer: signed, held: slices.Repeat([]bool{true}, len(o.lots))}, left: float64(o.size) + perOffer, ends: now.Add(3 * time.Second / 4)}
 	honest := p.behaviour == workload.Honest || p.behaviour == workload.Misroute
 	switch {
 	case p.behaviour == workload.Stall:
@@ -60,12 +61,12 @@ func (p *fleetPeer) take(pl *planner, o *offer, now time.Time) {
 	}
 }
 
-// It runs every slice's planner on the identities of a real run, with hosts that sign for 6.5 MB/s. journal/sparse-regions.md has its figures.
+// It runs every slice's planner on the identities of a real run, with hosts that sign for 8 MB/s. journal/last-copies-yield.md has its figures.
 func TestTheFleet(t *testing.T) {
 	if *fleetScenario == "" {
 		t.Skip("it needs -fleet")
 	}
-	const hostSpeed, lotSize, blockSize, around = 6.5e6, 500_000, 188_000, 200
+	const hostSpeed, lotSize, blockSize, around = 8e6, 500_000, 188_000, 200
 	scenario, err := workload.LoadScenario(*fleetScenario)
 	text, _ := os.ReadFile(*fleetSpeeds)
 	if err != nil || len(text) == 0 {
@@ -109,6 +110,7 @@ func TestTheFleet(t *testing.T) {
 		running++
 		at := sort.Search(len(contacts), func(n int) bool { return uint64(contacts[n].ID) >= lots[i][0].point })
 		planners[i] = newPlanner(history.ByAddress, rand.New(rand.NewPCG(uint64(i), 1)))
+		planners[i].yielding.enabled = true
 		planners[i].meet(newDirectory(slices.Clone(contacts[max(at-around, 0):min(at+around, len(contacts))]), len(contacts)), began)
 		planners[i].add(lots[i], began)
 	}
@@ -134,14 +136,16 @@ func TestTheFleet(t *testing.T) {
 		for h, all := range hosts {
 			atWork := 0.0
 			for _, p := range all {
-				if slices.ContainsFunc(p.jobs, func(j *fleetJob) bool { return j.left > 0 }) {
+				if slices.ContainsFunc(p.jobs, func(j *fleetJob) bool { return j.left > 0 && !now.Before(j.ends) }) {
 					atWork++
 				}
 			}
 			for _, p := range all {
 				each := hostSpeed * speeds[h%len(speeds)] * minBackoff.Seconds() / max(atWork, minAtWork) / float64(len(p.jobs))
 				p.jobs = slices.DeleteFunc(p.jobs, func(j *fleetJob) bool {
-					if j.left -= each; j.left > 0 || now.Before(j.ends) {
+					if now.Before(j.ends) {
+						return false
+					} else if j.left -= each; j.left > 0 {
 						return false
 					}
 					if j.out.verdict != unchecked {

@@ -21,16 +21,22 @@ type livenessCheck struct {
 	// unstored counts the items that lack a quorum, and began is when the last got it.
 	unstored int
 	began    time.Time
-	// open has the quorums that have yet to answer.
-	open []*quorum
+	// open has those of the quorums that have yet to answer.
+	quorums, open []*quorum
+	// prolonged says that one has waited for a further signer, so all must be pinged again.
+	prolonged bool
 	// failed says that the signers of some item have answered on too few hosts.
-	failed bool
+	// voided says that some of their receipts had lost their worth.
+	failed, voided bool
 	// done is called once, with whether the block is stored.
 	done func(stored bool)
 }
 
 // A quorum is the signers of a stored lot. It outlives the lot, whose memory need not wait for the rest of its blocks.
-type quorum struct{ signatures []signature }
+type quorum struct {
+	signatures []signature
+	lot        *lot // until that is settled
+}
 
 // A signature is a receipt that counted when it came.
 type signature struct {
@@ -69,14 +75,19 @@ func (pl *planner) enrol(l *lot) {
 			continue
 		}
 		if l.quorum == nil {
-			l.quorum = new(quorum)
+			l.quorum = &quorum{lot: l}
 			l.noteSigners()
 		}
-		r.open = append(r.open, l.quorum)
+		r.quorums = append(r.quorums, l.quorum)
 		if r.unstored--; r.unstored == 0 {
-			r.began, pl.livenessChecks = pl.now, append(pl.livenessChecks, r)
+			r.begin(pl.now)
+			pl.livenessChecks = append(pl.livenessChecks, r)
 		}
 	}
+}
+
+func (r *livenessCheck) begin(now time.Time) {
+	r.began, r.open, r.prolonged = now, slices.Clone(r.quorums), false
 }
 
 // pinged takes the end of a ping.
@@ -94,9 +105,12 @@ func (pl *planner) callRolls() {
 		for i := len(r.open) - 1; i >= 0 && !r.failed; i-- {
 			if r.answered(r.open[i]) {
 				r.open = slices.Delete(r.open, i, i+1)
-			} else if r.failed = !pl.pingRest(r, r.open[i]); len(pl.out.pings) >= pingsPerTick {
+			} else if r.failed = !pl.pingRest(r, r.open[i]) && !pl.awaitSigner(r, r.open[i]); len(pl.out.pings) >= pingsPerTick {
 				break
 			}
+		}
+		if !r.failed && len(r.open) == 0 && r.prolonged {
+			r.begin(pl.now)
 		}
 		decided := r.failed || len(r.open) == 0
 		if decided {
@@ -109,12 +123,29 @@ func (pl *planner) callRolls() {
 	}
 }
 
+// awaitSigner reports whether a quorum that has not answered is about to have another signer. Most lots have just five, so one slow
+// ping would otherwise have all their blocks read and offered again. The lot's last copies are then first ones.
+func (pl *planner) awaitSigner(r *livenessCheck, q *quorum) bool {
+	l := q.lot
+	if l == nil || !slices.ContainsFunc(l.placings, func(at placing) bool { return at.pending() && at.peer.keepsUp() && !l.discounts(at.peer) }) {
+		return false
+	}
+	if r.prolonged = true; !l.unanswered {
+		l.unanswered, l.promised = true, false
+		for _, at := range l.placings {
+			pl.list(at.peer, l.priority)
+		}
+	}
+	return true
+}
+
 // markAbsent rests the signers whose silence has failed a liveness check, or the block would go to the same ones for ever.
 // An outage may explain one absence. It does not explain one from a liveness check that began later, since that took a new receipt.
 func (pl *planner) markAbsent(r *livenessCheck) {
 	var absent []*peer
 	for _, q := range slices.DeleteFunc(r.open, r.answered) {
 		for _, s := range q.signatures {
+			r.voided = r.voided || s.void()
 			if p := s.peer; !s.void() && !p.pingedAt.Before(r.began) && p.aliveAt.Before(r.began) && p.absentAt.Before(r.began) {
 				if p.absentAt, p.absences = pl.now, p.absences+1; p.absences > 1 {
 					absent = append(absent, p)
@@ -127,7 +158,7 @@ func (pl *planner) markAbsent(r *livenessCheck) {
 		p.rest(pl.now, p.absences, maxBackoff)
 		pl.replan(p)
 	}
-	r.open = nil
+	r.quorums, r.open = nil, nil
 }
 
 // answered reports whether enough of a quorum's hosts have answered pings that were sent since the liveness check began.

@@ -43,6 +43,8 @@ type lot struct {
 	letGo bool
 	// promised says that its receipts and open offers make a quorum.
 	promised bool
+	// unanswered says that too few of its signers have answered a liveness check, so that no number of them makes a quorum.
+	unanswered bool
 	// expectsMore says that its last plan counted on a peer that has yet to sign, or that only an outage has kept from it.
 	expectsMore bool
 	// behind says that its peers seemed too slow for its quorum when [planner.spread] last looked.

@@ -55,7 +55,7 @@ func (l *lot) notePromises() {
 		p := at.peer
 		return l.counts(at) || at.stage == offered && p.prompt() && !p.host.window.swamped && p.proof > noProof && !l.discounts(p)
 	}
-	l.promised = l.hostsWithin(math.MaxUint64, promises) >= item.Quorum && !l.lacksSpreadQuorum(promises)
+	l.promised = !l.unanswered && l.hostsWithin(math.MaxUint64, promises) >= item.Quorum && !l.lacksSpreadQuorum(promises)
 	l.ownPromised = l.spread && l.hostsWithin(l.own, promises) >= item.Quorum
 }
 

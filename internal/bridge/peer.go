@@ -112,6 +112,7 @@ type peer struct {
 	stale  [priorities]bool // the queue may have lots that are dropped or settled
 	open   [priorities]int  // offers
 	listed [priorities]bool // as ready, as unfed, or as waiting at its host
+	held   bool             // by the window of [yielding]
 	late   int              // open offers that have outlasted the soft timeout
 	// behind is since when it has had work that it or its host would not take, or zero.
 	behind time.Time

@@ -23,8 +23,9 @@ type placer struct {
 	arrivals  chan []*lot
 	events    chan event
 	ended     chan struct{} // is closed once no more events are taken
-	// copied is [planner.copied], and awaitsOwn is [planner.awaitsOwnQuorums], as of the last round.
+	// copied is [planner.copied], heldAt is [yielding.heldAt], and awaitsOwn is [planner.awaitsOwnQuorums], as of the last round.
 	copied    atomic.Int64
+	heldAt    atomic.Int64 // in Unix milliseconds
 	awaitsOwn atomic.Bool
 }
 
@@ -89,7 +90,7 @@ func (p *placer) run(ctx context.Context) error {
 		tick       <-chan time.Time
 		pl         = newPlanner(p.cfg.Root.Hosts, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	)
-	pl.takesStock = p.cfg.To != 0
+	pl.takesStock, pl.yielding.enabled = p.cfg.To != 0, !p.cfg.Slice.whole()
 	defer deliveries.Wait()
 	defer close(p.ended)
 	meet := func() {
@@ -125,6 +126,7 @@ func (p *placer) run(ctx context.Context) error {
 		do := pl.take(line.budget(speed, p.endpoint.Stats().Sent, pl.now))
 		pl.lag(time.Since(began), do.offers, time.Now())
 		p.copied.Store(pl.copied)
+		p.heldAt.Store(pl.yielding.heldAt.UnixMilli())
 		p.awaitsOwn.Store(pl.awaitsOwnQuorums())
 		for _, o := range do.offers {
 			o.eachSpooled((*spooled).retain) // an offer may outlast its lots

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
@@ -27,6 +28,7 @@ func (b *Bridge) takeStock(ctx context.Context, earlier blockset.Set) error {
 	if err := b.recount(ctx, b.ledger.lacks(d.blocks)); err != nil {
 		return err
 	}
+	b.cfg.Logger.Info("asking the peers what they hold")
 	var before shortfall
 	a := newAuditor(b.cfg.Root, b.endpoint, fetch.New(fetch.Config{Root: b.cfg.Root, Endpoint: b.stranger, Verifier: b.cfg.Verifier, Table: b.table, Log: b.log}))
 	defer a.fetcher.Close()
@@ -59,8 +61,30 @@ func (b *Bridge) takeStock(ctx context.Context, earlier blockset.Set) error {
 			}
 			pause = min(2*pause+time.Second, maxBackoff)
 		}
-		if err := b.offerAgain(ctx, short); err != nil {
+		if proved, err := b.offerUnlessProved(ctx, short, func() bool { return a.shortfall(ctx, d).empty() }); proved || err != nil {
 			return err
+		}
+	}
+}
+
+// offerUnlessProved is [Bridge.offerAgain], but asks the peers again while that lasts, at intervals that double.
+// They may only have been too busy to answer, or repair may have made the copies, and the source may be gone for good.
+func (b *Bridge) offerUnlessProved(ctx context.Context, short shortfall, proves func() bool) (proved bool, err error) {
+	var task sync.WaitGroup
+	defer task.Wait()
+	offering, stop := context.WithCancel(ctx)
+	defer stop()
+	offered := make(chan error, 1)
+	task.Go(func() { offered <- b.offerAgain(offering, short) })
+	for wait := settleTime; ; wait *= 2 {
+		select {
+		case err := <-offered:
+			return false, err
+		case <-time.After(wait):
+		}
+		proved = proves()
+		if b.placer.report(shortage{}); proved {
+			return true, ctx.Err()
 		}
 	}
 }
@@ -92,6 +116,7 @@ func (b *Bridge) recount(ctx context.Context, blocks blockset.Set) error {
 // awaitEnd returns once the range is settled, or has been stored for a [settleTime] and its last copies come at under a [thinLine]'s pace.
 // Faster than that they are the network's work and not a slow peer's, and would cost repair far more.
 // They are fewer than the first copies, so they get no more time than those took, whatever pace peers choose, unless a spread bundle's own quorum is among them.
+// All of that counts from when they ceased to yield.
 func (b *Bridge) awaitEnd(ctx context.Context) error {
 	const spell = settleTime / 5
 	began := time.Now()
@@ -109,7 +134,7 @@ func (b *Bridge) awaitEnd(ctx context.Context) error {
 		case <-time.After(spell):
 		}
 		quick := b.placer.copied.Load()-before >= thinLine*int64(spell/time.Second)
-		if waited := time.Since(storedAt); waited >= settleTime && (!quick || waited >= storedAt.Sub(began) && !b.placer.awaitsOwn.Load()) {
+		if waited := min(time.Since(storedAt), time.Since(time.UnixMilli(b.placer.heldAt.Load()))); waited >= settleTime && (!quick || waited >= storedAt.Sub(began) && !b.placer.awaitsOwn.Load()) {
 			return nil
 		}
 	}

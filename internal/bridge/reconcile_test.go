@@ -42,6 +42,22 @@ func TestABridgeWaitsForLastCopiesOnlyWhileTheyComeQuickly(t *testing.T) {
 	}
 }
 
+func TestTheTimeForLastCopiesBeginsOnceTheyCeaseToYield(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, resumed := &Bridge{journal: &journal{stored: make(chan struct{})}, placer: &placer{}}, time.Now().Add(3*settleTime)
+		close(b.journal.stored)
+		go func() {
+			for ; time.Now().Before(resumed); time.Sleep(time.Second) {
+				b.placer.heldAt.Store(time.Now().UnixMilli())
+			}
+		}()
+		if err := b.awaitEnd(t.Context()); err != nil || time.Since(resumed) < settleTime-time.Second || time.Since(resumed) > 3*settleTime/2 {
+			t.Errorf("it has ended %v after they did, with %v", time.Since(resumed), err)
+		}
+		time.Sleep(time.Until(resumed) + time.Second)
+	})
+}
+
 func TestSigningAgainIsNoFurtherCopy(t *testing.T) {
 	for _, patient := range []bool{false, true} {
 		pl, lots := oneShard(1)

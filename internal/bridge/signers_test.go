@@ -268,6 +268,36 @@ func TestABridgeWaitsWhileItsPeersGiveNoCounts(t *testing.T) {
 	})
 }
 
+// The peers are too busy for the bridge's first count, and by then its source has gone.
+func TestABridgeEndsWithoutItsSourceOnceThePeersGiveTheirCounts(t *testing.T) {
+	const blocks = 6
+	var asked, mended atomic.Bool
+	refuse := intercept(holdings.TypeSummary, func(_ context.Context, _ int, req transport.Request) (transport.Response, bool) {
+		asked.CompareAndSwap(false, fromBridge(req))
+		return transport.Response{}, fromBridge(req) && !mended.Load()
+	})
+	simulate(t, layout{peers: item.Copies, blocks: blocks, blockScale: 0.03, amend: refuse}, func(t *testing.T, n *network) {
+		r := n.bridge(setup{To: blocks, Source: mortalSource{n.archive, &asked}})
+		if err := r.wait(5 * time.Minute); !errors.Is(err, errRunning) {
+			t.Fatalf("with no counts, it has ended with %v", err)
+		}
+		mended.Store(true)
+		n.await([]*run{r}, 5*time.Minute)
+	})
+}
+
+type mortalSource struct {
+	bridge.Source
+	dead *atomic.Bool
+}
+
+func (s mortalSource) Items(ctx context.Context, block uint64) ([]item.Item, error) {
+	if s.dead.Load() {
+		return nil, errors.New("connection refused")
+	}
+	return s.Source.Items(ctx, block)
+}
+
 // Liars that sign for everything and keep nothing go on claiming it.
 func TestLiarsCountsHideNoLoss(t *testing.T) {
 	longtest.Skip(t)

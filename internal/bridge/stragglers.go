@@ -1,13 +1,21 @@
 package bridge
 
-import "github.com/larchain/tracewell/internal/replica/placement"
+import (
+	"time"
+
+	"github.com/larchain/tracewell/internal/replica/placement"
+)
 
 // Up to one peer in stragglersOneIn may be left behind. If more are slow, that is the network's
 // pace, and to outrun it would leave ever more blocks short of their copies.
 const stragglersOneIn = 3
 
 // press takes whether more blocks wait for the memory that a priority's unsettled lots take.
-func (pl *planner) press(pr priority, pressed bool) { pl.pressed[pr] = pressed }
+func (pl *planner) press(pr priority, pressed bool) {
+	if pl.pressed[pr] = pressed; pressed && pr == backfill { // last copies are then what blocks wait for
+		pl.yielding.since, pl.yielding.until = pl.now, time.Time{}
+	}
+}
 
 // markStragglers finds the few slow peers whose lots keep a backfill from going on. Other hosts then stand in for them.
 // They have half as long again as the last wave took to be stored, since machines differ.
