@@ -6,7 +6,7 @@
 
 ## The run
 
-[It](../experiments/scale/results/tenth-hard) ran once, on `9ca56f20` with the changes to repair, and took 36 minutes and 60 core-hours. It has a tenth's weight and liars, and 780 s of traffic.
+[It](../experiments/scale/results/tenth-hard-partition) ran once, on `9ca56f20` with the changes to repair, and took 36 minutes and 60 core-hours. It has a tenth's weight and liars, and 780 s of traffic.
 The traffic is five times as heavy from 120 to 150 s. A fifth of the machines lose power at 208 s, and are started again 20 s later. 30% are cut off from 280 to 311 s. A tenth die at each of 358, 478 and 598 s.
 The release `a598475b` had one such run, without the partition.
 
@@ -48,7 +48,7 @@ Waits are the medians of the 10 s windows' p50 and p99, in ms.
 
 - The release's refusals in the surge were on one machine too. See [full cores](bugs/full-cores-refuse-new-clients.md).
 - Refusals ended with the partition. The waits had not come back when the first machines died, 48 s later.
-- After the deaths, cores were 9% idle, against 21%. So little room is left to repair faster. In [two machines' profiles](../experiments/scale/results/tenth-hard/profiles.txt), copying and checking items took a quarter of the peers' time. Packets, the collector and plans took nearly half.
+- After the deaths, cores were 9% idle, against 21%. So little room is left to repair faster. In [two machines' profiles](../experiments/scale/results/tenth-hard-partition/profiles.txt), copying and checking items took a quarter of the peers' time. Packets, the collector and plans took nearly half.
 - Repair stayed under 3 items a second until 95% of the bundles were stored. Its burst after the load reached 40, and was still at 14 in the traffic's first 120 s, against 6.5.
 - After the last client it made 20 items a second, against 32. Fewer were missing, but the run does not show that this is why.
 

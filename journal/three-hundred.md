@@ -86,7 +86,7 @@ Both runs had one machine in 300 whose own peers and tunnels filled its core, so
 
 **Question.** Does a tenth keep its promises with no machine replaced, and how near do the changes since the last one bring it to its targets? The rules are the same.
 
-**It keeps them, and meets two of its three targets, but on better machines.** [The run](../experiments/scale/results/tenth) was `67b3c136`, which lacks three later changes to spread bundles. It took 25 minutes and 40 core-hours.
+**It keeps them, and meets two of its three targets, but on better machines.** [The run](../experiments/scale/results/tenth-fast) was `67b3c136`, which lacks three later changes to spread bundles. It took 25 minutes and 40 core-hours.
 
 | | this one | [the one before](the-tenth-measured.md#with-clients-that-get-over-a-stall) |
 | --- | --- | --- |

@@ -39,7 +39,7 @@ These rows leave out the machine that refused. [performance.md](../docs/performa
 | --- | --- | --- | --- | --- | --- |
 | 300 machines | 32,000 | 437; 513; 624 | 59 | 230 / 812 | 28 |
 | [an earlier tenth](../experiments/scale/results/tenth-replaced), on like machines | 33,000 | 361; 411; 522 | 67 | 217 / 720 | 32 |
-| [the newest tenth](../experiments/scale/results/tenth), on faster ones, with none slow | 45,000 | 305; 354; 381 | 83 | 186 / 520 | 53 |
+| [the newest tenth](../experiments/scale/results/tenth-fast), on faster ones, with none slow | 45,000 | 305; 354; 381 | 83 | 186 / 520 | 53 |
 
 So on like machines, three times the size takes a fifth longer to load. Why was not traced.
 
