@@ -162,6 +162,17 @@ func (n *network) explain(stories []*story, told int) string {
 	fmt.Fprintf(&out, "floor: %s; for a stranger %s\n", pair(floors), pair(asStranger))
 	fmt.Fprintf(&out, "the slowest %d, means in ms (and floors): locator %d (%d), first byte %d (%d), transfer %d (%d) of %d KB\n", len(slowest),
 		sum[0].Milliseconds(), sum[1].Milliseconds(), sum[2].Milliseconds(), sum[3].Milliseconds(), sum[4].Milliseconds(), sum[5].Milliseconds(), int(sum[6])/1000)
+	for region := netsim.EU; region <= netsim.South; region++ {
+		var stages [4][]time.Duration
+		for _, s := range stories {
+			for k, d := range []time.Duration{s.took, s.located, s.firstByte - s.located, s.took - s.firstByte} {
+				if n.wan.SiteOf(s.client).Region == region {
+					stages[k] = append(stages[k], d)
+				}
+			}
+		}
+		fmt.Fprintf(&out, "in %v: %s; locator %s; first byte %s; transfer %s\n", region, pair(stages[0]), pair(stages[1]), pair(stages[2]), pair(stages[3]))
+	}
 	for _, cause := range slices.Sorted(maps.Keys(counts)) {
 		fmt.Fprintf(&out, "%5d %s\n", counts[cause], cause)
 	}

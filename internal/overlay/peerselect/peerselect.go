@@ -88,6 +88,23 @@ func spares(t *routing.Table, walk, listed []hint.Entry) (found []hint.Entry) {
 	return found
 }
 
+// Possible returns the peers that are due a copy of a point, and that its [Shortlist] does not count on: the rest of the region, and mirrors
+// that are being filled. A hint lists a peer's spare copies or mirrors only once most are made, so it has many of them long before.
+func Possible(t *routing.Table, point uint64, shortlist []hint.Entry) (found []hint.Entry) {
+	room := walks.Get().(*walkRoom)
+	defer walks.Put(room)
+	walk := t.WalkInto(room[:], point, hint.Depth)
+	_, mirrors := hint.Holders(walk, t.Host)
+	region := NewRegion(RegionSize, t.Radius(RegionSize))
+	for _, e := range walk {
+		due := !e.Failing && region.Admit(uint64(e.ID)^point, t.Host(e.Contact)) || e.Filling && slices.Contains(mirrors, e)
+		if due && (!e.Sound() || !slices.Contains(shortlist, e)) {
+			found = append(found, e)
+		}
+	}
+	return found
+}
+
 // Members returns the region around a point, in a network of some size: all
 // within the radius where 16 peers are expected, and all as near as the 16th host.
 // Identities that are ground to lie near the point add to it, and displace nobody.

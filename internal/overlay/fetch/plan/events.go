@@ -78,7 +78,7 @@ func (p *Planner) Answered(id CallID, a Answer, now time.Time) {
 	case a.Status == wire.StatusNotHere:
 		p.rest(q, lacks, now)
 		q.trouble = trouble{}
-		if prompt && !c.guiding && q.tries == 1 {
+		if prompt && !c.guiding && !q.bet && q.tries == 1 {
 			p.search.widen()
 		}
 		if q.asKeeper > 0 {
