@@ -1,6 +1,6 @@
 # Full cores refuse their own new clients
 
-**Open.** Found by me, a model, in [a run on 500 machines](../full-size.md). Smaller runs had [one such machine in 300](../three-hundred.md).
+Found by me, a model, in [a run on 500 machines](../full-size.md). Smaller runs had [one such machine in 300](../three-hundred.md).
 
 **How it showed.** 0.70% of the requests outside the partition were refused as `unavailable`, where 0.1% is allowed.
 
@@ -20,8 +20,6 @@ While they refused, a request called about 100 peers, against a usual 10, and it
 **The likely cause** is a collapse that feeds itself. A client's first request calls 39 peers and takes 408 KB, against 10 and 200 later, and all 40 clients of a machine are new at once.
 That overloads a slow core. Late replies then widen every search, which adds to the load. Three refusals in four came before that client's first answer. No profile of these machines' clients was taken, so this is not proved.
 
-**To try:** a cap on a client's open calls across its searches, and no widening while its own replies wait to be read. A third of the sampled refusals said themselves that the machine was overloaded.
-
 **Reproduced in a simulation,** in a second: 40 clients share one processor, and ask twice a second for two minutes. One run each, of 240 requests.
 
 | the processor is slower by | new clients: refused; packets a request | clients that have traced once |
@@ -33,4 +31,54 @@ That overloads a slow core. Late replies then widen every search, which adds to 
 
 So the collapse does feed itself: the same machine serves the same clients once they have their tables.
 
-**Test.** `TestNewClientsOnASlowMachineSettle` is expected to fail.
+## The cause, by packets
+
+Each request's packets were counted by kind, at 4 times slower. The queue for the processor grew by 0.1 s with each of the first few requests, and by 0.4 s from then on.
+
+- The second client's table took 26 calls and 51 repeats. A repeat's timer knew nothing of the client's own queue.
+- Once a first answer took over 0.25 s, a new client asked all 32 of the root file's peers, and repeated each.
+- A client learnt of its queue only from replies, and forgot it between requests. So each search began as on an idle machine. In silence it sent 140 packets.
+
+The real machines' refusals agree: many had 170 to 260 calls and no answer at all. That is two searches, since a slow one for a locator starts one of the index.
+
+## The fix
+
+A client already timed how long replies wait in its socket. It now goes by the last such wait until another reply comes, and does less by it.
+
+| replies wait | a client |
+| --- | --- |
+| any time | repeats no call, for a table either, before eight times that has passed |
+| 0.1 s | asks only its window of a shortlist and of the root file, copies one slice for each trace, and starts no rotation while it has heard nothing |
+| 0.5 s | widens no search, and does not search the index beside a locator |
+| 1 s | runs one search at a time |
+
+A new client also gives the root file's first 16 peers a second, where it gave a quarter, and their sure repeat comes after 1.2 s in place of 0.4.
+
+These are refusals of 240 requests, one run each. The rows add up, and only the last was kept as it stood.
+
+| | 4 times slower, by position; by hash | 5 times slower |
+| --- | --- | --- |
+| before | 237; 237 | 237; 239 |
+| repeats wait for the backlog, which a new search recalls. The root file's second 16 are paced, with no sure repeat | 87; 223 | 229; 231 |
+| those wait a second. Narrow shortlists, and one slice at a time | 0; 0 | 0; 186 |
+| the last wait counts until another reply comes | 0; 0 | 0; 27 |
+| **the sure repeat is back, and the second 16 go together** | **0; 0** | **0; 91** |
+
+The last step was needed for a root file with one live peer of 32 and one lost packet, which must take under 3 s.
+With five times the requests for 30 s, clients with tables on a processor that is twice as slow were refused 299 to 330 times of 420, and now never.
+
+**Costs.** If the first 16 of a root file are all dead, a first request takes 0.75 s longer. A client whose last reply waited 0.1 s, and whose line then fails, finds it again by tests that are up to 1.6 s apart, and not by the rotation.
+
+## What is left
+
+A machine that is slower still collapses: at 6 times for new clients, and at 3 times in such a surge. It now comes back by itself, but only after tens of seconds or more.
+A client that has heard nothing cannot tell its own queue from a dead line, and on a dead line it must ask 32 peers in every 3.5 s to find the one that serves. Forty such clients are more than the machine can send for.
+Only a signal from the machine itself would tell them apart. A datagram to the client's own address would give it, but a firewall that dropped that would silence the client. It was not built.
+
+**Tests.** `TestNewClientsOnASlowMachineSettle` and `TestClientsOnASlowMachineGetOverASurge`.
+
+## A starved peer that says "busy": no gain
+
+A peer drops an ask that has waited 2 s in its socket, and so might look dead. [A patch](../../experiments/scale/busy-when-stale.patch), on `7ad26e85`, has it answer "busy" once.
+Of 48 simulated peers, six or all waited up to 8 s for each turn, for three minutes, on two seeds. With or without the patch, nothing was copied, nobody was cut off, and at most one entry left a table.
+With six starved, the others had 37 and 21 failing partners in all, and with the patch 50 and 33. On the 500 machines, peers were cut off in 17 of 1.2 million samples of the load. So it is not kept.
