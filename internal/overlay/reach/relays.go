@@ -52,6 +52,11 @@ func (k *Checker) relays(n int, callers []transport.Contact) draw {
 		called, pool = putOff(called, missed.involve), putOff(pool, missed.involve)
 		slices.Reverse(pool)
 	}
+	// After a restart, each miss uses its stranger up (see hasNoRoute). If two relays arranged them all, two liars could explain them.
+	spread := k.testsRoutes() && k.verdict.strangers.count > 0 && slices.ContainsFunc(pool, k.isUntried)
+	if spread {
+		called = slices.DeleteFunc(called, k.verdict.strangers.arrangedBy)
+	}
 	// Some are drawn from all, in case those that it has called are liars.
 	relays := called[:min(n-1, len(called))]
 	distinct := len(relays) + 1
@@ -71,7 +76,7 @@ func (k *Checker) relays(n int, callers []transport.Contact) draw {
 		}
 	}
 	// A relay can arrange several dials, which tries the strangers before they are used up.
-	for i := 0; reach == wire.Unchecked && len(relays) > 0 && len(relays) < min(n, widestRound/2); i++ {
+	for i := 0; reach == wire.Unchecked && !spread && len(relays) > 0 && len(relays) < min(n, widestRound/2); i++ {
 		relays = append(relays, relays[i])
 	}
 	return draw{relays, inTurn(spares, entries)}

@@ -43,6 +43,34 @@ func TestRelaysAfterAMissWasteNoStrangers(t *testing.T) {
 	})
 }
 
+// Host 1 has arranged the misses of 2 and 3, whose routes were then tested. The others are strangers.
+func TestAfterARestartMissesAreSpreadOverRelays(t *testing.T) {
+	k := NewChecker(Config{Table: routing.NewTable(0, history.ByAddress), Sent: NewSentLog()}, Owner{})
+	for i := byte(1); i <= 10; i++ {
+		k.cfg.Known = append(k.cfg.Known, host(i))
+	}
+	for i := byte(1); i <= 3; i++ {
+		if k.cfg.Sent.Record(host(i).Addr.Addr()); i > 1 {
+			k.verdict.strangers.add(result{relay: host(1), dialer: host(i), stranger: true})
+		}
+	}
+	again := 0
+	for range 200 {
+		relays := k.relays(4, nil).relays
+		if slices.Contains(relays, host(1)) {
+			again++
+		}
+		for i, c := range relays {
+			if slices.Contains(relays[:i], c) {
+				t.Fatalf("the relays are %v", relays)
+			}
+		}
+	}
+	if again > 100 { // one relay is drawn from all
+		t.Errorf("host 1 was a relay in %d rounds of 200", again)
+	}
+}
+
 // Host 1 has answered and named many that do not exist. Host 2 is in the address book.
 func TestInventedPeersDoNotHideAKnownOne(t *testing.T) {
 	k := NewChecker(Config{Table: routing.NewTable(0, history.ByAddress), Known: []transport.Contact{host(1), host(2)}, Sent: NewSentLog()}, Owner{})

@@ -132,9 +132,14 @@ func (k *Checker) try(ctx context.Context, c routing.Caller, relay transport.Con
 // this peer cannot. To find out uses the stranger up. So it takes a peer with no verdict that has been in the network before.
 func (k *Checker) hasNoRoute(ctx context.Context, c routing.Caller, missed result) bool {
 	k.mu.Lock()
-	inDoubt := k.verdict.reach == wire.Unchecked && len(k.cfg.Known) > 0
+	tests := k.testsRoutes()
 	k.mu.Unlock()
-	return missed.stranger && inDoubt && askDialer(ctx, c, missed.relay, missed.dialer) > 0 && !responds(ctx, c, missed.dialer, true)
+	return missed.stranger && tests && askDialer(ctx, c, missed.relay, missed.dialer) > 0 && !responds(ctx, c, missed.dialer, true)
+}
+
+// testsRoutes runs with k.mu held.
+func (k *Checker) testsRoutes() bool {
+	return k.verdict.reach == wire.Unchecked && len(k.cfg.Known) > 0
 }
 
 // observe asks a relay where this peer's packets come from. It returns the relay with its identity.

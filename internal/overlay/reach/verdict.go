@@ -115,6 +115,11 @@ func (m *misses) involve(c transport.Contact) bool {
 	return slices.ContainsFunc(m.apart, func(r result) bool { return r.involves(c) })
 }
 
+// arrangedBy reports whether a host was the relay of one of the latest misses.
+func (m *misses) arrangedBy(c transport.Contact) bool {
+	return slices.ContainsFunc(m.latest, func(r result) bool { return hostOf(r.relay) == hostOf(c) })
+}
+
 func (r result) involves(c transport.Contact) bool {
 	return hostOf(r.relay) == hostOf(c) || hostOf(r.dialer) == hostOf(c)
 }
@@ -169,9 +174,13 @@ func (v *verdict) worthAsking(dialer transport.Contact) bool {
 	if v.unsorted() {
 		return false
 	}
+	// A miss that adds nothing to the proof would keep the rounds wide, and their relays would never become strangers.
+	if v.reach == wire.Reachable && v.strangers.count >= missesToFail {
+		return !v.strangers.coverDialer(dialer)
+	}
 	// Until a called host has been tried, the router may filter by port.
 	again := v.seemsFiltered() && (v.passed > 0 || v.called.count > 0) || v.reach == wire.Unreachable
-	return !v.strangers.involve(dialer) || again && (v.reach != wire.Reachable || v.strangers.count < missesToFail)
+	return again || !v.strangers.involve(dialer)
 }
 
 // roundsToPass is how often called hosts must get through. Each round hears of more peers, and so may find a stranger.

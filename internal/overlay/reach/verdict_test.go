@@ -139,3 +139,17 @@ func TestOneLiarInAnEarlyRoundDoesNotHideAnOpenedPort(t *testing.T) {
 		}
 	}
 }
+
+// Host 17 shares a cell with host 1, and host 2 does not.
+func TestAPeerWithEnoughMissesAsksOnlyStrangersThatAddToTheProof(t *testing.T) {
+	v := verdict{reach: wire.Reachable}
+	for range missesToFail {
+		if !v.worthAsking(host(17)) {
+			t.Fatalf("it does not ask host 17 after %d misses", v.strangers.count)
+		}
+		v.strangers.add(result{relay: host(3), dialer: host(1), stranger: true})
+	}
+	if v.worthAsking(host(17)) || !v.worthAsking(host(2)) {
+		t.Error("it asks host 17, or does not ask host 2")
+	}
+}
