@@ -47,7 +47,7 @@ func (h Hint) Sound() bool { return h.Settled && !h.Failing }
 
 // Agrees reports whether two hints differ by no more than a peer's own may between two copies of a table.
 func (h Hint) Agrees(other Hint) bool {
-	return h.Settled == other.Settled && h.Spares == other.Spares && h.Level == other.Level && h.Filling == other.Filling && h.Failing == other.Failing &&
+	return h == other || h.Settled == other.Settled && h.Spares == other.Spares && h.Level == other.Level && h.Filling == other.Filling && h.Failing == other.Failing &&
 		max(h.Uplink, other.Uplink)-min(h.Uplink, other.Uplink) <= 2 &&
 		h.Place.Agrees(other.Place)
 }

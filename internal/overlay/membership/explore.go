@@ -84,37 +84,46 @@ func (m *Member) lookUpSelf(ctx context.Context, c routing.Caller) {
 	}
 	// Peers invented right next to this one must not shrink its home, and so enter the table unheard.
 	home = wire.SliceOf(uint64(m.table.Self()), min(home.Bits, depth))
-	m.learn(home, wire.Slice{}, routing.Entries(heard), m.table.MergeEntries)
+	m.learn(home, wire.Slice{}, routing.IndexOf(nil), routing.Entries(heard), m.table.MergeEntries)
 }
 
 // learn takes in gossip about a slice, and has apply put what it believes of that into the table.
 // A peer in the home slice, or one that has been dropped, is believed only once it has answered a ping.
-func (m *Member) learn(home, s wire.Slice, contacts []hint.Entry, apply func(wire.Slice, []hint.Entry)) {
-	var unheard []hint.Entry
+// held is what the table has there, as far as the caller knows. The contacts are overwritten.
+func (m *Member) learn(home, s wire.Slice, held *routing.Index, contacts []hint.Entry, apply func(wire.Slice, []hint.Entry)) {
+	var unheard, answering []hint.Entry
 	m.mu.Lock()
-	m.preferFirstHand(home, contacts)
-	believed := make([]hint.Entry, 0, len(contacts))
-	for c, p := range m.peers {
-		if p.state == live && s.Contains(c.ID) {
-			believed = append(believed, hint.Entry{Contact: c})
+	defer m.mu.Unlock()
+	believed := contacts[:0]
+	for _, e := range contacts {
+		if !home.Contains(e.ID) {
+			if was := held.Find(e.Contact); was != nil && was.Hint == e.Hint { // as nearly all are
+				believed = append(believed, e)
+				continue
+			}
+		}
+		e.Hint = m.preferFirstHand(home, e)
+		known := m.alive(e.Contact) != nil
+		if !known && home.Contains(e.ID) {
+			unheard = append(unheard, e)
+			known = m.table.Has(e.Contact)
+		}
+		if known || !home.Contains(e.ID) && !m.tombstoned(e.Contact) {
+			believed = append(believed, e)
 		}
 	}
-	for _, c := range contacts {
-		known := m.alive(c.Contact) != nil
-		if !known && home.Contains(c.ID) {
-			unheard = append(unheard, c)
-			known = m.table.Has(c.Contact)
-		}
-		if known || !home.Contains(c.ID) && !m.tombstoned(c.Contact) {
-			believed = append(believed, c)
+	for c, p := range m.peers {
+		if p.state == live && s.Contains(c.ID) {
+			answering = append(answering, hint.Entry{Contact: c})
 		}
 	}
 	// Only its own pings take a peer out of the home slice.
-	believed = append(believed, routing.Entries(m.table.In(home))...)
+	if home.Prefix <= s.Last() && s.Prefix <= home.Last() {
+		believed = append(believed, routing.Entries(m.table.In(home))...)
+	}
 	routing.SortEntries(unheard, uint64(m.table.Self()))
 	m.heardOf(routing.Contacts(unheard[:min(len(unheard), 4*homeSize)]))
-	apply(s, believed)
-	m.mu.Unlock()
+	apply(s, slices.Insert(believed, 0, answering...))
 }
 
 // copySlice refreshes one slice.
@@ -134,7 +143,7 @@ func (m *Member) copySlice(ctx context.Context, c routing.Caller, standard routi
 			return slices.Concat(sources, m.table.Sources(s, 2))
 		},
 		Vet: func(copied []hint.Entry) bool {
-			disputed = append(disputed, m.disputed(copied)...)
+			disputed = append(disputed, m.disputed(home, copied)...)
 			return m.vet(ctx, c, home, s, copied)
 		},
 	}.Copy(ctx, s)
@@ -145,8 +154,8 @@ func (m *Member) copySlice(ctx context.Context, c routing.Caller, standard routi
 	if contacts = append(contacts, m.overlooked(ctx, c, home, contacts, believed)...); ctx.Err() != nil {
 		return news{}
 	}
-	m.learn(home, s, contacts, m.table.ReplaceEntries)
-	m.inquire(ctx, c, slices.DeleteFunc(disputed, func(c transport.Contact) bool { return !home.Contains(c.ID) }))
+	m.learn(home, s, routing.IndexOf(believed), contacts, m.table.ReplaceEntries)
+	m.inquire(ctx, c, disputed)
 	now := m.table.EntriesIn(s)
 	known := routing.OverlapOf(now, believed)
 	return news{fresh: len(now) - known.Contacts, changed: known.Contacts - known.Agree, same: known.Agree}

@@ -190,20 +190,18 @@ func (m *Member) isMisplaced(p *peer, place hint.Place) bool {
 		(rtt < m.landmarks.Place().RTT(place) || p.heard.Sub(p.timedSince) >= queueLife)
 }
 
-// preferFirstHand overwrites the hints in a copy with those that peers have given this one directly.
+// preferFirstHand returns the hint to keep for an entry in a copy: the one that its peer has given this one directly, if any.
 // Where the two differ the peer is pinged, in case it has changed since.
-func (m *Member) preferFirstHand(home wire.Slice, copied []hint.Entry) {
-	for i, e := range copied {
-		if e.Hint == (hint.Hint{}) {
-			continue
-		}
-		h, gossip := e.Hint, e.Failing
-		if p := m.alive(e.Contact); p != nil && (home.Contains(e.ID) || p.quiet() < round) {
-			h = p.said
-			if e.Failing = h.Failing; !h.Agrees(e.Hint) && p.quiet() > round && m.checking.Allow() {
-				m.pingUnlessStrained(e.Contact)
-			}
-		}
-		copied[i].Hint = m.applyFindings(e.Contact, h, gossip)
+func (m *Member) preferFirstHand(home wire.Slice, e hint.Entry) hint.Hint {
+	if e.Hint == (hint.Hint{}) {
+		return e.Hint
 	}
+	h, gossip := e.Hint, e.Failing
+	if p := m.alive(e.Contact); p != nil && (home.Contains(e.ID) || p.quiet() < round) {
+		h = p.said
+		if e.Failing = h.Failing; !h.Agrees(e.Hint) && p.quiet() > round && m.checking.Allow() {
+			m.pingUnlessStrained(e.Contact)
+		}
+	}
+	return m.applyFindings(e.Contact, h, gossip)
 }

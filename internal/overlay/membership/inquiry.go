@@ -9,6 +9,7 @@ import (
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
+	"github.com/larchain/tracewell/internal/overlay/wire"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -18,11 +19,13 @@ import (
 // auditorsAsked are drawn from the [item.Copies] peers nearest to the one in question, and most must agree.
 const auditorsAsked = 3
 
-// disputed returns the peers of whom an answer and the table disagree on whether they fail.
-func (m *Member) disputed(answer []hint.Entry) (peers []transport.Contact) {
-	for _, e := range answer {
-		if held := m.table.Hint(e.Contact); held.Failing != e.Failing && held.Place.Known() && e.Place.Known() {
-			peers = append(peers, e.Contact)
+// disputed returns the peers of the home slice of whom an answer and the table disagree on whether they fail.
+func (m *Member) disputed(home wire.Slice, answer []hint.Entry) (peers []transport.Contact) {
+	for i := range answer {
+		if e := &answer[i]; home.Contains(e.ID) {
+			if held := m.table.Hint(e.Contact); held.Failing != e.Failing && held.Place.Known() && e.Place.Known() {
+				peers = append(peers, e.Contact)
+			}
 		}
 	}
 	return peers

@@ -85,12 +85,14 @@ func (k Copier) Copy(ctx context.Context, s wire.Slice) ([]hint.Entry, Proof) {
 		err             error
 	}
 	var (
+		version = k.Table.HintsVersion()
 		e       = evidence{slice: s, believed: k.Table.EntriesIn(s)}
 		answers = make(chan answer)
 		used    = map[transport.Contact]bool{}
 		open    int
 		began   time.Time
 	)
+	SortEntries(e.believed, 0) // so the judge leaves it as it is, and calls can read it meanwhile
 	// ask starts a round, and returns how many calls it has.
 	ask := func(want demand) (n int) {
 		for _, source := range k.Sources(e.rounds) {
@@ -105,7 +107,7 @@ func (k Copier) Copy(ctx context.Context, s wire.Slice) ([]hint.Entry, Proof) {
 			}
 			var held []hint.Entry
 			if e.rounds < k.Standard.byChanges {
-				held = slices.Clone(e.believed) // the judge sorts that
+				held = e.believed
 			}
 			calls.Go(func() {
 				a.opinion, a.err = k.question(ctx, source, s, held, a.sample)
@@ -148,7 +150,11 @@ func (k Copier) Copy(ctx context.Context, s wire.Slice) ([]hint.Entry, Proof) {
 			if a.err == nil && a.sample {
 				e.samples = append(e.samples, a.opinion)
 			} else if a.err == nil && (k.Vet == nil || k.Vet(a.entries)) {
-				e.copies, e.believed = append(e.copies, a.entries), k.Table.EntriesIn(s)
+				if now := k.Table.HintsVersion(); now != version {
+					version, e.believed = now, k.Table.EntriesIn(s)
+					SortEntries(e.believed, 0)
+				}
+				e.copies = append(e.copies, a.entries)
 				if a.outside {
 					e.outside = append(e.outside, a.entries)
 				}

@@ -1,10 +1,10 @@
 package routing
 
 import (
-	"cmp"
 	"math"
 	"math/bits"
 	"slices"
+	"sort"
 
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -97,23 +97,32 @@ func (t *Table) EntriesAround(point uint64, n int) []hint.Entry {
 	return found
 }
 
-// mostIsolated returns the n entries that have the most empty space around them.
-// It reorders entries.
+// mostIsolated returns the n entries that have the most empty space around them. It sorts entries.
 func mostIsolated(entries []hint.Entry, n int) []hint.Entry {
 	if len(entries) <= n {
 		return entries
 	}
 	// Two honest peers are often close by chance, but seldom three.
 	const reach = 2
-	slices.SortFunc(entries, byID)
-	space := make(map[transport.ID]transport.ID, len(entries))
-	for i, c := range entries {
+	SortEntries(entries, 0)
+	type gap struct {
+		at    int
+		space transport.ID
+	}
+	widest := make([]gap, 0, n+1) // widest first
+	for i := range entries {
 		least := ^transport.ID(0)
 		for first := max(0, i-reach); first <= i && first+reach < len(entries); first++ {
 			least = min(least, entries[first+reach].ID-entries[first].ID)
 		}
-		space[c.ID] = least
+		if len(widest) < n || n > 0 && least > widest[n-1].space {
+			widest = slices.Insert(widest, sort.Search(len(widest), func(j int) bool { return widest[j].space < least }), gap{i, least})
+			widest = widest[:min(len(widest), n)]
+		}
 	}
-	slices.SortStableFunc(entries, func(a, b hint.Entry) int { return cmp.Compare(space[b.ID], space[a.ID]) })
-	return entries[:n]
+	found := make([]hint.Entry, n)
+	for i, g := range widest {
+		found[i] = entries[g.at]
+	}
+	return found
 }

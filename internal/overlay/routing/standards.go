@@ -75,7 +75,7 @@ func judgeForClient(e *evidence, renewal bool) ruling {
 			opinions = append(opinions, whole(copied))
 		}
 	}
-	r := ruling{entries: slices.Concat(e.copies...)}
+	r := ruling{entries: e.allCopies()}
 	if renewal && e.rounds == 0 {
 		r.next = demand{copies: 1}
 	} else if e.rounds < ClientSources/2 {
@@ -84,11 +84,30 @@ func judgeForClient(e *evidence, renewal bool) ruling {
 	return r
 }
 
+// allCopies returns the copies, one after another.
+func (e *evidence) allCopies() []hint.Entry {
+	if len(e.copies) == 1 {
+		return e.copies[0]
+	}
+	return slices.Concat(e.copies...)
+}
+
 // confirms reports whether a copy agrees with an opinion, as far as that goes. Two honest tables
 // differ by the peers that came, went or moved of late, so a quarter of all may.
 func (e *evidence) confirms(o opinion, copied []hint.Entry) bool {
 	beyond := func(c hint.Entry) bool { return !e.slice.Contains(c.ID) || uint64(c.ID)^o.point > o.radius }
-	a, b := slices.DeleteFunc(slices.Clone(copied), beyond), slices.DeleteFunc(slices.Clone(o.entries), beyond)
+	within := func(list []hint.Entry) (found []hint.Entry) {
+		if !slices.ContainsFunc(list, beyond) {
+			return list
+		}
+		for _, c := range list {
+			if !beyond(c) {
+				found = append(found, c)
+			}
+		}
+		return found
+	}
+	a, b := within(copied), within(o.entries)
 	both := OverlapOf(a, b)
 	all, agreed := len(a)+len(b)-both.Contacts, both.Contacts-both.moved
 	return all-agreed <= max(all/4, min(agreed, 1))
@@ -109,10 +128,12 @@ func judgeForMember(e *evidence) (r ruling) {
 		r.next = demand{copies: 1}
 	}
 	if first < 0 {
-		r.entries = e.outvote(slices.Concat(e.copies...))
+		r.entries = e.outvote(e.allCopies())
 		return r
 	}
-	r.entries = e.outvote(slices.Clone(e.copies[first]))
+	if r.entries = e.copies[first]; len(e.copies) > 1 {
+		r.entries = e.outvote(slices.Clone(r.entries))
+	}
 	last, earlier := e.copies[len(e.copies)-1], e.copies[:len(e.copies)-1]
 	// Honest hints differ too, while places move: an eighth may.
 	agrees := func(other []hint.Entry) bool {
@@ -140,22 +161,25 @@ func (e *evidence) outvote(entries []hint.Entry) []hint.Entry {
 	if len(e.copies) < 2 {
 		return entries
 	}
-	voters := append(slices.Clone(e.copies), e.believed)
-	for _, voter := range voters {
-		SortEntries(voter, 0)
+	var voters []*Index
+	for _, list := range append(slices.Clone(e.copies), e.believed) {
+		voters = append(voters, IndexOf(list))
 	}
 	var said []hint.Hint
-	for i, c := range entries {
+	for i := range entries {
 		said = said[:0]
 		for _, voter := range voters {
-			if at, found := slices.BinarySearchFunc(voter, c, byContact); found && voter[at].Hint != (hint.Hint{}) {
-				said = append(said, voter[at].Hint)
+			if vote := voter.Find(entries[i].Contact); vote != nil && vote.Hint != (hint.Hint{}) {
+				said = append(said, vote.Hint)
 			}
 		}
 		most := 0
 		for _, h := range said {
 			if votes := count(said, h.Agrees); votes > most {
 				entries[i].Hint, most = h, votes
+			}
+			if most == len(said) {
+				break
 			}
 		}
 	}

@@ -101,7 +101,20 @@ func SortByDistance(contacts []transport.Contact, point uint64) {
 
 // SortEntries is [SortByDistance] for entries.
 func SortEntries(entries []hint.Entry, point uint64) {
-	slices.SortFunc(entries, func(a, b hint.Entry) int { return compare(a.Contact, b.Contact, point) })
+	if !ascending(entries, point) {
+		slices.SortFunc(entries, func(a, b hint.Entry) int { return compare(a.Contact, b.Contact, point) })
+	}
+}
+
+// ascending reports whether each entry is further from a point than the one before. Most lists are
+// in order already, and the library's sorts take several times as long to find that out.
+func ascending(entries []hint.Entry, point uint64) bool {
+	for i := 1; i < len(entries); i++ {
+		if uint64(entries[i-1].ID)^point >= uint64(entries[i].ID)^point {
+			return false
+		}
+	}
+	return true
 }
 
 func compare(a, b transport.Contact, point uint64) int {
@@ -130,14 +143,16 @@ func Entries(contacts []transport.Contact) []hint.Entry {
 }
 
 // EntriesIn returns the entries in a slice.
-func (t *Table) EntriesIn(s wire.Slice) []hint.Entry {
+func (t *Table) EntriesIn(s wire.Slice) []hint.Entry { return t.appendIn(nil, s) }
+
+func (t *Table) appendIn(found []hint.Entry, s wire.Slice) []hint.Entry {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	size := 0
 	for _, packed := range t.buckets[bucketOf(s.Prefix) : bucketOf(s.Last())+1] {
 		size += packed.len()
 	}
-	found := make([]hint.Entry, 0, size>>max(0, s.Bits-bucketBits)+1) // with room for the owner's
+	found = slices.Grow(found, size>>max(0, s.Bits-bucketBits)+1) // with room for the owner's
 	for b := bucketOf(s.Prefix); b <= bucketOf(s.Last()); b++ {
 		for r := range t.buckets[b].records() {
 			if s.Contains(r.id(b)) {
@@ -302,14 +317,13 @@ func (t *Table) Merge(s wire.Slice, contacts []transport.Contact) {
 // update drops some of a slice's entries, and adds others where there is
 // room. Those that stay come first, and then the new ones in the order given.
 func (t *Table) update(s wire.Slice, add []hint.Entry, drop func(transport.Contact) bool) {
-	add = slices.DeleteFunc(slices.Clone(add), func(e hint.Entry) bool { return !s.Contains(e.ID) || e.ID == t.self || e.ID == 0 })
-	slices.SortStableFunc(add, func(a, b hint.Entry) int { return bucketOf(uint64(a.ID)) - bucketOf(uint64(b.ID)) })
+	work := spareScratch.Get().(*scratch)
+	defer spareScratch.Put(work)
+	add = work.byBucket(add, func(id transport.ID) bool { return s.Contains(id) && id != t.self && id != 0 })
+	old, entries, packed := work.old, work.entries, work.packed
+	defer func() { work.old, work.entries, work.packed = old, entries, packed }()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	var (
-		old, entries []hint.Entry
-		packed       bucket
-	)
 	for b := bucketOf(s.Prefix); b <= bucketOf(s.Last()); b++ {
 		old = t.buckets[b].unpack(old[:0], b)
 		entries = slices.DeleteFunc(append(entries[:0], old...), func(e hint.Entry) bool { return drop(e.Contact) })
@@ -318,15 +332,17 @@ func (t *Table) update(s wire.Slice, add []hint.Entry, drop func(transport.Conta
 			n++
 		}
 		offered := add[:n]
-		if add = add[n:]; n == 0 && len(entries) == len(old) {
+		if add = add[n:]; n == 0 && len(entries) == len(old) || len(entries) == 0 && slices.Equal(offered, old) {
 			continue
 		}
 		if entries = append(entries, offered...); !t.roomFor(b, entries) {
 			entries = t.admit(b, entries)
 		}
-		slices.SortStableFunc(entries, byID)
+		if !ascending(entries, 0) {
+			slices.SortStableFunc(entries, byID)
+		}
 		entries = slices.CompactFunc(entries, func(a, b hint.Entry) bool { return a.ID == b.ID })
-		slices.SortFunc(old, byID)
+		SortEntries(old, 0)
 		fillHints(entries, offered)
 		fillHints(entries, old)
 		if packed = packed[:0].pack(entries); bytes.Equal(packed, t.buckets[b]) {
@@ -343,18 +359,15 @@ func (t *Table) update(s wire.Slice, add []hint.Entry, drop func(transport.Conta
 
 // noteChanges updates what the table keeps beside a bucket, from its old and its present entries. Both are in order of ID.
 func (t *Table) noteChanges(old, present []hint.Entry) {
-	among := func(entries []hint.Entry, e hint.Entry) bool {
-		i, ok := slices.BinarySearchFunc(entries, e, byID)
-		return ok && entries[i].Contact == e.Contact
-	}
+	before, now := IndexOf(old), IndexOf(present)
 	for _, e := range old {
-		if !among(present, e) {
+		if !now.Has(e.Contact) {
 			delete(t.answered, e.Contact)
 			delete(t.unanchored, e.ID)
 		}
 	}
 	for _, e := range present {
-		if t.hosts.Enforced() && !among(old, e) && t.isUnanchored(e.Contact) {
+		if t.hosts.Enforced() && !before.Has(e.Contact) && t.isUnanchored(e.Contact) {
 			t.unanchored[e.ID] = true
 		}
 	}
@@ -365,12 +378,10 @@ func fillHints(entries, others []hint.Entry) {
 	if !slices.ContainsFunc(entries, func(e hint.Entry) bool { return e.Hint == hint.Hint{} }) {
 		return
 	}
+	index := IndexOf(entries)
 	for _, other := range others {
-		if other.Hint == (hint.Hint{}) {
-			continue
-		}
-		if i, ok := slices.BinarySearchFunc(entries, other, byID); ok && entries[i] == (hint.Entry{Contact: other.Contact}) {
-			entries[i].Hint = other.Hint
+		if e := index.Find(other.Contact); e != nil && e.Hint == (hint.Hint{}) {
+			e.Hint = other.Hint
 		}
 	}
 }

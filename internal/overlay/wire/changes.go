@@ -2,7 +2,6 @@ package wire
 
 import (
 	"encoding/binary"
-	"hash/fnv"
 	"math/bits"
 	"slices"
 
@@ -35,15 +34,24 @@ func (c Changes) partOf(id transport.ID) int {
 }
 
 func (c Changes) digestsOf(entries []hint.Entry) []uint16 {
-	digests, hash := make([]uint16, len(c.Digests)), fnv.New32a()
-	salt := binary.BigEndian.AppendUint32(make([]byte, 0, 40), c.Salt)
-	for _, e := range entries {
-		hash.Reset()
-		hash.Write(appendContact(e.Append(salt), e.Contact))
-		sum := hash.Sum32()
-		digests[c.partOf(e.ID)] += uint16(sum>>16 ^ sum)
+	digests := make([]uint16, len(c.Digests))
+	salted := fnv1a(fnvOffset, binary.BigEndian.AppendUint32(nil, c.Salt))
+	for i := range entries {
+		var room [hint.Size + 8 + 1 + 16 + 2]byte
+		sum := fnv1a(salted, appendContact(entries[i].Append(room[:0]), entries[i].Contact))
+		digests[c.partOf(entries[i].ID)] += uint16(sum>>16 ^ sum)
 	}
 	return digests
+}
+
+const fnvOffset, fnvPrime = 2166136261, 16777619
+
+// fnv1a goes on with a hash. Package fnv cannot start from a salted state, and takes twice as long for so few bytes.
+func fnv1a(hash uint32, b []byte) uint32 {
+	for _, c := range b {
+		hash = (hash ^ uint32(c)) * fnvPrime
+	}
+	return hash
 }
 
 // Encode returns the request.

@@ -13,19 +13,24 @@ import (
 // AppendContacts appends a list of contacts: those with IPv4 addresses, at 14
 // bytes each, and then the rest, at 26.
 func AppendContacts(b []byte, contacts []transport.Contact) []byte {
+	return appendList(b, len(contacts), func(i int) *transport.Contact { return &contacts[i] })
+}
+
+func appendList(b []byte, length int, at func(int) *transport.Contact) []byte {
 	for _, v4 := range [...]bool{true, false} {
 		n := 0
-		for _, c := range contacts {
-			if c.Addr.Addr().Is4() == v4 {
+		for i := range length {
+			if at(i).Addr.Addr().Is4() == v4 {
 				n++
 			}
 		}
 		b = binary.AppendUvarint(b, uint64(n))
-		for _, c := range contacts {
+		for i := 0; n > 0; i++ {
+			c := at(i)
 			if c.Addr.Addr().Is4() != v4 {
 				continue
 			}
-			b = binary.BigEndian.AppendUint64(b, uint64(c.ID))
+			b, n = binary.BigEndian.AppendUint64(b, uint64(c.ID)), n-1
 			if ip := c.Addr.Addr().As16(); v4 {
 				b = append(b, ip[12:]...)
 			} else {
@@ -39,13 +44,19 @@ func AppendContacts(b []byte, contacts []transport.Contact) []byte {
 
 // ReadContacts appends to dst the contacts that [AppendContacts] wrote.
 func ReadContacts(r *codec.Reader, dst []transport.Contact) []transport.Contact {
+	return readList(r, dst, func(c transport.Contact) transport.Contact { return c })
+}
+
+func readList[T any](r *codec.Reader, dst []T, as func(transport.Contact) T) []T {
 	for _, ipSize := range [...]int{4, 16} {
-		count := r.Count(8 + ipSize + 2)
+		size := 8 + ipSize + 2
+		count := r.Count(size)
 		dst = slices.Grow(dst, count)
-		for range count {
-			id := transport.ID(r.Uint64())
-			ip, _ := netip.AddrFromSlice(r.Take(ipSize))
-			dst = append(dst, transport.Contact{ID: id, Addr: netip.AddrPortFrom(ip.Unmap(), r.Uint16())})
+		for c := range slices.Chunk(r.Take(count*size), size) {
+			ip, _ := netip.AddrFromSlice(c[8 : 8+ipSize])
+			dst = append(dst, as(transport.Contact{
+				ID: transport.ID(binary.BigEndian.Uint64(c)), Addr: netip.AddrPortFrom(ip.Unmap(), binary.BigEndian.Uint16(c[8+ipSize:])),
+			}))
 		}
 	}
 	return dst
@@ -53,15 +64,12 @@ func ReadContacts(r *codec.Reader, dst []transport.Contact) []transport.Contact 
 
 // AppendEntries appends a list of contacts, and then their hints in the same order.
 func AppendEntries(b []byte, entries []hint.Entry) []byte {
-	contacts := make([]transport.Contact, len(entries))
-	for i, e := range entries {
-		contacts[i] = e.Contact
-	}
 	const usualEntry = 8 + 4 + 2 + hint.Size
-	b = AppendContacts(slices.Grow(b, len(entries)*usualEntry+2*binary.MaxVarintLen16), contacts)
+	b = slices.Grow(b, len(entries)*usualEntry+2*binary.MaxVarintLen16)
+	b = appendList(b, len(entries), func(i int) *transport.Contact { return &entries[i].Contact })
 	for _, v4 := range [...]bool{true, false} {
-		for _, e := range entries {
-			if e.Addr.Addr().Is4() == v4 {
+		for i := range entries {
+			if e := &entries[i]; e.Addr.Addr().Is4() == v4 {
 				b = e.Append(b)
 			}
 		}
@@ -72,15 +80,11 @@ func AppendEntries(b []byte, entries []hint.Entry) []byte {
 // ReadEntries appends to dst the entries that [AppendEntries] wrote. A list that
 // ends its message may leave the hints out.
 func ReadEntries(r *codec.Reader, dst []hint.Entry) []hint.Entry {
-	contacts := ReadContacts(r, nil)
-	hinted := r.Len() > 0
-	dst = slices.Grow(dst, len(contacts))
-	for _, c := range contacts {
-		e := hint.Entry{Contact: c}
-		if hinted {
-			e.Hint = hint.Read(r)
+	first := len(dst)
+	if dst = readList(r, dst, func(c transport.Contact) hint.Entry { return hint.Entry{Contact: c} }); r.Len() > 0 {
+		for i := first; i < len(dst); i++ {
+			dst[i].Hint = hint.Read(r)
 		}
-		dst = append(dst, e)
 	}
 	return dst
 }
