@@ -142,3 +142,6 @@ func (r *RoundTrip) Add(sample time.Duration) (changed bool) {
 func (r *RoundTrip) Get() (rtt time.Duration, sure bool) {
 	return r.least, r.samples > 1 && r.longers == 0
 }
+
+// Growing reports whether the last two samples agree on a longer round trip, which one more will confirm.
+func (r *RoundTrip) Growing() bool { return r.longers == 2 }

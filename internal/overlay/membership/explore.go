@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"math/bits"
 	"math/rand/v2"
@@ -30,26 +31,25 @@ const (
 // explore finds the peers that this one does not know of, in rounds that a [cadence] paces, until ctx ends.
 func (m *Member) explore(ctx context.Context, c routing.Caller) {
 	pace := cadence{whole: m.table.Len() < largeTable, wait: firstRound}
-	for turn, lookedUp := rand.Uint64(), time.Now(); ; {
-		before := m.table.Len()
+	turns := rotation{rand.Uint64(), rand.Uint64()}
+	for lookedUp := time.Now(); ; {
+		before, heardHome := m.table.Len(), wire.Slice{}
 		if pace.whole || time.Since(lookedUp) > lookupEvery {
-			m.lookUpSelf(ctx, c)
-			lookedUp = time.Now()
+			heardHome, lookedUp = m.lookUpSelf(ctx, c), time.Now()
 		}
 		if pace.whole {
 			m.size.Store(0)
-			brought, postponed := m.copyAll(ctx, c)
-			pace.copied(before, brought, postponed)
+			fresh, postponed := m.copyAll(ctx, c, cmp.Or(m.home(), heardHome))
+			pace.copied(before, fresh, postponed)
 		} else {
-			turn++
 			m.size.Store(int64(m.table.Size()))
-			pace.copied(before, m.copyNext(ctx, c, turn), false)
+			pace.copied(before, m.copyNext(ctx, c, &turns), false)
 		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-m.recopy:
-			pace.staleHints, pace.wait = true, 2*firstRound
+			pace.wait = 2 * firstRound
 			if beat.Sleep(ctx, beat.Align(2*passGap)) != nil { // for the others to move too
 				return
 			}
@@ -65,12 +65,15 @@ func (m *Member) explore(ctx context.Context, c routing.Caller) {
 		joined := m.joined
 		m.joined = 0
 		m.mu.Unlock()
-		pace.next(m.table.Len(), joined, m.spendOnHints)
+		pace.next(m.table.Len(), joined)
+		if m.growing.Swap(pace.growing) && !pace.growing {
+			beat.Signal(m.remeasure)
+		}
 	}
 }
 
-// lookUpSelf meets the peers around this one.
-func (m *Member) lookUpSelf(ctx context.Context, c routing.Caller) {
+// lookUpSelf meets the peers around this one, and returns its home slice as far as that has shown.
+func (m *Member) lookUpSelf(ctx context.Context, c routing.Caller) wire.Slice {
 	bootstrap := m.cfg.Bootstrap
 	if _, joined := m.anyLive(transport.Contact{}); joined && m.table.Len() >= homeSize && rand.N(bootstrapOdds) > 0 {
 		bootstrap = nil
@@ -85,13 +88,17 @@ func (m *Member) lookUpSelf(ctx context.Context, c routing.Caller) {
 	// Peers invented right next to this one must not shrink its home, and so enter the table unheard.
 	home = wire.SliceOf(uint64(m.table.Self()), min(home.Bits, depth))
 	m.learn(home, wire.Slice{}, routing.IndexOf(nil), routing.Entries(heard), m.table.MergeEntries)
+	return home
 }
 
 // learn takes in gossip about a slice, and has apply put what it believes of that into the table.
 // A peer in the home slice, or one that has been dropped, is believed only once it has answered a ping.
 // held is what the table has there, as far as the caller knows. The contacts are overwritten.
 func (m *Member) learn(home, s wire.Slice, held *routing.Index, contacts []hint.Entry, apply func(wire.Slice, []hint.Entry)) {
-	var unheard, answering []hint.Entry
+	var (
+		unheard   []transport.Contact
+		answering []hint.Entry
+	)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	believed := contacts[:0]
@@ -105,7 +112,7 @@ func (m *Member) learn(home, s wire.Slice, held *routing.Index, contacts []hint.
 		e.Hint = m.preferFirstHand(home, e)
 		known := m.alive(e.Contact) != nil
 		if !known && home.Contains(e.ID) {
-			unheard = append(unheard, e)
+			unheard = append(unheard, e.Contact)
 			known = m.table.Has(e.Contact)
 		}
 		if known || !home.Contains(e.ID) && !m.tombstoned(e.Contact) {
@@ -121,13 +128,35 @@ func (m *Member) learn(home, s wire.Slice, held *routing.Index, contacts []hint.
 	if home.Prefix <= s.Last() && s.Prefix <= home.Last() {
 		believed = append(believed, routing.Entries(m.table.In(home))...)
 	}
-	routing.SortEntries(unheard, uint64(m.table.Self()))
-	m.heardOf(routing.Contacts(unheard[:min(len(unheard), 4*homeSize)]))
+	m.heardOf(m.worthMeeting(unheard))
 	apply(s, slices.Insert(believed, 0, answering...))
 }
 
-// copySlice refreshes one slice.
-func (m *Member) copySlice(ctx context.Context, c routing.Caller, standard routing.Standard, home, s wire.Slice) news {
+// worthMeeting returns those of some peers that will be in the home slice if they answer, nearest first.
+// A newcomer's home is far wider than that. The caller holds m.mu.
+func (m *Member) worthMeeting(unheard []transport.Contact) []transport.Contact {
+	self := uint64(m.table.Self())
+	routing.SortByDistance(unheard, self)
+	if unheard = unheard[:min(len(unheard), 4*homeSize)]; len(unheard) == 0 || m.size.Load() > 0 {
+		return unheard
+	}
+	likely := slices.DeleteFunc(slices.Clone(unheard), func(c transport.Contact) bool { return m.peers[c] != nil && !m.peers[c].pinged.IsZero() })
+	for c, p := range m.peers {
+		if p.state == live {
+			likely = append(likely, c)
+		}
+	}
+	routing.SortByDistance(likely, self)
+	home := m.homeAmong(likely)
+	return slices.DeleteFunc(unheard, func(c transport.Contact) bool { return !home.Contains(c.ID) })
+}
+
+// copySlice refreshes one slice. While tables fill, no source has all that the others have, so none takes out a few peers by its word alone.
+func (m *Member) copySlice(ctx context.Context, c routing.Caller, filling bool, home, s wire.Slice) news {
+	standard := routing.ForUpkeep
+	if filling && m.table.LenIn(s) < homeSize {
+		standard = routing.ForMember
+	}
 	// The third source has answered a ping, in case all that the table has there is false.
 	sources := m.table.Sources(s, 2)
 	if live, ok := m.anyLive(transport.Contact{}); ok {
@@ -150,12 +179,16 @@ func (m *Member) copySlice(ctx context.Context, c routing.Caller, standard routi
 	if proof == routing.NoCopy {
 		return news{}
 	}
+	version := m.table.HintsVersion()
 	believed := m.table.EntriesIn(s)
-	if contacts = append(contacts, m.overlooked(ctx, c, home, contacts, believed)...); ctx.Err() != nil {
+	if contacts = append(contacts, m.overlooked(ctx, c, filling, home, contacts, believed)...); ctx.Err() != nil {
 		return news{}
 	}
 	m.learn(home, s, routing.IndexOf(believed), contacts, m.table.ReplaceEntries)
 	m.inquire(ctx, c, disputed)
+	if m.table.HintsVersion() == version {
+		return news{same: len(believed)}
+	}
 	now := m.table.EntriesIn(s)
 	known := routing.OverlapOf(now, believed)
 	return news{fresh: len(now) - known.Contacts, changed: known.Contacts - known.Agree, same: known.Agree}
@@ -176,11 +209,13 @@ func (m *Member) anyLive(but transport.Contact) (transport.Contact, bool) {
 // copyAll refreshes every slice, each from one of its own members: the near ones
 // halving toward home, and the far ones in sixteenths. While this peer's own
 // sixteenth still grows, so do the others, and in a large network it is too soon
-// to copy them. It returns what it brought, and whether it left those out.
-func (m *Member) copyAll(ctx context.Context, c routing.Caller) (sum news, postponed bool) {
-	home, self := m.home(), uint64(m.table.Self())
+// to copy them. It returns how many unknown peers it brought, and whether it left those out.
+func (m *Member) copyAll(ctx context.Context, c routing.Caller, home wire.Slice) (fresh int, postponed bool) {
+	self := uint64(m.table.Self())
 	top := min(home.Bits, routing.SurveyBits)
 	own := wire.SliceOf(self, top)
+	// A narrow home shows a large network long before the table does.
+	large := func() bool { return m.table.Len() >= largeTable || home.Bits >= bits.Len(largeTable/homeSize-1) }
 	var copies sync.WaitGroup
 	var mu sync.Mutex
 	// A liar holds its slice up for seconds. Meanwhile a small table's other slices are copied again, if they are still filling.
@@ -190,13 +225,13 @@ func (m *Member) copyAll(ctx context.Context, c routing.Caller) (sum news, postp
 	defer end()
 	start := func(s wire.Slice) {
 		copies.Go(func() {
-			brought := m.copySlice(ctx, c, routing.ForMember, home, s)
+			brought := m.copySlice(ctx, c, true, home, s)
 			mu.Lock()
 			defer mu.Unlock()
-			if sum.add(brought); brought.fresh > 0 && m.table.Len() < largeTable {
+			if fresh += brought.fresh; brought.fresh > 0 && !large() {
 				again.Go(func() {
 					for beat.Sleep(lasts, beat.Align(routing.ShortWait)) == nil {
-						m.copySlice(lasts, c, routing.ForMember, home, s)
+						m.copySlice(lasts, c, true, home, s)
 					}
 				})
 			}
@@ -208,9 +243,9 @@ func (m *Member) copyAll(ctx context.Context, c routing.Caller) (sum news, postp
 	for depth := top + 1; depth <= home.Bits; depth++ {
 		start(wire.SliceOf(self^1<<(64-depth), depth))
 	}
-	if m.table.Len() >= largeTable {
+	if large() {
 		if copies.Wait(); m.table.LenIn(own) > before+before/32 {
-			return sum, true
+			return fresh, true
 		}
 	}
 	for i := range uint64(1) << top {
@@ -219,31 +254,45 @@ func (m *Member) copyAll(ctx context.Context, c routing.Caller) (sum news, postp
 		}
 	}
 	copies.Wait()
-	return sum, false
+	return fresh, false
 }
 
-// copyNext refreshes three slices, and returns what was brought by those that were largely news.
+// A rotation numbers the slices that were copied last: one within a member's district, and one district.
+type rotation struct{ near, far uint64 }
+
+// copyNext refreshes three kinds of slice, and returns how many unknown peers the surprising ones brought.
 //
 //   - A slice of this peer's district that is as large as a home slice, so that its source knows it at first hand.
 //   - A whole district elsewhere.
 //   - The home slice. Each of its members audits only a few of the others, and so they pool what they have found.
-func (m *Member) copyNext(ctx context.Context, c routing.Caller, turn uint64) (surprising news) {
+//
+// Of the first two kinds it takes one each, and then the next for as long as that pays. So the work follows what has changed.
+func (m *Member) copyNext(ctx context.Context, c routing.Caller, turns *rotation) (surprising int) {
 	home, size := m.home(), m.size.Load()
 	narrow, wide := bits.Len(uint(size/(2*homeSize))), bits.Len(uint(size/(2*districtSize)))
 	district := wire.SliceOf(uint64(m.table.Self()), wide)
-	due := []wire.Slice{wire.SliceOf(district.Prefix|turn<<(64-narrow)<<wide>>wide, narrow)}
-	if far := wire.SliceOf(turn<<(64-wide), wide); far != district {
-		due = append(due, far)
+	worthMore := func(s wire.Slice) bool {
+		brought := m.copySlice(ctx, c, false, home, s)
+		if brought.surprising() {
+			surprising += brought.fresh
+		}
+		return brought.worthMore() && surprising == 0
 	}
-	if due[0] != home {
-		due = append(due, home)
-	}
-	for _, s := range due {
-		if brought := m.copySlice(ctx, c, routing.ForUpkeep, home, s); brought.fresh > (brought.same+brought.changed)/2+4 {
-			surprising.fresh += brought.fresh
-		} else if brought.fresh+brought.changed > brought.same/2+4 {
-			surprising.changed += brought.changed
+	// sweep goes once round the slices of some length within another, at most. It leaves one of them out.
+	sweep := func(turn *uint64, within wire.Slice, length int, but wire.Slice) {
+		for i := range 1 << (length - within.Bits) {
+			*turn++
+			s := wire.SliceOf(within.Prefix|*turn<<(64-length)<<within.Bits>>within.Bits, length)
+			if s == but && i > 0 {
+				continue
+			}
+			if s == but || !worthMore(s) || !m.mayCopyMore() {
+				return
+			}
 		}
 	}
+	sweep(&turns.near, district, narrow, home)
+	sweep(&turns.far, wire.Slice{}, wide, district)
+	worthMore(home)
 	return surprising
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/base/recent"
 	"github.com/larchain/tracewell/internal/overlay/hint"
-	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
 	"github.com/larchain/tracewell/internal/overlay/wire"
 )
@@ -25,11 +24,13 @@ type hints struct {
 	findings *recent.Map[transport.Contact, finding]
 	// These bound the pings that publish a change, those that check a doubtful round trip or hint, and the calls of inquiries.
 	publishing, checking, inquiring *rate.Limiter
-	// hintCopies bounds the entries in whole copies of the table that only changed hints call for.
-	hintCopies *rate.Limiter
-	landmarks  landmarks
+	// extraCopies bounds the slices that are copied before their turn.
+	extraCopies *rate.Limiter
+	landmarks   landmarks
 	// changeShare is a moving average of the share of pongs that showed a new place or a changed path.
 	changeShare float64
+	// queueSeen is when a long round trip last proved to be a queue. On a full core most are, and timing each again would double the pings.
+	queueSeen time.Time
 }
 
 // A finding says whether a peer failed an audit. It stands while the peer is a neighbour, and for [hint.FindingLife] after.
@@ -38,20 +39,16 @@ type finding struct {
 	at      time.Time
 }
 
-// Whole copies that only changed hints call for may take hintCopyRate entries a second, which is twice what routine
-// copies do. The burst is two tables of 20,000. Without a bound, they fill the queues of small machines, which moves more hints.
-const hintCopyRate, hintCopyBurst = 100, 40_000
+// A member may copy one slice before its turn in each extraCopyGap. The burst goes twice round a table of 20,000.
+// Without a bound, such copies fill the queues of small machines, which moves more hints.
+const extraCopyGap, extraCopyBurst = round / 4, 160
 
-// spendOnHints takes a copy of so many entries from that budget, and reports whether it could.
+// mayCopyMore takes a slice from that budget, and reports whether it could.
 // A large table waits until this peer has stopped moving, since the others probably move with it.
-func (m *Member) spendOnHints(length int) bool {
+func (m *Member) mayCopyMore() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	cost := length
-	if length >= largeTable { // its calls cost more than their entries, unless each brings a district
-		cost = min(max(length, districtSize<<(routing.SurveyBits+1)), hintCopyBurst)
-	}
-	return (length < largeTable || m.landmarks.calm()) && !m.strained() && m.hintCopies.AllowN(time.Now(), cost)
+	return (m.table.Len() < largeTable || m.landmarks.calm()) && !m.strained() && m.extraCopies.Allow()
 }
 
 func newHints(cfg Config) hints {
@@ -59,7 +56,7 @@ func newHints(cfg Config) hints {
 	return hints{
 		own: own, published: own, findings: recent.New[transport.Contact, finding](MaxWatched),
 		publishing: rate.NewLimiter(rate.Every(3*round), 4), checking: rate.NewLimiter(1, 16),
-		inquiring: rate.NewLimiter(rate.Every(round/2), homeSize), hintCopies: rate.NewLimiter(hintCopyRate, hintCopyBurst),
+		inquiring: rate.NewLimiter(rate.Every(round/2), homeSize), extraCopies: rate.NewLimiter(rate.Every(extraCopyGap), extraCopyBurst),
 	}
 }
 
@@ -137,7 +134,12 @@ func (m *Member) takePong(p *peer, said hint.Hint, took time.Duration) {
 	m.takeOwnHint(p, said)
 	// An unsure round trip is measured again only if it has grown, or contradicts the peer's place.
 	rtt, sure := p.rtt.Get()
-	if !sure && (took > rtt || m.landmarks.Contradicts(hint.Sample{Place: said.Place, RTT: rtt})) && m.checking.Allow() {
+	if p.retimed && !changed && !p.rtt.Growing() {
+		m.queueSeen = time.Now()
+	}
+	grown := took > rtt && time.Since(m.queueSeen) > round/2
+	if p.retimed = false; !sure && (grown || m.landmarks.Contradicts(hint.Sample{Place: said.Place, RTT: rtt})) && m.checking.Allow() {
+		p.retimed = grown
 		m.pingUnlessStrained(p.Contact)
 	}
 }

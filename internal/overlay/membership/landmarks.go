@@ -26,7 +26,7 @@ const (
 	FarLandmarks = 24
 	// NearLandmarks are the nearest that have been timed. Without them, a small site could not be told from a slow line.
 	NearLandmarks = 8
-	// A pass times every landmark. While places move, passes are passGap apart, which lets the landmarks move in between.
+	// A pass times the landmarks. While places move, passes are passGap apart, which lets the landmarks move in between.
 	// The place is at rest after calmPasses with no change, which is as many samples as a longer round trip needs to count.
 	passGap    = time.Second
 	calmPasses = 3
@@ -39,6 +39,8 @@ type landmark struct {
 	place  hint.Place
 	rtt    hint.RoundTrip
 	misses int // in a row
+	// answers are those that it has given since there was last cause to measure.
+	answers int
 }
 
 func (l *landmark) delay() time.Duration {
@@ -75,12 +77,15 @@ func (m *Member) measure(ctx context.Context, c routing.Caller) {
 		m.mu.Lock()
 		if !ls.Place().Known() || m.changeShare > maxChangeShare || m.table.Len() > 2*ls.drawnFrom {
 			ls.passes, m.changeShare = calmPasses, 0
+			for _, l := range ls.all() {
+				l.answers = 0
+			}
 		}
-		pass := member && !ls.calm() && !m.strained() && budget.Allow()
+		pass := member && !ls.calm() && !m.growing.Load() && !m.strained() && budget.Allow()
 		m.mu.Unlock()
 
 		if pass {
-			m.pass(ctx, c, random, m.drawLandmarks())
+			m.pass(ctx, c, random, dueIn(turn, m.drawLandmarks()))
 		} else if member && time.Since(checked) >= 2*round && len(ls.far) > 0 {
 			// At rest it times one landmark now and then, to notice a change.
 			checked = time.Now()
@@ -105,6 +110,15 @@ func (m *Member) measure(ctx context.Context, c routing.Caller) {
 			}
 		}
 	}
+}
+
+// dueIn returns the landmarks to time in a pass. Once a landmark's round trip is known, only its place is news, and
+// that may as well be a pass or two old. So it is timed in one pass of calmPasses.
+func dueIn(pass int, all []*landmark) []*landmark {
+	return slices.DeleteFunc(all, func(l *landmark) bool {
+		known := l.answers >= calmPasses && l.misses == 0 && !l.rtt.Growing() && l.place.Known()
+		return known && int(l.ID%calmPasses) != pass%calmPasses
+	})
 }
 
 // drawLandmarks replaces the landmarks that are gone, tries some that seem nearer, and returns them all.
@@ -199,6 +213,6 @@ func (l *landmark) time(ctx context.Context, c routing.Caller) (news bool) {
 		return false
 	}
 	news = l.rtt.Add(max(time.Since(start), time.Microsecond)) || l.place.Known() && l.place != pong.Hint.Place
-	l.place, l.misses = pong.Hint.Place, 0
+	l.place, l.misses, l.answers = pong.Hint.Place, 0, l.answers+1
 	return news
 }

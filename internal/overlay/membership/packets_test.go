@@ -117,3 +117,38 @@ func TestAPartitionMultipliesNoPackets(t *testing.T) {
 		}
 	})
 }
+
+func TestLateAnswersAddFewPings(t *testing.T) {
+	t.Parallel()
+	wan := netsim.WAN{Seed: 1}
+	for name, c := range map[string]struct {
+		slow func([]*node) netsim.Model
+		most float64
+	}{
+		"all have queues": {func([]*node) netsim.Model { return jittery{wan} }, 1.35},
+		"a few are slow":  {func(nodes []*node) netsim.Model { return late{wan, nodes[:4], 2 * time.Second} }, 1.6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				n, nodes, rate := fellows(t, 40, noStatus)
+				calm := rate(time.Minute)
+				n.SetModel(c.slow(nodes))
+				time.Sleep(2 * time.Minute)
+				got := rate(2 * time.Minute)
+				if t.Logf("%s: %.1f datagrams a second, against %.1f in calm", name, got, calm); got > c.most*calm {
+					t.Fail()
+				}
+			})
+		})
+	}
+}
+
+// jittery is a model in which every packet waits for a while, as on a full core.
+type jittery struct{ netsim.Model }
+
+func (j jittery) Between(from, to netip.AddrPort) netsim.Path {
+	path := j.Model.Between(from, to)
+	path.Jitter += 60 * time.Millisecond
+	return path
+}

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"time"
 
+	"github.com/larchain/tracewell/internal/base/beat"
 	"github.com/larchain/tracewell/internal/overlay/hint"
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -27,13 +29,13 @@ func (m *Member) vet(ctx context.Context, c routing.Caller, home, s wire.Slice, 
 }
 
 // overlooked returns the peers that a copy leaves out, if they are more than churn explains
-// and some still answer. Its source may have just started, as all have after a power cut.
-func (m *Member) overlooked(ctx context.Context, c routing.Caller, home wire.Slice, copied, believed []hint.Entry) []hint.Entry {
+// and some still answer. Its source may have just started, as all have after a power cut. While the table is filling, it returns a few without asking.
+func (m *Member) overlooked(ctx context.Context, c routing.Caller, filling bool, home wire.Slice, copied, believed []hint.Entry) []hint.Entry {
 	missing := routing.Without(believed, copied, home)
-	if 32*len(missing) <= len(believed) || !m.isStrained() && !m.pingSample(ctx, c, missing, 1) {
-		return nil
+	if few := 32*len(missing) <= len(believed); few && filling || !few && (m.isStrained() || m.pingSample(ctx, c, missing, 1)) {
+		return missing
 	}
-	return missing
+	return nil
 }
 
 func (m *Member) isStrained() bool {
@@ -50,8 +52,13 @@ func (m *Member) pingSample(ctx context.Context, c routing.Caller, peers []hint.
 	defer cancel()
 	sample := rand.Perm(len(peers))[:min(len(peers), sampled)]
 	alive := make(chan bool, sampled)
-	for _, i := range sample {
+	for n, i := range sample {
+		var wait time.Duration
+		if n >= needed { // these are spared if the first answer
+			wait = overdue / 3
+		}
 		calls.Go(func() {
+			_ = beat.Sleep(ctx, wait) // the ping then fails too
 			// A ping that names no sender is not returned.
 			pong, err := m.pingOnce(ctx, c, peers[i].Contact)
 			alive <- err == nil && (pong.Reach == wire.Reachable || pong.Reach == wire.Unchecked) || errors.Is(err, transport.ErrBusy)

@@ -96,6 +96,9 @@ func (c Changes) Apply(reply []byte, held []hint.Entry) ([]hint.Entry, error) {
 	}
 	entries := make([]hint.Entry, 0, len(held)+len(sent))
 	for _, e := range held {
+		for ; len(sent) > 0 && sent[0].ID < e.ID; sent = sent[1:] { // so two lists that are in order give one
+			entries = append(entries, sent[0])
+		}
 		if !c.marks(differ, e.ID) {
 			entries = append(entries, e)
 		}
