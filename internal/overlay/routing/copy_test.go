@@ -2,6 +2,7 @@ package routing_test
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -155,4 +156,39 @@ func TestASurveyDoesNotWaitOutASilentSourceOutsideItsSlice(t *testing.T) {
 			t.Errorf("proof %d after %v", proof, time.Since(began))
 		}
 	})
+}
+
+// honest answers every request from one table, at once.
+type honest struct{ *routing.Table }
+
+func (h honest) Do(_ context.Context, to transport.Contact, ask transport.Ask) (transport.Reply, error) {
+	return transport.Reply{From: to, Body: h.Answer(transport.Request{Proved: true, Body: ask.Body}, hint.Entry{}).Body}, nil
+}
+
+// BenchmarkCopyTable times the copying of a whole table, with the work of those that send it.
+func BenchmarkCopyTable(b *testing.B) {
+	for _, size := range []int{2000, 10_000, 20_000} {
+		peers, truth := scatter(rand.New(rand.NewPCG(1, 1)), size, 0, math.MaxUint64, 0), tableOf()
+		truth.MergeEntries(wire.Slice{}, allAt(peers, 0))
+		copyAll := func(table *routing.Table, standard routing.Standard) {
+			for i := range uint64(1 << routing.SurveyBits) {
+				s := wire.SliceOf(i<<(64-routing.SurveyBits), routing.SurveyBits)
+				copier := routing.Copier{Table: table, Caller: honest{truth}, Standard: standard, Sources: func(int) []transport.Contact { return peers[:6] }}
+				entries, _ := copier.Copy(b.Context(), s)
+				table.ReplaceEntries(s, entries)
+			}
+		}
+		b.Run(fmt.Sprint("a new client/", size), func(b *testing.B) {
+			for b.ReportAllocs(); b.Loop(); {
+				copyAll(tableOf(), routing.ForClient)
+			}
+		})
+		b.Run(fmt.Sprint("a member that has it/", size), func(b *testing.B) {
+			table := tableOf()
+			table.MergeEntries(wire.Slice{}, allAt(peers, 0))
+			for b.ReportAllocs(); b.Loop(); {
+				copyAll(table, routing.ForUpkeep)
+			}
+		})
+	}
 }
