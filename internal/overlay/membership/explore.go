@@ -55,8 +55,8 @@ func (m *Member) explore(ctx context.Context, c routing.Caller) {
 			}
 		case <-time.After(beat.Align(pace.wait/2 + rand.N(pace.wait))):
 		}
-		// An unreachable peer has little use for its table, and must leave its router time to forget.
-		for m.Reach() == wire.Unreachable && pace.wait == round && time.Since(lookedUp) < 3*reach.RouterMemory {
+		// A peer that is unreachable, or may have become so, must leave its router time to forget.
+		for (m.Reach() == wire.Unreachable || m.checker.NeedsStrangers()) && pace.wait == round && time.Since(lookedUp) < 3*reach.RouterMemory {
 			if beat.Sleep(ctx, beat.Align(time.Second)) != nil {
 				return
 			}
