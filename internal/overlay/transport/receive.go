@@ -23,7 +23,7 @@ func (s *Stream) handle(t packetType, packet []byte, now time.Time) {
 	switch {
 	case s.ended:
 	case t == typeWorking:
-		s.heard, s.backoff = now, min(s.backoff, max(maxBackoff, s.timeout()))
+		s.working(now)
 		s.arm(now)
 	case t == typeBusy && s.short():
 		s.answered(now) // or asks would be repeated into the queue that it has come through
@@ -149,7 +149,9 @@ func (s *Stream) keepEarly(p piece, packet []byte, now time.Time) {
 // startReply takes the first packet to come of a reply. It reports whether the call goes on.
 func (s *Stream) startReply(p piece, o opened, now time.Time) bool {
 	s.session, s.aead, s.salt = o.session, o.aead, p.salt
-	s.answered(now)
+	if s.answered(now); s.pulled.After(now) { // it was resting
+		s.pulled = now
+	}
 	total := pieces(p.length)
 	if total > pieces(s.ask.Limit) || p.length > MaxReply {
 		s.end(ErrTooLong)

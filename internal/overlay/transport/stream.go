@@ -27,6 +27,7 @@ type Stream struct {
 	ask     Ask
 	id      callID
 	digest  [32]byte
+	opened  time.Time
 	ready   chan struct{} // signals the reader
 	unread  []byte        // the reader's own
 	booking booking
@@ -50,14 +51,15 @@ type Stream struct {
 
 	timer   *time.Timer
 	alarm   time.Time     // when that is set for
+	excused bool          // it has fired late, and been set once more
 	backoff time.Duration // the present wait for an answer
 	lag     time.Duration // added to it since pieces were pulled again that were only waiting in a queue
 	began   time.Time     // zero once a reply has
 	asked   time.Time     // zero once an answer could be to either of two asks
-	pulled  time.Time     // the last ask or pull
+	pulled  time.Time     // the last ask or pull, or the end of a rest
 	timed   time.Time     // the last pull that named the piece which had just come
-	heard   time.Time
-	latest  int // the piece that is being handled, or noPiece
+	heard   time.Time     // or the end of a rest
+	latest  int           // the piece that is being handled, or noPiece
 
 	// These are set by the first packet of a reply.
 	aead   cipher.AEAD
