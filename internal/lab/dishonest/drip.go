@@ -75,6 +75,14 @@ func (c *dripConn) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) 
 	return c.Conn.WriteToUDPAddrPort(b, to)
 }
 
+// WriteTrain passes a train whole, unless its pieces may have to be held back.
+func (c *dripConn) WriteTrain(train []byte, size int, to netip.AddrPort) bool {
+	c.mu.Lock()
+	_, known := c.calls.Get(packet.Call(train))
+	c.mu.Unlock()
+	return (!known || !c.victim(to)) && writeTrain(c.Conn, train, size, to)
+}
+
 // dripping reports whether pieces of a packet's call are waiting. The peer
 // inside thinks that it sent them long ago, and resets a call that pulls them again.
 func (c *dripConn) dripping(b []byte) bool {

@@ -32,6 +32,11 @@ func (c *replayConn) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error
 	return c.Conn.WriteToUDPAddrPort(b, to)
 }
 
+// WriteTrain notes nothing, as no warrant is passed on in a train.
+func (c *replayConn) WriteTrain(train []byte, size int, to netip.AddrPort) bool {
+	return writeTrain(c.Conn, train, size, to)
+}
+
 func (c *replayConn) last() (pass []byte, pusher netip.AddrPort) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

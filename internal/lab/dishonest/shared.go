@@ -54,6 +54,16 @@ func (c *sharedConn) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) 
 	}
 }
 
+func (c *sharedConn) WriteTrain(train []byte, size int, to netip.AddrPort) bool {
+	return writeTrain(c.Conn, train, size, to)
+}
+
+// writeTrain lets a liar's socket send as cheaply as the one that it wraps.
+func writeTrain(conn transport.Conn, train []byte, size int, to netip.AddrPort) bool {
+	w, ok := conn.(transport.TrainWriter)
+	return ok && w.WriteTrain(train, size, to)
+}
+
 func (c *sharedConn) Close() error {
 	c.stop()
 	c.running.Wait()
