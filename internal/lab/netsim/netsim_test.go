@@ -200,3 +200,30 @@ func BenchmarkPacket(b *testing.B) {
 	}
 	readers.Wait()
 }
+
+// countedSocket counts the calls that send.
+type countedSocket struct {
+	*transport.Socket
+	trains, datagrams int
+}
+
+func (s *countedSocket) WriteTrain([]byte, int, netip.AddrPort) bool { s.trains++; return true }
+
+func (s *countedSocket) WriteToUDPAddrPort(b []byte, _ netip.AddrPort) (int, error) {
+	s.datagrams++
+	return len(b), nil
+}
+
+func TestTheLongestTrainTakesOneCall(t *testing.T) {
+	socket, err := transport.Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	counted := &countedSocket{Socket: socket}
+	c := netsim.New(netsim.LAN(), 1).Wrap(counted, netsim.Peer)
+	defer c.Close()
+	c.WriteTrain(make([]byte, transport.MaxTrain*transport.MaxDatagram), transport.MaxDatagram, host(1))
+	if counted.trains != 1 || counted.datagrams != 0 {
+		t.Errorf("it went as %d trains and %d datagrams", counted.trains, counted.datagrams)
+	}
+}

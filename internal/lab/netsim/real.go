@@ -15,8 +15,8 @@ const (
 	holdBytes = 4
 	// maxRealPayload bounds a datagram read from a real socket; longer ones are cut.
 	maxRealPayload = 2048
-	// maxTrain and maxTrainBytes bound what is handed to a real socket in one call.
-	maxTrain, maxTrainBytes = 48, 60_000
+	// maxTrain and maxTrainBytes are what any kernel that cuts trains takes in one call.
+	maxTrain, maxTrainBytes = 64, 65_000
 	// kernelBuffer is asked of the kernel, so that drops come from the model alone.
 	kernelBuffer = 4 << 20
 )
@@ -71,6 +71,8 @@ func (o *outgoing) add(datagram []byte, hold time.Duration) {
 		len(o.train) == maxTrain*o.size || len(o.train)+size > maxTrainBytes {
 		o.flush()
 		o.size = size
+	} else if cap(o.train) < maxTrainBytes { // to grow by steps would allocate five times as much
+		o.train = append(make([]byte, 0, maxTrainBytes), o.train...)
 	}
 	o.train = binary.BigEndian.AppendUint32(o.train, uint32((hold + time.Microsecond - 1).Microseconds()))
 	o.train = append(o.train, datagram...)
