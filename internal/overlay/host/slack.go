@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// The kernel may end a thread's sleep usualSlack late, which is the step of Go's own timers. With less, a timer wakes its thread twice,
-// since Go rounds the first wait down. A process that only backfills gives it bulkSlack, which saves a twentieth of the processor time.
-const usualSlack, bulkSlack = time.Millisecond, 4 * time.Millisecond
+// The kernel may end a thread's sleep timerSlack late. A thread that waits for a socket takes most of that
+// back, so it is mainly the monitor's. It saves a peer 4% of its processor time (journal/fewer-sends.md).
+const timerSlack = 4 * time.Millisecond
 
 var slackened sync.Once
 
@@ -16,10 +16,4 @@ var slackened sync.Once
 //
 // It stops the program until every thread is out of the disk's hands. So it is
 // for the start of a process, and later calls do nothing.
-func SlackenTimers(bulk bool) {
-	slack := usualSlack
-	if bulk {
-		slack = bulkSlack
-	}
-	slackened.Do(func() { setTimerSlack(slack) })
-}
+func SlackenTimers(bool) { slackened.Do(func() { setTimerSlack(timerSlack) }) }

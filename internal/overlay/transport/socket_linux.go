@@ -241,10 +241,21 @@ func (r *socketReader) receive(fd uintptr) bool {
 	if r.errno != 0 {
 		trainBuffers.Put(r.buf)
 		r.buf, r.unread, r.bytes.Base = nil, nil, nil
+		tightenTimers()
 		return r.errno != unix.EAGAIN
 	}
 	r.unread, r.arrival = r.buf[:n], parseControl(r.control[:r.header.Controllen])
 	r.size = cmp.Or(r.size, int(n))
 	r.unwaking += int(n)
 	return true
+}
+
+// tightenTimers is called by the thread that is about to wait for the socket, and so for the process's timers. If the
+// process has given its threads more slack, to calm Go's monitor thread, this one takes back what pacing cannot bear.
+// With less, a timer would wake it twice, since Go rounds the first wait down.
+func tightenTimers() {
+	const most = uintptr(slack / 2)
+	if now, _, errno := unix.RawSyscall(unix.SYS_PRCTL, unix.PR_GET_TIMERSLACK, 0, 0); errno == 0 && now > most {
+		_, _, _ = unix.RawSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, most, 0) // it cannot fail
+	}
 }
