@@ -45,11 +45,18 @@ type Comparison struct {
 // Gaps returns, in order, where the peer has items of a section that the store
 // lacks. No gap is over [PullSize], unless it holds one block. After an error
 // it returns those found so far.
-func (c *Comparison) Gaps(ctx context.Context, s Section, theirs Tally) (gaps []Gap, err error) {
+func (c *Comparison) Gaps(ctx context.Context, s Section, theirs Tally) ([]Gap, error) {
 	ours, err := c.Store.Summary(s.Shard, s.Kind, s.Blocks)
-	switch {
-	case err != nil, theirs.Count == 0, theirs.Same(Tally(ours)):
+	if err != nil {
 		return nil, err
+	}
+	return c.gaps(ctx, s, Tally(ours), theirs)
+}
+
+func (c *Comparison) gaps(ctx context.Context, s Section, ours, theirs Tally) (gaps []Gap, err error) {
+	switch {
+	case theirs.Count == 0, theirs.Same(ours):
+		return nil, nil
 	case theirs.Count > ours.Count && ours.Bytes <= c.Slack && theirs.Bytes <= PullSize:
 		return []Gap{{Blocks: s.Blocks, Count: theirs.Count, Bytes: theirs.Bytes}}, nil
 	case c.Listings == maxListings:
@@ -69,8 +76,13 @@ func (c *Comparison) Gaps(ctx context.Context, s Section, theirs Tally) (gaps []
 	if l.parts == nil {
 		return c.lackingBlocks(l.entries), nil
 	}
-	for i, blocks := range split(s.Blocks) {
-		more, err := c.Gaps(ctx, Section{s.Shard, s.Kind, blocks}, l.parts[i])
+	parts := split(s.Blocks)
+	own, err := c.Store.Summaries(s.Shard, s.Kind, parts)
+	if err != nil {
+		return nil, err
+	}
+	for i, blocks := range parts {
+		more, err := c.gaps(ctx, Section{s.Shard, s.Kind, blocks}, Tally(own[i]), l.parts[i])
 		if gaps = append(gaps, more...); err != nil {
 			return gaps, err
 		}

@@ -36,6 +36,7 @@ type Stock interface {
 	Has(item.Key) bool
 	View(item.Key, store.Want, func(*item.Record, []int)) error
 	Summary(item.Shard, item.Kind, store.Range) (store.Summary, error)
+	Summaries(item.Shard, item.Kind, []store.Range) ([]store.Summary, error)
 	List(shard item.Shard, kind item.Kind, blocks store.Range, limit int) ([]store.Entry, error)
 	Random(shard item.Shard, kind item.Kind, blocks store.Range, seed uint64) (store.Entry, error)
 }

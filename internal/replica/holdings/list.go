@@ -85,14 +85,11 @@ func list(st Stock, s Section) (listing, error) {
 		return listing{entries: entries}, err
 	}
 	var l listing
-	for _, blocks := range split(s.Blocks) {
-		part, err := st.Summary(s.Shard, s.Kind, blocks)
-		if err != nil {
-			return listing{}, err
-		}
+	parts, err := st.Summaries(s.Shard, s.Kind, split(s.Blocks))
+	for _, part := range parts {
 		l.parts = append(l.parts, Tally(part))
 	}
-	return l, nil
+	return l, err
 }
 
 func (l listing) append(b []byte, s Section) []byte {

@@ -40,7 +40,7 @@ func (r Remote) call(ctx context.Context, ask transport.Ask) ([]byte, error) {
 	defer cancel(nil)
 	ask.Class = r.Class
 	stream := r.Endpoint.Open(ctx, r.Peer, ask)
-	go func() { cancel(awaitOverdue(ctx, stream)) }()
+	defer afterOverdue(ctx, stream, func() { cancel(context.DeadlineExceeded) })()
 	reply, err := stream.Finish()
 	if err != nil {
 		return nil, fmt.Errorf("asking %v about its holdings: %w", r.Peer, cmp.Or(context.Cause(ctx), err))
@@ -48,19 +48,24 @@ func (r Remote) call(ctx context.Context, ask transport.Ask) ([]byte, error) {
 	return reply.Body, nil
 }
 
-// awaitOverdue returns once a reply has used up its time, or ctx has ended. Its waits for a turn on the caller's own line do not count.
-func awaitOverdue(ctx context.Context, reply *transport.Stream) error {
-	const tick = 250 * time.Millisecond
-	for waited := time.Duration(0); beat.Sleep(ctx, tick) == nil; {
-		p := reply.Progress()
-		if !p.Paused {
-			waited += tick
+// afterOverdue calls late once a reply has used up its time, unless ctx has ended. Its waits for a turn on the caller's own line do not count.
+// Most replies come within the first tick, and so cost no goroutine.
+func afterOverdue(ctx context.Context, reply *transport.Stream, late func()) (stop func() bool) {
+	const tick = time.Second
+	return time.AfterFunc(tick, func() {
+		for waited := time.Duration(0); ; {
+			p := reply.Progress()
+			if !p.Paused {
+				waited += tick
+			}
+			if waited >= callTimeout+time.Duration(p.Received)*time.Second/minSpeed {
+				late()
+			}
+			if beat.Sleep(ctx, tick) != nil {
+				return
+			}
 		}
-		if waited >= callTimeout+time.Duration(p.Received)*time.Second/minSpeed {
-			return context.DeadlineExceeded
-		}
-	}
-	return context.Cause(ctx)
+	}).Stop
 }
 
 // Summary returns what the peer claims to hold.

@@ -187,26 +187,25 @@ func (s *Server) items(groups store.Groups, p Pull) *wire.ItemWriter {
 	const minItem = 64 // bytes in the store
 	w := wire.NewItemWriter()
 	w.Bookmarks = p.Bookmarks
-	size := 0
-	for _, blocks := range p.Blocks {
-		entries, err := groups.List(p.Shard, p.Kind, blocks, (replySize-size)/minItem)
-		if err != nil {
-			break
-		}
-		for _, e := range entries[min(p.Skip, len(entries)):] {
-			if size += e.Size; w.Size() > 0 && size > replySize {
-				return w
-			}
-			s.add(w, e.Key)
-		}
-	}
-	return w
-}
-
-func (s *Server) add(w *wire.ItemWriter, key item.Key) {
-	_ = s.store.View(key, store.Want{To: item.MaxParts}, func(rec *item.Record, _ []int) {
+	add := func(rec *item.Record, _ []int) {
 		if stub, err := s.log.Complete(rec.Block, rec.Stub); err == nil {
 			w.Add(rec, stub)
 		}
-	})
+	}
+	size, full := 0, false
+	for _, blocks := range p.Blocks {
+		err := groups.ViewList(p.Shard, p.Kind, blocks, (replySize-size)/minItem, func(entries []store.Listed) {
+			for _, e := range entries[min(p.Skip, len(entries)):] {
+				size += e.Size
+				if full = w.Size() > 0 && size > replySize; full {
+					return
+				}
+				_ = e.View(add)
+			}
+		})
+		if err != nil || full {
+			break
+		}
+	}
+	return w
 }

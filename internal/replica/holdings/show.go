@@ -118,10 +118,14 @@ func (s *Server) show(c challenge) transport.Response {
 	if !ok {
 		return transport.Response{}
 	}
-	entries, err := groups.List(c.Shard, c.Kind, c.Blocks, replyPages*pageItems)
-	if err != nil {
+	var shown showing
+	if groups.ViewList(c.Shard, c.Kind, c.Blocks, replyPages*pageItems, func(entries []store.Listed) { shown = s.showingOf(c, entries) }) != nil {
 		return transport.Response{}
 	}
+	return transport.Response{Body: shown.append(nil, c), Class: transport.Urgent}
+}
+
+func (s *Server) showingOf(c challenge, entries []store.Listed) showing {
 	shown, read := showing{below: c.Blocks.To}, 0
 	if len(entries) >= replyPages*pageItems {
 		shown.below = entries[len(entries)-1].Block + 1
@@ -132,7 +136,7 @@ func (s *Server) show(c challenge) transport.Response {
 			break
 		}
 		// What cannot be read is left out.
-		_ = s.store.View(e.Key, store.Want{To: item.MaxParts, Sized: item.MaxParts}, func(rec *item.Record, sizes []int) {
+		_ = e.View(func(rec *item.Record, sizes []int) {
 			for _, size := range sizes {
 				read += size
 			}
@@ -141,7 +145,7 @@ func (s *Server) show(c challenge) transport.Response {
 			}
 		})
 	}
-	return transport.Response{Body: shown.append(nil, c), Class: transport.Urgent}
+	return shown
 }
 
 // A Page is a run of this peer's items, for others to show.

@@ -64,6 +64,17 @@ func (p provable) Summary(shard item.Shard, kind item.Kind, blocks store.Range) 
 	return sum, cmp.Or(err, unlisted)
 }
 
+func (p provable) Summaries(shard item.Shard, kind item.Kind, parts []store.Range) (sums []store.Summary, err error) {
+	if len(p.lost) == 0 {
+		return p.Groups.Summaries(shard, kind, parts)
+	}
+	sums = make([]store.Summary, len(parts))
+	for i := 0; i < len(parts) && err == nil; i++ {
+		sums[i], err = p.Summary(shard, kind, parts[i])
+	}
+	return sums, err
+}
+
 // List may give fewer entries than the limit, but gives none only if there are none.
 func (p provable) List(shard item.Shard, kind item.Kind, blocks store.Range, limit int) ([]store.Entry, error) {
 	for {

@@ -21,7 +21,7 @@ type Timed struct {
 	mu sync.Mutex
 	// seconds goes up while calls are open. A pause of any length adds one.
 	seconds int
-	timer   *time.Timer
+	ticking bool
 	calls   []int // the second in which each open one began, in order
 }
 
@@ -41,10 +41,9 @@ func (t *Timed) Stalled() error {
 func (t *Timed) begin() (began int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.timer == nil {
-		t.timer = time.AfterFunc(time.Second, t.tick)
-	} else if len(t.calls) == 0 {
-		t.timer.Reset(time.Second)
+	if !t.ticking {
+		t.ticking = true
+		time.AfterFunc(time.Second, t.tick)
 	}
 	t.calls = append(t.calls, t.seconds)
 	return t.seconds
@@ -53,9 +52,9 @@ func (t *Timed) begin() (began int) {
 func (t *Timed) tick() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.calls) > 0 {
+	if t.ticking = len(t.calls) > 0; t.ticking {
 		t.seconds++
-		t.timer.Reset(time.Second)
+		time.AfterFunc(time.Second, t.tick)
 	}
 }
 
@@ -63,9 +62,7 @@ func (t *Timed) end(began int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	i := slices.Index(t.calls, began)
-	if t.calls = slices.Delete(t.calls, i, i+1); len(t.calls) == 0 {
-		t.timer.Stop()
-	}
+	t.calls = slices.Delete(t.calls, i, i+1)
 }
 
 // ReadAt implements [FS].

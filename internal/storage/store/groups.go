@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"sort"
 
 	"github.com/larchain/tracewell/internal/base/blockset"
 	"github.com/larchain/tracewell/internal/proof/item"
@@ -93,6 +94,25 @@ func (g Groups) Summary(group item.Shard, kind item.Kind, blocks Range) (Summary
 	})
 }
 
+// Summaries is [Store.Summaries] of a group.
+func (g Groups) Summaries(group item.Shard, kind item.Kind, parts []Range) ([]Summary, error) {
+	return vouch(g.store, func() ([]Summary, error) {
+		sums := make([]Summary, len(parts))
+		partOf := func(block uint64) int {
+			return sort.Search(len(parts), func(i int) bool { return block < parts[i].To })
+		}
+		blocks := g.store.listedBlocks(kind, Range{From: parts[0].From, To: parts[len(parts)-1].To})
+		for t := range g.tableMetas(group, kind, blocks) {
+			if i := partOf(t.blocks.From); blocks.Covers(t.blocks) && parts[i].Covers(t.blocks) {
+				sums[i].merge(t.total)
+			} else if err := g.store.lookIn(t.id).eachIn(blocks, func(e entry) { sums[partOf(e.block)].add(e) }); err != nil {
+				return nil, err
+			}
+		}
+		return sums, nil
+	})
+}
+
 // Positions returns the numbers of a group's blocks that have bundles here, without the bits that name the group.
 func (g Groups) Positions(group item.Shard) (blockset.Set, error) {
 	shardBits, groupBits := g.store.config.Sharding, g.store.config.Sharding.At(g.grain)
@@ -118,10 +138,7 @@ type located struct {
 	in *table
 }
 
-func (l located) name() (Entry, error) {
-	h, err := l.in.readHead(l.entry)
-	return Entry{keyOf(l.in.id.kind(), h.name), l.block, l.size}, err
-}
+func (l located) named(h head) Entry { return Entry{keyOf(l.in.id.kind(), h.name), l.block, l.size} }
 
 // eachIn calls visit for a group's entries in a range of blocks, in no particular order.
 func (g Groups) eachIn(group item.Shard, kind item.Kind, blocks Range, visit func(located)) error {
@@ -139,16 +156,12 @@ func (g Groups) eachIn(group item.Shard, kind item.Kind, blocks Range, visit fun
 func (g Groups) List(group item.Shard, kind item.Kind, blocks Range, limit int) ([]Entry, error) {
 	return vouch(g.store, func() ([]Entry, error) {
 		entries, err := g.firstByBlock(group, kind, blocks, limit)
-		if err != nil {
+		if err != nil || len(entries) == 0 {
 			return nil, err
 		}
-		var list []Entry
-		for _, e := range entries {
-			named, err := e.name()
-			if err != nil {
-				return nil, err
-			}
-			list = append(list, named)
+		list := make([]Entry, len(entries))
+		if err := g.store.nameAll(entries, func(i int, e Entry, _ []byte) { list[i] = e }); err != nil {
+			return nil, err
 		}
 		return list, nil
 	})
@@ -195,6 +208,7 @@ func (g Groups) Random(group item.Shard, kind item.Kind, blocks Range, seed uint
 		if err != nil || best.in == nil {
 			return Entry{}, cmp.Or(err, ErrNotFound)
 		}
-		return best.name()
+		h, err := best.in.readHead(best.entry)
+		return best.named(h), err
 	})
 }

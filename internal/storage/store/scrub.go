@@ -2,6 +2,8 @@ package store
 
 import (
 	"slices"
+
+	"github.com/larchain/tracewell/internal/proof/item"
 )
 
 // A scrubCursor is the first byte that the present pass has yet to check.
@@ -71,8 +73,8 @@ func (s *Store) scrubTable(id tableID, budget *int64) (finished bool, err error)
 			}
 		})
 		slices.SortFunc(entries, byOffset)
-		for err == nil && len(entries) > 0 {
-			entries, err = s.scrubSpan(t, entries, budget)
+		for hasBlob := s.blobFinder(id.shard()); err == nil && len(entries) > 0; {
+			entries, err = s.scrubSpan(t, entries, hasBlob, budget)
 		}
 		if err != nil {
 			return false, err
@@ -83,12 +85,9 @@ func (s *Store) scrubTable(id tableID, budget *int64) (finished bool, err error)
 	})
 }
 
-// spanSize is long enough that a read's cost is that of its bytes.
-const spanSize = 128 << 10
-
 // scrubSpan checks the first entries with one read, and returns the rest. For
-// a bundle it also makes sure that the blobs are still listed.
-func (s *Store) scrubSpan(t *table, entries []entry, budget *int64) ([]entry, error) {
+// a bundle it also makes sure that the blobs are still listed. Their bytes are checked with their own tables.
+func (s *Store) scrubSpan(t *table, entries []entry, hasBlob func(item.BlobHash) (bool, error), budget *int64) ([]entry, error) {
 	start, n := entries[0].off, 1
 	for n < len(entries) && entries[n].end()-start <= spanSize {
 		n++
@@ -98,14 +97,19 @@ func (s *Store) scrubSpan(t *table, entries []entry, budget *int64) ([]entry, er
 	name, at := t.place(start)
 	readErr := s.fs.ReadAt(name, span.b, at)
 	var rec parsed
+	isUnlisted := func(blob item.PackedBlob) bool {
+		listed, _ := hasBlob(blob.Hash) // checkBlobs meets the error again
+		return !listed
+	}
 	for _, e := range entries[:n] {
 		h, body, err := s.salt.parseFrame(span.b[e.off-start:][:e.size])
+		isParsed := false
 		if readErr != nil || err != nil || idOf(h.name) != e.id {
 			_, err = t.checkBody(e) // finds out which entry is at fault, and how
-		} else if s.config.Scrubbed != nil && !t.id.isCode() && rec.parse(s.salt, body) == nil {
+		} else if isParsed = !t.id.isCode() && rec.parse(s.salt, body) == nil; isParsed && s.config.Scrubbed != nil {
 			s.config.Scrubbed(e.block, rec.Stub)
 		}
-		if err == nil && t.id.needsCode() {
+		if err == nil && t.id.needsCode() && (!isParsed || slices.ContainsFunc(rec.blobs, isUnlisted)) {
 			err = s.checkBlobs(t, e)
 		}
 		if err != nil {

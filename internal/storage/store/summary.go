@@ -49,6 +49,11 @@ func (s *Store) Summary(shard item.Shard, kind item.Kind, blocks Range) (Summary
 	return s.At(0).Summary(shard, kind, blocks)
 }
 
+// Summaries returns the [Store.Summary] of each part of a range, with one reading of the index. Each part must begin where the one before ends.
+func (s *Store) Summaries(shard item.Shard, kind item.Kind, parts []Range) ([]Summary, error) {
+	return s.At(0).Summaries(shard, kind, parts)
+}
+
 // listedBlocks returns the part of a range in which the store lists items of a kind.
 func (s *Store) listedBlocks(kind item.Kind, blocks Range) Range {
 	if kind == item.Bundle {
