@@ -2,9 +2,7 @@
 package runqueue
 
 import (
-	"io/fs"
 	"math/big"
-	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -40,11 +38,17 @@ func queueOf(wait, work int64) Queue {
 // A Gauge reads the kernel's counts of each thread's waits, and of each core's idle time. Where there
 // are none, as off Linux, the queue always seems short. It is used by one goroutine at a time.
 type Gauge struct {
-	root fs.FS
+	root files
 
 	at    time.Time
 	last  counts
 	queue Queue
+}
+
+// files gives nothing for a name that the kernel lacks, as when a thread has just ended.
+type files interface {
+	text(file string) string
+	names(folder string) []string
 }
 
 type counts struct {
@@ -56,7 +60,7 @@ type counts struct {
 }
 
 // NewGauge returns the gauge of this process.
-func NewGauge() *Gauge { return &Gauge{root: os.DirFS("/")} }
+func NewGauge() *Gauge { return &Gauge{root: &kernelFiles{}} }
 
 // Queue returns the queue since it was last judged: the shorter of what the process has met, and of what its cores' idle time explains.
 // Waits alone would not do: processes that wake together wait for each other, however idle their cores are otherwise.
@@ -84,10 +88,9 @@ func (g *Gauge) Queue() Queue {
 
 // readThreads sums the times of the threads that there are now.
 func (g *Gauge) readThreads() (ran, waited time.Duration) {
-	threads, _ := fs.ReadDir(g.root, "proc/self/task")
-	for _, thread := range threads {
+	for _, thread := range g.root.names("proc/self/task") {
 		var times [2]int64
-		readNumbers(g.text("proc/self/task/"+thread.Name()+"/schedstat"), times[:])
+		readNumbers(g.root.text("proc/self/task/"+thread+"/schedstat"), times[:])
 		ran, waited = ran+time.Duration(times[0]), waited+time.Duration(times[1])
 	}
 	return ran, waited
@@ -95,7 +98,7 @@ func (g *Gauge) readThreads() (ran, waited time.Duration) {
 
 func (g *Gauge) readCores() (idle, ticks int64) {
 	allowed, ok := new(big.Int).SetString(strings.ReplaceAll(g.field("proc/self/status", "Cpus_allowed:"), ",", ""), 16)
-	for line := range strings.Lines(g.text("proc/stat")) {
+	for line := range strings.Lines(g.root.text("proc/stat")) {
 		name, rest, _ := strings.Cut(line, " ")
 		core, err := strconv.ParseUint(strings.TrimPrefix(name, "cpu"), 10, 16)
 		if !ok || err != nil || allowed.Bit(int(core)) == 0 {
@@ -123,13 +126,7 @@ func readNumbers(text string, numbers []int64) {
 
 // field returns the rest of a file's line that begins with a name.
 func (g *Gauge) field(file, name string) string {
-	_, rest, _ := strings.Cut(g.text(file), "\n"+name)
+	_, rest, _ := strings.Cut(g.root.text(file), "\n"+name)
 	value, _, _ := strings.Cut(rest, "\n")
 	return strings.TrimSpace(value)
-}
-
-// text is empty if the kernel has no such file, or a thread has just ended.
-func (g *Gauge) text(file string) string {
-	text, _ := fs.ReadFile(g.root, file)
-	return string(text)
 }

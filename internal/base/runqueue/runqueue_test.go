@@ -8,10 +8,25 @@ import (
 	"time"
 )
 
+type fakeFiles fstest.MapFS
+
+func (f fakeFiles) text(file string) string {
+	text, _ := fstest.MapFS(f).ReadFile(file)
+	return string(text)
+}
+
+func (f fakeFiles) names(folder string) (names []string) {
+	entries, _ := fstest.MapFS(f).ReadDir(folder)
+	for _, e := range entries {
+		names = append(names, e.Name())
+	}
+	return names
+}
+
 func TestAProcessIsStarvedWhileItMostlyWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		threads := fstest.MapFS{}
-		g := Gauge{root: threads}
+		g := Gauge{root: fakeFiles(threads)}
 		for _, step := range []struct {
 			name, first, second string
 			want                Queue
@@ -34,7 +49,7 @@ func TestAProcessIsStarvedWhileItMostlyWaits(t *testing.T) {
 func TestAProcessWithAnIdleCoreIsNotStarved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		root := fstest.MapFS{"proc/self/status": {Data: []byte("Name:\ttracewell\nCpus_allowed:\t00000000,00000006\nCpus_allowed_list:\t1-2\n")}}
-		g := Gauge{root: root}
+		g := Gauge{root: fakeFiles(root)}
 		var idle [3]int
 		throttled := 0
 		for i, step := range []struct {
