@@ -98,6 +98,7 @@ func run() int {
 	if c, ok := command.Selected().Target.Addr().Interface().(finisher); ok {
 		defer c.finish()
 	}
+	cmdline.Prune(command)
 	if err = command.Run(); err == nil {
 		return 0
 	}

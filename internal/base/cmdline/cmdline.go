@@ -33,3 +33,10 @@ func hasEmptyText(target reflect.Value) bool {
 	}
 	return false
 }
+
+// Prune lets go of every command but the chosen one. Their flags are a quarter of what the collector has to scan in a new process.
+func Prune(command *kong.Context) {
+	for node := command.Selected(); node != nil && node.Parent != nil; node = node.Parent {
+		node.Parent.Children = []*kong.Node{node}
+	}
+}
