@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/beat"
+	"github.com/larchain/tracewell/internal/overlay/host"
 )
 
 const (
@@ -47,6 +48,7 @@ func (p *Peer) maintain(ctx context.Context) {
 				faulty = p.store.Fault() != nil
 				p.now().service.Changed()
 			}
+			host.NotePeers(p.now().table.Len())
 			tidy.Reset(beat.Align(tidyEvery))
 			continue
 		case <-timer.C:

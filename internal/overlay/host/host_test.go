@@ -113,9 +113,25 @@ func TestOnlyABusyProcessGetsMoreGarbage(t *testing.T) {
 	for _, c := range []struct {
 		live, want uint64
 		gap        time.Duration
-	}{{2 << 20, 4 << 20, time.Minute}, {8 << 20, 6 << 20, time.Minute}, {8 << 20, 14 << 20, 0}, {40 << 20, 4 << 20, 0}, {17 << 20, 5 << 20, time.Minute}} {
-		if got := garbageFor(c.live, 9<<20, c.gap); got != c.want {
+	}{{2 << 20, 4 << 20, time.Minute}, {8 << 20, 6 << 20, time.Minute}, {8 << 20, 14 << 20, 0}, {40 << 20, 4 << 20, 0}, {17 << 20, 5 << 20, time.Minute},
+		{8 << 20, 8 << 20, 30 * time.Second}, {8 << 20, 14 << 20, 10 * time.Second}} {
+		if got := garbageFor(usualMemory, c.live, 9<<20, 4<<20, c.gap); got != c.want {
 			t.Errorf("%+v: %d", c, got)
+		}
+	}
+}
+
+func TestALargeNetworkLeavesRoomForGarbage(t *testing.T) {
+	const live, beside = 16 << 20, 11 << 20
+	for _, c := range []struct {
+		peers int64
+		want  uint64 // MiB
+	}{{0, 4}, {smallNetwork, 4}, {2000, 12}, {20000, 20}, {1 << 20, 20}} {
+		if got := garbageFor(memoryFor(c.peers), live, beside, minGarbage, time.Second); got>>20 != c.want {
+			t.Errorf("%+v: %d", c, got)
+		}
+		if got := garbageFor(memoryFor(c.peers), 40<<20, beside, minGarbage, time.Second); got != minGarbage {
+			t.Errorf("%+v: a burst gets %d", c, got)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchain/tracewell/internal/base/background"
@@ -23,16 +24,31 @@ func TuneRuntime() {
 
 const (
 	// Garbage may take the runtime's memory to usualMemory, which with the program is 51 MB resident. It is never
-	// held under minGarbage, nor let past quietGarbage unless collections come under busyGap apart, as in a backfill.
+	// held under minGarbage, nor let past quietGarbage unless that would take a collection more often than every restfulGap.
 	usualMemory              = 31 << 20
 	minGarbage, quietGarbage = 4 << 20, 6 << 20
-	busyGap                  = time.Second
+	restfulGap               = time.Minute
 )
+
+// Past smallNetwork, each peer in the table adds peerMemory to usualMemory, up to mostForPeers. What is kept about those
+// peers would otherwise take the room of the garbage, and there is more to scan: see journal/cost-of-upkeep.md.
+const smallNetwork, peerMemory, mostForPeers = 256, 5 << 10, 16 << 20
+
+var knownPeers atomic.Int64
+
+// NotePeers tells the collector's tuning how many peers the process knows.
+func NotePeers(n int) { knownPeers.Store(int64(n)) }
+
+// memoryFor returns what garbage may take the runtime's memory to, among so many peers.
+func memoryFor(peers int64) uint64 {
+	return usualMemory + uint64(min(max(peers-smallNetwork, 0)*peerMemory, mostForPeers))
+}
 
 // A tuning is what the collector has been told.
 type tuning struct {
 	percent int
 	limit   int64
+	garbage uint64
 	at      time.Time // of the collection before
 }
 
@@ -41,8 +57,8 @@ type tuning struct {
 // has not changed is left alone.
 func retune(old tuning) {
 	live, beside := memoryInUse()
-	garbage := garbageFor(live, beside, time.Since(old.at))
-	next := tuning{gcPercent(live, garbage), memoryLimit(live+garbage, beside), time.Now()}
+	garbage := garbageFor(memoryFor(knownPeers.Load()), live, beside, old.garbage, time.Since(old.at))
+	next := tuning{gcPercent(live, garbage), memoryLimit(live+garbage, beside), garbage, time.Now()}
 	if next.percent != old.percent {
 		debug.SetGCPercent(next.percent)
 	}
@@ -70,13 +86,11 @@ func memoryInUse() (live, beside uint64) {
 	return samples[0].Value.Uint64(), beside
 }
 
-// garbageFor returns what may pile up before the next collection, given the time between the last two.
-func garbageFor(live, beside uint64, gap time.Duration) uint64 {
-	room := max(usualMemory-min(live+beside, usualMemory), minGarbage)
-	if gap < busyGap {
-		return room
-	}
-	return min(room, quietGarbage, 2*live)
+// garbageFor returns what may pile up before the next collection, given the time that the last garbage took.
+func garbageFor(memory, live, beside, last uint64, gap time.Duration) uint64 {
+	room := max(memory-min(live+beside, memory), minGarbage)
+	restful := float64(last) * restfulGap.Seconds() / max(gap, time.Millisecond).Seconds()
+	return min(room, max(uint64(restful), min(quietGarbage, 2*live)))
 }
 
 // gcPercent allows about the same amount of garbage at any size of heap, where
