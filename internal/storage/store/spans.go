@@ -22,9 +22,9 @@ func (s *Store) eachSpanned(entries []located, visit func(i int, h head, body []
 	slices.SortFunc(order, func(a, b int) int {
 		return cmp.Or(cmp.Compare(entries[a].in.id, entries[b].in.id), byOffset(entries[a].entry, entries[b].entry))
 	})
-	for n := 0; len(order) > 0; order = order[n:] {
-		first, last := entries[order[0]], entries[order[0]]
-		for n = 1; n < len(order); n++ {
+	for len(order) > 0 {
+		first, last, n := entries[order[0]], entries[order[0]], 1
+		for ; n < len(order); n++ {
 			// A gap of less than a sector makes the disk read no other.
 			next := entries[order[n]]
 			if next.in != first.in || next.off-last.end() >= sectorSize || next.end()-first.off > spanSize || next.off < last.end() {
@@ -32,12 +32,13 @@ func (s *Store) eachSpanned(entries []located, visit func(i int, h head, body []
 			}
 			last = next
 		}
-		if n == 1 {
+		run := order[:n]
+		if order = order[n:]; n == 1 {
 			continue
 		}
 		span := borrow(int(last.end() - first.off))
 		if name, at := first.in.place(first.off); s.fs.ReadAt(name, span.b, at) == nil {
-			for _, i := range order[:n] {
+			for _, i := range run {
 				e := entries[i]
 				if h, body, err := s.salt.parseFrame(span.b[e.off-first.off:][:e.size]); err == nil && idOf(h.name) == e.id {
 					visit(i, h, body)
