@@ -181,15 +181,30 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 	return transport.Response{Body: reply, Class: class}
 }
 
+// codeRead has the blobs that a reply has read and checked. Most bundles name the same ones, and once is enough.
+type codeRead map[item.BlobHash]bool
+
+func (c codeRead) has(hash item.BlobHash) bool { return c[hash] }
+
+func (c codeRead) note(rec *item.Record) {
+	for _, part := range rec.Parts {
+		for _, blob := range part.Blobs {
+			c[blob.Hash] = true
+		}
+	}
+}
+
 // items writes the reply to a pull.
 // It leaves out what it cannot read or prove, so a bad disk makes a reply short and never wrong.
 func (s *Server) items(groups store.Groups, p Pull) *wire.ItemWriter {
 	const minItem = 64 // bytes in the store
 	w := wire.NewItemWriter()
 	w.Bookmarks = p.Bookmarks
+	named := codeRead{}
 	add := func(rec *item.Record, _ []int) {
 		if stub, err := s.log.Complete(rec.Block, rec.Stub); err == nil {
 			w.Add(rec, stub)
+			named.note(rec)
 		}
 	}
 	size, full := 0, false
@@ -200,7 +215,7 @@ func (s *Server) items(groups store.Groups, p Pull) *wire.ItemWriter {
 				if full = w.Size() > 0 && size > replySize; full {
 					return
 				}
-				_ = e.View(add)
+				_ = e.View(named.has, add)
 			}
 		})
 		if err != nil || full {

@@ -126,7 +126,7 @@ func (s *Server) show(c challenge) transport.Response {
 }
 
 func (s *Server) showingOf(c challenge, entries []store.Listed) showing {
-	shown, read := showing{below: c.Blocks.To}, 0
+	shown, read, code := showing{below: c.Blocks.To}, 0, codeRead{}
 	if len(entries) >= replyPages*pageItems {
 		shown.below = entries[len(entries)-1].Block + 1
 	}
@@ -136,7 +136,8 @@ func (s *Server) showingOf(c challenge, entries []store.Listed) showing {
 			break
 		}
 		// What cannot be read is left out.
-		_ = e.View(func(rec *item.Record, sizes []int) {
+		_ = e.View(code.has, func(rec *item.Record, sizes []int) {
+			code.note(rec)
 			for _, size := range sizes {
 				read += size
 			}

@@ -87,8 +87,8 @@ func (g Groups) ViewList(group item.Shard, kind item.Kind, blocks Range, limit i
 	return nil
 }
 
-// View is [Store.View] of the whole item, with the sizes of all its parts.
-func (l Listed) View(use func(rec *item.Record, sizes []int)) error {
+// View is [Store.View] of the whole item, with the sizes of all its parts. skip is [Want.Skip].
+func (l Listed) View(skip func(item.BlobHash) bool, use func(rec *item.Record, sizes []int)) error {
 	if l.body != nil {
 		r := readings.Get().(*reading)
 		defer readings.Put(r)
@@ -101,7 +101,7 @@ func (l Listed) View(use func(rec *item.Record, sizes []int)) error {
 			return nil
 		}
 	}
-	return l.store.View(l.Key, Want{To: item.MaxParts, Sized: item.MaxParts}, use)
+	return l.store.View(l.Key, Want{To: item.MaxParts, Sized: item.MaxParts, Skip: skip}, use)
 }
 
 // nameAll gives visit the name of each entry, in no particular order, and for the length of the call its body if that came with it.

@@ -43,7 +43,7 @@ func TestAPullOfLocatorsTakesFewReads(t *testing.T) {
 	reads := countReads(mem, "", func() {
 		must(t, s.At(0).ViewList(2, item.Locator, All, 1<<20, func(list []Listed) {
 			for _, l := range list {
-				must(t, l.View(func(*item.Record, []int) { viewed++ }))
+				must(t, l.View(nil, func(*item.Record, []int) { viewed++ }))
 			}
 		}))
 	})
@@ -66,7 +66,7 @@ func TestAViewedListHasWhatViewsGive(t *testing.T) {
 			var viewed []Entry
 			must(t, s.At(3).ViewList(0, kind, All, 1<<20, func(list []Listed) {
 				for _, l := range list {
-					_ = l.View(func(rec *item.Record, sizes []int) {
+					_ = l.View(nil, func(rec *item.Record, sizes []int) {
 						if viewed = append(viewed, l.Entry); !reflect.DeepEqual(rec, stored[l.Key]) || len(sizes) != len(rec.Parts) || sizes[0] != len(rec.Parts[0].Data) {
 							t.Fatalf("%v came back changed", l.Key)
 						}
