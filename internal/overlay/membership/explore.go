@@ -72,7 +72,7 @@ func (m *Member) explore(ctx context.Context, c routing.Caller) {
 	}
 }
 
-// lookUpSelf meets the peers around this one, and returns its home slice as far as that has shown.
+// lookUpSelf meets the peers around this one, and returns a newcomer's home slice if that has shown a large network.
 func (m *Member) lookUpSelf(ctx context.Context, c routing.Caller) wire.Slice {
 	bootstrap := m.cfg.Bootstrap
 	if _, joined := m.anyLive(transport.Contact{}); joined && m.table.Len() >= homeSize && rand.N(bootstrapOdds) > 0 {
@@ -88,8 +88,16 @@ func (m *Member) lookUpSelf(ctx context.Context, c routing.Caller) wire.Slice {
 	// Peers invented right next to this one must not shrink its home, and so enter the table unheard.
 	home = wire.SliceOf(uint64(m.table.Self()), min(home.Bits, depth))
 	m.learn(home, wire.Slice{}, routing.IndexOf(nil), routing.Entries(heard), m.table.MergeEntries)
+	// Nor must they pass a small network off as large: the copies of its slices would then be believed unheard.
+	named := slices.DeleteFunc(routing.Entries(heard), func(e hint.Entry) bool { return !home.Contains(e.ID) })
+	if m.home().Bits > 0 || !isNarrow(home) || !m.pingSample(ctx, c, named, sampled) {
+		return wire.Slice{}
+	}
 	return home
 }
+
+// isNarrow reports whether a home slice is that of a large network, which it shows long before the table does.
+func isNarrow(home wire.Slice) bool { return home.Bits >= bits.Len(largeTable/homeSize-1) }
 
 // learn takes in gossip about a slice, and has apply put what it believes of that into the table.
 // A peer in the home slice, or one that has been dropped, is believed only once it has answered a ping.
@@ -214,8 +222,7 @@ func (m *Member) copyAll(ctx context.Context, c routing.Caller, home wire.Slice)
 	self := uint64(m.table.Self())
 	top := min(home.Bits, routing.SurveyBits)
 	own := wire.SliceOf(self, top)
-	// A narrow home shows a large network long before the table does.
-	large := func() bool { return m.table.Len() >= largeTable || home.Bits >= bits.Len(largeTable/homeSize-1) }
+	large := func() bool { return m.table.Len() >= largeTable || isNarrow(home) }
 	var copies sync.WaitGroup
 	var mu sync.Mutex
 	// A liar holds its slice up for seconds. Meanwhile a small table's other slices are copied again, if they are still filling.
