@@ -36,7 +36,7 @@ func (r *roster) pingFor(by *asker) {
 	for ; by.pings < pingsPerHost && len(by.waiting) > 0; by.waiting = by.waiting[1:] {
 		c := by.waiting[0]
 		if p := r.peers[c]; p != nil && p.busy {
-			p.again = by.host // that ping may have left before the peer was up, and it will not ask again for minutes
+			p.again, p.rumoured = by.host, false // that ping may have left before the peer was up, and it will not ask again for minutes
 		} else if r.ping(c); r.peers[c] != nil && r.peers[c].busy {
 			r.peers[c].askedBy, by.pings = by, by.pings+1
 		}

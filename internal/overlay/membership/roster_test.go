@@ -34,3 +34,31 @@ func TestAPingThatLeftBeforeAPartitionHealedIsSentAgain(t *testing.T) {
 		t.Error("a peer that is still silent after the heal is pinged without end")
 	}
 }
+
+// A liar has named many peers before anybody named the others.
+func TestPingsOfInventedPeersHoldUpNoOthers(t *testing.T) {
+	t.Parallel()
+	r := &roster{table: routing.NewTable(1, history.HostRule{}), changed: func() {}, queued: func() {}, peers: map[transport.Contact]*peer{}, askers: map[netip.Prefix]*asker{}}
+	contacts := make([]transport.Contact, 3*maxPings)
+	for i := range contacts {
+		contacts[i] = transport.Contact{ID: transport.ID(2 + i), Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, byte(i), 1}), 7847)}
+	}
+	invented, namedTwice, namedAndCalls, calls := contacts[3:], contacts[0], contacts[1], contacts[2]
+	r.heardOf(invented)
+	for _, p := range r.dequeue(maxPings) {
+		r.ended(p, answer{})
+	}
+	r.heardOf([]transport.Contact{namedTwice, namedAndCalls})
+	r.heardOf([]transport.Contact{namedTwice})
+	for _, c := range []transport.Contact{namedAndCalls, calls} {
+		r.calledBy(transport.HostOf(c.Addr.Addr()), c)
+	}
+	for i, p := range r.dequeue(3) {
+		if p.Contact != contacts[i] {
+			t.Errorf("ping %d is of %v, want %v", i, p.Contact, contacts[i])
+		}
+	}
+	if len(r.queue) != len(invented) {
+		t.Errorf("%d pings are left, want one for each of %d invented peers", len(r.queue), len(invented))
+	}
+}
