@@ -186,8 +186,8 @@ func (p *Planner) copiesForPulls(s *shard) int {
 	return s.likely
 }
 
-// announce fills in the notice, but for its spare room.
-func (p *Planner) announce() {
+// announce fills in the notice, but for its spare room. filling is what the peer's summaries say.
+func (p *Planner) announce(filling bool) {
 	n := Notice{Grain: p.grain, Loading: p.loading, Shards: make([]Standing, 0, len(p.shards)), Spare: p.ready.Notice.Spare, Accepts: ^uint64(0), Counts: p.counts}
 	c, far, whole, spare := &n.Counts, 0, 0, 0
 	var fewest *shard
@@ -256,6 +256,6 @@ func (p *Planner) announce() {
 			q.failed, q.passed, p.ready.Passed = false, true, append(p.ready.Passed, q.Contact)
 		}
 	}
-	n.Settled, n.Status = (c.Shards > 0 || n.Spare > 0) && 4*whole >= 3*(c.Shards-spare), p.status.follow(p.digests(&n))
+	n.Settled, n.Status = (c.Shards > 0 || n.Spare > 0) && 4*whole >= 3*(c.Shards-spare), p.status.follow(p.digests(&n, filling))
 	p.ready.Notice = n
 }

@@ -30,7 +30,7 @@ func TestWhatAPeerReportsOfItsCopies(t *testing.T) {
 			c.s.places = c.s.places[:5]
 		}, report{1, 0, 1}},
 	}.check(t, func(c scene) report {
-		c.announce()
+		c.announce(false)
 		n := c.ready.Notice.Counts
 		c.ready.Wake = c.now.Add(longestPause) // to announce is more than a question
 		return report{n.FewestCopies, n.Unchecked, n.Scarce}

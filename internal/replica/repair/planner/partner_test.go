@@ -15,7 +15,7 @@ func TestAGrowingMirrorIsPolledOnlyByThoseWhoWaitForIt(t *testing.T) {
 		statusWith := func(items int) uint64 {
 			contents := holdings.Contents{{Count: items, Digest: uint64(items)}}
 			s.held = Holding{All: contents, Settled: contents}
-			return grower.status.follow(grower.digests(&Notice{}))
+			return grower.status.follow(grower.digests(&Notice{}, false))
 		}
 		was, is := statusWith(1), statusWith(2)
 		for reason, q := range map[string]*partner{

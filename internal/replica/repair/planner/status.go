@@ -58,7 +58,7 @@ func mix(sum uint64, words ...uint64) uint64 {
 }
 
 // digests sum up all that a summary is made from. To tell of a backfill's writes is spare-time work, since each pong would have its hearer plan and poll.
-func (p *Planner) digests(n *Notice) (mirrors, claims, verdicts uint64) {
+func (p *Planner) digests(n *Notice, filling bool) (mirrors, claims, verdicts uint64) {
 	newer, tallies := false, uint64(0)
 	for _, s := range p.shards {
 		if h := &s.held; s.state.Owns() || h.All.Count() > 0 {
@@ -87,5 +87,5 @@ func (p *Planner) digests(n *Notice) (mirrors, claims, verdicts uint64) {
 			claims = mix(claims, ^uint64(q.ID))
 		}
 	}
-	return mirrors, mix(claims, p.status.tallies, uint64(n.Spare), bit(newer)), mix(verdicts, bit(p.local.Filling))
+	return mirrors, mix(claims, p.status.tallies, uint64(n.Spare), bit(newer)), mix(verdicts, bit(filling))
 }
