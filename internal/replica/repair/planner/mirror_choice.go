@@ -62,7 +62,9 @@ func (p *Planner) watchHints() {
 	}
 	// A peer that has helped to found a network has no settled hints to tell a brief change from.
 	rest, count := usualTimeout, item.Shard(1)<<max(int(p.Sharding)-depth, 0)
-	if !p.restarted {
+	if p.spare.yields { // a look costs as much as ten plans, and no choice would be filled soon
+		rest = max(rest, p.spare.pause())
+	} else if !p.restarted {
 		rest = min(rest, p.now.Sub(p.startedAt)/8)
 	}
 	former := m.seen

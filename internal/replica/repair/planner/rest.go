@@ -54,8 +54,8 @@ type partnerInput struct {
 
 // A reading is what a partner's claims are read with.
 type reading struct {
-	summary          *holdings.Summary
-	stands, unmarred bool
+	summary                    *holdings.Summary
+	believed, stands, unmarred bool
 }
 
 // A shardInput is what an assessment reads of its shard, and other steps change.
@@ -94,17 +94,17 @@ func (p *Planner) wakeShards() {
 	}
 	all := view != p.localInput
 	p.localInput, p.awake = view, p.awake[:0]
-	for _, q := range p.partners {
-		st := p.partnerInputOf(q)
-		all, q.partnerInput = all || st != q.partnerInput, st
-	}
 	for _, s := range p.shards {
 		if all || s.shardInput != s.ownShardInput() || p.isLeaving(s) || p.hasMoved(s) {
 			s.disturb()
 		}
 	}
 	for _, q := range p.partners {
-		if now := (reading{q.summary, q.status == q.polledStatus, !isDurable(q.polledStatus, q.status)}); now != q.reading {
+		if now := p.partnerInputOf(q); now != q.partnerInput {
+			p.disturbFor(q, q.partnerInput, now)
+			q.partnerInput = now
+		}
+		if now := (reading{q.summary, p.believed(q), q.status == q.polledStatus, !isDurable(q.polledStatus, q.status)}); now != q.reading {
 			q.reading = now
 			p.reread(q)
 		}
@@ -113,6 +113,17 @@ func (p *Planner) wakeShards() {
 		if !p.before(s.validUntil) {
 			p.resume(s)
 			p.awake = append(p.awake, s)
+		}
+	}
+}
+
+// disturbFor disturbs the shards that have met a partner, and to which its change matters. Its room and its alarms change far more often than the rest.
+func (p *Planner) disturbFor(q *partner, was, now partnerInput) {
+	spare, alarmed := was.spare, was.alarm != now.alarm
+	was.spare, was.alarm = now.spare, now.alarm
+	for _, s := range p.shards {
+		if t := s.find(q); t != nil && (was != now || (spare > s.size) != (now.spare > s.size) || alarmed && t.declined != nil) {
+			s.disturb()
 		}
 	}
 }
