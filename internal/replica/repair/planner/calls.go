@@ -27,6 +27,11 @@ func (p *Planner) planCalls() {
 	calls := slices.Concat(p.dueNudges(), p.duePolls())
 	slices.SortStableFunc(calls, func(a, b call) int { return cmp.Compare(a.due, b.due) })
 	p.direCallsWait = false
+	// A walk past full peers needs dozens of calls, which share their plans. They are dear where they could feed an overload.
+	cost := float64(pingCost)
+	if p.loading || p.overloaded() {
+		cost = callCost
+	}
 	for _, c := range calls {
 		switch {
 		case p.within(c.urgency, (p.polls+p.nudges)/2) == critical:
@@ -34,9 +39,9 @@ func (p *Planner) planCalls() {
 		case (c.urgency != routine || !p.partition.suspected && p.affords(p.spare.routineCalls)) && p.affords(p.spare.calls):
 			before := len(p.ready.Start)
 			c.send(p, c.to)
-			cost := callCost * float64(len(p.ready.Start)-before)
-			if p.spare.calls += cost; c.urgency == routine {
-				p.spare.routineCalls += cost
+			made := float64(len(p.ready.Start) - before)
+			if p.spare.calls += made * cost; c.urgency == routine {
+				p.spare.routineCalls += made * callCost
 			}
 		case c.urgency == critical:
 			p.direCallsWait = true

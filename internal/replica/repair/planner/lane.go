@@ -5,49 +5,26 @@ import (
 	"time"
 
 	"github.com/larchain/tracewell/internal/proof/item"
+	"github.com/larchain/tracewell/internal/replica/holdings"
 	"github.com/larchain/tracewell/internal/replica/repair/custody"
 )
 
-// An order among one peer's syncs is not enough. After a load its places have small differences to settle for many
-// minutes, and mirrors would wait for all of those. And the peers that need no mirrors would take the machine from those that need many.
-
-// A lane says how a sync draws on the share.
+// A lane says what bounds a sync.
 type lane uint8
 
 const (
+	// usual draws on the share.
 	usual lane = iota
-	// places is for the items that a place is known to lack. It draws on no share: on a busy machine it runs one sync
-	// at a time, which slows as the machine does.
+	// places is for the items that a place is known to lack. It draws on no share, and is bounded by [Planner.hasWindow].
 	places
-	// bulk is for the mirrors that clients wait for. It has a share and a [budget] of its own.
+	// bulk is the same for mirrors, while no client asks. It is only for work that ends: such a peer may share its machine with many that have clients.
 	bulk
-	// extra is for what neither they nor the promise wait for.
+	// extra is for what the promise does not wait for. It draws on the optional share.
 	extra
 )
 
-// laneRatio is how many times its share the bulk lane gets while no client asks, and how many times as slow as the usual lane the extra one is.
+// laneRatio is how many times as slow as the usual lane the extra one is, at a high share.
 const laneRatio = 8
-
-// The share settles where there is a queue for an eleventh of the time, which leaves a core over half idle. The bold one halves and
-// doubles in these times instead, and only a full core is a queue to it. It is only for work that ends: a peer that
-// no client asks may share its machine with many that they do.
-const boldHalving, boldDoubling = 2 * time.Second, 4 * time.Second
-
-// A bulkShare is the bulk lane's share, which is the usual one unless the peer is unasked.
-type bulkShare struct {
-	// unasked says that no client has come lately.
-	unasked      bool
-	boldHalvings float64
-	// bulk is what the lane owes.
-	bulk float64
-}
-
-func (s *spareTime) boldShare() float64 {
-	if s.unasked {
-		return shareAt(s.boldHalvings)
-	}
-	return s.optionalShare()
-}
 
 // isShunned reports whether a quorum of partners doubt this peer. Clients then avoid it, so that their absence says nothing.
 func (p *Planner) isShunned() bool {
@@ -75,12 +52,13 @@ func (s *shard) fillOrder() int {
 const lastInOrder = 3
 
 func (p *Planner) laneOf(s *shard) lane {
+	isMirror := s.choice != nil && (s.state == custody.Mirror || s.isSpare()) && s.short && s.urgency == routine && !p.mirrors.pressed
 	switch order := s.fillOrder(); {
 	case order == 0 && (!s.isSpare() || s.urgency != routine) && p.hasTrueGap(s):
 		return places
-	case s.choice != nil && (s.state == custody.Mirror || s.isSpare()) && s.short && s.urgency == routine && !p.mirrors.pressed:
+	case isMirror && p.local.Unasked:
 		return bulk
-	case order == lastInOrder && !s.rescue:
+	case isMirror, order == lastInOrder && !s.rescue:
 		return extra
 	}
 	return usual
@@ -92,60 +70,54 @@ func (p *Planner) hasTrueGap(s *shard) bool {
 	return !p.loading && !p.partition.suspected && slices.ContainsFunc(s.candidates, func(t *candidate) bool { return s.fallsShortOf(t) && !t.summary.Filling })
 }
 
-// price returns what a byte costs in a lane. It slows none below the least share.
-func (s *spareTime) price(l lane) float64 {
-	switch {
-	case l == bulk && s.unasked:
-		return 1.0 / laneRatio
-	case l == extra:
-		return min(s.share()/MinShare, laneRatio)
-	}
-	return 1
-}
-
-func (s *spareTime) shareOf(l lane) float64 {
-	if l == bulk {
-		return s.boldShare()
-	}
-	return s.share()
-}
+// extraPrice returns what a byte costs in the extra lane. It slows none below the least share.
+func (s *spareTime) extraPrice() float64 { return min(s.share()/MinShare, laneRatio) }
 
 // chargeSync draws on the share for some of a sync's bytes. They count for less if it has fallen since it allowed them.
 func (s *spareTime) chargeSync(j *Sync, bytes int64) {
-	switch bytes = int64(float64(bytes) * min(s.shareOf(j.lane)/j.share, 1)); j.lane {
-	case places:
-	case bulk:
-		s.bulk += j.price * float64(bytes)
-	case extra:
-		s.extras += j.price * float64(bytes)
-		fallthrough
-	case usual:
+	if bytes = int64(float64(bytes) * min(s.share()/j.share, 1)); j.lane == usual {
 		s.charge(j.urgency, bytes)
+	} else if j.lane == extra {
+		s.extras += j.price * float64(bytes)
 	}
 }
 
 // turn returns the bytes after which a sync begins no further pull. Each sync costs a plan and its listings, so it takes all that is saved.
+// A spare copy is made in long turns, since all the shard's holders poll and list one that is half done.
 func (s *spareTime) turn(l lane) int64 {
-	if l == bulk {
-		return int64(max(s.boldShare()*step.Seconds(), -s.bulk) / s.price(l))
-	}
-	return int64(max(s.share()*step.Seconds(), -s.owed))
+	return int64(max(s.share()*step.Seconds(), -s.owed, float64(8*holdings.PullSize*bit(l == extra))))
 }
 
 // hasTurn reports whether a shard's sync may start in a lane, given the share and the syncs that run.
 func (p *Planner) hasTurn(s *shard, l lane, u urgency) bool {
 	switch {
 	case l == places:
-		return u == critical || p.spare.isAmple() || !slices.ContainsFunc(p.syncs, func(j *Sync) bool { return j.lane == places && !j.salvage && j.rivals(s.rank()) })
+		return u == critical || p.spare.isAmple() || p.hasWindow(s.rank())
 	case l == bulk:
-		return !p.partition.suspected && p.affords(p.spare.bulk*p.spare.share()/p.spare.boldShare()) &&
-			!slices.ContainsFunc(p.syncs, func(j *Sync) bool { return j.urgency != routine || j.fillsPlace() && !j.shard.mostHere })
+		return !p.partition.suspected && !slices.ContainsFunc(p.syncs, func(j *Sync) bool { return j.urgency != routine || j.fillsPlace() && !j.shard.mostHere }) &&
+			p.hasWindow(mirrorRank)
 	case !p.hasTime(u), l == extra && !p.affords(p.spare.extras):
 		return false
 	case s.state == custody.Mirror:
 		return p.idle()
 	}
 	return l == usual || !slices.ContainsFunc(p.syncs, (*Sync).fillsPlace)
+}
+
+// hasWindow reports whether a shard with so many copies may be copied outside the share. Two go at once, or one on a full machine.
+// There the peer first rests for as long as the last took, for each copy past six. So the peers of one machine, who cannot know
+// of each other, leave it to clients and to the scarcer shards, and none stops.
+func (p *Planner) hasWindow(copies int) bool {
+	running := 0
+	for _, j := range p.syncs {
+		running += int(bit((j.lane == places || j.lane == bulk) && !j.salvage && j.rivals(copies)))
+	}
+	if !p.local.isFull() {
+		return running < 2
+	}
+	rested := p.spare.copiedAt.Add(p.spare.copyTime * time.Duration(max(min(copies, mirrorRank)-item.Quorum-1, 0)))
+	p.wakeAt(rested)
+	return running == 0 && !p.before(rested)
 }
 
 func (j *Sync) fillsPlace() bool { return !j.Mirror && !j.salvage && j.shard.fillOrder() == 0 }

@@ -59,10 +59,11 @@ func TestWhichLaneASyncTakes(t *testing.T) {
 		"or what may be a partition":  {func(c scene) { c.partition.suspected = true }, usual},
 		"or a backfill's first sign":  {func(c scene) { c.hold(200); c.t.claims(0, 201); c.t.summary.Filling = true }, usual},
 		"a check of a smaller copy":   {func(c scene) { c.hold(200); c.t.claims(0, 100) }, extra},
-		"a spare copy":                {func(c scene) { c.s.duty, c.spare.unasked = placement.InRegion, true }, extra},
+		"a spare copy":                {func(c scene) { c.s.duty = placement.InRegion }, extra},
 		"one that serves as a mirror": {wanted, bulk},
+		"unless clients ask":          {func(c scene) { wanted(c); c.local.Unasked = false }, extra},
 		"which a backfill only slows": {func(c scene) { wanted(c); c.mirrors.pressed = true }, usual},
-	}.from(func(c scene) { c.hold(10) }).check(t, func(c scene) lane {
+	}.from(func(c scene) { c.hold(10); c.local.Unasked = true }).check(t, func(c scene) lane {
 		c.findOffers(c.s)
 		return c.laneOf(c.s)
 	})
@@ -72,7 +73,7 @@ func TestWhichLaneASyncTakes(t *testing.T) {
 func TestAFollowedMirrorIsFilledInBulk(t *testing.T) {
 	c := newScene()
 	c.hold(0)
-	c.s.state, c.s.choice = custody.Mirror, &choice{}
+	c.s.state, c.s.choice, c.local.Unasked = custody.Mirror, &choice{}, true
 	c.s.candidates, c.s.partners = c.s.candidates[:sourcesPerMirror], c.s.partners[:sourcesPerMirror]
 	c.s.sources = slices.Clone(c.s.candidates)
 	c.survey(c.s)
@@ -91,14 +92,15 @@ func TestWhatAMirrorWaitsFor(t *testing.T) {
 	table[bool]{
 		"nothing":                      {asItIs, true},
 		"not the places' share":        {func(c scene) { c.spare.spend(1 << 30) }, true},
-		"but its own":                  {func(c scene) { c.spare.bulk = 1 }, false},
+		"unless clients ask":           {func(c scene) { c.spare.extras, c.local.Unasked = 1, false }, false},
 		"not a place's small gap":      {beside(Sync{cost: maxCost}, true), true},
 		"but one that is mostly empty": {beside(Sync{}, false), false},
 		"or a loss":                    {beside(Sync{urgency: lost}, true), false},
-		"or another mirror":            {beside(Sync{lane: bulk, cost: maxCost}, true), false},
+		"not another mirror":           {beside(Sync{lane: bulk, cost: maxCost}, true), true},
+		"except on a full core":        {func(c scene) { beside(Sync{lane: bulk}, true)(c); c.local.Starved = true }, false},
 		"or what may be a partition":   {func(c scene) { c.partition.suspected = true }, false},
 		"or a backfill":                {func(c scene) { c.mirrors.pressed = true }, false},
-	}.from(func(c scene) { c.hold(0); c.s.state, c.s.choice = custody.Mirror, &choice{} }).check(t, func(c scene) bool {
+	}.from(func(c scene) { c.hold(0); c.s.state, c.s.choice, c.local.Unasked = custody.Mirror, &choice{}, true }).check(t, func(c scene) bool {
 		before := len(c.syncs)
 		c.startSyncs()
 		return len(c.syncs) > before

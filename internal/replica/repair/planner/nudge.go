@@ -139,8 +139,12 @@ func (p *Planner) dueNudges() (calls []call) {
 	for _, q := range p.partners {
 		u := routine
 		for _, s := range q.topics {
-			if s.find(q).need.IsLoss() {
+			t := s.find(q)
+			if t.need.IsLoss() {
 				u = max(u, s.urgency)
+			}
+			if p.isShort(s) && t.placed && !t.owns() {
+				u = max(u, lost)
 			}
 		}
 		if len(q.topics) == 0 {
@@ -156,14 +160,14 @@ func (p *Planner) dueNudges() (calls []call) {
 // plans until it is whole. So they are offered only as fast as this peer could copy them, and not while it has no time for its own.
 func (p *Planner) chooseTopics() {
 	// Each holder begins with another shard, or all would offer the same copies.
-	offered, first := max(p.spare.offered, p.spare.owed), mix(p.Seed, p.round)%uint64(max(len(p.shards), 1))
+	offered, first := max(p.spare.offered, p.spare.owed, p.spare.extras), mix(p.Seed, p.round)%uint64(max(len(p.shards), 1))
 	for _, s := range slices.Concat(p.shards[first:], p.shards[:first]) {
 		for _, t := range s.telling {
 			if t.isFirstOffer() {
 				if !p.affords(offered) {
 					continue
 				}
-				offered += p.spare.price(extra) * float64(s.size)
+				offered += p.spare.extraPrice() * float64(s.size)
 			}
 			t.topics = append(t.topics, s)
 		}
@@ -291,7 +295,7 @@ func (p *Planner) addToNudge(j *Nudge, s *shard, t *candidate) {
 		t.ignoredSince = p.now
 	}
 	if t.isFirstOffer() {
-		p.spare.offered += p.spare.price(extra) * float64(s.size)
+		p.spare.offered += p.spare.extraPrice() * float64(s.size)
 	}
 	if t.nudges++; t.nudges == 1 && !t.owns() {
 		t.waitingSince = p.now

@@ -8,7 +8,7 @@ import (
 	"github.com/larchain/tracewell/internal/replica/holdings"
 )
 
-// All of repair but last copies and the [places] lane gets a share of the peer's time. No peer can know what the others on its machine or line are about
+// All of repair but last copies and the [places] and [bulk] lanes gets a share of the peer's time. No peer can know what the others on its machine or line are about
 // to do, so the share is found as a congestion window is: it grows slowly while nothing queues, and halves when something does.
 // It is counted in bytes. A call counts for as many as would take the same packets and processor time, with the plans at both ends.
 
@@ -21,6 +21,8 @@ const (
 	yieldHalvings = 2
 	// The share halves in each halvingTime of a queue, and doubles in each doublingTime without.
 	halvingTime, doublingTime = time.Second, 10 * time.Second
+	// It so settles on a core that is over half idle. The bold one halves and doubles in these times instead.
+	boldHalving, boldDoubling = 2 * time.Second, 4 * time.Second
 	// auditCost is what an audit draws on it: about a bundle.
 	auditCost = minCost
 	// callCost stands for a poll, a nudge or a listing, and pingCost for a ping of a stranger.
@@ -44,7 +46,8 @@ const (
 type spareTime struct {
 	// halvings is how far the share is below the full one.
 	halvings float64
-	bulkShare
+	// boldHalvings is the same for a share that only a full core lowers, while no client asks.
+	boldHalvings float64
 	// owed is the bytes that have been spent ahead of the share, as of the time at. It is negative if some are saved.
 	owed float64
 	// forLosses is the same for the copies that follow a loss, which need not wait for the others to be paid for.
@@ -53,6 +56,9 @@ type spareTime struct {
 	// extras is that for the syncs of the [extra] lane, and offered for the spare copies that this peer has asked others to make.
 	extras, offered float64
 	at              Time
+	// The last sync outside the share ended at copiedAt, after copyTime.
+	copiedAt Time
+	copyTime time.Duration
 	// yields says that clients have waited for the processor since the share was last ample.
 	yields bool
 	// awaited says that the last plan has booked the next for when there is time to spare.
@@ -80,13 +86,12 @@ func adapt(halvings, most float64, passed time.Duration, queued bool, halving, d
 func (s *spareTime) advance(now Time, l *Local) {
 	passed, was := now.Sub(s.at), *s
 	most := maxHalvings + yieldHalvings*float64(bit(l.Waits && !l.Unasked))
-	s.at, s.awaited, s.unasked = now, false, l.Unasked
+	s.at, s.awaited = now, false
 	s.halvings = adapt(s.halvings, most, passed, l.queued(), halvingTime, doublingTime)
 	s.yields = !l.Unasked && s.pause() > step && (s.yields || l.Waits)
-	if !was.unasked {
-		s.boldHalvings = was.halvings
+	if s.boldHalvings = adapt(s.boldHalvings, maxHalvings, passed, l.isFull(), boldHalving, boldDoubling); !l.Unasked {
+		s.boldHalvings = min(s.halvings, maxHalvings)
 	}
-	s.boldHalvings = adapt(s.boldHalvings, maxHalvings, passed, l.Starved || l.jammed(), boldHalving, boldDoubling)
 	earn := func(share func(*spareTime) float64, accounts ...*float64) {
 		for _, owed := range accounts {
 			left := *owed - share(&was)*passed.Seconds()
@@ -95,7 +100,6 @@ func (s *spareTime) advance(now Time, l *Local) {
 	}
 	earn((*spareTime).share, &s.owed, &s.forLosses, &s.calls)
 	earn((*spareTime).optionalShare, &s.routineCalls, &s.extras, &s.offered)
-	earn((*spareTime).boldShare, &s.bulk)
 }
 
 func (s *spareTime) spend(bytes int64) { s.owed += float64(bytes) }
@@ -127,7 +131,7 @@ func (p *Planner) fillingPause() time.Duration {
 	if !p.local.Filling {
 		return 0
 	}
-	return time.Duration(float64(p.spare.pause()) * (p.spare.share() / max(p.spare.boldShare(), MinShare)))
+	return time.Duration(float64(p.spare.pause()) * (p.spare.share() / shareAt(p.spare.boldHalvings)))
 }
 
 // overrun reports whether a backfill has filled the cores. Every holder then differs from every other, so a loss costs a sync of each
@@ -190,14 +194,17 @@ func (p *Planner) lossPause(s *shard) time.Duration {
 }
 
 // queued reports whether anything waits for this peer's processor or line. Liars that answer late cannot make it so.
-func (l *Local) queued() bool { return l.Waits || l.Starved || l.jammed() }
+func (l *Local) queued() bool { return l.Waits || l.isFull() }
+
+// isFull reports whether that processor or line has no time to spare at all.
+func (l *Local) isFull() bool { return l.Starved || l.jammed() }
 
 // jammed reports whether the peer is strained, and too few hosts answer in time for the fault to be the others'.
 func (l *Local) jammed() bool { return l.Strained && l.PromptHosts < item.Quorum }
 
 // isPressed reports whether the peer needs room now, and not only for comfort. A proof has eight holders
-// read the whole shard, so on cores that clients wait for it takes more than a tight disk.
+// read the whole shard, so on cores that clients wait for it takes a disk that its places would overfill.
 func (p *Planner) isPressed(shortBy int64) bool {
 	l := &p.local
-	return l.Retiring || l.Full || l.Faulty || shortBy > l.Capacity/100*freePercent/3 && (l.Free < 0 || !p.spare.yields)
+	return l.Retiring || l.Full || l.Faulty || shortBy > l.Capacity/100*freePercent/3 && (l.Free < 0 || shortBy > l.Capacity/100*(freePercent-1) || !p.spare.yields)
 }

@@ -122,6 +122,7 @@ func TestHowManyPlacesAreFilledAtOnce(t *testing.T) {
 	table[int]{
 		"one on full cores":         {plentiful, 1},
 		"more with time to spare":   {func(c scene) { plentiful(c); c.spare.halvings = 0 }, 2},
+		"two on cores half full":    {func(c scene) { plentiful(c); c.local = Local{Waits: true, Below: 1000, Free: 50 << 20} }, 2},
 		"a salvage holds none up":   {beside(Sync{salvage: true, stopped: true}), 2},
 		"a scarce shard passes one": {func(c scene) { plentiful(c); c.lose(3, 0) }, 2},
 		"but not another like it":   {func(c scene) { scarce(c); c.lose(3, 0) }, 1},
@@ -130,6 +131,25 @@ func TestHowManyPlacesAreFilledAtOnce(t *testing.T) {
 		c.startSyncs()
 		return len(c.syncs)
 	})
+}
+
+func TestOnAFullCoreAPeerRestsLongerForACommonerShard(t *testing.T) {
+	for copies, rests := range map[int]time.Duration{4: 0, 6: 0, 7: 10 * time.Second, 8: 20 * time.Second, 16: 30 * time.Second} {
+		c := newScene()
+		c.hold(0)
+		c.onFullCores()
+		c.weigh(c.s)
+		c.startSyncs()
+		c.now = c.now.Add(10 * time.Second)
+		c.Finish(c.now, c.syncs[0], Result{Items: 1})
+		c.now = c.now.Add(rests - 1)
+		if rests > 0 && c.hasWindow(copies) {
+			t.Errorf("with %d copies it rests under %v", copies, rests)
+		}
+		if c.now++; !c.hasWindow(copies) {
+			t.Errorf("with %d copies it rests over %v", copies, rests)
+		}
+	}
 }
 
 func TestWhoIsAuditedOutOfTurn(t *testing.T) {
@@ -166,16 +186,16 @@ func TestWhichSourceIsChosen(t *testing.T) {
 }
 
 // The core is half full all the time, and full in every fourth second.
-func TestOnlyTheBulkLaneIsBolderWhileNoClientAsks(t *testing.T) {
-	for unasked, want := range map[bool]float64{false: MinShare >> yieldHalvings, true: MinShare << maxHalvings} {
+func TestOnlyTheBoldShareIsHigherWhileNoClientAsks(t *testing.T) {
+	for unasked, want := range map[bool]float64{false: MinShare, true: MinShare << maxHalvings} {
 		s, now := spareTime{at: Start, halvings: maxHalvings / 2}, Start
 		for i := range 400 {
 			local := Local{Waits: true, Starved: i%4 == 0, Unasked: unasked}
 			now = now.Add(time.Second)
 			s.advance(now, &local)
 		}
-		if s.share() != MinShare || s.boldShare() != want {
-			t.Errorf("unasked %v: shares of %.0f and %.0f", unasked, s.share(), s.boldShare())
+		if bold := shareAt(s.boldHalvings); s.share() != MinShare || bold != want {
+			t.Errorf("unasked %v: shares of %.0f and %.0f", unasked, s.share(), bold)
 		}
 	}
 }
@@ -216,6 +236,7 @@ func TestWhenRoomIsMadeWithoutWaitingForTheShare(t *testing.T) {
 		"on a tight disk":           {asItIs, true},
 		"not while clients wait":    {waits, false},
 		"unless a write has failed": {func(c scene) { waits(c); c.local.Full = true }, true},
+		"or a place needs the rest": {func(c scene) { waits(c); c.local.Free = 1 << 19 }, true},
 		"or it is over capacity":    {func(c scene) { waits(c); c.local.Free = -1 }, true},
 		"or retiring":               {func(c scene) { waits(c); c.local.Retiring = true }, true},
 		"again once they have gone": {func(c scene) { waits(c); c.spare.advance(c.spare.at, &Local{Waits: true, Unasked: true}) }, true},
@@ -238,7 +259,7 @@ func TestHowManySpareCopiesAreOffered(t *testing.T) {
 		"none while its own wait":      {func(c scene) { c.spare.owed, c.spare.offered = 1, -1<<30 }, 0},
 		"but a place is":               {func(c scene) { c.spare.owed, c.t.need = 1, holdings.Place }, 1},
 	}.from(func(c scene) {
-		c.s.telling = c.s.candidates
+		c.s.telling, c.spare.extras = c.s.candidates, -1<<30
 		c.others(func(t *candidate) { t.need = holdings.SpareCopy })
 	}).check(t, func(c scene) (told int) {
 		wake := c.ready.Wake

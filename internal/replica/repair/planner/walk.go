@@ -217,6 +217,11 @@ func (p *Planner) judgePlace(s *shard, t *candidate, w *walker) bool {
 	return false
 }
 
+// isShort reports whether a shard lacks some of its eight copies, and its recruits would make those at once.
+func (p *Planner) isShort(s *shard) bool {
+	return s.kept < item.Copies && !p.loading && !p.partition.suspected
+}
+
 // placeUntil returns when a peer that should get a whole copy runs out of
 // time. It has a timeout, doubled so many times, from when its part last grew.
 //

@@ -86,6 +86,8 @@ type node struct {
 	deaf, mute bool
 	// starved says that it queues for its processor, though replies come in time.
 	starved bool
+	// waits says that it queues for long enough to hold up its clients.
+	waits bool
 	// sending is the last sync that it has answered.
 	sending *job
 	// up is false while it is stopped, and gone true once it will not be back.
@@ -332,7 +334,7 @@ func (n *node) plan() {
 	for _, j := range n.jobs {
 		j.report()
 	}
-	local := planner.Local{Addr: n.Addr, Below: horizon, Grain: grain, Downlink: cmp.Or(n.fetchSpeed, downlink), Uplink: n.speed, Held: n.held, Filling: n.filling(), Capacity: n.capacity, Damaged: n.damaged, Full: n.full, Faulty: n.faulty, Retiring: n.retiring, Strained: n.strained, Starved: n.starved}
+	local := planner.Local{Addr: n.Addr, Below: horizon, Grain: grain, Downlink: cmp.Or(n.fetchSpeed, downlink), Uplink: n.speed, Held: n.held, Filling: n.filling(), Capacity: n.capacity, Damaged: n.damaged, Full: n.full, Faulty: n.faulty, Retiring: n.retiring, Strained: n.strained, Starved: n.starved, Waits: n.waits}
 	if w.noSpares && !n.tight {
 		local.Capacity *= 5
 	}
