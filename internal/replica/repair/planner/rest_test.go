@@ -6,7 +6,7 @@ func TestWhichChangeOfAPartnerEndsARest(t *testing.T) {
 	var changed *partner
 	table[bool]{
 		"it falls silent":          {func(c scene) { c.t.liveness = silent }, true},
-		"not one that has not met": {func(c scene) { changed = &partner{liveness: silent} }, false},
+		"not one that has not met": {func(scene) { changed = &partner{liveness: silent} }, false},
 		"not less room":            {func(c scene) { c.t.summary.Spare /= 2 }, false},
 		"unless it is too little":  {func(c scene) { c.t.summary.Spare = 1 }, true},
 		"not an alarm":             {func(c scene) { c.t.polledStatus += 1 << alarmBit }, false},
