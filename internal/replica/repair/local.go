@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"net/netip"
 	"slices"
@@ -138,25 +139,31 @@ type overlay struct {
 	*routing.Table
 	member  *membership.Member
 	started time.Time
-	live    map[transport.Contact]planner.Presence
+	// These are as of the last refresh.
+	live  map[transport.Contact]planner.Presence
+	addr  netip.AddrPort
+	reach wire.Reach
 }
 
 func (o *overlay) Nearest(point uint64, n int) []transport.Contact {
 	return routing.Contacts(o.Walk(point, n))
 }
 
-func (o *overlay) refresh() {
-	if o.member.Reach() == wire.Reachable {
-		o.SetAddr(o.member.Addr())
+// refresh reports whether a neighbour has come or gone, or this peer's own reach has changed.
+func (o *overlay) refresh() (moved bool) {
+	before, addr, reach := o.live, o.addr, o.reach
+	if o.addr, o.reach = o.member.Addr(), o.member.Reach(); o.reach == wire.Reachable {
+		o.SetAddr(o.addr)
 	} else {
 		o.SetAddr(netip.AddrPort{})
 	}
-	o.live = map[transport.Contact]planner.Presence{}
+	o.live = make(map[transport.Contact]planner.Presence, len(before))
 	for i, peers := range [...][]membership.Neighbour{o.member.Guests(), o.member.Neighbours()} {
 		for _, n := range peers {
 			o.live[n.Contact] = planner.Presence{Live: true, Hidden: i == 0, Status: codec.NewReader(n.Status).Uint64()}
 		}
 	}
+	return addr != o.addr || reach != o.reach || !maps.EqualFunc(before, o.live, func(a, b planner.Presence) bool { return a.Hidden == b.Hidden })
 }
 
 func (o *overlay) Presence(c transport.Contact) planner.Presence {

@@ -238,7 +238,7 @@ func (p *Planner) needsNudge(s *shard, t *candidate) bool {
 		return t.nudges > 0
 	case p.mustWarn(s, t):
 		return true
-	case p.local.Filling && t.whole && s.state.Owns():
+	case s.state.Owns() && (p.local.Filling && t.whole || s.kept >= item.Copies && t.told.Same(s.held.Settled.Total())): // that one knows, and waits for its share
 		return false
 	}
 	return t.lacks(s.held.Settled, s.held.Positions) || !s.state.Owns() && !t.told.Same(s.held.Settled.Total())

@@ -119,6 +119,8 @@ func TestWhoNeedsANudge(t *testing.T) {
 	table[bool]{
 		"an owner of the same":         {asItIs, false},
 		"an owner of less":             {func(c scene) { c.t.claims(0, 199) }, true},
+		"not twice, beside eight":      {func(c scene) { c.add(200); c.t.claims(0, 100); c.t.told = c.s.held.Settled.Total() }, false},
+		"but beside seven":             {func(c scene) { c.t.claims(0, 100); c.t.told = c.s.held.Settled.Total() }, true},
 		"a bridge has just brought it": {func(c scene) { c.weigh(c.s); c.hold(201); c.local.Filling = true }, false},
 		"an owner of more":             {func(c scene) { c.besideABackfill(); c.t.claims(0, 201) }, false},
 		"that, if this is surplus":     {func(c scene) { c.t.claims(0, 201); c.s.state = custody.Surplus }, true},

@@ -155,6 +155,7 @@ func TestOnAFullCoreAPeerRestsLongerForACommonerShard(t *testing.T) {
 func TestWhoIsAuditedOutOfTurn(t *testing.T) {
 	table[int]{
 		"a new holder":                {asItIs, 1},
+		"not one that is passed over": {func(c scene) { c.t.claim, c.t.placed = nil, false }, 0},
 		"even without spare time":     {func(c scene) { c.spare.spend(1) }, 1},
 		"but only once":               {func(c scene) { c.spare.spend(1); c.t.auditedAt = c.ago(usualTimeout) }, 0},
 		"and not in a backfill":       {func(c scene) { c.spare.spend(1); c.local.Filling = true }, 0},

@@ -252,7 +252,9 @@ func (n *node) ping(other *node, p *ping, wait time.Duration) {
 	n.later(wait, func() {
 		if n.reaches(other) {
 			p.due, p.Presence = false, planner.Presence{Live: true, Status: other.notice.Status}
-			n.planSoon(newsPause)
+			if n.planner.Heard() {
+				n.planSoon(newsPause)
+			}
 			return
 		}
 		n.later(pingTimeout, func() {
