@@ -29,7 +29,7 @@ type cadence struct {
 	whole bool
 	// wait is the mean time between rounds.
 	wait time.Duration
-	// growing says that the table is far from full.
+	// growing says that the table is far from full. It follows from lengths alone, so strangers cannot keep it set for long.
 	growing bool
 
 	// The rest is of the last round. before is the table's length when it began, and fresh the peers that it brought.
@@ -46,7 +46,8 @@ func (c *cadence) copied(before, fresh int, postponed bool) {
 // next settles the coming round, given the table's length now, and how many peers pings have added since the last.
 func (c *cadence) next(length, joined int) {
 	unknown := c.fresh > c.before/8 || !c.whole && c.fresh > 0
-	changing := unknown || joined > homeSize/4 || length > c.before+c.before/8
+	grown := length > c.before+c.before/8
+	changing := unknown || joined > homeSize/4 || grown
 	if changing && !c.whole {
 		c.wait = 4 * firstRound
 	}
@@ -58,5 +59,5 @@ func (c *cadence) next(length, joined int) {
 	if c.before >= largeTable {
 		filling = c.postponed || c.fresh > c.before/256
 	}
-	c.whole, c.growing = changing || c.whole && filling || length == 0, changing || c.postponed
+	c.whole, c.growing = changing || c.whole && filling || length == 0, grown || c.postponed
 }

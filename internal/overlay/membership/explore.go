@@ -159,7 +159,7 @@ func (m *Member) worthMeeting(unheard []transport.Contact) []transport.Contact {
 	return slices.DeleteFunc(unheard, func(c transport.Contact) bool { return !home.Contains(c.ID) })
 }
 
-// copySlice refreshes one slice. While tables fill, no source has all that the others have, so none takes out a few peers by its word alone.
+// copySlice refreshes one slice. filling says that the round copies them all.
 func (m *Member) copySlice(ctx context.Context, c routing.Caller, filling bool, home, s wire.Slice) news {
 	standard := routing.ForUpkeep
 	if filling && m.table.LenIn(s) < homeSize {

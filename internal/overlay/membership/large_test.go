@@ -37,6 +37,9 @@ func (c *chorus) Do(ctx context.Context, to transport.Contact, ask transport.Ask
 	}
 	if to.ID == 0 {
 		to = c.peers[0]
+	} else if !c.truth.Has(to) {
+		<-ctx.Done()
+		return transport.Reply{}, ctx.Err()
 	}
 	if wire.Type(ask.Body[0]) == wire.TypePing {
 		c.pings.Add(1)
@@ -131,6 +134,26 @@ func TestANewcomerToALargeNetworkPingsFewPeers(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		if t.Logf("%d pings", c.pings.Load()); c.pings.Load() > 400 || c.right() < 1 {
 			t.Fail()
+		}
+	})
+}
+
+// Too few to be sampled as they enter, they would stay until their districts' turns.
+func TestAFewInventedPeersLeaveANewcomersTableAtOnce(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const size = 20_000
+		c := joinChorus(t, size)
+		for c.table.Len() < size {
+			time.Sleep(10 * time.Millisecond)
+		}
+		far := wire.SliceOf(^uint64(c.table.Self()), 1)
+		for i := range size / 200 {
+			c.table.Merge(far, []transport.Contact{{ID: transport.ID(far.Prefix | c.rng.Uint64()>>1), Addr: addr(size + 1 + i)}})
+		}
+		time.Sleep(30 * time.Second)
+		if got := c.table.Len(); got != size {
+			t.Errorf("the table has %d contacts", got)
 		}
 	})
 }

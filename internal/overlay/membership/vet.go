@@ -29,13 +29,15 @@ func (m *Member) vet(ctx context.Context, c routing.Caller, home, s wire.Slice, 
 }
 
 // overlooked returns the peers that a copy leaves out, if they are more than churn explains
-// and some still answer. Its source may have just started, as all have after a power cut. While the table is filling, it returns a few without asking.
+// and some still answer. Its source may have just started, as all have after a power cut.
+// While tables fill, no source has met all that the others have, so churn explains none.
 func (m *Member) overlooked(ctx context.Context, c routing.Caller, filling bool, home wire.Slice, copied, believed []hint.Entry) []hint.Entry {
 	missing := routing.Without(believed, copied, home)
-	if few := 32*len(missing) <= len(believed); few && filling || !few && (m.isStrained() || m.pingSample(ctx, c, missing, 1)) {
-		return missing
+	churn := len(missing) == 0 || !filling && 32*len(missing) <= len(believed)
+	if churn || !m.isStrained() && !m.pingSample(ctx, c, missing, 1) {
+		return nil
 	}
-	return nil
+	return missing
 }
 
 func (m *Member) isStrained() bool {
