@@ -75,6 +75,6 @@ The scripts are in `test/system/cases`.
 | `blackbox faults -mode short` | 1 run of 7, at a load of over 400 | a refusal took 3.4 s, against 3 |
 | `TestAPullGoesOnInsideABlock` | once or twice, at a load of over 100 | did not repeat in 72 runs |
 | `TestLiarsCannotTalkAPeerOutOfBeingReachable` | 2 of 4,651 runs; since the last fix, none of 6,617 with 5 peers, or of 231 in whole | [six causes are fixed, and two more traced](bugs/one-liar-makes-a-peer-unreachable.md) |
-| `TestAPeerBehindARouterTakesNothingEvenAfterARestart` | was 1 run in 400; none of 1,475 since | the peer had no verdict after a minute. [The cause is fixed](bugs/hidden-peer-stays-unchecked.md#one-run-in-400-still-failed) |
+| `TestAPeerBehindARouterTakesNothingEvenAfterARestart` | was 1 run in 400, and later 1 in 800 | the peer had no verdict. [Both](bugs/hidden-peer-stays-unchecked.md#one-run-in-400-still-failed) [causes](bugs/two-relays-arranged-every-miss.md) are fixed |
 | `TestHoursOfFaultsWithLongShardsAndDifferingTables` | once, on a planner that was not kept | its seeds fix it, so only a change to the planner can bring it back. The checker expects a peer to take a shard that just fits, and the planner keeps a quarter more for code. A checker that allowed for that was judged less strict, and taken back |
 | `TestMachines` | whenever it gets under half a core | [traced](bugs/machines-test-under-load.md). It now has [cores of its own](steady-ci.md) |

@@ -17,5 +17,4 @@ A log of each first datagram to a host showed the calls at exactly one minute.
 
 **Test.** `TestAPeerBehindARouterTakesNothingEvenAfterARestart`, unchanged.
 
-**Open.** With the fix, that test still failed once in about 800 runs, with the same message. That run was not traced.
-A likely cause is that two hosts happen to be behind all the misses, so that the check rests by design.
+With the fix, that test still failed once in about 800 runs, for [another reason](two-relays-arranged-every-miss.md).

@@ -12,7 +12,7 @@
 Two copies are no longer enough to drop over a hundredth of a slice. The lookup ends 2 s after its first answer. Of 2,400 pairs, the slowest then took 6 s. In about 100 networks, none of some 4,000 later surveys was short.
 
 **What failed.** The first fix asked only the slice's own members, and the bridge's test still failed 1 run of 60. In 3 networks of 75, the five honest members of one slice had not all met 10 s after they had joined, though most others knew them.
-Probably their pings of each other were waiting behind those of invented neighbours. That was not traced.
+Their pings of each other were [waiting behind those of invented neighbours](pings-waited-behind-invented-peers.md).
 
 **Test.** `TestInventedPeersMakeASurveyNeitherSlowNorShort`, in `internal/overlay/routing`. Without the fix, about one of its surveys in six is slow.
 
