@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/larchain/tracewell/internal/overlay/routing"
 	"github.com/larchain/tracewell/internal/overlay/transport"
@@ -60,5 +61,17 @@ func TestPingsOfInventedPeersHoldUpNoOthers(t *testing.T) {
 	}
 	if len(r.queue) != len(invented) {
 		t.Errorf("%d pings are left, want one for each of %d invented peers", len(r.queue), len(invented))
+	}
+}
+
+func BenchmarkLateAnswer(b *testing.B) {
+	r := &roster{table: routing.NewTable(1, history.ByAddress), peers: map[transport.Contact]*peer{}}
+	var p *peer
+	for i := range 150 {
+		p = r.claim(transport.Contact{ID: transport.ID(2 + i), Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 2, byte(i)}), 7847)})
+		r.noteDelay(p, time.Second+time.Duration(i), i >= 110)
+	}
+	for b.ReportAllocs(); b.Loop(); {
+		r.noteDelay(p, time.Second, true)
 	}
 }

@@ -55,14 +55,20 @@ func (r *roster) noteDelay(p *peer, took time.Duration, inUse bool) {
 	if p.delay.last, p.delay.lastAt = late, time.Now(); late < strainedAt && !r.strained() {
 		return // the usual case, which changes nothing
 	}
-	latest := map[netip.Prefix]delay{}
+	// On a full core this runs for most answers, so it leaves no garbage.
+	if clear(r.latest); r.latest == nil {
+		r.latest = map[netip.Prefix]*delay{}
+	}
 	for _, q := range r.peers {
-		if host := r.table.Host(q.Contact); time.Since(q.delay.lastAt) < latenessLife && q.delay.lastAt.After(latest[host].lastAt) {
-			latest[host] = q.delay
+		if p.delay.lastAt.Sub(q.delay.lastAt) >= latenessLife {
+			continue
+		}
+		if host := r.table.Host(q.Contact); r.latest[host] == nil || q.delay.lastAt.After(r.latest[host].lastAt) {
+			r.latest[host] = &q.delay
 		}
 	}
-	var all []time.Duration
-	for _, d := range latest {
+	all := make([]time.Duration, 0, MaxWatched)
+	for _, d := range r.latest {
 		all = append(all, d.last)
 	}
 	slices.Sort(all)
