@@ -32,3 +32,19 @@ func TestOneLiveAddressAmongManyIsEnoughToJoin(t *testing.T) {
 		}
 	})
 }
+
+// Those that learn of it only by copying take half a minute.
+func TestANewcomerToASmallNetworkTellsEveryone(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		n, nodes := network(t, 96)
+		time.Sleep(40 * time.Second)
+		n.SetModel(netsim.LAN())
+		joiner := join(t, n, 96)
+		<-joiner.member.Checked()
+		time.Sleep(4 * time.Second)
+		if share := known(nodes, []*node{joiner}); share < 0.9 {
+			t.Errorf("it is in %.0f%% of the tables", 100*share)
+		}
+	})
+}

@@ -87,7 +87,7 @@ func (m *Member) lookUpSelf(ctx context.Context, c routing.Caller) wire.Slice {
 	}
 	// Peers invented right next to this one must not shrink its home, and so enter the table unheard.
 	home = wire.SliceOf(uint64(m.table.Self()), min(home.Bits, depth))
-	m.learn(home, wire.Slice{}, routing.IndexOf(nil), routing.Entries(heard), m.table.MergeEntries)
+	m.learn(home, wire.Slice{}, routing.IndexOf(nil), routing.Entries(heard), aLookup)
 	// Nor must they pass a small network off as large: the copies of its slices would then be believed unheard.
 	named := slices.DeleteFunc(routing.Entries(heard), func(e hint.Entry) bool { return !home.Contains(e.ID) })
 	if m.home().Bits > 0 || !isNarrow(home) || !m.pingSample(ctx, c, named, sampled) {
@@ -99,10 +99,22 @@ func (m *Member) lookUpSelf(ctx context.Context, c routing.Caller) wire.Slice {
 // isNarrow reports whether a home slice is that of a large network, which it shows long before the table does.
 func isNarrow(home wire.Slice) bool { return home.Bits >= bits.Len(largeTable/homeSize-1) }
 
-// learn takes in gossip about a slice, and has apply put what it believes of that into the table.
+func (m *Member) isLarge(home wire.Slice) bool { return m.table.Len() >= largeTable || isNarrow(home) }
+
+// A source is a kind of list that others have given.
+type source uint8
+
+const (
+	// aLookup has some peers from many answers. Any liar among those has put its inventions first.
+	aLookup source = iota
+	// aCopy has all of a slice.
+	aCopy
+)
+
+// learn takes in gossip about a slice, and puts what it believes of that into the table.
 // A peer in the home slice, or one that has been dropped, is believed only once it has answered a ping.
 // held is what the table has there, as far as the caller knows. The contacts are overwritten.
-func (m *Member) learn(home, s wire.Slice, held *routing.Index, contacts []hint.Entry, apply func(wire.Slice, []hint.Entry)) {
+func (m *Member) learn(home, s wire.Slice, held *routing.Index, contacts []hint.Entry, from source) {
 	var (
 		unheard   []transport.Contact
 		answering []hint.Entry
@@ -136,16 +148,22 @@ func (m *Member) learn(home, s wire.Slice, held *routing.Index, contacts []hint.
 	if home.Prefix <= s.Last() && s.Prefix <= home.Last() {
 		believed = append(believed, routing.Entries(m.table.In(home))...)
 	}
-	m.heardOf(m.worthMeeting(unheard))
-	apply(s, slices.Insert(believed, 0, answering...))
+	routing.SortByDistance(unheard, uint64(m.table.Self()))
+	if unheard = unheard[:min(len(unheard), 4*homeSize)]; from == aCopy {
+		unheard = m.worthMeeting(unheard)
+	}
+	m.heardOf(unheard)
+	if believed = slices.Insert(believed, 0, answering...); from == aCopy {
+		m.table.ReplaceEntries(s, believed)
+	} else {
+		m.table.MergeEntries(s, believed)
+	}
 }
 
-// worthMeeting returns those of some peers that will be in the home slice if they answer, nearest first.
+// worthMeeting returns those of some peers that will be in the home slice if they answer.
 // A newcomer's home is far wider than that. The caller holds m.mu.
 func (m *Member) worthMeeting(unheard []transport.Contact) []transport.Contact {
-	self := uint64(m.table.Self())
-	routing.SortByDistance(unheard, self)
-	if unheard = unheard[:min(len(unheard), 4*homeSize)]; len(unheard) == 0 || m.size.Load() > 0 {
+	if len(unheard) == 0 || m.size.Load() > 0 {
 		return unheard
 	}
 	likely := slices.DeleteFunc(slices.Clone(unheard), func(c transport.Contact) bool { return m.peers[c] != nil && !m.peers[c].pinged.IsZero() })
@@ -154,15 +172,19 @@ func (m *Member) worthMeeting(unheard []transport.Contact) []transport.Contact {
 			likely = append(likely, c)
 		}
 	}
-	routing.SortByDistance(likely, self)
+	routing.SortByDistance(likely, uint64(m.table.Self()))
 	home := m.homeAmong(likely)
+	if home.Bits < 2 { // all who are pinged learn of this peer at once, and here that is everyone
+		return unheard
+	}
 	return slices.DeleteFunc(unheard, func(c transport.Contact) bool { return !home.Contains(c.ID) })
 }
 
 // copySlice refreshes one slice. filling says that the round copies them all.
 func (m *Member) copySlice(ctx context.Context, c routing.Caller, filling bool, home, s wire.Slice) news {
+	// A liar can say that nothing has changed, which costs a filling table a round. Only a large one saves enough for that.
 	standard := routing.ForUpkeep
-	if filling && m.table.LenIn(s) < homeSize {
+	if filling && (!m.isLarge(home) || m.table.LenIn(s) < homeSize) {
 		standard = routing.ForMember
 	}
 	// The third source has answered a ping, in case all that the table has there is false.
@@ -192,7 +214,7 @@ func (m *Member) copySlice(ctx context.Context, c routing.Caller, filling bool, 
 	if contacts = append(contacts, m.overlooked(ctx, c, filling, home, contacts, believed)...); ctx.Err() != nil {
 		return news{}
 	}
-	m.learn(home, s, routing.IndexOf(believed), contacts, m.table.ReplaceEntries)
+	m.learn(home, s, routing.IndexOf(believed), contacts, aCopy)
 	m.inquire(ctx, c, disputed)
 	if m.table.HintsVersion() == version {
 		return news{same: len(believed)}
@@ -222,7 +244,6 @@ func (m *Member) copyAll(ctx context.Context, c routing.Caller, home wire.Slice)
 	self := uint64(m.table.Self())
 	top := min(home.Bits, routing.SurveyBits)
 	own := wire.SliceOf(self, top)
-	large := func() bool { return m.table.Len() >= largeTable || isNarrow(home) }
 	var copies sync.WaitGroup
 	var mu sync.Mutex
 	// A liar holds its slice up for seconds. Meanwhile a small table's other slices are copied again, if they are still filling.
@@ -235,7 +256,7 @@ func (m *Member) copyAll(ctx context.Context, c routing.Caller, home wire.Slice)
 			brought := m.copySlice(ctx, c, true, home, s)
 			mu.Lock()
 			defer mu.Unlock()
-			if fresh += brought.fresh; brought.fresh > 0 && !large() {
+			if fresh += brought.fresh; brought.fresh > 0 && !m.isLarge(home) {
 				again.Go(func() {
 					for beat.Sleep(lasts, beat.Align(routing.ShortWait)) == nil {
 						m.copySlice(lasts, c, true, home, s)
@@ -250,7 +271,7 @@ func (m *Member) copyAll(ctx context.Context, c routing.Caller, home wire.Slice)
 	for depth := top + 1; depth <= home.Bits; depth++ {
 		start(wire.SliceOf(self^1<<(64-depth), depth))
 	}
-	if large() {
+	if m.isLarge(home) {
 		if copies.Wait(); m.table.LenIn(own) > before+before/32 {
 			return fresh, true
 		}
