@@ -1,7 +1,7 @@
 # What a peer spends beside packets and plans
 
-**Decision.** Garbage gets more room in a large network, small items are read many at a time, and the gauge of the run queue keeps its files open.
-Go's monitor thread, the chores' timers and the audits stay as they are.
+**Decision.** Garbage gets more room in a large network, the second processor goes soon after its work, small items are read many at a time, and the gauge of the run queue keeps its files open.
+The chores' timers and the audits stay as they are.
 
 ## The problem
 
@@ -51,6 +51,7 @@ The monitor thread adds 40 to 60 task switches, and 6 to 8% of the time, which G
 | change | gain by itself |
 | --- | --- |
 | the run queue's gauge made ten ordinary calls for each of 16 threads every second, which woke the monitor. It keeps its files open, and reads them raw | it had 1.1 to 2.4% of the time. Raw calls that still opened each file took 92 µs a reading, and these take 32 |
+| [the second processor](clients-first.md) outlasts a check by 200 ms, not 5 s. A peer that repairs or audits had kept it all the time, and woke a second thread for each packet | **16.0 to 14.9 ms a second (-1.2, with a standard error of 0.4), and 299 to 228 task switches.** Each of 48 peers changed sides every 15 s, 18 times, with half on each. With 20 ms, and all peers changing together, switches fell as much and the time did not |
 | a question about holdings starts no goroutine unless it lasts a second, and a call to the disk sets no timer of its own | not measured apart: about 0.6% together, by the profile |
 
 These were set from outside, on the monitor's thread alone, in 28 rounds of random order. An earlier trial in fixed order showed 7%, which was probably the lab's own cycle.
@@ -61,6 +62,8 @@ These were set from outside, on the monitor's thread alone, in 28 rounds of rand
 | as a batch job | 13.94 | 192 |
 | with a slice of 10 ms | 14.65 | 201 |
 | with 10 ms of timer slack, which takes privilege | 13.66 | 163 |
+
+[fewer-sends](fewer-sends.md) has a way to give it slack without privilege, which was kept.
 
 ## Audits and polls
 

@@ -12,8 +12,9 @@ import (
 	"time"
 )
 
-// linger is how long the second processor outlasts the work, since each change stops the world.
-const linger = 5 * time.Second
+// The second processor outlasts the work by linger, which spans the gaps in one transfer, since each change stops the world.
+// Any longer, and an audit every few seconds keeps it for good: see journal/cost-of-upkeep.md. A process also has it for startUp.
+const linger, startUp = 200 * time.Millisecond, 5 * time.Second
 
 var (
 	enabled    atomic.Bool
@@ -30,8 +31,8 @@ func Enable(setProcs bool) {
 	mu.Lock()
 	defer mu.Unlock()
 	if enabled.Store(true); setProcs {
-		runtime.GOMAXPROCS(2) // for the start
-		resting = time.AfterFunc(linger, func() {
+		runtime.GOMAXPROCS(2)
+		resting = time.AfterFunc(startUp, func() {
 			mu.Lock()
 			defer mu.Unlock()
 			if resting.Stop() { // work has begun meanwhile
