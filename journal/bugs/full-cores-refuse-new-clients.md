@@ -43,12 +43,12 @@ The real machines' refusals agree: many had 170 to 260 calls and no answer at al
 
 ## The fix
 
-A client already timed how long replies wait in its socket. It now goes by the last such wait until another reply comes, and does less by it.
+A client already timed how long replies wait in its socket. It now goes by the last such wait until another reply comes, and does less by it. A search's late timer counts as such a wait too, but only for a moment.
 
 | replies wait | a client |
 | --- | --- |
 | any time | repeats no call, for a table either, before eight times that has passed |
-| 0.1 s | asks only its window of a shortlist and of the root file, copies one slice for each trace, and starts no rotation while it has heard nothing |
+| 0.1 s | asks only its window of a shortlist and of the root file, reads no part from two holders at once, copies one slice for each trace, and starts no rotation while it has heard nothing |
 | 0.5 s | widens no search, and does not search the index beside a locator |
 | 1 s | runs one search at a time |
 
@@ -67,15 +67,30 @@ These are refusals of 240 requests, one run each. The rows add up, and only the 
 The last step was needed for a root file with one live peer of 32 and one lost packet, which must take under 3 s.
 With five times the requests for 30 s, clients with tables on a processor that is twice as slow were refused 299 to 330 times of 420, and now never.
 
+**On real processes.** In a later hard tenth, three machines refused 700 requests in the surge. Their clients got 9 to 13% of a core, and ten requests a second need 11% or more.
+On the worst, no packet at all reached a client for 10 s, but requests began 0.1 to 0.5 s late. So timers show what the socket cannot, and that is why they count.
+
+To imitate that, each build's 40 clients shared one core with 20 busy loops, and read from 32 peers on another core. The builds ran side by side, once at each rate, and the surge lasted 30 s.
+
+| | 16 a second: refused of 476; median of the last 20 s | 22 a second, on unsettled hints: refused of 659 |
+| --- | --- | --- |
+| before | 3; 4.2 s | 502 |
+| by the socket's wait | 0; 2.7 s | 463 |
+| **and by late timers, with no second holder** | **0; 1.7 s** | **364** |
+| and a window of two, with no meetings: not kept, for so small a gain | not run | 335 |
+
+Every build was back within 15 s. An earlier run at 12 a second, whose builds had very different hints, gave 38, 29 and 110 refusals of 337. Its calm requests made 19, 24 and 32 calls.
+
 **Costs.** If the first 16 of a root file are all dead, a first request takes 0.75 s longer. A client whose last reply waited 0.1 s, and whose line then fails, finds it again by tests that are up to 1.6 s apart, and not by the rotation.
 
 ## What is left
 
 A machine that is slower still collapses: at 6 times for new clients, and at 3 times in such a surge. It now comes back by itself, but only after tens of seconds or more.
 A client that has heard nothing cannot tell its own queue from a dead line, and on a dead line it must ask 32 peers in every 3.5 s to find the one that serves. Forty such clients are more than the machine can send for.
-Only a signal from the machine itself would tell them apart. A datagram to the client's own address would give it, but a firewall that dropped that would silence the client. It was not built.
+Late timers tell the two apart on a real machine, but not in this simulation, whose timers are never late. And clients that need more of a core than they get are still refused while that lasts.
 
-**Tests.** `TestNewClientsOnASlowMachineSettle` and `TestClientsOnASlowMachineGetOverASurge`.
+**Tests.** `TestNewClientsOnASlowMachineSettle`, `TestClientsOnASlowMachineGetOverASurge`, `TestAnAskerThatIsBehindAndHearsNothingAsksFew` and `TestALateReplyCountsUntilAnotherComesAndALateTimerForAMoment`.
+`TestNewClientsOnAVerySlowMachineSettle` is expected to fail.
 
 ## A starved peer that says "busy": no gain
 

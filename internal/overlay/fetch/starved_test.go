@@ -112,12 +112,14 @@ func TestClientsOnASlowMachineGetOverAStall(t *testing.T) {
 }
 
 // The machine has time for these requests once its clients have their tables, so it must get there.
-func TestNewClientsOnASlowMachineSettle(t *testing.T) {
+func TestNewClientsOnASlowMachineSettle(t *testing.T) { newClientsSettle(t, 3) }
+
+func newClientsSettle(t *testing.T, slower time.Duration) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const clients, requests, gap = 40, 240, 500 * time.Millisecond
 		w, _ := newRootedWorld(t, rand.New(rand.NewPCG(1, 0)))
-		cpu := processor{slower: 3}
+		cpu := processor{slower: slower}
 		var sent, refused atomic.Int64
 		var all []*client
 		for range clients {

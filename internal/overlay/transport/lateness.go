@@ -22,7 +22,7 @@ func (e *Endpoint) Lateness() time.Duration { return time.Duration(e.late.mean.L
 
 // A backlog is the longest recent wait of a reply in the endpoint's own socket. It falls by a second in each backlogFade
 // seconds, but not below a long wait of the latest reply: on a machine that has fallen far behind, no newer one comes
-// until the caller has added to the load. Only the goroutine that receives packets changes it.
+// until the caller has added to the load.
 type backlog struct {
 	fadesAt atomic.Pointer[time.Time]
 	latest  atomic.Int64
@@ -33,10 +33,20 @@ const backlogFade = 2
 func (b *backlog) add(waited time.Duration, now time.Time) {
 	if b.latest.Store(int64(waited)); waited < maxBackoff && b.at(now) > maxBackoff { // the queue has drained
 		b.fadesAt.Store(new(now.Add(backlogFade * maxBackoff)))
-	} else if waited = min(waited, 2*MaxSilence); waited > timerSlack/4 && waited > b.at(now) {
+	} else {
+		b.raise(waited, now)
+	}
+}
+
+// raise may lose to a call from another goroutine, which costs only one sample.
+func (b *backlog) raise(waited time.Duration, now time.Time) {
+	if waited = min(waited, 2*MaxSilence); waited > timerSlack/4 && waited > b.at(now) {
 		b.fadesAt.Store(new(now.Add(backlogFade * waited)))
 	}
 }
+
+// Overslept counts the time by which a caller's timer was late toward [Endpoint.Backlog]. That shows a full processor while no reply comes.
+func (e *Endpoint) Overslept(by time.Duration) { e.backlog.raise(min(by, maxBackoff), time.Now()) }
 
 func (b *backlog) at(now time.Time) time.Duration {
 	if end := b.fadesAt.Load(); end != nil {

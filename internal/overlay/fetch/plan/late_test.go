@@ -124,3 +124,33 @@ func TestLateLiarsHideNoCopy(t *testing.T) {
 		})
 	}
 }
+
+// Its own processor explains the silence, and every call would add to that.
+func TestAnAskerThatIsBehindAndHearsNothingAsksFew(t *testing.T) {
+	for seed := range uint64(seeds) {
+		w := newWorld(seed)
+		w.region(w.add(16, dead))
+		for _, n := range w.nodes {
+			n.does = dead
+		}
+		w.line.Backlog = 150 * time.Millisecond
+		if w.fetch(); len(w.log) > 16 {
+			t.Errorf("seed %d: %d calls", seed, len(w.log))
+		}
+	}
+}
+
+func TestTheRotationBeginsOnceTheAskerHasCaughtUp(t *testing.T) {
+	for seed := range uint64(seeds) {
+		w := newWorld(seed)
+		w.region(w.add(16, dead))
+		for _, n := range w.nodes {
+			n.does = dead
+		}
+		w.members[15].does, w.exists, w.now, w.line.Backlog = serves, true, epoch, 150*time.Millisecond
+		w.after(2*time.Second, func() { w.line.Backlog = 0 })
+		if got, took := w.fetch(); !got || took > 5*time.Second {
+			t.Errorf("seed %d: got it: %t, after %v", seed, got, took)
+		}
+	}
+}

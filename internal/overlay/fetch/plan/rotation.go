@@ -66,6 +66,9 @@ func (p *Planner) goRound() bool {
 			p.takeTurn(q)
 		}
 	}
+	if p.line.Behind() { // which may pass with no event
+		p.wake(p.now.Add(2 * p.line.Backlog))
+	}
 	if !p.reached(start) || p.bottleneck.full || p.line.Gathering || p.line.Starved() || p.line.Behind() && !p.silence.heardAny || slices.ContainsFunc(p.calls, p.flows) ||
 		p.line.Load != Normal && !p.reached(p.rotation.overloaded.Add(2*swampedFor)) {
 		return p.lastID != before

@@ -232,7 +232,7 @@ func (p *Planner) worthRacing(first, second *peer, size int) bool {
 	if p.pusher != nil { // the standbys' tokens are on their way too
 		wait += p.tokenWait(first)
 	}
-	return !p.line.Full && wait >= farRTT && p.rtt(second) <= p.rtt(first)*3/2 &&
+	return !p.line.Full && !p.line.Behind() && wait >= farRTT && p.rtt(second) <= p.rtt(first)*3/2 &&
 		farShare*timeFor(size, min(p.intake(first), cmp.Or(first.offer.Speed, first.Speed, hint.UsualSpeed))) <= wait
 }
 

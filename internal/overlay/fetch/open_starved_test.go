@@ -1,0 +1,8 @@
+//go:build open
+
+package fetch_test
+
+import "testing"
+
+// Six times the usual cost of a packet leaves the machine time for clients that have their tables, but it takes minutes to get there.
+func TestNewClientsOnAVerySlowMachineSettle(t *testing.T) { newClientsSettle(t, 5) }
