@@ -12,7 +12,7 @@ Packets were the largest cost in [the table](where-the-time-goes.md). These are 
 | a call that sends, with its arrival | 36 | 50 | 14 | 6 |
 | each datagram that arrives | 4 | 13 | 0 | 0.3 |
 
-The fit leaves over half of the time unexplained, so the rows are floors. They still say what to count: calls, and not bytes. In the load a machine made 700 such calls a second for 5,900 datagrams, and in calm traffic 600 for 1,500.
+The fit leaves over half of the time unexplained, so the rows are floors. They had me count calls, and not bytes. In the load a machine made 700 such calls a second for 5,900 datagrams, and in calm traffic 600 for 1,500.
 
 Its profiles divide the peers' time in sending so. The bridge spent a fifth of its own on repeating offers.
 
@@ -70,6 +70,21 @@ Three builds ran at once on the same two cores, with 28 peers and 1,120 blocks e
 | with it | 83.5 | 35.8 | 2,297 |
 | and the kernel's alarm, below | 85.0 | 36.5 | 2,367 |
 
+## On a hundred machines
+
+These are single runs of the load, up to the 90%. The later build has that day's other changes too, and they also send less, so no row is the gain of these alone.
+
+| | `7ad26e85` | `e9183d03`, two runs |
+| --- | --- | --- |
+| seconds | 395 | 291, 300 |
+| a machine's datagrams, millions | 3.08 | 2.85, 2.82 |
+| its calls that sent them, thousands | 388 | 209, 209 |
+| task switches, millions | 4.7 | 3.2, 3.2 |
+| CPU-s of the kernel, the tunnels and the host | 166 | 128, 135 |
+| the same, as a part of the core | 42% | 44%, 45% |
+
+**Calls nearly halved, and that cost fell by only a fifth.** What is left of it in a load is 45 µs for each datagram, the disk's part included. So there it now follows the data, more than the fit above had me expect, and the gain from larger datagrams below may be too low.
+
 ## Tried, and not kept
 
 | | result |
@@ -91,4 +106,4 @@ None of these was built. The gains are estimates, as parts of a core in the load
 | no allocation for a call's stream and ciphers | 1% | the transport and the emulation make a fifth of a peer's garbage, in ten places |
 | a socket outside Go's poller, which also wakes for room to write | none here | it may matter behind a real network card, which frees a packet later |
 
-A short call between two idle processes takes about 400 µs at both ends together in `experiments/wakings`, where no function has 8%. **What is left is the number of calls,** and pings are the largest kind.
+A short call between two idle processes takes about 400 µs at both ends together in `experiments/wakings`, where no function has 8%. **Outside a load, what is left is the number of calls,** and pings are the largest kind.
