@@ -159,10 +159,10 @@ func (r *rig) prepare(t *testing.T, n *node, delay time.Duration, bootstrap []st
 	})
 }
 
-// join waits until tables have all but a thousandth of the peers, and then has each peer watch its fellow holders.
+// join waits until tables have all but one peer in 2,000, and then has each peer watch its fellow holders.
 func (r *rig) join() {
 	began := time.Now()
-	for full := 0.0; full < 0.999 && time.Since(began) < 5*time.Minute; {
+	for full := 0.0; full < 0.9995 && time.Since(began) < 5*time.Minute; {
 		time.Sleep(5 * time.Second)
 		full, _, _ = r.look()
 		reachable := 0
@@ -171,7 +171,7 @@ func (r *rig) join() {
 				reachable++
 			}
 		}
-		fmt.Fprintf(os.Stderr, "%v: %d reachable, tables %.1f%% full\n", time.Since(began), reachable, 100*full)
+		fmt.Fprintf(os.Stderr, "%v: %d reachable, tables %.2f%% full\n", time.Since(began), reachable, 100*full)
 		if *verbose {
 			fmt.Fprintln(os.Stderr, r.calls.take(len(r.nodes)))
 		}

@@ -51,13 +51,15 @@ func (c *cadence) next(length, joined int) {
 	if changing && !c.whole {
 		c.wait = 4 * firstRound
 	}
-	if c.wait = min(2*c.wait, round); c.postponed {
-		c.wait = min(c.wait, round/4)
-	}
+	c.wait = min(2*c.wait, round)
 	// A small table is copied whole until the rounds have slowed down, and a large one until that brings next to nothing.
 	filling := c.postponed || c.wait < round
 	if c.before >= largeTable {
 		filling = c.postponed || c.fresh > c.before/256
 	}
 	c.whole, c.growing = changing || c.whole && filling || length == 0, grown || c.postponed
+	// A late peer is passed on once in each round, and a large table's rounds cost only what they bring.
+	if c.postponed || c.whole && c.before >= largeTable && length > c.before+c.before/256 {
+		c.wait = min(c.wait, round/4)
+	}
 }

@@ -41,6 +41,7 @@ func (m *Member) explore(ctx context.Context, c routing.Caller) {
 			m.size.Store(0)
 			fresh, postponed := m.copyAll(ctx, c, cmp.Or(m.home(), heardHome))
 			pace.copied(before, fresh, postponed)
+			m.filledAt.Store(new(time.Now()))
 		} else {
 			m.size.Store(int64(m.table.Size()))
 			pace.copied(before, m.copyNext(ctx, c, &turns), false)
@@ -211,7 +212,7 @@ func (m *Member) copySlice(ctx context.Context, c routing.Caller, filling bool, 
 	}
 	version := m.table.HintsVersion()
 	believed := m.table.EntriesIn(s)
-	if contacts = append(contacts, m.overlooked(ctx, c, filling, home, contacts, believed)...); ctx.Err() != nil {
+	if contacts = append(contacts, m.overlooked(ctx, c, filling || m.filledLately(), home, contacts, believed)...); ctx.Err() != nil {
 		return news{}
 	}
 	m.learn(home, s, routing.IndexOf(believed), contacts, aCopy)
@@ -222,6 +223,12 @@ func (m *Member) copySlice(ctx context.Context, c routing.Caller, filling bool, 
 	now := m.table.EntriesIn(s)
 	known := routing.OverlapOf(now, believed)
 	return news{fresh: len(now) - known.Contacts, changed: known.Contacts - known.Agree, same: known.Agree}
+}
+
+// filledLately reports whether a large table was filling so lately that others' may still lack the last peers to join.
+func (m *Member) filledLately() bool {
+	at := m.filledAt.Load()
+	return at != nil && time.Since(*at) < homeSweep && m.table.Len() >= largeTable
 }
 
 // anyLive returns some live peer other than but.

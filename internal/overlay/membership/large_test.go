@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -37,7 +38,7 @@ func (c *chorus) Do(ctx context.Context, to transport.Contact, ask transport.Ask
 	}
 	if to.ID == 0 {
 		to = c.peers[0]
-	} else if !c.truth.Has(to) {
+	} else if !c.truth.Has(to) && !slices.Contains(c.peers, to) {
 		<-ctx.Done()
 		return transport.Reply{}, ctx.Err()
 	}
@@ -152,6 +153,23 @@ func TestAFewInventedPeersLeaveANewcomersTableAtOnce(t *testing.T) {
 			c.table.Merge(far, []transport.Contact{{ID: transport.ID(far.Prefix | c.rng.Uint64()>>1), Addr: addr(size + 1 + i)}})
 		}
 		time.Sleep(30 * time.Second)
+		if got := c.table.Len(); got != size {
+			t.Errorf("the table has %d contacts", got)
+		}
+	})
+}
+
+// When all start together, word of the last peers reaches some sources after it has reached this member.
+func TestSourcesThatLagTakeNoLivePeersOutOfANewTable(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const size = 2000
+		c := joinChorus(t, size)
+		time.Sleep(30 * time.Second)
+		for _, peer := range c.peers[size-size/200:] {
+			c.truth.Remove(peer)
+		}
+		time.Sleep(90 * time.Second)
 		if got := c.table.Len(); got != size {
 			t.Errorf("the table has %d contacts", got)
 		}
