@@ -62,6 +62,15 @@ On real processes, with 16 machines of 300 blocks on four shared cores, the last
 
 `backups` saves a tenth of a copy. But those copies are what passes a holder that stalls, and the model has few such. Of the 5.55 copies that are now offered before a slice is stored, 5.07 are for quorums, 0.15 for the inner core, 0.16 for spread bundles and 0.11 backups.
 
+With hosts of 12 MB/s, few peers fall behind, so the core is nearly always awaited, for 0.48 copies. These were tried there, against 230, 260 and 313 s:
+
+| | half; 90%; last, s | why not |
+| --- | --- | --- |
+| no wait for the inner core | 210; 238; 303 | an unseen Sybil cluster could store a block |
+| peers outside the core leave a lot whose core will make five | 227; 257; 312 | no gain. The cost is cores of more than five |
+| bundles are spread after 3 minutes; 2; 1, in place of 6 | the last at 307; 299; 298 | 5 to 14 times as many are spread |
+| `crit`; the same by the output of a lot's slower holders | the last at 291; 281 | at 10 MB/s they gave 330 and 315, against 315 |
+
 ## The repair after a load
 
 On 500 machines, peers repaired 161,000 items a machine between 600 and 1,060 s, against about 1,070,000 that they signed for. **Most of that is not holes at slow hosts:** the fastest 30% repaired 200,000 each, and the slowest 5% repaired 82,000.
