@@ -47,6 +47,22 @@ On real processes, with 16 machines of 300 blocks on four shared cores, the last
 - **Each peer still gets a small write every 40 s.** [An earlier wait](load-redesign.md#the-tail-which-is-not-cut) stalled a tenth, because repair filled the gaps that it left standing. A peer leaves them to the bridge while writes keep coming.
 - A bridge that is short of memory does not yield, so a load of days runs as before. Nor does a bridge with no slice.
 
+## On a hundred machines
+
+Two tenths ran side by side, with this and with that day's changes to packets, tables and the store. So they cannot say what this gained by itself, except by the tail's part.
+
+| | before | the hard tenth | the usual one |
+| --- | --- | --- | --- |
+| half stored; 90%; last, s | 334; 395; 455 | 264; 291; 339 | 274; 300; 356 |
+| from half to 90%, as a part of the half | 18% | 10% | 9% |
+| half of the bridges ended; the last, s | 548; 808 | | 526; 602 |
+| warnings that blocks are offered again | 15 | 0 | 0 |
+
+The typical slice had still signed for 6.7 and 7.3 copies when it was stored, and the model expects 6.1 at that speed. Offers were quicker, which opens the window sooner, and has the inner core awaited more often.
+
+**What stands in the way now is the inner core.** Six of the hard tenth's last eight slices were placed 22 to 38 s after every bundle had five signers. In the very last, five peers were still taking bundles then, and the others were idle.
+That fits the wait for the core, though the receipts cannot tell it from spread bundles. Dropping that wait would let an unseen Sybil cluster store a block, so it stays.
+
 ## Tried, and not kept
 
 [The patch](../experiments/load/tail-options.patch) has these, each behind a word in the variable `X`. Their runs had round trips of 0.75 to 1.5 s, so each has its own control.
@@ -70,6 +86,11 @@ With hosts of 12 MB/s, few peers fall behind, so the core is nearly always await
 | peers outside the core leave a lot whose core will make five | 227; 257; 312 | no gain. The cost is cores of more than five |
 | bundles are spread after 3 minutes; 2; 1, in place of 6 | the last at 307; 299; 298 | 5 to 14 times as many are spread |
 | `crit`; the same by the output of a lot's slower holders | the last at 291; 281 | at 10 MB/s they gave 330 and 315, against 315 |
+
+[Having a peer take the lots of its core first](../experiments/load/core-first.patch) seemed the cure for that wait. On 500 machines' identities it gave 219, 259 and 317 s, against 216, 255 and 292.
+
+**A shard's bundles in one batch.** A slice's wave has only one or two bundles of each shard, so peers [write nearly all twice](write-once.md). [This patch](../experiments/load/bundles-by-shard.patch) takes them from later waves too.
+With `experiments/load`, 20 peers and two slices that had all their blocks in hand, peers wrote 5.2 GB in place of 6.9. They took 124 and 115 CPU-s, against 122 and 119. It saves a disk's wear, and no time that could be measured here, so it waits for a tenth of its own.
 
 ## The repair after a load
 

@@ -179,7 +179,7 @@ func (pl *planner) markUnproved(whole map[uint64][]transport.ID) {
 func (b *Bridge) askAgain(ctx context.Context, call func() (heard bool)) {
 	calls := 0
 	b.outlast(ctx, func() bool {
-		if calls++; calls > 1 {
+		if calls++; calls > 1 && ctx.Err() == nil {
 			b.placer.report(shortage{NoPeers, "the blocks are settled, but too few hosts answer to show that they still have them"})
 		}
 		return call()

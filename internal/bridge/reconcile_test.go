@@ -1,10 +1,14 @@
 package bridge
 
 import (
+	"context"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/larchain/tracewell/internal/overlay/routing"
+	"github.com/larchain/tracewell/internal/proof/history"
 	"github.com/larchain/tracewell/internal/proof/item"
 )
 
@@ -84,5 +88,27 @@ func TestSigningAgainIsNoFurtherCopy(t *testing.T) {
 		if signed < 2*item.Copies || pl.copied != want {
 			t.Errorf("patient=%v: %d receipts count as %d bytes, want %d", patient, signed, pl.copied, want)
 		}
+	}
+}
+
+// endsSoon is a context that ends just after it has first been found alive.
+type endsSoon struct {
+	context.Context
+	cancel context.CancelFunc
+}
+
+func (c endsSoon) Err() error {
+	defer c.cancel()
+	return c.Context.Err()
+}
+
+// The other peers have shown all while the bridge was finding out why one had not answered.
+func TestACallThatIsNoLongerNeededWarnsOfNothing(t *testing.T) {
+	b := &Bridge{table: routing.NewTable(0, history.ByAddress), vitals: &vitals{}, logLimiter: logLimiter{logger: slog.New(slog.DiscardHandler)}}
+	b.placer = newPlacer(b)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	if b.askAgain(endsSoon{ctx, cancel}, func() bool { return false }); b.vitals.stuck != (shortage{}) {
+		t.Errorf("it says %+v", b.vitals.stuck)
 	}
 }
