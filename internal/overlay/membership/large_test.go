@@ -175,3 +175,20 @@ func TestSourcesThatLagTakeNoLivePeersOutOfANewTable(t *testing.T) {
 		}
 	})
 }
+
+// A storm, such as a start on full cores, uses up any budget for copies. The copies that follow are then far enough apart to find news each time.
+func TestCopyingDiesDownAfterAStormOfHints(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const size = 10_000
+		c := joinChorus(t, size)
+		c.churn(1, 0)
+		c.churn(5, 1)
+		c.churn(10, 0.05)
+		lists, bytes := c.churn(10, 0.05)
+		tables := float64(bytes) / (19 * size)
+		if t.Logf("%d calls brought %.2f tables, and %.1f%% is right", lists, tables, 100*c.right()); tables > 5 || c.right() < 0.85 {
+			t.Fail()
+		}
+	})
+}
