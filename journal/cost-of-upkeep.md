@@ -8,6 +8,22 @@ The chores' timers and the audits stay as they are.
 On 100 and 500 one-core machines, twenty calm peers took 27 to 34% of their core. In [every phase](where-the-time-goes.md) the collector had 12 to 18% of that, and the store's reads about 8%.
 The rig here is `PEERS=24 BLOCKS=40 experiments/scale/calm` on two threads, whose peers took a third of them too. Other work kept the machine at a load of 100 to 230, so shares and counts hold, and times do not.
 
+## On a hundred machines
+
+`e9183d03` had all but the second processor's change, among many others. Each figure is one run, and the profiles are of 60 peers.
+
+| | `7ad26e85` | `e9183d03` |
+| --- | --- | --- |
+| the collector in the load, CPU-seconds and share | 72, 11.6% | 22, 4.9% |
+| the same in the hard tenth's traffic | 119, 15.7% | 95, 11.5%, with more copying |
+| its share in the usual tenth's traffic | 15%, on 500 machines | 7.2% |
+| peers' part of a core in the calm, against a must of 18% | 32.8% | **24.8%** and 23.1%, with repair still at work |
+| the median peer's peak, MB | 54 | 61 |
+| the largest, against a must of 96 | 79 | 66 in the usual tenth, and **131** in the hard one |
+
+**The 131 MB is not explained.** That peer had been restarted, on a core that then had no idle time for minutes, and it still had 118 MB eight minutes later. So the memory was probably live: a heap of that size gets the same 4 MB of garbage as before.
+The next five were on restarted machines too, and none had a profile. One guess is the planner, whose walk makes a candidate for every peer that it passes, in every shard.
+
 ## `runtime.asyncPreempt` is not a cost
 
 It had 12.7% of the load's profile, and 8.6% of the rig's. `perf`, which needs no signal, gives it 0.01% of the same load, and 0.3% to all the handling of signals.
@@ -39,7 +55,7 @@ Times are of a warm folder, with 1,900 locators in the shard, in three turns of 
 | the same for a showing | 2.8% | 12.5 to 18.2 ms, now 6.2 to 8.9 |
 | both read a contract's code once, and not for each bundle | | a pull of bundles takes 10 to 23% less, and a showing 2 to 8% |
 | a listing's sixteen parts take one reading of the index, at both ends | 1.2% | 36 to 301 µs, now 14 to 39 |
-| a scrub asks the index whether a bundle's code is listed. The code's bytes are checked with their own table | 0.8%, of the scrub's 2.5 | no read for each blob. The rig's scrubs went from 4.3 of a larger whole to 3.3%, and a warm folder of mostly locators showed no gain |
+| a scrub asks the index whether a bundle's code is listed. The code's bytes are checked with their own table | 0.8%, of the scrub's 2.5 | no read for each blob. Scrubs had 1.6% of a tenth's load, and now 0.7. A warm folder of mostly locators showed no gain |
 
 A load's writes were left: 3.7% is the kernel copying into its cache, 1% the fsyncs, and no other part has over 1.1%. Less would take another format, or fewer checks.
 
@@ -68,5 +84,5 @@ These were set from outside, on the monitor's thread alone, in 28 rounds of rand
 ## Audits and polls
 
 In the hard tenth's calm a peer made 2.4 audits a minute, of which 0.8 failed, and received under 1 MB a minute beside its pulls. Audits were 1.3% of its time, and polls 0.6%.
-One routine audit a minute is about what the planner aims at, and the rest are first meetings, suspects and liars. A spot check in place of the whole read, wherever the asker has the item, might save half a percent. It was not built.
-The calm's 40 listings a minute, and its pulls, are repair that has not ended.
+In the rig, just after a load, one audit in twenty was routine, and the rest were of new partners, suspects, liars and mirrors. A spot check in place of the whole read, wherever the asker has the item, might save half a percent. It was not built.
+The calm also had 40 listings a minute, beside pulls that had not ended.
