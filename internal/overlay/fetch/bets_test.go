@@ -29,12 +29,13 @@ func (m nearAndFar) Between(from, to netip.AddrPort) netsim.Path {
 // The owners are all far. One peer of the region is near, and no hint says that it has its spare copies.
 func TestANearPeerOfTheRegionIsTriedBesideFarOwners(t *testing.T) {
 	for name, c := range map[string]struct {
-		holds, dead bool
-		most        time.Duration
+		holds, dead, lures bool
+		most               time.Duration
 	}{
-		"it has the block": {holds: true, most: 5 * withinSite},
-		"it lacks it":      {most: 4*betweenSites + withinSite},
-		"it is dead":       {dead: true, most: 4*betweenSites + withinSite},
+		"it has the block":     {holds: true, most: 5 * withinSite},
+		"it lacks it":          {most: 4*betweenSites + withinSite},
+		"it offers and stalls": {holds: true, lures: true, most: 4*betweenSites + withinSite},
+		"it is dead":           {dead: true, most: 4*betweenSites + withinSite},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -65,6 +66,9 @@ func TestANearPeerOfTheRegionIsTriedBesideFarOwners(t *testing.T) {
 					w.place(0, []*testPeer{near})
 				} else if c.dead {
 					near.ep.Close()
+				}
+				if c.lures {
+					near.lure()
 				}
 				if w.mustGet(client, 0, 0); client.last.Done > c.most {
 					t.Errorf("it took %v of simulated time", client.last.Done)
