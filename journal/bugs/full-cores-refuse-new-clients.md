@@ -62,9 +62,10 @@ These are refusals of 240 requests, one run each. The rows add up, and only the 
 | repeats wait for the backlog, which a new search recalls. The root file's second 16 are paced, with no sure repeat | 87; 223 | 229; 231 |
 | those wait a second. Narrow shortlists, and one slice at a time | 0; 0 | 0; 186 |
 | the last wait counts until another reply comes | 0; 0 | 0; 27 |
-| **the sure repeat is back, and the second 16 go together** | **0; 0** | **0; 91** |
+| the sure repeat is back, and the second 16 go together | 0; 0 | 0; 91 |
+| **the last wait lapses after 20 s** | **0; 0** | **0; 225** |
 
-The last step was needed for a root file with one live peer of 32 and one lost packet, which must take under 3 s.
+The last two steps give some of the gain back. A root file with one live peer of 32 and one lost packet must take under 3 s, and the lapse is explained below.
 With five times the requests for 30 s, clients with tables on a processor that is twice as slow were refused 299 to 330 times of 420, and now never.
 
 **On real processes.** In a later hard tenth, three machines refused 700 requests in the surge. Their clients got 9 to 13% of a core, and ten requests a second need 11% or more.
@@ -81,11 +82,14 @@ To imitate that, each build's 40 clients shared one core with 20 busy loops, and
 
 Every build was back within 15 s. An earlier run at 12 a second, whose builds had very different hints, gave 38, 29 and 110 refusals of 337. Its calm requests made 19, 24 and 32 calls.
 
-**Costs.** If the first 16 of a root file are all dead, a first request takes 0.75 s longer. A client whose last reply waited 0.1 s, and whose line then fails, finds it again by tests that are up to 1.6 s apart, and not by the rotation.
+**The fix had a bug,** which a tester (a model) found. The last wait never lapsed. A gateway that had been paused, and whose peers had nearly all left since, held back for good and refused six requests of six.
+A wait now counts for 20 s at most, as the longest always had.
+
+**Costs.** If the first 16 of a root file are all dead, a first request takes 0.75 s longer. A client whose last reply waited 0.1 s, and whose line then fails within 20 s, finds it again by tests that are up to 1.6 s apart, and not by the rotation.
 
 ## What is left
 
-A machine that is slower still collapses: at 6 times for new clients, and at 3 times in such a surge. It now comes back by itself, but only after tens of seconds or more.
+A machine that is slower still collapses: at 5 or 6 times for new clients, and at 3 times in such a surge.
 A client that has heard nothing cannot tell its own queue from a dead line, and on a dead line it must ask 32 peers in every 3.5 s to find the one that serves. Forty such clients are more than the machine can send for.
 Late timers tell the two apart on a real machine, but not in this simulation, whose timers are never late. And clients that need more of a core than they get are still refused while that lasts.
 

@@ -25,13 +25,29 @@ func (e *Endpoint) Lateness() time.Duration { return time.Duration(e.late.mean.L
 // until the caller has added to the load.
 type backlog struct {
 	fadesAt atomic.Pointer[time.Time]
-	latest  atomic.Int64
+	// latest is the wait of the latest reply, or nil if that was short.
+	latest atomic.Pointer[longWait]
 }
 
-const backlogFade = 2
+type longWait struct {
+	waited time.Duration
+	at     time.Time
+}
+
+const (
+	backlogFade = 2
+	// No wait counts for over backlogLife, which is also the usual time between a client's requests. A caller
+	// that has been paused, and whose peers have left since, gets no prompt reply while it holds back.
+	backlogLife = backlogFade * 2 * MaxSilence
+)
 
 func (b *backlog) add(waited time.Duration, now time.Time) {
-	if b.latest.Store(int64(waited)); waited < maxBackoff && b.at(now) > maxBackoff { // the queue has drained
+	if waited >= AssumedRTT/2 {
+		b.latest.Store(&longWait{waited, now})
+	} else {
+		b.latest.Store(nil)
+	}
+	if waited < maxBackoff && b.at(now) > maxBackoff { // the queue has drained
 		b.fadesAt.Store(new(now.Add(backlogFade * maxBackoff)))
 	} else {
 		b.raise(waited, now)
@@ -59,8 +75,8 @@ func (b *backlog) at(now time.Time) time.Duration {
 // No peer is to blame for that part of a call's time.
 func (e *Endpoint) Backlog() time.Duration {
 	wait := e.backlog.at(time.Now())
-	if latest := time.Duration(e.backlog.latest.Load()); latest >= AssumedRTT/2 {
-		wait = max(wait, latest)
+	if latest := e.backlog.latest.Load(); latest != nil && time.Since(latest.at) < backlogLife {
+		wait = max(wait, latest.waited)
 	}
 	return min(wait, maxBackoff)
 }

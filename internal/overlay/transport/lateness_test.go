@@ -29,14 +29,17 @@ func TestALateReplyCountsUntilAnotherComesAndALateTimerForAMoment(t *testing.T) 
 		caller := transport.New(reader, transport.Config{})
 		defer caller.Close()
 		defer close(reader.waits)
-		for _, wait := range []time.Duration{late, 0} {
+		for _, wait := range []time.Duration{late, 0, late} {
 			reader.waits <- wait
 			if _, err := caller.Do(t.Context(), transport.Contact{Addr: serverAddr}, transport.Ask{Body: sized(10)}); err != nil {
 				t.Fatal(err)
 			}
-			if time.Sleep(time.Minute); caller.Backlog() != wait {
-				t.Errorf("a minute after a wait of %v, the backlog is %v", wait, caller.Backlog())
+			if time.Sleep(15 * time.Second); caller.Backlog() != wait {
+				t.Errorf("15 s after a wait of %v, the backlog is %v", wait, caller.Backlog())
 			}
+		}
+		if time.Sleep(10 * time.Second); caller.Backlog() != 0 {
+			t.Error("the last reply's wait never lapses")
 		}
 		caller.Overslept(late)
 		atOnce := caller.Backlog()
