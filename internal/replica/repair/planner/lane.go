@@ -110,7 +110,7 @@ func (p *Planner) hasTurn(s *shard, l lane, u urgency) bool {
 func (p *Planner) hasWindow(copies int) bool {
 	running := 0
 	for _, j := range p.syncs {
-		running += int(bit((j.lane == places || j.lane == bulk) && !j.salvage && j.rivals(copies)))
+		running += int(bit(j.isInWindow() && j.rivals(copies)))
 	}
 	if !p.local.isFull() {
 		return running < 2
@@ -120,6 +120,7 @@ func (p *Planner) hasWindow(copies int) bool {
 	return running == 0 && !p.before(rested)
 }
 
+func (j *Sync) isInWindow() bool { return (j.lane == places || j.lane == bulk) && !j.salvage }
 func (j *Sync) fillsPlace() bool { return !j.Mirror && !j.salvage && j.shard.fillOrder() == 0 }
 
 // idle reports whether this peer has capacity that no place needs.

@@ -61,8 +61,6 @@ type spareTime struct {
 	copyTime time.Duration
 	// yields says that clients have waited for the processor since the share was last ample.
 	yields bool
-	// awaited says that the last plan has booked the next for when there is time to spare.
-	awaited bool
 }
 
 // share returns the bytes a second, and optionalShare those of the work that no place waits for: mirrors, spare copies and routine calls.
@@ -86,7 +84,7 @@ func adapt(halvings, most float64, passed time.Duration, queued bool, halving, d
 func (s *spareTime) advance(now Time, l *Local) {
 	passed, was := now.Sub(s.at), *s
 	most := maxHalvings + yieldHalvings*float64(bit(l.Waits && !l.Unasked))
-	s.at, s.awaited = now, false
+	s.at = now
 	s.halvings = adapt(s.halvings, most, passed, l.queued(), halvingTime, doublingTime)
 	s.yields = !l.Unasked && s.pause() > step && (s.yields || l.Waits)
 	if s.boldHalvings = adapt(s.boldHalvings, maxHalvings, passed, l.isFull(), boldHalving, boldDoubling); !l.Unasked {
@@ -173,7 +171,6 @@ func (p *Planner) hasTime(u urgency) bool {
 // A plan costs more than a small job, so at a low share one starts several seconds' worth.
 func (p *Planner) affords(owed float64) bool {
 	if owed > 0 {
-		p.spare.awaited = true
 		p.wakeAt(p.now.Add(min(p.spare.timeFor(owed+4*callCost), doublingTime)))
 	}
 	return owed <= 0
