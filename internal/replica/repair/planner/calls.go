@@ -27,9 +27,9 @@ func (p *Planner) planCalls() {
 	calls := slices.Concat(p.dueNudges(), p.duePolls())
 	slices.SortStableFunc(calls, func(a, b call) int { return cmp.Compare(a.due, b.due) })
 	p.direCallsWait = false
-	// A walk past full peers needs dozens of calls, which share their plans. They are dear where they could feed an overload.
+	// A walk past full peers needs dozens of calls, which share their plans. They are dear on a full core, and where they could feed an overload.
 	cost := float64(pingCost)
-	if p.loading || p.overloaded() {
+	if p.loading || p.overloaded() || p.local.Starved {
 		cost = callCost
 	}
 	for _, c := range calls {

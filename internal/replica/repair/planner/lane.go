@@ -17,7 +17,7 @@ const (
 	usual lane = iota
 	// places is for the items that a place is known to lack. It draws on no share, and is bounded by [Planner.hasWindow].
 	places
-	// bulk is the same for mirrors, unless clients wait on a full machine. Clients gain by each, and the work ends.
+	// bulk is the same for mirrors, unless clients wait for the machine. Clients gain by each, and the work ends.
 	bulk
 	// extra is for what the promise does not wait for. It draws on the optional share.
 	extra
@@ -56,7 +56,7 @@ func (p *Planner) laneOf(s *shard) lane {
 	switch order := s.fillOrder(); {
 	case order == 0 && (!s.isSpare() || s.urgency != routine) && p.hasTrueGap(s):
 		return places
-	case isMirror && (p.local.Unasked || !p.local.isFull()):
+	case isMirror && (p.local.Unasked || !p.local.queued()):
 		return bulk
 	case isMirror, order == lastInOrder && !s.rescue:
 		return extra
@@ -105,14 +105,14 @@ func (p *Planner) hasTurn(s *shard, l lane, u urgency) bool {
 }
 
 // hasWindow reports whether a shard with so many copies may be copied outside the share. Two go at once, or one on a full machine,
-// which past eight copies is any that clients wait for. There the peer first rests for as long as the last took, for each copy past six.
+// which from eight copies on is any that clients wait for. There the peer first rests for as long as the last took, for each copy past six.
 // So the peers of one machine, who cannot know of each other, leave it to clients and to the scarcer shards, and none stops.
 func (p *Planner) hasWindow(copies int) bool {
 	running := 0
 	for _, j := range p.syncs {
 		running += int(bit(j.isInWindow() && j.rivals(copies)))
 	}
-	if !p.local.isFull() && (copies <= item.Copies || !p.local.Waits || p.local.Unasked) {
+	if !p.local.isFull() && (copies < item.Copies || !p.local.Waits || p.local.Unasked) {
 		return running < 2
 	}
 	rested := p.spare.copiedAt.Add(p.spare.copyTime * time.Duration(max(min(copies, mirrorRank)-item.Quorum-1, 0)))

@@ -50,7 +50,7 @@ func (p *Planner) watchHints() {
 	m := &p.mirrors
 	own := p.Hints.Own()
 	self := hint.Entry{Contact: p.Self, Hint: hint.Hint{Place: own.Place, Uplink: own.Uplink, Settled: true, Level: hint.AllMirrors * hint.Level(bit(m.willing))}}
-	version, urgent := p.Hints.HintsVersion(), m.lookedAt == 0 || self.Level != m.own.Level || !p.spare.yields && slices.ContainsFunc(m.seen, p.isGone)
+	version, urgent := p.Hints.HintsVersion(), m.lookedAt == 0 || self.Level != m.own.Level || slices.ContainsFunc(m.seen, p.isGone)
 	stands := !urgent && self.Hint == m.own && p.now.Sub(m.lookedAt) < recordLife
 	// Nothing signals a change, and one is likely soon after another.
 	if !urgent && p.before(m.restUntil) || stands && version == m.version {
@@ -62,9 +62,7 @@ func (p *Planner) watchHints() {
 	}
 	// A peer that has helped to found a network has no settled hints to tell a brief change from.
 	rest, count := usualTimeout, item.Shard(1)<<max(int(p.Sharding)-depth, 0)
-	if p.spare.yields { // a look costs as much as ten plans, and no choice would be filled soon
-		rest = max(rest, p.spare.pause())
-	} else if !p.restarted {
+	if !p.restarted {
 		rest = min(rest, p.now.Sub(p.startedAt)/8)
 	}
 	former := m.seen

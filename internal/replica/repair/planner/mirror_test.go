@@ -61,7 +61,7 @@ func TestWhichLaneASyncTakes(t *testing.T) {
 		"a check of a smaller copy":   {func(c scene) { c.hold(200); c.t.claims(0, 100) }, extra},
 		"a spare copy":                {func(c scene) { c.s.duty = placement.InRegion }, extra},
 		"one that serves as a mirror": {wanted, bulk},
-		"but not if clients starve":   {func(c scene) { wanted(c); c.local.Unasked, c.local.Starved = false, true }, extra},
+		"but not if clients wait":     {func(c scene) { wanted(c); c.local.Unasked, c.local.Waits = false, true }, extra},
 		"which a backfill only slows": {func(c scene) { wanted(c); c.mirrors.pressed = true }, usual},
 	}.from(func(c scene) { c.hold(10); c.local.Unasked = true }).check(t, func(c scene) lane {
 		c.findOffers(c.s)
@@ -90,12 +90,10 @@ func TestWhatAMirrorWaitsFor(t *testing.T) {
 		return func(c scene) { j.began, c.syncs = c.now, []*Sync{&j} }
 	}
 	table[bool]{
-		"nothing":                 {asItIs, true},
-		"not the places' share":   {func(c scene) { c.spare.spend(1 << 30) }, true},
-		"nor a spare copy's debt": {func(c scene) { c.spare.extras, c.local.Unasked = 1, false }, true},
-		"a rest, while clients wait": {func(c scene) {
-			c.spare.copiedAt, c.spare.copyTime, c.local.Waits, c.local.Unasked = c.now, step, true, false
-		}, false},
+		"nothing":                      {asItIs, true},
+		"not the places' share":        {func(c scene) { c.spare.spend(1 << 30) }, true},
+		"nor a spare copy's debt":      {func(c scene) { c.spare.extras, c.local.Unasked = 1, false }, true},
+		"unless clients wait":          {func(c scene) { c.spare.extras, c.local.Waits, c.local.Unasked = 1, true, false }, false},
 		"not a place's small gap":      {beside(Sync{cost: maxCost}, true), true},
 		"but one that is mostly empty": {beside(Sync{}, false), false},
 		"or a loss":                    {beside(Sync{urgency: lost}, true), false},

@@ -120,13 +120,14 @@ func TestHowManyPlacesAreFilledAtOnce(t *testing.T) {
 	}
 	plentiful, scarce := beside(Sync{Copies: item.Quorum}), beside(Sync{Copies: item.Quorum - 1})
 	table[int]{
-		"one on full cores":         {plentiful, 1},
-		"more with time to spare":   {func(c scene) { plentiful(c); c.spare.halvings = 0 }, 2},
-		"two on cores half full":    {func(c scene) { plentiful(c); c.local = Local{Waits: true, Below: 1000, Free: 50 << 20} }, 2},
-		"a salvage holds none up":   {beside(Sync{salvage: true, stopped: true}), 2},
-		"a scarce shard passes one": {func(c scene) { plentiful(c); c.lose(3, 0) }, 2},
-		"but not another like it":   {func(c scene) { scarce(c); c.lose(3, 0) }, 1},
-		"unless its loss is grave":  {func(c scene) { scarce(c); c.lose(3, 0); c.nudgedFor(c.t, holdings.GraveLoss) }, 2},
+		"one on full cores":           {plentiful, 1},
+		"more with time to spare":     {func(c scene) { plentiful(c); c.spare.halvings = 0 }, 2},
+		"two on cores half full":      {func(c scene) { plentiful(c); c.local = Local{Waits: true, Below: 1000, Free: 50 << 20} }, 2},
+		"but not beside eight copies": {func(c scene) { plentiful(c); c.add(200); c.local = Local{Waits: true, Below: 1000, Free: 50 << 20} }, 1},
+		"a salvage holds none up":     {beside(Sync{salvage: true, stopped: true}), 2},
+		"a scarce shard passes one":   {func(c scene) { plentiful(c); c.lose(3, 0) }, 2},
+		"but not another like it":     {func(c scene) { scarce(c); c.lose(3, 0) }, 1},
+		"unless its loss is grave":    {func(c scene) { scarce(c); c.lose(3, 0); c.nudgedFor(c.t, holdings.GraveLoss) }, 2},
 	}.from(func(c scene) { c.hold(0); c.onFullCores() }).check(t, func(c scene) int {
 		c.startSyncs()
 		return len(c.syncs)
