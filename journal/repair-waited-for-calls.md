@@ -44,13 +44,36 @@ The last row's rate is lower because its work had ended: it was 54 up to 130 s. 
 - **Spare copies are made whole,** in turns of 4 MB. Every holder polls and lists one that is half done. This was not timed by itself.
 - **A peer whose places would overfill its disk proves its surplus at once.** While clients waited it had made one proof in 200 s. That was found by reading, and no run here had it.
 
-`experiments/scale/collapse` ran once, with `REST_S=60` and all but the mirrors' last rule. At most 1% of requests met their deadline in any 10 s, and it recovered.
+`experiments/scale/collapse` ran with `REST_S=60`, once for the build of the tenth below, and once for a later one. At most 1% of requests met their deadline in any 10 s, and both recovered.
+
+## On 100 machines
+
+One hard tenth ran all of that on `e9183d03`, together with savings in the transport, the tables, the store and the load. Its cores were 4% slower.
+
+| | before | after | target |
+| --- | --- | --- | --- |
+| watched blocks that end short, of 256; fewest copies | 21; 5 | **6; 6** | 13; 5 |
+| items that a peer repairs in a second | 31.2 | 36.5 | 45 |
+| p99 in the first two waves; the third, ms | 684; 764 | **787; 999** | |
+| idle time after the deaths | 22% | **11%** | |
+| peers' part of a core in the calm | 32.8% | 24.8% | 18% |
+| the largest peer | 79 MB | **131 MB** | 96 MB |
+
+In a usual tenth beside it, a peer had 3.7 mirrors and 1.1 due when the traffic began. The first hard tenth had 3.2 and 3.8.
+
+So repair took the time that the savings had freed, and more. Three changes followed, which were run only in the simulation:
+
+- **A shard that has eight copies rests as soon as clients wait,** and not only on a full core. In the simulation such shards were a fifth of the bytes after deaths.
+- **Calls have their old price on a full core.**
+- **Looks at the hints are as frequent as before.** They are a quarter of the time in plans, and had been put 128 s apart while clients waited. But a peer that has just restarted chooses up to 190 mirrors, and that choice then stood for 150 to 200 s, against 70.
+
+The largest peers were all on restarted machines, and why was not found. One lead is that a table of over 2,048 peers, the dead included, makes the grain four times as fine.
 
 ## What failed, and wrong guesses
 
 - **Giving up an idle recruit's place after 45 s,** with a poll at the deadline ([patch](../experiments/repaircost/idle-recruits.patch)). The timeout is up to ten minutes, and was the first suspect. Short shards at 2 and 3 minutes were 20 and 0 against 15 and 0, and on tighter disks 215 and 50 against 188 and 24. No simulated liar there squatted.
 - **That locators are dear.** In a sync, the bundles' replay is 45% of the time, the write 22% and reading code from the disk 12%. A shard's locators already come in one pull.
-- **That copying made the slowest traces slow.** The second run had a p99 of 684 to 764 ms during the waves. Its 1,350 ms over the whole run came from three machines in the surge.
+- **That copying had made the slowest traces slow.** The second earlier run had a p99 of 684 to 764 ms during the waves. Its 1,350 ms over the whole run came from three machines in the surge.
 - **Deleting the rule that a dead mirror's successor does not wait.** It is 26 lines, and a test holds it.
 
 ## The burst after a load
@@ -60,4 +83,4 @@ Spare copies stay in the share. At the load's own cost they need about 150 s of 
 
 ## What is left
 
-The planner has 6,780 lines, against the release's 6,683. It has lost an account and two flags, and gained the rest's two times. The guesses at a shard's copies in a backfill are still there.
+The planner has 6,778 lines, against the release's 6,683. It has lost an account and two flags, and gained the rest's two times. The guesses at a shard's copies in a backfill are still there.
