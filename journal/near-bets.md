@@ -1,7 +1,7 @@
-# Bets on near peers, and a table that follows mass deaths
+# Bets on near peers
 
 **Decision.** Where its likely holders are far, a client also probes up to two near peers that are due a copy, though no hint says that they have it.
-A silent peer has its slice of the table renewed, and a slice that has changed by an eighth has all the others renewed.
+Renewing its table after many deaths gained in the model, but not on a hundred machines, and was [taken back](#on-a-hundred-machines).
 
 ## What the slowest 1% were
 
@@ -37,8 +37,24 @@ A peer's hint lists its spare copies only once 15 in 16 are made, and never duri
 | | 32 | 159 / 228 / 304; 5.8 | 159 / 230 / 305; 6.1 |
 
 A bet is a probe, so it costs one packet each way. Its offer brings a token, and so a read from it starts as soon as one after a knock would. It takes no place in the search's window, and its denial widens nothing.
-The deaths' row has both changes. On seed 1, bets alone gave 191 / 330 / 517 there, and renewing the table made that 176 / 303 / 473. With no deaths, renewing changed nothing.
+The deaths' rows also have the renewal: a silent peer has its slice renewed, and a slice that has changed by an eighth has all the others renewed. On seed 1, bets alone gave 191 / 330 / 517 there, and renewing the table made that 176 / 303 / 473. With no deaths, renewing changed nothing.
 The model's peers notice the deaths at once. Real ones take a minute or two, and a client that renews before then only copies a slice for nothing.
+
+## On a hundred machines
+
+One hard tenth ran before these changes, and one with them. The second also had faster repair, other ways to copy tables, and [the fix for slow machines](bugs/full-cores-refuse-new-clients.md), so nothing here is one change's alone.
+
+| warm traces by hash | before | after |
+| --- | --- | --- |
+| calm: p50 / p99 of those whose machine was on time | 188 / 508 | 184 / 452 |
+| after the second wave of deaths: the same | 208 / 627 | 217 / 706 |
+| after the third: the same | 225 / 664 | 234 / 772 |
+| and calls; addresses that the client sent to; KB received | 14.8; 15.2; 186 | 16.7; 34.8; 238 |
+
+A usual tenth with the same changes had 196 / 576 outside its partition. In its calm minute the p90 in `asia` was 338, where the first hard tenth had 437.
+
+**The renewal saved no calls there, and clients sent to twice as many addresses.** My guess, which was not traced: real peers' tables disagree for minutes after deaths, so clients copied again and again, and each source's token earned them more meetings.
+The model's peers share one table, and could not show that. It is [a patch](../experiments/readpath/renew-table.patch) now. Whether the addresses fall again without it has yet to be seen.
 
 ## What lost
 

@@ -82,6 +82,8 @@ To imitate that, each build's 40 clients shared one core with 20 busy loops, and
 
 Every build was back within 15 s. An earlier run at 12 a second, whose builds had very different hints, gave 38, 29 and 110 refusals of 337. Its calm requests made 19, 24 and 32 calls.
 
+The next hard tenth had the socket's wait, without timers or the lapse below, and refused nothing. Its peers also took a quarter less of their cores, and its machines were others.
+
 **The fix had a bug,** which a tester (a model) found. The last wait never lapsed. A gateway that had been paused, and whose peers had nearly all left since, held back for good and refused six requests of six.
 A wait now counts for 20 s at most, as the longest always had.
 

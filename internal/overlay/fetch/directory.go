@@ -22,8 +22,6 @@ const (
 	// staleAfter is the age at which a slice is copied again. At 15% churn an
 	// hour, a table of that age still has 19 of 20 peers right.
 	staleAfter = 20 * time.Minute
-	// A slice in which one peer in muchChanged has come or gone shows that the others are out of date too. Usual churn changes one in ten in staleAfter.
-	muchChanged = 8
 	// recopyPause is the least time between two copies of one slice: its source's own copy changes little sooner.
 	recopyPause = 30 * time.Second
 	// alongside slices that were never copied come during a fetch.
@@ -55,9 +53,6 @@ type directory struct {
 	deadline time.Time             // of the latest fetch, or zero. Closing never waits past it
 	copied   [sliceCount]time.Time // zero if never
 	tried    [sliceCount]time.Time
-	// doubted slices have had a silent peer, and are renewed whatever their age. Outdated is when one last proved to have changed much.
-	doubted  [sliceCount]bool
-	outdated time.Time
 	// seconded has the peers of each slice that are in its latest copy, and that two sources of that or an earlier one have named. They are in order.
 	seconded [sliceCount][]transport.ID
 	// heardOf are the peers that the latest searches were told of, while the table is not complete.
@@ -141,15 +136,16 @@ func (d *directory) beforeFetch(ctx context.Context) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.deadline, _ = ctx.Deadline()
-	order := slices.DeleteFunc(rand.Perm(sliceCount), func(i int) bool { return time.Since(d.copied[i]) <= staleAfter && !d.doubted[i] })
-	if d.failed || len(order) == 0 {
+	stale := func(copied time.Time) bool { return time.Since(copied) > staleAfter }
+	if d.failed || !stale(slices.MinFunc(d.copied[:], time.Time.Compare)) {
 		return
 	}
 	// The oldest go first, or a client that is seldom run would renew the same few for good.
+	order := rand.Perm(sliceCount)
 	slices.SortStableFunc(order, func(a, b int) int { return d.copied[a].Compare(d.copied[b]) })
 	guides, started, most := d.f.experience.guides(), 0, d.allowance(alongside)
 	for _, i := range order {
-		if started < most && len(guides) > 1 && d.claim(i) {
+		if started < most && len(guides) > 1 && stale(d.copied[i]) && d.claim(i) {
 			d.after(0, func() { d.copy(sliceAt(i, routing.SurveyBits), byPosition(guides, routing.ClientSources)) })
 			if started++; !d.copied[i].IsZero() {
 				break
@@ -159,7 +155,7 @@ func (d *directory) beforeFetch(ctx context.Context) {
 }
 
 // afterFetch adds the peers that have answered to the table. After a bundle, it copies
-// the slices that it lacks or that are outdated, and the one round the point if that has proved wrong.
+// the slices that it lacks, and the one round the point if that has proved wrong.
 func (d *directory) afterFetch(key item.Key, point uint64, met acquaintances, succeeded bool) {
 	entries := slices.DeleteFunc(met.entries, func(c transport.Contact) bool { return c.ID == 0 })
 	for _, c := range slices.Concat(met.answered, entries) {
@@ -170,9 +166,6 @@ func (d *directory) afterFetch(key item.Key, point uint64, met acquaintances, su
 	if len(met.named) > 0 {
 		d.heardOf = slices.Concat(met.named, d.heardOf)
 		d.heardOf = d.heardOf[:min(len(d.heardOf), maxHeardOf)]
-	}
-	if i := sliceOf(point); met.silent && time.Since(d.copied[i]) > recopyPause {
-		d.doubted[i] = true
 	}
 	// A locator is followed at once by its bundle, which needs the line more.
 	most := d.allowance(sliceCount)
@@ -193,7 +186,7 @@ func (d *directory) afterFetch(key item.Key, point uint64, met acquaintances, su
 	sources := func() []transport.Contact { return append(byPosition(known, routing.ClientSources), entries...) }
 	var lacking []int
 	for _, i := range rand.Perm(sliceCount) {
-		if len(lacking) < most && (d.copied[i].IsZero() || d.outdated.Sub(d.copied[i]) > recopyPause) && d.claim(i) {
+		if len(lacking) < most && d.copied[i].IsZero() && d.claim(i) {
 			lacking = append(lacking, i)
 		}
 	}
@@ -214,7 +207,7 @@ func (d *directory) after(delay time.Duration, upkeep func()) {
 	})
 }
 
-// fill copies many slices. A call costs its peer more than hundreds of entries do, so if a first slice is small, the rest come several to a call.
+// fill copies slices for the first time. A call costs its peer more than hundreds of entries do, so if a first slice is small, the rest come several to a call.
 func (d *directory) fill(lacking []int, sources func() []transport.Contact) {
 	if d.usualSlice() == 0 {
 		d.copy(sliceAt(lacking[0], routing.SurveyBits), sources())
@@ -288,17 +281,12 @@ func (d *directory) copy(slice wire.Slice, sources []transport.Contact) {
 	if proof == routing.NoCopy || d.ctx.Err() != nil { // a copy that was cut short may lack its second opinion
 		return
 	}
-	before := d.f.table.EntriesIn(slice)
 	d.f.table.ReplaceEntries(slice, entries)
 	d.f.experience.hintsChanged()
 	entries = d.f.table.EntriesIn(slice)
 	namings := routing.Namings(entries, heard)
-	changed := len(before) + len(entries) - 2*routing.OverlapOf(before, slices.Clone(entries)).Contacts
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.doubted[first] && !d.copied[first].IsZero() && changed > 1 && changed*muchChanged > len(before) {
-		d.outdated = time.Now()
-	}
 	var seconded [sliceCount][]transport.ID
 	for n, e := range entries {
 		if i := sliceOf(uint64(e.ID)); namings[n] > 1 || d.isSeconded(e.ID) {
@@ -306,7 +294,7 @@ func (d *directory) copy(slice wire.Slice, sources []transport.Contact) {
 		}
 	}
 	for i := first; i <= last; i++ {
-		d.seconded[i], d.doubted[i] = seconded[i], false
+		d.seconded[i] = seconded[i]
 		if d.copied[i] = time.Now(); proof == routing.Disputed {
 			d.copied[i] = d.copied[i].Add(-staleAfter)
 		}
