@@ -38,4 +38,12 @@ func TestAReplyReadsSharedCodeOnce(t *testing.T) {
 	if shown := must(parseShowing(s.show(c).Body, c)); reads != 1 || len(shown.marks) != bundles {
 		t.Errorf("a showing makes %d reads of code, and has %d marks", reads, len(shown.marks))
 	}
+	reads = 0
+	if s.items(st.At(1), Pull{Kind: item.Bundle, Blocks: blockset.Set{store.All}}); reads != 2 {
+		t.Errorf("a pull of two shards makes %d reads of code", reads)
+	}
+	reads = 0
+	if err := st.At(1).ViewList(0, item.Bundle, store.All, 2*bundles, func(entries []store.Listed) { s.showingOf(c, entries) }); err != nil || reads != 2 {
+		t.Errorf("a showing of two shards, whose copies may differ, makes %d reads of code: %v", reads, err)
+	}
 }

@@ -181,15 +181,24 @@ func (s *Server) pull(p Pull, from netip.AddrPort) transport.Response {
 	return transport.Response{Body: reply, Class: class}
 }
 
-// codeRead has the blobs that a reply has read and checked. Most bundles name the same ones, and once is enough.
-type codeRead map[item.BlobHash]bool
+// codeRead has the blobs that a reply has read and checked. Most bundles name the same
+// ones, and once is enough for a shard. Each shard of a group may have a copy of its own.
+type codeRead map[shardBlob]bool
 
-func (c codeRead) has(hash item.BlobHash) bool { return c[hash] }
+type shardBlob struct {
+	shard item.Shard
+	hash  item.BlobHash
+}
 
-func (c codeRead) note(rec *item.Record) {
+// of returns whether a blob has been read for a shard.
+func (c codeRead) of(shard item.Shard) func(item.BlobHash) bool {
+	return func(hash item.BlobHash) bool { return c[shardBlob{shard, hash}] }
+}
+
+func (c codeRead) note(shard item.Shard, rec *item.Record) {
 	for _, part := range rec.Parts {
 		for _, blob := range part.Blobs {
-			c[blob.Hash] = true
+			c[shardBlob{shard, blob.Hash}] = true
 		}
 	}
 }
@@ -200,11 +209,11 @@ func (s *Server) items(groups store.Groups, p Pull) *wire.ItemWriter {
 	const minItem = 64 // bytes in the store
 	w := wire.NewItemWriter()
 	w.Bookmarks = p.Bookmarks
-	named := codeRead{}
+	named, sharding := codeRead{}, s.store.Sharding()
 	add := func(rec *item.Record, _ []int) {
 		if stub, err := s.log.Complete(rec.Block, rec.Stub); err == nil {
 			w.Add(rec, stub)
-			named.note(rec)
+			named.note(sharding.Of(rec.Key), rec)
 		}
 	}
 	size, full := 0, false
@@ -215,7 +224,7 @@ func (s *Server) items(groups store.Groups, p Pull) *wire.ItemWriter {
 				if full = w.Size() > 0 && size > replySize; full {
 					return
 				}
-				_ = e.View(named.has, add)
+				_ = e.View(named.of(sharding.Of(e.Key)), add)
 			}
 		})
 		if err != nil || full {

@@ -135,9 +135,10 @@ func (s *Server) showingOf(c challenge, entries []store.Listed) showing {
 			shown.below = e.Block
 			break
 		}
+		shard := s.store.Sharding().Of(e.Key)
 		// What cannot be read is left out.
-		_ = e.View(code.has, func(rec *item.Record, sizes []int) {
-			code.note(rec)
+		_ = e.View(code.of(shard), func(rec *item.Record, sizes []int) {
+			code.note(shard, rec)
 			for _, size := range sizes {
 				read += size
 			}
