@@ -17,6 +17,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [failed-holders](failed-holders.md) | After a failure, read the next holder unseen, and keep one peer of each list reading | |
 | [warrants](warrants.md) | A client that goes on enlists with near peers, and a locator's holder has one of them send the bundle unasked | enlisting, by [certificates](certificates.md) |
 | [slowest-traces](slowest-traces.md) | False slices of the table and third round trips make the tail. Asking twice does not cure it | |
+| [near-bets](near-bets.md) | A client probes near peers whose hints do not list their copies yet. What the slowest 1% were on 500 machines | |
 | [near-holders](near-holders.md) | Ask three near holders, for the parts at once. What each step gains | |
 | [fetch-planner](fetch-planner.md) | A pure planner widens a search by one peer for each failure, so no crowd stops it | |
 | [pointers](pointers.md) | A holder that growth has left behind tells keepers at four points, which draw lots when they are full | |
@@ -54,6 +55,8 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [fewer-calls](fewer-calls.md) | Two holders while none fails, and five fewer calls in a first request. The musts for processor time stay missed | |
 | [large-tables](large-tables.md) | A table of 20,000 is walked without sorting, and recounted without garbage. What stands in the way of each missed must | |
 | [waking](waking.md) | Raw system calls and longer trains, so that a call wakes an idle process less | |
+| [fewer-sends](fewer-sends.md) | Upkeep repeats its asks later, and rests while its peer works. Only the thread that waits for the socket keeps tight timers | |
+| [what-tables-cost](what-tables-cost.md) | A table is kept at the cost of what changes in it, and a join copies it once | |
 
 ## Writing and repair
 
@@ -64,6 +67,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [live-signers](live-signers.md) | A block is stored only if its signers answer after its last receipt, and a bridge takes stock before it ends | |
 | [one-answer-to-stored](one-answer-to-stored.md) | A bridge's end, a rerun and `tally` compare the peers with exact counts for each shard, and no receipt outweighs that | |
 | [places-outside-the-share](places-outside-the-share.md) | A busy peer fills its places one shard at a time, outside its share. That doubles repair, and the slowest traces' wait with it | |
+| [repair-waited-for-calls](repair-waited-for-calls.md) | A recruit's nudge ranks with a loss, and copies go in a window that shrinks on a full core | |
 | [admitted-losses-of-peers](admitted-losses-of-peers.md) | Which of a peer's recorded ways to lose data can be fixed | |
 | [region](region.md) | A shard is kept on its whole region of 16, since no audit shows who will withhold it. What that costs, and why crowds are still detected | |
 | [custody](custody.md) | One function decides every drop and retirement, and one changes a shard's custody. Only the operator gives data up | |
@@ -79,7 +83,8 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [placer](placer.md) | The bridge has a pure planner, and one window for each host | |
 | [load-cpu](load-cpu.md) | One batch pull, code kept as it came, and one replay by bridges | its collector and its figures, by [load-roofline](load-roofline.md) |
 | [load-roofline](load-roofline.md) | Holders leave the state root to attesters, owners fetch parcels when they have room, and bundles go by shard | its figures, by [load-half](load-half.md) |
-| [load-half](load-half.md) | Owners leave replays to holders, and timers are slacker in a backfill | |
+| [load-half](load-half.md) | Owners leave replays to holders, and timers are slacker in a backfill | its timers, by [fewer-sends](fewer-sends.md) |
+| [last-copies-yield](last-copies-yield.md) | While hosts are full, a slice holds back its copies beyond the first five | |
 | [large-items](large-items.md) | A peer's audits and pulls of large items take turns | |
 | [shuffle](shuffle.md) | Bridges that share a backfill each own a part of the key space | its handover, by [load-roofline](load-roofline.md) and [thousand-bridges](thousand-bridges.md) |
 | [thousand-bridges](thousand-bridges.md) | Only new parcels wait their turn, farewells go early, and slow peers get first what lacks a quorum | its farewells and checks of signers, by [load-redesign](load-redesign.md) |
@@ -144,6 +149,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [disk-faults](disk-faults.md) | Never check a write by reading it back, and check the folder before each receipt |
 | [write-once](write-once.md) | Only large batches of bundles skip the journal |
 | [peer-footprint](peer-footprint.md) | Two processors, and about 6 MB of garbage at any size |
+| [cost-of-upkeep](cost-of-upkeep.md) | The collector gets room by the network's size, and the store reads small items together | |
 
 ## Proofs and the chain
 
