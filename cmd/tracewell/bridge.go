@@ -129,7 +129,7 @@ func loadIndex(source string) (*archive.Index, error) {
 }
 
 func (c *bridgeCmd) Run(ctx context.Context) error {
-	host.SlackenTimers(c.To != nil)
+	host.SlackenTimers()
 	root, err := c.Entries.loadRoot(c.Root)
 	if err != nil {
 		return err

@@ -61,7 +61,7 @@ func (c *larchainNodeCmd) attesters() ([]ed25519.PublicKey, error) {
 
 // Run prints the node's URL once it is ready and the root file is written.
 func (c *larchainNodeCmd) Run(ctx context.Context) (err error) {
-	host.SlackenTimers(false)
+	host.SlackenTimers()
 	host.PreferHugePages()
 	var feed net.Listener
 	if c.Feed != "" {

@@ -102,7 +102,7 @@ func main() {
 }
 
 func serve() {
-	if host.SlackenTimers(false); has("two") {
+	if host.SlackenTimers(); has("two") {
 		runtime.GOMAXPROCS(2)
 	}
 	blocks, verifiers := make(chan struct{}, 1000), 3

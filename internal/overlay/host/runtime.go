@@ -18,7 +18,7 @@ func TuneRuntime() {
 	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") == "" {
 		retune(tuning{})
 	}
-	SlackenTimers(false)
+	SlackenTimers()
 	releaseProgram()
 }
 

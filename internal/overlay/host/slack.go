@@ -16,4 +16,4 @@ var slackened sync.Once
 //
 // It stops the program until every thread is out of the disk's hands. So it is
 // for the start of a process, and later calls do nothing.
-func SlackenTimers(bool) { slackened.Do(func() { setTimerSlack(timerSlack) }) }
+func SlackenTimers() { slackened.Do(func() { setTimerSlack(timerSlack) }) }

@@ -16,12 +16,12 @@ func TestTheSlackOfTimersIsSetOnlyOnce(t *testing.T) {
 		t.Skip("the program is linked with C")
 	}
 	slackened = sync.Once{}
-	if SlackenTimers(false); current() != timerSlack {
+	if SlackenTimers(); current() != timerSlack {
 		t.Errorf("the slack is %v", current())
 	}
 	setTimerSlack(time.Millisecond)
 	// A change would stop every thread until a slow read had returned.
-	if SlackenTimers(false); current() != time.Millisecond {
+	if SlackenTimers(); current() != time.Millisecond {
 		t.Errorf("the slack was set again, to %v", current())
 	}
 }
