@@ -44,7 +44,7 @@ The last row's rate is lower because its work had ended: it was 54 up to 130 s. 
 - **Spare copies are made whole,** in turns of 4 MB. Every holder polls and lists one that is half done. This was not timed by itself.
 - **A peer whose places would overfill its disk proves its surplus at once.** While clients waited it had made one proof in 200 s. That was found by reading, and no run here had it.
 
-`experiments/scale/collapse` ran with `REST_S=60`, once for the build of the tenth below, and once for a later one. At most 1% of requests met their deadline in any 10 s, and both recovered.
+`experiments/scale/collapse` ran with `REST_S=60`, on the build of the tenth below and on two later ones. At most 1% of requests met their deadline in any 10 s, and all recovered.
 
 ## On 100 machines
 
@@ -61,7 +61,7 @@ One hard tenth ran all of that on `e9183d03`, together with savings in the trans
 
 In a usual tenth beside it, a peer had 3.7 mirrors and 1.1 due when the traffic began. The first hard tenth had 3.2 and 3.8.
 
-So repair took the time that the savings had freed, and more. Three changes followed, which were run only in the simulation:
+So repair took the time that the savings had freed, and more. Three changes followed, which ran only in the simulation and on the collapse's rig:
 
 - **A shard that has eight copies rests as soon as clients wait,** and not only on a full core. In the simulation such shards were a fifth of the bytes after deaths.
 - **Calls have their old price on a full core.**
