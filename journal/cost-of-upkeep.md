@@ -53,7 +53,7 @@ Times are of a warm folder, with 1,900 locators in the shard, in three turns of 
 | --- | --- | --- |
 | a pull reads locators in spans, with their list. Each had taken a read of its head, of a page of the index, and of its frame | pulls served, 4.6% | 11.4 to 16.0 ms, now 4.6 to 6.0. Half of the rest checks each stub against the log |
 | the same for a showing | 2.8% | 12.5 to 18.2 ms, now 6.2 to 8.9 |
-| both read a contract's code once, and not for each bundle | | a pull of bundles takes 10 to 23% less, and a showing 2 to 8% |
+| both read a contract's code once for each shard, and not for each bundle. My first version read it once for a whole group, whose shards may have copies of their own: a tester (a model) found that | | a pull of bundles takes 10 to 23% less, and a showing 2 to 8% |
 | a listing's sixteen parts take one reading of the index, at both ends | 1.2% | 36 to 301 µs, now 14 to 39 |
 | a scrub asks the index whether a bundle's code is listed. The code's bytes are checked with their own table | 0.8%, of the scrub's 2.5 | no read for each blob. Scrubs had 1.6% of a tenth's load, and now 0.7. A warm folder of mostly locators showed no gain |
 
