@@ -41,6 +41,19 @@ func (n *Network) Sweep() map[item.Key][]*Node {
 	return holders
 }
 
+// WholeHolders returns the nodes of a [Network.Sweep] that have every item of a key's shard.
+// A peer that gave a mirror up halfway has only the shard's first items, which are no copy of it.
+func (n *Network) WholeHolders(key item.Key) []*Node {
+	holders := n.Sweep()
+	whole := slices.Clone(holders[key])
+	for _, other := range n.Keys() {
+		if n.Sharding.Of(other) == n.Sharding.Of(key) {
+			whole = slices.DeleteFunc(whole, func(node *Node) bool { return !slices.Contains(holders[other], node) })
+		}
+	}
+	return whole
+}
+
 // KillHolders kills the honest nodes that have an item, even in a mirror, but for some.
 func (n *Network) KillHolders(key item.Key, but ...*Node) {
 	for _, node := range n.Live() {

@@ -17,17 +17,9 @@ func TestMirrorsAreNoCopies(t *testing.T) {
 		n := peertest.New(t, peertest.Options{Seed: 7, Peers: 32, ShardBits: 4, Blocks: 16})
 		time.Sleep(3 * time.Minute)
 		c, _ := take(t, newTaker(t, n))
-		holders, want := n.Sweep(), make([]int, len(n.Nodes))
+		want := make([]int, len(n.Nodes))
 		for block := range uint64(16) { // one in each shard
-			// A peer that gave a mirror up halfway has a part of the shard, which is no copy either.
-			bundle := item.BundleKey(block + 1)
-			whole := slices.Clone(holders[bundle])
-			for _, key := range n.Keys() {
-				if n.Sharding.Of(key) == n.Sharding.Of(bundle) {
-					whole = slices.DeleteFunc(whole, func(node *peertest.Node) bool { return !slices.Contains(holders[key], node) })
-				}
-			}
-			want[len(whole)]++
+			want[len(n.WholeHolders(item.BundleKey(block+1)))]++
 		}
 		mirrors := n.Total(func(s peer.Stats) uint64 { return uint64(s.Repair.Mirrors) })
 		if mirrors < 16 || !slices.Equal(c.Copies, want[:len(c.Copies)]) || slices.Max(want[len(c.Copies):]) > 0 {

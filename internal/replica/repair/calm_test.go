@@ -74,7 +74,7 @@ func TestALastCopyIsRescuedWhileAnEighthIsBeingReplaced(t *testing.T) {
 			simulate(t, o, func(t *testing.T, n *peertest.Network) {
 				key := item.BundleKey(1)
 				awaitMirrors(t, n)
-				sources := n.Sweep()[key][:item.Copies-1]
+				sources := n.WholeHolders(key)[:item.Copies-1]
 				n.KillHolders(key, sources...)
 				isPulling := func(node *peertest.Node) bool { return !slices.Contains(sources, node) && node.Peer.Has(key) }
 				for began := time.Now(); !slices.ContainsFunc(n.Live(), isPulling); time.Sleep(10 * time.Millisecond) {

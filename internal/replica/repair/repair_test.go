@@ -64,7 +64,7 @@ func checkFindable(t *testing.T, n *peertest.Network) {
 
 func TestOneSurvivorIsEnough(t *testing.T) {
 	simulate(t, peertest.Options{Seed: 1, Peers: 48}, func(t *testing.T, n *peertest.Network) {
-		n.KillHolders(item.BundleKey(7), n.Sweep()[item.BundleKey(7)][0])
+		n.KillHolders(item.BundleKey(7), n.WholeHolders(item.BundleKey(7))[0])
 		five := n.AwaitCopies(5, time.Minute)
 		eight := five + n.AwaitCopies(item.Copies, 2*time.Minute)
 		t.Logf("5 copies after %v, 8 after %v", five, eight)
