@@ -37,6 +37,7 @@ type node struct {
 	table  *routing.Table
 	member *membership.Member
 	ep     *transport.Endpoint
+	sent   *reach.SentLog
 	stop   func()
 	// reword, once it is set, changes each reply.
 	reword atomic.Pointer[func(request, reply []byte) []byte]
@@ -75,7 +76,7 @@ func start(t *testing.T, conn transport.Conn, i int, behaviour workload.Behaviou
 	if configure != nil {
 		configure(&cfg)
 	}
-	p.member = membership.New(cfg)
+	p.member, p.sent = membership.New(cfg), cfg.Sent
 	conduct := peer.Config{Root: &history.Root{}, Conn: conn, Key: keyOf(i)}
 	dishonest.Infect(&conduct, dishonest.Config{
 		Behaviour: behaviour, Seed: uint64(i),

@@ -217,11 +217,18 @@ func TestAPeerThatMissesStrangersPutsOffItsSweepButNotForEver(t *testing.T) {
 		n := netsim.New(netsim.LAN(), 2)
 		others, p := openNetwork(t, n, size, false), joinBehind(t, n, size, newRouter(open), workload.Honest)
 		time.Sleep(30 * time.Second)
+		// Addresses may share an entry of the peer's log, and one that it takes for called is never a dialer.
+		var strangers []netip.AddrPort
+		for i := 90; len(strangers) < 2; i++ {
+			if p.sent.QuietFor(addr(i).Addr(), reach.RouterMemory) {
+				strangers = append(strangers, addr(i))
+			}
+		}
 		var pinged [size]atomic.Bool
 		for i, other := range others {
 			other.reword.Store(new(func(request, reply []byte) []byte {
 				if q, err := wire.DecodeObserve(request); err == nil && q.From == p.ID {
-					return wire.Observation{Addr: p.Addr, Dialers: []transport.Contact{{ID: 1, Addr: addr(90)}, {ID: 1 << 63, Addr: addr(91)}}}.Encode()
+					return wire.Observation{Addr: p.Addr, Dialers: []transport.Contact{{ID: 1, Addr: strangers[0]}, {ID: 1 << 63, Addr: strangers[1]}}}.Encode()
 				}
 				if q, err := wire.DecodeDialBack(request); err == nil && q.Addr == p.Addr {
 					return []byte{1}
