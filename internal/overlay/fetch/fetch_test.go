@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -392,21 +393,40 @@ func TestHotItemSpreadsAndShrinks(t *testing.T) {
 	})
 }
 
+// liveHeap returns the bytes in use by the heap's profile. It leaves out the tables of [recent.Map], but not what they point to:
+// they have bounds, within which their size is chance.
+func liveHeap() (live int64) {
+	n, _ := runtime.MemProfile(nil, false)
+	records := make([]runtime.MemProfileRecord, 2*n)
+	n, _ = runtime.MemProfile(records, false)
+	for _, r := range records[:n] {
+		frames := runtime.CallersFrames(r.Stack())
+		frame, more := frames.Next()
+		for more && !strings.Contains(frame.Function, "/tracewell/") {
+			frame, more = frames.Next()
+		}
+		if !strings.Contains(frame.Function, "/base/recent.") {
+			live += r.InUseBytes()
+		}
+	}
+	return live
+}
+
 func TestAbandonedFetchesLeaveNothing(t *testing.T) {
 	longtest.Skip(t)
+	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
+	runtime.MemProfileRate = 1
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // the runtime keeps some 20 KB of heap for each processor that it has used
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, netsim.Uniform{Path: netsim.Path{Delay: time.Millisecond}}, 4, listItem(0, 1000, someBlobs(8)...), listItem(1, 0))
 		w.place(0, w.peers)
 		c := w.client()
-		usage := func() uint64 {
+		usage := func() int64 {
 			time.Sleep(time.Minute)
 			runtime.GC()
 			runtime.GC()
-			var m runtime.MemStats
-			runtime.ReadMemStats(&m)
-			synctest.Wait()
-			return m.HeapAlloc
+			defer synctest.Wait()
+			return liveHeap()
 		}
 		w.mustGet(c, 0, 0)
 		heap, goroutines := usage(), goleak.IgnoreCurrent()
@@ -418,7 +438,7 @@ func TestAbandonedFetchesLeaveNothing(t *testing.T) {
 			}
 			cancel()
 		}
-		if h := usage(); h > heap+512<<10 {
+		if h := usage(); h > heap+128<<10 {
 			t.Errorf("a heap of %d bytes, from %d", h, heap)
 		}
 		// A peer keeps two idle workers, which need not be those that it had. One that is stuck in a request has another function on top.
