@@ -14,7 +14,7 @@ At ten times its capacity a gateway refuses nine requests for each that it answe
 | `net/http`, the checks of host and origin, and encoding the error | 14 | under 2 |
 | **goodput**, by `gatewaycpu -loads 10`, on a busy machine | 83, 70% | 94% |
 
-The first two rows count the answered requests' share too, roughly. [performance.md](../docs/performance.md#overload) has the runs in turns.
+The first two rows count the answered requests' share too, roughly. [A later entry](beside-the-sixth-release.md#earlier-beside-the-fifth-release) has the runs in turns.
 
 ## Options
 

@@ -36,7 +36,7 @@ And my first builds linked C, as `go build` does where it finds a compiler. Such
 
 ## Beside the fifth release
 
-[performance.md](../docs/performance.md#on-real-processes) has the runs, in turns with `a7c9ab9f`. The gateway, repair and the load ran side by side at `d774c3f0`, on seeds 10101 to 10103. That lacks the last changes to repair and the bridge.
+[A later entry](beside-the-sixth-release.md#earlier-beside-the-fifth-release) has the runs, in turns with `a7c9ab9f`. The gateway, repair and the load ran side by side at `d774c3f0`, on seeds 10101 to 10103. That lacks the last changes to repair and the bridge.
 The others are of `11df919e`, on 10111 to 10113: 500 peers on 26 threads, settled and then young, beside 100 peers on the other 6. The modelled rows are of `d774c3f0`; the release's modelled rows, the stock DHT and the searches were not run again.
 
 - **Seed 10112 has no wait for the new program.** Its settled run passed the 300 s that I had allowed, while other tenants took 15% of the machine, and its young run passed the 215 s that were left. A run limit so near the usual 251 to 270 s was my mistake, but a stall is not ruled out. No time was left to repeat it.
