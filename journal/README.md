@@ -134,6 +134,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [time-on-three-hundred](time-on-three-hundred.md) | The same table for 300 machines | |
 | [full-size](full-size.md) | Half of the full test loads in 919 s and loses nothing, but slow machines refuse their new clients | |
 | [hard-tenth](hard-tenth.md) | Three waves of deaths on 100 machines, with places filled outside the share | |
+| [beside-the-sixth-release](beside-the-sixth-release.md) | 500 real processes take a quarter less processor time, with more memory and fewer mirrors. Small runs of repair and a load show no difference | |
 | [spare-time-repair](spare-time-repair.md) | A loss is urgent, and every other gap gets a share of the peer's time that follows its queues | |
 | [nudges-in-a-load](nudges-in-a-load.md) | Nudges had bypassed that share, and stalled a load on full cores. They now wait for the bridge, and say what they are for | |
 | [resting-shards](resting-shards.md) | A plan assesses only the shards whose inputs have changed | |
