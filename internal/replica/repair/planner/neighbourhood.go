@@ -69,7 +69,7 @@ type neighbourhood struct {
 	// candidates are those outside Sybil clusters, nearest first, this peer included.
 	candidates []transport.Contact
 	// region has the others that should hold the shard for lying in its region, in a Sybil cluster or not.
-	// crowded are those in Sybil clusters, which are asked to hold it if the candidates are too few.
+	// crowded are the farthest in Sybil clusters, as many as may be asked to hold it if the candidates are too few.
 	region, crowded []transport.Contact
 	// beyond has the nearest peer of each host after the region's, up to twice their number. This peer may be one.
 	beyond []transport.Contact
@@ -111,7 +111,7 @@ func (p *Planner) look(s *shard, count int) {
 	}
 	n.inner, n.steadyInner = n.sybilClusters.InnerCore(shell), n.sybilClusters.InnerCore(p.radius)
 	p.findRegion(n, near, distances)
-	n.candidates, n.crowded = n.candidates[:0], n.crowded[:0]
+	n.candidates, n.crowded = n.candidates[:0], nil
 	lastShell := distances[len(distances)-1] / shell
 	for i, c := range near {
 		if !n.complete && distances[i]/shell+1 >= lastShell {
@@ -123,6 +123,8 @@ func (p *Planner) look(s *shard, count int) {
 			n.crowded = append(n.crowded, c)
 		}
 	}
+	// A table that is still filling can pass for one cluster.
+	n.crowded = slices.Clone(n.crowded[max(len(n.crowded)-placement.MaxInRadius-maxPassed, 0):])
 }
 
 // findRegion sorts the nearest peers, which are at some distances, into a neighbourhood's region and the hosts beyond.

@@ -93,6 +93,7 @@ func (p *Planner) wakeShards() {
 		suspected: p.partition.suspected, overloaded: p.overloaded(),
 	}
 	all := view != p.localInput
+	clear(p.awake) // or its array would keep the shards that have since been forgotten
 	p.localInput, p.awake = view, p.awake[:0]
 	for _, s := range p.shards {
 		if all || s.shardInput != s.ownShardInput() || p.isLeaving(s) || p.hasMoved(s) {
