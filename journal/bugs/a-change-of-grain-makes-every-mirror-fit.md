@@ -9,7 +9,8 @@ Mirrors are fitted earlier in the same plan, by the mean size of the owned shard
 choices, and begins at once each one that has lost a holder since its last look. The next plan knows the sizes, and evicts them all.
 
 One planner with a real table and scripted partners began 919 mirrors of 4 MB and had 277 more due, on a disk of 350 MB. That took 16 MB for one plan.
-The lab reads the last plan's notice. Why that stood for up to 45 s is not traced: a starved peer plans seldom, but by its rules every few seconds.
+On a restarted machine of a later tenth, 10 of 20 peers had over 200 mirrors due at some time. Two showed one plan's counts, at a coarse grain, for over a minute after their tables were full, though all their plans took under 2 s
+of processor time. So they seem to have made no plan for that long. Why is not traced.
 
 **Fix, not applied.** [sized-groups.patch](../../experiments/mirrors/sized-groups.patch) gives a regrouped shard the size of what is held. That planner then begins none. It changes what repair decides, and no tenth has run with it.
 

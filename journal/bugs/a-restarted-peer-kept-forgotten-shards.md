@@ -27,6 +27,9 @@
 - *The walk has no bound among silent partners.* Only 256 are pinged, so it ends near there. With every ping lost, 40 shards had 12,000 candidates (7 MB), which were freed within two minutes of the answers' return. With 70% lost they had under 3,000.
 - *The table passed 2,048, where the grain changes.* The tenth has 13 shard bits, so its grain is zero from 257 peers on.
 
-**What is not shown.** No tenth has run with the fix. The largest peer grew 220 s after its restart, when its machine's tables were full on average. That its own was not, or that its grain changed then, is inferred.
+**On real peers.** The next tenth, still without the fix, profiled one restarted machine, whose largest peer had 74 MB. In its three largest heaps, plans held 13 to 24 MB: 7 to 13 from `look`, and 6 to 10 of candidates.
+A peer of another restarted machine reached 133 MB, with no profile.
+
+**What is not shown.** No tenth has run with the fix, and it leaves a peak of one plan. The two largest peers grew 220 s and over 300 s after their restarts, when tables were full. Nothing measured here explains so late a burst, so they may have another cause.
 
 **Tests.** `TestShardsThatAreForgottenAreFreed`, `TestNoShardKeepsAListOfATableThatIsStillFilling`.
