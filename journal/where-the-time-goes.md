@@ -2,7 +2,7 @@
 
 **This was measured at half of the full size,** since no more machines could be had: 10,000 peers and a million blocks on 500 one-core machines, each with the full test's weight.
 It is [one run](../experiments/scale/results/half) of `1f05e1b9`. Nothing was wrong or lost, but it refused 0.70% of its requests, which breaks a promise.
-[full-size](full-size.md) has its rules and its bugs, and [time-on-three-hundred](time-on-three-hundred.md) the table before this one.
+[full-size](full-size.md) has its rules and its bugs, and [time-on-three-hundred](time-on-three-hundred.md) the table before this one. [The last section](#a-tenth-before-and-after) has the newest code, on 100 machines.
 
 **The last block was stored 1,197 s after the machines began, against a limit of 212 s.** Of that, the load took 919 s, against 200. A core made 30,600 signatures a second at the median, 26,700 to 34,300 for four in five, and 18,000 at the least.
 
@@ -107,3 +107,68 @@ So the typical slice took 2.6 times the limit, and the last 4.6 times.
    Stale hints are the likely trigger, which was not traced. The join's 147 s is the same copying.
 5. **Mirrors and repair wait for their share.** A block has 0.14 mirrors, so a typical trace goes to far holders. After the partition, 154 of 450 cores were full, against 36 of 500 before the faults, and the typical trace stayed a third slower to the end.
 6. **A full core refuses its own new clients.** [Five machines](bugs/full-cores-refuse-new-clients.md) made four fifths of the refusals.
+
+## A tenth, before and after
+
+These are two [hard tenths](cheaper-tenths.md), of `7ad26e85` before the work on the costs above, and of `f8e429c6` after it. In the load their cores made 34,258 and 34,875 signatures a second. The limits are those above. The new code has not run on more machines.
+
+**The load fell from 455 s to 320, which is 1.6 times the limit.** A usual tenth of the same build took 360 s.
+
+| phase | limit, s | | half | 90% | last | peers, % | bridge and clients | kernel and tunnels | taken by the host | disk | idle | Mbit/s sent | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| build | 12 | before | 27 | 38 | 46 | 10 | 65 | 12 | 5 | 0 | 8 | 1 | slower machines |
+|  |  | after | 24 | 35 | 49 | 8 | 64 | 9 | 3 | 0 | 17 | 1 | slower machines |
+| join | 1 | before | 63 | 71 | 90 | 27 | 17 | 23 | 9 | 0 | 24 | 3 | waited |
+|  |  | after | 54 | 57 | 62 | 16 | 20 | 13 | 2 | 0 | 50 | 2 | waited for the last to build |
+| load, until stored | 200 | before | 334 | 395 | 455 | 46 | 7 | 28 | 14 | 0 | 5 | 72 | full cores: two slices had been given away, and one machine was slow |
+|  |  | after | 251 | 284 | 320 | 43 | 8 | 30 | 13 | 0 | 5 | 98 | four had busy cores, and one waited for its peers |
+| load, until the bridge ends |  | before | 548 | 627 | 808 | 44 | 5 | 26 | 11 | 0 | 13 | 58 | waited for peers |
+|  |  | after | 401 | 512 | 603 | 39 | 5 | 28 | 10 | 0 | 19 | 72 | waited for peers |
+| mirrors | 30 | before | never | never | never | 42 | 1 | 21 | 6 | 1 | 30 | 29 | unfinished in its 240 s |
+|  |  | after | never | never | never | 36 | 0 | 23 | 4 | 0 | 35 | 37 | unfinished in its 240 s |
+| traffic | 780, its length | before | 783 | 786 | 797 | 42 | 3 | 21 | 7 | 0 | 27 | 22 | their last requests |
+|  |  | after | 783 | 785 | 793 | 39 | 3 | 22 | 5 | 0 | 31 | 29 | their last requests |
+| repair, from the first deaths | 26 a wave | before | 363 | 559 | 610 | 48 | 2 | 22 | 8 | 0 | 20 | 24 | 21 watched blocks stayed short |
+|  |  | after | 311 | 426 | 462 | 44 | 2 | 23 | 6 | 0 | 24 | 34 | waited, with idle cores; none stayed short |
+| sweep |  | before | 53 | 64 | 90 | 5 | 57 | 18 | 3 | 9 | 8 | 4 | full cores |
+|  |  | after | 56 | 66 | 77 | 4 | 58 | 15 | 2 | 9 | 11 | 4 | full cores |
+
+Machines still compute in the load: some task waited for the core 94% of the time, and for the disk 7%. Up to the 90%, a machine sent 2.95 million packets and 3.5 GB, against 3.08 million and 3.6 GB.
+
+| one trace, mean ms | | in all | locator | holders | first byte | transfer | verify | peers called |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| calm, typical | before | 194 | 63 | 72 | 21 | 32 | 4 | 8 |
+| calm, typical | after | 180 | 60 | 70 | 19 | 28 | 3 | 7 |
+| calm, the slowest 1% | before | 630 | 149 | 189 | 120 | 130 | 39 | 11 |
+| calm, the slowest 1% | after | 537 | 120 | 168 | 76 | 149 | 18 | 10 |
+| the third wave, typical | before | 255 | 89 | 87 | 32 | 38 | 6 | 14 |
+| the third wave, typical | after | 221 | 75 | 75 | 31 | 33 | 5 | 13 |
+| the third wave, the slowest 1% | before | 1,070 | 263 | 299 | 227 | 183 | 82 | 23 |
+| the third wave, the slowest 1% | after | 777 | 166 | 241 | 202 | 146 | 20 | 23 |
+
+These are the CPU-seconds of three machines' peers. The load's profiles last until the mirrors begin. In the traffic, the new code repaired a third more.
+
+| | load, before | after | traffic, before | after |
+| --- | --- | --- | --- | --- |
+| checks of items | 174 | 143 | 65 | 91 |
+| packets | 118 | 85 | 136 | 170 |
+| taking and storing offers | 109 | 97 | 0 | 0 |
+| collector | 72 | 22 | 119 | 79 |
+| repair's copies, listings, polls and audits | 30 | 16 | 122 | 184 |
+| repair's plans | 21 | 12 | 92 | 76 |
+| pings and serving tables | 21 | 10 | 34 | 31 |
+| copying tables of peers | 20 | 3 | 26 | 6 |
+| calls | 20 | 14 | 31 | 37 |
+| the store's upkeep | 17 | 10 | 29 | 28 |
+| Go's scheduler | 12 | 9 | 62 | 66 |
+| the lab's meters | 4 | 2 | 17 | 16 |
+| other | 2 | 1 | 6 | 6 |
+| serving reads | 1 | 1 | 18 | 19 |
+| **in all** | **622** | **426** | **756** | **809** |
+
+What stands in the way now:
+
+1. **Packets.** The kernel, the tunnels and the host take 43% of the load's cores, and the load sends nearly as many packets as before. Checking and storing items is now over half of the peers' part.
+2. **Copying that outlasts the load.** A peer had 56,000 items when the last slice was stored, and 74,000 in the traffic's first two minutes. So the calm traffic is not calm, and peers take 27% of a core in it.
+3. **Repair leaves a quarter of the core idle** after the deaths, at 42 items a second against the load's 150. The build that left a ninth idle had slower traces.
+4. **The typical trace is two searches,** for the locator and for the holders: 130 of its 180 ms. A block ends with 0.11 mirrors.
