@@ -82,7 +82,7 @@ func TestMirrorsFollowTheTipAndOutlastARestart(t *testing.T) {
 		n.Start(node)
 		time.Sleep(2 * time.Minute)
 		if pulled := node.Peer.Stats().Repair.BytesPulled; pulled > 0 || !slices.Contains(mirrorsOf(n, old), node) {
-			t.Errorf("after a restart it pulled %d bytes, and mirrors %v", pulled, node.Peer.Mirrors())
+			t.Errorf("after a restart peer %d pulled %d bytes, and mirrors %v, want shard %d: %+v", node.Index, pulled, node.Peer.Mirrors(), n.Sharding.Of(old), node.Peer.Stats())
 		}
 	})
 }
