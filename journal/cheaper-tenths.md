@@ -56,6 +56,7 @@ Those entries have what each gained by itself. [where-the-time-goes](where-the-t
 
 ## What the comparison cannot say
 
+- Changes after `f8e429c6`, such as the freeing of shards that a planner has forgotten, were in no run.
 - The hosts differed. In the hard runs' traffic they took 7%, 11% and 5% of the cores. So part of the second run's loss, and of the third's gain, is the machines'.
 - The two runs of each changed build were separate networks on one cluster of 200 machines. The baseline's cluster had 100.
 - The traffic began 300 s after the last slice was stored, against 383 s for the release. The hard runs' dead machines had their programs killed, and were not destroyed.
