@@ -130,10 +130,11 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 | [late-answers](late-answers.md) | Repeats back off, neighbours share pings, and a search narrows when answers are late | |
 | [spare-time](spare-time.md) | Why a tenth had no mirrors. The share leaves half of a core idle, and mirrors have a bolder one of their own | |
 | [giving-way](giving-way.md) | Far mirrors fill in bulk, and optional repair slows further while clients wait for the core | |
-| [where-the-time-goes](where-the-time-goes.md) | Each phase of a run on 500 machines, beside the hardware's limit, and the largest costs | |
+| [where-the-time-goes](where-the-time-goes.md) | Each phase on 500 machines, and on 100 before and after the work on speed, beside the hardware's limit | |
 | [time-on-three-hundred](time-on-three-hundred.md) | The same table for 300 machines | |
 | [full-size](full-size.md) | Half of the full test loads in 919 s and loses nothing, but slow machines refuse their new clients | |
 | [hard-tenth](hard-tenth.md) | Three waves of deaths on 100 machines, with places filled outside the share | |
+| [cheaper-tenths](cheaper-tenths.md) | Five tenths before and after the work on speed: the load is a quarter shorter, a surge refuses nothing, and a restarted peer reaches 133 MB | |
 | [beside-the-sixth-release](beside-the-sixth-release.md) | 500 real processes take a quarter less processor time, with more memory and fewer mirrors. Small runs of repair and a load show no difference | |
 | [spare-time-repair](spare-time-repair.md) | A loss is urgent, and every other gap gets a share of the peer's time that follows its queues | |
 | [nudges-in-a-load](nudges-in-a-load.md) | Nudges had bypassed that share, and stalled a load on full cores. They now wait for the bridge, and say what they are for | |
