@@ -19,6 +19,7 @@ One failure refuses a whole piece of work, so each is traced. These failed in CI
 | `TestALastCopyIsRescuedWhileAnEighthIsBeingReplaced`, 8 MB | 1 of 25 set-ups | [the test](bugs/a-test-spared-a-part-of-a-shard.md) | 31 of 31. Two copies took 21 s of their 30 at most |
 | `TestAPeerThatMissesStrangersPutsOffItsSweepButNotForEver` | 3 of 217 | [the test](bugs/an-invented-dialer-looked-called.md) | 200 of 200 |
 | `TestMirrorsFollowTheTipAndOutlastARestart` | 2 of about 290 | [the product](bugs/a-restarted-peer-audits-one-at-a-time.md) | not fixed |
+| `TestAbandonedFetchesLeaveNothing` | 1 of 24 | [the test](bugs/a-leak-test-weighed-bounded-tables.md) | 90 of 90 were within three fifths of its limits |
 | `TestACountTakesLittleMemoryBesideTheClaims` | once | the product took 382 to 403 bytes of its 400, since a list grew by steps for each shard | 275 to 301 bytes |
 | the last test of `test/ethereum/manual.test.mjs` | hung in 4 of 4 | no file reached its limit of 3 MB, and the wait had no end. The limit is 1.5 MB, and files reach about 2 | 2 of 2 |
 | `TestAStopwatchCountsNoPause` | once | the shell that had started the run in the background ended while the test's child was stopped, which then got SIGHUP. Ending the shell at that moment repeats it | nothing changed |

@@ -8,4 +8,6 @@ A profile put four fifths of it in the transport's tables of recent calls, in fo
 **Fix.** The test now sums the heap's profile without those tables' own storage. What they point to still counts. The workload is the same.
 The rest grew by 44 to 60 KB in 30 runs, and the limit is 128. So it fails a leak of 9 bytes a fetch, where the old one needed 12 to be sure.
 
+**A reviewer (a model)** planted faults. A table that never forgets got past my first form, so the tables may now grow by 1 MB. In 90 runs they took 361 to 588 KB, and the rest 45 to 61. And `recent.Map` has a test of its own.
+
 **Cost.** Profiling every allocation takes the test from 2 s to 13.

@@ -393,9 +393,9 @@ func TestHotItemSpreadsAndShrinks(t *testing.T) {
 	})
 }
 
-// liveHeap returns the bytes in use by the heap's profile. It leaves out the tables of [recent.Map], but not what they point to:
+// liveHeap returns the bytes in use by the heap's profile. The tables of [recent.Map] are counted apart, but not what they point to:
 // they have bounds, within which their size is chance.
-func liveHeap() (live int64) {
+func liveHeap() (live, tables int64) {
 	n, _ := runtime.MemProfile(nil, false)
 	records := make([]runtime.MemProfileRecord, 2*n)
 	n, _ = runtime.MemProfile(records, false)
@@ -405,11 +405,13 @@ func liveHeap() (live int64) {
 		for more && !strings.Contains(frame.Function, "/tracewell/") {
 			frame, more = frames.Next()
 		}
-		if !strings.Contains(frame.Function, "/base/recent.") {
+		if strings.Contains(frame.Function, "/base/recent.") {
+			tables += r.InUseBytes()
+		} else {
 			live += r.InUseBytes()
 		}
 	}
-	return live
+	return live, tables
 }
 
 func TestAbandonedFetchesLeaveNothing(t *testing.T) {
@@ -421,7 +423,7 @@ func TestAbandonedFetchesLeaveNothing(t *testing.T) {
 		w := newWorld(t, netsim.Uniform{Path: netsim.Path{Delay: time.Millisecond}}, 4, listItem(0, 1000, someBlobs(8)...), listItem(1, 0))
 		w.place(0, w.peers)
 		c := w.client()
-		usage := func() int64 {
+		usage := func() (live, tables int64) {
 			time.Sleep(time.Minute)
 			runtime.GC()
 			runtime.GC()
@@ -429,7 +431,8 @@ func TestAbandonedFetchesLeaveNothing(t *testing.T) {
 			return liveHeap()
 		}
 		w.mustGet(c, 0, 0)
-		heap, goroutines := usage(), goleak.IgnoreCurrent()
+		heap, tables := usage()
+		goroutines := goleak.IgnoreCurrent()
 		for i := range 10_000 {
 			limit := time.Duration(i%7) * 500 * time.Microsecond
 			ctx, cancel := context.WithTimeout(t.Context(), limit)
@@ -438,8 +441,8 @@ func TestAbandonedFetchesLeaveNothing(t *testing.T) {
 			}
 			cancel()
 		}
-		if h := usage(); h > heap+128<<10 {
-			t.Errorf("a heap of %d bytes, from %d", h, heap)
+		if h, ts := usage(); h > heap+128<<10 || ts > tables+1<<20 {
+			t.Errorf("a heap of %d bytes, from %d, and tables of %d, from %d", h, heap, ts, tables)
 		}
 		// A peer keeps two idle workers, which need not be those that it had. One that is stuck in a request has another function on top.
 		goleak.VerifyNone(t, goroutines, goleak.IgnoreTopFunction("github.com/larchain/tracewell/internal/overlay/transport.(*server).work"))
