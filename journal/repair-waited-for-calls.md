@@ -84,3 +84,10 @@ Spare copies stay in the share. At the load's own cost they need about 150 s of 
 ## What is left
 
 The planner has 6,778 lines, against the release's 6,683. It has lost an account and two flags, and gained the rest's two times. The guesses at a shard's copies in a backfill are still there.
+
+## What a review of the tests found
+
+A reviewer (a model) planted 26 faults in these rules, and the planner's own tests caught 18. It did not run the simulations on them. No test of the planner asserts these:
+that a peer whom no client asks takes the bulk lane; four conditions of `hasWindow`; that the bold share halves on a full core; that offers heed the spare copies' debt; and that a peer over its capacity is pressed.
+
+`TestHeavyShardsNeedLineTimeOnlyForLastCopies`, which is expected to fail, came to pass on its fixed seeds. Of 62 seeds 2 still fail, so it is not fixed, and it now has those too.

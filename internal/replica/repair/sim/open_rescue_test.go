@@ -22,7 +22,7 @@ func TestHeavyShardsNeedLineTimeOnlyForLastCopies(t *testing.T) {
 		survivor.speed = 10e6 / 8
 		w.excuseAll(w.lineTime())
 		w.await(t, item.Quorum, rescueTime+w.lineTime())
-	}, slices.Concat(slices.Collect(maps.Keys(lateShards)), lateSeeds, []uint64{7, 11, 15})...)
+	}, slices.Concat(slices.Collect(maps.Keys(lateShards)), lateSeeds, []uint64{7, 11, 15, 29, 38})...)
 }
 
 func TestTricklersAddNoTimeToARescue(t *testing.T) { rescueAmongTricklers(t, 0) }
