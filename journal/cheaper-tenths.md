@@ -61,3 +61,9 @@ Those entries have what each gained by itself. [where-the-time-goes](where-the-t
 - The two runs of each changed build were separate networks on one cluster of 200 machines. The baseline's cluster had 100.
 - The traffic began 300 s after the last slice was stored, against 383 s for the release. The hard runs' dead machines had their programs killed, and were not destroyed.
 - Three machines of each run wrote profiles, and in the last hard run a fourth after its restart. All wrote a record after the load. All but the last usual run's wrote another just after the traffic.
+
+## On one machine
+
+A tester (a model) read the changes, and ran two records on 18 peers with 4 liars, through kills, pauses, cuts, wipes, rollbacks and damage. They had 19,609 requests and 17,309 right answers, and ended with 11 copies or more on the disks.
+Its checker flagged five pages of Otterscan's search that began past the gateway's newest block. They lacked only blocks that were not yet stored, which is meant, so it judged the checker outdated, and left it as it is.
+It found two mistakes in the changes, both now fixed: a paused gateway that stayed overloaded, and a proof of copies that could skip a shard's damaged code. It ran no network of over 60 peers.

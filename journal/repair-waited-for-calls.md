@@ -87,7 +87,9 @@ The planner has 6,778 lines, against the release's 6,683. It has lost an account
 
 ## What a review of the tests found
 
-A reviewer (a model) planted 26 faults in these rules, and the planner's own tests caught 18. It did not run the simulations on them. No test of the planner asserts these:
-that a peer whom no client asks takes the bulk lane; four conditions of `hasWindow`; that the bold share halves on a full core; that offers heed the spare copies' debt; and that a peer over its capacity is pressed.
+A reviewer (a model) planted 26 faults in these rules, and the planner's own tests caught 18. It did not run the simulations on them. Five more are caught now.
+No test of the planner asserts that the bold share halves on a full core, that offers heed the spare copies' debt, or that a peer over its capacity is pressed.
+
+A tester (a model) found by reading that the rest has no bound. A peer that is paused in a sync, on a full core, may then rest for three times the pause before it copies a shard that has seven copies or more. That was not run, and is not changed.
 
 `TestHeavyShardsNeedLineTimeOnlyForLastCopies`, which is expected to fail, came to pass on its fixed seeds. Of 62 seeds 2 still fail, so it is not fixed, and it now has those too.

@@ -62,6 +62,7 @@ func TestWhichLaneASyncTakes(t *testing.T) {
 		"a spare copy":                {func(c scene) { c.s.duty = placement.InRegion }, extra},
 		"one that serves as a mirror": {wanted, bulk},
 		"but not if clients wait":     {func(c scene) { wanted(c); c.local.Unasked, c.local.Waits = false, true }, extra},
+		"unless none asks":            {func(c scene) { wanted(c); c.local.Waits = true }, bulk},
 		"which a backfill only slows": {func(c scene) { wanted(c); c.mirrors.pressed = true }, usual},
 	}.from(func(c scene) { c.hold(10); c.local.Unasked = true }).check(t, func(c scene) lane {
 		c.findOffers(c.s)

@@ -153,6 +153,31 @@ func TestOnAFullCoreAPeerRestsLongerForACommonerShard(t *testing.T) {
 	}
 }
 
+func TestWhenAShardWithEightCopiesHasTheWindow(t *testing.T) {
+	running := func(n int) func(scene) {
+		return func(c scene) {
+			for range n {
+				c.syncs = append(c.syncs, &Sync{lane: places, Copies: item.Copies})
+			}
+		}
+	}
+	table[bool]{
+		"beside one other":       {running(1), true},
+		"not beside two":         {running(2), false},
+		"not while clients wait": {func(c scene) { running(1)(c); c.local.Waits = true }, false},
+		"unless none asks":       {func(c scene) { running(1)(c); c.local.Waits, c.local.Unasked = true, true }, true},
+	}.from(func(c scene) { c.local.Unasked = false }).check(t, func(c scene) bool { return c.hasWindow(item.Copies) })
+}
+
+func TestARestingPeerWakesWhenItHasRested(t *testing.T) {
+	c := newScene()
+	c.onFullCores()
+	c.spare.copiedAt, c.spare.copyTime, c.ready.Wake = c.now, time.Second, c.now.Add(time.Hour)
+	if c.hasWindow(item.Copies) || c.ready.Wake != c.now.Add(2*time.Second) {
+		t.Errorf("it wakes at %v, and it is %v", c.ready.Wake, c.now)
+	}
+}
+
 func TestWhoIsAuditedOutOfTurn(t *testing.T) {
 	table[int]{
 		"a new holder":                {asItIs, 1},
