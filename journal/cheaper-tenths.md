@@ -67,3 +67,7 @@ Those entries have what each gained by itself. [where-the-time-goes](where-the-t
 A tester (a model) read the changes, and ran two records on 18 peers with 4 liars, through kills, pauses, cuts, wipes, rollbacks and damage. They had 19,609 requests and 17,309 right answers, and ended with 11 copies or more on the disks.
 Its checker flagged five pages of Otterscan's search that began past the gateway's newest block. They lacked only blocks that were not yet stored, which is meant, so it judged the checker outdated, and left it as it is.
 It found two mistakes in the changes, both now fixed: a paused gateway that stayed overloaded, and a proof of copies that could skip a shard's damaged code. It ran no network of over 60 peers.
+
+A model then ran the scripts of earlier bugs in these areas, on busy cores. Over 30 passed. The deaths in a backfill still leave blocks under 8 copies there, as before.
+Three gave no verdict, since their set-ups timed out, and none was traced. Two of those do the same on `7ad26e85`, and one of the two waits for blocks to settle after an upgrade from the third release.
+The drill of a flood once failed "liars are banned". Its record was lost, and 16 more runs did not repeat it.
